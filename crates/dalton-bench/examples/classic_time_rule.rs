@@ -1,10 +1,11 @@
-//! Computes what a scenario's lying leader could do under the classic rule of BFT time, in which
-//! validators read their clocks when the proposal arrives.
+//! Computes what a scenario's Byzantine leader could do under the classic rule of BFT time, in
+//! which validators read their clocks when the proposal arrives.
 //!
 //!     cargo run --release -p dalton-bench --example classic_time_rule -- SCENARIO
 //!
-//! The simulation supplies the leader's timing, each proposal's arrivals and the clocks. The liars
-//! sign any value, so the leader can put the median on any honest stamp that leaves them a majority.
+//! The simulation supplies the leader's timing, each proposal's arrivals and the clocks. The
+//! Byzantine validators sign any value, so the leader can put the median on any honest stamp that
+//! leaves them a majority.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

@@ -171,7 +171,7 @@ pub enum Attack {
     DelayedProposal,
     SelectiveBatch,
     FloodBatch,
-    JunkVote,
+    UnknownBatchVote,
     InvalidSignature,
     FalseHeight,
     FalseAttestation,
@@ -181,7 +181,7 @@ pub enum Attack {
     Sealing,
     ForgedTransaction(TransactionKey),
     /// It has split the honest validators anew.
-    TwoFacedProbes,
+    EquivocatingProbes,
     FalseReport(TransactionKey),
     FalseEvidence(TransactionKey),
     /// A block from the votes that it chose for a cutoff's close has committed.

@@ -21,7 +21,7 @@ fn prepare_blocks(chain: &TestChain, stride: usize) -> (Vec<Vec<Transaction>>, V
     let prepare_block = |_| {
         let sign_transfer = |_| chain.sign_transfer(0, GENESIS_TIME_MS.add_ms(30_000));
         let transactions: Vec<_> = (0..TRANSACTIONS_PER_BLOCK).map(sign_transfer).collect();
-        let batch = chain.seal_batch(0, parent.time_ms, &transactions);
+        let batch = chain.create_batch(0, parent.time_ms, &transactions);
         let block = chain.commit_block(&parent, vec![batch]);
         let certified = Block::from_record(&block.record, None).certified;
         let mut frames = encode_frame(&Response::Header(certified));

@@ -104,8 +104,9 @@ impl Client {
 }
 
 impl Validators {
-    /// Returns the archives of a list that more than `f` stake agrees on, so that no liar chooses
-    /// where the client connects. The confirmations are the lowest that those validators report.
+    /// Returns the archives of a list that more than `f` stake agrees on, so that no Byzantine
+    /// validator chooses where the client connects. The confirmations are the lowest that those
+    /// validators report.
     pub async fn look_up_archives(self: &Arc<Self>) -> Attempt<Vec<ArchiveEntry>> {
         // A status brings the sender's configuration proofs. Without them, the client would accept
         // from an archive any fork that a retired validator set has signed.

@@ -112,7 +112,8 @@ impl Validators {
         self: &Arc<Self>,
         create_query: impl Fn(Height) -> Query,
     ) -> Attempt<Statement> {
-        // The upper end, because a liar can then delay the answer but not make it stale.
+        // The upper end, because a Byzantine validator can then delay the answer but not make it
+        // stale.
         let query = create_query(*self.find_recent_heights().await?.end());
         let mut tally = StatementTally::new(self);
         let verify_reply = |index, reply| match reply {

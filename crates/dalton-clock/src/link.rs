@@ -6,7 +6,7 @@
 //! direction separately. The peer's source and corrected clocks come from its latest probe, as
 //! distances from its monotonic clock, so filtering delays neither a step nor a slew.
 //!
-//! A lying peer controls the measurement of itself and nothing else.
+//! A Byzantine peer controls the measurement of itself and nothing else.
 
 use dalton_types::MonotonicTime;
 

@@ -51,7 +51,8 @@ impl Survey<'_> {
 
     /// Returns the midpoint of the estimates that are left after trimming `f` stake from each end.
     ///
-    /// Unlike a median, it brings honest validators together even if liars tell each another value.
+    /// Unlike a median, it brings honest validators together even if Byzantine validators tell each
+    /// another value.
     pub fn find_trimmed_midpoint(&self) -> Nanoseconds {
         let witness = self.validators.get_witness_stake();
         self.find_quantiles(witness, |offset| Interval::from_point(offset.estimate))

@@ -44,11 +44,13 @@ mod tests {
 
     #[test]
     fn junk_is_bounded_and_displaces_only_the_attestations_of_its_sender() {
-        let create_id = |seal_ms| Batch::seal(ValidatorIndex(0), Timestamp(seal_ms), &[]).id;
-        let [honest, liar] = [1, 2].map(ValidatorIndex);
+        let create_id = |flush_ms| Batch::new(ValidatorIndex(0), Timestamp(flush_ms), &[]).id;
+        let [honest, byzantine_validator] = [1, 2].map(ValidatorIndex);
         let mut attestations = EarlyAttestations::default();
         attestations.insert_attestation(honest, create_id(0));
-        (0..10_000).for_each(|seal_ms| attestations.insert_attestation(liar, create_id(seal_ms)));
+        (0..10_000).for_each(|flush_ms| {
+            attestations.insert_attestation(byzantine_validator, create_id(flush_ms))
+        });
         assert_eq!(attestations.attesters.len(), 1 + MAX_ATTESTED_BATCH_COUNT);
         assert_eq!(attestations.take_attesters(&create_id(0)), honest.into());
     }

@@ -65,8 +65,8 @@ impl BatchFetcher {
         self.requests.get(id).is_some_and(|request| request.failure_count > 0)
     }
 
-    /// A slow answer ranks its source like one that failed, so that a liar gains little by
-    /// answering just within the timeout.
+    /// A slow answer ranks its source like one that failed, so that a Byzantine validator gains
+    /// little by answering just within the timeout.
     pub fn handle_answer(
         &mut self,
         now: MonotonicTime,
@@ -238,24 +238,25 @@ mod tests {
     use super::*;
     use crate::{Action, Status};
 
-    const LIAR_COUNT: u16 = 21;
+    const BYZANTINE_COUNT: u16 = 21;
     const DURATION_MS: u64 = 10_000;
     const STEP_MS: usize = 10;
     const BATCH_BYTES: u32 = 128 << 10;
 
-    /// Returns the download rate from 63 peers, of which the nearest are liars that answer at the
-    /// time that `get_lie_time` gives. An honest peer answers after its round trip of 100 ms.
+    /// Returns the download rate from 63 peers, of which the nearest are Byzantine validators that
+    /// answer at the time that `get_lie_time` gives. An honest peer answers after its round trip of
+    /// 100 ms.
     fn measure_megabytes_per_s(get_lie_time: impl Fn(&Request) -> MonotonicTime) -> u64 {
         let mut peers = Peers::new(TestChain::new(&[1; 64], 1).context, ValidatorIndex(63));
         for index in (0..63).map(ValidatorIndex) {
             let status = Status { committed_height: Height(1), ..Status::default() };
             peers.record_status(index, status, MonotonicTime(0));
-            let round_trip_ms = if index.0 < LIAR_COUNT { 20 } else { 100 };
+            let round_trip_ms = if index.0 < BYZANTINE_COUNT { 20 } else { 100 };
             peers.set_round_trip(index, Some(Duration::from_millis(round_trip_ms)));
         }
-        let create_id = |seal_ms| BatchId {
+        let create_id = |flush_ms| BatchId {
             owner: ValidatorIndex(63),
-            seal_ms: Timestamp(seal_ms),
+            flush_ms: Timestamp(flush_ms),
             size_bytes: BATCH_BYTES,
             digest: Digest::ZERO,
         };
@@ -276,7 +277,7 @@ mod tests {
             while let Some(Action::Send { recipient, message: Message::BatchRequest { ids, .. } }) =
                 outbox.pop_action()
             {
-                answers.extend(ids.into_iter().map(|id| match recipient.0 < LIAR_COUNT {
+                answers.extend(ids.into_iter().map(|id| match recipient.0 < BYZANTINE_COUNT {
                     true => (get_lie_time(&fetcher.requests[&id]), recipient, id),
                     false => (next_step_at + Duration::from_millis(100), recipient, id),
                 }));
@@ -297,7 +298,7 @@ mod tests {
         }
         let id = BatchId {
             owner: ValidatorIndex(0),
-            seal_ms: Timestamp(0),
+            flush_ms: Timestamp(0),
             size_bytes: 100,
             digest: Digest::ZERO,
         };
@@ -317,7 +318,7 @@ mod tests {
 
     /// The full load is about 8 MB/s.
     #[test]
-    fn liars_that_answer_as_late_as_they_can_leave_several_times_the_full_load() {
+    fn byzantine_validators_that_answer_as_late_as_they_can_leave_several_times_the_full_load() {
         let rates = [
             measure_megabytes_per_s(|request| request.deadline),
             measure_megabytes_per_s(|request| request.expected_at),

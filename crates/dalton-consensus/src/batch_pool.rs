@@ -255,7 +255,7 @@ mod tests {
         let mut pool = BatchPool::new(context);
         let mut count_accepted = |owner, now_ms: u64, size_bytes| {
             let (owner, now) = (ValidatorIndex(owner), MonotonicTime(now_ms * 1_000_000));
-            let id = BatchId { owner, seal_ms: GENESIS_TIME_MS, size_bytes, digest: Digest::ZERO };
+            let id = BatchId { owner, flush_ms: GENESIS_TIME_MS, size_bytes, digest: Digest::ZERO };
             (0..10_000).filter(|_| pool.reserve_capacity(now, &id)).count()
         };
         assert_eq!(count_accepted(0, 0, u32::MAX), 0);

@@ -7,14 +7,15 @@
 //! 3. The block holds each unexpired batch, not already in an ancestor, that more than `f` stake
 //!    lists in votes whose close is at or before the block's time.
 //!
-//! Liars hold less than half of a quorum, so the median lies between two honest timestamps, and
-//! each of those exceeds `P`: time strictly increases without a clamp. An honest validator has one
-//! eligible vote for `P`, so a leader cannot skip a close. More than `f` stake includes an honest
-//! validator, which held the batch before the block's time: nothing can be backdated. A quorum
-//! includes more than `f` honest stake, so a batch that all honest validators list cannot be omitted.
+//! Byzantine validators hold less than half of a quorum, so the median lies between two honest
+//! timestamps, and each of those exceeds `P`: time strictly increases without a clamp. An honest
+//! validator has one eligible vote for `P`, so a leader cannot skip a close. More than `f` stake
+//! includes an honest validator, which held the batch before the block's time: nothing can be
+//! backdated. A quorum includes more than `f` honest stake, so a batch that all honest validators
+//! list cannot be omitted.
 
 use dalton_types::{
-    BatchId, ChainContext, Height, MAX_SEAL_LEAD_MS, Stake, TimeVoteSet, Timestamp,
+    BatchId, ChainContext, Height, MAX_FLUSH_LEAD_MS, Stake, TimeVoteSet, Timestamp,
 };
 
 /// An owner's limit in one block is this many quotas plus one per elapsed block interval.
@@ -44,7 +45,7 @@ impl Derivation {
         let is_supported = |(id, stake): &(&BatchId, Stake)| {
             *stake >= context.validators.get_witness_stake()
                 && !id.is_expired_at(time_ms, &context.parameters)
-                && id.seal_ms <= time_ms.add_ms(MAX_SEAL_LEAD_MS)
+                && id.flush_ms <= time_ms.add_ms(MAX_FLUSH_LEAD_MS)
         };
         let listed = time_votes.dictionary.iter().zip(support);
         Self {
@@ -53,7 +54,7 @@ impl Derivation {
         }
     }
 
-    /// Returns the batches of the block at `height`, in block order: each owner's in seal order
+    /// Returns the batches of the block at `height`, in block order: each owner's in flush order
     /// up to its limit, and the owners in an order that rotates with the height.
     pub fn select_batches(
         &self,

@@ -7,12 +7,13 @@
 //! pipeline under the rules of [`safety`].
 
 mod attestations;
+mod batch_builder;
 mod batch_fetcher;
 mod batch_pool;
 pub mod block_rule;
 mod block_tree;
 mod identity;
-mod late_seal;
+mod late_flush;
 mod leader;
 mod message;
 mod outbox;
@@ -24,12 +25,12 @@ mod rate_limiter;
 mod replica;
 pub mod safety;
 pub mod schedule;
-mod sealer;
 mod tally;
 mod time_vote_collector;
 mod time_voter;
 mod timer;
 
+pub use batch_builder::AdmissionClass;
 pub use identity::Identity;
 pub use leader::get_leader;
 pub use message::{
@@ -38,4 +39,3 @@ pub use message::{
 };
 pub use outbox::Action;
 pub use replica::Replica;
-pub use sealer::AdmissionClass;

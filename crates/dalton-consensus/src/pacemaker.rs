@@ -105,13 +105,14 @@ impl Pacemaker {
     }
 
     /// No leader can commit until the voters that are ready form a quorum. The honest ones do so
-    /// without the liars, which therefore cannot protect a leader by claiming not to be ready.
+    /// without the Byzantine validators, which therefore cannot protect a leader by claiming not to
+    /// be ready.
     pub fn postpone_deadline(&mut self, now: MonotonicTime) {
         self.backlog_origin = now;
     }
 
     /// The first quorum to reconnect may include validators that do not vote. The period is limited,
-    /// so that liars cannot protect a leader by reconnecting.
+    /// so that Byzantine validators cannot protect a leader by reconnecting.
     pub fn handle_peer_reachable(&mut self, now: MonotonicTime) {
         if now <= self.restarted_at + RECONNECTION_PERIOD {
             self.backlog_origin = now;

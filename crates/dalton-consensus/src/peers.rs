@@ -98,7 +98,8 @@ impl Peers {
         self.peers[index.to_usize()].round_trip = round_trip;
     }
 
-    /// Returns `true` once per epoch and connection, so that a liar cannot provoke resends.
+    /// Returns `true` once per epoch and connection, so that a Byzantine validator cannot provoke
+    /// resends.
     pub fn record_epoch_entry(&mut self, index: ValidatorIndex, epoch: Epoch) -> bool {
         std::mem::replace(&mut self.peers[index.to_usize()].entered_epoch, epoch) < epoch
     }
@@ -189,7 +190,8 @@ impl Peers {
     }
 
     /// Returns the queue delay that a reachable quorum does not exceed, with this validator's as
-    /// zero. While the honest validators form a quorum, liars cannot raise it above theirs.
+    /// zero. While the honest validators form a quorum, Byzantine validators cannot raise it above
+    /// theirs.
     pub fn find_quorum_queue_delay(&self) -> Duration {
         let validators = &self.context.validators;
         let claims =

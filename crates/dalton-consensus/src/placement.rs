@@ -2,9 +2,10 @@
 //! for; the leader of each view stays fixed.
 //!
 //! Each validator claims its round trip to a quorum, which is what its leadership adds to every
-//! block. A claim cannot be verified, since a liar can shorten the round trips that others measure.
-//! So the best claims of more than `f` stake are all preferred, which always include an honest
-//! one, and a leader that does not live up to its claim loses the preference for an hour.
+//! block. A claim cannot be verified, since a Byzantine validator can shorten the round trips that
+//! others measure. So the best claims of more than `f` stake are all preferred, which always
+//! include an honest one, and a leader that does not live up to its claim loses the preference for
+//! an hour.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use dalton_types::{MonotonicTime, ValidatorIndex, ValidatorSet};
 const CLAIM_TOLERANCE: Duration = Duration::from_millis(10);
 /// Round trips settle for this long after a view starts or a quorum returns.
 const SETTLING_TIME: Duration = Duration::from_secs(2);
-/// Bounds the view changes that liars can cause by changing their claims.
+/// Bounds the view changes that Byzantine validators can cause by changing their claims.
 const MIN_HANDOVER_INTERVAL: Duration = Duration::from_secs(30);
 /// How much later than its leader's claim implies a proposal may arrive.
 const PROPOSAL_ALLOWANCE: Duration = Duration::from_millis(75);
@@ -36,7 +37,7 @@ pub struct Placement {
 
 impl Placement {
     /// `claims` are those of the validators that can lead. A distrusted one must not count, or
-    /// liars that make the best honest leader late would be the only preferred ones.
+    /// Byzantine validators that make the best honest leader late would be the only preferred ones.
     pub fn update_witness_claim(
         &mut self,
         now: MonotonicTime,
@@ -130,7 +131,7 @@ mod tests {
     #[test]
     fn an_honest_validator_stays_preferred_whoever_is_distrusted() {
         let (context, now) = (TestChain::new(&[1; 4], 1).context, MonotonicTime(0));
-        // Validator 0 is the liar.
+        // Validator 0 is the Byzantine validator.
         let claims = [0, 1, 2, 3]
             .map(|index| (ValidatorIndex(index), Duration::from_millis(100 * u64::from(index))));
         let mut placement = Placement::default();

@@ -132,7 +132,7 @@ mod tests {
         values[period_ms].iter().copied()
     }
 
-    /// Models batches that are sealed every 150 ms, reach one queue 100 ms later, and commit
+    /// Models batches that are flushed every 150 ms, reach one queue 100 ms later, and commit
     /// 250 ms after leaving it. Nothing commits within `outage_ms`, or leaves the queue within
     /// `pause_ms`.
     fn run_model(
@@ -140,7 +140,7 @@ mod tests {
         outage_ms: Range<u64>,
         pause_ms: Range<u64>,
     ) -> Trace {
-        let (mut limiter, mut trace, mut unsealed_bytes) =
+        let (mut limiter, mut trace, mut unflushed_bytes) =
             (RateLimiter::default(), Trace::default(), 0);
         limiter.set_context(&TestChain::new(&[1; 4], 1).context);
         // The arrival time, size and unprocessed size, and the commit time and size, of each batch.
@@ -150,12 +150,12 @@ mod tests {
             let offered_bytes = CAPACITY_BYTES_PER_MS * get_load_percent(now_ms) / 100;
             let admitted_bytes = offered_bytes.min(limiter.get_allowance_bytes().unwrap_or(!0));
             limiter.record_admission(admitted_bytes);
-            unsealed_bytes += admitted_bytes;
+            unflushed_bytes += admitted_bytes;
             if now_ms % 150 == 0 {
                 queue.push_back((
                     now_ms + 100,
-                    unsealed_bytes,
-                    std::mem::take(&mut unsealed_bytes),
+                    unflushed_bytes,
+                    std::mem::take(&mut unflushed_bytes),
                 ));
             }
             let mut processed_bytes = 0;

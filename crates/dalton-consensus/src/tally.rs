@@ -10,7 +10,8 @@ use dalton_types::{
     ChainContext, Height, Phase, QuorumCertificate, Stake, ValidatorMask, View, Vote,
 };
 
-/// Only each validator's most recent votes count, which bounds the memory that a liar can use.
+/// Only each validator's most recent votes count, which bounds the memory that a Byzantine
+/// validator can use.
 const MAX_VOTES_PER_VALIDATOR: usize = 256;
 
 type Slot = (Height, View, Phase);

@@ -28,7 +28,7 @@ struct CollectedVote {
     index: usize,
     set_bytes: usize,
     /// The listed batches that were unknown on arrival, beyond one per validator.
-    junk_count: usize,
+    unknown_batch_count: usize,
 }
 
 impl CollectedVote {
@@ -54,9 +54,9 @@ pub struct Preferences {
     /// A vote that lists one of these is selected only if the quorum needs it.
     pub avoided_batches: Vec<BatchId>,
     /// There is no selection if the quorum for a later close than this needs a vote with junk.
-    pub max_junk_close_ms: Timestamp,
+    pub max_unknown_batch_close_ms: Timestamp,
     /// Nor if it needs a vote with more junk than this.
-    pub max_junk_count: Option<usize>,
+    pub max_unknown_batch_count: Option<usize>,
 }
 
 #[derive(Debug)]
@@ -92,10 +92,11 @@ impl TimeVoteCollector {
         let set_bytes = get_encoded_size(set);
         for (index, vote) in set.votes.iter().enumerate() {
             let unknown_count = unknown.iter().filter(|&&index| vote.lists_index(index)).count();
-            let junk_count = unknown_count.saturating_sub(self.context.validators.get_count());
+            let unknown_batch_count =
+                unknown_count.saturating_sub(self.context.validators.get_count());
             votes.insert(
                 vote.reading.close_ms,
-                CollectedVote { set: Arc::clone(set), index, set_bytes, junk_count },
+                CollectedVote { set: Arc::clone(set), index, set_bytes, unknown_batch_count },
             );
         }
         // Any one vote keeps its whole set in memory.
@@ -120,11 +121,12 @@ impl TimeVoteCollector {
         &self,
         parent_time_ms: Timestamp,
         excluded_batches: &[BatchId],
-        max_junk_count: usize,
+        max_unknown_batch_count: usize,
     ) -> Option<Timestamp> {
         let eligible = self.iter_eligible(parent_time_ms, excluded_batches);
-        let closes =
-            eligible.filter(|collected| collected.junk_count <= max_junk_count).map(|collected| {
+        let closes = eligible
+            .filter(|collected| collected.unknown_batch_count <= max_unknown_batch_count)
+            .map(|collected| {
                 let reading = collected.get_vote().reading;
                 (reading.validator, reading.close_ms)
             });
@@ -145,15 +147,23 @@ impl TimeVoteCollector {
         now_ms: Timestamp,
         preferences: &Preferences,
     ) -> Option<TimeVoteSet> {
-        let Preferences { excluded_batches, avoided_batches, max_junk_close_ms, max_junk_count } =
-            preferences;
+        let Preferences {
+            excluded_batches,
+            avoided_batches,
+            max_unknown_batch_close_ms,
+            max_unknown_batch_count,
+        } = preferences;
         loop {
-            let find_close = |max_junk_count, max_close_ms| {
-                self.find_quorum_close(parent_time_ms, excluded_batches, max_junk_count)
+            let find_close = |max_unknown_batch_count, max_close_ms| {
+                self.find_quorum_close(parent_time_ms, excluded_batches, max_unknown_batch_count)
                     .filter(|&close_ms| close_ms <= max_close_ms)
             };
-            let close_ms = find_close(0, now_ms)
-                .or_else(|| find_close(max_junk_count.unwrap_or(usize::MAX), *max_junk_close_ms))?;
+            let close_ms = find_close(0, now_ms).or_else(|| {
+                find_close(
+                    max_unknown_batch_count.unwrap_or(usize::MAX),
+                    *max_unknown_batch_close_ms,
+                )
+            })?;
             let mut selected: Vec<_> = self
                 .iter_eligible(parent_time_ms, excluded_batches)
                 .filter(|collected| collected.get_vote().reading.close_ms <= close_ms)
@@ -188,7 +198,7 @@ impl TimeVoteCollector {
             let avoided_count =
                 avoided_batches.iter().filter(|id| collected.lists_batch(id)).count();
             // Junk goes first, so that a quorum without junk stays intact.
-            let cost = ((collected.junk_count as u128) << 32) + avoided_count as u128;
+            let cost = ((collected.unknown_batch_count as u128) << 32) + avoided_count as u128;
             let stake = validators.get_stake(get_voter(collected)).0;
             costly.extend(
                 (cost > 0).then(|| ((cost << 64) / u128::from(stake.max(1)), get_voter(collected))),
@@ -240,7 +250,7 @@ mod tests {
         let list_batches = |owner| {
             (0..batch_count as u32).map(move |size_bytes| BatchId {
                 owner: ValidatorIndex(owner),
-                seal_ms: Timestamp(voter.into()),
+                flush_ms: Timestamp(voter.into()),
                 size_bytes,
                 digest: Digest::ZERO,
             })
@@ -258,7 +268,7 @@ mod tests {
     fn select_votes(
         chain: &TestChain,
         votes: &[TimeVote],
-        max_junk_close_ms: Timestamp,
+        max_unknown_batch_close_ms: Timestamp,
     ) -> Option<TimeVoteSet> {
         let mut collector = TimeVoteCollector::new(Arc::clone(&chain.context));
         for vote in votes {
@@ -268,7 +278,7 @@ mod tests {
                 |_| false,
             );
         }
-        let preferences = Preferences { max_junk_close_ms, ..Preferences::default() };
+        let preferences = Preferences { max_unknown_batch_close_ms, ..Preferences::default() };
         collector.select_votes(Timestamp(0), CLOSE_MS, &preferences)
     }
 
@@ -304,22 +314,25 @@ mod tests {
             let set = Arc::new(TimeVoteSet::pack([&sign_vote(&chain, voter, 0..1, batch_count)]));
             collector.insert_votes(ValidatorIndex(voter), &set, |_| false);
         }
-        for (max_junk_count, has_quorum) in [(Some(10), false), (Some(11), true)] {
-            let preferences =
-                Preferences { max_junk_close_ms: CLOSE_MS, max_junk_count, ..Default::default() };
+        for (max_unknown_batch_count, has_quorum) in [(Some(10), false), (Some(11), true)] {
+            let preferences = Preferences {
+                max_unknown_batch_close_ms: CLOSE_MS,
+                max_unknown_batch_count,
+                ..Default::default()
+            };
             let selected = collector.select_votes(Timestamp(0), CLOSE_MS, &preferences);
             assert_eq!(selected.is_some(), has_quorum);
         }
     }
 
     #[test]
-    fn proposal_fits_a_frame_when_liars_fill_their_own_and_the_honest_votes() {
+    fn proposal_fits_a_frame_when_byzantine_validators_fill_their_own_and_the_honest_votes() {
         for count in [64, 128] {
             let chain = TestChain::new(&vec![1; count.into()], 1);
-            let (liar_count, limit) = ((count - 1) / 3, get_listing_limit(&chain.context));
-            let sign = |voter| match voter < liar_count {
+            let (byzantine_count, limit) = ((count - 1) / 3, get_listing_limit(&chain.context));
+            let sign = |voter| match voter < byzantine_count {
                 true => sign_vote(&chain, voter, 0..count, MAX_LISTED_BATCHES_PER_OWNER),
-                false => sign_vote(&chain, voter, 0..liar_count, limit),
+                false => sign_vote(&chain, voter, 0..byzantine_count, limit),
             };
             let votes: Vec<_> = (0..count).map(sign).collect();
             let selected = select_votes(&chain, &votes, CLOSE_MS).unwrap();

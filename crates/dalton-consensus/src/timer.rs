@@ -6,7 +6,7 @@ use dalton_types::MonotonicTime;
 pub enum Timer {
     /// Periodic checks of silence, commit deadlines and fetch timeouts.
     Tick,
-    Seal,
+    Flush,
     /// A group of batches has waited long enough for more.
     Verify,
     Propose,
@@ -18,7 +18,7 @@ pub enum Timer {
 
 impl Timer {
     pub const ALL: [Self; 6] =
-        [Self::Tick, Self::Seal, Self::Verify, Self::Propose, Self::Execute, Self::Prepare];
+        [Self::Tick, Self::Flush, Self::Verify, Self::Propose, Self::Execute, Self::Prepare];
 }
 
 #[derive(Debug, Default)]

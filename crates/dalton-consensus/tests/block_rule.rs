@@ -1,4 +1,5 @@
-//! The block rule against a leader and liars who choose every field after seeing the honest votes.
+//! The block rule against a leader and Byzantine validators who choose every field after seeing the
+//! honest votes.
 
 use dalton_consensus::block_rule::{Derivation, are_all_eligible};
 use dalton_types::testing::TestChain;
@@ -12,10 +13,10 @@ const PARENT_MS: u64 = 150_000;
 const CLOSE_MS: u64 = PARENT_MS + 150;
 const BATCH_COUNT: usize = 6;
 
-fn create_batch_id(owner: u16, seal_ms: u64, size_bytes: u32) -> BatchId {
+fn create_batch_id(owner: u16, flush_ms: u64, size_bytes: u32) -> BatchId {
     BatchId {
         owner: ValidatorIndex(owner),
-        seal_ms: Timestamp(seal_ms),
+        flush_ms: Timestamp(flush_ms),
         size_bytes,
         digest: Digest::ZERO,
     }
@@ -62,11 +63,11 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
 
     #[test]
-    fn liars_cannot_leave_the_honest_range_backdate_or_omit(
+    fn byzantine_validators_cannot_leave_the_honest_range_backdate_or_omit(
         voters in prop::collection::vec(generate_voter(), 1..12),
-        lying_close_ms in prop::sample::select(vec![PARENT_MS + 1, CLOSE_MS, CLOSE_MS + 2000]),
-        lying_lead_ms in prop::sample::select(vec![0, 30, 2000, u64::MAX]),
-        do_liars_list: bool,
+        byzantine_close_ms in prop::sample::select(vec![PARENT_MS + 1, CLOSE_MS, CLOSE_MS + 2000]),
+        byzantine_lead_ms in prop::sample::select(vec![0, 30, 2000, u64::MAX]),
+        do_byzantine_validators_list: bool,
     ) {
         let chain = TestChain::new(&voters.iter().map(|voter| voter.stake).collect::<Vec<_>>(), 1);
         let validators = &chain.context.validators;
@@ -78,8 +79,8 @@ proptest! {
             }
             stake += voter.stake;
             if stake <= validators.get_max_faulty_stake().0 {
-                let listed = if do_liars_list { ids.clone() } else { Vec::new() };
-                votes.push(create_vote(index, lying_close_ms, lying_close_ms.saturating_add(lying_lead_ms), listed));
+                let listed = if do_byzantine_validators_list { ids.clone() } else { Vec::new() };
+                votes.push(create_vote(index, byzantine_close_ms, byzantine_close_ms.saturating_add(byzantine_lead_ms), listed));
             } else {
                 let close_ms = CLOSE_MS + 150 * voter.missed_close_count;
                 let held = (0..BATCH_COUNT).filter(|&batch| voter.arrivals_ms[batch] < close_ms);

@@ -83,7 +83,7 @@ fn execute_block(
     let members: Vec<_> = context.validators.iter_entries().map(|(index, _)| index).collect();
     let id = BatchId {
         owner: members[usize::from(distance_ms) % members.len()],
-        seal_ms: parent_time_ms,
+        flush_ms: parent_time_ms,
         size_bytes: payload.len() as u32,
         digest: Digest::hash_bulk(&payload),
     };

@@ -21,9 +21,9 @@ pub static CHAIN: LazyLock<TestChain> = LazyLock::new(|| {
 
 /// Three blocks, of which the first holds one transaction per operation.
 pub static BLOCKS: LazyLock<Vec<Arc<CommittedBlock>>> = LazyLock::new(|| {
-    let batch = CHAIN.seal_batch(1, GENESIS_TIME_MS, &create_transactions());
+    let batch = CHAIN.create_batch(1, GENESIS_TIME_MS, &create_transactions());
     let first = CHAIN.commit_block(&CHAIN.context.genesis_header, vec![batch]);
-    let batch = CHAIN.seal_batch(2, first.record.header.time_ms, &create_transactions()[..2]);
+    let batch = CHAIN.create_batch(2, first.record.header.time_ms, &create_transactions()[..2]);
     let second = CHAIN.commit_block(&first.record.header, vec![batch]);
     let third = CHAIN.commit_block(&second.record.header, Vec::new());
     [first, second, third].map(Arc::new).into()

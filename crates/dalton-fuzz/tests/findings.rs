@@ -75,7 +75,7 @@ fn the_answer_to_a_batch_request_is_bounded() {
     let payload = bytes::Bytes::from(vec![0; 1 << 20]);
     let id = BatchId {
         owner: ValidatorIndex(BYZANTINE as u16),
-        seal_ms: cluster.get_status(0).cluster_time_ms,
+        flush_ms: cluster.get_status(0).cluster_time_ms,
         size_bytes: payload.len() as u32,
         digest: Digest::hash_bulk(&payload),
     };

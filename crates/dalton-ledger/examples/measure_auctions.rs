@@ -55,7 +55,7 @@ impl Runner {
         let time_ms = self.ledger.get_time_ms().add_ms(interval_ms);
         let id = BatchId {
             owner: ValidatorIndex(0),
-            seal_ms: time_ms,
+            flush_ms: time_ms,
             size_bytes: 0,
             digest: Digest::ZERO,
         };

@@ -86,8 +86,8 @@ impl Workload {
 }
 
 fn wrap_transactions(transactions: Arc<[Transaction]>) -> CheckedBatch {
-    let (owner, seal_ms) = (ValidatorIndex(0), Timestamp(0));
-    let id = BatchId { owner, seal_ms, size_bytes: 0, digest: Digest::ZERO };
+    let (owner, flush_ms) = (ValidatorIndex(0), Timestamp(0));
+    let id = BatchId { owner, flush_ms, size_bytes: 0, digest: Digest::ZERO };
     CheckedBatch { id, transactions: Some(transactions) }
 }
 

@@ -15,7 +15,8 @@ use crate::epochs::iter_removals;
 
 /// With this many keys in use, the newest is reshared in place of a new one.
 pub const MAX_SEALING_KEYS: usize = 8;
-/// A `Rejoin` restarts only rounds older than this, or liars could keep any from completing.
+/// A `Rejoin` restarts only rounds older than this, or Byzantine validators could keep any from
+/// completing.
 pub const ROUND_RESTART_AGE_MS: u64 = 60_000;
 
 pub(crate) struct SealingExecution {

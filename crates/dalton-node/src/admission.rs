@@ -36,7 +36,7 @@ pub type ConnectionId = u64;
 
 /// Identifies a submission.
 #[derive(Clone, Copy)]
-pub struct Ticket {
+pub struct SubmissionContext {
     pub connection_id: ConnectionId,
     pub request_id: RequestId,
     pub transaction_id: TransactionId,
@@ -44,7 +44,7 @@ pub struct Ticket {
 }
 
 pub struct Submission {
-    pub ticket: Ticket,
+    pub submission_context: SubmissionContext,
     pub transaction: Transaction,
     _queue_space: OwnedSemaphorePermit,
     /// Present if the submission is verified ahead of others.
@@ -93,11 +93,11 @@ impl Allowance {
     }
 }
 
-/// When the validator next seals a batch. The protocol thread publishes it.
+/// When the validator next flushes a batch. The protocol thread publishes it.
 #[derive(Clone, Default)]
-pub struct SealDeadline(Arc<Mutex<Option<Instant>>>);
+pub struct FlushDeadline(Arc<Mutex<Option<Instant>>>);
 
-impl SealDeadline {
+impl FlushDeadline {
     pub fn publish_deadline(&self, deadline: Option<Instant>) {
         *self.0.lock() = deadline;
     }
@@ -110,8 +110,8 @@ impl SealDeadline {
 }
 
 /// Whether the validator adds a submission to a batch, or why not.
-pub enum Verdict {
-    /// Reported only for a ticket with `is_acknowledged`.
+pub enum AdmissionResult {
+    /// Reported only for a submission context with `is_acknowledged`.
     Accepted,
     Refused(Refusal),
     AlreadyCommitted {
@@ -123,7 +123,7 @@ pub enum Verdict {
 }
 
 /// Carries at most one item per queued submission.
-pub type VerdictSender = mpsc::UnboundedSender<(Ticket, Verdict)>;
+pub type AdmissionResultSender = mpsc::UnboundedSender<(SubmissionContext, AdmissionResult)>;
 
 #[derive(Default)]
 struct Queue {
@@ -151,7 +151,7 @@ impl Queue {
     fn take_group(
         &mut self,
         group: &mut VecDeque<Submission>,
-        seal_deadline: &SealDeadline,
+        flush_deadline: &FlushDeadline,
         now: Instant,
     ) -> Poll<()> {
         self.paused_until.take_if(|paused_until| *paused_until <= now);
@@ -162,7 +162,7 @@ impl Queue {
             MAX_GROUP_SIZE - move_items(&mut self.priority_submissions, group, MAX_GROUP_SIZE);
         let taken = self.submissions.drain(..free_count.min(self.submissions.len()));
         group.extend(taken.map(|(_, submission)| submission));
-        self.paused_until = self.is_empty().then(|| now + seal_deadline.get_group_interval(now));
+        self.paused_until = self.is_empty().then(|| now + flush_deadline.get_group_interval(now));
         Poll::Ready(())
     }
 
@@ -190,9 +190,9 @@ impl Admission {
         threads: &mut ThreadGroup,
         context: Arc<ChainContext>,
         inbox: Inbox,
-        verdicts: VerdictSender,
+        admission_results: AdmissionResultSender,
         allowance: Allowance,
-        seal_deadline: SealDeadline,
+        flush_deadline: FlushDeadline,
     ) -> Result<Self, NodeError> {
         let mailbox = threads.create_mailbox::<Queue>();
         let admission = Self {
@@ -203,10 +203,12 @@ impl Admission {
         threads.spawn_thread("admission", ThreadPriority::Low, move || {
             let mut group = VecDeque::new();
             while mailbox
-                .wait_for_work(|queue| queue.take_group(&mut group, &seal_deadline, Instant::now()))
+                .wait_for_work(|queue| {
+                    queue.take_group(&mut group, &flush_deadline, Instant::now())
+                })
                 .is_some()
             {
-                refuse_invalid_signatures(&context, &mut group, &verdicts);
+                refuse_invalid_signatures(&context, &mut group, &admission_results);
                 inbox.push_submissions(group.drain(..));
             }
             Ok(())
@@ -217,7 +219,7 @@ impl Admission {
     /// Reserves space in the queue.
     pub fn create_submission(
         &self,
-        ticket: Ticket,
+        submission_context: SubmissionContext,
         transaction: Transaction,
         priority: Option<OwnedSemaphorePermit>,
     ) -> Result<Submission, Refusal> {
@@ -232,7 +234,7 @@ impl Admission {
         }
         let permit = self.free_bytes.clone().try_acquire_many_owned(size_bytes as u32);
         let permit = permit.map_err(|_| Refusal::Overloaded)?;
-        Ok(Submission { ticket, transaction, _queue_space: permit, priority })
+        Ok(Submission { submission_context, transaction, _queue_space: permit, priority })
     }
 
     /// The format of `submissions` must have been checked.
@@ -247,14 +249,17 @@ impl Admission {
 fn refuse_invalid_signatures(
     context: &ChainContext,
     group: &mut VecDeque<Submission>,
-    verdicts: &VerdictSender,
+    admission_results: &AdmissionResultSender,
 ) {
     let checks = group.iter().map(|submission| submission.transaction.get_signature_check());
     if !context.scheme.verify_all(&checks.collect::<Vec<_>>()) {
         group.retain(|submission| {
             let refusal = submission.transaction.verify(context).err();
             refusal
-                .map(|refusal| verdicts.send((submission.ticket, Verdict::Refused(refusal))))
+                .map(|refusal| {
+                    admission_results
+                        .send((submission.submission_context, AdmissionResult::Refused(refusal)))
+                })
                 .is_none()
         });
     }
@@ -265,13 +270,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn groups_are_few_and_the_last_starts_just_before_the_seal() {
-        let (seal_deadline, start) = (SealDeadline::default(), Instant::now());
-        assert_eq!(seal_deadline.get_group_interval(start), MIN_GROUP_INTERVAL);
+    fn groups_are_few_and_the_last_starts_just_before_the_flush() {
+        let (flush_deadline, start) = (FlushDeadline::default(), Instant::now());
+        assert_eq!(flush_deadline.get_group_interval(start), MIN_GROUP_INTERVAL);
         let deadline = start + Duration::from_millis(150);
-        seal_deadline.publish_deadline(Some(deadline));
+        flush_deadline.publish_deadline(Some(deadline));
         let group_times: Vec<_> = std::iter::successors(Some(start), |&at| {
-            Some(at + seal_deadline.get_group_interval(at))
+            Some(at + flush_deadline.get_group_interval(at))
         })
         .take_while(|&at| at < deadline)
         .collect();

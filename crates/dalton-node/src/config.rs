@@ -57,8 +57,8 @@ pub struct NodeConfig {
     pub endpoints: Vec<Endpoint>,
     /// `false` accepts a batch that more than `f` stake has verified, which saves a fifth of the
     /// CPU time at 40,000 tx/s. That is not the default because the attestations add 20 to 40 ms of
-    /// latency, and more than `f` lying stake could forge a transaction. Use it where validators
-    /// share too few cores. See `journal/signature-verification.md`.
+    /// latency, and more than `f` Byzantine stake could forge a transaction. Use it where
+    /// validators share too few cores. See `journal/signature-verification.md`.
     #[serde(default = "get_default_verify_all_signatures")]
     pub verify_all_signatures: bool,
     /// The validator indexes of each region. They only label the HTTP API and the web page.

@@ -9,7 +9,7 @@ use dalton_types::{ClockReading, Height, Refusal, Transaction, ValidatorStatus};
 use dalton_validator::{Action, DictionaryCodec, Event, StateMachine};
 
 use crate::account_limits::AccountLimits;
-use crate::admission::{Allowance, SealDeadline, Verdict, VerdictSender};
+use crate::admission::{AdmissionResult, AdmissionResultSender, Allowance, FlushDeadline};
 use crate::catch_up::{CatchUpRequest, CatchUpServer};
 use crate::clock::CloseTimer;
 use crate::health::HealthMonitor;
@@ -38,10 +38,10 @@ pub struct Driver {
     pub sealing: SealingWorkers,
     pub opening: OpeningWorkers,
     pub recent_blocks: RecentBlocks,
-    pub verdicts: VerdictSender,
+    pub admission_results: AdmissionResultSender,
     pub account_limits: AccountLimits,
     pub allowance: Allowance,
-    pub seal_deadline: SealDeadline,
+    pub flush_deadline: FlushDeadline,
     pub health: HealthMonitor,
     pub metrics: CommitMetrics,
     pub pruning: Pruning,
@@ -85,8 +85,8 @@ impl Driver {
             self.serve_clients(&mut round)?;
             let validator = self.machine.get_validator();
             self.allowance.publish_bytes(validator.get_admission_allowance_bytes());
-            let deadline = validator.find_seal_deadline();
-            self.seal_deadline
+            let deadline = validator.find_flush_deadline();
+            self.flush_deadline
                 .publish_deadline(deadline.map(|at| self.clock.convert_to_instant(at)));
         }
         Ok(())
@@ -146,10 +146,13 @@ impl Driver {
         }
         let now = self.clock.read_clocks();
         for submission in round.submissions.drain(..) {
-            let verdict = self.admit_transaction(now, submission.transaction);
-            if submission.ticket.is_acknowledged || !matches!(verdict, Verdict::Accepted) {
+            let admission_result = self.admit_transaction(now, submission.transaction);
+            if submission.submission_context.is_acknowledged
+                || !matches!(admission_result, AdmissionResult::Accepted)
+            {
                 // The receiver is gone only while the node stops.
-                let _ = self.verdicts.send((submission.ticket, verdict));
+                let _ =
+                    self.admission_results.send((submission.submission_context, admission_result));
             }
             self.execute_actions()?;
         }
@@ -159,15 +162,19 @@ impl Driver {
         Ok(())
     }
 
-    fn admit_transaction(&mut self, now: ClockReading, transaction: Transaction) -> Verdict {
+    fn admit_transaction(
+        &mut self,
+        now: ClockReading,
+        transaction: Transaction,
+    ) -> AdmissionResult {
         let ledger = self.machine.get_validator().get_ledger();
         let (id, time_ms) = (transaction.get_id(), ledger.get_time_ms());
         if let Some((height, index)) = ledger.find_position(&id) {
-            Verdict::AlreadyCommitted { height, index }
+            AdmissionResult::AlreadyCommitted { height, index }
         } else if id.is_expired_at(time_ms) {
-            Verdict::PastExpiry(Refusal::Expired { time_ms })
+            AdmissionResult::PastExpiry(Refusal::Expired { time_ms })
         } else if self.health.is_disk_full {
-            Verdict::Refused(Refusal::Unavailable)
+            AdmissionResult::Refused(Refusal::Unavailable)
         } else {
             let is_held = self.machine.get_validator().holds_transaction(&id);
             let sender = transaction.get_body().sender;
@@ -176,7 +183,7 @@ impl Driver {
                 true => submit(),
                 false => self.account_limits.admit_within_limit(now.monotonic, sender, submit),
             };
-            result.map_or_else(Verdict::Refused, |()| Verdict::Accepted)
+            result.map_or_else(AdmissionResult::Refused, |()| AdmissionResult::Accepted)
         }
     }
 

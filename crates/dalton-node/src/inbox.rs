@@ -205,7 +205,7 @@ mod tests {
     fn batches_stay_ahead_of_a_later_event() {
         let (chain, threads) = (TestChain::new(&[1], 1), ThreadGroup::default());
         let inbox = Inbox::new(&threads);
-        let batch = PeerMessage::from_fetched_batch(chain.seal_batch(0, Timestamp(0), &[]));
+        let batch = PeerMessage::from_fetched_batch(chain.create_batch(0, Timestamp(0), &[]));
         (0..100).for_each(|number| push_message(&inbox, HONEST, number, batch.clone()));
         inbox.push_event(Event::Timer, None);
         assert_eq!(take_numbers(&inbox), (0..100).map(Some).chain([None]).collect::<Vec<_>>());

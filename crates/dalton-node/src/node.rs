@@ -12,7 +12,7 @@ use dalton_types::{Genesis, Nonce, PrivateKey, Signer};
 use dalton_validator::{Event, HANDOVER_TIMEOUT, Identity, StateMachine, Validator};
 
 use crate::account_limits::AccountLimits;
-use crate::admission::{Admission, Allowance, SealDeadline};
+use crate::admission::{Admission, Allowance, FlushDeadline};
 use crate::catch_up::CatchUpServer;
 use crate::clock::CloseTimer;
 use crate::driver::Driver;
@@ -193,8 +193,8 @@ impl Node {
         sync_inbox.start_thread(&mut threads, clock.clone(), height, host)?;
 
         let recent_blocks = RecentBlocks::new(height);
-        let (verdicts, verdict_receiver) = tokio::sync::mpsc::unbounded_channel();
-        let (allowance, seal_deadline) = (Allowance::default(), SealDeadline::default());
+        let (admission_results, admission_result_receiver) = tokio::sync::mpsc::unbounded_channel();
+        let (allowance, flush_deadline) = (Allowance::default(), FlushDeadline::default());
         let backend = Backend {
             identity: identity.clone(),
             configurations: membership.configurations.clone(),
@@ -204,9 +204,9 @@ impl Node {
                 &mut threads,
                 context.clone(),
                 inbox.clone(),
-                verdicts.clone(),
+                admission_results.clone(),
                 allowance.clone(),
-                seal_deadline.clone(),
+                flush_deadline.clone(),
             )?,
             inbox: inbox.clone(),
             recent_blocks: recent_blocks.clone(),
@@ -227,7 +227,13 @@ impl Node {
             config.http_listen_address,
             gateway_config,
         )?;
-        start_server(&mut threads, client_listener, gateway_streams, backend, verdict_receiver)?;
+        start_server(
+            &mut threads,
+            client_listener,
+            gateway_streams,
+            backend,
+            admission_result_receiver,
+        )?;
 
         let metrics = CommitMetrics::default();
         let monitored = MonitoredValidator {
@@ -262,9 +268,9 @@ impl Node {
             inbox: inbox.clone(),
             metrics,
             recent_blocks,
-            verdicts,
+            admission_results,
             allowance,
-            seal_deadline,
+            flush_deadline,
             storage,
             sync_inbox,
         };

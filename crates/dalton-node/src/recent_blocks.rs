@@ -106,7 +106,7 @@ mod tests {
         let mut header = chain.context.genesis_header.clone();
         for _ in 0..=WHOLE_BLOCK_COUNT + MAX_PRUNED_BLOCK_COUNT {
             let transfer = chain.sign_transfer(0, header.time_ms.add_ms(10_000));
-            let batch = dalton_types::Batch::seal(ValidatorIndex(0), header.time_ms, &[transfer]);
+            let batch = dalton_types::Batch::new(ValidatorIndex(0), header.time_ms, &[transfer]);
             let block = chain.commit_block(&header, vec![Arc::new(batch)]);
             header = block.record.header.clone();
             recent.publish_block(Arc::new(block));

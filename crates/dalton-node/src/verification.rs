@@ -72,8 +72,8 @@ mod tests {
         let (parameters, inbox) = (&chain.context.parameters, Inbox::new(&threads));
         let verification =
             Verification::start(&mut threads, Some(0), &chain.context, &inbox).unwrap();
-        let batches = [0, 1].map(|seal_ms| {
-            chain.seal_batch(0, Timestamp(seal_ms), &[]).decode(chain.context.chain_id)
+        let batches = [0, 1].map(|flush_ms| {
+            chain.create_batch(0, Timestamp(flush_ms), &[]).decode(chain.context.chain_id)
         });
         for batch in &batches {
             verification.queue_group(vec![batch.clone()]);

@@ -43,7 +43,7 @@ struct Arguments {
 /// Returns blocks of realistic sizes, whose content is not valid.
 fn create_blocks(chain: &TestChain, block_count: u64) -> Vec<Arc<CommittedBlock>> {
     let genesis = &chain.context.genesis_header;
-    let batches = (0..VALIDATOR_COUNT).map(|owner| chain.seal_batch(owner, genesis.time_ms, &[]));
+    let batches = (0..VALIDATOR_COUNT).map(|owner| chain.create_batch(owner, genesis.time_ms, &[]));
     let mut template = chain.commit_block(genesis, batches.collect());
     for batch in &mut template.batches {
         Arc::make_mut(batch).payload = (0..BATCH_BYTES).map(|_| rand::random::<u8>()).collect();
@@ -53,7 +53,7 @@ fn create_blocks(chain: &TestChain, block_count: u64) -> Vec<Arc<CommittedBlock>
         let time_ms = genesis.time_ms.add_ms(height * BLOCK_INTERVAL.as_millis() as u64);
         (block.record.header.height, block.record.header.time_ms) = (Height(height), time_ms);
         for (batch, listed) in block.batches.iter_mut().zip(&mut block.record.batches) {
-            listed.id = BatchId { seal_ms: time_ms, ..listed.id };
+            listed.id = BatchId { flush_ms: time_ms, ..listed.id };
             *batch = Arc::new(Batch { id: listed.id, ..Batch::clone(batch) });
         }
         for index in 0..TRANSACTIONS_PER_BLOCK {

@@ -24,7 +24,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT_DOUBLINGS: u32 = 4;
 /// A download without a valid chunk for this many timeouts is abandoned: peers delete snapshots.
 const STALL_TIMEOUT_COUNT: u32 = 4;
-/// A peer gets one request until it has answered, so a liar delays one chunk.
+/// A peer gets one request until it has answered, so a Byzantine validator delays one chunk.
 const MAX_CHUNKS_PER_PEER: usize = 4;
 const MAX_CHUNKS_IN_FLIGHT: usize = 64;
 

@@ -13,7 +13,7 @@ use dalton_types::*;
 const LAST_HEIGHT: Height = Height(200);
 const SNAPSHOT_HEIGHT: Height = Height(64);
 const CHUNK_COUNT: usize = 40;
-const LIAR: usize = 1;
+const BYZANTINE_VALIDATOR: usize = 1;
 const STEP: Duration = Duration::from_millis(5);
 
 static CHAIN: LazyLock<TestChain> = LazyLock::new(|| {
@@ -29,7 +29,7 @@ static BLOCKS: LazyLock<Vec<Arc<CommittedBlock>>> = LazyLock::new(|| {
     let create_block = |height| {
         let transfer = CHAIN.sign_transfer(1, parent.time_ms.add_ms(1000));
         let mut block =
-            CHAIN.commit_block(&parent, vec![CHAIN.seal_batch(0, parent.time_ms, &[transfer])]);
+            CHAIN.commit_block(&parent, vec![CHAIN.create_batch(0, parent.time_ms, &[transfer])]);
         if height == LAST_HEIGHT.0 {
             let digests: Vec<_> = CHUNKS.iter().map(|chunk| Digest::hash_bulk(chunk)).collect();
             let digest = SnapshotId::compute_digest(&digests);
@@ -144,7 +144,8 @@ impl Cluster {
         Self { now: MonotonicTime(1 << 40), nodes, log: Vec::new() }
     }
 
-    /// Runs for `duration`. `tamper` changes the liar's messages, or drops them by returning `false`.
+    /// Runs for `duration`. `tamper` changes the Byzantine validator's messages, or drops them by
+    /// returning `false`.
     fn run_for(&mut self, duration: Duration, tamper: impl Fn(&mut SyncMessage) -> bool) {
         for step in 0..duration.as_millis() / STEP.as_millis() {
             self.now = self.now + STEP;
@@ -165,7 +166,7 @@ impl Cluster {
                 synchronizer.make_progress(self.now, host);
                 for (recipient, mut message) in std::mem::take(&mut host.outbox) {
                     self.log.push((index, message.clone()));
-                    if index != LIAR || tamper(&mut message) {
+                    if index != BYZANTINE_VALIDATOR || tamper(&mut message) {
                         let (synchronizer, host) = &mut self.nodes[recipient.to_usize()];
                         synchronizer.handle_message(
                             self.now,
@@ -216,7 +217,10 @@ fn a_corrupt_or_withheld_chunk_costs_one_chunk() {
             _ => true,
         });
         let honest_count = cluster.count_chunks_from(2) + cluster.count_chunks_from(3);
-        assert_eq!((cluster.count_chunks_from(LIAR), honest_count), (1, CHUNK_COUNT));
+        assert_eq!(
+            (cluster.count_chunks_from(BYZANTINE_VALIDATOR), honest_count),
+            (1, CHUNK_COUNT)
+        );
     }
 }
 

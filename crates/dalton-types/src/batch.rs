@@ -1,4 +1,4 @@
-//! Batches: the transactions that one validator sealed at one time.
+//! Batches: the transactions that one validator flushed at one time.
 
 use std::sync::Arc;
 
@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ChainContext, ChainId, Digest, Parameters, Timestamp, Transaction, ValidatorIndex};
 
-/// The furthest that a batch's seal time may lie after the time of its block.
-pub const MAX_SEAL_LEAD_MS: u64 = 1000;
+/// The furthest that a batch's flush time may lie after the time of its block.
+pub const MAX_FLUSH_LEAD_MS: u64 = 1000;
 
-/// Ids sort by owner, then in seal order.
+/// Ids sort by owner, then in flush order.
 #[derive(
     Clone,
     Copy,
@@ -29,7 +29,8 @@ pub const MAX_SEAL_LEAD_MS: u64 = 1000;
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct BatchId {
     pub owner: ValidatorIndex,
-    pub seal_ms: Timestamp,
+    #[serde(rename = "seal_ms")]
+    pub flush_ms: Timestamp,
     pub size_bytes: u32,
     /// The BLAKE3 hash of the payload.
     pub digest: Digest,
@@ -38,7 +39,7 @@ pub struct BatchId {
 impl BatchId {
     /// Returns whether no block at or after `block_time_ms` can hold the batch.
     pub fn is_expired_at(&self, block_time_ms: Timestamp, parameters: &Parameters) -> bool {
-        self.seal_ms.add_ms(parameters.get_batch_lifetime_ms()) <= block_time_ms
+        self.flush_ms.add_ms(parameters.get_batch_lifetime_ms()) <= block_time_ms
     }
 }
 
@@ -53,14 +54,14 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub fn seal(owner: ValidatorIndex, seal_ms: Timestamp, transactions: &[Transaction]) -> Self {
+    pub fn new(owner: ValidatorIndex, flush_ms: Timestamp, transactions: &[Transaction]) -> Self {
         let size_bytes: usize = transactions.iter().map(Transaction::get_size_bytes).sum();
         let mut payload = Vec::with_capacity(size_bytes);
         for transaction in transactions {
             BorshSerialize::serialize(transaction, &mut payload).expect("a Vec accepts all writes");
         }
         let size_bytes = u32::try_from(size_bytes).expect("a batch is smaller than 4 GiB");
-        let id = BatchId { owner, seal_ms, size_bytes, digest: Digest::hash_bulk(&payload) };
+        let id = BatchId { owner, flush_ms, size_bytes, digest: Digest::hash_bulk(&payload) };
         Self { id, payload: payload.into() }
     }
 

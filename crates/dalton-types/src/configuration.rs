@@ -21,7 +21,7 @@ const MAX_CHANGEABLE_INTERVAL_MS: u64 = 500;
 pub struct Parameters {
     /// The distance between regular closes.
     pub block_interval_ms: u64,
-    /// The transaction bytes that one validator may seal per block interval.
+    /// The transaction bytes that one validator may flush per block interval.
     pub batch_quota_bytes: u32,
     /// The distance between state snapshots.
     pub snapshot_interval_blocks: u64,
@@ -38,14 +38,14 @@ impl Parameters {
         }
     }
 
-    /// Returns how long after its seal time a batch can enter a block. It is constant for a chain.
+    /// Returns how long after its flush time a batch can enter a block. It is constant for a chain.
     pub fn get_batch_lifetime_ms(&self) -> u64 {
         4 * self.block_interval_ms.max(MAX_CHANGEABLE_INTERVAL_MS)
     }
 
     /// Returns how far before the last block a block can hold a batch that is still unexpired.
     pub fn get_recent_window_ms(&self) -> u64 {
-        self.get_batch_lifetime_ms() + crate::MAX_SEAL_LEAD_MS
+        self.get_batch_lifetime_ms() + crate::MAX_FLUSH_LEAD_MS
     }
 
     pub(crate) fn check_ranges(&self) -> Result<(), ConfigurationError> {

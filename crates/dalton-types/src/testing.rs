@@ -97,13 +97,13 @@ impl TestChain {
         validators.into_iter().map(approve).collect()
     }
 
-    pub fn seal_batch(
+    pub fn create_batch(
         &self,
         owner: u16,
-        seal_ms: Timestamp,
+        flush_ms: Timestamp,
         transactions: &[Transaction],
     ) -> Arc<Batch> {
-        Arc::new(Batch::seal(ValidatorIndex(owner), seal_ms, transactions))
+        Arc::new(Batch::new(ValidatorIndex(owner), flush_ms, transactions))
     }
 
     pub fn sign_quorum(

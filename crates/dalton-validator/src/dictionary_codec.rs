@@ -137,9 +137,9 @@ mod tests {
 
     const PEER: ValidatorIndex = ValidatorIndex(1);
 
-    fn create_message(seal_times_ms: Range<u64>) -> PeerMessage {
-        let create_id = |seal_ms| Batch::seal(PEER, Timestamp(seal_ms), &[]).id;
-        let dictionary = seal_times_ms.map(create_id).collect();
+    fn create_message(flush_times_ms: Range<u64>) -> PeerMessage {
+        let create_id = |flush_ms| Batch::new(PEER, Timestamp(flush_ms), &[]).id;
+        let dictionary = flush_times_ms.map(create_id).collect();
         PeerMessage::Consensus(Message::TimeVotes(Arc::new(TimeVoteSet {
             dictionary,
             votes: Vec::new(),

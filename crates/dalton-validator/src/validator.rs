@@ -109,8 +109,8 @@ impl Validator {
     }
 
     /// Returns the time before which a submission gains nothing from arriving earlier.
-    pub fn find_seal_deadline(&self) -> Option<MonotonicTime> {
-        self.replica.find_seal_deadline()
+    pub fn find_flush_deadline(&self) -> Option<MonotonicTime> {
+        self.replica.find_flush_deadline()
     }
 
     pub fn is_stopping(&self) -> bool {

@@ -85,9 +85,9 @@ impl Workload {
             {
                 transactions.push(self.sign_report(owner, close_ms));
             }
-            let seal_ms = close_ms.subtract_ms(rand::random_range(20..120));
+            let flush_ms = close_ms.subtract_ms(rand::random_range(20..120));
             (!transactions.is_empty())
-                .then(|| self.builder.chain.seal_batch(owner as u16, seal_ms, &transactions))
+                .then(|| self.builder.chain.create_batch(owner as u16, flush_ms, &transactions))
         };
         let indexes = (0..owner_count * BATCHES_PER_OWNER).into_par_iter();
         let batches = indexes.filter_map(seal_batch).collect();

@@ -114,7 +114,7 @@ impl History {
 
     pub fn add_block(&mut self, offset_ms: u64, transactions: &[Transaction]) {
         let close_ms = GENESIS_TIME_MS.add_ms(offset_ms);
-        let seal_batch = |chunk| self.builder.chain.seal_batch(1, close_ms, chunk);
+        let seal_batch = |chunk| self.builder.chain.create_batch(1, close_ms, chunk);
         let batches = transactions.chunks(1000).map(seal_batch).collect();
         self.blocks.push(self.builder.commit_block(close_ms, batches));
         if let Some(snapshot) = self.builder.ledger.take_pending_snapshot() {

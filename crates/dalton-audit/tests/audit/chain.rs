@@ -82,7 +82,7 @@ impl AuctionChain {
     pub fn commit_block(&mut self) {
         let parent = self.blocks.last().map(|block| &block.record.header);
         let parent = parent.unwrap_or(&self.chain.context.genesis_header);
-        let batch = self.chain.seal_batch(0, parent.time_ms, &std::mem::take(&mut self.pending));
+        let batch = self.chain.create_batch(0, parent.time_ms, &std::mem::take(&mut self.pending));
         let mut block = self.chain.commit_block(parent, vec![batch]);
         let BlockRecord { header, time_votes, .. } = &block.record;
         let (height, time_ms, batches) = (header.height, header.time_ms, &block.body.batches);

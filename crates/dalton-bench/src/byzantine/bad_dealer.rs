@@ -1,5 +1,5 @@
 //! Disturbs key generation: it sends invalid dealings and acknowledgements, publishes another
-//! dealer's log as its own, and confirms a key whose secret the liars know.
+//! dealer's log as its own, and confirms a key whose secret the Byzantine validators know.
 
 use std::collections::BTreeSet;
 

@@ -16,7 +16,7 @@ use crate::scenario::{ScenarioError, check_range};
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct CorruptShares {
-    /// Per auction. Liars that fail one at a time cost the most verifications.
+    /// Per auction. Byzantine validators that fail one at a time cost the most verifications.
     probability: f64,
 }
 

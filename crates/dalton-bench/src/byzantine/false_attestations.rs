@@ -34,8 +34,8 @@ impl Interceptor for FalseAttestations {
             }
             Action::StoreBatch(batch) if context.is_accomplice(batch.id.owner) => {
                 context.record_attack(Attack::FalseAttestation);
-                let junk_id = BatchId { digest: Digest(context.rng.random()), ..batch.id };
-                let message = Message::Attestation(vec![batch.id, junk_id]);
+                let unknown_id = BatchId { digest: Digest(context.rng.random()), ..batch.id };
+                let message = Message::Attestation(vec![batch.id, unknown_id]);
                 context.emit_action(Action::Broadcast(PeerMessage::Consensus(message)));
             }
             _ => {}

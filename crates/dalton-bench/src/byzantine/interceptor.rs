@@ -135,14 +135,15 @@ impl<'a> Context<'a> {
         Transaction::sign(signer, body)
     }
 
-    /// Seals a batch without the validator's sealer, and gives it to the validator and all peers.
+    /// Flushes a batch without the validator's batch builder, and gives it to the validator and all
+    /// peers.
     pub fn publish_batch(
         &mut self,
-        seal_ms: Timestamp,
+        flush_ms: Timestamp,
         transactions: &[Transaction],
     ) -> Arc<Batch> {
         let owner = self.get_index();
-        let batch = Batch::seal(owner, seal_ms, transactions);
+        let batch = Batch::new(owner, flush_ms, transactions);
         let batch = Arc::new(batch);
         let message = Message::Batch { batch: Arc::clone(&batch), verifiers: owner.into() };
         self.emit_action(Action::Broadcast(PeerMessage::Consensus(message.clone())));

@@ -36,7 +36,7 @@ impl Interceptor for InvalidClientSignatures {
             let body = TransactionBody { nonce, ..first.get_body().clone() };
             let forged = Transaction::from_parts(body, first.get_signature_check().signature);
             context.record_attack(Attack::ForgedTransaction(forged.get_id().into()));
-            context.publish_batch(batch.id.seal_ms, &[&copies[..], &[forged]].concat());
+            context.publish_batch(batch.id.flush_ms, &[&copies[..], &[forged]].concat());
         }
         context.deliver_event(event);
     }

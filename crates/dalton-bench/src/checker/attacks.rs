@@ -19,7 +19,7 @@ impl AttackChecker {
         let figures = &mut context.report.attacks;
         match attack {
             Attack::FalseTimeVote => increment_count(&mut figures.false_time_vote_count),
-            Attack::TwoFacedProbes => increment_count(&mut figures.two_faced_split_count),
+            Attack::EquivocatingProbes => increment_count(&mut figures.two_faced_split_count),
             Attack::LedCutoff => increment_count(&mut figures.attacked_cutoff_count),
             Attack::Equivocation => increment_count(&mut figures.equivocation_count),
             Attack::StaleViewStart => increment_count(&mut figures.stale_view_start_count),
@@ -27,7 +27,7 @@ impl AttackChecker {
             Attack::DelayedProposal => increment_count(&mut figures.delayed_proposal_count),
             Attack::SelectiveBatch => increment_count(&mut figures.selective_batch_count),
             Attack::FloodBatch => increment_count(&mut figures.flood_batch_count),
-            Attack::JunkVote => increment_count(&mut figures.junk_vote_count),
+            Attack::UnknownBatchVote => increment_count(&mut figures.junk_vote_count),
             Attack::InvalidSignature => increment_count(&mut figures.invalid_signature_count),
             Attack::FalseHeight => increment_count(&mut figures.false_height_count),
             Attack::FalseAttestation => increment_count(&mut figures.false_attestation_count),

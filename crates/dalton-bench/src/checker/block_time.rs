@@ -125,7 +125,8 @@ impl BlockTimeChecker {
             report.missed_close_count += count_closes(previous_close_ms, close_ms, interval_ms);
             self.time_span_ms += time_ms.get_ms_since(parent_time_ms);
             update_maximum(&mut report.time_error_max_ms, time.get_ms_since(read_at).abs());
-            // In a timely cluster a paused validator is one of the tolerated faults, like a liar.
+            // In a timely cluster a paused validator is one of the tolerated faults, like a
+            // Byzantine validator.
             let for_close = for_close.filter(|vote| !(is_timely && vote.was_paused));
             let (earliest, latest) =
                 find_range(for_close.clone().map(|vote| vote.reading.timestamp_ms))?;

@@ -79,7 +79,7 @@ impl ChainChecker {
     }
 
     fn date_arrival(&mut self, id: BatchId, clock_ms: Timestamp) {
-        let earliest_ms = self.arrivals.entry((id.seal_ms, id)).or_insert(clock_ms);
+        let earliest_ms = self.arrivals.entry((id.flush_ms, id)).or_insert(clock_ms);
         *earliest_ms = clock_ms.min(*earliest_ms);
     }
 
@@ -112,7 +112,7 @@ impl ChainChecker {
             report.add_violation(Guarantee::MonotonicTime, detail);
         }
         for id in &commit.batches {
-            let arrival_ms = self.arrivals.get(&(id.seal_ms, *id));
+            let arrival_ms = self.arrivals.get(&(id.flush_ms, *id));
             // Both readings are whole milliseconds, so equal ones prove nothing.
             if arrival_ms.is_none_or(|&arrival_ms| arrival_ms > time_ms) {
                 let detail = format_args!(

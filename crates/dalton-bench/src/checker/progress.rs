@@ -25,8 +25,8 @@ struct CommitWait {
     since: ReferenceTime,
     /// Whether the wait began with a reconnection, and ends only with a block closed after it.
     is_recovery: bool,
-    /// Whether time votes went on before the wait, because only the liars' votes were missing. Their
-    /// blocks commit first, so any commit shows that commits have resumed.
+    /// Whether time votes went on before the wait, because only the Byzantine validators' votes
+    /// were missing. Their blocks commit first, so any commit shows that commits have resumed.
     has_backlog: bool,
     /// Whether a stall, a long link delay or a further fault has broken the timing assumptions.
     is_disturbed: bool,

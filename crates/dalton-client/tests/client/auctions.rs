@@ -67,7 +67,7 @@ fn commit_activity(
         previous_height: previous.map(Height),
         new_event_count: bid_count,
     };
-    let batches = vec![chain.seal_batch(0, tip.time_ms, &transactions)];
+    let batches = vec![chain.create_batch(0, tip.time_ms, &transactions)];
     let events = event.into_iter().chain([activity]).collect();
     let block = Arc::new(chain.commit_block_with_events(&tip, batches, events));
     cluster.ledger.blocks.send_modify(|blocks| blocks.push(block));

@@ -65,7 +65,7 @@ fn certificate_file_verifies_after_a_round_trip() {
     let directory = tempfile::tempdir().unwrap();
     let (path, chain) = (&directory.path().join("certificate.json"), TestChain::new(&[1; 4], 1));
     let transaction = chain.sign_transfer(0, GENESIS_TIME_MS.add_ms(1000));
-    let batch = chain.seal_batch(0, GENESIS_TIME_MS, std::slice::from_ref(&transaction));
+    let batch = chain.create_batch(0, GENESIS_TIME_MS, std::slice::from_ref(&transaction));
     let block = chain.commit_block(&chain.context.genesis_header, vec![batch]);
     let certified = Block::from_record(&block.record, None).certified;
     let certificate = TransactionCertificate::new(certified, block.body.prove_entry(0).unwrap());

@@ -129,7 +129,7 @@ async fn pruned_history_is_undetermined_not_expired() {
 }
 
 #[tokio::test]
-async fn cluster_time_ignores_the_local_clock_and_one_liar() {
+async fn cluster_time_ignores_the_local_clock_and_one_byzantine_validator() {
     for false_time_ms in [0, START_TIME_MS.0 - 60_000, START_TIME_MS.0 + 60_000, u64::MAX] {
         let cluster = Cluster::start_with_faulty_entry(Fault::rewrite_replies(move |_, reply| {
             if let Reply::Status(status) = reply {

@@ -68,7 +68,7 @@ impl Ledger {
 
     fn build_block(&self, transactions: &[Transaction]) -> CommittedBlock {
         let tip = self.get_tip();
-        self.chain.commit_block(&tip, vec![self.chain.seal_batch(0, tip.time_ms, transactions)])
+        self.chain.commit_block(&tip, vec![self.chain.create_batch(0, tip.time_ms, transactions)])
     }
 
     /// Commits a block with those of `transactions` that have no position.

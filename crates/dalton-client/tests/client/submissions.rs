@@ -175,7 +175,7 @@ async fn no_false_refusal_by_one_validator_is_believed() {
 
 #[tokio::test]
 async fn refusals_count_by_stake_and_once_per_validator() {
-    // f is 3: three refusers are a majority by count but may all be liars.
+    // f is 3: three refusers are a majority by count but may all be Byzantine validators.
     let cluster = Cluster::start(&[1, 1, 1, 7]).await;
     cluster.set_all_faults(Fault::Refuse(Refusal::UnknownSender));
     cluster.mocks[3].set_fault(Fault::Refuse(Refusal::Overloaded));
@@ -188,7 +188,8 @@ async fn refusals_count_by_stake_and_once_per_validator() {
 }
 
 #[tokio::test]
-async fn lagging_refuser_and_liar_do_not_outvote_a_validator_that_may_hold_the_transaction() {
+async fn lagging_refuser_and_byzantine_validator_do_not_outvote_a_validator_that_may_hold_the_transaction()
+ {
     let cluster = Cluster::start_with_faulty_entry(Fault::Discard).await;
     cluster.mocks[1].set_fault(Fault::Refuse(Refusal::UnknownSender));
     cluster.mocks[2].set_fault(Fault::Refuse(Refusal::UnknownSender));

@@ -26,7 +26,8 @@ const PEER_GAIN_DIVISOR: Nanoseconds = 5;
 /// Larger, because the anchor lags by a report interval and a commit.
 const ANCHOR_GAIN_DIVISOR: Nanoseconds = 10;
 const MAX_PEER_SLEW: Nanoseconds = MILLISECOND;
-/// Exceeds [`MAX_PEER_SLEW`], so that liars cannot drag the cluster through the peer term.
+/// Exceeds [`MAX_PEER_SLEW`], so that Byzantine validators cannot drag the cluster through the peer
+/// term.
 const MAX_ANCHOR_SLEW: Nanoseconds = 2 * MILLISECOND;
 /// A larger move to enforce the cap is a step. With the cap and a source that is 20 ms off, this
 /// keeps the error under 50 ms.
@@ -82,7 +83,7 @@ enum State {
 ///   brings honest clocks together.
 /// - **Anchor term.** It also slews by the committed median of source minus corrected time, which
 ///   is the same for everyone and ties the cluster to the honest sources. Without a live anchor the
-///   peer term is off too, because liars could drag the cluster through it without limit.
+///   peer term is off too, because Byzantine validators could drag the cluster through it without limit.
 /// - **Cap.** No rule moves it more than 25 ms from the source, unless more than `f` stake either
 ///   disagrees with that source or says that its own is disputed. Either way two honest sources
 ///   disagree. A validator that stays capped has more than `f` stake of honest, undisputed sources
@@ -197,7 +198,7 @@ impl Clock {
     }
 
     /// Returns the shortest delays of the last few seconds in which `peer` was reachable, summed
-    /// over both directions. A lying peer can choose any value up to 6 s.
+    /// over both directions. A Byzantine peer can choose any value up to 6 s.
     pub fn get_round_trip(&self, peer: ValidatorIndex) -> Option<Duration> {
         let round_trip = self.links.get(peer.to_usize())?.get_round_trip()?;
         u64::try_from(round_trip).ok().map(Duration::from_nanos)
@@ -426,9 +427,9 @@ impl Clock {
 
     /// Returns whether the clock stepped.
     ///
-    /// In a bare quorum, the liars and one wrong source, such as this validator's, are a majority.
-    /// So a median that the missing validators could overturn, or that the cap forbids, is used
-    /// only after a timeout.
+    /// In a bare quorum, the Byzantine validators and one wrong source, such as this validator's,
+    /// are a majority. So a median that the missing validators could overturn, or that the cap
+    /// forbids, is used only after a timeout.
     fn align_clock(&mut self, survey: &Survey, allowed_moves: Interval, now: ClockReading) -> bool {
         let median = survey.find_median();
         let adjustment = allowed_moves.clamp_value(median);
@@ -465,7 +466,8 @@ impl Clock {
     /// Returns when every peer that is running and reachable will have answered a probe.
     ///
     /// The missing peers began to dial when the others did, so the timeout runs from then and not
-    /// from the quorum. Each term is a maximum over the peers, which liars can therefore only raise.
+    /// from the quorum. Each term is a maximum over the peers, which Byzantine validators can
+    /// therefore only raise.
     fn find_reply_deadline(&self, now: MonotonicTime) -> MonotonicTime {
         let deadlines = self.links.iter().filter_map(|link| match link.is_fresh(now) {
             true => Some(link.reachable_since + ALIGNMENT_TIMEOUT),

@@ -61,6 +61,7 @@ fn a_connected_validator_is_awaited_for_one_long_round_trip() {
 }
 
 #[test]
-fn a_liar_that_completes_the_quorum_with_a_long_round_trip_does_not_shorten_the_wait() {
+fn a_byzantine_validator_that_completes_the_quorum_with_a_long_round_trip_does_not_shorten_the_wait()
+ {
     assert_eq!(measure_alignment_ms(&[(0, 1100), (1020, 10)]), Some(2000));
 }

@@ -1,14 +1,17 @@
 //! Sources that drift, with and without commits.
 
 use crate::machine::{Behavior, HOUR, SECOND};
-use crate::simulation::{LIARS, Mesh, to_validator};
+use crate::simulation::{BYZANTINE_VALIDATORS, Mesh, to_validator};
 
 #[test]
 fn clocks_stay_within_10_ms_for_an_hour_of_50_ppm() {
-    for (stakes, liars) in [(&[1; 4][..], 3..4), (&[1; 7], 5..7), (&[40, 25, 9, 9, 8, 5, 4], 3..7)]
+    for (stakes, byzantine_validators) in
+        [(&[1; 4][..], 3..4), (&[1; 7], 5..7), (&[40, 25, 9, 9, 8, 5, 4], 3..7)]
     {
         let mesh = Mesh::new(stakes, 1).with_sources(1, 50);
-        let mut mesh = mesh.with_liars(liars, Behavior::TwoFaced).start_all();
+        let mut mesh = mesh
+            .with_byzantine_validators(byzantine_validators, Behavior::Equivocating)
+            .start_all();
         mesh.run_for(HOUR).assert_within(10.0, 181.0);
         assert_eq!(mesh.count_penalized_honest(), 0);
     }
@@ -17,7 +20,8 @@ fn clocks_stay_within_10_ms_for_an_hour_of_50_ppm() {
 #[test]
 fn clocks_of_64_validators_stay_within_10_ms_under_accelerated_drift() {
     let mesh = Mesh::new(&[1; 64], 2).with_sources(1, 250);
-    let mut mesh = mesh.with_liars(LIARS, Behavior::TwoFaced).start_all();
+    let mut mesh =
+        mesh.with_byzantine_validators(BYZANTINE_VALIDATORS, Behavior::Equivocating).start_all();
     mesh.run_for(240 * SECOND).assert_within(10.0, 61.0);
     assert_eq!(mesh.count_penalized_honest(), 0);
     let drift_ppb = mesh.get_clock(0).get_peer_clock(to_validator(1)).unwrap().drift_ppb.unwrap();
@@ -30,11 +34,12 @@ fn clocks_converge_without_a_false_penalty_after_a_commit_gap() {
     for gap_ns in [120 * SECOND, HOUR] {
         for is_partitioned in [false, true] {
             let mesh = Mesh::new(&[1; 7], 3).with_sources(1, 50);
-            let mut mesh = mesh.with_liars(5..7, Behavior::TwoFaced).start_all();
+            let mut mesh = mesh.with_byzantine_validators(5..7, Behavior::Equivocating).start_all();
             mesh.run_for(20 * SECOND);
             mesh.is_committing = false;
             mesh.network.change_paths(|_, _, path| path.is_connected = !is_partitioned);
-            // Without an anchor the liars gain nothing: the error is the drift alone.
+            // Without an anchor the Byzantine validators gain nothing: the error is the drift
+            // alone.
             let drift_ms = 2.0 + 50e-12 * (mesh.now_ns + gap_ns) as f64;
             mesh.run_for(gap_ns).assert_within(2.0 * drift_ms, drift_ms + 2.0);
             assert!(
@@ -65,11 +70,13 @@ fn validator_that_drifted_in_isolation_steps_back_and_is_not_penalized() {
     assert_eq!(mesh.list_penalized(), [0; 0]);
 }
 
-/// Only 21 honest sources disagree with each of the 22 slow ones, which liars alone could claim.
+/// Only 21 honest sources disagree with each of the 22 slow ones, which Byzantine validators alone
+/// could claim.
 #[test]
 fn clocks_stay_together_when_the_honest_sources_drift_in_two_groups() {
-    for behavior in [Behavior::TwoFaced, Behavior::SelectivelyTwoFaced(5)] {
-        let mut mesh = Mesh::new(&[1; 64], 5).with_liars(LIARS, behavior);
+    for behavior in [Behavior::Equivocating, Behavior::SelectivelyEquivocating(5)] {
+        let mut mesh =
+            Mesh::new(&[1; 64], 5).with_byzantine_validators(BYZANTINE_VALIDATORS, behavior);
         for (index, machine) in mesh.machines.iter_mut().enumerate() {
             machine.drift_ppm = if index < 22 { -200 } else { 200 };
         }

@@ -1,7 +1,7 @@
 //! Asymmetric paths, pauses and source steps.
 
 use crate::machine::{Behavior, HOUR, MILLISECOND, SECOND};
-use crate::simulation::{LIARS, Mesh};
+use crate::simulation::{BYZANTINE_VALIDATORS, Mesh};
 
 /// Delays every path from an even validator to an odd one.
 pub fn add_one_way_delay(mesh: &mut Mesh, delay_ns: i64) {
@@ -12,9 +12,14 @@ pub fn add_one_way_delay(mesh: &mut Mesh, delay_ns: i64) {
 
 #[test]
 fn one_way_delay_from_the_start_keeps_the_error_within_50_ms() {
-    for (stakes, liars, duration_s) in [(&[1; 7][..], 5..7, 600), (&[1; 64], LIARS, 90)] {
+    for (stakes, byzantine_validators, duration_s) in
+        [(&[1; 7][..], 5..7, 600), (&[1; 64], BYZANTINE_VALIDATORS, 90)]
+    {
         let mesh = Mesh::new(stakes, 1).with_sources(20, 0);
-        let mut mesh = mesh.with_liars(liars, Behavior::ShiftedAndDrifting(2 * SECOND));
+        let mut mesh = mesh.with_byzantine_validators(
+            byzantine_validators,
+            Behavior::ShiftedAndDrifting(2 * SECOND),
+        );
         add_one_way_delay(&mut mesh, 200 * MILLISECOND);
         let mut mesh = mesh.start_all();
         mesh.run_for(duration_s * SECOND).assert_within(90.1, 45.1);
@@ -24,9 +29,16 @@ fn one_way_delay_from_the_start_keeps_the_error_within_50_ms() {
 
 #[test]
 fn one_way_delay_that_is_added_and_removed_does_not_move_the_clocks() {
-    for (stakes, liars, ramp_steps) in [(&[1; 7][..], 5..7, 400), (&[1; 64], LIARS, 1)] {
+    for (stakes, byzantine_validators, ramp_steps) in
+        [(&[1; 7][..], 5..7, 400), (&[1; 64], BYZANTINE_VALIDATORS, 1)]
+    {
         let mesh = Mesh::new(stakes, 2).with_sources(5, 0);
-        let mut mesh = mesh.with_liars(liars, Behavior::ShiftedAndDrifting(2 * SECOND)).start_all();
+        let mut mesh = mesh
+            .with_byzantine_validators(
+                byzantine_validators,
+                Behavior::ShiftedAndDrifting(2 * SECOND),
+            )
+            .start_all();
         mesh.run_for(20 * SECOND);
         for _ in 0..ramp_steps {
             add_one_way_delay(&mut mesh, 200 * MILLISECOND / ramp_steps);
@@ -42,7 +54,7 @@ fn one_way_delay_that_is_added_and_removed_does_not_move_the_clocks() {
 
 fn start_settled_mesh(seed: u64) -> Mesh {
     let mesh = Mesh::new(&[1; 7], seed).with_sources(1, 0);
-    let mut mesh = mesh.with_liars(5..7, Behavior::TwoFaced).start_all();
+    let mut mesh = mesh.with_byzantine_validators(5..7, Behavior::Equivocating).start_all();
     mesh.run_for(20 * SECOND);
     mesh
 }

@@ -17,13 +17,13 @@ pub enum Behavior {
     Shifted(i64),
     /// Pulls the fast half of the honest clocks forward and the slow half back, and shows each
     /// validator that validator's own source, so that it never lifts a cap.
-    TwoFaced,
-    /// Like `TwoFaced`, but shows a wrong source to validators from this index on.
-    SelectivelyTwoFaced(usize),
+    Equivocating,
+    /// Like `Equivocating`, but shows a wrong source to validators from this index on.
+    SelectivelyEquivocating(usize),
     /// Like `Shifted`, but shows each validator a drifted source, to lift its cap.
     ShiftedAndDrifting(i64),
     /// Sends honest probes, and signs timestamps that are ahead by nanoseconds.
-    LyingVotes(i64),
+    ByzantineVotes(i64),
     /// Sends the largest and smallest integers.
     Extreme,
 }
@@ -75,7 +75,7 @@ impl Behavior {
     ) {
         let sign = if is_recipient_fast { 1 } else { -1 };
         match self {
-            Self::Honest | Self::LyingVotes(_) => {}
+            Self::Honest | Self::ByzantineVotes(_) => {}
             Self::Shifted(shift_ns) => {
                 probe.corrected.0 += shift_ns;
                 probe.source.0 += shift_ns;
@@ -85,11 +85,11 @@ impl Behavior {
                 probe.source.0 += (probe.source.0 - START_NS) / 100;
                 probe.is_source_disputed = true;
             }
-            Self::SelectivelyTwoFaced(first_index) if recipient >= first_index => {
+            Self::SelectivelyEquivocating(first_index) if recipient >= first_index => {
                 probe.corrected.0 += sign * 2 * SECOND;
                 probe.source.0 += 2 * SECOND;
             }
-            Self::TwoFaced | Self::SelectivelyTwoFaced(_) => {
+            Self::Equivocating | Self::SelectivelyEquivocating(_) => {
                 probe.corrected.0 += sign * 2 * SECOND;
                 probe.source = recipient_source;
                 probe.is_source_disputed = false;
@@ -101,14 +101,14 @@ impl Behavior {
         }
     }
 
-    /// Every liar also accuses every validator, and pulls the anchor.
+    /// Every Byzantine validator also accuses every validator, and pulls the anchor.
     pub fn forge_report(self, report: &mut ClockReport) {
         report.source_offset_ns = match self {
             Self::Honest => return,
             Self::Shifted(shift_ns)
             | Self::ShiftedAndDrifting(shift_ns)
-            | Self::LyingVotes(shift_ns) => shift_ns,
-            Self::TwoFaced | Self::SelectivelyTwoFaced(_) => 2 * SECOND,
+            | Self::ByzantineVotes(shift_ns) => shift_ns,
+            Self::Equivocating | Self::SelectivelyEquivocating(_) => 2 * SECOND,
             Self::Extreme => i64::MIN,
         };
         report.is_source_disputed = false;

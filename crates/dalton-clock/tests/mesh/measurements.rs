@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use crate::faults::add_one_way_delay;
 use crate::machine::{Behavior, HOUR, MILLISECOND, SECOND};
-use crate::simulation::{Extremes, LIARS, Mesh};
+use crate::simulation::{BYZANTINE_VALIDATORS, Extremes, Mesh};
 
 const SEED_COUNT: u64 = 3;
 
@@ -15,20 +15,22 @@ fn measure_an_hour_of_64_validators() {
     let cases = [
         (1, 0, ahead, 0),
         (20, 0, ahead, 0),
-        (20, 0, Behavior::TwoFaced, 0),
+        (20, 0, Behavior::Equivocating, 0),
         (1, 50, ahead, 0),
-        (1, 50, Behavior::TwoFaced, 0),
-        (20, 50, Behavior::TwoFaced, 0),
+        (1, 50, Behavior::Equivocating, 0),
+        (20, 50, Behavior::Equivocating, 0),
         (20, 0, ahead, 200),
         (1, 5, ahead, 50),
         (1, 5, ahead, 200),
     ];
-    println!("error_ms drift_ppm delay_ms spread_ms max_error_ms penalized_honest run_s liars");
+    println!(
+        "error_ms drift_ppm delay_ms spread_ms max_error_ms penalized_honest run_s byzantine_validators"
+    );
     for (error_ms, drift_ppm, behavior, delay_ms) in cases {
         let start = Instant::now();
         let run_seed = move |seed| {
             let mesh = Mesh::new(&[1; 64], seed).with_sources(error_ms, drift_ppm);
-            let mut mesh = mesh.with_liars(LIARS, behavior);
+            let mut mesh = mesh.with_byzantine_validators(BYZANTINE_VALIDATORS, behavior);
             add_one_way_delay(&mut mesh, delay_ms * MILLISECOND);
             let mut mesh = mesh.start_all();
             mesh.run_for(60 * SECOND);

@@ -19,8 +19,8 @@ use crate::network::{Delivery, Network};
 const HEARTBEAT_INTERVAL_MS: usize = 200;
 const SAMPLE_INTERVAL_MS: usize = 50;
 const BLOCK_INTERVAL_MS: usize = 500;
-/// The liars of a set of 64.
-pub const LIARS: Range<usize> = 43..64;
+/// The Byzantine validators of a set of 64.
+pub const BYZANTINE_VALIDATORS: Range<usize> = 43..64;
 
 /// The worst values over a run, among honest validators that may sign.
 #[derive(Clone, Copy, Debug, Default)]
@@ -81,8 +81,14 @@ impl Mesh {
         self
     }
 
-    pub fn with_liars(mut self, liars: Range<usize>, behavior: Behavior) -> Self {
-        self.machines[liars].iter_mut().for_each(|machine| machine.behavior = behavior);
+    pub fn with_byzantine_validators(
+        mut self,
+        byzantine_validators: Range<usize>,
+        behavior: Behavior,
+    ) -> Self {
+        self.machines[byzantine_validators]
+            .iter_mut()
+            .for_each(|machine| machine.behavior = behavior);
         self
     }
 
@@ -218,7 +224,7 @@ impl Mesh {
         }
         // Each probe stands in for a vote that is signed at the same instant.
         let lead_ns = match self.machines[sender].behavior {
-            Behavior::LyingVotes(lead_ns) => lead_ns,
+            Behavior::ByzantineVotes(lead_ns) => lead_ns,
             _ => 0,
         };
         let machine = &mut self.machines[recipient];
@@ -259,7 +265,7 @@ impl Mesh {
         };
         let id = BatchId {
             owner: to_validator(0),
-            seal_ms: time_ms,
+            flush_ms: time_ms,
             size_bytes: 0,
             digest: Digest::ZERO,
         };

@@ -1,7 +1,7 @@
 //! Cold starts and restarts.
 
 use crate::machine::{Behavior, HOUR, MILLISECOND, SECOND};
-use crate::simulation::{LIARS, Mesh, to_validator};
+use crate::simulation::{BYZANTINE_VALIDATORS, Mesh, to_validator};
 
 #[test]
 fn validator_that_is_a_quorum_is_synchronized_at_once_and_follows_its_source() {
@@ -35,29 +35,35 @@ fn validator_is_unsynchronized_until_a_quorum_replies() {
 #[test]
 fn cold_start_converges_with_sources_20_and_300_ms_apart() {
     let uneven = [40, 25, 9, 9, 5, 5, 4, 2, 1];
-    for (stakes, liars) in
-        [(&[1; 4][..], 3..4), (&[1; 7], 5..7), (&uneven, 3..9), (&[1; 64], LIARS)]
+    for (stakes, byzantine_validators) in
+        [(&[1; 4][..], 3..4), (&[1; 7], 5..7), (&uneven, 3..9), (&[1; 64], BYZANTINE_VALIDATORS)]
     {
         for max_error_ms in [20, 300] {
             let mesh = Mesh::new(stakes, 2).with_sources(max_error_ms, 0);
-            let mut mesh =
-                mesh.with_liars(liars.clone(), Behavior::Shifted(2 * SECOND)).start_all();
+            let mut mesh = mesh
+                .with_byzantine_validators(
+                    byzantine_validators.clone(),
+                    Behavior::Shifted(2 * SECOND),
+                )
+                .start_all();
             mesh.run_for(2 * SECOND);
             assert!(mesh.are_honest_synchronized());
             mesh.run_for(30 * SECOND);
             mesh.run_for(10 * SECOND).assert_within(15.0, max_error_ms as f64 + 5.0);
-            assert_eq!(mesh.list_penalized(), Vec::from_iter(liars.clone()));
+            assert_eq!(mesh.list_penalized(), Vec::from_iter(byzantine_validators.clone()));
         }
     }
 }
 
 #[test]
-fn restart_with_a_wrong_source_that_21_liars_confirm_never_signs_wrong_time() {
+fn restart_with_a_wrong_source_that_21_byzantine_validators_confirm_never_signs_wrong_time() {
     for error_ns in [HOUR, 2 * SECOND, 300 * MILLISECOND, -300 * MILLISECOND] {
-        let mut mesh = Mesh::new(&[1; 64], 3).with_liars(LIARS, Behavior::Shifted(error_ns));
-        // The liars answer first, so that they and validator 0 are a majority of its first quorum.
+        let mut mesh = Mesh::new(&[1; 64], 3)
+            .with_byzantine_validators(BYZANTINE_VALIDATORS, Behavior::Shifted(error_ns));
+        // The Byzantine validators answer first, so that they and validator 0 are a majority of its
+        // first quorum.
         mesh.network.change_paths(|sender, recipient, path| {
-            if sender.min(recipient) == 0 && LIARS.contains(&sender.max(recipient)) {
+            if sender.min(recipient) == 0 && BYZANTINE_VALIDATORS.contains(&sender.max(recipient)) {
                 path.delay_ns = MILLISECOND;
             }
         });

@@ -77,7 +77,7 @@ impl<A: Application> Replica<A> {
             } else if request.sources.iter().all(has_timed_out) {
                 request.sources.iter().for_each(|&source| self.peers.record_fetch_failure(source));
                 self.block_fetch.failure_count = self.block_fetch.failure_count.saturating_add(1);
-            } else if !(request.is_provisional && self.hears_quorum) {
+            } else if !(request.is_provisional && self.is_quorum_reachable) {
                 return;
             }
             self.block_fetch.request = None;
@@ -95,14 +95,16 @@ impl<A: Application> Replica<A> {
             (status.history_start..=status.committed_height).contains(&proven_height.add_blocks(1))
         };
         sources.retain(|&source| tip.is_some() || has_next_block(source));
-        // A liar that claims one block at a time could answer in full, slower than the chain grows.
+        // A Byzantine validator that claims one block at a time could answer in full, slower than
+        // the chain grows.
         let expected_height =
             (self.block_fetch.witnessed_height.subtract_blocks(NORMAL_LAG_BLOCKS))
                 .min(proven_height.add_blocks(MAX_SERVED_BLOCK_COUNT));
         sources.sort_by_key(|&source| get_claimed_height(source) < expected_height);
         // With a certified block missing, the first request already goes to several peers. So it does
         // after a reconnection, when the quorum may be waiting for this validator.
-        let is_reconnecting = !self.hears_quorum || self.pacemaker.has_recent_reconnection(now);
+        let is_reconnecting =
+            !self.is_quorum_reachable || self.pacemaker.has_recent_reconnection(now);
         let doubling_count = u32::from(tip.is_some()) + u32::from(is_reconnecting);
         sources
             .truncate(get_fan_out(self.block_fetch.failure_count.saturating_add(doubling_count)));
@@ -121,8 +123,9 @@ impl<A: Application> Replica<A> {
             );
         }
         let tip = tip.filter(|_| last_height <= proven_height);
-        // The first peer to connect may be a liar, so the request is repeated once there is a choice.
-        let is_provisional = !self.hears_quorum && sources.len() == 1;
+        // The first peer to connect may be a Byzantine validator, so the request is repeated once
+        // there is a choice.
+        let is_provisional = !self.is_quorum_reachable && sources.len() == 1;
         self.block_fetch.request =
             Some(Request { sources, sent_at: now, is_provisional, last_height, tip });
     }

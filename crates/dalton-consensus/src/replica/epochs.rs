@@ -100,7 +100,7 @@ impl<A: Application> Replica<A> {
         self.is_member = self.identity.is_member();
         self.peers.set_context(Arc::clone(&context));
         self.pool.set_context(Arc::clone(&context));
-        self.sealer.set_context(Arc::clone(&context));
+        self.batch_builder.set_context(Arc::clone(&context));
         self.collector.set_context(Arc::clone(&context));
         self.tallies = VoteTallies::new(context);
         self.tree = BlockTree::new(last_record.header.clone());

@@ -69,8 +69,9 @@ impl<A: Application> Replica<A> {
         }
     }
 
-    /// Bounds the executed blocks, of which each lying leader could add a chain. It keeps those that
-    /// the next leader probably needs: the last view's, and the chain of the highest certificate.
+    /// Bounds the executed blocks, of which each Byzantine leader could add a chain. It keeps those
+    /// that the next leader probably needs: the last view's, and the chain of the highest
+    /// certificate.
     pub(super) fn release_view_blocks(&mut self) {
         let ids = std::mem::take(&mut self.view_proposals);
         ids.values().for_each(|id| self.tree.discard_proposal(id));
@@ -242,7 +243,7 @@ impl<A: Application> Replica<A> {
         if self.get_committed_height() > first_height {
             self.batch_fetcher.retain_requests(|id| self.pool.is_missing(id));
             self.update_close_deadline();
-            self.schedule_seal();
+            self.schedule_flush();
             self.request_blocks();
             self.propose_block();
             if !self.tree.pending.is_empty() {
@@ -277,14 +278,14 @@ impl<A: Application> Replica<A> {
         self.application.commit_block(overlay);
         self.update_verifier_preference(&record);
         self.pool.handle_commit(&record);
-        self.sealer.handle_commit(&record);
+        self.batch_builder.handle_commit(&record);
         self.time_voter.handle_commit(time_ms);
         self.collector.handle_commit(time_ms);
         self.tallies.handle_commit(height);
         self.commit_certificates.remove(&height);
         self.view_proposals.remove(&height);
         self.sent_votes.retain(|vote| vote.target.height > height);
-        self.update_seal_lead(&record.time_votes);
+        self.update_flush_lead(&record.time_votes);
 
         let interval_ms = self.identity.context.parameters.block_interval_ms;
         let covered = Duration::from_millis(time_ms.get_ms_since(parent_time_ms).min(interval_ms));

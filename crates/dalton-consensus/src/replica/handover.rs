@@ -15,11 +15,11 @@ impl<A: Application> Replica<A> {
 
     /// Returns whether running for longer, after [`Self::begin_stop`], would help nobody.
     pub fn is_ready_to_stop(&self) -> bool {
-        let has_admitted = self.sealer.has_unsealed() || self.sealer.has_sealed();
+        let has_admitted = self.batch_builder.has_unflushed() || self.batch_builder.has_flushed();
         let must_hand_over =
             self.leader == Some(self.identity.index) && self.has_usable_successor();
         let is_needed = has_admitted || must_hand_over || !self.pacemaker.is_view_healthy();
-        self.is_stopping && !(self.hears_quorum && is_needed)
+        self.is_stopping && !(self.is_quorum_reachable && is_needed)
     }
 
     pub fn list_unreachable_validators(&self) -> Vec<ValidatorIndex> {

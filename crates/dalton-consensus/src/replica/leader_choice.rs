@@ -112,7 +112,8 @@ impl<A: Application> Replica<A> {
         }
     }
 
-    /// Returns the view to ask for. After a failed view it ignores placement, which liars can claim.
+    /// Returns the view to ask for. After a failed view it ignores placement, which Byzantine
+    /// validators can claim.
     pub(super) fn find_next_view(&self) -> View {
         // Any view but an epoch's first costs two more message delays.
         let is_late_epoch_start = self.leader.is_none()
@@ -155,8 +156,8 @@ impl<A: Application> Replica<A> {
     }
 
     /// A validator in a later view never votes in this one again. The requests that moved it there
-    /// are lost if their senders restarted. A liar can claim any view, so the caller must limit how
-    /// often this causes a view change.
+    /// are lost if their senders restarted. A Byzantine validator can claim any view, so the caller
+    /// must limit how often this causes a view change.
     fn needs_voter_from_later_view(&self) -> bool {
         let context = &self.identity.context;
         let has_quorum_up_to = |view| {

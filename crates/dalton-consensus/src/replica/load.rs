@@ -23,7 +23,7 @@ impl<A: Application> Replica<A> {
     /// Returns the bytes of ordinary transactions that may be admitted now, or `None` if there is
     /// no backlog.
     pub fn get_admission_allowance_bytes(&self) -> Option<u64> {
-        self.sealer.rate_limiter.get_allowance_bytes()
+        self.batch_builder.rate_limiter.get_allowance_bytes()
     }
 
     pub(super) fn update_admission_limit(&mut self) {
@@ -40,9 +40,10 @@ impl<A: Application> Replica<A> {
         let quorum_delay = self.peers.find_quorum_queue_delay();
         let queue_delay = self.backlog.queue_delay.max(quorum_delay);
         // A batch that is late for its close has waited for the network.
-        let network_delay = self.sealer.get_inclusion_delay().saturating_sub(self.seal_leads[0]);
+        let network_delay =
+            self.batch_builder.get_inclusion_delay().saturating_sub(self.flush_leads[0]);
         let was_limited = self.get_admission_allowance_bytes().is_some();
-        self.sealer.rate_limiter.update_limit(now, queue_delay.max(network_delay));
+        self.batch_builder.rate_limiter.update_limit(now, queue_delay.max(network_delay));
         let is_limited = self.get_admission_allowance_bytes().is_some();
         match (was_limited, is_limited) {
             (false, true) => tracing::info!(

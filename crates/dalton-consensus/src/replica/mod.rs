@@ -32,6 +32,7 @@ use self::load::Backlog;
 use self::proposing::Leadership;
 use self::verification::VerificationGroup;
 use self::view_change::NewViews;
+use crate::batch_builder::BatchBuilder;
 use crate::batch_fetcher::BatchFetcher;
 use crate::batch_pool::BatchPool;
 use crate::block_tree::{BlockTree, ProposalId};
@@ -42,7 +43,6 @@ use crate::peers::Peers;
 use crate::placement::Placement;
 use crate::safety::VotingRules;
 use crate::schedule::Schedule;
-use crate::sealer::Sealer;
 use crate::tally::VoteTallies;
 use crate::time_vote_collector::TimeVoteCollector;
 use crate::time_voter::TimeVoter;
@@ -74,7 +74,7 @@ pub struct Replica<A: Application> {
     outbox: Outbox,
     timers: TimerTable,
     peers: Peers,
-    hears_quorum: bool,
+    is_quorum_reachable: bool,
     /// Whether a quorum has shown the newest votes that it holds from this validator.
     is_log_confirmed: bool,
     is_halted: bool,
@@ -86,10 +86,10 @@ pub struct Replica<A: Application> {
     /// The log entry that makes the previous epoch's last block durable, until it is acknowledged.
     epoch_barrier: Option<u64>,
 
-    sealer: Sealer,
-    /// How long before a close a batch must be sealed to enter that close's block: safely, and
+    batch_builder: BatchBuilder,
+    /// How long before a close a batch must be flushed to enter that close's block: safely, and
     /// at the last moment.
-    seal_leads: [Duration; 2],
+    flush_leads: [Duration; 2],
     backlog: Backlog,
     pool: BatchPool,
     is_verifying_all: bool,
@@ -157,7 +157,7 @@ impl<A: Application> Replica<A> {
             outbox: Outbox::default(),
             timers: TimerTable::default(),
             peers: Peers::new(Arc::clone(&context), identity.index),
-            hears_quorum: false,
+            is_quorum_reachable: false,
             is_log_confirmed: false,
             is_halted: false,
             is_stopping: false,
@@ -165,8 +165,8 @@ impl<A: Application> Replica<A> {
             participation: Participation::from_log(recovered.voting_state, recovered.proposals),
             rejoined_validators: ValidatorMask::EMPTY,
             epoch_barrier: None,
-            sealer: Sealer::new(identity.clone(), now.monotonic),
-            seal_leads: [Duration::ZERO; 2],
+            batch_builder: BatchBuilder::new(identity.clone(), now.monotonic),
+            flush_leads: [Duration::ZERO; 2],
             backlog: Backlog::default(),
             pool: BatchPool::new(Arc::clone(&context)),
             is_verifying_all: false,
@@ -302,7 +302,7 @@ impl<A: Application> Replica<A> {
             if self.timers.take_if_due(timer, self.now.monotonic) {
                 match timer {
                     Timer::Tick => self.handle_tick(),
-                    Timer::Seal => self.seal_batches(),
+                    Timer::Flush => self.flush_batches(),
                     Timer::Verify => self.handle_verification_timer(),
                     Timer::Propose => self.propose_block(),
                     Timer::Execute => self.execute_next_block(),
@@ -328,7 +328,7 @@ impl<A: Application> Replica<A> {
         Status {
             epoch: self.identity.context.epoch,
             is_voter: self.is_voter(),
-            is_ready: self.hears_quorum && self.is_clock_synchronized,
+            is_ready: self.is_quorum_reachable && self.is_clock_synchronized,
             is_stopping: self.is_stopping,
             view: self.rules.get_view(),
             requested_view: self.requested_view,
@@ -354,7 +354,7 @@ impl<A: Application> Replica<A> {
     /// Returns whether this validator hears a quorum, knows the time, and is neither catching up
     /// nor stopping.
     pub fn is_available(&self) -> bool {
-        self.hears_quorum
+        self.is_quorum_reachable
             && self.is_clock_synchronized
             && self.get_lag_blocks() <= MAX_LAG_BLOCKS
             && !self.is_stopping
@@ -388,7 +388,7 @@ impl<A: Application> Replica<A> {
     /// Does whatever waited for a synchronized clock, a quorum or a confirmed log.
     fn resume_work(&mut self) {
         self.update_close_deadline();
-        self.schedule_seal();
+        self.schedule_flush();
         self.send_new_view();
         self.prepare_blocks();
         if let Some(target) = self.rules.get_highest_target() {
@@ -404,7 +404,7 @@ impl<A: Application> Replica<A> {
     /// Returns whether this validator may cast time votes. A standby casts them too, so that they
     /// are eligible from the first block in which it has stake.
     fn can_close(&self) -> bool {
-        self.hears_quorum && self.is_clock_synchronized && self.is_member && !self.is_halted
+        self.is_quorum_reachable && self.is_clock_synchronized && self.is_member && !self.is_halted
     }
 
     /// Returns whether this validator may sign what its log must remember.
@@ -453,7 +453,8 @@ impl<A: Application> Replica<A> {
     }
 }
 
-/// Logs a message that no honest validator sends. The level is low because a liar sets the rate.
+/// Logs a message that no honest validator sends. The level is low because a Byzantine validator
+/// sets the rate.
 fn log_invalid_message(sender: ValidatorIndex, cause: impl std::fmt::Display) {
     tracing::debug!(%sender, %cause, "ignoring an invalid peer message");
 }

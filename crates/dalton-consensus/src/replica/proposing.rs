@@ -26,7 +26,7 @@ const MIN_LATE_MEDIAN_WAIT: Duration = Duration::from_millis(100);
 /// one-way delay.
 const VOTE_WAIT_MS: u64 = 250;
 /// A vote with this many unknown batches, 6 KB of ids, is not worth a wait for resent votes.
-const MAX_HARMLESS_JUNK_COUNT: usize = 128;
+const MAX_HARMLESS_UNKNOWN_BATCH_COUNT: usize = 128;
 const MAX_PREFETCH_BLOCK_COUNT: u64 = 16;
 
 #[derive(Debug)]
@@ -135,13 +135,14 @@ impl<A: Application> Replica<A> {
             return None;
         }
         let mut preferences = Preferences {
-            max_junk_close_ms: now_ms.subtract_ms(VOTE_WAIT_MS),
+            max_unknown_batch_close_ms: now_ms.subtract_ms(VOTE_WAIT_MS),
             ..Preferences::default()
         };
         // The closes of a backlog are long past, but its resent votes may still be in flight.
         let resend_deadline = self.pacemaker.get_resend_deadline();
         let is_resend_pending = self.now.monotonic < resend_deadline;
-        preferences.max_junk_count = is_resend_pending.then_some(MAX_HARMLESS_JUNK_COUNT);
+        preferences.max_unknown_batch_count =
+            is_resend_pending.then_some(MAX_HARMLESS_UNKNOWN_BATCH_COUNT);
         if is_resend_pending && self.collector.find_quorum_close(parent.time_ms, &[], 0).is_none() {
             self.timers.schedule(Timer::Propose, resend_deadline);
             // To a leader that has missed batches, honest votes look like junk. It fetches those
@@ -188,8 +189,8 @@ impl<A: Application> Replica<A> {
 
     /// Fetches what the child of `parent` will probably need, while its proposal waits.
     fn prefetch_next_batches(&mut self, parent: &BlockHeader) {
-        let max_junk_close_ms = self.now.to_timestamp();
-        let any_votes = Preferences { max_junk_close_ms, ..Preferences::default() };
+        let max_unknown_batch_close_ms = self.now.to_timestamp();
+        let any_votes = Preferences { max_unknown_batch_close_ms, ..Preferences::default() };
         self.fetch_backlog_batches(parent.height, parent.time_ms, 1, &any_votes);
     }
 
@@ -230,9 +231,9 @@ impl<A: Application> Replica<A> {
 
     /// Returns whether to wait for votes that could lower `median_ms`, and sets the timer if so.
     ///
-    /// The liars and one late honest validator are a majority of a bare quorum. Lateness counts
-    /// from the earliest close, because the first vote after a restart or a pause is punctual for
-    /// its own close but also eligible for every close that its signer missed.
+    /// The Byzantine validators and one late honest validator are a majority of a bare quorum.
+    /// Lateness counts from the earliest close, because the first vote after a restart or a pause
+    /// is punctual for its own close but also eligible for every close that its signer missed.
     fn defer_late_median(
         &mut self,
         time_votes: &TimeVoteSet,
@@ -249,7 +250,7 @@ impl<A: Application> Replica<A> {
             .iter_reachable()
             .filter(|&index| self.get_known_status(index).is_ready)
             .any(|index| !voters.contains(index) && validators.get_stake(index) > Stake(0));
-        // A liar can name a close that precedes the schedule's.
+        // A Byzantine validator can name a close that precedes the schedule's.
         let scheduled_ms = self.get_schedule().find_next_close(parent.time_ms);
         let earliest_ms = time_votes.iter_readings().map(|vote| vote.close_ms).min();
         let close_ms = earliest_ms.unwrap_or(scheduled_ms).max(scheduled_ms);

@@ -22,7 +22,7 @@ impl<A: Application> Replica<A> {
         self.pool.set_context(Arc::clone(&context));
         for record in recent_blocks {
             self.pool.handle_commit(record);
-            self.sealer.handle_commit(record);
+            self.batch_builder.handle_commit(record);
         }
         self.time_voter.handle_commit(time_ms);
         self.collector.handle_commit(time_ms);

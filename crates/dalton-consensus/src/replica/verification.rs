@@ -6,8 +6,8 @@
 //!
 //! An owner names the verifiers of each batch, and they broadcast an attestation if it is valid.
 //! Only local verification declares a batch invalid, and it is the fallback whenever a block waits.
-//! Liars can therefore cost CPU time, up to that of verifying everything, but change no result.
-//! See `journal/signature-verification.md`.
+//! Byzantine validators can therefore cost CPU time, up to that of verifying everything, but change
+//! no result. See `journal/signature-verification.md`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -79,7 +79,7 @@ impl<A: Application> Replica<A> {
     }
 
     /// Returns the verifiers for an own batch, this validator among them. The last block's voters
-    /// are near the leader, and the seal deadline already allows for the delay to them.
+    /// are near the leader, and the flush deadline already allows for the delay to them.
     pub(super) fn select_verifiers(&self) -> ValidatorMask {
         if self.is_verifying_all {
             return self.identity.index.into();
@@ -134,9 +134,9 @@ impl<A: Application> Replica<A> {
                 pooled.verifiers.iter_indexes().filter(|&index| self.peers.is_reachable(index));
             // Attestations are not resent, so each block of a backlog would wait for them in vain.
             // Batches are resent, so a late arrival does not show that a batch is new.
-            let sealed_at = self.now.get_monotonic_time_at(pooled.batch.id.seal_ms);
+            let flushed_at = self.now.get_monotonic_time_at(pooled.batch.id.flush_ms);
             now < deadline
-                && pooled.arrived_at.min(sealed_at) >= self.pacemaker.get_last_disruption()
+                && pooled.arrived_at.min(flushed_at) >= self.pacemaker.get_last_disruption()
                 && self.has_witness_stake(pooled.attesters | reachable.collect())
         };
         let batches: Vec<_> =
@@ -194,7 +194,7 @@ impl<A: Application> Replica<A> {
         let (earliest, latest) =
             (self.now.monotonic + MIN_GROUP_DELAY, self.now.monotonic + MAX_GROUP_DELAY);
         let Some(leader) = self.leader else { return latest };
-        let close_ms = self.get_schedule().find_next_close(id.seal_ms);
+        let close_ms = self.get_schedule().find_next_close(id.flush_ms);
         let is_verifier = self
             .pool
             .get_batch(id)

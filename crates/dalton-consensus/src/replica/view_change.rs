@@ -3,7 +3,8 @@
 //! A request for a later view binds nobody: the requester keeps voting. More than `f` stake of
 //! requests is echoed, and a quorum moves a validator into the view. A request is never withdrawn.
 //! So if one honest validator enters a view, more than `f` honest stake requested it, every honest
-//! validator echoes and follows, and liars cannot leave one alone in a view where it cannot vote.
+//! validator echoes and follows, and Byzantine validators cannot leave one alone in a view where it
+//! cannot vote.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -59,8 +60,10 @@ impl<A: Application> Replica<A> {
             self.pacemaker.postpone_deadline(self.now.monotonic);
         }
         self.block_fetch.witnessed_height = self.peers.find_witnessed_height();
-        if std::mem::replace(&mut self.hears_quorum, round_trip.is_some()) != round_trip.is_some() {
-            if self.hears_quorum {
+        if std::mem::replace(&mut self.is_quorum_reachable, round_trip.is_some())
+            != round_trip.is_some()
+        {
+            if self.is_quorum_reachable {
                 tracing::info!("a quorum is reachable");
                 self.pacemaker.handle_quorum_reachable(self.now.monotonic);
                 self.placement.handle_disruption(self.now.monotonic);
@@ -72,7 +75,7 @@ impl<A: Application> Replica<A> {
         }
 
         self.follow_requests();
-        if self.hears_quorum {
+        if self.is_quorum_reachable {
             if self.requested_view > self.rules.get_view() {
                 self.raise_request(self.find_usable_view(self.requested_view));
             } else if let Some(reason) = self.find_reason_to_leave() {

@@ -68,7 +68,7 @@ impl<A: Application> Replica<A> {
     /// and a block would commit although no quorum was connected since its close.
     pub(super) fn vote_to_commit(&mut self, target: VoteTarget) {
         if self.can_vote()
-            && self.hears_quorum
+            && self.is_quorum_reachable
             && target.height > self.get_committed_height()
             && self.rules.can_commit(target)
         {

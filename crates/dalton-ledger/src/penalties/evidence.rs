@@ -137,8 +137,8 @@ impl Penalties {
 
     /// A quorum of commit votes is always for this chain's block at its height, so honest signers
     /// read their clocks after every time vote up to that height was signed. The dates must come
-    /// from a majority of the *total* stake: the liars and one slow honest clock are a majority of a
-    /// bare quorum.
+    /// from a majority of the *total* stake: the Byzantine validators and one slow honest clock are
+    /// a majority of a bare quorum.
     fn list_future_votes(
         &self,
         context: &ChainContext,
@@ -195,7 +195,7 @@ impl Penalties {
             && first.phase == second.phase
             && first.target == VoteTarget { header_hash, ..second.target }
             && header_hash != second.target.header_hash
-            // Earlier epochs count, or a liar would escape with a `Rejoin`.
+            // Earlier epochs count, or a Byzantine validator would escape with a `Rejoin`.
             && epoch <= context.epoch
             && height <= block.height
             && self.is_punishable(first.signer.validator, height, block)

@@ -2,7 +2,7 @@
 //!
 //! A penalty deducts from the bond and excludes the validator from leadership. It never changes
 //! voting or median weight: removing an honest validator with a broken clock would hand the median
-//! to the liars.
+//! to the Byzantine validators.
 
 mod evidence;
 mod rejoins;
@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    BlockInput, Genesis, Height, MAX_SEAL_LEAD_MS, Offence, Penalty, Standing, StandingState,
+    BlockInput, Genesis, Height, MAX_FLUSH_LEAD_MS, Offence, Penalty, Standing, StandingState,
     Timestamp, ValidatorIndex, ValidatorSet,
 };
 
@@ -62,7 +62,7 @@ struct Record {
     /// Whether it was added after genesis and has sent no `Rejoin` yet, so that it cannot vote.
     is_unstarted: bool,
     /// A batch that was sealed earlier may be from the previous holder of the index.
-    min_seal_ms: Timestamp,
+    min_flush_ms: Timestamp,
 }
 
 impl Record {
@@ -77,7 +77,7 @@ impl Record {
             next_evidence_ms: Timestamp(0),
             rejoin_limit: RejoinLimit::default(),
             is_unstarted: false,
-            min_seal_ms: Timestamp(0),
+            min_flush_ms: Timestamp(0),
         }
     }
 }
@@ -122,7 +122,7 @@ impl Penalties {
         for index in previous.iter_changed_indexes(next) {
             let bond_cents = next.get_entry(index).and_then(|_| bonds_cents.next().copied());
             self.records[index.to_usize()] = Arc::new(Record {
-                min_seal_ms: time_ms.add_ms(MAX_SEAL_LEAD_MS),
+                min_flush_ms: time_ms.add_ms(MAX_FLUSH_LEAD_MS),
                 is_unstarted: true,
                 ..Record::new(bond_cents.unwrap_or(0), time_ms)
             });
@@ -182,7 +182,7 @@ impl Penalties {
         self.record_future_votes(input.time_votes, block);
         for batch in input.batches.iter().filter(|batch| batch.transactions.is_none()) {
             let record = self.records.get(batch.id.owner.to_usize());
-            if record.is_some_and(|record| batch.id.seal_ms >= record.min_seal_ms) {
+            if record.is_some_and(|record| batch.id.flush_ms >= record.min_flush_ms) {
                 self.impose_penalty(
                     batch.id.owner,
                     Offence::InvalidBatch { batch: batch.id },

@@ -1,4 +1,5 @@
-//! The rate limit on `Rejoin`. Each one costs a view change, so liars must not repeat it at will.
+//! The rate limit on `Rejoin`. Each one costs a view change, so Byzantine validators must not
+//! repeat it at will.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{Timestamp, ValidatorIndex, ValidatorSet};

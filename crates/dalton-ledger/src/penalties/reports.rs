@@ -134,7 +134,8 @@ impl Penalties {
     }
 
     /// A majority includes an honest witness, whose proof no network delay can have caused. The
-    /// witnesses need not agree on the direction, or a two-faced liar would escape.
+    /// witnesses need not agree on the direction, or an equivocating Byzantine validator would
+    /// escape.
     fn check_witnesses(
         &mut self,
         validators: &ValidatorSet,

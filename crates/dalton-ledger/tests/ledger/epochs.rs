@@ -170,7 +170,7 @@ fn a_reused_index_inherits_no_bond_penalty_or_accusation() {
         last_penalty: None,
     };
     assert_eq!(fixture.ledger.list_standings()[0], expected);
-    fixture.commit_transactions(fixture.get_time_after(MAX_SEAL_LEAD_MS), &[]);
+    fixture.commit_transactions(fixture.get_time_after(MAX_FLUSH_LEAD_MS), &[]);
     assert_eq!(fixture.ledger.list_standings()[0].bond_cents, 630);
 }
 

@@ -36,8 +36,8 @@ pub struct TestBlock {
 
 impl TestBlock {
     pub fn new(height: Height, time_ms: Timestamp, transactions: &[Transaction]) -> Self {
-        let (owner, seal_ms) = (ValidatorIndex(0), time_ms);
-        let id = BatchId { owner, seal_ms, size_bytes: 0, digest: Digest::ZERO };
+        let (owner, flush_ms) = (ValidatorIndex(0), time_ms);
+        let id = BatchId { owner, flush_ms, size_bytes: 0, digest: Digest::ZERO };
         let (first, second) = transactions.split_at(transactions.len() / 2);
         let batches = [Some(first.into()), None, Some(second.into())]
             .map(|transactions| CheckedBatch { id, transactions });

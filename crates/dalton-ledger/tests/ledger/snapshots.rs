@@ -104,7 +104,7 @@ fn changed_snapshot_loads_without_a_panic() {
 fn replay_commits_a_matching_block_and_rejects_any_other() {
     let Fixture { chain, mut ledger, .. } = Fixture::new();
     let transfer = chain.sign_transfer(1, GENESIS_TIME_MS.add_ms(1000));
-    let batch = chain.seal_batch(0, GENESIS_TIME_MS, std::slice::from_ref(&transfer));
+    let batch = chain.create_batch(0, GENESIS_TIME_MS, std::slice::from_ref(&transfer));
     let mut block = chain.commit_block(&chain.context.genesis_header, vec![batch]);
     let header = &mut block.record.header;
     let mut executed =

@@ -29,7 +29,7 @@ pub use self::data::DataSender;
 pub use self::listener::{Service, prepare_listener, raise_descriptor_limit};
 pub use self::queries::{create_committed_transaction, list_configurations};
 use self::submissions::Submissions;
-use crate::admission::{Admission, ConnectionId, Ticket, Verdict};
+use crate::admission::{Admission, AdmissionResult, ConnectionId, SubmissionContext};
 use crate::error::describe_system_error;
 use crate::inbox::Inbox;
 use crate::recent_blocks::RecentBlocks;
@@ -64,7 +64,7 @@ pub fn start_server(
     listener: TcpListener,
     gateway_streams: GatewayStreams,
     backend: Backend,
-    verdicts: mpsc::UnboundedReceiver<(Ticket, Verdict)>,
+    admission_results: mpsc::UnboundedReceiver<(SubmissionContext, AdmissionResult)>,
 ) -> Result<(), NodeError> {
     let stop_signal = threads.stop_signal.clone();
     let validator_count = backend.identity.context.validators.get_count() as u64;
@@ -89,7 +89,7 @@ pub fn start_server(
             spawn_local(server.clone().accept_gateway_streams(gateway_streams));
             spawn_local(server.clone().certify_new_blocks());
             spawn_local(server.clone().certify_resubmissions());
-            spawn_local(server.clone().handle_verdicts(verdicts));
+            spawn_local(server.clone().handle_admission_results(admission_results));
             stop_signal.wait_for_stop().await;
             Ok(())
         };

@@ -18,7 +18,7 @@ use tokio::task::yield_now;
 use super::blocks::DiskLane;
 use super::connection::{Connection, ProofSource};
 use super::{Server, Service};
-use crate::admission::{Submission, Ticket, Verdict};
+use crate::admission::{AdmissionResult, Submission, SubmissionContext};
 
 /// The block time between scans for waiters that have expired or whose connection has closed.
 const SWEEP_INTERVAL_MS: u64 = 1000;
@@ -30,7 +30,7 @@ pub struct Submissions {
     waiters: RefCell<HashMap<TransactionId, Vec<Waiter>>>,
     waiter_count: Cell<usize>,
     /// The index of each resubmitted transaction, grouped so that a block is loaded once.
-    resubmissions: RefCell<BTreeMap<Height, Vec<(Ticket, u32)>>>,
+    resubmissions: RefCell<BTreeMap<Height, Vec<(SubmissionContext, u32)>>>,
     resubmission_count: Cell<usize>,
     resubmission_queued: Notify,
 }
@@ -55,10 +55,13 @@ impl Submissions {
         }
     }
 
-    fn cancel_request(&self, ticket: &Ticket) {
-        if let Entry::Occupied(mut entry) = self.waiters.borrow_mut().entry(ticket.transaction_id) {
+    fn cancel_request(&self, submission_context: &SubmissionContext) {
+        if let Entry::Occupied(mut entry) =
+            self.waiters.borrow_mut().entry(submission_context.transaction_id)
+        {
             let is_empty = self.remove_waiters(entry.get_mut(), |waiter| {
-                waiter.request_count -= u64::from(waiter.connection.id == ticket.connection_id);
+                waiter.request_count -=
+                    u64::from(waiter.connection.id == submission_context.connection_id);
                 waiter.request_count == 0
             });
             if is_empty {
@@ -122,9 +125,14 @@ impl Server {
             return Err(Refusal::Overloaded);
         }
         let transaction_id = transaction.get_id();
-        let ticket =
-            Ticket { connection_id: connection.id, request_id, transaction_id, is_acknowledged };
-        let submission = self.backend.admission.create_submission(ticket, transaction, priority)?;
+        let submission_context = SubmissionContext {
+            connection_id: connection.id,
+            request_id,
+            transaction_id,
+            is_acknowledged,
+        };
+        let submission =
+            self.backend.admission.create_submission(submission_context, transaction, priority)?;
         self.submissions.add_waiter(connection, transaction_id);
         Ok(submission)
     }
@@ -167,47 +175,57 @@ impl Server {
         }
     }
 
-    pub async fn handle_verdicts(
+    pub async fn handle_admission_results(
         self: Rc<Self>,
-        mut verdicts: mpsc::UnboundedReceiver<(Ticket, Verdict)>,
+        mut admission_results: mpsc::UnboundedReceiver<(SubmissionContext, AdmissionResult)>,
     ) {
-        while let Some((ticket, verdict)) = verdicts.recv().await {
-            if !matches!(verdict, Verdict::Accepted) {
-                self.submissions.cancel_request(&ticket);
+        while let Some((submission_context, admission_result)) = admission_results.recv().await {
+            if !matches!(admission_result, AdmissionResult::Accepted) {
+                self.submissions.cancel_request(&submission_context);
             }
-            let Some(connection) = self.find_connection(ticket.connection_id) else { continue };
-            let result = match verdict {
-                Verdict::Accepted => {
-                    connection.send_response(&Response::Accepted { request_id: ticket.request_id });
+            let Some(connection) = self.find_connection(submission_context.connection_id) else {
+                continue;
+            };
+            let result = match admission_result {
+                AdmissionResult::Accepted => {
+                    connection.send_response(&Response::Accepted {
+                        request_id: submission_context.request_id,
+                    });
                     Ok(())
                 }
-                Verdict::Refused(Refusal::RateLimited { .. }) if !ticket.is_acknowledged => {
+                AdmissionResult::Refused(Refusal::RateLimited { .. })
+                    if !submission_context.is_acknowledged =>
+                {
                     Err(Refusal::Overloaded)
                 }
-                Verdict::Refused(refusal) => {
+                AdmissionResult::Refused(refusal) => {
                     // Anyone can produce these, with no account and at any rate.
                     if matches!(refusal, Refusal::InvalidSignature | Refusal::UnknownSender) {
                         connection.priority_quota.revoke_priority();
                     }
                     Err(refusal)
                 }
-                Verdict::AlreadyCommitted { height, index } => {
-                    self.queue_resubmission(ticket, height, index)
+                AdmissionResult::AlreadyCommitted { height, index } => {
+                    self.queue_resubmission(submission_context, height, index)
                 }
-                Verdict::PastExpiry(refusal) => {
-                    let search = self.clone().certify_expired(connection.clone(), ticket, refusal);
+                AdmissionResult::PastExpiry(refusal) => {
+                    let search = self.clone().certify_expired(
+                        connection.clone(),
+                        submission_context,
+                        refusal,
+                    );
                     connection.spawn_query(search).then_some(()).ok_or(Refusal::Overloaded)
                 }
             };
             if let Err(refusal) = result {
-                connection.send_refusal(ticket.request_id, refusal);
+                connection.send_refusal(submission_context.request_id, refusal);
             }
         }
     }
 
     fn queue_resubmission(
         &self,
-        ticket: Ticket,
+        submission_context: SubmissionContext,
         height: Height,
         index: u32,
     ) -> Result<(), Refusal> {
@@ -216,7 +234,12 @@ impl Server {
             return Err(Refusal::Overloaded);
         }
         submissions.resubmission_count.update(|count| count + 1);
-        submissions.resubmissions.borrow_mut().entry(height).or_default().push((ticket, index));
+        submissions
+            .resubmissions
+            .borrow_mut()
+            .entry(height)
+            .or_default()
+            .push((submission_context, index));
         submissions.resubmission_queued.notify_one();
         Ok(())
     }
@@ -240,14 +263,15 @@ impl Server {
             last_height = height;
             let block = self.blocks.load_entries(DiskLane::Certificates, height).await;
             let source = block.as_deref().map(ProofSource::new);
-            let tickets =
+            let submission_contexts =
                 submissions.resubmissions.borrow_mut().remove(&height).unwrap_or_default();
-            submissions.resubmission_count.update(|count| count - tickets.len());
-            for (ticket, index) in tickets {
-                match (self.find_connection(ticket.connection_id), &source) {
+            submissions.resubmission_count.update(|count| count - submission_contexts.len());
+            for (submission_context, index) in submission_contexts {
+                match (self.find_connection(submission_context.connection_id), &source) {
                     (Some(connection), Ok(source)) => connection.send_proof(source, index),
                     (Some(connection), Err(_)) => {
-                        connection.send_refusal(ticket.request_id, Refusal::Unavailable);
+                        connection
+                            .send_refusal(submission_context.request_id, Refusal::Unavailable);
                     }
                     (None, _) => {}
                 }
@@ -261,14 +285,14 @@ impl Server {
     async fn certify_expired(
         self: Rc<Self>,
         connection: Rc<Connection>,
-        ticket: Ticket,
+        submission_context: SubmissionContext,
         refusal: Refusal,
     ) {
         let _turn = connection.acquire_load_turn().await;
-        match self.blocks.search_expired_transaction(ticket.transaction_id).await {
+        match self.blocks.search_expired_transaction(submission_context.transaction_id).await {
             Ok(Some((block, index))) => connection.send_proof(&ProofSource::new(&block), index),
-            Ok(None) => connection.send_refusal(ticket.request_id, refusal),
-            Err(_) => connection.send_refusal(ticket.request_id, Refusal::Unavailable),
+            Ok(None) => connection.send_refusal(submission_context.request_id, refusal),
+            Err(_) => connection.send_refusal(submission_context.request_id, Refusal::Unavailable),
         }
     }
 }

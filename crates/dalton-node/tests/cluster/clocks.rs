@@ -18,7 +18,7 @@ const LIE_MS: u64 = 100_000;
 type Forge = fn(&Identity, &PeerMessage) -> Option<PeerMessage>;
 
 /// With `sends_both`, a forgery is sent before the genuine message, not instead of it.
-fn create_liar(sends_both: bool, forge_message: Forge) -> WrapValidator {
+fn create_byzantine_validator(sends_both: bool, forge_message: Forge) -> WrapValidator {
     let mut genuine_action = None;
     replace_actions(move |validator| {
         if let Some(action) = genuine_action.take() {
@@ -39,10 +39,16 @@ fn create_liar(sends_both: bool, forge_message: Forge) -> WrapValidator {
     })
 }
 
-/// Runs a liar and `honest_count` others out of four, and returns the liar's offence.
-async fn convict_liar(honest_count: usize, sends_both: bool, forge_message: Forge) -> Offence {
+/// Runs a Byzantine validator and `honest_count` others out of four, and returns the Byzantine
+/// validator's offence.
+async fn convict_byzantine_validator(
+    honest_count: usize,
+    sends_both: bool,
+    forge_message: Forge,
+) -> Offence {
     let mut cluster = Cluster::create(4, |_| {});
-    // A leader sends its time votes to nobody, so the liar is the last validator to lead.
+    // A leader sends its time votes to nobody, so the Byzantine validator is the last validator to
+    // lead.
     let find_first_view = |index| {
         (1..).find(|&view| {
             get_leader(&cluster.chain.context, View(view)) == Some(ValidatorIndex(index))
@@ -50,19 +56,22 @@ async fn convict_liar(honest_count: usize, sends_both: bool, forge_message: Forg
     };
     let mut indexes = [0, 1, 2, 3];
     indexes.sort_by_key(|&index| find_first_view(index));
-    let (observer, liar) = (ValidatorIndex(indexes[0]), usize::from(indexes[3]));
+    let (observer, byzantine_validator) = (ValidatorIndex(indexes[0]), usize::from(indexes[3]));
     indexes[..honest_count].iter().for_each(|&index| cluster.start_node(index.into(), None));
-    cluster.start_node(liar, Some(create_liar(sends_both, forge_message)));
+    cluster.start_node(
+        byzantine_validator,
+        Some(create_byzantine_validator(sends_both, forge_message)),
+    );
 
     let client = cluster.create_client();
     let mut standings: Vec<Standing> = Vec::new();
     wait_until(async || {
         let Ok(status) = client.get_clock_status(observer).await else { return false };
         standings = status.validators.into_iter().map(|status| status.standing).collect();
-        standings[liar].state == StandingState::Penalized
+        standings[byzantine_validator].state == StandingState::Penalized
     })
     .await;
-    let standing = standings.remove(liar);
+    let standing = standings.remove(byzantine_validator);
     assert_eq!(standing.bond_cents, INITIAL_BALANCE_CENTS / 10 * 9);
     assert!(standings.iter().all(|honest| honest.penalty_count == 0), "{standings:?}");
     standing.last_penalty.unwrap().offence.clone()
@@ -82,7 +91,7 @@ fn forge_vote(
 
 #[tokio::test]
 async fn votes_from_the_future_are_penalized_although_the_probes_are_honest() {
-    let offence = convict_liar(3, false, |identity, message| {
+    let offence = convict_byzantine_validator(3, false, |identity, message| {
         forge_vote(identity, message, |vote| vote.timestamp_ms = vote.timestamp_ms.add_ms(LIE_MS))
     });
     assert!(matches!(offence.await, Offence::ClockSkew { .. }));
@@ -90,7 +99,7 @@ async fn votes_from_the_future_are_penalized_although_the_probes_are_honest() {
 
 #[tokio::test]
 async fn conflicting_votes_are_penalized() {
-    let offence = convict_liar(3, true, |identity, message| {
+    let offence = convict_byzantine_validator(3, true, |identity, message| {
         forge_vote(identity, message, |vote| vote.target.header_hash = Digest::ZERO)
     });
     assert!(matches!(offence.await, Offence::ConflictingVotes { .. }));
@@ -98,8 +107,8 @@ async fn conflicting_votes_are_penalized() {
 
 #[tokio::test]
 async fn time_votes_from_the_future_are_penalized() {
-    // With two honest validators, every block needs the liar's time vote.
-    let offence = convict_liar(2, false, |identity, message| {
+    // With two honest validators, every block needs the Byzantine validator's time vote.
+    let offence = convict_byzantine_validator(2, false, |identity, message| {
         let PeerMessage::Consensus(Message::TimeVotes(set)) = message else { return None };
         let forge_time_vote = |packed| {
             let TimeVote { mut reading, batches, .. } = set.unpack_vote(packed);

@@ -152,7 +152,7 @@ impl Cluster {
         let height = self.ledger.get_height().add_blocks(1);
         let time_ms = self.ledger.get_time_ms().add_ms(BLOCK_INTERVAL_MS);
         let transactions = std::mem::take(&mut self.transactions);
-        let id = self.chain.seal_batch(0, time_ms, &[]).id;
+        let id = self.chain.create_batch(0, time_ms, &[]).id;
         let batches = &[CheckedBatch { id, transactions: Some(transactions.into()) }];
         let input = BlockInput { height, time_ms, time_votes: &TimeVoteSet::default(), batches };
         let (_, overlay) = self.ledger.execute_block(&[], &input);

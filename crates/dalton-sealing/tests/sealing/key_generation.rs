@@ -70,7 +70,7 @@ fn shares_follow_uneven_stakes() {
 }
 
 #[test]
-fn liars_neither_stop_a_round_nor_choose_its_key() {
+fn byzantine_validators_neither_stop_a_round_nor_choose_its_key() {
     let mut cluster = Cluster::start(&[1; 7]);
     // Validator 5 deals correctly to all but validator 0, and validator 6 to nobody.
     cluster.filter = Box::new(|sender, recipient, content| {

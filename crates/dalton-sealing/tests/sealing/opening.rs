@@ -54,12 +54,13 @@ fn secrecy_holds_with_64_validators() {
     check_secrecy(21);
 }
 
-/// Makes the first `liar_count` validators corrupt the partial signatures that `is_corrupt` selects.
-fn corrupt_partials(cluster: &mut Cluster, liar_count: usize, is_corrupt: IsCorrupt) {
+/// Makes the first `byzantine_count` validators corrupt the partial signatures that `is_corrupt`
+/// selects.
+fn corrupt_partials(cluster: &mut Cluster, byzantine_count: usize, is_corrupt: IsCorrupt) {
     let point = TestSealingKey::new(0).create_opening_key(ChainId::ZERO, AuctionId::ZERO).0;
     cluster.filter = Box::new(move |sender, _, content| {
         if let Content::Partials(entries) = content
-            && sender < liar_count
+            && sender < byzantine_count
         {
             let corrupt = entries.iter_mut().filter(|(id, _)| is_corrupt(sender, *id));
             corrupt.for_each(|(_, partials)| partials.fill(point));
@@ -158,13 +159,15 @@ fn measure_work_per_validator() {
     let key = cluster.finish_rounds().key;
     print_work("key generation", &mut cluster, Lane::Generation);
     let cases: [(_, IsCorrupt); 3] = [
-        ("no liar", |_, _| false),
-        ("21 liars", |_, _| true),
-        ("21 liars, each in another auction", |sender, id| usize::from(id.0[0]) == sender),
+        ("no byzantine_validator", |_, _| false),
+        ("21 byzantine_validators", |_, _| true),
+        ("21 byzantine_validators, each in another auction", |sender, id| {
+            usize::from(id.0[0]) == sender
+        }),
     ];
     for (label, is_corrupt) in cases {
         for auction_count in [1, 100] {
-            // A restart forgets the liars.
+            // A restart forgets the Byzantine validators.
             cluster.closed_auctions.clear();
             cluster.start_nodes(0..64);
             cluster.run_blocks(1);

@@ -156,7 +156,7 @@ fn run_child_process(fixture: &Fixture) {
     loop {
         let transactions = vec![CHAIN.sign_transfer(1, parent.time_ms.add_ms(1000)); 100];
         let block =
-            CHAIN.commit_block(&parent, vec![CHAIN.seal_batch(0, parent.time_ms, &transactions)]);
+            CHAIN.commit_block(&parent, vec![CHAIN.create_batch(0, parent.time_ms, &transactions)]);
         session.prepare_block(&block);
         parent = block.record.header.clone();
         // This panics once the parent process has exited.

@@ -40,8 +40,8 @@ fn recovered_state_has_live_batches_open_proposals_and_recent_blocks() {
     let mut session = fixture.open_session();
     let last_time_ms = BLOCKS[39].record.header.time_ms;
     let lifetime_ms = CHAIN.context.parameters.get_batch_lifetime_ms();
-    let expired = CHAIN.seal_batch(3, last_time_ms.subtract_ms(lifetime_ms), &[]);
-    let unexpired = CHAIN.seal_batch(3, last_time_ms.subtract_ms(lifetime_ms - 1), &[]);
+    let expired = CHAIN.create_batch(3, last_time_ms.subtract_ms(lifetime_ms), &[]);
+    let unexpired = CHAIN.create_batch(3, last_time_ms.subtract_ms(lifetime_ms - 1), &[]);
     // These are several segments before the last checkpoint.
     session.storage.store_batch(expired);
     session.storage.store_batch(unexpired.clone());

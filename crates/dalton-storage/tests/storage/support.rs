@@ -38,7 +38,7 @@ pub fn create_blocks(
         let create_batch = |owner| {
             let sign_transfer = |_| chain.sign_transfer(1, time_ms.add_ms(expiry_lead_ms));
             let transactions: Vec<_> = (0..transaction_count).map(sign_transfer).collect();
-            chain.seal_batch(owner, parent.time_ms, &transactions)
+            chain.create_batch(owner, parent.time_ms, &transactions)
         };
         let batches = (0..get_batch_count(height)).map(create_batch).collect();
         let block = chain.commit_block(&parent, batches);

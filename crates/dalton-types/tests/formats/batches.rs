@@ -62,7 +62,7 @@ fn bad_batch_does_not_invalidate_the_batches_checked_with_it() {
     let chain = create_chain();
     let valid = create_transactions(&chain);
     let seal_with = |extra: &[Transaction]| {
-        chain.seal_batch(0, GENESIS_TIME_MS, &[&valid[..2], extra, &valid[2..]].concat())
+        chain.create_batch(0, GENESIS_TIME_MS, &[&valid[..2], extra, &valid[2..]].concat())
     };
     let body = valid[0].get_body().clone();
     let wrongly_signed = Transaction::sign(&chain.account_keys[1], body.clone());
@@ -109,7 +109,7 @@ fn stored_block_is_assembled_only_from_its_own_parts() {
         |record, _| record.results[1] = None,
         |record, _| record.results.push(None),
         |record, _| record.batches[0].is_valid = false,
-        |record, _| record.batches[0].id.seal_ms = Timestamp(0),
+        |record, _| record.batches[0].id.flush_ms = Timestamp(0),
         |record, _| record.batches.push(record.batches[0]),
         |record, _| record.time_votes = Arc::default(),
         |_, batches| batches.clear(),

@@ -68,7 +68,7 @@ pub fn create_terms() -> AuctionTerms {
 }
 
 pub fn create_block(chain: &TestChain) -> CommittedBlock {
-    let batch = chain.seal_batch(1, GENESIS_TIME_MS, &create_transactions(chain));
+    let batch = chain.create_batch(1, GENESIS_TIME_MS, &create_transactions(chain));
     chain.commit_block(&chain.context.genesis_header, vec![batch])
 }
 

@@ -11,9 +11,9 @@ use crate::samples::{create_block, create_chain};
 
 /// `lists` holds the owner and seal time of each batch, for validators from 0 on.
 fn sign_votes(chain: &TestChain, lists: &[BTreeSet<(u16, u64)>]) -> Vec<TimeVote> {
-    let create_id = |&(owner, seal_ms): &(u16, u64)| BatchId {
+    let create_id = |&(owner, flush_ms): &(u16, u64)| BatchId {
         owner: ValidatorIndex(owner),
-        seal_ms: Timestamp(seal_ms),
+        flush_ms: Timestamp(flush_ms),
         size_bytes: 1,
         digest: Digest::ZERO,
     };
@@ -78,8 +78,8 @@ fn list_limit_applies_per_vote_and_owner() {
     let chain = create_chain();
     let limit = MAX_LISTED_BATCHES_PER_OWNER as u64;
     let check_second_list = |owner: u16, count: u64| {
-        let first = (0..limit).map(|seal_ms| (0, 1000 + seal_ms)).collect();
-        let second = (0..count).map(|seal_ms| (owner, seal_ms)).collect();
+        let first = (0..limit).map(|flush_ms| (0, 1000 + flush_ms)).collect();
+        let second = (0..count).map(|flush_ms| (owner, flush_ms)).collect();
         TimeVoteSet::pack(&sign_votes(&chain, &[first, second])).check_structure(&chain.context)
     };
     let expected = Err(TimeVoteError::InvalidBatchList(ValidatorIndex(1)));

@@ -23,7 +23,8 @@ fn create_archives() -> Workspace {
     let mut snapshot = None;
     let commit_block = |height: u64| {
         let close_ms = GENESIS_TIME_MS.add_ms(height * 100);
-        let batch = chain.seal_batch(0, close_ms, &[chain.sign_transfer(1, close_ms.add_ms(500))]);
+        let batch =
+            chain.create_batch(0, close_ms, &[chain.sign_transfer(1, close_ms.add_ms(500))]);
         snapshot = snapshot.take().or_else(|| builder.ledger.take_pending_snapshot());
         builder.commit_block(close_ms, vec![batch])
     };

@@ -1,4 +1,4 @@
-//! The honest votes that suit a lying leader best.
+//! The honest votes that suit a Byzantine leader best.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -108,26 +108,27 @@ mod tests {
 
     use super::*;
 
-    /// Validator 0 lies. Each other has a timestamp and the seal times of the batches that it lists.
-    /// Only the batch that was sealed at 9 ms holds a bid.
+    /// Validator 0 lies. Each other has a timestamp and the flush times of the batches that it
+    /// lists. Only the batch that was flushed at 9 ms holds a bid.
     fn select_validators(stakes: &[u64], lists: &[(u64, &[u64])]) -> Vec<u16> {
-        let create_id = |&seal_ms: &u64| Batch::seal(ValidatorIndex(0), Timestamp(seal_ms), &[]).id;
-        let create_vote = |(index, &(timestamp_ms, seals_ms)): (u16, &(u64, &[u64]))| TimeVote {
+        let create_id =
+            |&flush_ms: &u64| Batch::new(ValidatorIndex(0), Timestamp(flush_ms), &[]).id;
+        let create_vote = |(index, &(timestamp_ms, flushes_ms)): (u16, &(u64, &[u64]))| TimeVote {
             reading: TimeReading {
                 validator: ValidatorIndex(index),
                 previous_close_ms: Timestamp(0),
                 close_ms: Timestamp(100),
                 timestamp_ms: Timestamp(timestamp_ms),
             },
-            batches: seals_ms.iter().map(create_id).collect(),
+            batches: flushes_ms.iter().map(create_id).collect(),
             signature: Signature::ZERO,
         };
         let votes: Vec<_> = (1..).zip(lists).map(create_vote).collect();
-        let (chain, liar) = (TestChain::new(stakes, 0), ValidatorIndex(0).into());
-        let count_bids = |id: &BatchId| usize::from(id.seal_ms == Timestamp(9));
+        let (chain, byzantine_validator) = (TestChain::new(stakes, 0), ValidatorIndex(0).into());
+        let count_bids = |id: &BatchId| usize::from(id.flush_ms == Timestamp(9));
         let selection = select_votes(
             &chain.context.validators,
-            liar,
+            byzantine_validator,
             Tactic::Delay,
             votes.iter().collect(),
             count_bids,

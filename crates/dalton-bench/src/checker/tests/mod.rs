@@ -23,7 +23,7 @@ const SCENARIO: &str = "duration_s = 30\n[[auctions]]\ncutoff_s = 4.525";
 const CUTOFF_MS: u64 = 4525;
 const INTERVAL_MS: u64 = 150;
 const COMMIT_LAG_MS: u64 = 100;
-const LIAR: ValidatorIndex = ValidatorIndex(3);
+const BYZANTINE_VALIDATOR: ValidatorIndex = ValidatorIndex(3);
 
 /// Converts milliseconds since the start of the measured period, which is the genesis time.
 fn get_time(offset_ms: u64) -> ReferenceTime {
@@ -40,7 +40,8 @@ enum Record {
     Fault(FaultEvent),
 }
 
-/// The history of three honest validators and one liar. All times are offsets in milliseconds.
+/// The history of three honest validators and one Byzantine validator. All times are offsets in
+/// milliseconds.
 struct History {
     scenario: String,
     records: Vec<(u64, Record)>,
@@ -112,7 +113,12 @@ impl History {
             time_ms: Timestamp(close_ms.0.strict_add_signed(deviation.time_shift_ms)),
             ..parent.clone()
         };
-        let batch = BatchId { owner: LIAR, seal_ms: close_ms, size_bytes: 1, digest: Digest::ZERO };
+        let batch = BatchId {
+            owner: BYZANTINE_VALIDATOR,
+            flush_ms: close_ms,
+            size_bytes: 1,
+            digest: Digest::ZERO,
+        };
         let clock_ms = close_ms.subtract_ms(10);
         self.observe(close_offset_ms - 10, 0, Observation::BatchArrival { id: batch, clock_ms });
         let mut commit = CommitObservation {
@@ -183,7 +189,7 @@ impl History {
 
     fn create_report(&self) -> Report {
         let mut plan = Plan::new(Scenario::parse(&self.scenario).unwrap()).unwrap();
-        plan.byzantine = LIAR.into();
+        plan.byzantine = BYZANTINE_VALIDATOR.into();
         let mut checker = Checker::new(Arc::new(plan), get_time(0), GENESIS_TIME_MS);
         let mut records = self.records.clone();
         records.sort_by_key(|(at_ms, _)| *at_ms);

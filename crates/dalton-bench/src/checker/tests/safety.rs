@@ -56,11 +56,11 @@ fn rewritten_header_violates_durability() {
 }
 
 #[test]
-fn conflicting_commit_violates_agreement_unless_a_liar_reports_it() {
+fn conflicting_commit_violates_agreement_unless_a_byzantine_validator_reports_it() {
     let mut history = History::new();
     let conflict =
         CommitObservation { header_hash: Digest::ZERO, ..history.get_last_commit().clone() };
-    history.observe(3200, LIAR.0, Observation::Commit(conflict.clone()));
+    history.observe(3200, BYZANTINE_VALIDATOR.0, Observation::Commit(conflict.clone()));
     history.assert_violations(&[]);
     history.observe(3200, 1, Observation::Commit(conflict));
     history.assert_violations(&[Guarantee::Agreement]);
@@ -121,7 +121,7 @@ fn false_final_answer_violates_at_most_once() {
 
 #[test]
 fn batch_that_no_honest_validator_held_in_time_violates_no_backdating() {
-    for (holder, delay_ms) in [(LIAR, 0), (ValidatorIndex(0), 11)] {
+    for (holder, delay_ms) in [(BYZANTINE_VALIDATOR, 0), (ValidatorIndex(0), 11)] {
         let mut history = History::new();
         for (at_ms, record) in &mut history.records {
             if let Record::Observation(validator, Observation::BatchArrival { clock_ms, .. }) =
@@ -227,7 +227,7 @@ fn conflicting_or_backward_honest_vote_violates_agreement() {
 #[test]
 fn conflicting_commit_certificates_violate_agreement_without_any_commit() {
     let mut history = History::new();
-    // With the liar, two honest votes are a quorum.
+    // With the Byzantine validator, two honest votes are a quorum.
     for (validator, view) in [(0, 1), (1, 1), (0, 2)] {
         observe_vote(&mut history, validator, Phase::Commit, view, view as u8);
     }

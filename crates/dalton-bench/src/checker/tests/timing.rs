@@ -56,8 +56,11 @@ fn slow_resumption_violates_recovery() {
 
 #[test]
 fn byzantine_leader_or_stall_extends_the_recovery_limit_but_not_forever() {
-    let view =
-        Observation::ViewEntered { epoch: dalton_types::Epoch(0), view: View(2), leader: LIAR };
+    let view = Observation::ViewEntered {
+        epoch: dalton_types::Epoch(0),
+        view: View(2),
+        leader: BYZANTINE_VALIDATOR,
+    };
     for observation in [view, Observation::Stall { since: get_time(10_400) }] {
         for (commit_ms, expected) in [(12_100, &[][..]), (30_100, &[Guarantee::Recovery])] {
             let mut history = create_recovery(commit_ms);
@@ -159,7 +162,7 @@ fn bid_created_after_the_cutoff_that_counts_is_reported() {
 #[test]
 fn penalized_honest_validator_violates_no_false_penalty() {
     let mut history = History::new();
-    history.observe(1000, 0, Observation::Penalized(LIAR.into()));
+    history.observe(1000, 0, Observation::Penalized(BYZANTINE_VALIDATOR.into()));
     let report = history.assert_violations(&[]);
     assert_eq!((report.penalized_liar_count, report.all_liars_penalized_ms), (1, Some(3000.0)));
     history.observe(2000, 0, Observation::Penalized(create_mask(&[0, 3])));

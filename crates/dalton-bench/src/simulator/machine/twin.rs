@@ -37,14 +37,14 @@ impl Machine {
             (Input::Twin(input), Some(twin)) => twin.handle_input(now, *input, world, &mut outputs),
             (input, _) => self.handle_own_input(now, input, world, &mut outputs),
         }
-        let hears_twin = |peer: ValidatorIndex| {
+        let is_twin_reachable = |peer: ValidatorIndex| {
             let split = (world.plan.scenario.seed, peer, now.0 / SPLIT_INTERVAL_NS);
             Digest::hash_value(&split).0[0] & 1 == 1
         };
         for (at, recipient, output) in outputs {
             if recipient == index {
                 scheduled.push((at, index, if is_twin { wrap_input(output) } else { output }));
-            } else if hears_twin(recipient) == is_twin {
+            } else if is_twin_reachable(recipient) == is_twin {
                 scheduled.push((at, recipient, output));
             }
         }

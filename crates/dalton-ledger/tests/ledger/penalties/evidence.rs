@@ -97,7 +97,7 @@ fn one_certificate_penalizes_every_time_vote_over_100_ms_after_it() {
 }
 
 #[test]
-fn liars_and_one_slow_clock_cannot_frame_a_late_honest_vote() {
+fn byzantine_validators_and_one_slow_clock_cannot_frame_a_late_honest_vote() {
     let mut fixture = Fixture::with_stakes(&[1; 64]);
     fixture.commit_time_votes(&[0, 0, 150]);
     let create_offsets =

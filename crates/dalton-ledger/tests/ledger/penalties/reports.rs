@@ -16,7 +16,7 @@ fn majority_of_stake_in_three_consecutive_reports_imposes_a_penalty() {
         let last = stakes.len() - 1;
         (0..5).for_each(|_| fixture.commit_reports(0..majority_count - 1, accuse_last(i16::MAX)));
         (0..5).for_each(|_| fixture.commit_reports(0..last, accuse_last(100)));
-        // A two-faced liar is ahead for some reporters and behind for the others.
+        // A equivocating Byzantine validator is ahead for some reporters and behind for the others.
         let accuse =
             |reporter, report: &mut _| accuse_last([101, i16::MIN][reporter % 2])(reporter, report);
         (0..2).for_each(|_| fixture.commit_reports(0..majority_count, accuse));

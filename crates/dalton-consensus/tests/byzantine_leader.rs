@@ -122,15 +122,20 @@ fn proposals_with_junk_are_kept_only_up_to_a_size() {
     fixture.start_view(view, None);
     let chain = &fixture.chain;
     let mut votes = chain.sign_time_votes(GENESIS_TIME_MS, GENESIS_TIME_MS.add_ms(150), &[]);
-    for (liar, vote) in votes.iter_mut().enumerate().skip(43) {
+    for (byzantine_validator, vote) in votes.iter_mut().enumerate().skip(43) {
         let create_id = |index: u32| BatchId {
             owner: ValidatorIndex((index / 128) as u16),
-            seal_ms: GENESIS_TIME_MS.add_ms(liar as u64),
+            flush_ms: GENESIS_TIME_MS.add_ms(byzantine_validator as u64),
             size_bytes: index,
             digest: Digest::ZERO,
         };
         let junk = (0..64 * 128).map(create_id).collect();
-        *vote = TimeVote::sign(&chain.context, &chain.validator_keys[liar], vote.reading, junk);
+        *vote = TimeVote::sign(
+            &chain.context,
+            &chain.validator_keys[byzantine_validator],
+            vote.reading,
+            junk,
+        );
     }
     let time_votes = Arc::new(TimeVoteSet::pack(&votes));
     for height in (2..66).map(Height) {

@@ -1,7 +1,7 @@
-//! Whether a second batch per close, sealed just in time, is worth its messages.
+//! Whether a second batch per close, flushed just in time, is worth its messages.
 //!
 //! With steady delays it takes 12 to 23 ms off the median latency. With jitter it misses its close,
-//! and its messages only delay votes. See `journal/batch-sealing.md`.
+//! and its messages only delay votes. See `journal/batch-flushing.md`.
 
 use std::collections::VecDeque;
 
@@ -15,15 +15,15 @@ const MISS_FACTOR: u32 = 4;
 const MAX_TRACKED_COUNT: usize = 16;
 
 #[derive(Debug, Default)]
-pub struct LateSealPolicy {
-    /// The uncommitted late batches, and the close that each was sealed for.
+pub struct LateFlushPolicy {
+    /// The uncommitted late batches, and the close that each was flushed for.
     attempts: VecDeque<(BatchId, Timestamp)>,
     /// The pause after the next miss.
     pause_blocks: u32,
     remaining_pause_blocks: u32,
 }
 
-impl LateSealPolicy {
+impl LateFlushPolicy {
     pub fn is_enabled(&self) -> bool {
         self.remaining_pause_blocks == 0
     }
@@ -54,11 +54,11 @@ mod tests {
     use super::*;
 
     /// Returns the number of attempts in 1,000 blocks.
-    fn count_attempts(policy: &mut LateSealPolicy, is_hit: impl Fn(u64) -> bool) -> usize {
+    fn count_attempts(policy: &mut LateFlushPolicy, is_hit: impl Fn(u64) -> bool) -> usize {
         let run_block = |&index: &u64| {
             let (close_ms, is_enabled) = (Timestamp(index * 150), policy.is_enabled());
             if is_enabled {
-                policy.record_attempt(Batch::seal(ValidatorIndex(0), close_ms, &[]).id, close_ms);
+                policy.record_attempt(Batch::new(ValidatorIndex(0), close_ms, &[]).id, close_ms);
             }
             policy.handle_commit(close_ms, |_| is_hit(index));
             is_enabled
@@ -68,7 +68,7 @@ mod tests {
 
     #[test]
     fn attempts_pause_while_they_miss_and_resume_when_they_hit() {
-        let mut policy = LateSealPolicy::default();
+        let mut policy = LateFlushPolicy::default();
         assert_eq!(count_attempts(&mut policy, |index| index % 10 != 0), 1000);
         assert!(count_attempts(&mut policy, |index| index % 7 == 0) < 30);
         assert!(count_attempts(&mut policy, |_| true) >= 1000 - MAX_PAUSE_BLOCKS as usize);

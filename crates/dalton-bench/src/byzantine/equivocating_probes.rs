@@ -16,11 +16,11 @@ const SPLIT_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct TwoFacedProbes {
+pub struct EquivocatingProbes {
     offset_ms: f64,
 }
 
-impl BehaviourConfig for TwoFacedProbes {
+impl BehaviourConfig for EquivocatingProbes {
     fn create_interceptor(&self) -> Box<dyn Interceptor> {
         Box::new(ProbeInterceptor { offset_ms: self.offset_ms, split: None })
     }
@@ -41,7 +41,7 @@ impl Interceptor for ProbeInterceptor {
             let now = context.now.monotonic;
             self.split.take_if(|(_, expires_at)| *expires_at <= now);
             let (ahead, _) = *self.split.get_or_insert_with(|| {
-                context.record_attack(Attack::TwoFacedProbes);
+                context.record_attack(Attack::EquivocatingProbes);
                 (find_half_ahead(context), now + SPLIT_INTERVAL)
             });
             shift_probe(

@@ -1,4 +1,5 @@
-//! Fills its time votes with ids of batches that do not exist, different for each liar.
+//! Fills its time votes with ids of batches that do not exist, different for each Byzantine
+//! validator.
 
 use std::sync::Arc;
 
@@ -14,18 +15,18 @@ use crate::history::Attack;
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct JunkVotes {
+pub struct UnknownBatchVotes {
     /// Per owner, as far as a valid vote has room.
     batch_count: u8,
 }
 
-impl BehaviourConfig for JunkVotes {
+impl BehaviourConfig for UnknownBatchVotes {
     fn create_interceptor(&self) -> Box<dyn Interceptor> {
         Box::new(*self)
     }
 }
 
-impl JunkVotes {
+impl UnknownBatchVotes {
     /// All votes of one message share `template`, which keeps a resent backlog within a frame.
     fn add_junk(&self, context: &Context<'_>, vote: TimeVote, template: BatchId) -> TimeVote {
         let mut batches = Vec::new();
@@ -43,18 +44,18 @@ impl JunkVotes {
     }
 }
 
-impl Interceptor for JunkVotes {
+impl Interceptor for UnknownBatchVotes {
     fn handle_action(&mut self, context: &mut Context<'_>, mut action: Action) {
         if let Some(Message::TimeVotes(set)) = get_message(&mut action) {
             let template = BatchId {
                 owner: context.get_index(),
-                seal_ms: context.read_clock().to_timestamp(),
+                flush_ms: context.read_clock().to_timestamp(),
                 size_bytes: 0,
                 digest: Digest(context.rng.random()),
             };
             let add_junk = |vote| self.add_junk(context, set.unpack_vote(vote), template);
             *set = Arc::new(TimeVoteSet::pack(&set.votes.iter().map(add_junk).collect::<Vec<_>>()));
-            context.record_attack(Attack::JunkVote);
+            context.record_attack(Attack::UnknownBatchVote);
         }
         context.emit_action(action);
     }

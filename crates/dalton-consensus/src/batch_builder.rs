@@ -13,7 +13,7 @@ use crate::Identity;
 use crate::batch_pool::{
     MAX_UNCOMMITTED_BATCH_COUNT, MAX_UNCOMMITTED_QUOTA_COUNT, get_listing_limit,
 };
-use crate::late_seal::LateSealPolicy;
+use crate::late_flush::LateFlushPolicy;
 use crate::rate_limiter::RateLimiter;
 
 /// The admission bucket holds this many quotas, and refills by one per block interval.
@@ -27,37 +27,37 @@ pub enum AdmissionClass {
     Reserved,
 }
 
-pub struct Sealer {
+pub struct BatchBuilder {
     identity: Identity,
-    unsealed: VecDeque<Transaction>,
-    unsealed_bytes: u64,
-    sealed: BTreeMap<BatchId, Arc<[Transaction]>>,
-    sealed_bytes: u64,
-    /// Of `unsealed` and `sealed`.
+    unflushed: VecDeque<Transaction>,
+    unflushed_bytes: u64,
+    flushed: BTreeMap<BatchId, Arc<[Transaction]>>,
+    flushed_bytes: u64,
+    /// Of `unflushed` and `flushed`.
     ids: HashSet<TransactionId>,
     /// How much of the admission bucket was in use at `refilled_at`.
     bucket_used_bytes: u64,
     refilled_at: MonotonicTime,
     pub rate_limiter: RateLimiter,
-    pub late_seal: LateSealPolicy,
+    pub late_flush: LateFlushPolicy,
     inclusion_delay: Duration,
 }
 
-impl Sealer {
+impl BatchBuilder {
     pub fn new(identity: Identity, now: MonotonicTime) -> Self {
         let mut rate_limiter = RateLimiter::default();
         rate_limiter.set_context(&identity.context);
         Self {
             identity,
-            unsealed: VecDeque::new(),
-            unsealed_bytes: 0,
-            sealed: BTreeMap::new(),
-            sealed_bytes: 0,
+            unflushed: VecDeque::new(),
+            unflushed_bytes: 0,
+            flushed: BTreeMap::new(),
+            flushed_bytes: 0,
             ids: HashSet::new(),
             bucket_used_bytes: 0,
             refilled_at: now,
             rate_limiter,
-            late_seal: LateSealPolicy::default(),
+            late_flush: LateFlushPolicy::default(),
             inclusion_delay: Duration::ZERO,
         }
     }
@@ -77,12 +77,12 @@ impl Sealer {
         self.ids.contains(id)
     }
 
-    pub fn has_unsealed(&self) -> bool {
-        !self.unsealed.is_empty()
+    pub fn has_unflushed(&self) -> bool {
+        !self.unflushed.is_empty()
     }
 
-    pub fn has_sealed(&self) -> bool {
-        !self.sealed.is_empty()
+    pub fn has_flushed(&self) -> bool {
+        !self.flushed.is_empty()
     }
 
     pub fn admit_transaction(
@@ -97,7 +97,7 @@ impl Sealer {
             AdmissionClass::Ordinary => used <= limit / 4 * 3,
             AdmissionClass::Reserved => used <= limit,
         };
-        let uncommitted_bytes = self.sealed_bytes + self.unsealed_bytes + size_bytes;
+        let uncommitted_bytes = self.flushed_bytes + self.unflushed_bytes + size_bytes;
         let exceeds_rate = class == AdmissionClass::Ordinary
             && self.rate_limiter.get_allowance_bytes().is_some_and(|bytes| bytes < size_bytes);
         if exceeds_rate
@@ -106,45 +106,45 @@ impl Sealer {
                 BURST_QUOTA_COUNT * self.get_quota_bytes(),
             )
             || !fits(uncommitted_bytes, MAX_UNCOMMITTED_QUOTA_COUNT / 2 * self.get_quota_bytes())
-            || !fits(self.sealed.len() as u64, MAX_UNCOMMITTED_BATCH_COUNT as u64 / 2)
+            || !fits(self.flushed.len() as u64, MAX_UNCOMMITTED_BATCH_COUNT as u64 / 2)
         {
             return Err(Refusal::Overloaded);
         }
         self.rate_limiter.record_admission(size_bytes);
         self.bucket_used_bytes += size_bytes;
-        self.unsealed_bytes += size_bytes;
+        self.unflushed_bytes += size_bytes;
         self.ids.insert(transaction.get_id());
-        self.unsealed.push_back(transaction);
+        self.unflushed.push_back(transaction);
         Ok(())
     }
 
     /// Returns whether enough is waiting that sending it now spreads the network and CPU load.
     pub fn is_batch_full(&self) -> bool {
-        self.unsealed_bytes >= self.get_quota_bytes() / 4
+        self.unflushed_bytes >= self.get_quota_bytes() / 4
     }
 
     /// Returns whether a batch ahead of the deadline leaves room in time votes for the regular ones.
-    pub fn can_seal_early(&self, now_ms: Timestamp) -> bool {
+    pub fn can_flush_early(&self, now_ms: Timestamp) -> bool {
         let parameters = &self.identity.context.parameters;
         let unexpired =
-            self.sealed.keys().rev().take_while(|id| !id.is_expired_at(now_ms, parameters));
+            self.flushed.keys().rev().take_while(|id| !id.is_expired_at(now_ms, parameters));
         unexpired.count() < get_listing_limit(&self.identity.context) / 2
     }
 
-    /// Seals up to one quota of the oldest transactions. Returns `None` if there is none.
-    pub fn seal_batch(&mut self, now_ms: Timestamp) -> Option<(Arc<Batch>, CheckedBatch)> {
+    /// Flushes up to one quota of the oldest transactions. Returns `None` if there is none.
+    pub fn flush_batch(&mut self, now_ms: Timestamp) -> Option<(Arc<Batch>, CheckedBatch)> {
         let mut total_bytes = 0;
-        let fitting = self.unsealed.iter().take_while(|transaction| {
+        let fitting = self.unflushed.iter().take_while(|transaction| {
             total_bytes += transaction.get_size_bytes() as u64;
             total_bytes <= self.get_quota_bytes()
         });
         let count = Some(fitting.count()).filter(|&count| count > 0)?;
-        let transactions: Arc<[Transaction]> = self.unsealed.drain(..count).collect();
+        let transactions: Arc<[Transaction]> = self.unflushed.drain(..count).collect();
 
-        let batch = Batch::seal(self.identity.index, now_ms, &transactions);
-        self.unsealed_bytes -= u64::from(batch.id.size_bytes);
-        self.sealed_bytes += u64::from(batch.id.size_bytes);
-        self.sealed.insert(batch.id, Arc::clone(&transactions));
+        let batch = Batch::new(self.identity.index, now_ms, &transactions);
+        self.unflushed_bytes -= u64::from(batch.id.size_bytes);
+        self.flushed_bytes += u64::from(batch.id.size_bytes);
+        self.flushed.insert(batch.id, Arc::clone(&transactions));
         let checked = CheckedBatch { id: batch.id, transactions: Some(transactions) };
         Some((Arc::new(batch), checked))
     }
@@ -152,10 +152,10 @@ impl Sealer {
     /// Forgets the block's batches, and queues the transactions of expired batches again.
     pub fn handle_commit(&mut self, record: &BlockRecord) {
         let (own_index, time_ms) = (self.identity.index, record.header.time_ms);
-        let age_ms = self.sealed.keys().next().map_or(0, |id| time_ms.get_ms_since(id.seal_ms));
+        let age_ms = self.flushed.keys().next().map_or(0, |id| time_ms.get_ms_since(id.flush_ms));
         let interval_ms = self.identity.context.parameters.block_interval_ms;
         self.inclusion_delay = Duration::from_millis(age_ms.saturating_sub(interval_ms));
-        self.late_seal
+        self.late_flush
             .handle_commit(time_ms, |id| record.batches.iter().any(|listed| listed.id == *id));
         for listed in record.batches.iter().filter(|listed| listed.id.owner == own_index) {
             self.rate_limiter.record_commit(listed.id.size_bytes.into());
@@ -163,22 +163,22 @@ impl Sealer {
                 self.ids.remove(&transaction.get_id());
             }
         }
-        while let Some(&id) = self.sealed.keys().next()
+        while let Some(&id) = self.flushed.keys().next()
             && id.is_expired_at(time_ms, &self.identity.context.parameters)
         {
             for transaction in self.remove_batch(&id).iter().flat_map(|batch| batch.iter()) {
                 if transaction.get_id().is_expired_at(time_ms) {
                     self.ids.remove(&transaction.get_id());
                 } else {
-                    self.unsealed_bytes += transaction.get_size_bytes() as u64;
-                    self.unsealed.push_back(transaction.clone());
+                    self.unflushed_bytes += transaction.get_size_bytes() as u64;
+                    self.unflushed.push_back(transaction.clone());
                 }
             }
         }
     }
 
     fn remove_batch(&mut self, id: &BatchId) -> Option<Arc<[Transaction]>> {
-        self.sealed.remove(id).inspect(|_| self.sealed_bytes -= u64::from(id.size_bytes))
+        self.flushed.remove(id).inspect(|_| self.flushed_bytes -= u64::from(id.size_bytes))
     }
 
     fn refill_bucket(&mut self, now: MonotonicTime) {
@@ -201,7 +201,7 @@ mod tests {
 
     use super::*;
 
-    fn create_sealer() -> (TestChain, Sealer) {
+    fn create_batch_builder() -> (TestChain, BatchBuilder) {
         let chain = TestChain::with_genesis_change(&[1], 1, |genesis| {
             genesis.parameters.batch_quota_bytes = 2 * MAX_TRANSACTION_BYTES as u32;
         });
@@ -212,17 +212,17 @@ mod tests {
             signer,
             incarnation: dalton_types::Nonce::ZERO,
         };
-        (chain, Sealer::new(identity, MonotonicTime(0)))
+        (chain, BatchBuilder::new(identity, MonotonicTime(0)))
     }
 
     #[test]
     fn overload_is_refused_with_capacity_reserved_for_bids() {
-        let (chain, mut sealer) = create_sealer();
+        let (chain, mut batch_builder) = create_batch_builder();
         let size_bytes = chain.sign_transfer(0, GENESIS_TIME_MS).get_size_bytes();
         let mut count_admitted = |now_ms: u64, class| {
             let now = MonotonicTime(now_ms * 1_000_000);
             let results = std::iter::repeat_with(|| {
-                sealer.admit_transaction(now, chain.sign_transfer(0, GENESIS_TIME_MS), class)
+                batch_builder.admit_transaction(now, chain.sign_transfer(0, GENESIS_TIME_MS), class)
             });
             results.take_while(Result::is_ok).count()
         };
@@ -233,30 +233,30 @@ mod tests {
     }
 
     #[test]
-    fn unexpired_transactions_of_an_expired_batch_are_sealed_again() {
-        let (chain, mut sealer) = create_sealer();
+    fn unexpired_transactions_of_an_expired_batch_are_flushed_again() {
+        let (chain, mut batch_builder) = create_batch_builder();
         let [expiring, lasting] = [1000, 30_000]
             .map(|expiry_ms| chain.sign_transfer(0, GENESIS_TIME_MS.add_ms(expiry_ms)));
         for transaction in [&expiring, &lasting] {
-            sealer
+            batch_builder
                 .admit_transaction(MonotonicTime(0), transaction.clone(), AdmissionClass::Ordinary)
                 .unwrap();
         }
-        sealer.seal_batch(GENESIS_TIME_MS).unwrap();
+        batch_builder.flush_batch(GENESIS_TIME_MS).unwrap();
         let mut header = chain.context.genesis_header.clone();
-        while !sealer.has_unsealed() {
+        while !batch_builder.has_unflushed() {
             let record = chain.commit_block(&header, Vec::new()).record;
-            sealer.handle_commit(&record);
+            batch_builder.handle_commit(&record);
             header = record.header;
         }
         assert_eq!(header.time_ms, GENESIS_TIME_MS.add_ms(2100));
-        let (batch, checked) = sealer.seal_batch(header.time_ms).unwrap();
+        let (batch, checked) = batch_builder.flush_batch(header.time_ms).unwrap();
         assert_eq!(checked.transactions.unwrap()[..], *std::slice::from_ref(&lasting));
 
-        sealer.handle_commit(&chain.commit_block(&header, vec![batch]).record);
+        batch_builder.handle_commit(&chain.commit_block(&header, vec![batch]).record);
         assert!(
-            !sealer.contains_transaction(&lasting.get_id())
-                && !sealer.contains_transaction(&expiring.get_id())
+            !batch_builder.contains_transaction(&lasting.get_id())
+                && !batch_builder.contains_transaction(&expiring.get_id())
         );
     }
 }

@@ -40,12 +40,12 @@ FOREIGN_SEALING_KEY = AUDIT_VECTORS["certificates"][2]["json"]["event_proof"]["e
 
 
 @contextmanager
-def connect_to_liar(
+def connect_to_byzantine_validator(
     cluster: Cluster, prefix: str, behaviour: Behaviour, honest_count: int = 3
 ) -> Iterator[Client]:
     """With too few honest nodes the client is expected to time out, so its timeout is short."""
-    with start_proxy(cluster.endpoints[0], prefix, behaviour) as liar:
-        endpoints = [liar, *cluster.endpoints[1 : 1 + honest_count]]
+    with start_proxy(cluster.endpoints[0], prefix, behaviour) as byzantine_validator:
+        endpoints = [byzantine_validator, *cluster.endpoints[1 : 1 + honest_count]]
         with Client(cluster.genesis, endpoints, timeout_s=60 if honest_count == 3 else 3) as client:
             yield client
 
@@ -112,8 +112,8 @@ SUBMISSION_LIES: dict[str, Behaviour] = {
 
 
 @pytest.mark.parametrize("name", SUBMISSION_LIES)
-def test_submission_commits_despite_a_liar(cluster: Cluster, name: str) -> None:
-    with connect_to_liar(cluster, "/v1/submissions", SUBMISSION_LIES[name]) as client:
+def test_submission_commits_despite_a_byzantine_validator(cluster: Cluster, name: str) -> None:
+    with connect_to_byzantine_validator(cluster, "/v1/submissions", SUBMISSION_LIES[name]) as client:
         transaction = sign_transfer(cluster, client)
         certificate = client.execute_transaction(transaction).certificate
         assert client.verifier.verify_transaction(certificate, transaction.id).result == "applied"
@@ -126,7 +126,7 @@ def test_certificate_of_another_transaction_is_refused(cluster: Cluster, client:
         request.body = json.dumps({"transactions": [other.encoding.hex()]}).encode()
         return request.forward()
 
-    with connect_to_liar(cluster, "/v1/submissions", substitute) as misled_client:
+    with connect_to_byzantine_validator(cluster, "/v1/submissions", substitute) as misled_client:
         assert misled_client.execute_transaction(transaction).id == transaction.id
 
 
@@ -136,7 +136,7 @@ def test_redirect_is_not_followed(cluster: Cluster, client: Client) -> None:
     def redirect(request: Request) -> Reply:
         return Reply({}, 307, request.upstream.address + request.path)
 
-    with connect_to_liar(cluster, "/v1/submissions", redirect, 0) as misled_client:
+    with connect_to_byzantine_validator(cluster, "/v1/submissions", redirect, 0) as misled_client:
         assert isinstance(misled_client.submit_transactions([transaction])[0], Undetermined)
 
 
@@ -149,9 +149,9 @@ def test_one_signed_expiry_decides_nothing(cluster: Cluster, client: Client) -> 
             return refuse_submission("expired")
         return Reply({"status": "expired"} | sign_lie(cluster, b"\0" + transaction.id))
 
-    with connect_to_liar(cluster, "/v1/", claim_expiry, 0) as misled_client:
+    with connect_to_byzantine_validator(cluster, "/v1/", claim_expiry, 0) as misled_client:
         assert isinstance(misled_client.submit_transactions([transaction])[0], Undetermined)
-    with connect_to_liar(cluster, "/v1/", claim_expiry) as misled_client:
+    with connect_to_byzantine_validator(cluster, "/v1/", claim_expiry) as misled_client:
         assert isinstance(misled_client.get_transaction(transaction.id), Committed)
 
 
@@ -160,7 +160,7 @@ def test_forged_certificate_does_not_answer_a_lookup(cluster: Cluster, client: C
     certificate = to_json(client.execute_transaction(sign_transfer(cluster, client)).certificate)
     certificate["inclusion"]["entry"]["id"] = unsent_id.hex()
     reply = Reply({"status": "committed", "certificate": certificate})
-    with connect_to_liar(cluster, "/v1/transactions", lambda _: reply) as misled_client:
+    with connect_to_byzantine_validator(cluster, "/v1/transactions", lambda _: reply) as misled_client:
         assert not isinstance(misled_client.get_transaction(unsent_id), Committed)
 
 
@@ -237,11 +237,11 @@ def test_bid_is_not_sealed_to_one_validators_key(cluster: Cluster, client: Clien
         assert isinstance(operation, SubmitBid)
         return operation.payload[:112]
 
-    with connect_to_liar(cluster, "/v1/auctions", replace_key) as misled_client:
+    with connect_to_byzantine_validator(cluster, "/v1/auctions", replace_key) as misled_client:
         assert get_timelocked_key(misled_client) == get_timelocked_key(client)
     # The lie is validly signed, and lacks only a second validator.
     with (
-        connect_to_liar(cluster, "/v1/auctions", replace_key, 0) as misled_client,
+        connect_to_byzantine_validator(cluster, "/v1/auctions", replace_key, 0) as misled_client,
         pytest.raises(UnavailableError, match="not conclusive"),
     ):
         get_timelocked_key(misled_client)
@@ -258,7 +258,7 @@ def test_false_height_does_not_change_state(cluster: Cluster, client: Client, he
         signature = sign_lie(cluster, b"\1" + public_key + UINT64.encode(height) + b"\0")
         return Reply({"statement": {"account": {"height": height, "account": None}}} | signature)
 
-    with connect_to_liar(cluster, "/v1/accounts", deny_account) as misled_client:
+    with connect_to_byzantine_validator(cluster, "/v1/accounts", deny_account) as misled_client:
         assert misled_client.get_account(public_key)
 
 
@@ -267,7 +267,7 @@ def test_statement_of_another_validator_is_refused(cluster: Cluster) -> None:
         return replace(request, upstream=cluster.endpoints[1]).forward()
 
     with (
-        connect_to_liar(cluster, "/v1/accounts", relay, 1) as client,
+        connect_to_byzantine_validator(cluster, "/v1/accounts", relay, 1) as client,
         pytest.raises(UnavailableError, match="validator 1 answered"),
     ):
         client.get_height()
@@ -280,10 +280,10 @@ def test_false_status_does_not_move_the_clock(cluster: Cluster, field: str) -> N
         reply.body[field] = str(int(reply.body[field]) + DAY_MS)
         return reply
 
-    with connect_to_liar(cluster, "/v1/status", inflate) as client:
+    with connect_to_byzantine_validator(cluster, "/v1/status", inflate) as client:
         assert abs(client.get_time_ms() - time.time() * 1000) < DAY_MS / 10
     with (
-        connect_to_liar(cluster, "/v1/status", inflate, 1) as client,
+        connect_to_byzantine_validator(cluster, "/v1/status", inflate, 1) as client,
         pytest.raises(UnavailableError),
     ):
         client.get_time_ms()
@@ -303,7 +303,7 @@ def settled_auction(cluster: Cluster) -> tuple[bytes, int]:
 
 
 @pytest.mark.parametrize("lie", ["denied", "inflated", "another bidder"])
-def test_settlement_survives_a_liar(
+def test_settlement_survives_a_byzantine_validator(
     cluster: Cluster, settled_auction: tuple[bytes, int], lie: str
 ) -> None:
     bidder = cluster.bob.public_key
@@ -317,7 +317,7 @@ def test_settlement_survives_a_liar(
             event["settlement"]["bids"][0]["award"]["amount_cents"] = "20000"
         return Reply({"certificate": None}) if lie == "denied" else reply
 
-    with connect_to_liar(cluster, "/v1/auctions", misreport) as client:
+    with connect_to_byzantine_validator(cluster, "/v1/auctions", misreport) as client:
         settlement = client.get_settlement(settled_auction[0], bidder)
     assert settlement
     assert settlement.value.bidder == bidder
@@ -363,7 +363,7 @@ def test_stream_resumes_at_another_node(
         blocks = itertools.islice(reader.stream_blocks(height - 1), 3)
         return [(block.header, [event.value for event in block.events]) for block in blocks]
 
-    with connect_to_liar(
+    with connect_to_byzantine_validator(
         cluster, "/v1/stream", lambda r: Reply(rewrite_stream(r))
     ) as misled_client:
         assert read_blocks(misled_client) == read_blocks(client)
