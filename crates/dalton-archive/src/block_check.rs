@@ -50,11 +50,12 @@ pub(crate) fn verify_votes(
     record: &BlockRecord,
 ) -> Result<(), BlockError> {
     record.proof.verify(context, &record.header)?;
-    record.time_votes.verify_quorum(context)?;
-    if !are_all_eligible(&record.time_votes, parent_time_ms) {
+    record.time_votes.verify(context)?;
+    if !are_all_eligible(&record.time_votes.quorum, parent_time_ms) {
         return Err(BlockError::IneligibleTimeVote(parent_time_ms));
     }
-    let Derivation { time_ms, supported_batches } = Derivation::new(context, &record.time_votes);
+    let Derivation { time_ms, supported_batches } =
+        Derivation::new(context, &record.time_votes.quorum);
     if time_ms != record.header.time_ms {
         return Err(BlockError::WrongMedian { found: record.header.time_ms, expected: time_ms });
     }

@@ -49,10 +49,10 @@ impl ChainBuilder {
         let height = parent.height.add_blocks(1);
         self.listed_batches.truncate(LISTED_BLOCK_COUNT - 1);
         self.listed_batches.push_front(batches.iter().map(|batch| batch.id).collect());
-        let time_votes = Arc::new(self.sign_time_votes(close_ms));
-        let time_ms = time_votes.find_median_ms(&context).expect("a quorum is not empty");
+        let time_votes = Arc::new(BlockVotes::from(self.sign_time_votes(close_ms)));
+        let time_ms = time_votes.find_time_ms(&context).expect("a quorum is not empty");
         let checked: Vec<_> = batches.iter().map(|batch| batch.decode(context.chain_id)).collect();
-        let input = BlockInput { height, time_ms, time_votes: &time_votes, batches: &checked };
+        let input = BlockInput::new(height, time_ms, &time_votes.quorum, &checked);
         let (output, overlay) = self.ledger.execute_block(&[], &input);
         self.ledger.commit_block(overlay);
         let (body, next) = (BlockBody::new(checked, &output.results), self.ledger.get_context());

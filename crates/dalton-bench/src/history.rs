@@ -74,7 +74,7 @@ impl From<&BlockRecord> for CommitObservation {
             height: record.header.height,
             header_hash: record.header.get_hash(),
             time_ms: record.header.time_ms,
-            readings: record.time_votes.iter_readings().copied().collect(),
+            readings: record.time_votes.quorum.iter_readings().copied().collect(),
             batches: record.batches.iter().map(|batch| batch.id).collect(),
         }
     }

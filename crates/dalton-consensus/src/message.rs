@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    Batch, BatchId, BlockHeader, ChainContext, CommitProof, Digest, Domain, Epoch, Height, Phase,
-    Proposal, QuorumCertificate, Signable, Signature, TimeVoteSet, ValidatorIndex, ValidatorMask,
-    View, Vote, VoteTarget,
+    Batch, BatchId, BlockHeader, BlockVotes, ChainContext, CommitProof, Digest, Domain, Epoch,
+    Height, Phase, Proposal, QuorumCertificate, Signable, Signature, TimeVoteSet, ValidatorIndex,
+    ValidatorMask, View, Vote, VoteTarget,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -172,6 +172,6 @@ pub(crate) fn can_start_view(
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StoredBlock {
     pub header: BlockHeader,
-    pub time_votes: Arc<TimeVoteSet>,
+    pub time_votes: Arc<BlockVotes>,
     pub proof: Option<CommitProof>,
 }

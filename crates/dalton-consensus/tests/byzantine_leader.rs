@@ -137,7 +137,7 @@ fn proposals_with_junk_are_kept_only_up_to_a_size() {
             junk,
         );
     }
-    let time_votes = Arc::new(TimeVoteSet::pack(&votes));
+    let time_votes = Arc::new(TimeVoteSet::pack(&votes).into());
     for height in (2..66).map(Height) {
         let proposal =
             Proposal { height, parent_hash: Digest::ZERO, time_votes: Arc::clone(&time_votes) };
@@ -158,7 +158,7 @@ fn a_prepared_block_of_a_failed_view_loses_its_overlay_and_can_still_start_a_vie
         let proposal = Proposal {
             height: Height(1),
             parent_hash: chain.context.genesis_header.get_hash(),
-            time_votes: Arc::new(TimeVoteSet::pack(&votes)),
+            time_votes: Arc::new(TimeVoteSet::pack(&votes).into()),
         };
         let message = Message::Proposal { epoch: Epoch(0), view, proposal };
         targets.push(find_vote(fixture.deliver_message(leader, message)).unwrap());

@@ -141,8 +141,8 @@ pub fn check_responses(input: &[u8]) {
                 check_certificate(&committed.certificate)
             }
             Response::Reply { reply: Reply::Block(block), .. } => {
-                if block.time_votes.verify_quorum(context).is_ok() {
-                    assert!(block.time_votes.find_median_ms(context).is_some());
+                if block.time_votes.verify(context).is_ok() {
+                    assert!(block.time_votes.find_time_ms(context).is_some());
                 }
                 block.entries.map(|entries| MerkleTree::new(&entries).get_root());
             }

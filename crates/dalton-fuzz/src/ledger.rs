@@ -103,7 +103,7 @@ fn execute_block(
     let time_votes = &TimeVoteSet::pack(&members.iter().map(create_vote).collect::<Vec<_>>());
     let height = ledger.get_height().add_blocks(1);
     let (output, overlay) =
-        ledger.execute_block(&[], &BlockInput { height, time_ms, time_votes, batches: &batches });
+        ledger.execute_block(&[], &BlockInput::new(height, time_ms, time_votes, &batches));
     ledger.commit_block(overlay);
     (output, batches[0].transactions.clone().unwrap_or_default())
 }

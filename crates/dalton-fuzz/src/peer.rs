@@ -44,10 +44,8 @@ fn verify_message(message: Message) {
             let unpacked: Vec<_> = votes.votes.iter().map(|vote| votes.unpack_vote(vote)).collect();
             assert_eq!(dalton_types::TimeVoteSet::pack(&unpacked), *votes);
         }
-        Message::Proposal { proposal, .. }
-            if proposal.time_votes.verify_quorum(context).is_ok() =>
-        {
-            dalton_consensus::block_rule::Derivation::new(context, &proposal.time_votes);
+        Message::Proposal { proposal, .. } if proposal.time_votes.verify(context).is_ok() => {
+            dalton_consensus::block_rule::Derivation::new(context, &proposal.time_votes.quorum);
         }
         Message::Certificate(certificate) => _ = certificate.verify(context),
         Message::StartView(start_view) => _ = start_view.is_justified(context),

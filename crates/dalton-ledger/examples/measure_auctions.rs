@@ -64,7 +64,7 @@ impl Runner {
             (self.ledger.get_height().add_blocks(1), &TimeVoteSet::default());
         let start = read_cpu_time();
         let (output, overlay) =
-            self.ledger.execute_block(&[], &BlockInput { height, time_ms, time_votes, batches });
+            self.ledger.execute_block(&[], &BlockInput::new(height, time_ms, time_votes, batches));
         self.ledger.commit_block(overlay);
         let duration = read_cpu_time() - start;
         assert!(

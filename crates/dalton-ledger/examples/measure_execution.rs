@@ -149,7 +149,7 @@ fn main() {
             batches.push(wrap_transactions([announcement.clone()].into()));
         }
         let time_votes = &TimeVoteSet::default();
-        let input = BlockInput { height, time_ms, time_votes, batches: &batches };
+        let input = BlockInput::new(height, time_ms, time_votes, &batches);
         evict_caches();
         let ((output, overlay), execute_duration) =
             measure_call(|| ledger.execute_block(&overlays.iter().collect::<Vec<_>>(), &input));

@@ -148,6 +148,7 @@ pub(crate) fn execute_block(
         penalties,
         sealing,
         market,
+        rules_version: input.rules_version,
     };
     let context = Arc::clone(next_context.as_ref().unwrap_or(context));
     let overlay = Overlay { context, head, accounts, bids, ids };

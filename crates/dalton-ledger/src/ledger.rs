@@ -66,12 +66,13 @@ impl Ledger {
         if height != expected {
             return Err(ReplayError::WrongHeight { found: height, expected });
         }
-        let input = BlockInput {
+        let input = BlockInput::from_votes(
+            &self.state.context,
             height,
-            time_ms: header.time_ms,
-            time_votes: &record.time_votes,
-            batches: &block.body.batches,
-        };
+            header.time_ms,
+            &record.time_votes,
+            &block.body.batches,
+        );
         let (output, overlay) = self.execute_block(&[], &input);
         for (field, is_equal) in [
             ("epoch", self.state.context.epoch == header.epoch),

@@ -1,15 +1,15 @@
-//! The parts of the state that only version 2 of the snapshot encodes.
+//! The parts of the state that only later versions of the snapshot encode.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::SealingState;
+use dalton_types::{RulesVersion, SealingState};
 
 use crate::archives::Archives;
 use crate::market::Market;
 use crate::state::Head;
 
-/// One field for each field that the encoding of [`Head`] skips.
+/// What version 2 adds. Its encoding is fixed, because released blocks commit to it.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Sections {
     archives: Archives,
@@ -35,5 +35,19 @@ impl Sections {
     /// Returns whether every section has its default value.
     pub fn is_empty(&self) -> bool {
         self.archives.get_entries().is_empty() && self.sealing.is_empty() && self.market.is_empty()
+    }
+}
+
+/// The state that only rules version 2 has. The encodings of [`Head`] and [`Sections`] skip it.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Version3Sections {}
+
+impl Version3Sections {
+    pub fn from_head(_head: &Head) -> Self {
+        Self {}
+    }
+
+    pub fn move_into_head(self, head: &mut Head) {
+        head.rules_version = RulesVersion::V2;
     }
 }

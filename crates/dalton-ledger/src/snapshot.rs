@@ -6,7 +6,8 @@
 //! could not compute.
 //!
 //! Version 2 appends the [`Sections`]. A state whose sections are all empty is written as version 1,
-//! so that the blocks of a chain that began without them give the same digests.
+//! so that the blocks of a chain that began without them give the same digests. Version 3 is the
+//! state after a block of rules version 2, and appends the [`Sections`] and the [`Version3Sections`].
 
 use std::collections::VecDeque;
 use std::io::{self, BufReader, BufWriter, Read, Write};
@@ -14,16 +15,17 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    ChainContext, ChainId, Digest, Height, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_DISTANCE_BLOCKS,
-    SnapshotId,
+    ChainContext, ChainId, Digest, Height, RulesVersion, SNAPSHOT_CHUNK_BYTES,
+    SNAPSHOT_DISTANCE_BLOCKS, SnapshotId,
 };
 
-use crate::sections::Sections;
+use crate::sections::{Sections, Version3Sections};
 use crate::state::{State, StateImage};
 
 const MAGIC: [u8; 8] = *b"DALTSNAP";
 const VERSION_WITHOUT_SECTIONS: u8 = 1;
 const VERSION_WITH_SECTIONS: u8 = 2;
+const VERSION_OF_RULES_2: u8 = 3;
 
 #[derive(Debug, thiserror::Error)]
 pub enum SnapshotError {
@@ -31,7 +33,7 @@ pub enum SnapshotError {
     Unreadable(#[from] io::Error),
     #[error("the input is not a ledger snapshot")]
     WrongMagic,
-    #[error("snapshot version is {0}, but this release reads versions 1 and 2")]
+    #[error("snapshot version is {0}, but this release reads versions 1 to 3")]
     UnsupportedVersion(u8),
     #[error("the snapshot is of chain {found}, but this chain's id is {expected}")]
     WrongChain { found: ChainId, expected: ChainId },
@@ -91,10 +93,20 @@ impl Content {
         let earlier_ids: Vec<_> = self.earlier_ids.iter().map(|id| id.resolve_id()).collect();
         let hashing = HashingWriter { writer, hasher: ChunkHasher::default() };
         let mut buffered = BufWriter::with_capacity(SNAPSHOT_CHUNK_BYTES, hashing);
-        let sections = Some(Sections::from_head(&self.state.head)).filter(|all| !all.is_empty());
-        let version = sections.as_ref().map_or(VERSION_WITHOUT_SECTIONS, |_| VERSION_WITH_SECTIONS);
+        let head = &self.state.head;
+        let sections = Sections::from_head(head);
+        let version = match head.rules_version {
+            RulesVersion::V1 if sections.is_empty() => VERSION_WITHOUT_SECTIONS,
+            RulesVersion::V1 => VERSION_WITH_SECTIONS,
+            RulesVersion::V2 => VERSION_OF_RULES_2,
+        };
         (MAGIC, version, self.chain_id, earlier_ids, &self.state).serialize(&mut buffered)?;
-        sections.map_or(Ok(()), |sections| sections.serialize(&mut buffered))?;
+        if version >= VERSION_WITH_SECTIONS {
+            sections.serialize(&mut buffered)?;
+        }
+        if version >= VERSION_OF_RULES_2 {
+            Version3Sections::from_head(head).serialize(&mut buffered)?;
+        }
         let HashingWriter { mut writer, hasher } = buffered.into_inner()?;
         writer.flush()?;
         Ok(hasher.finish_digest())
@@ -193,7 +205,7 @@ pub(crate) fn read_snapshot(
         return Err(SnapshotError::WrongMagic);
     }
     let version = u8::deserialize_reader(&mut hashing)?;
-    if ![VERSION_WITHOUT_SECTIONS, VERSION_WITH_SECTIONS].contains(&version) {
+    if !(VERSION_WITHOUT_SECTIONS..=VERSION_OF_RULES_2).contains(&version) {
         return Err(SnapshotError::UnsupportedVersion(version));
     }
     let found = ChainId::deserialize_reader(&mut hashing)?;
@@ -201,12 +213,16 @@ pub(crate) fn read_snapshot(
         return Err(SnapshotError::WrongChain { found, expected: context.chain_id });
     }
     let (mut ids, mut image) = <(Vec<SnapshotId>, StateImage)>::deserialize_reader(&mut hashing)?;
-    if version == VERSION_WITH_SECTIONS {
+    if version >= VERSION_WITH_SECTIONS {
         let sections = Sections::deserialize_reader(&mut hashing)?;
-        if sections.is_empty() {
+        if sections.is_empty() && version == VERSION_WITH_SECTIONS {
             return Err(SnapshotError::InvalidState("its sections are all empty".to_owned()));
         }
         sections.move_into_head(&mut image.head);
+    }
+    image.head.rules_version = RulesVersion::V1;
+    if version >= VERSION_OF_RULES_2 {
+        Version3Sections::deserialize_reader(&mut hashing)?.move_into_head(&mut image.head);
     }
     if hashing.read(&mut [0])? > 0 {
         return Err(SnapshotError::TrailingBytes);

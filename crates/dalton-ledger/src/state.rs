@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{ChainContext, Configuration, Epoch, Genesis, Height, SealingState, Timestamp};
+use dalton_types::{
+    ChainContext, Configuration, Epoch, Genesis, Height, RulesVersion, SealingState, Timestamp,
+};
 
 use crate::accounts::{AccountChanges, AccountTableError, Accounts, AccountsImage};
 use crate::archives::Archives;
@@ -27,6 +29,9 @@ pub(crate) struct Head {
     pub archives: Archives,
     #[borsh(skip)]
     pub market: Market,
+    /// Of the block at `height`. A snapshot's version implies it.
+    #[borsh(skip)]
+    pub rules_version: RulesVersion,
 }
 
 /// The uncommitted state changes of one block.
@@ -78,6 +83,7 @@ impl State {
             sealing: Arc::default(),
             archives: Archives::default(),
             market: Market::default(),
+            rules_version: RulesVersion::V1,
         };
         Ok(Self { context, head, accounts, bids: Bids::default(), positions: Positions::default() })
     }

@@ -11,7 +11,7 @@ use crate::error::CloseReason;
 
 /// A version covers this crate's wire format, the messages that the frames carry, and the rules of
 /// execution. Two releases connect if their ranges overlap; `docs/network.md` says when they may.
-pub(crate) const PROTOCOL_VERSIONS: RangeInclusive<u8> = 2..=2;
+pub(crate) const PROTOCOL_VERSIONS: RangeInclusive<u8> = 3..=3;
 pub(crate) const PREAMBLE_BYTES: usize = 44;
 const MAGIC: &[u8; 8] = b"DALTONPR";
 

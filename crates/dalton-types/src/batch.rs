@@ -6,7 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ChainContext, ChainId, Digest, Parameters, Timestamp, Transaction, ValidatorIndex};
+use crate::{
+    ChainContext, ChainId, Digest, Domain, Parameters, Signable, Signature, SignatureCheck,
+    Timestamp, Transaction, ValidatorIndex,
+};
 
 /// The furthest that a batch's flush time may lie after the time of its block.
 pub const MAX_FLUSH_LEAD_MS: u64 = 1000;
@@ -40,6 +43,37 @@ impl BatchId {
     /// Returns whether no block at or after `block_time_ms` can hold the batch.
     pub fn is_expired_at(&self, block_time_ms: Timestamp, parameters: &Parameters) -> bool {
         self.flush_ms.add_ms(parameters.get_batch_lifetime_ms()) <= block_time_ms
+    }
+
+    /// Returns whether the batch is neither too old nor too new for a block at `block_time_ms`.
+    pub fn fits_block_time(&self, block_time_ms: Timestamp, parameters: &Parameters) -> bool {
+        !self.is_expired_at(block_time_ms, parameters)
+            && self.flush_ms <= block_time_ms.add_ms(MAX_FLUSH_LEAD_MS)
+    }
+}
+
+impl Signable for BatchId {
+    const DOMAIN: Domain = Domain::Batch;
+}
+
+/// A batch id with its owner's signature. An honest owner signs one id per `flush_ms`.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+pub struct SignedBatchId {
+    pub id: BatchId,
+    pub signature: Signature,
+}
+
+impl SignedBatchId {
+    /// Returns `None` if the owner is not in the validator set.
+    pub fn create_check(&self, context: &ChainContext) -> Option<SignatureCheck> {
+        context.create_check(self.id.owner, &self.id, self.signature)
+    }
+
+    pub fn is_authentic(&self, context: &ChainContext) -> bool {
+        context.verify_message(self.id.owner, &self.id, self.signature)
     }
 }
 

@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::macros::define_integer;
 use crate::{
-    Batch, BatchId, BlockEvents, ChainId, CheckedBatch, CommitProof, Digest, Epoch, InclusionProof,
-    LedgerEvent, MerkleTree, TimeVoteSet, Timestamp, Transaction, TransactionId, TransactionResult,
+    Batch, BatchId, BlockEvents, BlockVotes, ChainId, CheckedBatch, CommitProof, Digest, Epoch,
+    InclusionProof, LedgerEvent, MerkleTree, Timestamp, Transaction, TransactionId,
+    TransactionResult,
 };
 
 pub const HEADER_VERSION: u8 = 1;
@@ -63,7 +64,7 @@ pub struct BlockHeader {
     pub epoch: Epoch,
     pub height: Height,
     pub parent_hash: Digest,
-    /// The stake-weighted median of the time votes' timestamps.
+    /// See [`BlockVotes::find_time_ms`].
     pub time_ms: Timestamp,
     pub time_votes_hash: Digest,
     /// The hash of the list of [`BlockBatch`].
@@ -93,7 +94,7 @@ impl BlockHeader {
 pub struct Proposal {
     pub height: Height,
     pub parent_hash: Digest,
-    pub time_votes: Arc<TimeVoteSet>,
+    pub time_votes: Arc<BlockVotes>,
 }
 
 /// A batch of a block. An invalid batch contributes no transaction.
@@ -124,7 +125,7 @@ impl From<&CheckedBatch> for BlockBatch {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BlockRecord {
     pub header: BlockHeader,
-    pub time_votes: Arc<TimeVoteSet>,
+    pub time_votes: Arc<BlockVotes>,
     pub batches: Vec<BlockBatch>,
     /// One element per transaction of the valid batches, `None` if it was dropped.
     pub results: Vec<Option<TransactionResult>>,

@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use crate::{
-    AuctionId, BlockEvents, BlockHeader, BlockRecord, CertificateError, CertifiedHeader,
-    ChainContext, CommittedBlock, ConfigurationChain, EventCertificate, Height, InclusionProof,
-    LedgerEvent, Operation, SealedAuction, TimeVoteError, TimeVoteSet, Timestamp, Transaction,
+    AuctionId, BlockEvents, BlockHeader, BlockRecord, BlockVotes, CertificateError,
+    CertifiedHeader, ChainContext, CommittedBlock, ConfigurationChain, EventCertificate, Height,
+    InclusionProof, LedgerEvent, Operation, SealedAuction, TimeVoteError, Timestamp, Transaction,
     TransactionResult,
 };
 
@@ -20,8 +20,8 @@ pub enum ContentError {
     TimeVotesMismatch,
     #[error("invalid time votes: {0}")]
     InvalidTimeVotes(#[from] TimeVoteError),
-    #[error("block time {0} is not the median of the time votes")]
-    NotMedian(Timestamp),
+    #[error("block time {0} does not follow from the time votes")]
+    WrongTime(Timestamp),
     #[error("the events do not match the header")]
     EventsMismatch,
     #[error("the transaction at index {0} is repeated or out of order")]
@@ -48,7 +48,7 @@ pub struct ProvenTransaction {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BlockContent {
     pub certified: Arc<CertifiedHeader>,
-    pub time_votes: Arc<TimeVoteSet>,
+    pub time_votes: Arc<BlockVotes>,
     /// All of them, so that none can be withheld.
     pub events: Option<Arc<BlockEvents>>,
     /// A selection, in block order.
@@ -178,18 +178,18 @@ impl BlockContent {
     }
 }
 
-/// Verifies that a quorum signed `time_votes`, and that the header's time is their median.
+/// Verifies that a quorum signed `time_votes`, and that the header's time follows from them.
 pub fn verify_block_time(
     context: &ChainContext,
     header: &BlockHeader,
-    time_votes: &TimeVoteSet,
+    time_votes: &BlockVotes,
 ) -> Result<(), ContentError> {
     if time_votes.get_hash() != header.time_votes_hash {
         return Err(ContentError::TimeVotesMismatch);
     }
-    time_votes.verify_quorum(context)?;
-    let is_median = time_votes.find_median_ms(context) == Some(header.time_ms);
-    is_median.then_some(()).ok_or(ContentError::NotMedian(header.time_ms))
+    time_votes.verify(context)?;
+    let is_derived = time_votes.find_time_ms(context) == Some(header.time_ms);
+    is_derived.then_some(()).ok_or(ContentError::WrongTime(header.time_ms))
 }
 
 fn is_auction_event(id: AuctionId, transaction: &Transaction, result: TransactionResult) -> bool {

@@ -142,6 +142,15 @@ impl ChainContext {
         &self,
         signed_messages: impl IntoIterator<Item = (ValidatorIndex, M, Signature)>,
     ) -> Result<(), QuorumError> {
+        self.verify_signers(signed_messages, self.validators.get_quorum_stake())
+    }
+
+    /// Like [`Self::verify_quorum`], for signers that hold at least `required` stake.
+    pub(crate) fn verify_signers<M: Signable>(
+        &self,
+        signed_messages: impl IntoIterator<Item = (ValidatorIndex, M, Signature)>,
+        required: Stake,
+    ) -> Result<(), QuorumError> {
         let mut checks = Vec::new();
         let mut signed = Stake(0);
         let mut previous_signer = None;
@@ -153,11 +162,11 @@ impl ChainContext {
             checks.push(check.ok_or(QuorumError::UnknownSigner(signer))?);
             signed += self.validators.get_stake(signer);
         }
-        let required = self.validators.get_quorum_stake();
         if signed < required {
             return Err(QuorumError::InsufficientStake { signed, required });
         }
-        self.scheme.verify_all(&checks).then_some(()).ok_or(QuorumError::InvalidSignature)
+        let are_authentic = checks.is_empty() || self.scheme.verify_all(&checks);
+        are_authentic.then_some(()).ok_or(QuorumError::InvalidSignature)
     }
 
     fn hash_message<M: Signable>(&self, message: &M) -> Digest {

@@ -54,6 +54,10 @@ pub enum Domain {
     Dealing,
     Contribution,
     DataRequest,
+    Batch,
+    CutoffVote,
+    CutoffReport,
+    MissingBatches,
 }
 
 impl Domain {
@@ -70,6 +74,10 @@ impl Domain {
             Self::Dealing => b"dalton/1/deal",
             Self::Contribution => b"dalton/1/found",
             Self::DataRequest => b"dalton/1/data",
+            Self::Batch => b"dalton/1/batch",
+            Self::CutoffVote => b"dalton/1/close",
+            Self::CutoffReport => b"dalton/1/cite",
+            Self::MissingBatches => b"dalton/1/miss",
         }
     }
 }

@@ -3,17 +3,47 @@
 use std::sync::Arc;
 
 use crate::{
-    BlockEvents, ChainContext, CheckedBatch, Digest, Height, SnapshotId, TimeVoteSet, Timestamp,
-    TransactionResult, ValidatorIndex,
+    BlockEvents, BlockVotes, ChainContext, CheckedBatch, CutoffClose, Digest, Height, RulesVersion,
+    SnapshotId, TimeVoteSet, Timestamp, TransactionResult, ValidatorIndex,
 };
 
 #[derive(Clone, Copy, Debug)]
 pub struct BlockInput<'a> {
+    pub rules_version: RulesVersion,
     pub height: Height,
     pub time_ms: Timestamp,
     pub time_votes: &'a TimeVoteSet,
     /// In block order, invalid batches included.
     pub batches: &'a [CheckedBatch],
+    /// Set if a cutoff certificate gives the block, which rules version 1 never does.
+    pub cutoff_close: Option<CutoffClose>,
+}
+
+impl<'a> BlockInput<'a> {
+    /// Returns the input of a block under the current rules that has no cutoff certificate.
+    pub fn new(
+        height: Height,
+        time_ms: Timestamp,
+        time_votes: &'a TimeVoteSet,
+        batches: &'a [CheckedBatch],
+    ) -> Self {
+        let rules_version = RulesVersion::CURRENT;
+        Self { rules_version, height, time_ms, time_votes, batches, cutoff_close: None }
+    }
+
+    pub fn from_votes(
+        context: &ChainContext,
+        height: Height,
+        time_ms: Timestamp,
+        votes: &'a BlockVotes,
+        batches: &'a [CheckedBatch],
+    ) -> Self {
+        Self {
+            rules_version: votes.rules_version,
+            cutoff_close: votes.find_cutoff_close(context),
+            ..Self::new(height, time_ms, &votes.quorum, batches)
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use crate::{
-    Approval, AuctionTerms, Batch, BlockBody, BlockEvents, BlockHeader, BlockRecord, ChainContext,
-    CheckedBatch, ClearingTerms, CommitProof, CommittedBlock, ConfigurationUpdate,
+    Approval, AuctionTerms, Batch, BlockBody, BlockEvents, BlockHeader, BlockRecord, BlockVotes,
+    ChainContext, CheckedBatch, ClearingTerms, CommitProof, CommittedBlock, ConfigurationUpdate,
     DEFAULT_OPENING_TIMEOUT_MS, DayCountBasis, Digest, Direction, GENESIS_VERSION, Genesis,
     GenesisAccount, GenesisValidator, LedgerEvent, Operation, OutageRule, Parameters, Phase,
     Pricing, PrivateKey, Proration, QuorumCertificate, Roles, Signer, Stake, TimeReading, TimeVote,
@@ -156,8 +156,11 @@ impl TestChain {
     ) -> CommittedBlock {
         let (state_changes_hash, events) = BlockEvents::commit_events(Digest::ZERO, events);
         let time_ms = parent.time_ms.add_ms(self.context.parameters.block_interval_ms);
-        let time_votes =
-            TimeVoteSet::pack(&self.sign_time_votes(parent.time_ms, time_ms, &batches));
+        let time_votes = BlockVotes::from(TimeVoteSet::pack(&self.sign_time_votes(
+            parent.time_ms,
+            time_ms,
+            &batches,
+        )));
         let decoded = batches.iter().map(|batch| batch.decode(self.context.chain_id));
         let checked: Vec<CheckedBatch> = crate::check_batches(&self.context, decoded.collect());
         let results = vec![Some(TransactionResult::Applied); iter_transactions(&checked).count()];

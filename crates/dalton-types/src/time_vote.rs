@@ -109,6 +109,12 @@ pub enum TimeVoteError {
     InvalidBatchList(ValidatorIndex),
     #[error(transparent)]
     InvalidQuorum(#[from] QuorumError),
+    #[error("a cutoff certificate is out of order, after the median or beyond the limit")]
+    MisplacedCutoffCertificate,
+    #[error("the cutoff certificate for close {0} is malformed")]
+    MalformedCutoffCertificate(Timestamp),
+    #[error("the cutoff certificate for close {close_ms} omits the vote of validator {voter}")]
+    IncompleteCutoffCertificate { close_ms: Timestamp, voter: ValidatorIndex },
 }
 
 /// Time votes that share one dictionary of batch ids, because their lists mostly overlap.

@@ -9,6 +9,7 @@ use crate::{MAX_VALIDATOR_COUNT, ValidatorIndex};
 const _: () = assert!(MAX_VALIDATOR_COUNT <= u128::BITS as usize);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(with = "Vec<u16>"))]
 pub struct ValidatorMask(u128);
 
 impl ValidatorMask {
@@ -79,6 +80,12 @@ impl Sub for ValidatorMask {
 
     fn sub(self, other: Self) -> Self {
         Self(self.0 & !other.0)
+    }
+}
+
+impl serde::Serialize for ValidatorMask {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.iter_indexes())
     }
 }
 

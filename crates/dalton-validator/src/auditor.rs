@@ -46,7 +46,7 @@ impl Auditor {
         clock.set_anchor(ledger.find_anchor());
         // Only the leader receives time votes, so the others first see them in a block.
         let now = clock.get_last_reading();
-        for vote in record.time_votes.iter_readings() {
+        for vote in record.time_votes.quorum.iter_readings() {
             clock.observe_timestamp(vote.validator, vote.timestamp_ms, now);
         }
         let evidence = Evidence::CommitVotes(record.proof.votes.clone());

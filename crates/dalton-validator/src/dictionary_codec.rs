@@ -91,7 +91,7 @@ fn create_base(TimeVoteSet { dictionary, .. }: &TimeVoteSet) -> Base {
 fn get_time_votes(message: &Message) -> Option<&TimeVoteSet> {
     match message {
         Message::TimeVotes(time_votes) => Some(time_votes),
-        Message::Proposal { proposal, .. } => Some(&proposal.time_votes),
+        Message::Proposal { proposal, .. } => Some(&proposal.time_votes.quorum),
         _ => None,
     }
 }
@@ -100,7 +100,7 @@ fn change_dictionary(mut message: Message, change: impl FnOnce(&mut Vec<BatchId>
     match &mut message {
         Message::TimeVotes(time_votes) => change(&mut Arc::make_mut(time_votes).dictionary),
         Message::Proposal { proposal, .. } => {
-            change(&mut Arc::make_mut(&mut proposal.time_votes).dictionary);
+            change(&mut Arc::make_mut(&mut proposal.time_votes).quorum.dictionary);
         }
         _ => {}
     }

@@ -52,18 +52,18 @@ async fn assert_rejected(expected: &str, change: impl FnOnce(&History, &mut Bloc
 fn replace_time_votes(history: &History, record: &mut BlockRecord, previous_close_ms: Timestamp) {
     let chain = &history.builder.chain;
     let votes = chain.sign_time_votes(previous_close_ms, record.header.time_ms, &[]);
-    record.time_votes = Arc::new(TimeVoteSet::pack(&votes));
+    record.time_votes = Arc::new(TimeVoteSet::pack(&votes).into());
 }
 
 #[tokio::test]
 async fn a_block_that_breaks_the_time_rule_is_rejected() {
     assert_rejected("median", |_, record| record.header.time_ms.0 += 1).await;
     assert_rejected("a quorum needs", |_, record| {
-        Arc::make_mut(&mut record.time_votes).votes.pop();
+        Arc::make_mut(&mut record.time_votes).quorum.votes.pop();
     })
     .await;
     assert_rejected("signature is invalid", |_, record| {
-        Arc::make_mut(&mut record.time_votes).votes[0].reading.previous_close_ms.0 -= 1;
+        Arc::make_mut(&mut record.time_votes).quorum.votes[0].reading.previous_close_ms.0 -= 1;
     })
     .await;
     assert_rejected("not eligible", |history, record| {

@@ -86,8 +86,9 @@ impl AuctionChain {
         let mut block = self.chain.commit_block(parent, vec![batch]);
         let BlockRecord { header, time_votes, .. } = &block.record;
         let (height, time_ms, batches) = (header.height, header.time_ms, &block.body.batches);
-        let (output, overlay) =
-            self.ledger.execute_block(&[], &BlockInput { height, time_ms, time_votes, batches });
+        let (output, overlay) = self
+            .ledger
+            .execute_block(&[], &BlockInput::new(height, time_ms, &time_votes.quorum, batches));
         self.ledger.commit_block(overlay);
         block.body = BlockBody::new(block.body.batches, &output.results);
         let record = &mut block.record;

@@ -173,7 +173,7 @@ fn a_quorum_cannot_certify_a_time_other_than_the_median() {
     });
     assert_rejected("invalid time votes", |file| {
         let block = &mut file.blocks[BID_BLOCK];
-        Arc::make_mut(&mut block.time_votes).votes.truncate(2);
+        Arc::make_mut(&mut block.time_votes).quorum.votes.truncate(2);
         let hash = block.time_votes.get_hash();
         recertify_header(block, |header| header.time_votes_hash = hash);
     });

@@ -79,10 +79,10 @@ fn corrupt_answer(context: &mut Context<'_>, message: &mut Message) {
     match message {
         Message::Block(block) => match context.rng.random_range(0..5) {
             0 => block.header.transactions_root = Digest(context.rng.random()),
-            1 => drop(Arc::make_mut(&mut block.time_votes).votes.pop()),
+            1 => drop(Arc::make_mut(&mut block.time_votes).quorum.votes.pop()),
             2 => {
                 // A consistent block that no quorum has signed.
-                Arc::make_mut(&mut block.time_votes).votes.clear();
+                Arc::make_mut(&mut block.time_votes).quorum.votes.clear();
                 block.header.time_votes_hash = block.time_votes.get_hash();
             }
             3 => block.proof.iter_mut().for_each(|proof| {

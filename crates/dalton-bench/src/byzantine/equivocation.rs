@@ -100,11 +100,11 @@ impl Interceptor for Equivocation {
 
 /// Dates the coalition's time votes 1 ms later.
 pub(super) fn alter_proposal(context: &Context<'_>, proposal: &mut Proposal) {
-    let set = &proposal.time_votes;
+    let set = &proposal.time_votes.quorum;
     let mut votes: Vec<_> = set.votes.iter().map(|vote| set.unpack_vote(vote)).collect();
     for vote in votes.iter_mut().filter(|vote| context.is_accomplice(vote.reading.validator)) {
         vote.reading.timestamp_ms = vote.reading.timestamp_ms.add_ms(1);
         *vote = context.sign_time_vote(vote.reading, vote.batches.clone());
     }
-    proposal.time_votes = Arc::new(TimeVoteSet::pack(&votes));
+    Arc::make_mut(&mut proposal.time_votes).quorum = TimeVoteSet::pack(&votes);
 }

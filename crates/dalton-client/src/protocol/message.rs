@@ -5,10 +5,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use dalton_types::{
-    Account, AuctionId, AuctionSummary, BlockContent, BlockEntry, BlockRecord, CertifiedHeader,
-    ChainContext, ClockStatus, ConfigurationProof, Domain, Height, InclusionProof,
+    Account, AuctionId, AuctionSummary, BlockContent, BlockEntry, BlockRecord, BlockVotes,
+    CertifiedHeader, ChainContext, ClockStatus, ConfigurationProof, Domain, Height, InclusionProof,
     MAX_TRANSACTION_BYTES, PublicKey, Refusal, Signable, Signature, Signer, TRANSACTION_VERSION,
-    TimeVoteSet, Transaction, TransactionCertificate, TransactionId, ValidatorStatus,
+    Transaction, TransactionCertificate, TransactionId, ValidatorStatus,
 };
 
 use super::{StateAnswer, StateQuery};
@@ -152,7 +152,7 @@ pub struct CommittedTransaction {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Block {
     pub certified: Arc<CertifiedHeader>,
-    pub time_votes: Arc<TimeVoteSet>,
+    pub time_votes: Arc<BlockVotes>,
     /// Present exactly if the request set `include_entries`.
     pub entries: Option<Vec<BlockEntry>>,
 }

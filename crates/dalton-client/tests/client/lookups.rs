@@ -146,7 +146,7 @@ async fn cluster_time_ignores_the_local_clock_and_one_byzantine_validator() {
 
 /// Changes that a validator can make to a block without breaking its certificate.
 pub const BLOCK_FORGERIES: [fn(&Mock, &mut Block); 4] = [
-    |_, block| Arc::make_mut(&mut block.time_votes).votes.truncate(3),
+    |_, block| Arc::make_mut(&mut block.time_votes).quorum.votes.truncate(3),
     |_, block| {
         block
             .entries

@@ -269,15 +269,12 @@ impl Mesh {
             size_bytes: 0,
             digest: Digest::ZERO,
         };
-        let input = BlockInput {
-            height: self.ledger.get_height().add_blocks(1),
-            time_ms,
-            time_votes: &TimeVoteSet::default(),
-            batches: &[CheckedBatch {
-                id,
-                transactions: Some(reports.iter().map(set_expiry).collect()),
-            }],
-        };
+        let (time_votes, batches) = (
+            TimeVoteSet::default(),
+            &[CheckedBatch { id, transactions: Some(reports.iter().map(set_expiry).collect()) }],
+        );
+        let input =
+            BlockInput::new(self.ledger.get_height().add_blocks(1), time_ms, &time_votes, batches);
         let (_, overlay) = self.ledger.execute_block(&[], &input);
         self.ledger.commit_block(overlay);
         let anchor = self.ledger.find_anchor();

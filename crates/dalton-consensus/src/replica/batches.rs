@@ -219,7 +219,7 @@ impl<A: Application> Replica<A> {
             let needed = block.batch_ids.as_ref().unwrap_or(&block.derivation.supported_batches);
             MissingBatches {
                 height: block.proposal.height,
-                time_votes: &block.proposal.time_votes,
+                time_votes: &block.proposal.time_votes.quorum,
                 ids: needed.iter().filter(|id| self.pool.is_missing(id)).copied().collect(),
             }
         });

@@ -128,7 +128,7 @@ impl<A: Application> Replica<A> {
 
     pub(super) fn update_first_view(&mut self, last_record: &BlockRecord) {
         self.first_view = match last_record.header.ends_epoch {
-            true => self.find_first_view(&self.identity.context, &last_record.time_votes),
+            true => self.find_first_view(&self.identity.context, &last_record.time_votes.quorum),
             false => View(1),
         };
     }
@@ -140,7 +140,7 @@ impl<A: Application> Replica<A> {
         for proposal in proposals {
             // The log can also hold abandoned proposals of the previous validator set.
             if proposal.height > self.get_committed_height()
-                && proposal.time_votes.verify_quorum(&context).is_ok()
+                && proposal.time_votes.verify(&context).is_ok()
                 && let Some(block) =
                     self.tree.insert_proposal(&context, ProposalId::new(&proposal), proposal)
             {

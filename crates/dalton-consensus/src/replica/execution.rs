@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use dalton_types::{
     Application, BatchId, BlockBody, BlockHeader, BlockInput, BlockRecord, CommitProof,
-    CommittedBlock, Digest, HEADER_VERSION, Proposal, QuorumCertificate, ValidatorIndex, View,
-    get_encoded_size,
+    CommittedBlock, Digest, HEADER_VERSION, Proposal, QuorumCertificate, RulesVersion,
+    ValidatorIndex, View, get_encoded_size,
 };
 
 use super::{MAX_EXECUTION_DEPTH, MAX_PROPOSAL_WINDOW_BYTES, Replica, log_invalid_message};
@@ -35,14 +35,18 @@ impl<A: Application> Replica<A> {
         if self.sum_proposal_bytes() + get_encoded_size(&proposal) > MAX_PROPOSAL_WINDOW_BYTES {
             return;
         }
-        if let Err(error) = proposal.time_votes.verify_quorum(&self.identity.context) {
+        // Blocks under earlier rules come only from the log or with a certificate.
+        if proposal.time_votes.rules_version != RulesVersion::CURRENT {
+            return self.request_next_view("the leader proposed a block under earlier rules");
+        }
+        if let Err(error) = proposal.time_votes.verify(&self.identity.context) {
             log_invalid_message(sender, error);
             return self.request_next_view("the leader proposed invalid time votes");
         }
         if is_window_full && let Some((_, id)) = self.view_proposals.pop_first() {
             self.tree.discard_proposal(&id);
         }
-        if let Some(time_ms) = proposal.time_votes.find_median_ms(&self.identity.context) {
+        if let Some(time_ms) = proposal.time_votes.find_time_ms(&self.identity.context) {
             self.record_proposal_arrival(sender, time_ms);
         }
         self.accept_proposal(proposal);
@@ -60,7 +64,7 @@ impl<A: Application> Replica<A> {
     pub(super) fn accept_proposal(&mut self, proposal: Proposal) {
         let id = ProposalId::new(&proposal);
         self.view_proposals.insert(id.height, id);
-        if let Some(time_ms) = proposal.time_votes.find_median_ms(&self.identity.context) {
+        if let Some(time_ms) = proposal.time_votes.find_time_ms(&self.identity.context) {
             self.proposal_lag_ms = self.now.to_timestamp().get_ms_since(time_ms);
         }
         match self.tree.insert_proposal(&self.identity.context, id, proposal) {
@@ -133,7 +137,7 @@ impl<A: Application> Replica<A> {
         let Some(block) = self.tree.pending.get(id) else { return false };
         if block.batch_ids.is_none() {
             if self.ends_current_epoch(parent)
-                || !are_all_eligible(&block.proposal.time_votes, parent.time_ms)
+                || !are_all_eligible(&block.proposal.time_votes.quorum, parent.time_ms)
             {
                 self.tree.pending.remove(id);
                 self.request_next_view("the leader proposed a block that its parent rules out");
@@ -164,7 +168,13 @@ impl<A: Application> Replica<A> {
         let overlays: Vec<_> = ancestors.iter().map(|id| &self.tree.executed[id].overlay).collect();
         let time_ms = pending.derivation.time_ms;
         let time_votes = &pending.proposal.time_votes;
-        let input = BlockInput { height: id.height, time_ms, time_votes, batches: &checked };
+        let input = BlockInput::from_votes(
+            &self.identity.context,
+            id.height,
+            time_ms,
+            time_votes,
+            &checked,
+        );
         let (output, overlay) = self.application.execute_block(&overlays, &input);
 
         let body = BlockBody::new(checked, &output.results);
@@ -194,7 +204,7 @@ impl<A: Application> Replica<A> {
             return;
         }
         if let Some(next_context) = &output.next_context {
-            self.send_time_votes_to_next_epoch(next_context, &pending.proposal.time_votes);
+            self.send_time_votes_to_next_epoch(next_context, &pending.proposal.time_votes.quorum);
         }
         let block = ExecutedBlock {
             proposal: pending.proposal,
@@ -285,7 +295,7 @@ impl<A: Application> Replica<A> {
         self.commit_certificates.remove(&height);
         self.view_proposals.remove(&height);
         self.sent_votes.retain(|vote| vote.target.height > height);
-        self.update_flush_lead(&record.time_votes);
+        self.update_flush_lead(&record.time_votes.quorum);
 
         let interval_ms = self.identity.context.parameters.block_interval_ms;
         let covered = Duration::from_millis(time_ms.get_ms_since(parent_time_ms).min(interval_ms));

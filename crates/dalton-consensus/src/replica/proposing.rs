@@ -94,7 +94,7 @@ impl<A: Application> Replica<A> {
         let proposal = Proposal {
             height: parent.height.add_blocks(1),
             parent_hash: parent.get_hash(),
-            time_votes: Arc::new(time_votes),
+            time_votes: Arc::new(time_votes.into()),
         };
         self.leadership = self.leadership.take().map(|leadership| Leadership {
             prefetched_block: leadership.prefetched_block,
@@ -107,7 +107,7 @@ impl<A: Application> Replica<A> {
             view,
             proposal: proposal.clone(),
         });
-        self.forward_batches(&proposal.time_votes, &batch_ids);
+        self.forward_batches(&proposal.time_votes.quorum, &batch_ids);
         self.accept_proposal(proposal);
         // The proposal leaves before the leader spends time on executing it.
         self.timers.schedule(Timer::Execute, self.now.monotonic);

@@ -170,7 +170,7 @@ impl<A: Application> Replica<A> {
     /// commit. Call this while the pool still holds the batches.
     pub(super) fn update_verifier_preference(&mut self, record: &BlockRecord) {
         self.last_voters =
-            record.time_votes.iter_readings().map(|reading| reading.validator).collect();
+            record.time_votes.quorum.iter_readings().map(|reading| reading.validator).collect();
         for listed in record.batches.iter().filter(|listed| listed.id.owner == self.identity.index)
         {
             if let Some(pooled) = self.pool.get_batch(&listed.id) {

@@ -10,7 +10,7 @@ use axum::http::HeaderMap;
 use bytes::Bytes;
 use dalton_client::protocol::{Block, Query, Reply, Request, encode_frame};
 use dalton_types::{
-    BlockContent, BlockEntry, CertifiedHeader, EventProof, Height, ProvenTransaction, TimeVoteSet,
+    BlockContent, BlockEntry, BlockVotes, CertifiedHeader, EventProof, Height, ProvenTransaction,
 };
 use futures_util::{StreamExt, stream};
 use schemars::JsonSchema;
@@ -30,7 +30,7 @@ pub struct BlockAnswer {
     /// The number of the configuration that certifies the block.
     configuration_number: u64,
     block: Arc<CertifiedHeader>,
-    time_votes: Arc<TimeVoteSet>,
+    time_votes: Arc<BlockVotes>,
     /// Null unless `include_entries` is set.
     entries: Option<Vec<BlockEntry>>,
     /// All ledger events of the block. Null unless `include_events` is set.

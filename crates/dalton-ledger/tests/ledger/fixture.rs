@@ -58,7 +58,7 @@ impl TestBlock {
 
     pub fn execute_on(&self, ledger: &Ledger, ancestors: &[&Overlay]) -> (BlockOutput, Overlay) {
         let Self { height, time_ms, ref time_votes, ref batches } = *self;
-        ledger.execute_block(ancestors, &BlockInput { height, time_ms, time_votes, batches })
+        ledger.execute_block(ancestors, &BlockInput::new(height, time_ms, time_votes, batches))
     }
 
     pub fn commit_to(&self, ledger: &mut Ledger) -> BlockOutput {

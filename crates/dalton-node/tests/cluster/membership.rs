@@ -132,7 +132,7 @@ async fn an_added_validator_gets_stake_and_the_set_survives_a_restart() {
     let height = certificate.block.header.height.add_blocks(20);
     cluster.wait_for_height(2, height).await;
     let block = client.get_block(Some(height), false).await.unwrap();
-    assert!(block.time_votes.iter_readings().all(|reading| reading.close_ms.0 % 70 == 0));
+    assert!(block.time_votes.quorum.iter_readings().all(|reading| reading.close_ms.0 % 70 == 0));
     cluster.check_load(load, 3).await;
 }
 

@@ -51,6 +51,7 @@ impl Observations {
                 if let Message::Proposal { proposal, .. } = message
                     && proposal
                         .time_votes
+                        .quorum
                         .iter_readings()
                         .any(|vote| vote.close_ms >= blocked_from_ms)
                 {

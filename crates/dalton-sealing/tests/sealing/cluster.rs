@@ -154,7 +154,8 @@ impl Cluster {
         let transactions = std::mem::take(&mut self.transactions);
         let id = self.chain.create_batch(0, time_ms, &[]).id;
         let batches = &[CheckedBatch { id, transactions: Some(transactions.into()) }];
-        let input = BlockInput { height, time_ms, time_votes: &TimeVoteSet::default(), batches };
+        let time_votes = TimeVoteSet::default();
+        let input = BlockInput::new(height, time_ms, &time_votes, batches);
         let (_, overlay) = self.ledger.execute_block(&[], &input);
         self.ledger.commit_block(overlay);
 

@@ -45,7 +45,7 @@ fn decoding_is_canonical_and_verification_never_panics() {
         (batch.matches_id(), check_batches(context, vec![batch.decode(context.chain_id)]))
     });
     check_decoder(&block.record.time_votes, |votes| {
-        (votes.verify_quorum(context), votes.find_median_ms(context))
+        (votes.verify(context), votes.find_time_ms(context))
     });
     check_decoder(&block.record, |record| {
         CommittedBlock::assemble(context.chain_id, record, block.batches.clone())

@@ -90,7 +90,7 @@ fn encodings_match_the_vectors() {
         ("report_clock", sign_as_validator(Operation::ReportClock { report })),
         ("submit_evidence", sign_as_validator(Operation::SubmitEvidence { evidence })),
         ("batch", encode(&batches[0])),
-        ("time_vote_set", encode(&record.time_votes)),
+        ("time_vote_set", encode(&record.time_votes.quorum)),
         ("header", encode(&record.header)),
         ("header_hash", encode(&record.header.get_hash())),
         ("prepare_vote", encode(&votes[0])),

@@ -67,9 +67,19 @@ pub fn create_terms() -> AuctionTerms {
     }
 }
 
+/// The golden vectors are of blocks under rules version 1.
+fn convert_to_version_1(chain: &TestChain, mut block: CommittedBlock) -> CommittedBlock {
+    let BlockRecord { header, time_votes, proof, .. } = &mut block.record;
+    Arc::make_mut(time_votes).rules_version = RulesVersion::V1;
+    header.time_votes_hash = time_votes.get_hash();
+    let signers = chain.context.validators.iter_indexes();
+    proof.votes = Arc::new(chain.sign_quorum(Phase::Commit, header, View(1), signers));
+    block
+}
+
 pub fn create_block(chain: &TestChain) -> CommittedBlock {
     let batch = chain.create_batch(1, GENESIS_TIME_MS, &create_transactions(chain));
-    chain.commit_block(&chain.context.genesis_header, vec![batch])
+    convert_to_version_1(chain, chain.commit_block(&chain.context.genesis_header, vec![batch]))
 }
 
 /// Certifies transaction 2 of [`create_block`] with votes for its last of `descendant_count`.
@@ -83,7 +93,9 @@ pub fn create_certificate(
     let mut descendants = Vec::new();
     for _ in 0..descendant_count {
         let parent = descendants.last().unwrap_or(&header);
-        descendants.push(chain.commit_block(parent, Vec::new()).record.header);
+        descendants.push(
+            convert_to_version_1(chain, chain.commit_block(parent, Vec::new())).record.header,
+        );
     }
     let signers = signers.iter().copied().map(ValidatorIndex);
     let votes = chain.sign_quorum(phase, descendants.last().unwrap_or(&header), View(3), signers);

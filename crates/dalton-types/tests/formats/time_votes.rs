@@ -67,7 +67,7 @@ fn only_the_canonical_packing_is_accepted() {
         },
     ];
     for change in changes {
-        let mut set = TimeVoteSet::clone(&create_block(&chain).record.time_votes);
+        let mut set = TimeVoteSet::clone(&create_block(&chain).record.time_votes.quorum);
         change(&mut set);
         assert_eq!(set.verify_quorum(&chain.context), Err(TimeVoteError::MalformedDictionary));
     }

@@ -46,10 +46,10 @@ impl Command {
 
 fn describe_block(context: &ChainContext, block: &Block) -> Result<Report> {
     let header = &block.certified.header;
-    let median_ms = block.time_votes.find_median_ms(context).context("the block has no votes")?;
+    let median_ms = block.time_votes.find_time_ms(context).context("the block has no votes")?;
     let time_ms = header.time_ms;
     ensure!(median_ms == time_ms, "block time {time_ms} is not the votes' median {median_ms}");
-    let mut readings: Vec<_> = block.time_votes.iter_readings().collect();
+    let mut readings: Vec<_> = block.time_votes.quorum.iter_readings().collect();
     readings.sort_by_key(|reading| reading.timestamp_ms);
     let vote_stake = context.validators.sum_stake(readings.iter().map(|vote| vote.validator));
 

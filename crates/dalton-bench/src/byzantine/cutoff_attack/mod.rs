@@ -131,7 +131,7 @@ impl Interceptor for LeaderInterceptor {
     fn handle_action(&mut self, context: &mut Context<'_>, mut action: Action) {
         match &mut action {
             Action::Broadcast(PeerMessage::Consensus(Message::Proposal { proposal, .. })) => {
-                let parent_time_ms = proposal.time_votes.find_median_ms(context.get_chain());
+                let parent_time_ms = proposal.time_votes.find_time_ms(context.get_chain());
                 self.next_block = parent_time_ms.map(|parent_time_ms| NextBlock {
                     height: proposal.height.add_blocks(1),
                     parent_time_ms,
@@ -261,6 +261,7 @@ impl LeaderInterceptor {
             && block
                 .record
                 .time_votes
+                .quorum
                 .iter_readings()
                 .all(|used| votes.iter_readings().any(|released| released == used))
         {

@@ -1,0 +1,141 @@
+//! The signed statements from which a block is derived, and the rules under which it is.
+
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+use crate::{
+    ChainContext, CutoffCertificate, CutoffClose, Digest, TimeVoteError, TimeVoteSet, Timestamp,
+    encode,
+};
+
+/// A block that passes more cutoff closes than this misses the later ones without a certificate.
+pub const MAX_CUTOFF_CERTIFICATES_PER_BLOCK: usize = 32;
+
+/// The rules of block derivation and execution.
+///
+/// This release proposes only blocks of [`Self::CURRENT`]. So on an upgraded chain, all new rules
+/// take effect at the first block that it proposes, and earlier blocks replay under their own.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize,
+)]
+#[borsh(use_discriminant = true)]
+#[serde(into = "u8")]
+#[repr(u8)]
+pub enum RulesVersion {
+    /// Releases 0.1.0 and 0.2.0.
+    V1 = 1,
+    V2 = 2,
+}
+
+impl RulesVersion {
+    pub const CURRENT: Self = Self::V2;
+}
+
+impl Default for RulesVersion {
+    fn default() -> Self {
+        Self::CURRENT
+    }
+}
+
+impl From<RulesVersion> for u8 {
+    fn from(version: RulesVersion) -> Self {
+        version as u8
+    }
+}
+
+/// What a header's `time_votes_hash` commits to.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+pub struct BlockVotes {
+    #[cfg_attr(feature = "schema", schemars(with = "u8"))]
+    pub rules_version: RulesVersion,
+    #[serde(flatten)]
+    pub quorum: TimeVoteSet,
+    /// In ascending order of close. Every close but the last is missed. Version 1 has none.
+    pub cutoff_certificates: Vec<CutoffCertificate>,
+}
+
+/// Precedes the rules version. Version 1 is encoded as its quorum alone, which starts with the
+/// length of its dictionary.
+const VERSION_TAG: u32 = u32::MAX;
+
+impl BlockVotes {
+    pub fn get_hash(&self) -> Digest {
+        Digest::hash_bulk(&encode(self))
+    }
+
+    /// Verifies all that does not depend on the parent block.
+    pub fn verify(&self, context: &ChainContext) -> Result<(), TimeVoteError> {
+        self.quorum.verify_quorum(context)?;
+        let certificates = &self.cutoff_certificates;
+        let is_ordered = certificates.is_sorted_by(|earlier, later| {
+            earlier.close_ms < later.close_ms && earlier.is_missed(context)
+        });
+        if certificates.len() > MAX_CUTOFF_CERTIFICATES_PER_BLOCK
+            || !is_ordered
+            || certificates.last().map(|last| last.close_ms) > self.quorum.find_median_ms(context)
+        {
+            return Err(TimeVoteError::MisplacedCutoffCertificate);
+        }
+        certificates.iter().try_for_each(|certificate| certificate.verify(context))
+    }
+
+    /// Returns the certificate that gives the block's batches instead of the quorum, if any.
+    pub fn find_deciding_certificate(&self, context: &ChainContext) -> Option<&CutoffCertificate> {
+        self.cutoff_certificates.last().filter(|certificate| !certificate.is_missed(context))
+    }
+
+    /// Returns the time of a block with these votes, or `None` if there is no vote.
+    pub fn find_time_ms(&self, context: &ChainContext) -> Option<Timestamp> {
+        let median_ms = self.quorum.find_median_ms(context)?;
+        let last_certificate = self.cutoff_certificates.last();
+        let cutoff_time_ms = last_certificate.and_then(|last| last.find_time_ms(context));
+        Some(cutoff_time_ms.map_or(median_ms, |time_ms| time_ms.min(median_ms)))
+    }
+
+    pub fn find_cutoff_close(&self, context: &ChainContext) -> Option<CutoffClose> {
+        let certificate = self.find_deciding_certificate(context)?;
+        Some(CutoffClose {
+            close_ms: certificate.close_ms,
+            status: certificate.get_status(context),
+        })
+    }
+}
+
+/// The votes of a block under the current rules that passes no cutoff close.
+impl From<TimeVoteSet> for BlockVotes {
+    fn from(quorum: TimeVoteSet) -> Self {
+        Self { quorum, ..Self::default() }
+    }
+}
+
+impl BorshSerialize for BlockVotes {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { rules_version, quorum, cutoff_certificates } = self;
+        match rules_version {
+            RulesVersion::V1 => BorshSerialize::serialize(quorum, writer),
+            RulesVersion::V2 => BorshSerialize::serialize(
+                &(VERSION_TAG, rules_version, quorum, cutoff_certificates),
+                writer,
+            ),
+        }
+    }
+}
+
+impl BorshDeserialize for BlockVotes {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let prefix = u32::deserialize_reader(reader)?;
+        if prefix != VERSION_TAG {
+            let quorum = TimeVoteSet::deserialize_reader(&mut prefix.to_le_bytes().chain(reader))?;
+            return Ok(Self { rules_version: RulesVersion::V1, ..quorum.into() });
+        }
+        let (rules_version, quorum, cutoff_certificates) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        if rules_version == RulesVersion::V1 {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "rules version 1 has no tag"));
+        }
+        Ok(Self { rules_version, quorum, cutoff_certificates })
+    }
+}

@@ -1,0 +1,249 @@
+//! The certificate that takes the choice of votes at a cutoff away from the leader.
+//!
+//! It holds a cutoff vote from every validator with stake, or a quorum of reports and every vote
+//! and list that they cite. Suppose that honest validators with more than `f` stake list a batch,
+//! and that each of those lists is cited by honest validators with more than `f` stake. Every
+//! quorum of reports includes one of the latter, so every certificate shows more than `f` stake
+//! for the batch. No quorum calls it missing, because its holders never sign that.
+//!
+//! The leader cannot leave out a large vote, so two exemptions bound the size. Neither applies to
+//! an honest validator's list of an honest owner's batches:
+//!
+//! - A list that no report cites may be replaced by its digest. An honest reporter cites only ids
+//!   that their owner signed, so invented ids cost nothing.
+//! - With proof that a validator signed two batches for one slot, or two cutoff votes, its vote
+//!   and all lists of its batches may be left out. So an owner adds at most one id per slot.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BatchId, CUTOFF_GUARD_MS, ChainContext, Citations, CutoffReport, CutoffReportContent,
+    CutoffVoteContent, ListDigest, MAX_VALIDATOR_COUNT, MissingContent, MissingStatement,
+    QuorumError, SignedBatchId, SignedCutoffVote, Stake, TimeReading, TimeVoteError, TimeVoteSet,
+    Timestamp, ValidatorIndex, ValidatorMask,
+};
+
+/// What the votes of a cutoff's close show about timely bids.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum CloseStatus {
+    /// More than `2f` stake voted and no batch is missing, so every timely bid counts.
+    Complete,
+    /// The close has a block, but its votes cannot show that every timely bid is in it.
+    Degraded,
+    /// At most `f` stake voted, so the close has no block.
+    Missed,
+}
+
+/// The cutoff close for which a block was built. Its status is never [`CloseStatus::Missed`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CutoffClose {
+    /// [`CUTOFF_GUARD_MS`] before the cutoff.
+    pub close_ms: Timestamp,
+    pub status: CloseStatus,
+}
+
+/// Two statements that no honest validator signs both of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum CutoffEquivocation {
+    Batches([SignedBatchId; 2]),
+    Votes([SignedCutoffVote; 2]),
+}
+
+impl CutoffEquivocation {
+    pub fn get_signer(&self) -> ValidatorIndex {
+        match self {
+            Self::Batches([first, _]) => first.id.owner,
+            Self::Votes([first, _]) => first.content.reading.validator,
+        }
+    }
+
+    /// Returns whether the statements are authentic, conflict, and concern `close_ms`.
+    pub fn is_valid(&self, context: &ChainContext, close_ms: Timestamp) -> bool {
+        let signer = self.get_signer();
+        match self {
+            Self::Batches(pair @ [first, second]) => {
+                first.id != second.id
+                    && (signer, first.id.flush_ms) == (second.id.owner, second.id.flush_ms)
+                    && first.id.fits_block_time(close_ms, &context.parameters)
+                    && pair.iter().all(|signed| signed.is_authentic(context))
+            }
+            Self::Votes(pair @ [first, second]) => {
+                first.content != second.content
+                    && pair.iter().all(|SignedCutoffVote { content, signature }| {
+                        (content.reading.validator, content.reading.close_ms) == (signer, close_ms)
+                            && context.verify_message(signer, content, *signature)
+                    })
+            }
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+pub struct CutoffCertificate {
+    pub close_ms: Timestamp,
+    /// A quorum, or none if every validator with stake has a vote.
+    pub reports: Vec<CutoffReport>,
+    /// Signed as [`CutoffVoteContent`]. It may be empty if the reports cite at most `f` stake.
+    pub votes: TimeVoteSet,
+    /// For each vote, the lists that its bitmap leaves out, by ascending owner.
+    pub omitted_lists: Vec<Vec<ListDigest>>,
+    /// By ascending signer.
+    pub equivocations: Vec<CutoffEquivocation>,
+    /// The batches that the leader could not fetch, in ascending order.
+    pub unfetched_batches: Vec<BatchId>,
+    /// About `unfetched_batches`: a quorum, or none.
+    pub missing_statements: Vec<MissingStatement>,
+}
+
+impl TimeReading {
+    /// Returns whether the clock was read between the cutoff close `close_ms` and its cutoff.
+    pub fn is_cutoff_vote(&self, close_ms: Timestamp) -> bool {
+        self.close_ms == close_ms
+            && (close_ms..close_ms.add_ms(CUTOFF_GUARD_MS)).contains(&self.timestamp_ms)
+    }
+}
+
+impl CutoffCertificate {
+    /// Returns the timestamp at which the votes exceed `f` stake, or `None` if they never do.
+    pub fn find_time_ms(&self, context: &ChainContext) -> Option<Timestamp> {
+        let timestamps = self.votes.iter_readings().map(|vote| (vote.validator, vote.timestamp_ms));
+        let validators = &context.validators;
+        validators.find_weighted_quantile(timestamps, validators.get_witness_stake())
+    }
+
+    pub fn is_missed(&self, context: &ChainContext) -> bool {
+        let voters: ValidatorMask = self.votes.iter_readings().map(|vote| vote.validator).collect();
+        context.validators.sum_stake(voters.iter_indexes()) < context.validators.get_witness_stake()
+    }
+
+    /// The certificate must be verified.
+    pub fn get_status(&self, context: &ChainContext) -> CloseStatus {
+        if self.is_missed(context) {
+            return CloseStatus::Missed;
+        }
+        let validators = &context.validators;
+        let omissions: Vec<_> = self.iter_omitted_owners().collect();
+        let has_enough_lists = |owner| {
+            let votes = omissions.iter().filter(|(_, omitted)| !omitted.contains(owner));
+            let stake = validators.sum_stake(votes.map(|&(voter, _)| voter));
+            stake.0 > 2 * validators.get_max_faulty_stake().0
+        };
+        let owners = ValidatorMask::from_count(validators.get_count()) - self.get_equivocators();
+        if owners.iter_indexes().all(has_enough_lists) && self.list_missing(context).is_empty() {
+            CloseStatus::Complete
+        } else {
+            CloseStatus::Degraded
+        }
+    }
+
+    /// Returns the batches that a quorum does not hold, in ascending order.
+    pub fn list_missing(&self, context: &ChainContext) -> Vec<BatchId> {
+        let is_missing = |index: &u16| {
+            let statements = self.missing_statements.iter();
+            let signers = statements.filter(|it| it.held_indexes.binary_search(index).is_err());
+            let stake = context.validators.sum_stake(signers.map(|it| it.validator));
+            stake >= context.validators.get_quorum_stake()
+        };
+        let indexed = self.unfetched_batches.iter().zip(0..=u16::MAX);
+        indexed.filter(|(_, index)| is_missing(index)).map(|(id, _)| *id).collect()
+    }
+
+    pub fn verify(&self, context: &ChainContext) -> Result<(), TimeVoteError> {
+        let close_ms = self.close_ms;
+        if !self.is_well_formed() {
+            return Err(TimeVoteError::MalformedCutoffCertificate(close_ms));
+        }
+        self.votes.check_structure(context)?;
+        if let Some(voter) = self.find_uncovered_voters(context).iter_indexes().next() {
+            return Err(TimeVoteError::IncompleteCutoffCertificate { close_ms, voter });
+        }
+        if !self.equivocations.iter().all(|proof| proof.is_valid(context, close_ms)) {
+            return Err(QuorumError::InvalidSignature.into());
+        }
+        if !self.reports.is_empty() {
+            let configuration_number = context.configuration_number;
+            context.verify_quorum(self.reports.iter().map(|report| {
+                let citations = &report.citations;
+                let content = CutoffReportContent { configuration_number, close_ms, citations };
+                (report.validator, content, report.signature)
+            }))?;
+        }
+        if !self.unfetched_batches.is_empty() {
+            context.verify_quorum(self.missing_statements.iter().map(|statement| {
+                let content =
+                    MissingContent::new(close_ms, &self.unfetched_batches, &statement.held_indexes);
+                (statement.validator, content, statement.signature)
+            }))?;
+        }
+        let signed_votes =
+            self.votes.votes.iter().zip(&self.omitted_lists).map(|(vote, omitted)| {
+                let batches = self.votes.unpack_vote(vote).batches;
+                let shown = ListDigest::iter_lists(&batches).map(|(digest, _)| digest);
+                let content = CutoffVoteContent::new(vote.reading, shown.chain(omitted.clone()));
+                (vote.reading.validator, content, vote.signature)
+            });
+        Ok(context.verify_signers(signed_votes, Stake(0))?)
+    }
+
+    fn is_well_formed(&self) -> bool {
+        let are_owners_valid = |omitted: &Vec<ListDigest>| {
+            omitted.is_sorted_by(|left, right| left.owner < right.owner)
+                && omitted.last().is_none_or(|last| last.owner.to_usize() < MAX_VALIDATOR_COUNT)
+        };
+        let (unfetched, statements) = (&self.unfetched_batches, &self.missing_statements);
+        self.votes.votes.len() <= MAX_VALIDATOR_COUNT
+            && self.votes.iter_readings().all(|reading| reading.is_cutoff_vote(self.close_ms))
+            && self.omitted_lists.len() == self.votes.votes.len()
+            && self.omitted_lists.iter().all(are_owners_valid)
+            && self.reports.len() <= MAX_VALIDATOR_COUNT
+            && self.reports.iter().all(|report| report.citations.is_well_formed())
+            && self.equivocations.is_sorted_by(|left, right| left.get_signer() < right.get_signer())
+            && unfetched.is_sorted_by(|left, right| left < right)
+            && unfetched.iter().all(|id| self.votes.dictionary.binary_search(id).is_ok())
+            && unfetched.is_empty() == statements.is_empty()
+            && statements.iter().all(|statement| statement.is_well_formed(unfetched.len()))
+    }
+
+    /// Returns the validators whose vote, or part of it, the certificate wrongly leaves out.
+    fn find_uncovered_voters(&self, context: &ChainContext) -> ValidatorMask {
+        let validators = &context.validators;
+        let staked = validators.iter_indexes().filter(|&it| validators.get_stake(it) > Stake(0));
+        let everyone = Citations { voters: staked.collect(), uncited_lists: Vec::new() };
+        let reported = self.reports.iter().map(|report| &report.citations);
+        let omissions: Vec<_> = self.iter_omitted_owners().collect();
+        let equivocators = self.get_equivocators();
+        let find_omitted_owners = |voter| {
+            omissions
+                .iter()
+                .find(|(other, _)| *other == voter)
+                .map(|&(_, owners)| owners - equivocators)
+        };
+        let mut uncovered = ValidatorMask::EMPTY;
+        for citations in reported.chain(self.reports.is_empty().then_some(&everyone)) {
+            uncovered |= citations.find_uncovered_voters(find_omitted_owners);
+        }
+        uncovered = uncovered - equivocators;
+        // With the cited votes the close would be missed all the same.
+        let is_missed_anyway = self.votes.votes.is_empty()
+            && validators.sum_stake(uncovered.iter_indexes()) < validators.get_witness_stake();
+        if is_missed_anyway { ValidatorMask::EMPTY } else { uncovered }
+    }
+
+    fn iter_omitted_owners(&self) -> impl Iterator<Item = (ValidatorIndex, ValidatorMask)> {
+        self.votes.iter_readings().zip(&self.omitted_lists).map(|(reading, omitted)| {
+            (reading.validator, omitted.iter().map(|list| list.owner).collect())
+        })
+    }
+
+    fn get_equivocators(&self) -> ValidatorMask {
+        self.equivocations.iter().map(CutoffEquivocation::get_signer).collect()
+    }
+}
