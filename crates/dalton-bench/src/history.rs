@@ -177,6 +177,14 @@ pub enum Attack {
     FalseAttestation,
     CorruptAnswer,
     DiscardedSubmission,
+    FalseQueueDelay,
+    /// It has signed its uncommitted time votes again, with other batches.
+    ReplacedVote,
+    Rejoin,
+    /// As leader, it has looked for an honest time vote that is dated in the future.
+    FutureVoteAttempt,
+    /// It has put such a vote into a proposal.
+    FutureVote,
     /// It has withheld or falsified its part in key generation or opening.
     Sealing,
     ForgedTransaction(TransactionKey),

@@ -146,6 +146,11 @@ pub struct AttackFigures {
     pub false_attestation_count: Option<u64>,
     pub corrupt_answer_count: Option<u64>,
     pub discarded_submission_count: Option<u64>,
+    pub false_queue_delay_count: Option<u64>,
+    pub replaced_vote_count: Option<u64>,
+    pub rejoin_attempt_count: Option<u64>,
+    pub future_vote_attempt_count: Option<u64>,
+    pub future_vote_count: Option<u64>,
     pub sealing_attack_count: Option<u64>,
     pub forged_transaction_count: Option<u64>,
 }

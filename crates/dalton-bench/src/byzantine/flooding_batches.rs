@@ -1,7 +1,6 @@
 //! Publishes batches without regard to its quota. Their transactions have valid signatures and an
 //! unknown sender, so they cost the full check and get no position.
 
-use dalton_types::{Operation, PublicKey};
 use dalton_validator::Event;
 use serde::Deserialize;
 
@@ -35,13 +34,10 @@ impl Interceptor for FloodingBatches {
         if !is_close {
             return;
         }
-        let (now_ms, key) =
-            (context.read_clock().to_timestamp(), context.get_key(context.get_index()));
+        let now_ms = context.read_clock().to_timestamp();
         for _ in 0..self.batch_count {
-            let operation =
-                Operation::Transfer { recipient: PublicKey::ZERO, amount_cents: 1, memo: vec![] };
-            let transaction = context.sign_transaction(key, now_ms.add_ms(5000), operation);
-            context.publish_batch(now_ms, &vec![transaction; self.transaction_count.into()]);
+            let transactions = context.create_filler_transactions(self.transaction_count.into());
+            context.publish_batch(now_ms, &transactions);
             context.record_attack(Attack::FloodBatch);
         }
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use dalton_consensus::Message;
 use dalton_types::{
     Batch, BatchId, ChainContext, ClockReading, CorrectedReading, MonotonicTime, Nonce, Operation,
-    Signer, TRANSACTION_VERSION, TimeReading, TimeVote, Timestamp, Transaction, TransactionBody,
-    ValidatorIndex, Vote, VoteContent,
+    PublicKey, Signer, TRANSACTION_VERSION, TimeReading, TimeVote, Timestamp, Transaction,
+    TransactionBody, ValidatorIndex, Vote, VoteContent,
 };
 use dalton_validator::{Action, Event, PeerMessage, Validator};
 use rand::RngExt;
@@ -133,6 +133,21 @@ impl<'a> Context<'a> {
             operation,
         };
         Transaction::sign(signer, body)
+    }
+
+    /// Returns copies of a transfer with a valid signature and an unknown sender. Each costs the full
+    /// check and gets no position.
+    pub fn create_filler_transactions(&mut self, count: usize) -> Vec<Transaction> {
+        let operation =
+            Operation::Transfer { recipient: PublicKey::ZERO, amount_cents: 1, memo: vec![] };
+        let expiry_ms = self.read_clock().to_timestamp().add_ms(5000);
+        vec![self.sign_transaction(self.get_key(self.get_index()), expiry_ms, operation); count]
+    }
+
+    /// Sends `batch` to `recipient` alone. The validator does not learn of it.
+    pub fn send_batch(&mut self, recipient: ValidatorIndex, batch: Batch) {
+        let verifiers = batch.id.owner.into();
+        self.send_message(recipient, Message::Batch { batch: Arc::new(batch), verifiers });
     }
 
     /// Flushes a batch without the validator's batch builder, and gives it to the validator and all

@@ -33,6 +33,11 @@ impl AttackChecker {
             Attack::FalseAttestation => increment_count(&mut figures.false_attestation_count),
             Attack::CorruptAnswer => increment_count(&mut figures.corrupt_answer_count),
             Attack::DiscardedSubmission => increment_count(&mut figures.discarded_submission_count),
+            Attack::FalseQueueDelay => increment_count(&mut figures.false_queue_delay_count),
+            Attack::ReplacedVote => increment_count(&mut figures.replaced_vote_count),
+            Attack::Rejoin => increment_count(&mut figures.rejoin_attempt_count),
+            Attack::FutureVoteAttempt => increment_count(&mut figures.future_vote_attempt_count),
+            Attack::FutureVote => increment_count(&mut figures.future_vote_count),
             Attack::Sealing => increment_count(&mut figures.sealing_attack_count),
             Attack::ForgedTransaction(_)
             | Attack::FalseReport(_)
