@@ -36,7 +36,7 @@ pub struct Cluster {
     pub client_listeners: Vec<TcpListener>,
     /// Empty unless the validators serve HTTP.
     pub http_listeners: Vec<TcpListener>,
-    _directory: TempDir,
+    pub directory: TempDir,
 }
 
 pub fn get_unix_time_ms() -> Timestamp {
@@ -64,7 +64,6 @@ pub fn wait_until(mut is_done: impl AsyncFnMut() -> bool) -> impl Future<Output 
 impl Cluster {
     /// Writes the files and data directories, and starts no validator.
     pub fn create(validator_count: usize, change_genesis: impl FnOnce(&mut Genesis)) -> Self {
-        let _ = tracing_subscriber::fmt().with_test_writer().try_init();
         let chain =
             TestChain::with_genesis_change(&vec![1; validator_count], ACCOUNT_COUNT, |genesis| {
                 genesis.parameters.block_interval_ms = 50;
@@ -73,6 +72,27 @@ impl Cluster {
         let directory = TempDir::new().unwrap();
         let genesis_file = directory.path().join("genesis.json");
         files::save_genesis(&genesis_file, &chain.genesis).unwrap();
+        let create_config = |index: usize| {
+            let key_file = directory.path().join(format!("key-{index}"));
+            files::save_private_key(&key_file, &chain.validator_keys[index]).unwrap();
+            NodeConfig::new(&genesis_file, key_file, directory.path().join(format!("data-{index}")))
+        };
+        let configs = (0..validator_count).map(create_config).collect();
+        let cluster = Self::from_configs(chain, configs, directory);
+        for config in &cluster.configs {
+            init_node(config).unwrap();
+        }
+        cluster
+    }
+
+    /// Replaces the addresses in `configs` by free ports, and starts no validator.
+    pub fn from_configs(
+        chain: TestChain,
+        mut configs: Vec<NodeConfig>,
+        directory: TempDir,
+    ) -> Self {
+        let _ = tracing_subscriber::fmt().with_test_writer().try_init();
+        let validator_count = configs.len();
         let bind_listeners = || -> Vec<_> {
             (0..validator_count).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect()
         };
@@ -81,19 +101,12 @@ impl Cluster {
             let address = listener.local_addr().unwrap().to_string();
             PeerConfig { public_key: key.get_public_key(), address }
         });
-        let create_config = |index: usize| {
-            let key_file = directory.path().join(format!("key-{index}"));
-            files::save_private_key(&key_file, &chain.validator_keys[index]).unwrap();
-            let data_directory = directory.path().join(format!("data-{index}"));
-            let mut config = NodeConfig::new(&genesis_file, key_file, data_directory);
+        for (index, config) in configs.iter_mut().enumerate() {
             config.peer_listen_address = peer_listeners[index].local_addr().unwrap();
             config.client_listen_address = client_listeners[index].local_addr().unwrap();
             config.peers = peers.clone().collect();
             config.limits.min_free_disk_mib = 0;
-            init_node(&config).unwrap();
-            config
-        };
-        let configs = (0..validator_count).map(create_config).collect();
+        }
         let nodes = (0..validator_count).map(|_| None).collect();
         let configurations = SharedConfigurations::new(chain.context.clone());
         Self {
@@ -104,7 +117,7 @@ impl Cluster {
             peer_listeners,
             client_listeners,
             http_listeners: Vec::new(),
-            _directory: directory,
+            directory,
         }
     }
 

@@ -1,0 +1,164 @@
+//! Released chains continue under the current rules.
+
+use dalton_client::{Bid, Client, seal_bids};
+use dalton_node::ArchiveNode;
+use dalton_types::testing::create_auction_terms;
+use dalton_types::{
+    AuctionId, BidContent, LoanId, LoanStatus, Operation, Signer, Timestamp, TransactionResult,
+};
+
+use super::*;
+use crate::harness::{
+    assert_same_position, await_with_timeout, commit_transaction, get_unix_time_ms, wait_until,
+};
+
+impl Fixture {
+    fn get_last_time_ms(&self) -> Timestamp {
+        self.load_certificate("last-transfer").certificate.block.header.time_ms
+    }
+
+    fn get_auction_id(&self, certificate_name: &str) -> AuctionId {
+        self.load_certificate(certificate_name).certificate.inclusion.entry.id.into()
+    }
+
+    /// Restarts the first `validator_count` validators, with clocks that are `elapsed_ms` after the
+    /// fixture's last transaction on any date.
+    async fn restart_validators(&mut self, validator_count: usize, elapsed_ms: u64) -> Client {
+        self.stop_validators();
+        let start_ms = self.get_last_time_ms().add_ms(elapsed_ms);
+        let offset_ms = start_ms.0 as f64 - get_unix_time_ms().0 as f64;
+        for config in &mut self.cluster.configs {
+            config.emulation.get_or_insert_default().source_clock.offset_ms = offset_ms;
+        }
+        self.cluster.start_nodes(0..validator_count).await;
+        self.cluster.create_client()
+    }
+
+    fn stop_validators(&mut self) {
+        for node in self.cluster.nodes.iter_mut().filter_map(Option::take) {
+            node.stop_node().unwrap();
+        }
+    }
+
+    async fn assert_released_positions(&self, client: &Client) {
+        for file in self.list_certificates() {
+            if let AnyCertificate::Transaction(CertificateFile { certificate, transaction }) = file
+            {
+                let resubmitted = commit_transaction(client, transaction.unwrap()).await;
+                assert_same_position(&resubmitted, &certificate);
+            }
+        }
+    }
+
+    /// Starts a validator that has no data directory, waits until it votes and holds every block,
+    /// and stops the cluster.
+    async fn assert_catch_up_across_rules(&mut self, index: usize) {
+        self.cluster.configs[index].endpoints = self.cluster.list_running_endpoints();
+        self.cluster.start_node(index, None);
+        self.cluster.wait_for_status(index, |status| status.is_voting && status.is_current).await;
+        // `history_start` is sampled twice a second, so it can predate the snapshot's download.
+        let height = self.cluster.wait_for_status(index, |_| true).await.committed_height;
+        self.cluster.wait_for_height(index, height.add_blocks(20)).await;
+        self.cluster.wait_for_status(index, |status| status.history_start == Height(1)).await;
+        self.stop_validators();
+        for index in [0, index] {
+            assert_eq!(
+                self.replay_blocks(index).rules_versions,
+                [RulesVersion::V1, RulesVersion::V2]
+            );
+        }
+    }
+}
+
+async fn commit_operation(
+    client: &Client,
+    key: &PrivateKey,
+    operation: Operation,
+) -> TransactionResult {
+    let transaction = client.create_transaction(key, operation).await.unwrap();
+    commit_transaction(client, transaction).await.inclusion.entry.result
+}
+
+#[tokio::test]
+async fn a_chain_of_release_0_1_0_continues() {
+    let mut fixture = Fixture::unpack(RELEASE_0_1_0);
+    let client = fixture.restart_validators(1, 5000).await;
+    let (bob, auction_id) = (fixture.load_key("bob"), fixture.get_auction_id("open-auction"));
+    let bid = Operation::Bid { auction_id, bid_id: 0, version: 1, payload: vec![1] };
+    assert_eq!(commit_operation(&client, &bob, bid).await, TransactionResult::BidInTime);
+    let account = client.get_account(bob.get_public_key()).await.unwrap();
+    assert_eq!(account.value.unwrap().balance_cents, 25_100);
+    fixture.assert_released_positions(&client).await;
+
+    // The upgraded chain generates its first sealing key by itself.
+    let operator = fixture.load_key("operator");
+    wait_until(async || {
+        let terms = Box::new(create_auction_terms(fixture.get_last_time_ms().add_ms(86_400_000)));
+        commit_operation(&client, &operator, Operation::CreateAuction { terms }).await.is_success()
+    })
+    .await;
+    fixture.assert_catch_up_across_rules(1).await;
+}
+
+#[tokio::test]
+async fn a_chain_of_release_0_2_0_continues_with_its_auctions_loans_and_archive() {
+    let mut fixture = Fixture::unpack(RELEASE_0_2_0);
+    fs::remove_dir_all(&fixture.cluster.configs[3].data_directory).unwrap();
+    let client = fixture.restart_validators(3, 5000).await;
+    let archive_config = ArchiveConfig {
+        endpoints: fixture.cluster.list_running_endpoints(),
+        client_listen_address: "127.0.0.1:0".parse().unwrap(),
+        ..fixture.load_archive_config()
+    };
+    let archive_node = ArchiveNode::start(&archive_config, None).unwrap();
+    fixture.assert_released_positions(&client).await;
+
+    let context = fixture.cluster.chain.context.clone();
+    let [matured_id, settled_id, open_id] = ["auction-matured", "auction-settled", "auction-open"]
+        .map(|name| fixture.get_auction_id(name));
+    let list_loan_statuses = async |client: &Client| {
+        let mut statuses = Vec::new();
+        for (auction_id, loan_count) in [(matured_id, 2), (settled_id, 3)] {
+            for index in 0..loan_count {
+                let loan = client.get_loan(LoanId { auction_id, index }).await.unwrap();
+                statuses.push(loan.value.unwrap().status);
+            }
+        }
+        statuses
+    };
+    use LoanStatus::{Active, Defaulted, Repaid};
+    assert_eq!(list_loan_statuses(&client).await, [Repaid, Defaulted, Active, Repaid, Active]);
+    let (bob, auction) = (fixture.load_key("bob"), client.get_sealed_auction(open_id).await);
+    let content = BidContent { amount_cents: 1_000_000, rate_ppm: Some(43_500) };
+    let bids = [Bid { bid_id: 3, version: 1, content }];
+    let bid = seal_bids(&bob, context.chain_id, &auction.unwrap().value.unwrap(), &bids);
+    let result = commit_operation(&client, &bob, bid.unwrap().remove(0)).await;
+    assert_eq!(result, TransactionResult::BidInTime);
+
+    // The open auction's cutoff passes. Bids of both releases count, under its original rules.
+    let client = fixture.restart_validators(3, 180_000).await;
+    await_with_timeout(client.wait_for_auction_result(open_id)).await.unwrap();
+    let blocks = client.get_auction_history(open_id).await.unwrap();
+    let audit_file = AuditFile::new(&client.get_known_configurations(), open_id, blocks).unwrap();
+    let audit = audit_file.verify(context).unwrap();
+    let result = audit.auction.get_result().unwrap();
+    assert_eq!((result.valid_bid_count, result.award_count), (5, 4));
+    assert_eq!((result.stop_out_rate_ppm, result.total_awarded_cents), (Some(44_000), 10_000_000));
+
+    // The open loans mature.
+    let client = fixture.restart_validators(3, 300_000).await;
+    wait_until(async || !list_loan_statuses(&client).await.contains(&Active)).await;
+    assert_eq!(list_loan_statuses(&client).await, [Repaid, Defaulted, Repaid, Repaid, Repaid]);
+
+    // A running archive node would keep its sample of the cluster time from before the clock steps.
+    drop(archive_node);
+    let archive_node = ArchiveNode::start(&archive_config, None).unwrap();
+    let height = fixture.cluster.wait_for_status(0, |_| true).await.committed_height;
+    wait_until(async || {
+        client.list_archives().await.unwrap()[0].confirmation.unwrap().height >= height
+    })
+    .await;
+    fixture.assert_catch_up_across_rules(3).await;
+    drop(archive_node);
+    assert!(fixture.verify_archive().await.intact_height >= height);
+}
