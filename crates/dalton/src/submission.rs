@@ -227,10 +227,7 @@ fn report_commit(
     let mut report = describe_certificate(client.get_context(), &certificate, Some(&transaction));
     if !entry.result.is_success() {
         report.status = ExitStatus::TransactionFailed;
-    } else if matches!(
-        transaction.get_body().operation,
-        Operation::AnnounceAuction { .. } | Operation::CreateAuction { .. }
-    ) {
+    } else if matches!(transaction.get_body().operation, Operation::CreateAuction { .. }) {
         let auction_id = AuctionId::from(entry.id);
         report.add_field("Auction", auction_id, "auction_id", auction_id);
     }

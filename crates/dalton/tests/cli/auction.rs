@@ -106,11 +106,7 @@ fn bad_bids_are_named_and_a_partial_submission_is_reported() {
     let workspace = Workspace::new();
     let _testnet = workspace.start_testnet(1);
     let create = format!("auction create {TERMS} --cutoff +1h --direction borrow");
-    workspace.assert_error(
-        2,
-        "auction create --key operator.key --cutoff +1h --lot 5",
-        "--offering",
-    );
+    workspace.assert_error(2, "auction create --key operator.key --cutoff +1h", "--offering");
     workspace.assert_error(2, &create.replace("60.00", "65.00"), "multiple of lot_cents");
     let id = get_text(&workspace.run_json(0, &format!("{create} --reserve-rate 5%"))["auction_id"]);
     let bid = format!("auction bid --key alice.key --auction {id}");
@@ -123,7 +119,7 @@ fn bad_bids_are_named_and_a_partial_submission_is_reported() {
     ] {
         workspace.assert_error(1, &format!("{bid} --sheet bad.csv"), expected_cause);
     }
-    workspace.assert_error(1, &format!("{bid} --payload 4%"), "is sealed");
+    workspace.assert_error(2, &format!("{bid} --payload 4%"), "unexpected argument '--payload'");
     workspace.assert_error(2, &format!("{bid} --amount 10"), "--rate");
     workspace.assert_error(2, &format!("{bid} --amount 10 --rate 4.2"), "no unit");
     let unknown = bid.replace(&id, &"0".repeat(64));

@@ -4,6 +4,7 @@ mod archive_node;
 mod archive_s3;
 mod archive_verify;
 mod auction;
+mod bare_cutoff;
 mod ceremony;
 mod demo;
 mod files;

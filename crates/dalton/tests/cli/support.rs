@@ -4,9 +4,10 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use dalton_client::{Client, ClientConfig, Outcome, files};
 use dalton_node::NodeConfig;
 use dalton_testnet::{Launcher, Layout, Lifetime, Testnet, TestnetSpec, Topology};
-use dalton_types::{GenesisAccount, PrivateKey, Roles, Signer};
+use dalton_types::{BlockEntry, GenesisAccount, Operation, PrivateKey, Roles, Signer};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -75,6 +76,20 @@ impl Workspace {
         get_text(&self.run_json(0, &format!("key generate --output {name}"))["public_key"])
     }
 
+    /// Submits `operation` through the client library, and returns its certified entry.
+    pub fn execute_operation(&self, key_file: &str, operation: Operation) -> BlockEntry {
+        let key = files::load_private_key(&self.get_path(key_file)).unwrap();
+        let (_, context) = files::load_genesis(&self.get_path("testnet/genesis.json")).unwrap();
+        let endpoints = files::load_endpoints(&self.get_path("testnet/endpoints.json")).unwrap();
+        let outcome = tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let client = Client::new(context.into(), ClientConfig::new(endpoints)).unwrap();
+            let transaction = client.create_transaction(&key, operation).await.unwrap();
+            tokio::time::timeout(TIMEOUT, client.submit(transaction)).await
+        });
+        let Ok(Ok(Outcome::Committed(certificate))) = outcome else { panic!("{outcome:?}") };
+        certificate.inclusion.entry
+    }
+
     /// Starts attached validators in `testnet`, with the accounts `operator.key` and `alice.key`.
     pub fn start_testnet(&self, validator_count: usize) -> Testnet {
         self.start_testnet_with(validator_count, |_| {}, |_| {})
@@ -90,7 +105,7 @@ impl Workspace {
         adjust_spec(&mut spec);
         for (name, has_roles) in [("operator.key", true), ("alice.key", false)] {
             let key = PrivateKey::generate();
-            dalton_client::files::save_private_key(&self.get_path(name), &key).unwrap();
+            files::save_private_key(&self.get_path(name), &key).unwrap();
             let roles = Roles { operator: has_roles, auctioneer: has_roles };
             let public_key = key.get_public_key();
             spec.accounts.push(GenesisAccount { public_key, balance_cents: 10_000, roles });

@@ -95,21 +95,3 @@ fn transfers_report_each_outcome_with_its_exit_status() {
         workspace.run_json(5, &format!("transaction get {}", create_id(expiry_ms + 3_600_000)));
     assert_eq!(pending["status"], "pending");
 }
-
-#[test]
-fn auction_counts_bids_and_their_replacements() {
-    let workspace = Workspace::new();
-    let _testnet = workspace.start_testnet(1);
-    let created = workspace.run_json(0, "auction create --key operator.key --cutoff +1h");
-    let id = get_text(&created["auction_id"]);
-    let bid = format!("auction bid --key alice.key --auction {id} --payload 4.125%");
-    assert!(workspace.run_text(0, &bid).contains("NOT encrypted"));
-    assert_eq!(workspace.run_json(3, &bid)["result"], "stale_bid_version");
-    workspace.run_json(0, &format!("{bid} --bid-version 2 --broadcast"));
-    let auction = workspace.run_json(0, &format!("auction show {id}"));
-    assert_eq!([&auction["bid_count"], &auction["event_count"]], [1, 3]);
-    workspace.assert_error(7, &format!("auction show {}", "0".repeat(64)), "no auction");
-    let past =
-        workspace.run_json(3, "auction create --key operator.key --cutoff 2020-01-01T00:00Z");
-    assert_eq!(past["result"], "invalid_auction_times");
-}

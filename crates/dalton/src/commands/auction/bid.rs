@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use dalton_auction::{FinalBid, clear_bids};
 use dalton_client::{Bid, Client, seal_bids};
 use dalton_types::{
@@ -19,8 +19,8 @@ use crate::output::{ExitStatus, Output, Report};
 use crate::submission::SubmissionArguments;
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("content").required(true).args(["amount", "sheet", "payload"]))]
-#[command(group = clap::ArgGroup::new("price").args(["rate", "noncompetitive"]).conflicts_with_all(["sheet", "payload"]))]
+#[command(group = clap::ArgGroup::new("content").required(true).args(["amount", "sheet"]))]
+#[command(group = clap::ArgGroup::new("price").args(["rate", "noncompetitive"]).conflicts_with("sheet"))]
 pub struct BidArguments {
     /// The id that `auction create` printed
     #[arg(long, value_name = "ID")]
@@ -37,9 +37,6 @@ pub struct BidArguments {
     /// A CSV file with the columns amount and rate, and optionally bid_id and version
     #[arg(long, value_name = "FILE", conflicts_with = "bid_id")]
     sheet: Option<PathBuf>,
-    /// For a bare cutoff only: up to 8192 bytes that the ledger records in the clear
-    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
-    payload: Option<String>,
     /// Distinguishes the sender's bids in one auction
     #[arg(long, value_name = "NUMBER", default_value_t = 0)]
     bid_id: u32,
@@ -97,7 +94,7 @@ impl WithdrawArguments {
 impl BidArguments {
     pub async fn run(self, output: Output) -> Result<Report> {
         let (labels, bids): (Vec<_>, Vec<_>) = self.read_bids()?.into_iter().unzip();
-        let Self { auction: auction_id, bid_id, bid_version: version, .. } = self;
+        let auction_id = self.auction;
         let timeout = self.submission.connection.timeout;
         let mut session = self.submission.open_session(output)?;
         let client = session.client.clone();
@@ -108,21 +105,10 @@ impl BidArguments {
             tokio::try_join!(find_auction(&client, auction_id, timeout), measure_clock)
         };
         let (auction, safe_lead) = session.run_lookup(lookups).await?;
-        let auction = match (auction, self.payload) {
-            (Some(auction), None) => auction,
-            (None, Some(payload)) => {
-                output.print_notice("warning: the bid is NOT encrypted; anyone can read it");
-                let bid = Operation::Bid { auction_id, bid_id, version, payload: payload.into() };
-                return session.submit_operation(bid).await;
-            }
-            (Some(_), Some(_)) => {
-                bail!("auction {auction_id} is sealed; use --amount or --sheet, not --payload")
-            }
-            (None, None) => {
-                let message = format!("the ledger holds no sealed auction {auction_id}");
-                return Err(ExitStatus::NotFound.create_error(message));
-            }
-        };
+        let auction = auction.ok_or_else(|| {
+            let message = format!("the ledger holds no sealed auction {auction_id}");
+            ExitStatus::NotFound.create_error(message)
+        })?;
         check_bids(&auction.terms, &labels, &bids).context("nothing was submitted")?;
         let operations = seal_bids(&session.key, client.get_context().chain_id, &auction, &bids)?;
         let now_ms = session.get_cluster_time().await?;

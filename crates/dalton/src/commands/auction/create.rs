@@ -26,23 +26,22 @@ pub struct Arguments {
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     open: Option<TimeArgument>,
     #[command(flatten)]
-    terms: Option<TermsArguments>,
+    terms: TermsArguments,
     #[command(flatten)]
     submission: SubmissionArguments,
 }
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Terms")]
-#[group(requires_all = ["offering", "direction", "maturity"])]
 struct TermsArguments {
     /// The amount on offer
-    #[arg(long, value_name = "AMOUNT", value_parser = parse_amount, required = false)]
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_amount)]
     offering: u64,
     /// borrow: the sender borrows, lowest rate first. lend: it lends, highest rate first
-    #[arg(long, value_name = "borrow|lend", value_parser = parse_direction, required = false)]
+    #[arg(long, value_name = "borrow|lend", value_parser = parse_direction)]
     direction: Direction,
     /// When the loans are due
-    #[arg(long, value_name = "TIME", value_parser = parse_time, required = false)]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
     maturity: TimeArgument,
     /// Every bid and award is a multiple of this
     #[arg(long, value_name = "AMOUNT", value_parser = parse_amount, default_value = "100.00")]
@@ -87,26 +86,15 @@ struct TermsArguments {
 
 impl Arguments {
     pub async fn run(self, output: Output) -> Result<Report> {
-        if self.terms.is_none() {
-            output.print_notice(
-                "warning: without --offering the auction is a bare cutoff: its bids are NOT \
-                 encrypted, and the ledger clears nothing",
-            );
-        }
         let deadline = Instant::now() + self.submission.connection.timeout;
         let mut session = self.submission.open_session(output)?;
         loop {
             let now_ms = session.get_cluster_time().await?;
             let open_ms = self.open.map_or(now_ms, |open| open.resolve(now_ms));
             let cutoff_ms = self.cutoff.resolve(now_ms);
-            let operation = match &self.terms {
-                None => Operation::AnnounceAuction { open_ms, cutoff_ms },
-                Some(arguments) => {
-                    let terms = arguments.create_terms(now_ms, open_ms, cutoff_ms);
-                    terms.validate().map_err(|error| ExitStatus::Usage.create_error(error))?;
-                    Operation::CreateAuction { terms: Box::new(terms) }
-                }
-            };
+            let terms = self.terms.create_terms(now_ms, open_ms, cutoff_ms);
+            terms.validate().map_err(|error| ExitStatus::Usage.create_error(error))?;
+            let operation = Operation::CreateAuction { terms: Box::new(terms) };
             let submission = session.send_operation(operation).await?;
             let result = submission.get_certificate().map(|found| found.inclusion.entry.result);
             // That result is final and has no effect, so a new transaction is safe.

@@ -19,9 +19,6 @@ pub enum Command {
     ///
     /// TIME has a UTC offset, like 2030-01-31T11:30:00-05:00, or is relative to the cluster's
     /// clock, like +10s. RATE has a unit, like 4.215% or 421.5bp.
-    ///
-    /// With no terms but --cutoff and --open, it announces a bare cutoff, for which the ledger
-    /// records public payloads and clears nothing.
     Create(Box<create::Arguments>),
     /// Set who may bid in the sender's auctions, and for how much
     Credit(credit::Arguments),
