@@ -19,6 +19,7 @@ from tampering import (
 from promise_check.checks.proofs import check_median_time, check_valid_proofs
 from promise_check.evidence import Evidence, add_history
 from promise_check.formats.blake3 import hash_blake3
+from promise_check.formats.block_votes import BlockVotes
 from promise_check.formats.borsh import FormatError
 from promise_check.formats.certificates import CertifiedHeader, verify_certified_header
 from promise_check.formats.requests import BlockQuery, TransactionQuery
@@ -97,13 +98,15 @@ def test_time_one_millisecond_off_the_median(recording: Evidence) -> None:
 
 def test_forged_time_votes(recording: Evidence) -> None:
     block = recording.blocks[0]
-    votes = block.time_votes.votes
+    votes = block.time_votes.quorum.votes
+
+    def replace_votes(*new_votes: TimeVote) -> BlockVotes:
+        return replace(block.time_votes, quorum=replace(block.time_votes.quorum, votes=new_votes))
+
     forgeries = {
-        "not a quorum": replace(block.time_votes, votes=votes[:1]),
+        "not a quorum": replace_votes(votes[0]),
         "time_votes_hash": replace(block.time_votes, encoding=b""),
-        "invalid time signature": replace(
-            block.time_votes, votes=(replace(votes[0], timestamp_ms=1), *votes[1:])
-        ),
+        "invalid time signature": replace_votes(replace(votes[0], timestamp_ms=1), *votes[1:]),
     }
     for message, vote_set in forgeries.items():
         tampered = replace_block(recording, block, replace(block, time_votes=vote_set))

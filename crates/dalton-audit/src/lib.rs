@@ -144,7 +144,7 @@ impl AuditFile {
             signed_timestamp_count: self
                 .blocks
                 .iter()
-                .map(|block| block.time_votes.quorum.votes.len())
+                .map(|block| block.time_votes.iter_all_readings().count())
                 .sum(),
         })
     }

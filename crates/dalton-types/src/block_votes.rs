@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use crate::{
-    ChainContext, CutoffCertificate, CutoffClose, Digest, TimeVoteError, TimeVoteSet, Timestamp,
-    encode,
+    ChainContext, CutoffCertificate, CutoffClose, Digest, TimeReading, TimeVoteError, TimeVoteSet,
+    Timestamp, encode,
 };
 
 /// A block that passes more cutoff closes than this misses the later ones without a certificate.
@@ -85,6 +85,18 @@ impl BlockVotes {
     /// Returns the certificate that gives the block's batches instead of the quorum, if any.
     pub fn find_deciding_certificate(&self, context: &ChainContext) -> Option<&CutoffCertificate> {
         self.cutoff_certificates.last().filter(|certificate| !certificate.is_missed(context))
+    }
+
+    /// Returns the votes whose lists give the block's batches.
+    pub fn get_listing_votes(&self, context: &ChainContext) -> &TimeVoteSet {
+        self.find_deciding_certificate(context)
+            .map_or(&self.quorum, |certificate| &certificate.votes)
+    }
+
+    /// Yields the quorum's readings, and then those of the cutoff votes.
+    pub fn iter_all_readings(&self) -> impl Iterator<Item = &TimeReading> {
+        let cutoff_votes = self.cutoff_certificates.iter().map(|certificate| &certificate.votes);
+        std::iter::once(&self.quorum).chain(cutoff_votes).flat_map(TimeVoteSet::iter_readings)
     }
 
     /// Returns the time of a block with these votes, or `None` if there is no vote.

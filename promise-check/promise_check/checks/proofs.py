@@ -5,8 +5,10 @@ from collections.abc import Iterator
 
 from ..evidence import Answer, Evidence
 from ..formats.blake3 import hash_blake3
+from ..formats.block_votes import compute_block_time_ms
 from ..formats.borsh import FormatError, require_condition
 from ..formats.certificates import compute_merkle_root, verify_certified_header, verify_inclusion
+from ..formats.cutoff_certificates import verify_cutoff_certificate
 from ..formats.events import verify_block_content
 from ..formats.genesis import Genesis
 from ..formats.requests import (
@@ -28,7 +30,7 @@ from ..formats.statements import (
     SignedStatement,
     StateStatement,
 )
-from ..formats.time_votes import compute_median_ms, verify_time_votes
+from ..formats.time_votes import verify_time_votes
 from ..formats.transactions import compute_id
 from .verdict import Verdict
 
@@ -102,7 +104,7 @@ def check_valid_proofs(evidence: Evidence) -> Verdict:
 
 
 def check_median_time(evidence: Evidence) -> Verdict:
-    """Block time is the stake-weighted median of the timestamps that a quorum signed."""
+    """Block time is the median of a quorum's timestamps, or a cutoff certificate's earlier time."""
     verdict = Verdict()
     blocks = (answer.reply for answer in evidence.answers if isinstance(answer.reply, Block))
     for header, vote_set in {(block.certified.header, block.time_votes) for block in blocks}:
@@ -111,9 +113,16 @@ def check_median_time(evidence: Evidence) -> Verdict:
                 hash_blake3(vote_set.encoding) == header.time_votes_hash,
                 "time votes do not match time_votes_hash",
             )
-            verify_time_votes(evidence.genesis, vote_set)
-            median_ms = compute_median_ms(evidence.genesis, vote_set.votes)
+            genesis = evidence.genesis
+            verify_time_votes(genesis, vote_set.quorum)
+            for certificate in vote_set.cutoff_certificates:
+                hashes = genesis.configuration_hashes
+                require_condition(header.configuration_hash in hashes, "unknown configuration")
+                number = hashes.index(header.configuration_hash)
+                verify_cutoff_certificate(genesis, number, certificate)
+            time_ms = compute_block_time_ms(genesis, vote_set)
             require_condition(
-                header.time_ms == median_ms, f"time {header.time_ms} is not the median {median_ms}"
+                header.time_ms == time_ms,
+                f"time {header.time_ms} is not the median or cutoff time {time_ms}",
             )
     return verdict

@@ -24,6 +24,10 @@ def encode_bytes(value: bytes) -> bytes:
     return encode_integer(len(value), 4) + value
 
 
+def encode_list(elements: list[bytes]) -> bytes:
+    return encode_integer(len(elements), 4) + b"".join(elements)
+
+
 def encode_option(value: int | None, format_code: str) -> bytes:
     return b"\0" if value is None else struct.pack("<B" + format_code, 1, value)
 

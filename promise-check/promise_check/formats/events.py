@@ -10,6 +10,7 @@ from .auctions import (
     read_sealed_auction,
     read_settlement,
 )
+from .block_votes import read_block_votes
 from .borsh import FormatError, Reader, encode_integer, require_condition
 from .certificates import (
     CertifiedHeader,
@@ -20,7 +21,6 @@ from .certificates import (
     verify_inclusion,
 )
 from .signatures import hash_sha256
-from .time_votes import read_time_vote_set
 from .transactions import EXPIRY_OFFSET, compute_id
 
 EVENTS_PREFIX = b"events"
@@ -101,7 +101,7 @@ def read_proven_transaction(reader: Reader) -> ProvenTransaction:
 
 def read_block_content(reader: Reader) -> BlockContent:
     certified = read_certified_header(reader)
-    read_time_vote_set(reader)
+    read_block_votes(reader)
     commitment, events = None, []
     if reader.read_bool():
         changes_hash, items = reader.read_array(32), reader.read_list(read_event)

@@ -17,7 +17,7 @@ CONFIGURATION_COUNT = 17
 @dataclass(frozen=True)
 class Genesis:
     chain_id: bytes
-    configuration_hashes: frozenset[bytes]
+    configuration_hashes: tuple[bytes, ...]
     public_keys: tuple[bytes, ...]
     stakes: tuple[int, ...]
 
@@ -70,7 +70,7 @@ def load_genesis(path: Path) -> Genesis:
     encoding += b"\0" if table is None else b"\1" + bytes.fromhex(table["digest"])
     return Genesis(
         chain_id=hash_sha256(bytes(encoding)),
-        configuration_hashes=frozenset(
+        configuration_hashes=tuple(
             hash_sha256(encode_integer(number, 8) + configuration)
             for number in range(CONFIGURATION_COUNT)
         ),

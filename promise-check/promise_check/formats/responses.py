@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from functools import lru_cache
 
+from .block_votes import BlockVotes, read_block_votes
 from .borsh import FormatError, Reader, require_condition
 from .certificates import (
     CertifiedHeader,
@@ -14,7 +15,6 @@ from .certificates import (
 )
 from .events import BlockContent, read_block_content
 from .statements import SignedStatement, read_signed_statement
-from .time_votes import TimeVoteSet, read_time_vote_set
 from .transactions import Refusal
 
 
@@ -44,7 +44,7 @@ class Pending:
 @dataclass(frozen=True)
 class Block:
     certified: CertifiedHeader
-    time_votes: TimeVoteSet
+    time_votes: BlockVotes
     entries: tuple[Entry, ...] | None
 
 
@@ -142,7 +142,7 @@ def decode_reply(encoding: bytes) -> Reply:
         case 2:
             reply = Pending()
         case 3:
-            certified, time_votes = read_certified_header(reader), read_time_vote_set(reader)
+            certified, time_votes = read_certified_header(reader), read_block_votes(reader)
             entries = reader.read_list(read_entry) if reader.read_bool() else None
             reply = Block(certified, time_votes, entries)
         case 4:

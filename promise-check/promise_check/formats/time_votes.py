@@ -20,12 +20,20 @@ class TimeVote:
     bitmap: bytes
     signature: bytes
 
+    def encode_reading(self) -> bytes:
+        return READING.pack(
+            self.validator, self.previous_close_ms, self.close_ms, self.timestamp_ms
+        )
+
 
 @dataclass(frozen=True)
 class TimeVoteSet:
-    encoding: bytes
     dictionary: tuple[bytes, ...]
     votes: tuple[TimeVote, ...]
+
+    def list_batches(self, vote: TimeVote) -> list[bytes]:
+        bits = int.from_bytes(vote.bitmap, "little")
+        return [item for bit, item in enumerate(self.dictionary) if bits >> bit & 1]
 
 
 def read_time_vote(reader: Reader) -> TimeVote:
@@ -35,29 +43,31 @@ def read_time_vote(reader: Reader) -> TimeVote:
 
 
 def read_time_vote_set(reader: Reader) -> TimeVoteSet:
-    start = reader.offset
     dictionary = reader.read_list(lambda item: item.read_array(BATCH_ID_BYTES))
     votes = reader.read_list(read_time_vote)
-    return TimeVoteSet(reader.data[start : reader.offset], dictionary, votes)
+    return TimeVoteSet(dictionary, votes)
 
 
 def verify_time_votes(genesis: Genesis, vote_set: TimeVoteSet) -> None:
     for vote in vote_set.votes:
-        bits = int.from_bytes(vote.bitmap, "little")
-        listed = b"".join(item for bit, item in enumerate(vote_set.dictionary) if bits >> bit & 1)
-        content = READING.pack(
-            vote.validator, vote.previous_close_ms, vote.close_ms, vote.timestamp_ms
-        )
-        content += hash_blake3(listed)
+        content = vote.encode_reading() + hash_blake3(b"".join(vote_set.list_batches(vote)))
         genesis.verify_signature(vote.validator, "time", content, vote.signature)
     genesis.verify_quorum([vote.validator for vote in vote_set.votes])
 
 
-def compute_median_ms(genesis: Genesis, votes: tuple[TimeVote, ...]) -> int:
-    total_stake = genesis.sum_stake(vote.validator for vote in votes)
+def find_quantile_ms(genesis: Genesis, votes: tuple[TimeVote, ...], stake: int) -> int | None:
+    """Return the timestamp at which the votes exceed `stake`."""
     cumulative_stake = 0
     for vote in sorted(votes, key=lambda vote: vote.timestamp_ms):
         cumulative_stake += genesis.stakes[vote.validator]
-        if 2 * cumulative_stake > total_stake:
+        if cumulative_stake > stake:
             return vote.timestamp_ms
-    raise FormatError("time vote set is empty")
+    return None
+
+
+def compute_median_ms(genesis: Genesis, votes: tuple[TimeVote, ...]) -> int:
+    total_stake = genesis.sum_stake(vote.validator for vote in votes)
+    median_ms = find_quantile_ms(genesis, votes, total_stake // 2)
+    if median_ms is None:
+        raise FormatError("time vote set is empty")
+    return median_ms

@@ -1,7 +1,7 @@
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use dalton_client::LookupError;
 use dalton_client::protocol::Block;
-use dalton_types::{ChainContext, Height, Stake};
+use dalton_types::{ChainContext, Height, Stake, TimeVoteSet, Timestamp};
 use serde_json::json;
 
 use crate::connection::ConnectionArguments;
@@ -44,14 +44,45 @@ impl Command {
     }
 }
 
-fn describe_block(context: &ChainContext, block: &Block) -> Result<Report> {
-    let header = &block.certified.header;
-    let median_ms = block.time_votes.find_time_ms(context).context("the block has no votes")?;
-    let time_ms = header.time_ms;
-    ensure!(median_ms == time_ms, "block time {time_ms} is not the votes' median {median_ms}");
-    let mut readings: Vec<_> = block.time_votes.quorum.iter_readings().collect();
+/// Appends a table of `votes` to `text`, and returns its rows. `marker` follows the row in which the
+/// cumulative stake exceeds `marked_stake`.
+fn describe_votes(
+    context: &ChainContext,
+    votes: &TimeVoteSet,
+    time_ms: Timestamp,
+    (marked_stake, marker): (Stake, &str),
+    text: &mut String,
+) -> Vec<serde_json::Value> {
+    let mut readings: Vec<_> = votes.iter_readings().collect();
     readings.sort_by_key(|reading| reading.timestamp_ms);
-    let vote_stake = context.validators.sum_stake(readings.iter().map(|vote| vote.validator));
+    *text += "\nValidator  Signed timestamp          Offset ms     Stake  Cumulative\n";
+    let mut rows = Vec::new();
+    let mut cumulative_stake = Stake(0);
+    for reading in readings {
+        let (validator, timestamp_ms) = (reading.validator, reading.timestamp_ms);
+        let stake = context.validators.get_stake(validator);
+        let is_marked = (cumulative_stake..cumulative_stake + stake).contains(&marked_stake);
+        cumulative_stake += stake;
+        let offset_ms = i128::from(timestamp_ms.0) - i128::from(time_ms.0);
+        *text += &format!(
+            "{validator:<9}  {:<24}  {offset_ms:>+9}  {stake:>8}  {cumulative_stake:>10}{}\n",
+            format_time(timestamp_ms),
+            if is_marked { marker } else { "" }
+        );
+        let mut row = json!(reading);
+        row["stake"] = json!(stake);
+        rows.push(row);
+    }
+    rows
+}
+
+/// `block` must be verified.
+fn describe_block(context: &ChainContext, block: &Block) -> Result<Report> {
+    let (header, quorum) = (&block.certified.header, &block.time_votes.quorum);
+    let median_ms = quorum.find_median_ms(context).context("the block has no votes")?;
+    let time_ms = header.time_ms;
+    let vote_stake =
+        context.validators.sum_stake(quorum.iter_readings().map(|vote| vote.validator));
 
     let mut text = [
         format_field("Block", header.height),
@@ -59,31 +90,25 @@ fn describe_block(context: &ChainContext, block: &Block) -> Result<Report> {
         format_field("Parent", header.parent_hash),
         format_field("Block time", format_time(time_ms)),
         format_field("Transactions", header.transaction_count),
-        "\nValidator  Signed timestamp          Offset ms     Stake  Cumulative\n".to_owned(),
+        format_field("Rules version", u8::from(block.time_votes.rules_version)),
     ]
     .concat();
-    let mut time_votes = Vec::new();
-    let mut cumulative_stake = Stake(0);
-    for reading in readings {
-        let (validator, timestamp_ms) = (reading.validator, reading.timestamp_ms);
-        let stake = context.validators.get_stake(validator);
-        let half_stake = Stake(vote_stake.0 / 2);
-        let is_median = cumulative_stake <= half_stake && cumulative_stake + stake > half_stake;
-        cumulative_stake += stake;
-        let offset_ms = i128::from(timestamp_ms.0) - i128::from(time_ms.0);
-        text += &format!(
-            "{validator:<9}  {:<24}  {offset_ms:>+9}  {stake:>8}  {cumulative_stake:>10}{}\n",
-            format_time(timestamp_ms),
-            if is_median { "  <- median" } else { "" }
-        );
-        let mut vote = json!(reading);
-        vote["stake"] = json!(stake);
-        time_votes.push(vote);
-    }
+    let marker = (Stake(vote_stake.0 / 2), "  <- median");
+    let time_votes = describe_votes(context, quorum, time_ms, marker, &mut text);
     text += &format!(
-        "\nThe signatures are valid. Their stake-weighted median, {}, equals the block time.\n",
-        format_time(median_ms)
+        "\nThe signatures are valid. Their stake-weighted median, {}, {} the block time.\n",
+        format_time(median_ms),
+        if median_ms == time_ms { "equals" } else { "is after the cutoff votes, which give" }
     );
+    let mut cutoff_closes = Vec::new();
+    for certificate in &block.time_votes.cutoff_certificates {
+        let (close_ms, status) = (certificate.close_ms, json!(certificate.get_status(context)));
+        text += &format!("\nThe cutoff close at {} is {status}.\n", format_time(close_ms));
+        let marker = (context.validators.get_max_faulty_stake(), "  <- a third of the stake");
+        let votes = (!certificate.is_missed(context))
+            .then(|| describe_votes(context, &certificate.votes, time_ms, marker, &mut text));
+        cutoff_closes.push(json!({ "close_ms": close_ms, "status": status, "votes": votes }));
+    }
     for (index, entry) in block.entries.iter().flatten().enumerate() {
         text += &format!("\n{index:>5}  {}  {}", entry.id, format_result(entry.result));
     }
@@ -94,6 +119,8 @@ fn describe_block(context: &ChainContext, block: &Block) -> Result<Report> {
         "block_time": format_time(time_ms),
         "median_ms": median_ms,
         "time_votes": time_votes,
+        "cutoff_closes": cutoff_closes,
+        "rules_version": block.time_votes.rules_version,
         "header": header,
         "transactions": block.entries,
     });

@@ -118,9 +118,7 @@ pub fn describe_audit(audit: &Audit) -> Report {
         None => "the auction is certified as voided, so no bid is opened".to_owned(),
     };
     let text = [
-        format!(
-            "{block_count} block times are the medians of {signed_timestamp_count} signed timestamps"
-        ),
+        format!("{block_count} block times follow from {signed_timestamp_count} signed timestamps"),
         format!("the book is complete with {} events: {}", book.len(), counts.join(", ")),
         clearing,
     ];

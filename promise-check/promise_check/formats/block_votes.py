@@ -1,0 +1,36 @@
+"""All signed statements of a block, and the time that follows from them."""
+
+from dataclasses import dataclass
+
+from .borsh import Reader
+from .cutoff_certificates import CutoffCertificate, read_cutoff_certificate
+from .genesis import Genesis
+from .time_votes import TimeVoteSet, compute_median_ms, find_quantile_ms, read_time_vote_set
+
+VERSION_2_PREFIX = b"\xff\xff\xff\xff\x02"
+
+
+@dataclass(frozen=True)
+class BlockVotes:
+    encoding: bytes
+    quorum: TimeVoteSet
+    cutoff_certificates: tuple[CutoffCertificate, ...]
+
+
+def read_block_votes(reader: Reader) -> BlockVotes:
+    start = reader.offset
+    is_version_2 = reader.data.startswith(VERSION_2_PREFIX, start)
+    if is_version_2:
+        reader.read_array(len(VERSION_2_PREFIX))
+    quorum = read_time_vote_set(reader)
+    certificates = reader.read_list(read_cutoff_certificate) if is_version_2 else ()
+    return BlockVotes(reader.data[start : reader.offset], quorum, certificates)
+
+
+def compute_block_time_ms(genesis: Genesis, votes: BlockVotes) -> int:
+    median_ms = compute_median_ms(genesis, votes.quorum.votes)
+    for certificate in votes.cutoff_certificates:
+        time_ms = find_quantile_ms(genesis, certificate.votes.votes, genesis.get_max_faulty_stake())
+        if time_ms is not None:
+            return min(time_ms, median_ms)
+    return median_ms

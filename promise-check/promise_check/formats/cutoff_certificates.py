@@ -1,0 +1,173 @@
+"""The certificate that decides a cutoff's close."""
+
+import struct
+from dataclasses import dataclass
+from itertools import groupby
+
+from .blake3 import hash_blake3
+from .borsh import Reader, encode_integer, encode_list, require_condition
+from .genesis import Genesis
+from .time_votes import BATCH_ID_BYTES, READING, TimeVoteSet, read_time_vote_set
+
+LIST_DIGEST_BYTES = 34
+# By variant: the domain, the content's size, and the offset of the time that both contents share.
+EQUIVOCATION_LAYOUTS = (("batch", BATCH_ID_BYTES, 2), ("close", READING.size + 32, 10))
+
+
+@dataclass(frozen=True)
+class Report:
+    validator: int
+    citations: bytes
+    # Each cited voter, and the owners whose lists in its vote are not cited.
+    voters: tuple[tuple[int, frozenset[int]], ...]
+    signature: bytes
+
+
+@dataclass(frozen=True)
+class Equivocation:
+    variant: int
+    signed_contents: tuple[tuple[bytes, bytes], ...]
+
+
+@dataclass(frozen=True)
+class MissingStatement:
+    validator: int
+    held_indexes: tuple[int, ...]
+    signature: bytes
+
+
+@dataclass(frozen=True)
+class CutoffCertificate:
+    close_ms: int
+    reports: tuple[Report, ...]
+    votes: TimeVoteSet
+    omitted_lists: tuple[tuple[bytes, ...], ...]
+    equivocations: tuple[Equivocation, ...]
+    unfetched_batches: tuple[bytes, ...]
+    missing_statements: tuple[MissingStatement, ...]
+
+
+def get_validator_index(encoding: bytes) -> int:
+    """A batch id, a list digest and a reading each start with a validator index."""
+    return int.from_bytes(encoding[:2], "little")
+
+
+def read_mask(reader: Reader) -> frozenset[int]:
+    bits = reader.read_integer(16)
+    return frozenset(index for index in range(128) if bits >> index & 1)
+
+
+def read_report(reader: Reader) -> Report:
+    validator, start = reader.read_integer(2), reader.offset
+    voters = read_mask(reader)
+    uncited = dict(reader.read_list(lambda item: (item.read_integer(2), read_mask(item))))
+    cited = tuple((voter, uncited.get(voter, frozenset())) for voter in voters)
+    return Report(validator, reader.data[start : reader.offset], cited, reader.read_array(64))
+
+
+def read_equivocation(reader: Reader) -> Equivocation:
+    variant = int(reader.read_bool())
+    size_bytes = EQUIVOCATION_LAYOUTS[variant][1]
+    pair = tuple((reader.read_array(size_bytes), reader.read_array(64)) for _ in range(2))
+    return Equivocation(variant, pair)
+
+
+def read_missing_statement(reader: Reader) -> MissingStatement:
+    validator = reader.read_integer(2)
+    held_indexes = reader.read_list(lambda item: item.read_integer(2))
+    return MissingStatement(validator, held_indexes, reader.read_array(64))
+
+
+def read_list_digests(reader: Reader) -> tuple[bytes, ...]:
+    return reader.read_list(lambda item: item.read_array(LIST_DIGEST_BYTES))
+
+
+def read_cutoff_certificate(reader: Reader) -> CutoffCertificate:
+    return CutoffCertificate(
+        reader.read_integer(8),
+        reader.read_list(read_report),
+        read_time_vote_set(reader),
+        reader.read_list(read_list_digests),
+        reader.read_list(read_equivocation),
+        reader.read_list(lambda item: item.read_array(BATCH_ID_BYTES)),
+        reader.read_list(read_missing_statement),
+    )
+
+
+def list_equivocators(certificate: CutoffCertificate) -> set[int]:
+    return {get_validator_index(item.signed_contents[0][0]) for item in certificate.equivocations}
+
+
+def map_omitted_owners(certificate: CutoffCertificate) -> dict[int, set[int]]:
+    """Return, by voter, the owners whose lists are omitted without proof of an equivocation."""
+    votes, equivocators = certificate.votes.votes, list_equivocators(certificate)
+    require_condition(len(votes) == len(certificate.omitted_lists), "wrong omitted list count")
+    return {
+        vote.validator: set(map(get_validator_index, omitted)) - equivocators
+        for vote, omitted in zip(votes, certificate.omitted_lists, strict=True)
+    }
+
+
+def compute_close_status(genesis: Genesis, certificate: CutoffCertificate) -> str:
+    omitted, max_faulty_stake = map_omitted_owners(certificate), genesis.get_max_faulty_stake()
+    if genesis.sum_stake(omitted) <= max_faulty_stake:
+        return "missed"
+    has_enough_lists = all(
+        genesis.sum_stake(voter for voter in omitted if owner not in omitted[voter])
+        > 2 * max_faulty_stake
+        for owner in range(len(genesis.stakes))
+    )
+    statements = certificate.missing_statements
+    has_missing_batch = any(
+        genesis.is_quorum(item.validator for item in statements if index not in item.held_indexes)
+        for index in range(len(certificate.unfetched_batches))
+    )
+    return "complete" if has_enough_lists and not has_missing_batch else "degraded"
+
+
+def verify_coverage(genesis: Genesis, certificate: CutoffCertificate) -> None:
+    """Verify that the certificate has every cited vote and list."""
+    omitted = map_omitted_owners(certificate)
+    cited = [citation for report in certificate.reports for citation in report.voters]
+    if not certificate.reports:
+        cited = [(index, frozenset()) for index, stake in enumerate(genesis.stakes) if stake]
+    uncovered = {
+        voter for voter, uncited in cited if voter not in omitted or omitted[voter] - uncited
+    } - list_equivocators(certificate)
+    is_missed = not omitted and genesis.sum_stake(uncovered) <= genesis.get_max_faulty_stake()
+    require_condition(is_missed or not uncovered, f"cited cutoff votes are omitted: {uncovered}")
+
+
+def verify_cutoff_certificate(
+    genesis: Genesis, configuration_number: int, certificate: CutoffCertificate
+) -> None:
+    verify_coverage(genesis, certificate)
+    close_ms = certificate.close_ms
+    for signers in (certificate.reports, certificate.missing_statements):
+        if signers:
+            genesis.verify_quorum([item.validator for item in signers])
+    for report in certificate.reports:
+        content = struct.pack("<QQ", configuration_number, close_ms) + report.citations
+        genesis.verify_signature(report.validator, "cite", content, report.signature)
+    for statement in certificate.missing_statements:
+        indexed = enumerate(certificate.unfetched_batches)
+        ids = [item for index, item in indexed if index not in statement.held_indexes]
+        content = encode_integer(close_ms, 8) + hash_blake3(encode_list(ids))
+        genesis.verify_signature(statement.validator, "miss", content, statement.signature)
+    for proof in certificate.equivocations:
+        domain, _, offset = EQUIVOCATION_LAYOUTS[proof.variant]
+        contents = {content for content, _ in proof.signed_contents}
+        slots = {content[:2] + content[offset : offset + 8] for content in contents}
+        require_condition((len(contents), len(slots)) == (2, 1), "statements do not conflict")
+        for content, signature in proof.signed_contents:
+            genesis.verify_signature(get_validator_index(content), domain, content, signature)
+    for vote, omitted in zip(certificate.votes.votes, certificate.omitted_lists, strict=True):
+        require_condition(
+            vote.close_ms == close_ms <= vote.timestamp_ms < close_ms + 25,
+            f"the vote of validator {vote.validator} is not a cutoff vote",
+        )
+        lists = groupby(certificate.votes.list_batches(vote), key=lambda item: item[:2])
+        digests = [owner + hash_blake3(encode_list(list(ids))) for owner, ids in lists]
+        lists_hash = hash_blake3(encode_list(sorted([*digests, *omitted], key=get_validator_index)))
+        content = vote.encode_reading() + lists_hash
+        genesis.verify_signature(vote.validator, "close", content, vote.signature)
