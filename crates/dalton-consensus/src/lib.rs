@@ -8,10 +8,14 @@
 
 mod attestations;
 mod batch_builder;
+mod batch_exchange;
 mod batch_fetcher;
 mod batch_pool;
+mod block_fetcher;
 pub mod block_rule;
 mod block_tree;
+mod chain_state;
+mod environment;
 mod identity;
 mod late_flush;
 mod leader;
@@ -21,7 +25,9 @@ mod pacemaker;
 pub mod participation;
 mod peers;
 mod placement;
+mod proposer;
 mod rate_limiter;
+mod recovery_state;
 mod replica;
 pub mod safety;
 pub mod schedule;
@@ -29,6 +35,7 @@ mod tally;
 mod time_vote_collector;
 mod time_voter;
 mod timer;
+mod view_synchronizer;
 
 pub use batch_builder::AdmissionClass;
 pub use identity::Identity;

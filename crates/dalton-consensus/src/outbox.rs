@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use dalton_types::{
-    Batch, BatchId, CheckedBatch, CommittedBlock, Height, LogEntry, MonotonicTime, ValidatorIndex,
-    Vote,
+    Batch, BatchId, CheckedBatch, CommittedBlock, Evidence, Height, LogEntry, MonotonicTime,
+    ValidatorIndex,
 };
 
 use crate::Message;
@@ -42,8 +42,6 @@ pub enum Action {
         height: Height,
         ids: Vec<BatchId>,
     },
-    /// Two authentic votes of one validator for different blocks in one phase, view and height.
-    ConflictingVotes(Box<[Vote; 2]>),
     /// Continuing would be unsafe.
     Halt {
         reason: String,
@@ -55,6 +53,7 @@ pub struct Outbox {
     actions: VecDeque<Action>,
     withheld: VecDeque<(u64, MonotonicTime, Message)>,
     last_sequence: u64,
+    evidence: VecDeque<Evidence>,
 }
 
 impl Outbox {
@@ -64,6 +63,14 @@ impl Outbox {
 
     pub fn pop_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
+    }
+
+    pub fn push_evidence(&mut self, evidence: Evidence) {
+        self.evidence.push_back(evidence);
+    }
+
+    pub fn pop_evidence(&mut self) -> Option<Evidence> {
+        self.evidence.pop_front()
     }
 
     pub fn send_message(&mut self, recipient: ValidatorIndex, message: Message) {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use dalton_types::MonotonicTime;
 
 /// Covers execution, two fsyncs and scheduling delays.
-const PROCESSING_ALLOWANCE: Duration = Duration::from_millis(400);
+pub const PROCESSING_ALLOWANCE: Duration = Duration::from_millis(400);
 /// A view's first commit takes five one-way delays.
 const ROUND_TRIP_COUNT: u32 = 3;
 /// A proposal that leaves less of the timeout than this and one round trip cannot commit in time.
@@ -22,22 +22,13 @@ const BASE_VIEW_COUNT: u32 = 4;
 const MAX_GROWTH_STEP_COUNT: u32 = 6;
 /// Bounds the time that a faulty leader gains from a backlog.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
-/// The links of a healed network come up within this time of each other.
-const RECONNECTION_PERIOD: Duration = Duration::from_secs(1);
-/// The longest round trip that the recovery time assumes.
-const LONG_ROUND_TRIP: Duration = Duration::from_millis(350);
-/// The transport's interval between connection attempts.
-const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
 /// Leaders rotate even if they never fail.
 const TERM: Duration = Duration::from_secs(600);
 
 #[derive(Debug)]
 pub struct Pacemaker {
-    started_at: MonotonicTime,
     view_entered_at: MonotonicTime,
     backlog_origin: MonotonicTime,
-    restarted_at: MonotonicTime,
-    reconnected_at: MonotonicTime,
     /// Views entered since the last commit that met the base timeout.
     view_count: u32,
     quorum_round_trip: Duration,
@@ -47,11 +38,8 @@ pub struct Pacemaker {
 impl Pacemaker {
     pub fn new(now: MonotonicTime) -> Self {
         Self {
-            started_at: now,
             view_entered_at: now,
             backlog_origin: now,
-            restarted_at: now,
-            reconnected_at: now,
             view_count: 0,
             quorum_round_trip: Duration::ZERO,
             queue_delay: Duration::ZERO,
@@ -95,13 +83,7 @@ impl Pacemaker {
     /// Time without a quorum or a synchronized clock is not the leader's fault, and says nothing about the delays.
     pub fn restart_deadline(&mut self, now: MonotonicTime) {
         self.backlog_origin = now;
-        self.restarted_at = now;
         self.view_count = 0;
-    }
-
-    pub fn handle_quorum_reachable(&mut self, now: MonotonicTime) {
-        self.restart_deadline(now);
-        self.reconnected_at = now;
     }
 
     /// No leader can commit until the voters that are ready form a quorum. The honest ones do so
@@ -109,14 +91,6 @@ impl Pacemaker {
     /// be ready.
     pub fn postpone_deadline(&mut self, now: MonotonicTime) {
         self.backlog_origin = now;
-    }
-
-    /// The first quorum to reconnect may include validators that do not vote. The period is limited,
-    /// so that Byzantine validators cannot protect a leader by reconnecting.
-    pub fn handle_peer_reachable(&mut self, now: MonotonicTime) {
-        if now <= self.restarted_at + RECONNECTION_PERIOD {
-            self.backlog_origin = now;
-        }
     }
 
     /// `covered` is the block's distance from its parent, at most one block interval.
@@ -148,35 +122,6 @@ impl Pacemaker {
         let step_count = self.view_count.saturating_sub(BASE_VIEW_COUNT).min(MAX_GROWTH_STEP_COUNT);
         let timeout = self.get_base_timeout() * 3_u32.pow(step_count) / 2_u32.pow(step_count);
         now > next_close_at.max(self.backlog_origin) + timeout + self.queue_delay
-    }
-
-    /// Returns when the time votes that were resent to the leader should all have arrived. It leaves
-    /// most of the timeout for the first commit.
-    pub fn get_resend_deadline(&self) -> MonotonicTime {
-        let wait = PROCESSING_ALLOWANCE / 8 + 2 * self.quorum_round_trip;
-        self.view_entered_at.max(self.reconnected_at) + wait.min(LONG_ROUND_TRIP)
-    }
-
-    /// Returns the time of the last view change, reconnection or clock alignment.
-    pub fn get_last_disruption(&self) -> MonotonicTime {
-        self.view_entered_at.max(self.restarted_at)
-    }
-
-    pub fn has_recent_reconnection(&self, now: MonotonicTime) -> bool {
-        now <= self.reconnected_at + RECONNECTION_PERIOD
-    }
-
-    pub fn has_recent_disruption(&self, now: MonotonicTime) -> bool {
-        now <= self.get_last_disruption() + RECONNECTION_PERIOD
-    }
-
-    /// Returns whether a peer at `round_trip` may still be in the handshake that it began when the
-    /// network healed. The quorum's links took at least three of their round trips to come up.
-    pub fn is_handshake_pending(&self, now: MonotonicTime, round_trip: Option<Duration>) -> bool {
-        let quorum_delay_ns = 3 * self.quorum_round_trip.as_nanos() as i64;
-        let healed_at = self.reconnected_at.add_ns(-quorum_delay_ns).max(self.started_at);
-        let round_trip = round_trip.unwrap_or(LONG_ROUND_TRIP).min(LONG_ROUND_TRIP);
-        now < healed_at + REDIAL_INTERVAL + round_trip * 5 / 2
     }
 
     pub fn has_term_ended(&self, now: MonotonicTime) -> bool {
@@ -224,20 +169,6 @@ mod tests {
             let is_overdue =
                 |now_ms| pacemaker.is_leader_overdue(get_time(now_ms), get_time(0), has_proposal);
             assert!(!is_overdue(timeout_ms) && is_overdue(timeout_ms + 1));
-        }
-    }
-
-    #[test]
-    fn only_a_peer_beyond_the_quorum_round_trip_is_awaited_after_a_reconnection() {
-        let mut pacemaker = Pacemaker::new(get_time(0));
-        pacemaker.set_quorum_round_trip(Duration::from_millis(200));
-        pacemaker.handle_quorum_reachable(get_time(10_000));
-        for (round_trip_ms, wait_ms) in
-            [(Some(200), 0), (Some(300), 250), (Some(2000), 375), (None, 375)]
-        {
-            let round_trip = round_trip_ms.map(Duration::from_millis);
-            let is_pending = |now_ms| pacemaker.is_handshake_pending(get_time(now_ms), round_trip);
-            assert!(is_pending(9999 + wait_ms) && !is_pending(10_000 + wait_ms), "{round_trip:?}");
         }
     }
 

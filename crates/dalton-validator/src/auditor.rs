@@ -33,7 +33,14 @@ pub(crate) struct Auditor {
 }
 
 impl Auditor {
-    pub fn handle_conflict(&mut self, votes: Box<[Vote; 2]>) {
+    pub fn handle_evidence(&mut self, evidence: Evidence) {
+        match evidence {
+            Evidence::ConflictingVotes(votes) => self.handle_conflict(votes),
+            Evidence::CommitVotes(_) => self.commit_votes = Some(evidence),
+        }
+    }
+
+    fn handle_conflict(&mut self, votes: Box<[Vote; 2]>) {
         let (validator, height) = (votes[0].signer.validator, votes[0].target.height);
         if self.conflicts.get(&validator).is_none_or(|kept| height < kept[0].target.height) {
             tracing::warn!(%validator, %height, "conflicting votes");

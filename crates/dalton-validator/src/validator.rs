@@ -309,13 +309,13 @@ impl Validator {
                 ConsensusAction::ServeBatches { recipient, height, ids } => {
                     Action::ServeBatches { recipient, height, ids }
                 }
-                ConsensusAction::ConflictingVotes(votes) => {
-                    self.auditor.handle_conflict(votes);
-                    continue;
-                }
+
                 ConsensusAction::Halt { reason } => Action::Halt { reason },
             };
             self.actions.push_back(action);
+        }
+        while let Some(evidence) = self.replica.poll_evidence() {
+            self.auditor.handle_evidence(evidence);
         }
         let snapshot = self.take_due_snapshot();
         self.actions.extend(snapshot.map(Action::StoreSnapshot));

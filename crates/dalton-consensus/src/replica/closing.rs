@@ -29,16 +29,18 @@ impl<A: Application> Replica<A> {
     }
 
     fn cast_time_vote(&mut self, reading: CorrectedReading) -> Option<TimeReading> {
-        if !self.can_close() {
+        if !self.env.can_close() {
             return None;
         }
         let timestamp_ms = reading.to_timestamp();
         let handled_close_ms = self.time_voter.get_handled_close();
-        let close_ms = self.get_schedule().find_latest_close(handled_close_ms, timestamp_ms)?;
-        let is_cutoff_close = self.get_schedule().is_cutoff_close(close_ms);
-        let batches = self.pool.list_batches(close_ms, reading.get_monotonic_time_at(close_ms));
+        let close_ms =
+            self.chain.get_schedule().find_latest_close(handled_close_ms, timestamp_ms)?;
+        let is_cutoff_close = self.chain.get_schedule().is_cutoff_close(close_ms);
+        let batches =
+            self.batches.pool.list_batches(close_ms, reading.get_monotonic_time_at(close_ms));
         let vote = self.time_voter.cast_vote(
-            &self.identity,
+            &self.env.identity,
             close_ms,
             is_cutoff_close,
             timestamp_ms,
@@ -47,26 +49,27 @@ impl<A: Application> Replica<A> {
         let (time_reading, votes) = (vote.reading, TimeVoteSet::pack([vote]));
         let message = Message::TimeVotes(Arc::new(votes));
         if let Some(next_leader) = self.next_epoch_leader {
-            self.outbox.send_message(next_leader, message.clone());
+            self.env.outbox.send_message(next_leader, message.clone());
         }
         self.send_to_leader(message);
-        self.forward_batches_to_leader();
+        self.batches.forward_batches_to_leader(&mut self.env, &self.chain);
         Some(time_reading)
     }
 
     /// Handles a step of the corrected clock, after [`Self::set_time`].
     pub fn handle_clock_step(&mut self) {
-        self.time_voter.discard_votes_after(self.now.to_timestamp());
+        self.time_voter.discard_votes_after(self.env.now.to_timestamp());
         self.resume_work();
     }
 
     pub(super) fn update_close_deadline(&mut self) {
-        if !self.can_close() {
+        if !self.env.can_close() {
             self.close_deadline = None;
             return;
         }
-        let close_ms = self.get_schedule().find_next_close(self.time_voter.get_handled_close());
-        let close_at = self.now.get_monotonic_time_at(close_ms);
+        let close_ms =
+            self.chain.get_schedule().find_next_close(self.time_voter.get_handled_close());
+        let close_at = self.env.now.get_monotonic_time_at(close_ms);
         let tolerated = close_at..=close_at + 2 * CLOSE_DEADLINE_SLACK;
         if !self.close_deadline.is_some_and(|deadline| tolerated.contains(&deadline)) {
             self.close_deadline = Some(close_at + CLOSE_DEADLINE_SLACK);
@@ -79,13 +82,16 @@ impl<A: Application> Replica<A> {
         next_context: &ChainContext,
         time_votes: &TimeVoteSet,
     ) {
-        let next_leader = get_leader(next_context, self.find_first_view(next_context, time_votes))
-            .filter(|&leader| leader != self.identity.index && Some(leader) != self.leader);
+        let next_leader = get_leader(
+            next_context,
+            self.views.find_first_view(&self.chain, next_context, time_votes),
+        )
+        .filter(|&leader| leader != self.env.identity.index && Some(leader) != self.chain.leader);
         if std::mem::replace(&mut self.next_epoch_leader, next_leader) != next_leader
             && let Some(next_leader) = next_leader
         {
             for votes in self.time_voter.pack_retained_votes() {
-                self.outbox.send_message(next_leader, Message::TimeVotes(Arc::new(votes)));
+                self.env.outbox.send_message(next_leader, Message::TimeVotes(Arc::new(votes)));
             }
         }
     }
@@ -94,6 +100,6 @@ impl<A: Application> Replica<A> {
         for votes in self.time_voter.pack_retained_votes() {
             self.send_to_leader(Message::TimeVotes(Arc::new(votes)));
         }
-        self.forward_batches_to_leader();
+        self.batches.forward_batches_to_leader(&mut self.env, &self.chain);
     }
 }

@@ -8,22 +8,23 @@ use crate::Message;
 
 impl<A: Application> Replica<A> {
     pub fn begin_stop(&mut self) {
-        self.is_stopping = true;
-        self.outbox.broadcast_message(Message::Status(self.get_status()));
+        self.env.is_stopping = true;
+        self.env.outbox.broadcast_message(Message::Status(self.get_status()));
         self.handle_peer_change();
     }
 
     /// Returns whether running for longer, after [`Self::begin_stop`], would help nobody.
     pub fn is_ready_to_stop(&self) -> bool {
-        let has_admitted = self.batch_builder.has_unflushed() || self.batch_builder.has_flushed();
-        let must_hand_over =
-            self.leader == Some(self.identity.index) && self.has_usable_successor();
-        let is_needed = has_admitted || must_hand_over || !self.pacemaker.is_view_healthy();
-        self.is_stopping && !(self.is_quorum_reachable && is_needed)
+        let has_admitted =
+            self.batches.builder.has_unflushed() || self.batches.builder.has_flushed();
+        let must_hand_over = self.chain.leader == Some(self.env.identity.index)
+            && self.views.has_usable_successor(&self.env, &self.chain);
+        let is_needed = has_admitted || must_hand_over || !self.views.is_view_healthy();
+        self.env.is_stopping && !(self.env.is_quorum_reachable && is_needed)
     }
 
     pub fn list_unreachable_validators(&self) -> Vec<ValidatorIndex> {
-        let indexes = self.identity.context.validators.iter_entries().map(|(index, _)| index);
-        indexes.filter(|&index| !self.peers.is_reachable(index)).collect()
+        let indexes = self.env.identity.context.validators.iter_entries().map(|(index, _)| index);
+        indexes.filter(|&index| !self.env.peers.is_reachable(index)).collect()
     }
 }

@@ -15,35 +15,33 @@ pub(super) struct Backlog {
     pub execution_idle_at: MonotonicTime,
     /// How long the last executed block waited for the execution of others.
     pub execution_delay: Duration,
-    /// The longest wait for verification, execution or a sync, as of the last tick.
-    pub queue_delay: Duration,
 }
 
 impl<A: Application> Replica<A> {
     /// Returns the bytes of ordinary transactions that may be admitted now, or `None` if there is
     /// no backlog.
     pub fn get_admission_allowance_bytes(&self) -> Option<u64> {
-        self.batch_builder.rate_limiter.get_allowance_bytes()
+        self.batches.get_admission_allowance_bytes()
     }
 
     pub(super) fn update_admission_limit(&mut self) {
-        let now = self.now.monotonic;
+        let now = self.env.now.monotonic;
         let get_age = |since: Option<_>| now.get_duration_since(since.unwrap_or(now));
-        if self.tree.pending.is_empty() {
+        if self.chain.tree.pending.is_empty() {
             self.backlog.execution_delay = Duration::ZERO;
         }
         // Without a backlog, an entry waits for the sync in progress and then for its own.
-        let sync_delay = get_age(self.outbox.get_oldest_withheld_time()) / 2;
-        let check_delay = get_age(self.pool.find_oldest_verification_start());
-        self.backlog.queue_delay = check_delay.max(sync_delay).max(self.backlog.execution_delay);
+        let sync_delay = get_age(self.env.outbox.get_oldest_withheld_time()) / 2;
+        let check_delay = get_age(self.batches.pool.find_oldest_verification_start());
+        self.env.queue_delay = check_delay.max(sync_delay).max(self.backlog.execution_delay);
 
-        let quorum_delay = self.peers.find_quorum_queue_delay();
-        let queue_delay = self.backlog.queue_delay.max(quorum_delay);
+        let quorum_delay = self.env.peers.find_quorum_queue_delay();
+        let queue_delay = self.env.queue_delay.max(quorum_delay);
         // A batch that is late for its close has waited for the network.
         let network_delay =
-            self.batch_builder.get_inclusion_delay().saturating_sub(self.flush_leads[0]);
+            self.batches.builder.get_inclusion_delay().saturating_sub(self.batches.flush_leads[0]);
         let was_limited = self.get_admission_allowance_bytes().is_some();
-        self.batch_builder.rate_limiter.update_limit(now, queue_delay.max(network_delay));
+        self.batches.builder.rate_limiter.update_limit(now, queue_delay.max(network_delay));
         let is_limited = self.get_admission_allowance_bytes().is_some();
         match (was_limited, is_limited) {
             (false, true) => tracing::info!(
@@ -58,6 +56,6 @@ impl<A: Application> Replica<A> {
             _ => {}
         }
         // A block waits in the leader's queues for its parent, and then in the voters'.
-        self.pacemaker.set_queue_delay(if is_limited { 2 * queue_delay } else { Duration::ZERO });
+        self.views.set_queue_delay(if is_limited { 2 * queue_delay } else { Duration::ZERO });
     }
 }

@@ -11,42 +11,46 @@ use crate::{Hello, Identity, Message};
 impl<A: Application> Replica<A> {
     /// Resends everything current, because messages sent to `peer` before now may be lost.
     pub fn handle_peer_connected(&mut self, peer: ValidatorIndex) {
-        self.peers.record_connection(peer, self.now.monotonic);
-        self.outbox.send_message(peer, Message::Hello(Box::new(self.peers.create_hello(peer))));
-        self.outbox.send_message(peer, Message::Status(self.get_status()));
+        self.env.peers.record_connection(peer, self.env.now.monotonic);
+        self.env
+            .outbox
+            .send_message(peer, Message::Hello(Box::new(self.env.peers.create_hello(peer))));
+        self.env.outbox.send_message(peer, Message::Status(self.get_status()));
         self.resend_current_messages(peer);
     }
 
     /// A peer also needs this on reaching the current epoch, whose messages it ignored until then.
     pub(super) fn resend_current_messages(&mut self, peer: ValidatorIndex) {
-        let (epoch, view) = (self.identity.context.epoch, self.rules.get_view());
+        let (epoch, view) = (self.env.identity.context.epoch, self.chain.rules.get_view());
         let mut messages = Vec::new();
-        let certificates =
-            [&self.last_commit_certificate, &self.rules.get_state().highest_certificate];
+        let certificates = [
+            &self.chain.last_commit_certificate,
+            &self.chain.rules.get_state().highest_certificate,
+        ];
         messages.extend(certificates.into_iter().flatten().cloned().map(Message::Certificate));
-        if let Some(leadership) = &self.leadership {
-            messages.push(Message::StartView(Arc::clone(&leadership.start_view)));
-            messages.extend(self.view_proposals.values().filter_map(|id| {
-                let proposal = self.tree.get_proposal(id)?;
+        if let Some(start_view) = self.proposer.get_start_view() {
+            messages.push(Message::StartView(Arc::clone(start_view)));
+            messages.extend(self.chain.view_proposals.values().filter_map(|id| {
+                let proposal = self.chain.tree.get_proposal(id)?;
                 Some(Message::Proposal { epoch, view, proposal: proposal.clone() })
             }));
         }
         messages.extend(self.sent_votes.iter().copied().map(Message::Vote));
-        let own_batches = self.pool.iter_owned_batches(self.identity.index);
+        let own_batches = self.batches.pool.iter_owned_batches(self.env.identity.index);
         messages.extend(own_batches.map(|pooled| Message::Batch {
             batch: Arc::clone(&pooled.batch),
             verifiers: pooled.verifiers,
         }));
-        messages.into_iter().for_each(|message| self.outbox.send_message(peer, message));
+        messages.into_iter().for_each(|message| self.env.outbox.send_message(peer, message));
 
-        if self.leader == Some(peer) {
-            self.send_new_view();
+        if self.chain.leader == Some(peer) {
+            self.views.send_new_view(&mut self.env, &self.chain);
             self.send_retained_time_votes();
         }
     }
 
     pub fn handle_peer_disconnected(&mut self, peer: ValidatorIndex) {
-        self.peers.record_disconnection(peer);
+        self.env.peers.record_disconnection(peer);
         self.handle_peer_change();
     }
 
@@ -63,16 +67,16 @@ impl<A: Application> Replica<A> {
             );
             self.require_rejoin();
         }
-        self.peers.record_hello(sender);
-        if !self.is_log_confirmed && self.peers.has_hello_quorum() {
-            self.is_log_confirmed = true;
+        self.env.peers.record_hello(sender);
+        if !self.env.is_log_confirmed && self.env.peers.has_hello_quorum() {
+            self.env.is_log_confirmed = true;
             self.resume_work();
         }
     }
 
     fn is_own_unlogged_vote(&self, vote: &Vote) -> bool {
         let state = self.get_logged_state();
-        let bound = match (vote.phase, &self.participation) {
+        let bound = match (vote.phase, &self.env.participation) {
             (Phase::Prepare, _) => state.last_prepared,
             (Phase::Commit, Participation::Voting) => self.commit_vote_bound,
             (Phase::Commit, _) => state.highest_certificate.map(|certificate| certificate.target),
@@ -92,7 +96,7 @@ impl<A: Application> Replica<A> {
 
     /// Checks against this validator's key, which the set of a replayed epoch may not hold.
     fn is_own_signature<M: Signable>(&self, message: &M, signature: Signature) -> bool {
-        let Identity { context, signer, .. } = &self.identity;
+        let Identity { context, signer, .. } = &self.env.identity;
         context.scheme.verify_all(&[context.create_key_check(
             signer.get_public_key(),
             message,

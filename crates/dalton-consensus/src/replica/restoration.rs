@@ -7,59 +7,56 @@ use std::sync::Arc;
 use dalton_types::{Application, BlockRecord, Height, ValidatorIndex};
 
 use super::Replica;
-use super::catch_up::BlockFetch;
+use crate::block_fetcher::BlockFetcher;
 use crate::timer::Timer;
 
 impl<A: Application> Replica<A> {
     /// `application` must be at the last of `recent_blocks`, which are as in
     /// [`dalton_types::RecoveredState`]. Returns `false`, and changes nothing, unless it is ahead.
     pub fn restore_application(&mut self, application: A, recent_blocks: &[BlockRecord]) -> bool {
-        let is_ahead = |record: &&BlockRecord| record.header.height > self.get_committed_height();
+        let is_ahead =
+            |record: &&BlockRecord| record.header.height > self.chain.get_committed_height();
         let Some(last_record) = recent_blocks.last().filter(is_ahead) else { return false };
         let (height, time_ms) = (last_record.header.height, last_record.header.time_ms);
-        self.application = application;
-        let context = Arc::clone(self.application.get_context());
-        self.pool.set_context(Arc::clone(&context));
-        for record in recent_blocks {
-            self.pool.handle_commit(record);
-            self.batch_builder.handle_commit(record);
-        }
+        self.chain.application = application;
+        let context = Arc::clone(self.chain.application.get_context());
+        self.batches.skip_blocks(Arc::clone(&context), recent_blocks);
         self.time_voter.handle_commit(time_ms);
-        self.collector.handle_commit(time_ms);
-        self.last_commit_certificate = Some(Arc::clone(&last_record.proof.votes));
-        self.history_start = recent_blocks[0].header.height;
-        self.block_fetch = BlockFetch::default();
-        self.batch_fetcher.retain_requests(|id| self.pool.is_missing(id));
-        if context.epoch == self.identity.context.epoch {
-            self.tree.skip_to_block(&context, last_record.header.clone());
+        self.proposer.handle_commit(time_ms);
+        self.chain.last_commit_certificate = Some(Arc::clone(&last_record.proof.votes));
+        self.chain.history_start = recent_blocks[0].header.height;
+        self.block_fetcher = BlockFetcher::default();
+
+        if context.epoch == self.env.identity.context.epoch {
+            self.chain.tree.skip_to_block(&context, last_record.header.clone());
             self.tallies.handle_commit(height);
-            self.commit_certificates.retain(|&certified, _| certified > height);
-            self.view_proposals.retain(|&proposed, _| proposed > height);
+            self.chain.commit_certificates.retain(|&certified, _| certified > height);
+            self.chain.view_proposals.retain(|&proposed, _| proposed > height);
             self.sent_votes.retain(|vote| vote.target.height > height);
 
             self.handle_peer_change();
         } else {
             self.start_next_epoch(last_record);
         }
-        self.timers.schedule(Timer::Execute, self.now.monotonic);
+        self.env.timers.schedule(Timer::Execute, self.env.now.monotonic);
         self.update_close_deadline();
-        self.request_blocks();
+        self.block_fetcher.request_blocks(&mut self.env, &mut self.chain);
         true
     }
 
     /// Sets the height from which this validator claims to serve every committed block.
     pub fn set_history_start(&mut self, height: Height) {
-        self.history_start = height;
+        self.chain.history_start = height;
     }
 
     /// Returns a height that an honest peer has committed.
     pub fn get_witnessed_height(&self) -> Height {
-        self.block_fetch.witnessed_height
+        self.chain.witnessed_height
     }
 
     /// Returns the reachable peers, best source first, and the heights that they claim.
     pub fn list_peer_heights(&self) -> Vec<(ValidatorIndex, Height)> {
-        let sources = self.peers.rank_sources().into_iter();
-        sources.map(|peer| (peer, self.peers.get_status(peer).committed_height)).collect()
+        let sources = self.env.peers.rank_sources().into_iter();
+        sources.map(|peer| (peer, self.env.peers.get_status(peer).committed_height)).collect()
     }
 }

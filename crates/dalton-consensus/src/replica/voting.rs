@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use dalton_types::{
-    Application, LogEntry, Phase, Proposal, QuorumCertificate, ValidatorIndex, Vote, VoteContent,
-    VoteTarget,
+    Application, Evidence, LogEntry, Phase, Proposal, QuorumCertificate, ValidatorIndex, Vote,
+    VoteContent, VoteTarget,
 };
 
-use super::{Replica, log_invalid_message};
+use super::Replica;
+use crate::Message;
 use crate::block_tree::ProposalId;
+use crate::environment::log_invalid_message;
 use crate::tally::TallyOutcome;
 use crate::timer::Timer;
-use crate::{Action, Message};
 
 /// A block is prepared only once the clock is within this of its time.
 const FUTURE_BLOCK_TOLERANCE_MS: u64 = 50;
@@ -21,42 +22,44 @@ const MAX_COMMIT_CERTIFICATE_COUNT: usize = 256;
 impl<A: Application> Replica<A> {
     /// Prepares the view's start block and the leader's proposals, as far as the rules allow.
     pub(super) fn prepare_blocks(&mut self) {
-        if !self.can_vote() {
+        if !self.env.can_vote() {
             return;
         }
         let start_id = self
+            .chain
             .rules
             .get_start_block()
-            .and_then(|(height, hash)| self.tree.find_executed_id(height, hash));
+            .and_then(|(height, hash)| self.chain.tree.find_executed_id(height, hash));
         let ids: Vec<_> =
-            start_id.into_iter().chain(self.view_proposals.values().copied()).collect();
+            start_id.into_iter().chain(self.chain.view_proposals.values().copied()).collect();
         for id in ids {
-            let Some(block) = self.tree.executed.get(&id) else { continue };
+            let Some(block) = self.chain.tree.executed.get(&id) else { continue };
             let target = VoteTarget {
-                epoch: self.identity.context.epoch,
-                view: self.rules.get_view(),
+                epoch: self.env.identity.context.epoch,
+                view: self.chain.rules.get_view(),
                 height: id.height,
                 header_hash: block.hash,
             };
-            if !self.rules.can_prepare(target, id.parent_hash) {
+            if !self.chain.rules.can_prepare(target, id.parent_hash) {
                 continue;
             }
             let earliest_ms = block.header.time_ms.subtract_ms(FUTURE_BLOCK_TOLERANCE_MS);
-            if earliest_ms > self.now.to_timestamp() {
+            if earliest_ms > self.env.now.to_timestamp() {
                 return self
+                    .env
                     .timers
-                    .schedule(Timer::Prepare, self.now.get_monotonic_time_at(earliest_ms));
+                    .schedule(Timer::Prepare, self.env.now.get_monotonic_time_at(earliest_ms));
             }
-            self.rules.record_prepare(target, id.parent_hash);
+            self.chain.rules.record_prepare(target, id.parent_hash);
             let proposals =
-                self.take_unlogged_proposals(&self.tree.list_chain(id.height, block.hash));
+                self.take_unlogged_proposals(&self.chain.tree.list_chain(id.height, block.hash));
             self.cast_vote(Phase::Prepare, target, proposals);
         }
     }
 
     fn take_unlogged_proposals(&mut self, chain: &[ProposalId]) -> Vec<Proposal> {
         let take_proposal = |id| {
-            let block = self.tree.executed.get_mut(id)?;
+            let block = self.chain.tree.executed.get_mut(id)?;
             (!std::mem::replace(&mut block.is_logged, true)).then(|| block.proposal.clone())
         };
         chain.iter().filter_map(take_proposal).collect()
@@ -67,10 +70,10 @@ impl<A: Application> Replica<A> {
     /// It must hear a quorum. Otherwise successive partitions could each deliver a part of the votes,
     /// and a block would commit although no quorum was connected since its close.
     pub(super) fn vote_to_commit(&mut self, target: VoteTarget) {
-        if self.can_vote()
-            && self.is_quorum_reachable
-            && target.height > self.get_committed_height()
-            && self.rules.can_commit(target)
+        if self.env.can_vote()
+            && self.env.is_quorum_reachable
+            && target.height > self.chain.get_committed_height()
+            && self.chain.rules.can_commit(target)
         {
             self.commit_vote_bound = self.commit_vote_bound.max(Some(target));
             self.cast_vote(Phase::Commit, target, Vec::new());
@@ -78,32 +81,36 @@ impl<A: Application> Replica<A> {
     }
 
     fn cast_vote(&mut self, phase: Phase, target: VoteTarget, proposals: Vec<Proposal>) {
-        let content = VoteContent { phase, target, timestamp_ms: self.now.to_timestamp() };
+        let content = VoteContent { phase, target, timestamp_ms: self.env.now.to_timestamp() };
         tracing::debug!(?phase, view = %target.view, height = %target.height, "voting");
-        let identity = &self.identity;
+        let identity = &self.env.identity;
         let vote = Vote::sign(&identity.context, identity.signer.as_ref(), identity.index, content);
-        let entry = LogEntry { voting_state: self.rules.get_state().clone(), proposals };
-        self.outbox.withhold_until_persisted(self.now.monotonic, entry, Message::Vote(vote));
+        let entry = LogEntry { voting_state: self.chain.rules.get_state().clone(), proposals };
+        self.env.outbox.withhold_until_persisted(
+            self.env.now.monotonic,
+            entry,
+            Message::Vote(vote),
+        );
     }
 
     /// Sends and counts an own vote that is now durable.
     pub(super) fn publish_vote(&mut self, vote: Vote) {
-        if vote.target.view == self.rules.get_view()
-            && vote.target.height > self.get_committed_height()
+        if vote.target.view == self.chain.rules.get_view()
+            && vote.target.height > self.chain.get_committed_height()
         {
             self.sent_votes.push(vote);
         }
-        self.outbox.broadcast_message(Message::Vote(vote));
-        self.handle_vote(self.identity.index, vote);
+        self.env.outbox.broadcast_message(Message::Vote(vote));
+        self.handle_vote(self.env.identity.index, vote);
     }
 
     pub(super) fn handle_vote(&mut self, sender: ValidatorIndex, vote: Vote) {
         if vote.signer.validator != sender {
             return log_invalid_message(sender, "a vote of another validator");
         }
-        self.peers.record_vote(&vote);
-        if vote.target.epoch != self.identity.context.epoch
-            || vote.target.height <= self.get_committed_height()
+        self.env.peers.record_vote(&vote);
+        if vote.target.epoch != self.env.identity.context.epoch
+            || vote.target.height <= self.chain.get_committed_height()
         {
             return;
         }
@@ -112,13 +119,17 @@ impl<A: Application> Replica<A> {
                 let certificate = Arc::new(certificate);
                 // In a bare quorum every vote is needed, and one link that is still down keeps both
                 // of its ends from forming the certificate.
-                if self.leadership.is_some() && self.is_recovering() {
-                    self.outbox.broadcast_message(Message::Certificate(Arc::clone(&certificate)));
+                if self.proposer.is_leading()
+                    && self.env.recovery.is_recovering(self.env.now.monotonic)
+                {
+                    self.env
+                        .outbox
+                        .broadcast_message(Message::Certificate(Arc::clone(&certificate)));
                 }
                 self.accept_certificate(certificate)
             }
             Some(TallyOutcome::Conflict(votes)) => {
-                self.outbox.push_action(Action::ConflictingVotes(votes))
+                self.env.outbox.push_evidence(Evidence::ConflictingVotes(votes))
             }
             None => {}
         }
@@ -131,19 +142,19 @@ impl<A: Application> Replica<A> {
     ) {
         let target = certificate.target;
         let is_new = match certificate.phase {
-            Phase::Prepare => Some(target) > self.rules.get_highest_target(),
+            Phase::Prepare => Some(target) > self.chain.rules.get_highest_target(),
             Phase::Commit => {
-                target.height > self.get_committed_height()
-                    && !self.commit_certificates.contains_key(&target.height)
+                target.height > self.chain.get_committed_height()
+                    && !self.chain.commit_certificates.contains_key(&target.height)
             }
         };
-        if !is_new || target.epoch != self.identity.context.epoch {
+        if !is_new || target.epoch != self.env.identity.context.epoch {
             return;
         }
-        match certificate.verify(&self.identity.context) {
+        match certificate.verify(&self.env.identity.context) {
             Ok(()) => {
                 self.accept_certificate(certificate);
-                self.request_blocks();
+                self.block_fetcher.request_blocks(&mut self.env, &mut self.chain);
             }
             Err(error) => log_invalid_message(sender, error),
         }
@@ -152,17 +163,17 @@ impl<A: Application> Replica<A> {
     /// Acts on a verified certificate.
     pub(super) fn accept_certificate(&mut self, certificate: Arc<QuorumCertificate>) {
         let target = certificate.target;
-        if target.view > self.rules.get_view() {
+        if target.view > self.chain.rules.get_view() {
             self.enter_view(target.view);
         }
-        self.rules.record_certificate(&certificate);
+        self.chain.rules.record_certificate(&certificate);
         match certificate.phase {
             Phase::Prepare => self.vote_to_commit(target),
-            Phase::Commit if target.height > self.get_committed_height() => {
-                if self.commit_certificates.len() >= MAX_COMMIT_CERTIFICATE_COUNT {
-                    self.commit_certificates.pop_last();
+            Phase::Commit if target.height > self.chain.get_committed_height() => {
+                if self.chain.commit_certificates.len() >= MAX_COMMIT_CERTIFICATE_COUNT {
+                    self.chain.commit_certificates.pop_last();
                 }
-                self.commit_certificates.insert(target.height, certificate);
+                self.chain.commit_certificates.insert(target.height, certificate);
                 self.commit_blocks();
             }
             Phase::Commit => {}

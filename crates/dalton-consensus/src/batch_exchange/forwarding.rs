@@ -8,10 +8,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_types::{Application, Batch, BatchId, MonotonicTime, TimeVoteSet, ValidatorIndex};
+use dalton_types::{Application, BatchId, MonotonicTime, TimeVoteSet, ValidatorIndex};
 
-use super::Replica;
+use super::BatchExchange;
 use crate::Message;
+use crate::chain_state::ChainState;
+use crate::environment::Environment;
 
 /// Per peer, after each view change or reconnection. The batches share a link with votes.
 const MAX_FORWARDED_BYTES: u64 = 64 << 10;
@@ -24,36 +26,46 @@ pub(super) struct ForwardedBytes {
     by_peer: BTreeMap<ValidatorIndex, u64>,
 }
 
-impl<A: Application> Replica<A> {
+impl BatchExchange {
     /// Sends each peer those of a proposed block's `ids` that its vote does not list. Call this
     /// after sending the proposal, because a peer accepts only batches that it has requested.
-    pub(super) fn forward_batches(&mut self, time_votes: &TimeVoteSet, ids: &[BatchId]) {
-        if !self.pacemaker.has_recent_disruption(self.now.monotonic) {
+    pub fn forward_batches(
+        &mut self,
+        env: &mut Environment,
+        time_votes: &TimeVoteSet,
+        ids: &[BatchId],
+    ) {
+        if !env.recovery.has_recent_disruption(env.now.monotonic) {
             return;
         }
-        for peer in self.peers.rank_sources() {
+        for peer in env.peers.rank_sources() {
             let unlisted = ids.iter().filter(|id| !time_votes.has_listing(peer, id));
-            self.send_within_budget(peer, unlisted);
+            self.send_within_budget(env, peer, unlisted);
         }
     }
 
     /// Sends a leader that has just connected the batches of other owners. Call this after sending
     /// it time votes, on which it requests what it lacks.
-    pub(super) fn forward_batches_to_leader(&mut self) {
-        let (own_index, now) = (self.identity.index, self.now.monotonic);
-        let Some(leader) = self.leader.filter(|&leader| leader != own_index) else { return };
-        if now <= self.peers.get_connection_time(leader) + FORWARDING_PERIOD {
-            let ids = self.pool.list_batches(self.get_committed_header().time_ms, now);
-            self.send_within_budget(leader, ids.iter().filter(|id| id.owner != own_index));
+    pub fn forward_batches_to_leader(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+    ) {
+        let (own_index, now) = (env.identity.index, env.now.monotonic);
+        let Some(leader) = chain.leader.filter(|&leader| leader != own_index) else { return };
+        if now <= env.peers.get_connection_time(leader) + FORWARDING_PERIOD {
+            let ids = self.pool.list_batches(chain.tree.committed_header.time_ms, now);
+            self.send_within_budget(env, leader, ids.iter().filter(|id| id.owner != own_index));
         }
     }
 
     fn send_within_budget<'a>(
         &mut self,
+        env: &mut Environment,
         peer: ValidatorIndex,
         ids: impl Iterator<Item = &'a BatchId> + Clone,
     ) {
-        let disrupted_at = self.pacemaker.get_last_disruption();
+        let disrupted_at = env.recovery.get_last_disruption();
         if self.forwarded_bytes.disrupted_at != disrupted_at {
             self.forwarded_bytes = ForwardedBytes { disrupted_at, by_peer: BTreeMap::new() };
         }
@@ -63,16 +75,7 @@ impl<A: Application> Replica<A> {
             *forwarded_bytes += size_bytes;
             let pooled = ids.filter_map(|id| self.pool.get_batch(id));
             let batches = pooled.map(|pooled| Arc::clone(&pooled.batch)).collect();
-            self.outbox.send_message(peer, Message::ForwardedBatches(batches));
+            env.outbox.send_message(peer, Message::ForwardedBatches(batches));
         }
-    }
-
-    pub(super) fn handle_forwarded_batches(
-        &mut self,
-        sender: ValidatorIndex,
-        batches: Vec<Arc<Batch>>,
-        received_at: MonotonicTime,
-    ) {
-        batches.into_iter().for_each(|batch| self.handle_fetched_batch(sender, batch, received_at));
     }
 }

@@ -6,11 +6,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_types::{Application, Digest, Height, MonotonicTime, Proposal, ValidatorIndex};
+use dalton_types::{
+    Application, Digest, Height, MonotonicTime, Proposal, QuorumCertificate, ValidatorIndex,
+};
 
-use super::{MAX_EXECUTION_DEPTH, MAX_PIPELINE_DEPTH, Replica, log_invalid_message};
 use crate::batch_fetcher::{get_fan_out, get_fetch_timeout};
 use crate::block_tree::ProposalId;
+use crate::chain_state::{ChainState, MAX_EXECUTION_DEPTH, MAX_PIPELINE_DEPTH};
+use crate::environment::{Environment, log_invalid_message};
 use crate::timer::Timer;
 use crate::{Action, Message, StoredBlock};
 
@@ -18,7 +21,6 @@ use crate::{Action, Message, StoredBlock};
 const MAX_SERVED_BLOCK_COUNT: u64 = MAX_PIPELINE_DEPTH;
 /// Peers commit at slightly different times. Only a larger lag or a longer pause is a gap.
 const NORMAL_LAG_BLOCKS: u64 = 4;
-const NORMAL_COMMIT_PAUSE: Duration = Duration::from_millis(300);
 const FAILURE_DECAY_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
@@ -35,9 +37,7 @@ struct Request {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct BlockFetch {
-    /// A height that an honest peer has committed.
-    pub witnessed_height: Height,
+pub struct BlockFetcher {
     /// Every uncommitted block up to this height is held with a commit proof.
     proven_height: Height,
     /// Whether the block at `proven_height` ends the epoch. Later proofs need the next epoch's set.
@@ -47,67 +47,76 @@ pub(super) struct BlockFetch {
     decayed_at: MonotonicTime,
 }
 
-impl BlockFetch {
+/// A block from a peer whose header a certificate vouches for.
+#[derive(Debug)]
+pub struct FetchedBlock {
+    pub id: ProposalId,
+    pub proposal: Proposal,
+    /// Of the header.
+    pub hash: Digest,
+    pub batches_hash: Digest,
+    pub commit_certificate: Option<Arc<QuorumCertificate>>,
+}
+
+impl BlockFetcher {
     pub fn handle_epoch_start(&mut self) {
         self.is_epoch_proven = false;
         self.request = None;
     }
-}
 
-impl<A: Application> Replica<A> {
-    pub(super) fn request_blocks(&mut self) {
-        let now = self.now.monotonic;
-        if now >= self.block_fetch.decayed_at + FAILURE_DECAY_INTERVAL {
-            self.block_fetch.decayed_at = now;
-            self.peers.decay_fetch_failures();
+    pub fn request_blocks(
+        &mut self,
+        env: &mut Environment,
+        chain: &mut ChainState<impl Application>,
+    ) {
+        let now = env.now.monotonic;
+        if now >= self.decayed_at + FAILURE_DECAY_INTERVAL {
+            self.decayed_at = now;
+            env.peers.decay_fetch_failures();
         }
-        self.restore_required_blocks();
-        let committed_height = self.get_committed_height();
-        let proven_height = self.block_fetch.proven_height.max(committed_height);
-        let is_paused = self.is_recovering();
-        let tip = self.find_missing_block(is_paused);
-        if let Some(request) = &self.block_fetch.request {
+        chain.restore_required_blocks(env);
+        let committed_height = chain.get_committed_height();
+        let proven_height = self.proven_height.max(committed_height);
+        let is_paused = env.recovery.is_recovering(env.now.monotonic);
+        let tip = chain.find_missing_block(is_paused);
+        if let Some(request) = &self.request {
             // A request on a new link precedes the measurement of its round trip.
             let has_timed_out =
-                |&source: &_| now >= request.sent_at + get_fetch_timeout(&self.peers, source);
-            let has_all_blocks =
-                proven_height >= request.last_height || self.block_fetch.is_epoch_proven;
+                |&source: &_| now >= request.sent_at + get_fetch_timeout(&env.peers, source);
+            let has_all_blocks = proven_height >= request.last_height || self.is_epoch_proven;
             if has_all_blocks && (request.tip.is_none() || request.tip != tip) {
-                self.block_fetch.failure_count = 0;
+                self.failure_count = 0;
             } else if request.sources.iter().all(has_timed_out) {
-                request.sources.iter().for_each(|&source| self.peers.record_fetch_failure(source));
-                self.block_fetch.failure_count = self.block_fetch.failure_count.saturating_add(1);
-            } else if !(request.is_provisional && self.is_quorum_reachable) {
+                request.sources.iter().for_each(|&source| env.peers.record_fetch_failure(source));
+                self.failure_count = self.failure_count.saturating_add(1);
+            } else if !(request.is_provisional && env.is_quorum_reachable) {
                 return;
             }
-            self.block_fetch.request = None;
+            self.request = None;
         }
 
-        let has_gap = is_paused || self.get_lag_blocks() > NORMAL_LAG_BLOCKS;
+        let has_gap = is_paused || chain.get_lag_blocks() > NORMAL_LAG_BLOCKS;
         let has_room = proven_height <= committed_height.add_blocks(MAX_EXECUTION_DEPTH);
-        if tip.is_none() && (!has_gap || !has_room || self.block_fetch.is_epoch_proven) {
+        if tip.is_none() && (!has_gap || !has_room || self.is_epoch_proven) {
             return;
         }
-        let get_claimed_height = |source| self.peers.get_status(source).committed_height;
-        let mut sources = self.peers.rank_sources();
+        let get_claimed_height = |source| env.peers.get_status(source).committed_height;
+        let mut sources = env.peers.rank_sources();
         let has_next_block = |source| {
-            let status = self.peers.get_status(source);
+            let status = env.peers.get_status(source);
             (status.history_start..=status.committed_height).contains(&proven_height.add_blocks(1))
         };
         sources.retain(|&source| tip.is_some() || has_next_block(source));
         // A Byzantine validator that claims one block at a time could answer in full, slower than
         // the chain grows.
-        let expected_height =
-            (self.block_fetch.witnessed_height.subtract_blocks(NORMAL_LAG_BLOCKS))
-                .min(proven_height.add_blocks(MAX_SERVED_BLOCK_COUNT));
+        let expected_height = (chain.witnessed_height.subtract_blocks(NORMAL_LAG_BLOCKS))
+            .min(proven_height.add_blocks(MAX_SERVED_BLOCK_COUNT));
         sources.sort_by_key(|&source| get_claimed_height(source) < expected_height);
         // With a certified block missing, the first request already goes to several peers. So it does
         // after a reconnection, when the quorum may be waiting for this validator.
-        let is_reconnecting =
-            !self.is_quorum_reachable || self.pacemaker.has_recent_reconnection(now);
+        let is_reconnecting = !env.is_quorum_reachable || env.recovery.has_recent_reconnection(now);
         let doubling_count = u32::from(tip.is_some()) + u32::from(is_reconnecting);
-        sources
-            .truncate(get_fan_out(self.block_fetch.failure_count.saturating_add(doubling_count)));
+        sources.truncate(get_fan_out(self.failure_count.saturating_add(doubling_count)));
         if sources.is_empty() {
             return;
         }
@@ -117,7 +126,7 @@ impl<A: Application> Replica<A> {
             .min(proven_height.add_blocks(MAX_SERVED_BLOCK_COUNT));
         tracing::debug!(%proven_height, ?tip, ?sources, "requesting blocks");
         for &source in &sources {
-            self.outbox.send_message(
+            env.outbox.send_message(
                 source,
                 Message::BlockRequest { first_height: proven_height.add_blocks(1), tip },
             );
@@ -125,28 +134,70 @@ impl<A: Application> Replica<A> {
         let tip = tip.filter(|_| last_height <= proven_height);
         // The first peer to connect may be a Byzantine validator, so the request is repeated once
         // there is a choice.
-        let is_provisional = !self.is_quorum_reachable && sources.len() == 1;
-        self.block_fetch.request =
-            Some(Request { sources, sent_at: now, is_provisional, last_height, tip });
+        let is_provisional = !env.is_quorum_reachable && sources.len() == 1;
+        self.request = Some(Request { sources, sent_at: now, is_provisional, last_height, tip });
     }
 
-    pub(super) fn are_commits_paused(&self) -> bool {
-        self.now.monotonic >= self.last_commit_at + NORMAL_COMMIT_PAUSE
+    /// Returns `block` if it is needed and authentic. The caller must add it to the tree.
+    pub fn accept_block(
+        &mut self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        sender: ValidatorIndex,
+        block: StoredBlock,
+    ) -> Option<FetchedBlock> {
+        let StoredBlock { header, time_votes, proof } = block;
+        let (height, hash) = (header.height, header.get_hash());
+        let committed_height = chain.get_committed_height();
+        let next_height = self.proven_height.max(committed_height).add_blocks(1);
+        let max_height =
+            committed_height.add_blocks(MAX_EXECUTION_DEPTH + MAX_SERVED_BLOCK_COUNT + 1);
+        let is_current_epoch = header.epoch == env.identity.context.epoch;
+        let proof =
+            proof.filter(|_| is_current_epoch && height == next_height && height <= max_height);
+        let is_required = || {
+            chain
+                .iter_required_blocks()
+                .any(|block| chain.find_unknown_ancestor(block) == Some((height, hash)))
+        };
+        if (proof.is_none() && !is_required()) || chain.is_beyond_term(&header) {
+            return None;
+        }
+        if let Some(Err(error)) =
+            proof.as_ref().map(|proof| proof.verify(&env.identity.context, &header))
+        {
+            log_invalid_message(sender, error);
+            return None;
+        }
+        let proposal = Proposal { height, parent_hash: header.parent_hash, time_votes };
+        let id = ProposalId::new(&proposal);
+        if id.time_votes_hash != header.time_votes_hash {
+            log_invalid_message(sender, "a block whose time votes do not match its header");
+            return None;
+        }
+        if proof.is_some() {
+            self.proven_height = height;
+            self.is_epoch_proven = header.ends_epoch;
+        }
+        Some(FetchedBlock {
+            id,
+            proposal,
+            hash,
+            batches_hash: header.batches_hash,
+            commit_certificate: proof.map(|proof| proof.votes),
+        })
     }
+}
 
-    /// Returns whether messages may have been lost. Commits of fetched blocks do not disprove that.
-    pub(super) fn is_recovering(&self) -> bool {
-        self.are_commits_paused() || self.pacemaker.has_recent_disruption(self.now.monotonic)
-    }
-
-    fn restore_required_blocks(&mut self) {
+impl<A: Application> ChainState<A> {
+    fn restore_required_blocks(&mut self, env: &mut Environment) {
         let unknown: Vec<_> = self
             .iter_required_blocks()
             .filter_map(|block| self.find_unknown_ancestor(block))
             .collect();
         for block in unknown {
-            if self.tree.restore_blocks(&self.identity.context, block) {
-                self.timers.schedule(Timer::Execute, self.now.monotonic);
+            if self.tree.restore_blocks(self.application.get_context(), block) {
+                env.timers.schedule(Timer::Execute, env.now.monotonic);
             }
         }
     }
@@ -192,8 +243,9 @@ impl<A: Application> Replica<A> {
         unknown.find(|&(height, _)| is_paused || self.tree.iter_pending_at(height).next().is_none())
     }
 
-    pub(super) fn handle_block_request(
+    pub fn handle_block_request(
         &mut self,
+        env: &mut Environment,
         sender: ValidatorIndex,
         first_height: Height,
         tip: Option<(Height, Digest)>,
@@ -202,7 +254,7 @@ impl<A: Application> Replica<A> {
         let stored_count = (self.get_committed_height().0 + 1).saturating_sub(first_height.0);
         if stored_count > 0 {
             let block_count = stored_count.min(MAX_SERVED_BLOCK_COUNT) as u32;
-            self.outbox.push_action(Action::ServeBlocks {
+            env.outbox.push_action(Action::ServeBlocks {
                 recipient: sender,
                 first_height,
                 block_count,
@@ -214,51 +266,7 @@ impl<A: Application> Replica<A> {
         for (header, proposal) in chain.take_while(|(header, _)| header.height >= first_height) {
             let time_votes = Arc::clone(&proposal.time_votes);
             let block = StoredBlock { header: header.clone(), time_votes, proof: None };
-            self.outbox.send_message(sender, Message::Block(Box::new(block)));
+            env.outbox.send_message(sender, Message::Block(Box::new(block)));
         }
-    }
-
-    pub(super) fn handle_block(&mut self, sender: ValidatorIndex, block: StoredBlock) {
-        let StoredBlock { header, time_votes, proof } = block;
-        let (height, hash) = (header.height, header.get_hash());
-        let committed_height = self.get_committed_height();
-        let next_height = self.block_fetch.proven_height.max(committed_height).add_blocks(1);
-        let max_height =
-            committed_height.add_blocks(MAX_EXECUTION_DEPTH + MAX_SERVED_BLOCK_COUNT + 1);
-        let is_current_epoch = header.epoch == self.identity.context.epoch;
-        let proof =
-            proof.filter(|_| is_current_epoch && height == next_height && height <= max_height);
-        let is_required = || {
-            self.iter_required_blocks()
-                .any(|block| self.find_unknown_ancestor(block) == Some((height, hash)))
-        };
-        if (proof.is_none() && !is_required()) || self.is_beyond_term(&header) {
-            return;
-        }
-        if let Some(Err(error)) =
-            proof.as_ref().map(|proof| proof.verify(&self.identity.context, &header))
-        {
-            return log_invalid_message(sender, error);
-        }
-        let proposal = Proposal { height, parent_hash: header.parent_hash, time_votes };
-        let id = ProposalId::new(&proposal);
-        if id.time_votes_hash != header.time_votes_hash {
-            return log_invalid_message(sender, "a block whose time votes do not match its header");
-        }
-        match self.tree.insert_proposal(&self.identity.context, id, proposal) {
-            Some(pending) => {
-                pending.certified_hash = Some(hash);
-                pending.certified_batches_hash = Some(header.batches_hash);
-            }
-            None => self.check_execution(&id, hash),
-        }
-        if let Some(proof) = proof {
-            self.block_fetch.proven_height = height;
-            self.block_fetch.is_epoch_proven = header.ends_epoch;
-            self.accept_certificate(proof.votes);
-        }
-        self.timers.schedule(Timer::Execute, self.now.monotonic);
-        self.request_blocks();
-        self.request_batches();
     }
 }

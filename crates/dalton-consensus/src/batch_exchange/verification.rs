@@ -14,13 +14,15 @@ use std::time::Duration;
 
 use dalton_types::{
     Application, Batch, BatchId, BlockBatch, BlockRecord, CheckedBatch, Digest, MonotonicTime,
-    Stake, ValidatorIndex, ValidatorMask,
+    Stake, Timestamp, ValidatorIndex, ValidatorMask,
 };
 
-use super::{Replica, log_invalid_message};
+use super::BatchExchange;
 use crate::attestations::MAX_ATTESTED_BATCH_COUNT;
 use crate::batch_pool::{PooledBatch, SignatureState};
 use crate::block_tree::ProposalId;
+use crate::chain_state::ChainState;
+use crate::environment::{Environment, log_invalid_message};
 use crate::timer::Timer;
 use crate::{Action, Message};
 
@@ -46,79 +48,95 @@ pub(super) struct VerificationGroup {
     deadline: MonotonicTime,
 }
 
-impl<A: Application> Replica<A> {
-    /// Makes this validator ignore attestations and request none. It still gives them.
+impl BatchExchange {
     pub fn enable_full_verification(&mut self) {
         self.is_verifying_all = true;
     }
 
-    pub fn handle_checked_batches(&mut self, batches: Vec<CheckedBatch>) {
+    pub fn record_proposal_lag(&mut self, env: &Environment, block_time_ms: Timestamp) {
+        self.proposal_lag_ms = env.now.to_timestamp().get_ms_since(block_time_ms);
+    }
+
+    pub fn handle_checked_batches(&mut self, env: &mut Environment, batches: Vec<CheckedBatch>) {
         let mut attested = Vec::new();
         for checked in batches {
             let Some(pooled) = self.pool.get_batch_mut(&checked.id) else { continue };
-            if checked.transactions.is_some() && pooled.verifiers.contains(self.identity.index) {
+            if checked.transactions.is_some() && pooled.verifiers.contains(env.identity.index) {
                 attested.push(checked.id);
             }
             (pooled.decoded, pooled.state) = (checked, SignatureState::Known);
         }
         for ids in attested.chunks(MAX_ATTESTED_BATCH_COUNT) {
-            self.outbox.broadcast_message(Message::Attestation(ids.to_vec()));
+            env.outbox.broadcast_message(Message::Attestation(ids.to_vec()));
         }
         // The attestation leaves before this validator spends time on executing a block.
-        self.timers.schedule(Timer::Execute, self.now.monotonic);
+        env.timers.schedule(Timer::Execute, env.now.monotonic);
     }
 
-    pub(super) fn handle_attestation(&mut self, sender: ValidatorIndex, ids: &[BatchId]) {
+    pub fn handle_attestation(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        sender: ValidatorIndex,
+        ids: &[BatchId],
+    ) {
         if ids.len() > MAX_ATTESTED_BATCH_COUNT {
             return log_invalid_message(sender, "an attestation of too many batches");
         }
         ids.iter().for_each(|id| self.pool.record_attestation(sender, id));
-        if self.tree.pending.values().any(|block| block.attestation_deadline.is_some()) {
-            self.timers.schedule(Timer::Execute, self.now.monotonic);
+        if chain.tree.pending.values().any(|block| block.attestation_deadline.is_some()) {
+            env.timers.schedule(Timer::Execute, env.now.monotonic);
         }
     }
 
     /// Returns the verifiers for an own batch, this validator among them. The last block's voters
     /// are near the leader, and the flush deadline already allows for the delay to them.
-    pub(super) fn select_verifiers(&self) -> ValidatorMask {
+    pub(super) fn select_verifiers(&self, env: &Environment) -> ValidatorMask {
         if self.is_verifying_all {
-            return self.identity.index.into();
+            return env.identity.index.into();
         }
-        let validators = &self.identity.context.validators;
+        let validators = &env.identity.context.validators;
         let slack = Stake(validators.get_total_stake().0 / SLACK_DIVISOR);
-        self.peers.select_verifiers(
+        env.peers.select_verifiers(
             validators.get_witness_stake() + slack,
             self.last_voters,
-            self.now.monotonic,
+            env.now.monotonic,
         )
     }
 
     /// Adds an authentic batch. `verifiers` is empty unless it came from its owner.
     pub(super) fn insert_batch(
         &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
         batch: Arc<Batch>,
         verifiers: ValidatorMask,
         arrived_at: MonotonicTime,
     ) {
-        let (id, decoded) = (batch.id, batch.decode(self.identity.context.chain_id));
+        let (id, decoded) = (batch.id, batch.decode(env.identity.context.chain_id));
         self.pool.insert_batch(batch, decoded, verifiers, arrived_at);
         let is_fetched = verifiers.is_empty() && !self.is_verifying_all;
-        if verifiers.contains(self.identity.index)
-            || !(is_fetched || self.has_witness_stake(verifiers))
+        if verifiers.contains(env.identity.index)
+            || !(is_fetched || self.has_witness_stake(env, verifiers))
         {
-            self.queue_verification(id);
+            self.queue_verification(env, chain, id);
         }
     }
 
     /// Returns whether the validity of each of the block's batches is known, and starts local
     /// verification when it is due. The pool must hold all of them.
-    pub(super) fn resolve_signatures(&mut self, block_id: &ProposalId) -> bool {
-        let block = &self.tree.pending[block_id];
+    pub fn resolve_signatures(
+        &mut self,
+        env: &mut Environment,
+        chain: &mut ChainState<impl Application>,
+        block_id: &ProposalId,
+    ) -> bool {
+        let block = &chain.tree.pending[block_id];
         let batches = block.batch_ids.iter().flatten().filter_map(|id| self.pool.get_batch(id));
         let unresolved: Vec<_> = batches
             .clone()
             .filter(|pooled| pooled.state != SignatureState::Known)
-            .filter(|pooled| !self.has_witness_stake(pooled.attesters))
+            .filter(|pooled| !self.has_witness_stake(env, pooled.attesters))
             .collect();
         let is_certified = block.certified_batches_hash.is_some_and(|certified_hash| {
             let listed: Vec<BlockBatch> = batches.map(|pooled| (&pooled.decoded).into()).collect();
@@ -127,61 +145,64 @@ impl<A: Application> Replica<A> {
         if unresolved.is_empty() || is_certified {
             return true;
         }
-        let now = self.now.monotonic;
+        let now = env.now.monotonic;
         let deadline = block.attestation_deadline.unwrap_or(now + ATTESTATION_TIMEOUT);
         let may_be_attested = |pooled: &PooledBatch| {
             let reachable =
-                pooled.verifiers.iter_indexes().filter(|&index| self.peers.is_reachable(index));
+                pooled.verifiers.iter_indexes().filter(|&index| env.peers.is_reachable(index));
             // Attestations are not resent, so each block of a backlog would wait for them in vain.
             // Batches are resent, so a late arrival does not show that a batch is new.
-            let flushed_at = self.now.get_monotonic_time_at(pooled.batch.id.flush_ms);
+            let flushed_at = env.now.get_monotonic_time_at(pooled.batch.id.flush_ms);
             now < deadline
-                && pooled.arrived_at.min(flushed_at) >= self.pacemaker.get_last_disruption()
-                && self.has_witness_stake(pooled.attesters | reachable.collect())
+                && pooled.arrived_at.min(flushed_at) >= env.recovery.get_last_disruption()
+                && self.has_witness_stake(env, pooled.attesters | reachable.collect())
         };
         let batches: Vec<_> =
             unresolved.iter().map(|pooled| (pooled.batch.id, may_be_attested(pooled))).collect();
-        self.tree
+        chain
+            .tree
             .pending
             .entry(*block_id)
             .and_modify(|block| block.attestation_deadline = Some(deadline));
         for &(id, may_be_attested) in &batches {
             if may_be_attested {
-                self.timers.schedule(Timer::Execute, deadline);
+                env.timers.schedule(Timer::Execute, deadline);
             } else {
-                self.queue_verification(id);
+                self.queue_verification(env, chain, id);
             }
         }
         if batches.iter().any(|(id, _)| self.verification_group.ids.contains(id)) {
-            self.start_verification();
+            self.start_verification(env);
         }
         false
     }
 
-    pub(super) fn handle_verification_timer(&mut self) {
-        if self.verification_group.deadline <= self.now.monotonic {
-            self.start_verification();
+    pub fn handle_verification_timer(&mut self, env: &mut Environment) {
+        if self.verification_group.deadline <= env.now.monotonic {
+            self.start_verification(env);
         } else {
-            self.timers.schedule(Timer::Verify, self.verification_group.deadline);
+            env.timers.schedule(Timer::Verify, self.verification_group.deadline);
         }
     }
 
     /// Notes the block's voters, and the verifiers of own batches that have not attested by the
     /// commit. Call this while the pool still holds the batches.
-    pub(super) fn update_verifier_preference(&mut self, record: &BlockRecord) {
+    pub(super) fn update_verifier_preference(
+        &mut self,
+        env: &mut Environment,
+        record: &BlockRecord,
+    ) {
         self.last_voters =
             record.time_votes.quorum.iter_readings().map(|reading| reading.validator).collect();
-        for listed in record.batches.iter().filter(|listed| listed.id.owner == self.identity.index)
-        {
+        for listed in record.batches.iter().filter(|listed| listed.id.owner == env.identity.index) {
             if let Some(pooled) = self.pool.get_batch(&listed.id) {
-                self.peers
-                    .demote_verifiers(pooled.verifiers - pooled.attesters, self.now.monotonic);
+                env.peers.demote_verifiers(pooled.verifiers - pooled.attesters, env.now.monotonic);
             }
         }
     }
 
-    fn has_witness_stake(&self, attesters: ValidatorMask) -> bool {
-        let validators = &self.identity.context.validators;
+    fn has_witness_stake(&self, env: &Environment, attesters: ValidatorMask) -> bool {
+        let validators = &env.identity.context.validators;
         !self.is_verifying_all
             && validators.sum_stake(attesters.iter_indexes()) >= validators.get_witness_stake()
     }
@@ -190,50 +211,60 @@ impl<A: Application> Replica<A> {
     /// proposal, by the triangle inequality. So it must leave one round trip to the leader before
     /// the proposal for the batch's close arrives here. Without an attestation to send, the result
     /// is needed only when that proposal arrives.
-    fn find_verification_deadline(&self, id: &BatchId) -> MonotonicTime {
+    fn find_verification_deadline(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        id: &BatchId,
+    ) -> MonotonicTime {
         let (earliest, latest) =
-            (self.now.monotonic + MIN_GROUP_DELAY, self.now.monotonic + MAX_GROUP_DELAY);
-        let Some(leader) = self.leader else { return latest };
-        let close_ms = self.get_schedule().find_next_close(id.flush_ms);
+            (env.now.monotonic + MIN_GROUP_DELAY, env.now.monotonic + MAX_GROUP_DELAY);
+        let Some(leader) = chain.leader else { return latest };
+        let close_ms = chain.get_schedule().find_next_close(id.flush_ms);
         let is_verifier = self
             .pool
             .get_batch(id)
-            .is_some_and(|pooled| pooled.verifiers.contains(self.identity.index));
+            .is_some_and(|pooled| pooled.verifiers.contains(env.identity.index));
         let round_trip =
-            if is_verifier { self.peers.get_round_trip(leader) } else { Duration::ZERO };
+            if is_verifier { env.peers.get_round_trip(leader) } else { Duration::ZERO };
         let lead = round_trip + VERIFICATION_MARGIN;
         let deadline_ms =
             close_ms.add_ms(self.proposal_lag_ms).subtract_ms(lead.as_millis() as u64);
-        self.now.get_monotonic_time_at(deadline_ms).clamp(earliest, latest)
+        env.now.get_monotonic_time_at(deadline_ms).clamp(earliest, latest)
     }
 
-    fn queue_verification(&mut self, id: BatchId) {
+    fn queue_verification(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        id: BatchId,
+    ) {
         let Some(pooled) = self.pool.get_batch_mut(&id) else { return };
         if pooled.state != SignatureState::Unverified {
             return;
         }
         pooled.state = SignatureState::Queued;
-        let deadline = self.find_verification_deadline(&id);
-        self.timers.schedule(Timer::Verify, deadline);
+        let deadline = self.find_verification_deadline(env, chain, &id);
+        env.timers.schedule(Timer::Verify, deadline);
         let group = &mut self.verification_group;
         group.deadline = if group.ids.is_empty() { deadline } else { deadline.min(group.deadline) };
         group.ids.push(id);
         group.size_bytes += u64::from(id.size_bytes);
         if group.size_bytes >= GROUP_BYTES {
-            self.start_verification();
+            self.start_verification(env);
         }
     }
 
-    fn start_verification(&mut self) {
+    fn start_verification(&mut self, env: &mut Environment) {
         let ids = std::mem::take(&mut self.verification_group).ids;
         let take_batch = |id| {
             let pooled = self.pool.get_batch_mut(id)?;
-            pooled.state = SignatureState::Verifying { started_at: self.now.monotonic };
+            pooled.state = SignatureState::Verifying { started_at: env.now.monotonic };
             Some(pooled.decoded.clone())
         };
         let batches: Vec<_> = ids.iter().filter_map(take_batch).collect();
         if !batches.is_empty() {
-            self.outbox.push_action(Action::CheckBatches(batches));
+            env.outbox.push_action(Action::CheckBatches(batches));
         }
     }
 }

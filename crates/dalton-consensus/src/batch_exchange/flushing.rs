@@ -1,0 +1,148 @@
+//! When own batches are flushed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dalton_types::{
+    Application, BatchId, CUTOFF_GUARD_MS, MonotonicTime, Refusal, Stake, TimeVoteSet, Transaction,
+    TransactionId,
+};
+
+use super::BatchExchange;
+use crate::batch_pool::{SignatureState, get_listing_limit};
+use crate::chain_state::ChainState;
+use crate::environment::Environment;
+use crate::timer::Timer;
+use crate::{Action, AdmissionClass, Message};
+
+/// A batch that misses its close waits a whole block interval, so most transactions are flushed
+/// this long before the measured deadline, which covers clock error and a busy thread.
+const SAFE_FLUSH_MARGIN: Duration = Duration::from_millis(15);
+/// The rest are flushed just in time, while [`crate::late_flush`] allows it. They lose nothing by a
+/// miss: they would have waited anyway.
+const LAST_FLUSH_MARGIN: Duration = Duration::from_millis(3);
+/// A bid must reach every honest validator by the cutoff's close, not only the usual voters. So
+/// for up to this long before a cutoff, bids are flushed as often as a time vote has room for:
+/// every
+/// 10 ms with up to 64 validators.
+const MAX_BID_WINDOW_MS: u64 = 600;
+/// An honest validator whose clock is ahead closes earlier. Half of a short round trip does not cover that.
+const CLOCK_SPREAD_MARGIN: Duration = Duration::from_millis(60);
+
+impl BatchExchange {
+    /// Queues a transaction that the builder does not hold, and schedules its flush.
+    pub fn admit_transaction(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        transaction: Transaction,
+        class: AdmissionClass,
+    ) -> Result<(), Refusal> {
+        let is_bid = transaction.get_body().operation.is_bid();
+        let is_first = !self.builder.has_unflushed();
+        self.builder.admit_transaction(env.now.monotonic, transaction, class)?;
+        if is_first {
+            self.schedule_flush(env, chain);
+        }
+        let now_ms = env.now.to_timestamp();
+        if self.builder.is_batch_full() && self.builder.can_flush_early(now_ms) {
+            self.flush_batches(env, chain);
+        } else if is_bid && self.builder.can_flush_early(now_ms) {
+            self.schedule_bid_flush(env, chain);
+        }
+        Ok(())
+    }
+
+    pub fn holds_transaction(&self, id: &TransactionId) -> bool {
+        self.builder.contains_transaction(id)
+    }
+
+    pub fn get_admission_allowance_bytes(&self) -> Option<u64> {
+        self.builder.rate_limiter.get_allowance_bytes()
+    }
+
+    /// Flushes often while the delay to some validator decides whether a bid makes the cutoff's
+    /// close. No one-way delay exceeds its round trip, and a Byzantine validator's round trip can
+    /// only widen the window.
+    fn schedule_bid_flush(&mut self, env: &mut Environment, chain: &ChainState<impl Application>) {
+        let last_lead_ms = CUTOFF_GUARD_MS + self.flush_leads[1].as_millis() as u64 / 2;
+        let next_cutoff =
+            chain.application.find_next_cutoff(env.now.to_timestamp().add_ms(last_lead_ms));
+        let Some(cutoff_ms) = next_cutoff else { return };
+        let round_trips = env.peers.iter_reachable().map(|index| env.peers.get_round_trip(index));
+        let round_trip = round_trips.max().unwrap_or_default() + SAFE_FLUSH_MARGIN;
+        let lead = round_trip.max(round_trip / 2 + CLOCK_SPREAD_MARGIN);
+        let window_ms = (CUTOFF_GUARD_MS + lead.as_millis() as u64).min(MAX_BID_WINDOW_MS);
+        let window_start = env.now.get_monotonic_time_at(cutoff_ms.subtract_ms(window_ms));
+        let flush_count = get_listing_limit(&env.identity.context) as u64 / 2;
+        let delay = Duration::from_millis(MAX_BID_WINDOW_MS.div_ceil(flush_count));
+        env.timers.schedule(Timer::Flush, window_start.max(env.now.monotonic + delay));
+    }
+
+    pub fn find_flush_deadline(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+    ) -> Option<MonotonicTime> {
+        let now_ms = env.now.to_timestamp();
+        let can_flush_late =
+            self.builder.late_flush.is_enabled() && self.builder.can_flush_early(now_ms);
+        let lead_count = if can_flush_late { 2 } else { 1 };
+        let deadlines = self.flush_leads[..lead_count].iter().map(|lead| {
+            let lead_ms = lead.as_millis() as u64;
+            let close_ms = chain.get_schedule().find_next_close(now_ms.add_ms(lead_ms));
+            env.now.get_monotonic_time_at(close_ms.subtract_ms(lead_ms))
+        });
+        deadlines.min().filter(|_| env.can_close())
+    }
+
+    pub fn schedule_flush(&mut self, env: &mut Environment, chain: &ChainState<impl Application>) {
+        if self.builder.has_unflushed()
+            && let Some(deadline) = self.find_flush_deadline(env, chain)
+        {
+            env.timers.schedule(Timer::Flush, deadline);
+        }
+    }
+
+    pub fn flush_batches(&mut self, env: &mut Environment, chain: &ChainState<impl Application>) {
+        while env.can_close()
+            && let Some((batch, checked)) = self.builder.flush_batch(env.now.to_timestamp())
+        {
+            self.record_late_flush(chain, batch.id);
+            let verifiers = self.select_verifiers(env);
+            env.outbox.broadcast_message(Message::Batch { batch: Arc::clone(&batch), verifiers });
+            env.outbox.push_action(Action::StoreBatch(Arc::clone(&batch)));
+            let pooled = self.pool.insert_batch(batch, checked, verifiers, env.now.monotonic);
+            pooled.state = SignatureState::Known;
+        }
+    }
+
+    /// Reports a batch that was flushed well after the safe deadline of a close and by its last
+    /// one.
+    fn record_late_flush(&mut self, chain: &ChainState<impl Application>, id: BatchId) {
+        let [safe_lead_ms, last_lead_ms] = self.flush_leads.map(|lead| lead.as_millis() as u64);
+        let delay_ms = last_lead_ms.saturating_sub(LAST_FLUSH_MARGIN.as_millis() as u64);
+        let close_ms = chain.get_schedule().find_next_close(id.flush_ms.add_ms(delay_ms));
+        if close_ms.get_ms_since(id.flush_ms) < safe_lead_ms.midpoint(last_lead_ms) {
+            self.builder.late_flush.record_attempt(id, close_ms);
+        }
+    }
+
+    /// Estimates the delay until more than `f` stake among the next block's voters holds a batch,
+    /// from the voters of the last block. The safe lead has slack for a change among them.
+    pub(super) fn update_flush_lead(&mut self, env: &Environment, time_votes: &TimeVoteSet) {
+        let validators = &env.identity.context.validators;
+        let voters = time_votes.iter_readings().map(|reading| reading.validator);
+        let slacks = [
+            (Stake(validators.get_total_stake().0 / 32), SAFE_FLUSH_MARGIN),
+            (Stake(0), LAST_FLUSH_MARGIN),
+        ];
+        for (lead, (slack, margin)) in self.flush_leads.iter_mut().zip(slacks) {
+            if let Some(round_trip) =
+                env.peers.find_round_trip(voters.clone(), validators.get_witness_stake() + slack)
+            {
+                *lead = round_trip / 2 + margin;
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! The exchange of batches: building and flushing own ones, and receiving, verifying, fetching and
+//! serving those of others.
+
+mod flushing;
+mod forwarding;
+mod receiving;
+mod verification;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dalton_types::{
+    Application, Batch, BatchId, BlockHeader, BlockRecord, ChainContext, ValidatorMask,
+};
+
+use self::forwarding::ForwardedBytes;
+pub use self::receiving::BatchArrival;
+use self::verification::VerificationGroup;
+use crate::batch_builder::BatchBuilder;
+use crate::batch_fetcher::BatchFetcher;
+use crate::batch_pool::BatchPool;
+use crate::block_rule::Derivation;
+use crate::chain_state::ChainState;
+use crate::environment::Environment;
+
+pub struct BatchExchange {
+    pub builder: BatchBuilder,
+    /// How long before a close a batch must be flushed to enter that close's block: safely, and
+    /// at the last moment.
+    pub flush_leads: [Duration; 2],
+    pub pool: BatchPool,
+    pub fetcher: BatchFetcher,
+    is_verifying_all: bool,
+    /// How long after its block time the latest proposal arrived.
+    proposal_lag_ms: u64,
+    /// Of the time votes in the last committed block.
+    last_voters: ValidatorMask,
+    verification_group: VerificationGroup,
+    forwarded_bytes: ForwardedBytes,
+}
+
+impl BatchExchange {
+    pub fn new(env: &Environment) -> Self {
+        Self {
+            builder: BatchBuilder::new(env.identity.clone(), env.now.monotonic),
+            flush_leads: [Duration::ZERO; 2],
+            pool: BatchPool::new(Arc::clone(&env.identity.context)),
+            fetcher: BatchFetcher::default(),
+            is_verifying_all: false,
+            proposal_lag_ms: 0,
+            last_voters: ValidatorMask::EMPTY,
+            verification_group: VerificationGroup::default(),
+            forwarded_bytes: ForwardedBytes::default(),
+        }
+    }
+
+    /// Loads what the store held at the start of the process.
+    pub fn restore_batches(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        recent_blocks: &[BlockRecord],
+        stored_batches: Vec<Arc<Batch>>,
+    ) {
+        recent_blocks.iter().for_each(|record| self.pool.handle_commit(record));
+        for batch in stored_batches {
+            if self.pool.is_missing(&batch.id) {
+                self.insert_batch(env, chain, batch, ValidatorMask::EMPTY, env.now.monotonic);
+            }
+        }
+    }
+
+    pub fn set_context(&mut self, context: Arc<ChainContext>) {
+        self.pool.set_context(Arc::clone(&context));
+        self.builder.set_context(context);
+    }
+
+    pub fn handle_commit(&mut self, env: &mut Environment, record: &BlockRecord) {
+        self.update_verifier_preference(env, record);
+        self.pool.handle_commit(record);
+        self.builder.handle_commit(record);
+        self.update_flush_lead(env, &record.time_votes.quorum);
+    }
+
+    /// Continues after `recent_blocks`, which were committed outside of consensus.
+    pub fn skip_blocks(&mut self, context: Arc<ChainContext>, recent_blocks: &[BlockRecord]) {
+        self.pool.set_context(context);
+        for record in recent_blocks {
+            self.pool.handle_commit(record);
+            self.builder.handle_commit(record);
+        }
+        self.cancel_obsolete_requests();
+    }
+
+    /// Returns the batches of the child of `parent`, which must be executed or the committed block.
+    pub fn select_batches(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        derivation: &Derivation,
+        parent: &BlockHeader,
+    ) -> Vec<BatchId> {
+        let ancestors = chain.tree.list_chain(parent.height, parent.get_hash());
+        let uncommitted: foldhash::HashSet<_> = ancestors
+            .iter()
+            .flat_map(|id| &chain.tree.executed[id].body.batches)
+            .map(|batch| &batch.id)
+            .collect();
+        let is_in_ancestor =
+            |id: &BatchId| uncommitted.contains(id) || self.pool.get_committed_height(id).is_some();
+        derivation.select_batches(
+            &env.identity.context,
+            parent.height.add_blocks(1),
+            parent.time_ms,
+            is_in_ancestor,
+        )
+    }
+}

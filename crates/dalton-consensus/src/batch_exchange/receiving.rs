@@ -1,0 +1,181 @@
+//! Receiving, fetching and serving batches.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use dalton_types::{
+    Application, Batch, BatchId, Height, MAX_FLUSH_LEAD_MS, MonotonicTime, TimeVoteSet,
+    ValidatorIndex, ValidatorMask,
+};
+
+use super::BatchExchange;
+use crate::batch_fetcher::{MAX_IN_FLIGHT_BYTES, MAX_REQUESTED_BATCH_COUNT, MissingBatches};
+use crate::chain_state::{ChainState, MAX_EXECUTION_DEPTH};
+use crate::environment::{Environment, log_invalid_message};
+use crate::{Action, Message};
+
+/// Whether a message delivered a batch that a block or a proposal waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BatchArrival {
+    Awaited,
+    NotAwaited,
+}
+
+impl BatchExchange {
+    pub fn handle_batch(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        sender: ValidatorIndex,
+        batch: Arc<Batch>,
+        verifiers: ValidatorMask,
+        received_at: MonotonicTime,
+    ) -> BatchArrival {
+        let id = batch.id;
+        if id.owner != sender {
+            log_invalid_message(sender, "a batch from another owner");
+            return BatchArrival::NotAwaited;
+        }
+        // Far behind the chain, new batches would only compete with catch-up for memory and CPU.
+        let is_timely = id.flush_ms <= env.now.to_timestamp().add_ms(MAX_FLUSH_LEAD_MS)
+            && chain.get_lag_blocks() <= MAX_EXECUTION_DEPTH;
+        if self.fetcher.is_requested(&id)
+            || (is_timely && self.pool.reserve_capacity(env.now.monotonic, &id))
+        {
+            return self.accept_batch(env, chain, sender, batch, verifiers, received_at);
+        }
+        BatchArrival::NotAwaited
+    }
+
+    pub fn handle_fetched_batch(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        sender: ValidatorIndex,
+        batch: Arc<Batch>,
+        received_at: MonotonicTime,
+    ) -> BatchArrival {
+        if !self.fetcher.is_requested(&batch.id) {
+            return BatchArrival::NotAwaited;
+        }
+        self.accept_batch(env, chain, sender, batch, ValidatorMask::EMPTY, received_at)
+    }
+
+    fn accept_batch(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        sender: ValidatorIndex,
+        batch: Arc<Batch>,
+        verifiers: ValidatorMask,
+        received_at: MonotonicTime,
+    ) -> BatchArrival {
+        let id = batch.id;
+        if !self.pool.is_missing(&id) {
+            return BatchArrival::NotAwaited;
+        }
+        if !batch.matches_id() {
+            log_invalid_message(sender, "a batch that does not match its id");
+            return BatchArrival::NotAwaited;
+        }
+
+        env.outbox.push_action(Action::StoreBatch(Arc::clone(&batch)));
+        self.insert_batch(env, chain, batch, verifiers, received_at);
+        if !self.fetcher.is_requested(&id) {
+            return BatchArrival::NotAwaited;
+        }
+        let was_half_idle = self.fetcher.is_half_idle(env.now.monotonic);
+        self.fetcher.handle_answer(env.now.monotonic, sender, &id, &mut env.peers);
+        if !was_half_idle && self.fetcher.is_half_idle(env.now.monotonic) {
+            self.request_batches(env, chain);
+        }
+        BatchArrival::Awaited
+    }
+
+    /// Requests what the pending blocks lack, lowest block first. A supported batch is known
+    /// before the parent is executed, so a backlog's batches are fetched in parallel.
+    pub fn request_batches(&mut self, env: &mut Environment, chain: &ChainState<impl Application>) {
+        let max_height = chain.get_committed_height().add_blocks(MAX_EXECUTION_DEPTH);
+        let blocks =
+            chain.tree.pending.values().take_while(|block| block.proposal.height <= max_height);
+        let missing = blocks.map(|block| {
+            let needed = block.batch_ids.as_ref().unwrap_or(&block.derivation.supported_batches);
+            MissingBatches {
+                height: block.proposal.height,
+                time_votes: &block.proposal.time_votes.quorum,
+                ids: needed.iter().filter(|id| self.pool.is_missing(id)).copied().collect(),
+            }
+        });
+        self.fetcher.request_batches(
+            env.now.monotonic,
+            missing,
+            chain.leader,
+            env.recovery.is_recovering(env.now.monotonic),
+            &mut env.peers,
+            &mut env.outbox,
+        );
+    }
+
+    pub fn fetch_batches(
+        &mut self,
+        env: &mut Environment,
+        height: Height,
+        time_votes: &TimeVoteSet,
+        ids: Vec<BatchId>,
+    ) {
+        let blocks = [MissingBatches { height, time_votes, ids }].into_iter();
+        self.fetcher.request_batches(
+            env.now.monotonic,
+            blocks,
+            None,
+            env.recovery.is_recovering(env.now.monotonic),
+            &mut env.peers,
+            &mut env.outbox,
+        );
+    }
+
+    /// Returns whether a request for the batch has timed out.
+    pub fn has_fetch_failed(&self, id: &BatchId) -> bool {
+        self.fetcher.has_failed(id)
+    }
+
+    /// Forgets the requests for batches that have committed or expired.
+    pub fn cancel_obsolete_requests(&mut self) {
+        self.fetcher.retain_requests(|id| self.pool.is_missing(id));
+    }
+
+    pub fn handle_batch_request(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        sender: ValidatorIndex,
+        height: Height,
+        ids: &[BatchId],
+    ) {
+        if ids.len() > MAX_REQUESTED_BATCH_COUNT {
+            return log_invalid_message(sender, "a request for too many batches");
+        }
+        let mut stored: BTreeMap<Height, Vec<BatchId>> = BTreeMap::new();
+        let mut total_bytes = 0;
+        for id in ids {
+            // An honest peer stops requesting at this limit too.
+            if total_bytes >= MAX_IN_FLIGHT_BYTES {
+                break;
+            }
+            total_bytes += u64::from(id.size_bytes);
+            if let Some(pooled) = self.pool.get_batch(id) {
+                env.outbox.send_message(sender, Message::FetchedBatch(Arc::clone(&pooled.batch)));
+            } else {
+                stored
+                    .entry(self.pool.get_committed_height(id).unwrap_or(height))
+                    .or_default()
+                    .push(*id);
+            }
+        }
+        for (height, ids) in stored {
+            if height <= chain.get_committed_height() {
+                env.outbox.push_action(Action::ServeBatches { recipient: sender, height, ids });
+            }
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! The chain as this validator knows it. The replica changes it, and the components read it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use dalton_types::{
+    Application, BlockHeader, BlockRecord, ConfigurationProof, Digest, Height, QuorumCertificate,
+    Timestamp, ValidatorIndex, VotingState, get_encoded_size,
+};
+
+use crate::block_tree::{BlockTree, ProposalId};
+use crate::safety::VotingRules;
+use crate::schedule::Schedule;
+
+/// The most uncommitted blocks that an honest leader has proposed.
+pub const MAX_PIPELINE_DEPTH: u64 = MAX_EXECUTION_DEPTH / 2;
+/// No block further than this above the committed one is executed. It bounds the overlays in
+/// memory and the header chain in a certificate.
+pub const MAX_EXECUTION_DEPTH: u64 = dalton_types::MAX_PROOF_DESCENDANT_COUNT as u64 + 1;
+/// A leader whose uncommitted proposals exceed this size proposes no more.
+pub const MAX_PIPELINE_BYTES: usize = MAX_PROPOSAL_WINDOW_BYTES / 4;
+/// What a validator keeps of a leader's uncommitted proposals. It fetches any others once they have
+/// a certificate.
+pub const MAX_PROPOSAL_WINDOW_BYTES: usize = 32 << 20;
+/// A validator further behind than this is unavailable to clients and is passed over as leader.
+pub const MAX_LAG_BLOCKS: u64 = MAX_PIPELINE_DEPTH;
+
+pub struct ChainState<A: Application> {
+    pub application: A,
+    pub tree: BlockTree<A::Overlay>,
+    /// Commit certificates above the committed height.
+    pub commit_certificates: BTreeMap<Height, Arc<QuorumCertificate>>,
+    pub last_commit_certificate: Option<Arc<QuorumCertificate>>,
+    /// A height that an honest peer has committed.
+    pub witnessed_height: Height,
+    pub history_start: Height,
+    /// Element `i` ends configuration `i`. They are ahead of the ledger while it replays old epochs.
+    pub configuration_proofs: Arc<[ConfigurationProof]>,
+
+    pub rules: VotingRules,
+    pub leader: Option<ValidatorIndex>,
+    /// The current leader's latest proposals.
+    pub view_proposals: BTreeMap<Height, ProposalId>,
+}
+
+impl<A: Application> ChainState<A> {
+    /// `application` must be at the last of `recent_blocks`.
+    pub fn new(application: A, recent_blocks: &[BlockRecord]) -> Self {
+        let last_record = recent_blocks.last();
+        let genesis_header = &application.get_context().genesis_header;
+        Self {
+            tree: BlockTree::new(
+                last_record.map_or(genesis_header, |record| &record.header).clone(),
+            ),
+            commit_certificates: BTreeMap::new(),
+            last_commit_certificate: last_record.map(|record| Arc::clone(&record.proof.votes)),
+            witnessed_height: Height(0),
+            history_start: recent_blocks.first().map_or(Height(1), |record| record.header.height),
+            configuration_proofs: Arc::default(),
+            rules: VotingRules::new(VotingState::default()),
+            leader: None,
+            view_proposals: BTreeMap::new(),
+            application,
+        }
+    }
+
+    pub fn get_committed_height(&self) -> Height {
+        self.tree.committed_header.height
+    }
+
+    /// Returns how many blocks are known to be committed elsewhere and not here.
+    pub fn get_lag_blocks(&self) -> u64 {
+        let certified_height =
+            self.commit_certificates.keys().next_back().copied().unwrap_or_default();
+        let known_height = certified_height.max(self.witnessed_height);
+        known_height.0.saturating_sub(self.get_committed_height().0)
+    }
+
+    pub fn get_schedule(&self) -> Schedule<impl Fn(Timestamp) -> Option<Timestamp>> {
+        Schedule {
+            interval_ms: self.application.get_context().parameters.block_interval_ms,
+            find_next_cutoff: |after_ms| self.application.find_next_cutoff(after_ms),
+        }
+    }
+
+    /// Returns the size of the current leader's uncommitted proposals.
+    pub fn sum_proposal_bytes(&self) -> usize {
+        let proposals = self.view_proposals.values().filter_map(|id| self.tree.get_proposal(id));
+        proposals.map(get_encoded_size).sum()
+    }
+
+    /// Returns whether the current configuration is known to have ended before `header`. The keys of
+    /// a retired validator set may have leaked, so its certificate for such a block means nothing.
+    pub fn is_beyond_term(&self, header: &BlockHeader) -> bool {
+        let number = self.application.get_context().configuration_number as usize;
+        self.configuration_proofs.get(number).is_some_and(|end| !end.covers_header(header))
+    }
+
+    pub fn ends_current_epoch(&self, header: &BlockHeader) -> bool {
+        header.ends_epoch && header.epoch == self.application.get_context().epoch
+    }
+
+    /// Returns the parent of the epoch's first block. Once a block of the epoch has committed, that
+    /// parent can no longer be extended, and a block that does not exist stands in for it.
+    pub fn get_epoch_start_block(&self) -> (Height, Digest) {
+        let header = &self.tree.committed_header;
+        if header.ends_epoch || header.height == Height(0) {
+            (header.height, self.tree.committed_hash)
+        } else {
+            (Height(0), Digest::ZERO)
+        }
+    }
+}

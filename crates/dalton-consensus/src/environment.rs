@@ -1,0 +1,106 @@
+//! What all components share: this validator's identity and condition, the time, and the output.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dalton_types::{ChainContext, CorrectedReading, Stake, ValidatorIndex};
+
+use crate::Identity;
+use crate::outbox::Outbox;
+use crate::participation::Participation;
+use crate::peers::Peers;
+use crate::recovery_state::RecoveryState;
+use crate::timer::TimerTable;
+
+pub struct Environment {
+    pub identity: Identity,
+    pub now: CorrectedReading,
+    pub outbox: Outbox,
+    pub timers: TimerTable,
+    pub peers: Peers,
+    pub recovery: RecoveryState,
+
+    pub is_clock_synchronized: bool,
+    pub is_quorum_reachable: bool,
+    /// Whether a quorum has shown the newest votes that it holds from this validator.
+    pub is_log_confirmed: bool,
+    pub is_halted: bool,
+    pub is_stopping: bool,
+    pub is_member: bool,
+    pub participation: Participation,
+    /// The log entry that makes the previous epoch's last block durable, until it is acknowledged.
+    pub epoch_barrier: Option<u64>,
+    /// The longest wait for verification, execution or a sync, as of the last tick.
+    pub queue_delay: Duration,
+}
+
+impl Environment {
+    pub fn new(identity: Identity, participation: Participation, now: CorrectedReading) -> Self {
+        let peers = Peers::new(Arc::clone(&identity.context), identity.index);
+        Self {
+            now,
+            outbox: Outbox::default(),
+            timers: TimerTable::default(),
+            recovery: RecoveryState::new(now.monotonic),
+            is_clock_synchronized: false,
+            is_quorum_reachable: false,
+            is_log_confirmed: peers.has_hello_quorum(),
+            is_halted: false,
+            is_stopping: false,
+            is_member: identity.is_member(),
+            participation,
+            epoch_barrier: None,
+            queue_delay: Duration::ZERO,
+            identity,
+            peers,
+        }
+    }
+
+    pub fn set_context(&mut self, context: Arc<ChainContext>) {
+        self.identity.context = Arc::clone(&context);
+        self.is_member = self.identity.is_member();
+        self.peers.set_context(context);
+    }
+
+    /// Returns whether this validator reaches a quorum and knows the time.
+    pub fn is_ready(&self) -> bool {
+        self.is_quorum_reachable && self.is_clock_synchronized
+    }
+
+    /// Returns whether `validator` casts time votes, as of its last status.
+    pub fn is_known_ready(&self, validator: ValidatorIndex) -> bool {
+        if validator == self.identity.index {
+            self.is_ready()
+        } else {
+            self.peers.get_status(validator).is_ready
+        }
+    }
+
+    /// Returns whether this validator may cast time votes. A standby casts them too, so that they
+    /// are eligible from the first block in which it has stake.
+    pub fn can_close(&self) -> bool {
+        self.is_quorum_reachable && self.is_clock_synchronized && self.is_member && !self.is_halted
+    }
+
+    /// Returns whether this validator may sign what its log must remember.
+    pub fn can_vote(&self) -> bool {
+        self.can_sign_new_view() && self.is_clock_synchronized
+    }
+
+    /// A `NewView` has no timestamp, so a view can start while the clocks are being aligned.
+    pub fn can_sign_new_view(&self) -> bool {
+        self.is_voter() && self.epoch_barrier.is_none() && self.is_log_confirmed && !self.is_halted
+    }
+
+    pub fn is_voter(&self) -> bool {
+        self.is_member
+            && self.identity.context.validators.get_stake(self.identity.index) > Stake(0)
+            && matches!(self.participation, Participation::Voting)
+    }
+}
+
+/// Logs a message that no honest validator sends. The level is low because a Byzantine validator
+/// sets the rate.
+pub fn log_invalid_message(sender: ValidatorIndex, cause: impl std::fmt::Display) {
+    tracing::debug!(%sender, %cause, "ignoring an invalid peer message");
+}

@@ -1,0 +1,152 @@
+//! The leader's work: collecting time votes and proposing quorums of them.
+//!
+//! Proposals are neither signed nor synced before they are sent. A leader that restarts never
+//! proposes again in the view in its log, so it cannot contradict itself.
+
+mod selection;
+
+use std::sync::Arc;
+
+use dalton_types::{
+    Application, BatchId, BlockHeader, ChainContext, Height, MonotonicTime, Proposal, TimeVoteSet,
+    Timestamp, ValidatorIndex,
+};
+
+use crate::batch_exchange::BatchExchange;
+use crate::chain_state::{ChainState, MAX_PIPELINE_BYTES, MAX_PIPELINE_DEPTH};
+use crate::environment::{Environment, log_invalid_message};
+use crate::time_vote_collector::TimeVoteCollector;
+use crate::time_voter::VOTES_PER_SET;
+use crate::timer::Timer;
+use crate::{Message, StartView};
+
+#[derive(Debug)]
+struct Leadership {
+    start_view: Arc<StartView>,
+    /// When the leader stops waiting for votes that could lower the next block's median.
+    late_median_deadline: Option<MonotonicTime>,
+    /// The batches that the next block needed and the leader lacked when it last tried.
+    missing_batches: Vec<BatchId>,
+    /// Whether the leader has requested the next block's batches while it waits for resent votes.
+    has_prefetched: bool,
+    /// The height and time of the last future block whose batches the leader has requested.
+    prefetched_block: (Height, Timestamp),
+}
+
+impl Leadership {
+    fn new(start_view: Arc<StartView>) -> Self {
+        Self {
+            start_view,
+            late_median_deadline: None,
+            missing_batches: Vec::new(),
+            has_prefetched: false,
+            prefetched_block: Default::default(),
+        }
+    }
+}
+
+pub struct Proposer {
+    collector: TimeVoteCollector,
+    leadership: Option<Leadership>,
+}
+
+impl Proposer {
+    pub fn new(context: Arc<ChainContext>) -> Self {
+        Self { collector: TimeVoteCollector::new(context), leadership: None }
+    }
+
+    pub fn set_context(&mut self, context: Arc<ChainContext>) {
+        self.collector.set_context(context);
+    }
+
+    pub fn start_leading(&mut self, start_view: Arc<StartView>) {
+        self.leadership = Some(Leadership::new(start_view));
+    }
+
+    pub fn stop_leading(&mut self) {
+        self.leadership = None;
+    }
+
+    pub fn is_leading(&self) -> bool {
+        self.leadership.is_some()
+    }
+
+    /// Returns the start of the current view, if this validator leads it.
+    pub fn get_start_view(&self) -> Option<&Arc<StartView>> {
+        self.leadership.as_ref().map(|leadership| &leadership.start_view)
+    }
+
+    pub fn handle_commit(&mut self, time_ms: Timestamp) {
+        self.collector.handle_commit(time_ms);
+    }
+
+    /// Keeps the votes even if this validator is not the leader yet: it may be about to be.
+    pub fn handle_time_votes(
+        &mut self,
+        env: &mut Environment,
+        batches: &BatchExchange,
+        sender: ValidatorIndex,
+        votes: &Arc<TimeVoteSet>,
+    ) {
+        if votes.votes.len() > VOTES_PER_SET {
+            return log_invalid_message(sender, "a set of too many time votes");
+        }
+        if votes.iter_readings().any(|reading| reading.validator != sender) {
+            return log_invalid_message(sender, "a time vote of another validator");
+        }
+        if let Err(error) = votes.check_structure(&env.identity.context) {
+            return log_invalid_message(sender, error);
+        }
+        self.collector.insert_votes(sender, votes, batches.pool.create_known_filter());
+        // An attempt costs milliseconds with long lists, so votes that are queued together share one.
+        env.timers.schedule(Timer::Propose, env.now.monotonic);
+    }
+
+    /// Broadcasts and returns the next proposal, if this validator leads and can make it now.
+    pub fn propose_block(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        batches: &mut BatchExchange,
+    ) -> Option<Proposal> {
+        let parent = self.find_leader_tip(chain)?;
+        if !env.is_clock_synchronized {
+            self.prefetch_next_batches(env, batches, &parent);
+            return None;
+        }
+        let is_pipeline_full = parent.height
+            >= chain.get_committed_height().add_blocks(MAX_PIPELINE_DEPTH)
+            || chain.sum_proposal_bytes() > MAX_PIPELINE_BYTES;
+        if is_pipeline_full || chain.ends_current_epoch(&parent) || !env.can_vote() {
+            return None;
+        }
+        let (time_votes, batch_ids) = self.select_time_votes(env, chain, batches, &parent)?;
+        let proposal = Proposal {
+            height: parent.height.add_blocks(1),
+            parent_hash: parent.get_hash(),
+            time_votes: Arc::new(time_votes.into()),
+        };
+        self.leadership = self.leadership.take().map(|leadership| Leadership {
+            prefetched_block: leadership.prefetched_block,
+            ..Leadership::new(leadership.start_view)
+        });
+        let (epoch, view) = (env.identity.context.epoch, chain.rules.get_view());
+        tracing::debug!(%view, height = %proposal.height, "proposing a block");
+        env.outbox.broadcast_message(Message::Proposal { epoch, view, proposal: proposal.clone() });
+        batches.forward_batches(env, &proposal.time_votes.quorum, &batch_ids);
+        Some(proposal)
+    }
+
+    /// Returns the block to extend, if this validator leads and has executed that block.
+    fn find_leader_tip(&self, chain: &ChainState<impl Application>) -> Option<BlockHeader> {
+        self.leadership.as_ref()?;
+        if let Some(id) = chain.view_proposals.values().next_back() {
+            return chain.tree.executed.get(id).map(|block| block.header.clone());
+        }
+        let (height, hash) = chain.rules.get_start_block()?;
+        if height < chain.get_committed_height() {
+            return Some(chain.tree.committed_header.clone());
+        }
+        chain.tree.find_header(height, hash).cloned()
+    }
+}

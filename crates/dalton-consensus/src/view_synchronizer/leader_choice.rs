@@ -1,0 +1,319 @@
+//! When to ask for another leader, and for which. This is local policy: safety does not depend on it.
+
+use std::time::Duration;
+
+use dalton_types::{
+    Application, ChainContext, MonotonicTime, TimeVoteSet, Timestamp, ValidatorIndex,
+    ValidatorMask, View,
+};
+
+use super::{ViewChangeReason, ViewSynchronizer};
+use crate::chain_state::{ChainState, MAX_LAG_BLOCKS};
+use crate::environment::Environment;
+use crate::{Status, get_leader};
+
+/// How many views ahead a validator searches for a usable leader.
+const MAX_SKIPPED_VIEW_COUNT: u64 = 256;
+/// While nothing commits, a leader that is further behind would have to fetch blocks first.
+const MAX_STALLED_LAG_BLOCKS: u64 = 8;
+
+impl ViewSynchronizer {
+    pub(super) fn find_reason_to_leave(
+        &mut self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+    ) -> Option<ViewChangeReason> {
+        let view = chain.rules.get_view();
+        let Some(leader) = chain.leader else { return Some(ViewChangeReason::NoLeader) };
+        let next_close_at = self.find_next_close_time(env, chain);
+        let is_connecting = self.is_connecting(env, chain, leader);
+        if !is_connecting && !env.peers.is_reachable(leader) {
+            Some(ViewChangeReason::LeaderUnreachable)
+        } else if !is_connecting && !self.is_known_voter(env, chain, leader) {
+            Some(ViewChangeReason::LeaderNotVoting)
+        } else if env.peers.get_requested_view(leader) > view {
+            Some(ViewChangeReason::LeaderRequest)
+        } else if !self.pacemaker.has_repeated_view_change()
+            && self.needs_voter_from_later_view(env, chain)
+        {
+            Some(ViewChangeReason::VoterInLaterView)
+        } else if self.get_known_status(env, chain, leader).is_stopping
+            && self.has_usable_successor(env, chain)
+        {
+            Some(ViewChangeReason::LeaderStopping)
+        } else if chain.application.is_penalized(leader) && self.has_usable_successor(env, chain) {
+            Some(ViewChangeReason::LeaderPenalized)
+        } else if self.pacemaker.has_term_ended(env.now.monotonic) {
+            Some(ViewChangeReason::TermEnded)
+        } else if env.is_clock_synchronized
+            && chain.get_lag_blocks() == 0
+            && self.pacemaker.is_leader_overdue(
+                env.now.monotonic,
+                next_close_at,
+                self.has_proposal(env, chain),
+            )
+        {
+            self.placement.distrust_leader(env.now.monotonic, leader);
+            Some(ViewChangeReason::CommitOverdue)
+        } else if self.pacemaker.is_view_healthy()
+            && !self.pacemaker.has_backlog(env.now.monotonic, next_close_at)
+            && !self.is_preferred_leader(env, chain, leader)
+            && self.placement.begin_handover(env.now.monotonic)
+            && self.find_preferred_view(env, chain).is_some()
+        {
+            Some(ViewChangeReason::BetterPlacement)
+        } else {
+            None
+        }
+    }
+
+    /// Returns the first view from `first_view` on with a usable leader, so that any number of
+    /// dead leaders cost one view change. Without one it returns `first_view`.
+    pub(super) fn find_usable_view(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        first_view: View,
+    ) -> View {
+        self.find_view(env, first_view, |leader| self.is_usable_leader(env, chain, leader))
+            .unwrap_or(first_view)
+    }
+
+    pub fn has_usable_successor(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+    ) -> bool {
+        let next_view = View(chain.rules.get_view().0 + 1);
+        self.find_view(env, next_view, |leader| self.is_usable_leader(env, chain, leader)).is_some()
+    }
+
+    fn is_usable_leader(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        leader: ValidatorIndex,
+    ) -> bool {
+        // Validators hear a returning peer at different times. If some skipped its view, they would
+        // request different views, and enter one after the other.
+        if self.is_connecting(env, chain, leader) {
+            return !chain.application.is_penalized(leader);
+        }
+        env.peers.is_reachable(leader)
+            && self.is_known_voter(env, chain, leader)
+            && self.is_known_current(env, chain, leader)
+            && !self.get_known_status(env, chain, leader).is_stopping
+            && !chain.application.is_penalized(leader)
+    }
+
+    /// Returns whether an unreachable peer may be about to become reachable. One that was lost long
+    /// before the quorum, as its last status shows, is not awaited.
+    fn is_connecting(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        peer: ValidatorIndex,
+    ) -> bool {
+        let (now, round_trip) = (env.now.monotonic, env.peers.get_measured_round_trip(peer));
+        let is_awaited = !env.peers.is_reachable(peer)
+            && (round_trip.is_none()
+                || (self.is_known_voter(env, chain, peer)
+                    && self.is_known_current(env, chain, peer)));
+        env.peers.is_connecting(peer, now)
+            || (is_awaited && env.recovery.is_handshake_pending(now, round_trip))
+    }
+
+    fn is_known_current(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        validator: ValidatorIndex,
+    ) -> bool {
+        let max_lag_blocks = if env.recovery.are_commits_paused(env.now.monotonic) {
+            MAX_STALLED_LAG_BLOCKS
+        } else {
+            MAX_LAG_BLOCKS
+        };
+        let min_height = chain.get_committed_height().subtract_blocks(max_lag_blocks);
+        self.get_known_status(env, chain, validator).committed_height >= min_height
+    }
+
+    fn is_known_voter(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        validator: ValidatorIndex,
+    ) -> bool {
+        let status = self.get_known_status(env, chain, validator);
+        let is_outdated = status.epoch < env.identity.context.epoch;
+        status.is_voter || (is_outdated && self.rejoined_validators.contains(validator))
+    }
+
+    pub(super) fn get_known_status(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        validator: ValidatorIndex,
+    ) -> Status {
+        if validator == env.identity.index {
+            self.get_status(env, chain)
+        } else {
+            env.peers.get_status(validator)
+        }
+    }
+
+    /// Returns the view to ask for. After a failed view it ignores placement, which Byzantine
+    /// validators can claim.
+    pub(super) fn find_next_view(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+    ) -> View {
+        // Any view but an epoch's first costs two more message delays.
+        let is_late_epoch_start = chain.leader.is_none()
+            && self.pacemaker.has_backlog(env.now.monotonic, self.find_next_close_time(env, chain));
+        let is_stable = self.pacemaker.is_view_healthy()
+            && self.placement.is_settled(env.now.monotonic)
+            && !is_late_epoch_start;
+        let preferred = is_stable.then(|| self.find_preferred_view(env, chain)).flatten();
+        preferred
+            .unwrap_or_else(|| self.find_usable_view(env, chain, self.get_lowest_next_view(chain)))
+    }
+
+    /// Returns the time of the first close after the last committed block.
+    fn find_next_close_time(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+    ) -> MonotonicTime {
+        let close_ms = chain.get_schedule().find_next_close(chain.tree.committed_header.time_ms);
+        env.now.get_monotonic_time_at(close_ms)
+    }
+
+    fn get_lowest_next_view(&self, chain: &ChainState<impl Application>) -> View {
+        View(chain.rules.get_view().0 + 1).max(self.first_view)
+    }
+
+    /// Returns the first view of the epoch of `context` whose leader was running at the end of the
+    /// previous epoch, as the `time_votes` of its last block show. All validators find the same one.
+    pub fn find_first_view(
+        &self,
+        chain: &ChainState<impl Application>,
+        context: &ChainContext,
+        time_votes: &TimeVoteSet,
+    ) -> View {
+        let voters: ValidatorMask = time_votes.iter_readings().map(|vote| vote.validator).collect();
+        let is_usable = |leader| voters.contains(leader) && !chain.application.is_penalized(leader);
+        let mut views = (1..=MAX_SKIPPED_VIEW_COUNT).map(View);
+        views.find(|&view| get_leader(context, view).is_some_and(is_usable)).unwrap_or(View(1))
+    }
+
+    /// A certificate for the view's start block needs no proposal.
+    fn has_proposal(&self, env: &Environment, chain: &ChainState<impl Application>) -> bool {
+        let committed = chain.last_commit_certificate.as_ref().map(|votes| votes.target);
+        let mut certified = chain.rules.get_highest_target().into_iter().chain(committed);
+        !chain.view_proposals.is_empty()
+            || certified.any(|target| {
+                (target.epoch, target.view) == (env.identity.context.epoch, chain.rules.get_view())
+                    && Some((target.height, target.header_hash)) != chain.rules.get_start_block()
+            })
+    }
+
+    /// A validator in a later view never votes in this one again. The requests that moved it there
+    /// are lost if their senders restarted. A Byzantine validator can claim any view, so the caller
+    /// must limit how often this causes a view change.
+    fn needs_voter_from_later_view(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+    ) -> bool {
+        let context = &env.identity.context;
+        let has_quorum_up_to = |view| {
+            let voters = env.peers.iter_reachable().filter(|&index| {
+                let status = self.get_known_status(env, chain, index);
+                status.is_voter && (status.epoch != context.epoch || status.view <= view)
+            });
+            context.validators.sum_stake(voters) >= context.validators.get_quorum_stake()
+        };
+        !has_quorum_up_to(chain.rules.get_view()) && has_quorum_up_to(View(u64::MAX))
+    }
+
+    fn find_preferred_view(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+    ) -> Option<View> {
+        let is_preferred = |leader| {
+            self.is_preferred_leader(env, chain, leader)
+                && self.is_usable_leader(env, chain, leader)
+        };
+        self.find_view(env, self.get_lowest_next_view(chain), is_preferred)
+    }
+
+    fn find_view(
+        &self,
+        env: &Environment,
+        first_view: View,
+        is_accepted: impl Fn(ValidatorIndex) -> bool,
+    ) -> Option<View> {
+        let mut views = (first_view.0..first_view.0 + MAX_SKIPPED_VIEW_COUNT).map(View);
+        views.find(|&view| {
+            // A leader that has requested a later view would be replaced at once.
+            get_leader(&env.identity.context, view).is_some_and(|leader| {
+                env.peers.get_requested_view(leader) <= view && is_accepted(leader)
+            })
+        })
+    }
+
+    fn is_preferred_leader(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        validator: ValidatorIndex,
+    ) -> bool {
+        self.placement.is_preferred(
+            env.now.monotonic,
+            validator,
+            self.get_claimed_round_trip(env, chain, validator),
+        )
+    }
+
+    fn get_claimed_round_trip(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        validator: ValidatorIndex,
+    ) -> Duration {
+        Duration::from_millis(
+            self.get_known_status(env, chain, validator).quorum_round_trip_ms.into(),
+        )
+    }
+
+    pub fn update_placement(&mut self, env: &Environment, chain: &ChainState<impl Application>) {
+        let candidates =
+            env.peers.iter_reachable().filter(|&index| self.is_usable_leader(env, chain, index));
+        let claims = candidates
+            .map(|index| (index, self.get_claimed_round_trip(env, chain, index)))
+            .collect();
+        let validators = &env.identity.context.validators;
+        self.placement.update_witness_claim(env.now.monotonic, validators, claims);
+    }
+
+    /// Compares a proposal's arrival with its leader's claim.
+    pub fn record_proposal_arrival(
+        &mut self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        leader: ValidatorIndex,
+        block_time_ms: Timestamp,
+    ) {
+        let delay = (self.get_claimed_round_trip(env, chain, leader)
+            + env.peers.get_round_trip(leader))
+            / 2;
+        self.placement.record_proposal(
+            env.now.monotonic,
+            leader,
+            env.now.get_monotonic_time_at(block_time_ms) + delay,
+        );
+    }
+}

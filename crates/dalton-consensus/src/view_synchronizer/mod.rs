@@ -1,0 +1,293 @@
+//! Leaving a view, entering the next and starting it.
+//!
+//! A request for a later view binds nobody: the requester keeps voting. More than `f` stake of
+//! requests is echoed, and a quorum moves a validator into the view. A request is never withdrawn.
+//! So if one honest validator enters a view, more than `f` honest stake requested it, every honest
+//! validator echoes and follows, and Byzantine validators cannot leave one alone in a view where it
+//! cannot vote.
+
+mod leader_choice;
+mod view_start;
+
+use std::time::Duration;
+
+use dalton_types::{
+    Application, BlockRecord, CommittedBlock, Epoch, MonotonicTime, Operation, Timestamp,
+    ValidatorMask, View,
+};
+
+use self::view_start::NewViews;
+use crate::chain_state::ChainState;
+use crate::environment::Environment;
+use crate::pacemaker::Pacemaker;
+use crate::placement::Placement;
+use crate::{Message, Status};
+
+/// Why a validator requests a later view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ViewChangeReason {
+    NoLeader,
+    LeaderUnreachable,
+    LeaderNotVoting,
+    LeaderRequest,
+    VoterInLaterView,
+    LeaderStopping,
+    LeaderPenalized,
+    TermEnded,
+    CommitOverdue,
+    BetterPlacement,
+    OutdatedRules,
+    InvalidTimeVotes,
+    InvalidBlock,
+}
+
+impl std::fmt::Display for ViewChangeReason {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(match self {
+            Self::NoLeader => "view 0 has no leader",
+            Self::LeaderUnreachable => "the leader is unreachable",
+            Self::LeaderNotVoting => "the leader cannot vote",
+            Self::LeaderRequest => "the leader asks for a view change",
+            Self::VoterInLaterView => "the quorum needs a validator that has left the view",
+            Self::LeaderStopping => "the leader is stopping",
+            Self::LeaderPenalized => "the leader is penalized",
+            Self::TermEnded => "the leader's term has ended",
+            Self::CommitOverdue => "a commit is overdue",
+            Self::BetterPlacement => "another leader is better placed",
+            Self::OutdatedRules => "the leader proposed a block under earlier rules",
+            Self::InvalidTimeVotes => "the leader proposed invalid time votes",
+            Self::InvalidBlock => "the leader proposed a block that its parent rules out",
+        })
+    }
+}
+
+pub struct ViewSynchronizer {
+    /// The lowest view to request in this epoch. It is needed only until a block of the epoch commits.
+    first_view: View,
+    requested_view: View,
+    /// The view found in the log, in which this validator may already have proposed.
+    recovered_view: View,
+    /// The senders of a `Rejoin` in the block that started the epoch.
+    rejoined_validators: ValidatorMask,
+    pacemaker: Pacemaker,
+    placement: Placement,
+    new_views: NewViews,
+}
+
+impl ViewSynchronizer {
+    pub fn new(now: MonotonicTime) -> Self {
+        Self {
+            first_view: View(1),
+            requested_view: View(0),
+            recovered_view: View(0),
+            rejoined_validators: ValidatorMask::EMPTY,
+            pacemaker: Pacemaker::new(now),
+            placement: Placement::default(),
+            new_views: NewViews::default(),
+        }
+    }
+
+    /// Returns whether a block has committed on time in the current view.
+    pub fn is_view_healthy(&self) -> bool {
+        self.pacemaker.is_view_healthy()
+    }
+
+    pub fn get_status(&self, env: &Environment, chain: &ChainState<impl Application>) -> Status {
+        Status {
+            epoch: env.identity.context.epoch,
+            is_voter: env.is_voter(),
+            is_ready: env.is_ready(),
+            is_stopping: env.is_stopping,
+            view: chain.rules.get_view(),
+            requested_view: self.requested_view,
+            committed_height: chain.get_committed_height(),
+            history_start: chain.history_start,
+            queue_delay_ms: env.queue_delay.as_millis().try_into().unwrap_or(u16::MAX),
+            quorum_round_trip_ms: self.pacemaker.get_quorum_round_trip().as_millis() as u16,
+        }
+    }
+
+    /// Starts an epoch, or the process, in the view of the voting state that was just loaded.
+    pub fn resume_from_log(&mut self, env: &Environment, chain: &ChainState<impl Application>) {
+        let view = chain.rules.get_view();
+        // A restarted leader never proposes in its view again. Its first status says so.
+        let has_led = chain.leader == Some(env.identity.index);
+        self.requested_view = View(view.0 + u64::from(has_led));
+        self.recovered_view = view;
+        self.new_views = NewViews::default();
+    }
+
+    pub fn update_first_view(
+        &mut self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        last_record: &BlockRecord,
+    ) {
+        self.first_view = match last_record.header.ends_epoch {
+            true => {
+                self.find_first_view(chain, &env.identity.context, &last_record.time_votes.quorum)
+            }
+            false => View(1),
+        };
+    }
+
+    pub fn record_rejoins(&mut self, env: &Environment, block: &CommittedBlock) {
+        if block.record.header.ends_epoch {
+            let validators = &env.identity.context.validators;
+            self.rejoined_validators = (block.iter_positioned_transactions())
+                .map(|transaction| transaction.get_body())
+                .filter(|body| matches!(body.operation, Operation::Rejoin { .. }))
+                .filter_map(|body| validators.find_index(&body.sender))
+                .collect();
+        }
+    }
+
+    pub fn handle_commit(
+        &mut self,
+        env: &Environment,
+        parent_time_ms: Timestamp,
+        time_ms: Timestamp,
+    ) {
+        let interval_ms = env.identity.context.parameters.block_interval_ms;
+        let covered = Duration::from_millis(time_ms.get_ms_since(parent_time_ms).min(interval_ms));
+        self.pacemaker.handle_commit(
+            env.now.monotonic,
+            env.now.get_monotonic_time_at(time_ms),
+            covered,
+        );
+    }
+
+    /// Extends the timeout by a wait in the validators' queues, which no other leader would avoid.
+    pub fn set_queue_delay(&mut self, queue_delay: Duration) {
+        self.pacemaker.set_queue_delay(queue_delay);
+    }
+
+    /// Handles the gain or loss of clock synchronization.
+    pub fn handle_clock_change(&mut self, env: &mut Environment) {
+        self.pacemaker.restart_deadline(env.now.monotonic);
+        env.recovery.handle_clock_change(env.now.monotonic);
+    }
+
+    /// The first quorum to reconnect may include validators that do not vote. The period is
+    /// limited, so that Byzantine validators cannot protect a leader by reconnecting.
+    pub fn handle_peer_reachable(&mut self, env: &Environment) {
+        if env.recovery.has_recent_resumption(env.now.monotonic) {
+            self.pacemaker.postpone_deadline(env.now.monotonic);
+        }
+    }
+
+    /// Measures the reachable quorum, and returns whether it has appeared or disappeared.
+    pub fn update_reachability(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+    ) -> bool {
+        let validators = &env.identity.context.validators;
+        let round_trip =
+            env.peers.find_round_trip(validators.iter_indexes(), validators.get_quorum_stake());
+        let ready_voters = validators.iter_indexes().filter(|&index| {
+            let status = self.get_known_status(env, chain, index);
+            status.is_voter && status.is_ready && status.epoch >= env.identity.context.epoch
+        });
+        let voter_round_trip =
+            env.peers.find_round_trip(ready_voters, validators.get_quorum_stake());
+        if let Some(round_trip) = voter_round_trip.or(round_trip) {
+            self.pacemaker.set_quorum_round_trip(round_trip);
+            env.recovery.set_quorum_round_trip(round_trip);
+        }
+        if voter_round_trip.is_none() {
+            self.pacemaker.postpone_deadline(env.now.monotonic);
+        }
+
+        let has_changed = env.is_quorum_reachable != round_trip.is_some();
+        env.is_quorum_reachable = round_trip.is_some();
+        if has_changed {
+            if env.is_quorum_reachable {
+                tracing::info!("a quorum is reachable");
+                self.pacemaker.restart_deadline(env.now.monotonic);
+                env.recovery.handle_quorum_reachable(env.now.monotonic);
+                self.placement.handle_disruption(env.now.monotonic);
+            } else {
+                let reachable_stake = env.peers.get_reachable_stake();
+                tracing::warn!(%reachable_stake, "no quorum is reachable, so nothing new can commit");
+            }
+        }
+        has_changed
+    }
+
+    /// Requests a later view if the leader of the current or of the requested one is not usable.
+    pub fn update_request(&mut self, env: &mut Environment, chain: &ChainState<impl Application>) {
+        if self.requested_view > chain.rules.get_view() {
+            self.raise_request(env, chain, self.find_usable_view(env, chain, self.requested_view));
+        } else if let Some(reason) = self.find_reason_to_leave(env, chain) {
+            self.request_next_view(env, chain, reason);
+        }
+    }
+
+    pub fn request_next_view(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        reason: ViewChangeReason,
+    ) {
+        let view = chain.rules.get_view();
+        if self.requested_view == view {
+            self.raise_request(env, chain, self.find_next_view(env, chain));
+            tracing::info!(%view, requested_view = %self.requested_view, %reason, "requesting a view change");
+        }
+    }
+
+    fn raise_request(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        view: View,
+    ) {
+        if view > self.requested_view {
+            self.requested_view = view;
+            env.outbox.broadcast_message(Message::Status(self.get_status(env, chain)));
+        }
+    }
+
+    /// Echoes the requests of more than `f` stake, and returns the view to enter, if any.
+    pub fn echo_requests(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+    ) -> Option<View> {
+        let validators = &env.identity.context.validators;
+        let (witness_stake, quorum_stake) =
+            (validators.get_witness_stake(), validators.get_quorum_stake());
+        self.raise_request(
+            env,
+            chain,
+            env.peers.find_requested_view(self.requested_view, witness_stake),
+        );
+        if self.requested_view <= chain.rules.get_view() {
+            return None;
+        }
+        // Every honest validator leaves view 0 of a later epoch as soon as it commits the block
+        // that starts it, so the quorum of requests for its first view or later need not be awaited.
+        let is_implied =
+            self.requested_view == self.first_view && env.identity.context.epoch > Epoch(0);
+        let view = match is_implied {
+            true => self.first_view,
+            false => env.peers.find_requested_view(self.requested_view, quorum_stake),
+        };
+        (view > chain.rules.get_view()).then_some(view)
+    }
+
+    /// Call this after the voting rules have entered the view.
+    pub fn handle_view_entered(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+    ) {
+        let view = chain.rules.get_view();
+        self.pacemaker.handle_view_entered(env.now.monotonic);
+        env.recovery.handle_view_entered(env.now.monotonic);
+        self.placement.handle_disruption(env.now.monotonic);
+        tracing::info!(%view, leader = chain.leader.map(|leader| leader.0), "entering a view");
+        self.raise_request(env, chain, view);
+    }
+}
