@@ -10,6 +10,7 @@ use dalton_types::{
 use crate::Message;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
+use crate::timing::{FETCH_ALLOWANCE, MAX_AWAITED_ROUND_TRIP};
 
 pub const MAX_REQUESTED_BATCH_COUNT: usize = 1024;
 /// Catch-up must not fill a peer's send queue, where requests would time out and multiply.
@@ -20,12 +21,10 @@ const MAX_SOURCE_BYTES: u64 = 1 << 20;
 const MAX_HEDGED_BYTES: u64 = 128 << 10;
 /// The slowest transfer that does not time out.
 const MIN_BYTES_PER_MILLISECOND: u64 = 10_000;
-/// A round trip may be unmeasured or false. An answer still counts after its request has timed out.
-const MAX_AWAITED_ROUND_TRIP: Duration = Duration::from_millis(350);
 
 /// Returns how long `source` has to answer a request.
 pub fn get_fetch_timeout(peers: &Peers, source: ValidatorIndex) -> Duration {
-    Duration::from_millis(150) + 2 * peers.get_round_trip(source).min(MAX_AWAITED_ROUND_TRIP)
+    FETCH_ALLOWANCE + 2 * peers.get_round_trip(source).min(MAX_AWAITED_ROUND_TRIP)
 }
 
 /// Returns how many peers to ask. It doubles, so `f` silent peers cost a few timeouts, not `f`.

@@ -15,13 +15,13 @@ use crate::block_tree::ProposalId;
 use crate::chain_state::{ChainState, MAX_EXECUTION_DEPTH, MAX_PIPELINE_DEPTH};
 use crate::environment::{Environment, log_invalid_message};
 use crate::timer::Timer;
+use crate::timing::FAILURE_DECAY_INTERVAL;
 use crate::{Action, Message, StoredBlock};
 
 /// The most committed blocks in the answer to one request.
 const MAX_SERVED_BLOCK_COUNT: u64 = MAX_PIPELINE_DEPTH;
 /// Peers commit at slightly different times. Only a larger lag or a longer pause is a gap.
 const NORMAL_LAG_BLOCKS: u64 = 4;
-const FAILURE_DECAY_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 struct Request {

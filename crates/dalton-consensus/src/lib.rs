@@ -35,6 +35,7 @@ mod tally;
 mod time_vote_collector;
 mod time_voter;
 mod timer;
+mod timing;
 mod view_synchronizer;
 
 pub use batch_builder::AdmissionClass;

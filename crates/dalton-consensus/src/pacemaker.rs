@@ -5,25 +5,18 @@
 //! two thirds of the time that the block covers. A leader therefore keeps its view only by
 //! shrinking the lag: one commit per timeout is not enough.
 
+use crate::timing::{LEADER_TERM, MAX_QUEUE_DELAY, PROCESSING_ALLOWANCE, VOTING_ALLOWANCE};
 use std::time::Duration;
 
 use dalton_types::MonotonicTime;
 
-/// Covers execution, two fsyncs and scheduling delays.
-pub const PROCESSING_ALLOWANCE: Duration = Duration::from_millis(400);
 /// A view's first commit takes five one-way delays.
 const ROUND_TRIP_COUNT: u32 = 3;
-/// A proposal that leaves less of the timeout than this and one round trip cannot commit in time.
-const VOTING_ALLOWANCE: Duration = Duration::from_millis(150);
 /// This many views in a row get the base timeout. It follows the measured delays, so a few failures
 /// point to Byzantine leaders, and each of those should cost as little as possible.
 const BASE_VIEW_COUNT: u32 = 4;
 /// After that the timeout grows by half per failed view, this many times at most.
 const MAX_GROWTH_STEP_COUNT: u32 = 6;
-/// Bounds the time that a faulty leader gains from a backlog.
-const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
-/// Leaders rotate even if they never fail.
-const TERM: Duration = Duration::from_secs(600);
 
 #[derive(Debug)]
 pub struct Pacemaker {
@@ -125,7 +118,7 @@ impl Pacemaker {
     }
 
     pub fn has_term_ended(&self, now: MonotonicTime) -> bool {
-        now >= self.view_entered_at + TERM
+        now >= self.view_entered_at + LEADER_TERM
     }
 
     fn get_base_timeout(&self) -> Duration {

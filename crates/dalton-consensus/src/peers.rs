@@ -9,18 +9,10 @@ use dalton_types::{
     ValidatorIndex, ValidatorMask, View, Vote,
 };
 
+use crate::timing::{
+    DEMOTION_DURATION, FIRST_STATUS_TIMEOUT, MAX_ROUND_TRIP, ROUND_TRIP_STEP_MS, SILENCE_TIMEOUT,
+};
 use crate::{Hello, NewViewContent, Status};
-
-/// A peer that sends nothing for this long, three heartbeats, is unreachable.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(650);
-/// A peer's first status arrives within this time of its connection: a long one-way delay.
-const FIRST_STATUS_TIMEOUT: Duration = Duration::from_millis(200);
-/// Stands in for an unmeasured round trip, and caps the one that a peer can claim.
-const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
-/// Round trips within one such step count as equal, so that near peers share the verification.
-const ROUND_TRIP_STEP_MS: u128 = 20;
-/// How long a verifier that failed to attest is the last choice.
-const DEMOTION_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Default)]
 struct Peer {

@@ -7,22 +7,16 @@
 //! include an honest one, and a leader that does not live up to its claim loses the preference for
 //! an hour.
 
+use crate::timing::{
+    CLAIM_TOLERANCE, DISTRUST_DURATION, MIN_HANDOVER_INTERVAL, PROPOSAL_ALLOWANCE, SETTLING_TIME,
+};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use dalton_types::{MonotonicTime, ValidatorIndex, ValidatorSet};
 
-/// Claims within this of each other are equal, so that jitter moves no leader.
-const CLAIM_TOLERANCE: Duration = Duration::from_millis(10);
-/// Round trips settle for this long after a view starts or a quorum returns.
-const SETTLING_TIME: Duration = Duration::from_secs(2);
-/// Bounds the view changes that Byzantine validators can cause by changing their claims.
-const MIN_HANDOVER_INTERVAL: Duration = Duration::from_secs(30);
-/// How much later than its leader's claim implies a proposal may arrive.
-const PROPOSAL_ALLOWANCE: Duration = Duration::from_millis(75);
 /// A leader is distrusted once this many more of its proposals were late than on time.
 const MAX_LATE_PROPOSAL_EXCESS: u32 = 100;
-const DISTRUST_DURATION: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, Default)]
 pub struct Placement {

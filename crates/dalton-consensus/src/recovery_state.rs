@@ -14,16 +14,10 @@ use std::time::Duration;
 
 use dalton_types::MonotonicTime;
 
-use crate::pacemaker::PROCESSING_ALLOWANCE;
-
-/// Peers commit at slightly different times. Only a longer pause suggests a lost message.
-const NORMAL_COMMIT_PAUSE: Duration = Duration::from_millis(300);
-/// The links of a healed network come up within this time of each other.
-const RECONNECTION_PERIOD: Duration = Duration::from_secs(1);
-/// The longest round trip that the recovery time assumes.
-const LONG_ROUND_TRIP: Duration = Duration::from_millis(350);
-/// The transport's interval between connection attempts.
-const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
+use crate::timing::{
+    LONG_ROUND_TRIP, NORMAL_COMMIT_PAUSE, PROCESSING_ALLOWANCE, RECONNECTION_PERIOD,
+    REDIAL_INTERVAL,
+};
 
 #[derive(Debug)]
 pub struct RecoveryState {

@@ -13,21 +13,8 @@ use crate::batch_pool::{SignatureState, get_listing_limit};
 use crate::chain_state::ChainState;
 use crate::environment::Environment;
 use crate::timer::Timer;
+use crate::timing::{CLOCK_SPREAD_MARGIN, LAST_FLUSH_MARGIN, MAX_BID_WINDOW_MS, SAFE_FLUSH_MARGIN};
 use crate::{Action, AdmissionClass, Message};
-
-/// A batch that misses its close waits a whole block interval, so most transactions are flushed
-/// this long before the measured deadline, which covers clock error and a busy thread.
-const SAFE_FLUSH_MARGIN: Duration = Duration::from_millis(15);
-/// The rest are flushed just in time, while [`crate::late_flush`] allows it. They lose nothing by a
-/// miss: they would have waited anyway.
-const LAST_FLUSH_MARGIN: Duration = Duration::from_millis(3);
-/// A bid must reach every honest validator by the cutoff's close, not only the usual voters. So
-/// for up to this long before a cutoff, bids are flushed as often as a time vote has room for:
-/// every
-/// 10 ms with up to 64 validators.
-const MAX_BID_WINDOW_MS: u64 = 600;
-/// An honest validator whose clock is ahead closes earlier. Half of a short round trip does not cover that.
-const CLOCK_SPREAD_MARGIN: Duration = Duration::from_millis(60);
 
 impl BatchExchange {
     /// Queues a transaction that the builder does not hold, and schedules its flush.

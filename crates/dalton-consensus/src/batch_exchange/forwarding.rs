@@ -14,11 +14,10 @@ use super::BatchExchange;
 use crate::Message;
 use crate::chain_state::ChainState;
 use crate::environment::Environment;
+use crate::timing::FORWARDING_PERIOD;
 
 /// Per peer, after each view change or reconnection. The batches share a link with votes.
 const MAX_FORWARDED_BYTES: u64 = 64 << 10;
-/// How long after a leader's connection it receives forwarded batches.
-const FORWARDING_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(super) struct ForwardedBytes {

@@ -24,19 +24,12 @@ use crate::block_tree::ProposalId;
 use crate::chain_state::ChainState;
 use crate::environment::{Environment, log_invalid_message};
 use crate::timer::Timer;
+use crate::timing::{ATTESTATION_TIMEOUT, MAX_GROUP_DELAY, MIN_GROUP_DELAY, VERIFICATION_MARGIN};
 use crate::{Action, Message};
 
 /// About 2,000 transactions, beyond which the cost per signature hardly falls.
 const GROUP_BYTES: u64 = 512 << 10;
 
-/// A batch waits for others until its attestation is due, within these bounds, unless a block needs it.
-const MIN_GROUP_DELAY: Duration = Duration::from_millis(3);
-const MAX_GROUP_DELAY: Duration = Duration::from_millis(100);
-/// The time to verify a full group, with slack.
-const VERIFICATION_MARGIN: Duration = Duration::from_millis(15);
-/// How long a block waits for the attestations of reachable verifiers. They are late when CPU time
-/// is short, and verifying locally at once would make it shorter.
-const ATTESTATION_TIMEOUT: Duration = Duration::from_millis(30);
 /// An owner names this fraction of the total stake beyond `f + 1`, for verifiers that are late.
 const SLACK_DIVISOR: u64 = 32;
 

@@ -13,13 +13,8 @@ use crate::chain_state::ChainState;
 use crate::environment::Environment;
 use crate::time_vote_collector::Preferences;
 use crate::timer::Timer;
+use crate::timing::{MAX_MEDIAN_LATENESS_MS, MIN_LATE_MEDIAN_WAIT, VOTE_WAIT_MS};
 
-/// If the median is further than this after the earliest close, the leader waits for more votes.
-const MAX_MEDIAN_LATENESS_MS: u64 = 25;
-const MIN_LATE_MEDIAN_WAIT: Duration = Duration::from_millis(100);
-/// How long after a close the leader waits for a quorum without junk or a late median: a long
-/// one-way delay.
-const VOTE_WAIT_MS: u64 = 250;
 /// A vote with this many unknown batches, 6 KB of ids, is not worth a wait for resent votes.
 const MAX_HARMLESS_UNKNOWN_BATCH_COUNT: usize = 128;
 const MAX_PREFETCH_BLOCK_COUNT: u64 = 16;

@@ -8,11 +8,8 @@ use dalton_types::{
 };
 
 use super::Replica;
+use crate::timing::CLOSE_DEADLINE_SLACK;
 use crate::{Message, get_leader};
-
-/// The corrected clock slews, so the monotonic time of a close moves a little. The deadline lies
-/// this far after the close, and is replaced only when it would be early or twice as late.
-const CLOSE_DEADLINE_SLACK: Duration = Duration::from_micros(100);
 
 impl<A: Application> Replica<A> {
     /// Returns when to read the clock for [`Self::handle_close`]; `None` while voting is paused.

@@ -30,10 +30,9 @@ use crate::proposer::Proposer;
 use crate::tally::VoteTallies;
 use crate::time_voter::TimeVoter;
 use crate::timer::Timer;
+use crate::timing::TICK_INTERVAL;
 use crate::view_synchronizer::ViewSynchronizer;
 use crate::{Action, Identity, Message, Status};
-
-const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The consensus state machine of one validator.
 ///

@@ -13,9 +13,8 @@ use crate::block_tree::ProposalId;
 use crate::environment::log_invalid_message;
 use crate::tally::TallyOutcome;
 use crate::timer::Timer;
+use crate::timing::FUTURE_BLOCK_TOLERANCE_MS;
 
-/// A block is prepared only once the clock is within this of its time.
-const FUTURE_BLOCK_TOLERANCE_MS: u64 = 50;
 /// A validator that is catching up keeps the lowest commit certificates and the newest.
 const MAX_COMMIT_CERTIFICATE_COUNT: usize = 256;
 
