@@ -4,7 +4,6 @@
 //! signatures verified, and it is executed. A peer's claim of a height only decides whom to ask.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use dalton_types::{
     Application, Digest, Height, MonotonicTime, Proposal, QuorumCertificate, ValidatorIndex,

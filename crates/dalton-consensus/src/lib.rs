@@ -6,6 +6,7 @@
 //! the block is a function of them ([`block_rule`]). Blocks are then prepared and committed in a
 //! pipeline under the rules of [`safety`].
 
+mod action;
 mod attestations;
 mod batch_builder;
 mod batch_exchange;
@@ -38,6 +39,7 @@ mod timer;
 mod timing;
 mod view_synchronizer;
 
+pub use action::Action;
 pub use batch_builder::AdmissionClass;
 pub use identity::Identity;
 pub use leader::get_leader;
@@ -45,5 +47,4 @@ pub use message::{
     Hello, Message, NewView, NewViewContent, NewViewSignature, Priority, StartView, Status,
     StoredBlock,
 };
-pub use outbox::Action;
 pub use replica::Replica;

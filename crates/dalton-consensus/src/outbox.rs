@@ -2,51 +2,10 @@
 //! durable, so no driver can send it early.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
-use dalton_types::{
-    Batch, BatchId, CheckedBatch, CommittedBlock, Evidence, Height, LogEntry, MonotonicTime,
-    ValidatorIndex,
-};
+use dalton_types::{Evidence, LogEntry, MonotonicTime, ValidatorIndex};
 
-use crate::Message;
-
-#[derive(Clone, Debug)]
-pub enum Action {
-    Send {
-        recipient: ValidatorIndex,
-        message: Message,
-    },
-    /// Send to every other validator.
-    Broadcast(Message),
-    /// Run [`dalton_types::check_batches`], then call `handle_checked_batches`.
-    CheckBatches(Vec<CheckedBatch>),
-    /// Append to storage; no sync is needed yet.
-    StoreBatch(Arc<Batch>),
-    /// Sync to the log, then call `handle_persisted`.
-    Persist {
-        sequence: u64,
-        entry: LogEntry,
-    },
-    /// In height order. Each of the block's batches was stored earlier.
-    Commit(Arc<CommittedBlock>),
-    /// Send each of these stored blocks as a [`Message::Block`].
-    ServeBlocks {
-        recipient: ValidatorIndex,
-        first_height: Height,
-        block_count: u32,
-    },
-    /// Send each of `ids` that the stored block at `height` lists as a [`Message::FetchedBatch`].
-    ServeBatches {
-        recipient: ValidatorIndex,
-        height: Height,
-        ids: Vec<BatchId>,
-    },
-    /// Continuing would be unsafe.
-    Halt {
-        reason: String,
-    },
-}
+use crate::{Action, Message};
 
 #[derive(Debug, Default)]
 pub struct Outbox {

@@ -5,10 +5,11 @@
 //! two thirds of the time that the block covers. A leader therefore keeps its view only by
 //! shrinking the lag: one commit per timeout is not enough.
 
-use crate::timing::{LEADER_TERM, MAX_QUEUE_DELAY, PROCESSING_ALLOWANCE, VOTING_ALLOWANCE};
 use std::time::Duration;
 
 use dalton_types::MonotonicTime;
+
+use crate::timing::{LEADER_TERM, MAX_QUEUE_DELAY, PROCESSING_ALLOWANCE, VOTING_ALLOWANCE};
 
 /// A view's first commit takes five one-way delays.
 const ROUND_TRIP_COUNT: u32 = 3;

@@ -7,13 +7,14 @@
 //! include an honest one, and a leader that does not live up to its claim loses the preference for
 //! an hour.
 
-use crate::timing::{
-    CLAIM_TOLERANCE, DISTRUST_DURATION, MIN_HANDOVER_INTERVAL, PROPOSAL_ALLOWANCE, SETTLING_TIME,
-};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use dalton_types::{MonotonicTime, ValidatorIndex, ValidatorSet};
+
+use crate::timing::{
+    CLAIM_TOLERANCE, DISTRUST_DURATION, MIN_HANDOVER_INTERVAL, PROPOSAL_ALLOWANCE, SETTLING_TIME,
+};
 
 /// A leader is distrusted once this many more of its proposals were late than on time.
 const MAX_LATE_PROPOSAL_EXCESS: u32 = 100;

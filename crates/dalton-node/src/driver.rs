@@ -6,7 +6,7 @@ use dalton_network::Network;
 use dalton_network::NetworkSender;
 use dalton_storage::Storage;
 use dalton_types::{ClockReading, Height, Refusal, Transaction, ValidatorStatus};
-use dalton_validator::{Action, DictionaryCodec, Event, StateMachine};
+use dalton_validator::{Action, DictionaryCodec, Event, StateMachine, Task};
 
 use crate::account_limits::AccountLimits;
 use crate::admission::{AdmissionResult, AdmissionResultSender, Allowance, FlushDeadline};
@@ -225,12 +225,14 @@ impl Driver {
                 Action::ServeBatches { recipient, height, ids } => {
                     self.catch_up.queue_request(recipient, CatchUpRequest::Batches { height, ids });
                 }
-                Action::StoreSnapshot(snapshot) => self.state_writer.store_snapshot(snapshot),
-                Action::StoreCalibration(calibration) => {
+                Action::RunTask(Task::StoreSnapshot(snapshot)) => {
+                    self.state_writer.store_snapshot(snapshot)
+                }
+                Action::RunTask(Task::StoreCalibration(calibration)) => {
                     self.state_writer.store_calibration(calibration);
                 }
-                Action::RunSealingJob(job) => self.sealing.queue_job(job),
-                Action::OpenBids(jobs) => self.opening.replace_jobs(jobs),
+                Action::RunTask(Task::RunSealingJob(job)) => self.sealing.queue_job(job),
+                Action::RunTask(Task::OpenBids(jobs)) => self.opening.replace_jobs(jobs),
                 Action::Halt { reason } => return Err(NodeError::Halted { reason }),
             }
         }

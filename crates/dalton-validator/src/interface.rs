@@ -6,8 +6,8 @@ use dalton_clock::Calibration;
 use dalton_ledger::{Ledger, OpeningJob, Snapshot};
 use dalton_sealing::{Job, Outcome};
 use dalton_types::{
-    Batch, BatchId, BlockRecord, CheckedBatch, ClockReading, CommittedBlock, ConfigurationProof,
-    Height, LogEntry, MonotonicTime, Refusal, Transaction, ValidatorIndex,
+    BlockRecord, CheckedBatch, ClockReading, ConfigurationProof, Height, MonotonicTime, Refusal,
+    Transaction, ValidatorIndex,
 };
 
 use crate::{PeerMessage, Validator};
@@ -68,38 +68,11 @@ impl std::fmt::Debug for RestoredState {
     }
 }
 
+pub type Action = dalton_consensus::Action<PeerMessage, Task>;
+
+/// The work of the ledger, the clock and sealing that a driver does.
 #[derive(Clone, Debug)]
-pub enum Action {
-    Send {
-        recipient: ValidatorIndex,
-        message: PeerMessage,
-    },
-    /// Send to every other validator.
-    Broadcast(PeerMessage),
-    /// Run [`dalton_types::check_batches`], then deliver [`Event::BatchesChecked`].
-    CheckBatches(Vec<CheckedBatch>),
-    /// Append to storage; no sync is needed yet.
-    StoreBatch(Arc<Batch>),
-    /// Sync to the log, then deliver [`Event::Persisted`]. Votes are withheld until then.
-    Persist {
-        sequence: u64,
-        entry: LogEntry,
-    },
-    /// Store the block and notify clients; no sync is needed. Blocks come in height order, and
-    /// each of a block's batches was stored earlier.
-    Commit(Arc<CommittedBlock>),
-    /// Send [`PeerMessage::from_block_record`] for each of these blocks, in order.
-    ServeBlocks {
-        recipient: ValidatorIndex,
-        first_height: Height,
-        block_count: u32,
-    },
-    /// Send [`PeerMessage::from_fetched_batch`] for each of `ids` that the block at `height` lists.
-    ServeBatches {
-        recipient: ValidatorIndex,
-        height: Height,
-        ids: Vec<BatchId>,
-    },
+pub enum Task {
     StoreSnapshot(Snapshot),
     StoreCalibration(Calibration),
     /// Call [`Job::run_job`] on the worker of its lane, then deliver [`Event::SealingJobDone`].
@@ -107,10 +80,6 @@ pub enum Action {
     /// Work through these jobs in order on threads of low priority, in place of any earlier list.
     /// Execution does whatever they have not done, so a driver may also ignore them.
     OpenBids(Vec<OpeningJob>),
-    /// Continuing would be unsafe: exit with this error.
-    Halt {
-        reason: String,
-    },
 }
 
 /// A [`Validator`], or a test's wrapper around one.

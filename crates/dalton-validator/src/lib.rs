@@ -10,6 +10,6 @@ mod validator;
 
 pub use dalton_consensus::{Identity, Priority};
 pub use dictionary_codec::DictionaryCodec;
-pub use interface::{Action, Event, RestoredState, StateMachine};
+pub use interface::{Action, Event, RestoredState, StateMachine, Task};
 pub use message::PeerMessage;
 pub use validator::{HANDOVER_TIMEOUT, HEARTBEAT_INTERVAL, Validator};

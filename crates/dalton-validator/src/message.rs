@@ -28,6 +28,12 @@ pub enum PeerMessage {
     },
 }
 
+impl From<Message> for PeerMessage {
+    fn from(message: Message) -> Self {
+        Self::Consensus(message)
+    }
+}
+
 impl PeerMessage {
     /// Returns the answer to [`crate::Action::ServeBlocks`] for one block.
     pub fn from_block_record(record: &BlockRecord) -> Self {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_clock::{Calibration, Clock};
-use dalton_consensus::{Action as ConsensusAction, AdmissionClass, Identity, Message, Replica};
+use dalton_consensus::{AdmissionClass, Identity, Message, Replica};
 use dalton_ledger::{Ledger, Snapshot};
 use dalton_sealing::Coordinator;
 use dalton_sync::Progress;
@@ -18,7 +18,7 @@ use dalton_types::{
 
 use crate::auditor::Auditor;
 use crate::bid_reserve::BidReserve;
-use crate::{Action, Event, PeerMessage, RestoredState, StateMachine};
+use crate::{Action, Event, PeerMessage, RestoredState, StateMachine, Task};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a driver waits for [`Validator::is_ready_to_stop`]: a view change and a commit, twice.
@@ -253,7 +253,9 @@ impl Validator {
             for peer in self.connected_peers.clone() {
                 self.send_heartbeat(now, peer);
             }
-            self.actions.extend(self.clock.take_calibration().map(Action::StoreCalibration));
+            self.actions.extend(
+                self.clock.take_calibration().map(Task::StoreCalibration).map(Action::RunTask),
+            );
             self.submit_reports();
             self.sealing.iter_mut().for_each(Coordinator::handle_tick);
         }
@@ -283,17 +285,8 @@ impl Validator {
 
     fn collect_actions(&mut self) {
         while let Some(action) = self.replica.poll_action() {
-            let action = match action {
-                ConsensusAction::Send { recipient, message } => {
-                    Action::Send { recipient, message: PeerMessage::Consensus(message) }
-                }
-                ConsensusAction::Broadcast(message) => {
-                    Action::Broadcast(PeerMessage::Consensus(message))
-                }
-                ConsensusAction::CheckBatches(batches) => Action::CheckBatches(batches),
-                ConsensusAction::StoreBatch(batch) => Action::StoreBatch(batch),
-                ConsensusAction::Persist { sequence, entry } => Action::Persist { sequence, entry },
-                ConsensusAction::Commit(block) => {
+            match action.convert_types() {
+                Action::Commit(block) => {
                     let ledger = self.replica.get_application();
                     if block.record.header.ends_epoch {
                         self.clock.set_context(Arc::clone(ledger.get_context()));
@@ -301,24 +294,15 @@ impl Validator {
                     self.auditor.handle_commit(&block.record, ledger, &mut self.clock);
                     self.actions.push_back(Action::Commit(block));
                     self.schedule_opening_jobs();
-                    continue;
                 }
-                ConsensusAction::ServeBlocks { recipient, first_height, block_count } => {
-                    Action::ServeBlocks { recipient, first_height, block_count }
-                }
-                ConsensusAction::ServeBatches { recipient, height, ids } => {
-                    Action::ServeBatches { recipient, height, ids }
-                }
-
-                ConsensusAction::Halt { reason } => Action::Halt { reason },
-            };
-            self.actions.push_back(action);
+                action => self.actions.push_back(action),
+            }
         }
         while let Some(evidence) = self.replica.poll_evidence() {
             self.auditor.handle_evidence(evidence);
         }
         let snapshot = self.take_due_snapshot();
-        self.actions.extend(snapshot.map(Action::StoreSnapshot));
+        self.actions.extend(snapshot.map(Task::StoreSnapshot).map(Action::RunTask));
     }
 
     fn admit_transaction(

@@ -1,6 +1,6 @@
 //! Takes no part in key generation and releases no partial signature.
 
-use dalton_validator::Action;
+use dalton_validator::{Action, Task};
 use serde::Deserialize;
 
 use super::{BehaviourConfig, Context, Interceptor};
@@ -20,7 +20,7 @@ impl Interceptor for WithheldShares {
     fn handle_action(&mut self, context: &mut Context<'_>, action: Action) {
         match action {
             // A lane whose job never ends starts no other.
-            Action::RunSealingJob(_) => context.record_attack(Attack::Sealing),
+            Action::RunTask(Task::RunSealingJob(_)) => context.record_attack(Attack::Sealing),
             action => context.emit_action(action),
         }
     }

@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use dalton_types::{Application, BatchId, MonotonicTime, TimeVoteSet, ValidatorIndex};
 

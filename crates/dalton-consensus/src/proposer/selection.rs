@@ -1,7 +1,5 @@
 //! Which quorum of time votes the leader proposes, and when.
 
-use std::time::Duration;
-
 use dalton_types::{
     Application, BatchId, BlockHeader, Height, Stake, TimeVoteSet, Timestamp, ValidatorMask,
 };

@@ -1,7 +1,6 @@
 //! Casting time votes at each close.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use dalton_types::{
     Application, ChainContext, CorrectedReading, MonotonicTime, TimeReading, TimeVoteSet,

@@ -7,7 +7,7 @@ use dalton_clock::Calibration;
 use dalton_ledger::{Ledger, Snapshot};
 use dalton_types::testing::GENESIS_TIME_MS;
 use dalton_types::*;
-use dalton_validator::{Action, Event, Identity, PeerMessage, StateMachine, Validator};
+use dalton_validator::{Action, Event, Identity, PeerMessage, StateMachine, Task, Validator};
 
 use super::mutation::{Mutation, get_kind};
 use crate::samples::{CHAIN, VALIDATOR_COUNT};
@@ -227,9 +227,13 @@ impl Cluster {
                         self.send_message(index, recipient.to_usize(), message);
                     }
                 }
-                Action::StoreCalibration(calibration) => self.last_calibration = Some(calibration),
-                Action::StoreSnapshot(snapshot) if index == 0 => self.snapshots.push(snapshot),
-                Action::RunSealingJob(job) => {
+                Action::RunTask(Task::StoreCalibration(calibration)) => {
+                    self.last_calibration = Some(calibration)
+                }
+                Action::RunTask(Task::StoreSnapshot(snapshot)) if index == 0 => {
+                    self.snapshots.push(snapshot)
+                }
+                Action::RunTask(Task::RunSealingJob(job)) => {
                     let Ok(outcome) = job.run_job::<std::convert::Infallible>(|secrets| {
                         self.sealing_secrets.extend((index == 0).then(|| secrets.to_vec()));
                         Ok(())

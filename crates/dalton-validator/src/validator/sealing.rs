@@ -8,11 +8,11 @@ use dalton_types::ClockReading;
 
 use super::Validator;
 use crate::auditor::sign_operation;
-use crate::{Action, PeerMessage};
+use crate::{Action, PeerMessage, Task};
 
 impl Validator {
     /// Makes this validator generate, hold and release shares of the sealing keys. `secrets` is
-    /// what [`Action::RunSealingJob`] last stored. `seed` must be secret, and new at each start.
+    /// what [`Task::RunSealingJob`] last stored. `seed` must be secret, and new at each start.
     pub fn enable_sealing(&mut self, secrets: Secrets, seed: &[u8; 32]) {
         let identity = self.get_identity();
         let member = Member {
@@ -27,7 +27,7 @@ impl Validator {
     /// Must be called when the ledger has changed or has been given an opening key.
     pub(super) fn schedule_opening_jobs(&mut self) {
         let jobs = self.get_ledger().take_opening_jobs();
-        self.actions.extend(jobs.map(Action::OpenBids));
+        self.actions.extend(jobs.map(Task::OpenBids).map(Action::RunTask));
     }
 
     /// Returns the number of sealing keys whose auctions this validator should help to open, and cannot.
@@ -50,8 +50,12 @@ impl Validator {
         if self.replica.needs_new_epoch() {
             return sealing.handle_rollback();
         }
-        self.actions
-            .extend(sealing.take_job(Lane::Recovery, now.monotonic).map(Action::RunSealingJob));
+        self.actions.extend(
+            sealing
+                .take_job(Lane::Recovery, now.monotonic)
+                .map(Task::RunSealingJob)
+                .map(Action::RunTask),
+        );
         // After a restart, the ledger can be older than the secrets until it has caught up.
         if sealing.is_job_due(Lane::Generation)
             && self.is_current(now)
@@ -61,7 +65,7 @@ impl Validator {
                 .sealing
                 .as_mut()
                 .and_then(|sealing| sealing.take_job(Lane::Generation, now.monotonic));
-            self.actions.extend(job.map(Action::RunSealingJob));
+            self.actions.extend(job.map(Task::RunSealingJob).map(Action::RunTask));
         }
     }
 

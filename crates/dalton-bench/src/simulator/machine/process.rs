@@ -10,7 +10,7 @@ use dalton_types::{
     TransactionId, ValidatorIndex, check_batches,
 };
 use dalton_validator::{
-    Action, Event, HANDOVER_TIMEOUT, Identity, PeerMessage, StateMachine, Validator,
+    Action, Event, HANDOVER_TIMEOUT, Identity, PeerMessage, StateMachine, Task, Validator,
 };
 use foldhash::HashMap;
 use rand::RngExt;
@@ -385,7 +385,7 @@ impl Process {
                 }
                 disk.store_block(block);
             }
-            Action::StoreSnapshot(snapshot) => {
+            Action::RunTask(Task::StoreSnapshot(snapshot)) => {
                 let height = snapshot.get_height();
                 disk.store_snapshot(
                     height,
@@ -393,14 +393,16 @@ impl Process {
                     world,
                 );
             }
-            Action::StoreCalibration(calibration) => disk.calibration = Some(calibration),
+            Action::RunTask(Task::StoreCalibration(calibration)) => {
+                disk.calibration = Some(calibration)
+            }
             // Workers lead execution by a different amount on each validator.
-            Action::OpenBids(jobs) => {
+            Action::RunTask(Task::OpenBids(jobs)) => {
                 for job in jobs {
                     while hardware.rng.random_ratio(63, 64) && job.open_next_bidder() {}
                 }
             }
-            Action::RunSealingJob(job) => {
+            Action::RunTask(Task::RunSealingJob(job)) => {
                 let at = now.add_ms(rng.random_range(match job.get_lane() {
                     Lane::Generation => KEY_GENERATION_JOB_MS,
                     Lane::Recovery => KEY_RECOVERY_JOB_MS,

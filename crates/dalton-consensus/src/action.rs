@@ -1,0 +1,74 @@
+//! What a state machine asks its driver to do.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use dalton_types::{
+    Batch, BatchId, CheckedBatch, CommittedBlock, Height, LogEntry, ValidatorIndex,
+};
+
+use crate::Message;
+
+/// A state machine that embeds a replica supplies its own message type `M` and task type `T`.
+#[derive(Clone, Debug)]
+pub enum Action<M = Message, T = Infallible> {
+    Send {
+        recipient: ValidatorIndex,
+        message: M,
+    },
+    /// Send to every other validator.
+    Broadcast(M),
+    /// Run [`dalton_types::check_batches`], then deliver its result.
+    CheckBatches(Vec<CheckedBatch>),
+    /// Append to storage; no sync is needed yet.
+    StoreBatch(Arc<Batch>),
+    /// Sync to the log, then acknowledge `sequence`. Votes are withheld until then.
+    Persist {
+        sequence: u64,
+        entry: LogEntry,
+    },
+    /// Store the block and notify clients; no sync is needed. Blocks come in height order, and
+    /// each of a block's batches was stored earlier.
+    Commit(Arc<CommittedBlock>),
+    /// Send each of these stored blocks as a [`Message::Block`], in order.
+    ServeBlocks {
+        recipient: ValidatorIndex,
+        first_height: Height,
+        block_count: u32,
+    },
+    /// Send each of `ids` that the stored block at `height` lists as a [`Message::FetchedBatch`].
+    ServeBatches {
+        recipient: ValidatorIndex,
+        height: Height,
+        ids: Vec<BatchId>,
+    },
+    /// Work outside of consensus.
+    RunTask(T),
+    /// Continuing would be unsafe: exit with this error.
+    Halt {
+        reason: String,
+    },
+}
+
+impl Action {
+    /// Converts a replica's action to the types of the state machine that embeds the replica.
+    pub fn convert_types<M: From<Message>, T>(self) -> Action<M, T> {
+        match self {
+            Self::Send { recipient, message } => {
+                Action::Send { recipient, message: message.into() }
+            }
+            Self::Broadcast(message) => Action::Broadcast(message.into()),
+            Self::CheckBatches(batches) => Action::CheckBatches(batches),
+            Self::StoreBatch(batch) => Action::StoreBatch(batch),
+            Self::Persist { sequence, entry } => Action::Persist { sequence, entry },
+            Self::Commit(block) => Action::Commit(block),
+            Self::ServeBlocks { recipient, first_height, block_count } => {
+                Action::ServeBlocks { recipient, first_height, block_count }
+            }
+            Self::ServeBatches { recipient, height, ids } => {
+                Action::ServeBatches { recipient, height, ids }
+            }
+            Self::Halt { reason } => Action::Halt { reason },
+        }
+    }
+}
