@@ -11,6 +11,7 @@ tests:
       - { series: 'dalton_rejoining{job="dalton", instance="healthy"}', values: 0+0x90 }
       - { series: 'dalton_admission_limited{job="dalton", instance="healthy"}', values: 0+0x90 }
       - { series: 'dalton_clock_correction_seconds{job="dalton", instance="healthy"}', values: 0.003+0x90 }
+      - { series: 'dalton_clock_error_bound_seconds{job="dalton", instance="healthy"}', values: 0.005+0x90 }
       - { series: 'dalton_clock_suspected{job="dalton", instance="healthy"}', values: 0+0x90 }
       - { series: 'dalton_penalized{job="dalton", instance="healthy"}', values: 0+0x90 }
       - { series: 'dalton_disk_free_bytes{job="dalton", instance="healthy"}', values: 5000+0x90 }
@@ -26,6 +27,7 @@ tests:
       - { series: 'dalton_rejoining{job="dalton", instance="failing"}', values: 1+0x90 }
       - { series: 'dalton_admission_limited{job="dalton", instance="failing"}', values: 1+0x90 }
       - { series: 'dalton_clock_correction_seconds{job="dalton", instance="failing"}', values: -0.025+0x90 }
+      - { series: 'dalton_clock_error_bound_seconds{job="dalton", instance="failing"}', values: 16+0x90 }
       - { series: 'dalton_clock_suspected{job="dalton", instance="failing"}', values: 0+0x90 }
       - { series: 'dalton_penalized{job="dalton", instance="failing"}', values: 1+0x90 }
       - { series: 'dalton_disk_free_bytes{job="dalton", instance="failing"}', values: 900-5x90 }
@@ -42,4 +44,4 @@ tests:
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 80m
-        exp_samples: [{ labels: '{instance="failing"}', value: 14 }]
+        exp_samples: [{ labels: '{instance="failing"}', value: 15 }]

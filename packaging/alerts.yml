@@ -50,6 +50,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The system clock is over 20 ms from the cluster, or peers suspect it.
+      - alert: DaltonClockUndisciplined
+        expr: avg_over_time(dalton_clock_error_bound_seconds[5m]) > 0.02
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The kernel does not bound the system clock's error by 20 ms.
       - alert: DaltonPenalized
         expr: dalton_penalized == 1
         labels: { severity: critical }

@@ -14,10 +14,10 @@ const PEER: ValidatorIndex = ValidatorIndex(1);
 
 fn read_clocks(time_ms: u64) -> ClockReading {
     let time_ns = time_ms * MILLISECOND;
-    ClockReading {
-        monotonic: MonotonicTime(time_ns),
-        source: SourceTime((1 << 60) + time_ns as i64),
-    }
+    ClockReading::without_error_bound(
+        MonotonicTime(time_ns),
+        SourceTime((1 << 60) + time_ns as i64),
+    )
 }
 
 fn generate_integer() -> impl Strategy<Value = u64> {

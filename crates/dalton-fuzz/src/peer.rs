@@ -25,7 +25,7 @@ pub fn check_stream(input: &[u8]) {
     let (mut codec, sender) = (DictionaryCodec::default(), ValidatorIndex(0));
     codec.decode_event(&mut Event::PeerConnected(sender));
     for message in payloads.iter().filter_map(|payload| decode_canonical(payload)) {
-        let received_at = ClockReading { monotonic: MonotonicTime(0), source: SourceTime(0) };
+        let received_at = ClockReading::without_error_bound(MonotonicTime(0), SourceTime(0));
         let mut event = Event::Message { sender, message, received_at };
         codec.decode_event(&mut event);
         if let Event::Message { message: PeerMessage::Consensus(message), .. } = event {

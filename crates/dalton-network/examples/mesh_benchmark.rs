@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use bytes::Buf;
 use dalton_network::{
     EmulationConfig, LinkConditions, LinkEmulator, Network, NetworkConfig, NetworkEvent, Priority,
+    RawInstant,
 };
 use dalton_types::ValidatorIndex;
 use dalton_types::testing::TestChain;
@@ -29,7 +30,7 @@ const STREAMS: [(Priority, usize, u64); 4] = [
     (Priority::Control, 100, 200),
 ];
 
-static STARTED_AT: LazyLock<Instant> = LazyLock::new(Instant::now);
+static STARTED_AT: LazyLock<RawInstant> = LazyLock::new(RawInstant::now);
 /// Session ends that are up. A full mesh has one per ordered pair.
 static SESSION_END_COUNT: AtomicUsize = AtomicUsize::new(0);
 
@@ -57,7 +58,7 @@ fn start_endpoint(
         NetworkEvent::Frame(mut frame) => {
             let sent_at = *STARTED_AT + Duration::from_nanos(frame.payload.get_u64_le());
             let due_at = sent_at + get_delay(frame.sender.to_usize(), index) * is_emulated.into();
-            let sample = [frame.received_at - due_at, frame.received_at.elapsed()];
+            let sample = [frame.received_at - due_at, RawInstant::now() - frame.received_at];
             handler_samples.lock().push(sample.map(|duration| duration.as_micros()));
         }
     };
@@ -74,7 +75,8 @@ fn generate_load(network: &Network) {
         let (priority, length, interval_ms) = STREAMS[index];
         sleep(due_times[index].saturating_duration_since(Instant::now()));
         due_times[index] += Duration::from_millis(interval_ms);
-        let mut payload = (STARTED_AT.elapsed().as_nanos() as u64).to_le_bytes().to_vec();
+        let mut payload =
+            ((RawInstant::now() - *STARTED_AT).as_nanos() as u64).to_le_bytes().to_vec();
         payload.resize(length, 0);
         sender.broadcast_frame(priority, payload.into()).unwrap();
     }

@@ -7,6 +7,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use mio::net::TcpStream;
 
+use crate::RawInstant;
 use crate::delay_line::DelayLine;
 use crate::error::CloseReason;
 use crate::framing::{FrameDecoder, FrameEncoder};
@@ -23,6 +24,8 @@ pub(crate) struct Connection {
     preamble_length: usize,
     tls: Option<rustls::Connection>,
     delay_line: Option<DelayLine>,
+    /// The receive time of the last chunk from `delay_line`.
+    emulated_arrival: RawInstant,
     pub encoder: FrameEncoder,
     pub decoder: FrameDecoder,
     /// Whether the inbound stream has ended and all of it has been decoded.
@@ -45,6 +48,7 @@ impl Connection {
             decoder: FrameDecoder::new(is_accepted),
             has_ended: false,
             silent_tick_count: 0,
+            emulated_arrival: RawInstant::now(),
             idle_tick_count: 0,
         }
     }
@@ -91,13 +95,16 @@ impl Connection {
     ) -> Result<(), CloseReason> {
         let chunk = if self.can_read(may_decode) { self.socket.read_chunk(buffer) } else { None };
         let Some(delay_line) = &mut self.delay_line else {
-            return chunk.map_or(Ok(()), |(chunk, arrival)| self.decrypt_chunk(chunk, arrival));
+            return chunk.map_or(Ok(()), |(chunk, _)| self.decrypt_chunk(chunk, RawInstant::now()));
         };
         if let Some((chunk, sent_at)) = chunk {
             delay_line.push_chunk(chunk, sent_at);
         }
         if may_decode && let Some((chunk, arrival)) = delay_line.pop_chunk(Instant::now()) {
-            self.decrypt_chunk(&chunk, arrival)?;
+            // Reading the age first makes a preemption delay the receive time, never advance it.
+            let age = arrival.elapsed();
+            self.emulated_arrival = self.emulated_arrival.max(RawInstant::now() - age);
+            self.decrypt_chunk(&chunk, self.emulated_arrival)?;
         }
         Ok(())
     }
@@ -111,7 +118,7 @@ impl Connection {
         self.delay_line.as_ref()?.get_next_arrival()
     }
 
-    fn decrypt_chunk(&mut self, mut chunk: &[u8], arrival: Instant) -> Result<(), CloseReason> {
+    fn decrypt_chunk(&mut self, mut chunk: &[u8], arrival: RawInstant) -> Result<(), CloseReason> {
         let tls = self.tls.as_mut().expect("TLS starts before the first chunk is received");
         self.silent_tick_count = 0;
         self.has_ended |= chunk.is_empty();

@@ -1,10 +1,9 @@
 //! Frames, their priorities and their limits.
 
-use std::time::Instant;
-
 use bytes::Bytes;
 use dalton_types::ValidatorIndex;
 
+use crate::RawInstant;
 use crate::{FrameTooLarge, NetworkSender};
 
 const MIB: usize = 1 << 20;
@@ -66,7 +65,7 @@ pub struct Frame {
     /// Has its own allocation of exactly this length, so it can be retained without a copy.
     pub payload: Bytes,
     /// When the read of the last byte returned, or the emulated arrival of that byte.
-    pub received_at: Instant,
+    pub received_at: RawInstant,
     pub permit: InboundPermit,
 }
 

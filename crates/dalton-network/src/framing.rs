@@ -4,11 +4,11 @@
 //! little-endian `u32` length and that many bytes. The length `u32::MAX` alone is a keepalive.
 
 use std::collections::VecDeque;
-use std::time::Instant;
 
 use bytes::{Buf, Bytes};
 
 use crate::Priority;
+use crate::RawInstant;
 use crate::error::CloseReason;
 
 const KEEPALIVE_LENGTH: u32 = u32::MAX;
@@ -80,7 +80,7 @@ pub(crate) struct FrameDecoder {
     field: Option<Field>,
     buffer: Vec<u8>,
     pub session_header: Option<SessionHeader>,
-    pub frames: VecDeque<(Bytes, Instant)>,
+    pub frames: VecDeque<(Bytes, RawInstant)>,
 }
 
 impl FrameDecoder {
@@ -94,7 +94,11 @@ impl FrameDecoder {
         self.field = Some(Field::Length(header.priority));
     }
 
-    pub fn decode_bytes(&mut self, mut input: &[u8], arrival: Instant) -> Result<(), CloseReason> {
+    pub fn decode_bytes(
+        &mut self,
+        mut input: &[u8],
+        arrival: RawInstant,
+    ) -> Result<(), CloseReason> {
         loop {
             let field = self.field.ok_or(CloseReason::EarlyFrame)?;
             let field_bytes = match field {
@@ -117,7 +121,7 @@ impl FrameDecoder {
         &mut self,
         field: Field,
         buffer: Vec<u8>,
-        arrival: Instant,
+        arrival: RawInstant,
     ) -> Result<(), CloseReason> {
         let mut bytes = buffer.as_slice();
         match field {
@@ -164,7 +168,7 @@ mod tests {
                 encoder.fill_chunk(&mut chunk, limit, pop_frame);
                 assert!(chunk.len() <= limit);
                 for part in chunk.chunks(limit % 7 + 1) {
-                    decoder.decode_bytes(part, Instant::now()).unwrap();
+                    decoder.decode_bytes(part, RawInstant::now()).unwrap();
                 }
             }
             assert_eq!(decoder.session_header, Some(HEADER));
@@ -178,7 +182,7 @@ mod tests {
             let mut decoder = FrameDecoder::new(false);
             decoder.set_session_header(SessionHeader { priority, ..HEADER });
             let length = priority.get_max_frame_bytes() + 1;
-            let result = decoder.decode_bytes(&(length as u32).to_le_bytes(), Instant::now());
+            let result = decoder.decode_bytes(&(length as u32).to_le_bytes(), RawInstant::now());
             let expected = FrameTooLarge { priority, length };
             assert!(matches!(result, Err(CloseReason::FrameTooLarge(error)) if error == expected));
             assert_eq!(decoder.buffer.capacity(), 0);
@@ -187,9 +191,9 @@ mod tests {
 
     #[test]
     fn invalid_start_of_stream_is_refused() {
-        let result = FrameDecoder::new(true).decode_bytes(&[2; 9], Instant::now());
+        let result = FrameDecoder::new(true).decode_bytes(&[2; 9], RawInstant::now());
         assert!(matches!(result, Err(CloseReason::UnknownPriority(2))));
-        let result = FrameDecoder::new(false).decode_bytes(&[0], Instant::now());
+        let result = FrameDecoder::new(false).decode_bytes(&[0], RawInstant::now());
         assert!(matches!(result, Err(CloseReason::EarlyFrame)));
     }
 }

@@ -23,6 +23,7 @@ mod framing;
 mod preamble;
 mod probe;
 mod queues;
+mod raw_instant;
 mod routes;
 mod socket;
 #[cfg(feature = "testing")]
@@ -40,6 +41,7 @@ pub use error::{EmulationError, FrameTooLarge, StartError};
 pub use frame::{Frame, InboundPermit, Priority};
 pub use probe::{ProbeError, probe_peer};
 pub use queues::NetworkSender;
+pub use raw_instant::RawInstant;
 
 #[derive(Debug)]
 pub enum NetworkEvent {

@@ -1,11 +1,10 @@
 //! The decoders of a peer's stream, without a socket or TLS.
 
-use std::time::Instant;
-
 use bytes::Bytes;
 use dalton_types::{ChainId, ValidatorIndex};
 
 use crate::Priority;
+use crate::RawInstant;
 use crate::framing::{FrameDecoder, FrameEncoder, SessionHeader};
 use crate::preamble::{decode_preamble, encode_preamble};
 
@@ -24,7 +23,7 @@ pub fn decode_stream(chain_id: ChainId, stream: &[u8], read_bytes: usize) -> Vec
     if let Some((preamble, plaintext)) = stream.split_first_chunk()
         && decode_preamble(preamble, chain_id).is_ok()
     {
-        let arrival = Instant::now();
+        let arrival = RawInstant::now();
         let _ =
             plaintext.chunks(read_bytes).try_for_each(|part| decoder.decode_bytes(part, arrival));
     }

@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
+use dalton_network::RawInstant;
 use dalton_types::{ClockReading, MonotonicTime, SourceTime};
 use dalton_validator::Event;
 
+use crate::clock_error_bound::read_cached_error_bound_ns;
 use crate::inbox::Inbox;
 use crate::mailbox::{Mailbox, Poll};
 use crate::threads::{ThreadGroup, ThreadPriority};
@@ -15,13 +17,17 @@ use crate::{NodeError, SourceClockEmulation};
 /// A longer gap between the reads of the two clocks means that the thread was preempted.
 const MAX_READ_GAP: Duration = Duration::from_micros(50);
 const MAX_READ_ATTEMPTS: usize = 4;
-/// Stands in for a deadline beyond the range of [`Instant`].
-const MAX_ELAPSED: Duration = Duration::from_secs(100 * 365 * 86_400);
+/// A time daemon slows `CLOCK_MONOTONIC` by less than one part in this many: the kernel accepts a
+/// tick length 10% off, and a frequency 500 ppm off.
+const MAX_SLEW_DIVISOR: u32 = 9;
+/// A slew makes a sleep of this length at most 0.12 ms late, so it is not split.
+const MAX_UNSPLIT_SLEEP: Duration = Duration::from_millis(1);
 
-/// Reads one node's monotonic and source clocks, emulated errors included.
+/// Reads one node's monotonic and source clocks, emulated errors included. The monotonic clock is
+/// `CLOCK_MONOTONIC_RAW`, so a time daemon's slew moves only the source.
 #[derive(Clone, Debug)]
 pub struct NodeClock {
-    origin: Instant,
+    origin: RawInstant,
     emulation: Arc<SourceClockEmulation>,
     source_step_ns: Arc<AtomicI64>,
 }
@@ -29,7 +35,7 @@ pub struct NodeClock {
 impl NodeClock {
     pub(crate) fn new(emulation: SourceClockEmulation) -> Self {
         Self {
-            origin: Instant::now(),
+            origin: RawInstant::now(),
             emulation: Arc::new(emulation),
             source_step_ns: Arc::default(),
         }
@@ -46,37 +52,64 @@ impl NodeClock {
     }
 
     /// Returns what the clocks showed at `instant`, in the recent past.
-    pub(crate) fn get_reading_at(&self, instant: Instant) -> ClockReading {
+    pub(crate) fn get_reading_at(&self, instant: RawInstant) -> ClockReading {
         let (now, system_time) = read_host_clocks();
-        self.create_reading(instant.min(now), system_time - now.duration_since(instant))
+        self.create_reading(instant.min(now), system_time - (now - instant))
     }
 
-    /// Returns the host's time at which the node's monotonic clock reaches `time`.
-    pub fn convert_to_instant(&self, time: MonotonicTime) -> Instant {
+    /// Returns when a thread that waits for `deadline` must wake and read the clock again.
+    ///
+    /// The kernel has no timers on the raw clock, so the result is early by the largest slew.
+    pub(crate) fn convert_to_instant(&self, deadline: MonotonicTime) -> Instant {
+        Instant::now() + limit_sleep(self.convert_to_raw(deadline) - RawInstant::now())
+    }
+
+    /// Returns the host's system time, without emulated errors, at a `time` near the present.
+    pub fn convert_to_system_time(&self, time: MonotonicTime) -> SystemTime {
+        let ((now, system_time), instant) = (read_host_clocks(), self.convert_to_raw(time));
+        // One of the two differences saturates at zero.
+        system_time + (instant - now) - (now - instant)
+    }
+
+    fn convert_to_raw(&self, time: MonotonicTime) -> RawInstant {
         let drift = self.emulation.drift_ppm / 1e6;
         // One nanosecond more, so that rounding never makes a timer early.
         let elapsed = time.add_ns(1 - (time.0 as f64 * drift / (1.0 + drift)).floor() as i64);
-        self.origin + Duration::from_nanos(elapsed.0).min(MAX_ELAPSED)
+        self.origin + Duration::from_nanos(elapsed.0)
     }
 
-    fn create_reading(&self, instant: Instant, system_time: SystemTime) -> ClockReading {
-        let elapsed = MonotonicTime(0) + instant.duration_since(self.origin);
+    fn create_reading(&self, instant: RawInstant, system_time: SystemTime) -> ClockReading {
+        let elapsed = MonotonicTime(0) + (instant - self.origin);
         let drift_ns = (elapsed.0 as f64 * self.emulation.drift_ppm / 1e6).ceil() as i64;
         let since_epoch = system_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let unix_ns = i64::try_from(since_epoch.as_nanos()).unwrap_or(i64::MAX);
         let step_ns = self.source_step_ns.load(Ordering::Relaxed);
         let error_ns = self.emulation.get_error_ns(unix_ns).saturating_add(step_ns);
-        let source = SourceTime(unix_ns.saturating_add(error_ns));
-        ClockReading { monotonic: elapsed.add_ns(drift_ns), source }
+        ClockReading {
+            monotonic: elapsed.add_ns(drift_ns),
+            source: SourceTime(unix_ns.saturating_add(error_ns)),
+            source_error_bound_ns: match self.emulation.is_active() {
+                true => self.emulation.get_error_bound_ns(unix_ns),
+                false => read_cached_error_bound_ns(system_time),
+            },
+        }
+    }
+}
+
+/// Returns a sleep on `CLOCK_MONOTONIC` that ends within `remaining` raw time under any slew.
+fn limit_sleep(remaining: Duration) -> Duration {
+    match remaining <= MAX_UNSPLIT_SLEEP {
+        true => remaining,
+        false => remaining - remaining / MAX_SLEW_DIVISOR,
     }
 }
 
 /// Retries after a preemption, which would look like a step of the source clock.
-fn read_host_clocks() -> (Instant, SystemTime) {
-    let mut before = Instant::now();
+fn read_host_clocks() -> (RawInstant, SystemTime) {
+    let mut before = RawInstant::now();
     let mut attempt_count = 1;
     loop {
-        let (system_time, after) = (SystemTime::now(), Instant::now());
+        let (system_time, after) = (SystemTime::now(), RawInstant::now());
         if after - before <= MAX_READ_GAP || attempt_count == MAX_READ_ATTEMPTS {
             return (after, system_time);
         }
@@ -87,8 +120,7 @@ fn read_host_clocks() -> (Instant, SystemTime) {
 /// Arms the close thread. That thread does nothing else, so that no other work can delay the clock
 /// reading that the validator signs.
 pub(crate) struct CloseTimer {
-    mailbox: Arc<Mailbox<Option<Instant>>>,
-    clock: NodeClock,
+    mailbox: Arc<Mailbox<Option<MonotonicTime>>>,
     armed_deadline: Option<MonotonicTime>,
 }
 
@@ -98,13 +130,17 @@ impl CloseTimer {
         clock: &NodeClock,
         inbox: Inbox,
     ) -> Result<Self, NodeError> {
-        let timer =
-            Self { mailbox: threads.create_mailbox(), clock: clock.clone(), armed_deadline: None };
+        let timer = Self { mailbox: threads.create_mailbox(), armed_deadline: None };
         let (mailbox, clock) = (timer.mailbox.clone(), clock.clone());
         threads.spawn_thread("close", ThreadPriority::RealTime, move || {
-            let poll_deadline = |deadline: &mut Option<Instant>| {
-                let expired = deadline.take_if(|deadline| *deadline <= Instant::now());
-                expired.map_or(Poll::Pending(*deadline), |_| Poll::Ready(clock.read_clocks()))
+            let poll_deadline = |deadline: &mut Option<MonotonicTime>| {
+                let reading = clock.read_clocks();
+                match deadline.take_if(|deadline| *deadline <= reading.monotonic) {
+                    Some(_) => Poll::Ready(reading),
+                    None => {
+                        Poll::Pending(deadline.map(|deadline| clock.convert_to_instant(deadline)))
+                    }
+                }
             };
             while let Some(reading) = mailbox.wait_for_work(poll_deadline) {
                 inbox.push_event(Event::Close(reading), None);
@@ -116,8 +152,7 @@ impl CloseTimer {
 
     pub fn set_deadline(&mut self, deadline: Option<MonotonicTime>) {
         if std::mem::replace(&mut self.armed_deadline, deadline) != deadline {
-            let instant = deadline.map(|deadline| self.clock.convert_to_instant(deadline));
-            self.mailbox.update_state(|armed| *armed = instant);
+            self.mailbox.update_state(|armed| *armed = deadline);
         }
     }
 
@@ -136,11 +171,26 @@ mod tests {
         for drift_ppm in [-100_000.0, -50.0, 0.0, 50.0, 100_000.0] {
             let clock = NodeClock::new(SourceClockEmulation { drift_ppm, ..Default::default() });
             for deadline_ns in [0, 7, 150_000_001, 86_400_000_000_123] {
-                let instant = clock.convert_to_instant(MonotonicTime(deadline_ns));
+                let instant = clock.convert_to_raw(MonotonicTime(deadline_ns));
                 let reached_ns = clock.create_reading(instant, SystemTime::now()).monotonic.0;
                 assert!((deadline_ns..deadline_ns + 5).contains(&reached_ns), "{drift_ppm} ppm");
             }
-            assert!(clock.convert_to_instant(MonotonicTime(u64::MAX)) > clock.origin);
+            assert!(clock.convert_to_instant(MonotonicTime(u64::MAX)) > Instant::now());
+        }
+    }
+
+    #[test]
+    fn a_timer_is_at_most_120_us_late_under_any_slew() {
+        for slew_ppm in [-100_500.0, -83_333.0, 0.0, 83_333.0, 100_500.0] {
+            let (deadline, mut elapsed) = (Duration::from_millis(150), Duration::ZERO);
+            let wake_count = (1..).find(|_| {
+                elapsed += limit_sleep(deadline - elapsed).div_f64(1.0 + slew_ppm / 1e6);
+                // Each wake-up takes a microsecond.
+                elapsed += Duration::from_micros(1);
+                elapsed >= deadline
+            });
+            assert!(elapsed - deadline <= Duration::from_micros(120), "{slew_ppm} ppm");
+            assert!(wake_count <= Some(8), "{wake_count:?} wake-ups at {slew_ppm} ppm");
         }
     }
 }

@@ -8,6 +8,8 @@ use crate::config::{ConfigError, check_range};
 /// About ten years.
 const MAX_OFFSET_MS: f64 = 3e11;
 const MAX_DRIFT_PPM: f64 = 100_000.0;
+/// The rate at which Linux raises its error bound between disciplines.
+const ERROR_BOUND_GROWTH_PPM: f64 = 500.0;
 
 /// The error of a source clock as a function of the system clock. The function has no state, so
 /// the error is continuous across restarts, and another process can compute it.
@@ -37,14 +39,31 @@ impl SourceClockEmulation {
     /// Returns the source clock minus the system clock, when the latter shows `unix_ns`.
     pub fn get_error_ns(&self, unix_ns: i64) -> i64 {
         let elapsed_ns = unix_ns.saturating_sub(convert_ms_to_ns(self.origin_unix_ms));
-        let drift_duration_ns = match self.discipline_interval_ms {
-            Some(interval_ms) => elapsed_ns % convert_ms_to_ns(interval_ms).max(1),
-            None => elapsed_ns,
-        };
+        let drift_duration_ns = self.get_undisciplined_duration_ns(unix_ns);
         let past_steps =
             self.steps.iter().filter(|step| convert_ms_to_ns(step.at_ms) <= elapsed_ns);
         let offset_ms = self.offset_ms + past_steps.map(|step| step.offset_ms).sum::<f64>();
         (offset_ms * 1e6 + drift_duration_ns as f64 * self.drift_ppm / 1e6).round() as i64
+    }
+
+    /// Returns the error bound that a kernel would state: the initial error, and 500 ppm since the
+    /// last discipline. It reveals neither `drift_ppm` nor `steps`.
+    pub fn get_error_bound_ns(&self, unix_ns: i64) -> u64 {
+        let duration_ns = self.get_undisciplined_duration_ns(unix_ns).unsigned_abs();
+        (self.offset_ms.abs() * 1e6 + duration_ns as f64 * ERROR_BOUND_GROWTH_PPM / 1e6) as u64
+    }
+
+    /// Returns `false` if the source is the unmodified system clock.
+    pub(crate) fn is_active(&self) -> bool {
+        *self != Self { origin_unix_ms: self.origin_unix_ms, ..Self::default() }
+    }
+
+    fn get_undisciplined_duration_ns(&self, unix_ns: i64) -> i64 {
+        let elapsed_ns = unix_ns.saturating_sub(convert_ms_to_ns(self.origin_unix_ms));
+        match self.discipline_interval_ms {
+            Some(interval_ms) => elapsed_ns % convert_ms_to_ns(interval_ms).max(1),
+            None => elapsed_ns,
+        }
     }
 
     pub(crate) fn check_ranges(&self) -> Result<(), ConfigError> {
@@ -88,5 +107,20 @@ mod tests {
         assert_eq!(get_error_ns(&emulation, 10_000), 1_001_500_000);
         emulation.discipline_interval_ms = Some(4000);
         assert_eq!(get_error_ns(&emulation, 9000), 1_950_000);
+    }
+
+    #[test]
+    fn error_bound_grows_by_500_ppm_since_the_last_discipline_whatever_the_drift() {
+        for (drift_ppm, discipline_interval_ms, expected_ns) in
+            [(0.0, None, 6_500_000), (50.0, None, 6_500_000), (50.0, Some(4000), 2_500_000)]
+        {
+            let emulation = SourceClockEmulation {
+                offset_ms: -2.0,
+                drift_ppm,
+                discipline_interval_ms,
+                ..Default::default()
+            };
+            assert_eq!(emulation.get_error_bound_ns(convert_ms_to_ns(9000)), expected_ns);
+        }
     }
 }

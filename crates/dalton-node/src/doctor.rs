@@ -6,24 +6,22 @@ use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpListener};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use dalton_client::tls::ClientTls;
 use dalton_client::{Client, ClientConfig, files};
-use dalton_types::{ChainContext, Signer, ValidatorIndex};
+use dalton_types::{ChainContext, MAX_SOURCE_ERROR, Signer, ValidatorIndex};
 use rustix::fs::OFlags;
 use serde::Serialize;
 use tokio::task::JoinSet;
 
+use crate::clock_error_bound::read_error_bound;
 use crate::membership::{Membership, list_endpoints};
 use crate::{NodeConfig, NodeError};
 
 /// The recovery and safe-lead figures assume round trips up to this.
 const MAX_ASSUMED_ROUND_TRIP: Duration = Duration::from_millis(350);
-/// `time_accuracy` assumes source clocks within this of the reference.
-const MAX_SOURCE_ERROR_MS: f64 = 20.0;
 /// A commit takes three syncs in a row.
 const MAX_SYNC_DURATION: Duration = Duration::from_millis(20);
 const SYNC_SAMPLE_COUNT: usize = 21;
@@ -131,19 +129,22 @@ fn check_peers(membership: &Membership) -> Vec<Finding> {
     results.into_iter().map(describe_result).chain([quorum]).collect()
 }
 
-/// `timedatectl` reports the kernel's error estimate, whichever daemon disciplines the clock.
-fn check_clock_source() -> Finding {
-    let arguments = ["show", "--property=NTPSynchronized", "--value"];
-    let (severity, message) = match Command::new("timedatectl").args(arguments).output() {
-        Ok(output) if output.stdout == b"yes\n" => {
-            (Severity::Ok, "the system clock is synchronized")
-        }
-        Ok(output) if output.stdout == b"no\n" => {
-            (Severity::Error, "the system clock is not synchronized; run an NTP or PTP daemon")
-        }
-        _ => (Severity::Warning, "timedatectl gives no answer; check the NTP or PTP daemon"),
+/// Checks the kernel's error bound, whichever daemon disciplines the system clock.
+pub fn check_clock_source() -> Finding {
+    check_error_bound(read_error_bound())
+}
+
+fn check_error_bound(bound: io::Result<Duration>) -> Finding {
+    let is_ok = bound.as_ref().is_ok_and(|&bound| bound <= MAX_SOURCE_ERROR);
+    let advice =
+        if is_ok { "" } else { "; run an NTP or PTP daemon that polls at least every 16 s" };
+    let message = match bound {
+        Ok(bound) => format!(
+            "the system clock's error bound is {bound:.1?}; the limit is {MAX_SOURCE_ERROR:?}{advice}"
+        ),
+        Err(error) => format!("adjtimex cannot read the system clock's error bound: {error}"),
     };
-    severity.create_finding("clock_source", message)
+    Severity::Error.unless(is_ok).create_finding("clock_source", message)
 }
 
 async fn check_clock_offset(context: &Arc<ChainContext>, config: ClientConfig) -> Finding {
@@ -161,10 +162,10 @@ async fn check_clock_offset(context: &Arc<ChainContext>, config: ClientConfig) -
     };
     let message = format!(
         "the system clock is {offset_ms:+.1} ms (±{error_ms:.1}) from the median of {} validators; \
-         the limit is {MAX_SOURCE_ERROR_MS} ms",
+         the limit is {MAX_SOURCE_ERROR:?}",
         samples.len()
     );
-    let is_ok = offset_ms.abs() - error_ms <= MAX_SOURCE_ERROR_MS;
+    let is_ok = offset_ms.abs() - error_ms <= MAX_SOURCE_ERROR.as_secs_f64() * 1e3;
     Severity::Error.unless(is_ok).create_finding("clock_offset", message)
 }
 
@@ -204,4 +205,24 @@ fn check_disk(config: &NodeConfig) -> io::Result<Vec<Finding>> {
         Severity::Error.unless(free_mib >= min_free_mib).create_finding("disk_space", space),
         Severity::Warning.unless(median <= MAX_SYNC_DURATION).create_finding("disk_sync", sync),
     ])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clock_source_is_ok_only_with_an_error_bound_within_20_ms() {
+        for (bound_ms, expected) in [
+            (1, Severity::Ok),
+            (20, Severity::Ok),
+            (21, Severity::Error),
+            (15_999, Severity::Error),
+        ] {
+            let finding = check_error_bound(Ok(Duration::from_millis(bound_ms)));
+            assert_eq!(finding.severity, expected, "{}", finding.message);
+        }
+        let finding = check_error_bound(Err(ErrorKind::PermissionDenied.into()));
+        assert_eq!(finding.severity, Severity::Error);
+    }
 }

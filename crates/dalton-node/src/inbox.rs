@@ -170,7 +170,7 @@ mod tests {
     const HONEST: ValidatorIndex = ValidatorIndex(2);
 
     fn push_message(inbox: &Inbox, sender: ValidatorIndex, number: u64, message: PeerMessage) {
-        let received_at = ClockReading { monotonic: MonotonicTime(number), source: SourceTime(0) };
+        let received_at = ClockReading::without_error_bound(MonotonicTime(number), SourceTime(0));
         inbox.push_event(Event::Message { sender, message, received_at }, None);
     }
 

@@ -8,6 +8,7 @@ mod archive;
 mod catch_up;
 mod clock;
 mod clock_emulation;
+mod clock_error_bound;
 mod config;
 mod config_template;
 mod doctor;
@@ -43,6 +44,6 @@ pub use config::{
     ConfigError, DEFAULT_CLIENT_PORT, DEFAULT_PEER_PORT, EmulationConfig, Limits, NodeConfig,
     PeerConfig, PruningConfig, TlsConfig,
 };
-pub use doctor::{Finding, Severity, diagnose_node};
+pub use doctor::{Finding, Severity, check_clock_source, diagnose_node};
 pub use error::NodeError;
 pub use node::{HookContext, Node, NodeOptions, WrapValidator, init_node, run_node};

@@ -96,6 +96,9 @@ fn register_clock_metrics(registry: &mut Registry, validator: &Validator) {
         help,
         ConstGauge::new(status.correction_ns as f64 / 1e9),
     );
+    let bound_ns = validator.get_clock().get_last_reading().source_error_bound_ns;
+    let help = "The largest error that the source clock states for itself";
+    registry.register("clock_error_bound_seconds", help, ConstGauge::new(bound_ns as f64 / 1e9));
     if let Some(own) = status.validators.iter().find(|entry| entry.validator == status.observer) {
         let standing = &own.standing;
         let is_suspected = standing.state == StandingState::Suspected;

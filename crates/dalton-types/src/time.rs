@@ -8,6 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::macros::define_integer;
 
 pub const NANOSECONDS_PER_MILLISECOND: i64 = 1_000_000;
+/// `time_accuracy` assumes honest source clocks within this of the reference.
+pub const MAX_SOURCE_ERROR: Duration = Duration::from_millis(20);
 
 define_integer! {
     /// Unix milliseconds on the cluster's timescale: a signed timestamp, a close or a block time.
@@ -83,6 +85,15 @@ impl CorrectedTime {
 pub struct ClockReading {
     pub monotonic: MonotonicTime,
     pub source: SourceTime,
+    /// The largest error against the reference that the source states for itself. It grows by
+    /// 500 ppm since the last discipline, and is `u64::MAX` if unknown.
+    pub source_error_bound_ns: u64,
+}
+
+impl ClockReading {
+    pub const fn without_error_bound(monotonic: MonotonicTime, source: SourceTime) -> Self {
+        Self { monotonic, source, source_error_bound_ns: u64::MAX }
+    }
 }
 
 /// The monotonic and corrected clocks at one instant.

@@ -159,9 +159,11 @@ mod tests {
 
     #[test]
     fn report_waits_until_a_block_passes_the_previous_one_or_the_clock_steps_back() {
-        let read_clocks = |time_ms: u64| ClockReading {
-            monotonic: MonotonicTime(time_ms * 1_000_000),
-            source: SourceTime(time_ms as i64 * 1_000_000),
+        let read_clocks = |time_ms: u64| {
+            ClockReading::without_error_bound(
+                MonotonicTime(time_ms * 1_000_000),
+                SourceTime(time_ms as i64 * 1_000_000),
+            )
         };
         let context = TestChain::new(&[1], 1).context;
         let mut clock = Clock::new(context, ValidatorIndex(0), None, read_clocks(0));

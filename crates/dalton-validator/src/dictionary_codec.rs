@@ -160,7 +160,7 @@ mod tests {
     ) -> (usize, bool) {
         let (sent, _) = sender.encode_message(Some(PEER), message).unwrap().remove(0);
         let size_bytes = encode(&sent).len();
-        let received_at = ClockReading { monotonic: MonotonicTime(0), source: SourceTime(0) };
+        let received_at = ClockReading::without_error_bound(MonotonicTime(0), SourceTime(0));
         let mut event = Event::Message { sender: PEER, message: sent, received_at };
         recipient.decode_event(&mut event);
         let Event::Message { message: received, .. } = event else { unreachable!() };

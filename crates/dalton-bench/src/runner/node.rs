@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use dalton_client::files;
@@ -58,7 +58,7 @@ pub fn run_node(config_file: &Path) -> Result<()> {
             FaultFollower { plan, index, directory, links, clock, applied_count: None }.start();
         }
         let now = clock.read_clocks();
-        let sink = FileSink { log, clock, anchor: read_anchor() };
+        let sink = FileSink { log, clock, recorded_at: ReferenceTime(0) };
         Box::new(Recorder::new(apply_behaviours(validator, &coalition), sink, now))
     };
     let options =
@@ -112,30 +112,22 @@ fn spawn_poller(interval: Duration, mut poll: impl FnMut() -> Result<()> + Send 
     });
 }
 
-/// Reads the host's monotonic and system clocks, which run at the same rate, at one instant.
-fn read_anchor() -> (Instant, ReferenceTime) {
-    // The shortest of several attempts was not preempted.
-    let attempts = (0..8).map(|_| (Instant::now(), read_reference_clock(), Instant::now()));
-    let best = attempts.min_by_key(|&(before, _, after)| after - before);
-    best.map(|(before, reference, _)| (before, reference)).expect("there are 8 attempts")
-}
-
 struct FileSink {
     log: RecordWriter<LoggedObservation>,
     clock: NodeClock,
-    anchor: (Instant, ReferenceTime),
+    /// Keeps the log in order: each conversion reads the clocks again, with its own error.
+    recorded_at: ReferenceTime,
 }
 
 impl ObservationSink for FileSink {
     fn convert_to_reference(&self, time: MonotonicTime) -> ReferenceTime {
-        let (instant, (anchor, reference)) = (self.clock.convert_to_instant(time), self.anchor);
-        // One of the two differences saturates at zero.
-        let offset_ns = (instant - anchor).as_nanos() as i64 - (anchor - instant).as_nanos() as i64;
-        ReferenceTime(reference.0 + offset_ns)
+        let since_epoch = self.clock.convert_to_system_time(time).duration_since(UNIX_EPOCH);
+        ReferenceTime(since_epoch.unwrap_or_default().as_nanos() as i64)
     }
 
     fn record_observation(&mut self, at: ReferenceTime, observation: Observation) {
-        let result = self.log.append_record(&(at, observation));
+        self.recorded_at = self.recorded_at.max(at);
+        let result = self.log.append_record(&(self.recorded_at, observation));
         exit_on_error(result.context("cannot write the observation log"));
     }
 }

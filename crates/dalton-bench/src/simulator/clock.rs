@@ -51,7 +51,8 @@ impl MachineClock {
 
     pub fn read(&self, now: ReferenceTime) -> ClockReading {
         let source = SourceTime(now.0 + self.source.get_error_ns(now.0) + self.step_ns);
-        ClockReading { monotonic: self.monotonic.read(now), source }
+        let source_error_bound_ns = self.source.get_error_bound_ns(now.0);
+        ClockReading { monotonic: self.monotonic.read(now), source, source_error_bound_ns }
     }
 
     pub fn restart_monotonic_clock(&mut self, now: ReferenceTime) {

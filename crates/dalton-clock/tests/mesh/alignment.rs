@@ -10,10 +10,10 @@ use crate::simulation::to_validator;
 /// Validators 0 and 1 have sources that are 2 s ahead, so the median depends on validator 3.
 fn read_clocks(index: usize, time_ms: i64) -> ClockReading {
     let source_ms = time_ms + if index < 2 { 2000 } else { 0 };
-    ClockReading {
-        monotonic: MonotonicTime((time_ms * MILLISECOND) as u64),
-        source: SourceTime(START_NS + source_ms * MILLISECOND),
-    }
+    ClockReading::without_error_bound(
+        MonotonicTime((time_ms * MILLISECOND) as u64),
+        SourceTime(START_NS + source_ms * MILLISECOND),
+    )
 }
 
 /// Returns when validator 0, which starts at 0 ms, aligns. Element `i` of `links` is the connection

@@ -34,6 +34,10 @@ pub struct Machine {
     pub calibration: Option<Calibration>,
     pub behavior: Behavior,
     pub source_error_ns: i64,
+    /// The error bound at a discipline. It does not follow a change of `source_error_ns`.
+    pub initial_error_bound_ns: i64,
+    /// At each multiple, the source's accumulated drift and the growth of its bound return to zero.
+    pub discipline_interval_ns: i64,
     /// Affects the source and the monotonic clock.
     pub drift_ppm: i64,
     pub monotonic_origin_ns: i64,
@@ -47,9 +51,12 @@ pub struct Machine {
 impl Machine {
     pub fn read_clocks(&self, now_ns: i64) -> ClockReading {
         let local_ns = now_ns + now_ns / 1000 * self.drift_ppm / 1000;
+        let undisciplined_ns = now_ns % self.discipline_interval_ns;
+        let drift_ns = undisciplined_ns / 1000 * self.drift_ppm / 1000;
         ClockReading {
             monotonic: MonotonicTime((self.monotonic_origin_ns + local_ns) as u64),
-            source: SourceTime(START_NS + local_ns + self.source_error_ns),
+            source: SourceTime(START_NS + now_ns + drift_ns + self.source_error_ns),
+            source_error_bound_ns: (self.initial_error_bound_ns + undisciplined_ns / 2000) as u64,
         }
     }
 

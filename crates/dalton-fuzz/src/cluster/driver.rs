@@ -49,7 +49,7 @@ fn convert_index(index: usize) -> ValidatorIndex {
 
 fn read_clocks(elapsed_ms: u64) -> ClockReading {
     let source = SourceTime(CorrectedTime::from_timestamp(GENESIS_TIME_MS.add_ms(elapsed_ms)).0);
-    ClockReading { monotonic: MonotonicTime((elapsed_ms + 1) * 1_000_000), source }
+    ClockReading::without_error_bound(MonotonicTime((elapsed_ms + 1) * 1_000_000), source)
 }
 
 impl Cluster {

@@ -2,11 +2,17 @@
 
 use std::time::{Duration, Instant};
 
-use dalton_network::{EmulationConfig, LinkConditions, LinkEmulator, Priority};
+use dalton_network::{EmulationConfig, LinkConditions, LinkEmulator, Priority, RawInstant};
 
 use crate::cluster::*;
 
 const DELAY: Duration = Duration::from_millis(100);
+
+/// The emulator times its delays on `CLOCK_MONOTONIC`, whose frequency correction against
+/// [`RawInstant`] is up to 500 ppm.
+fn allow_for_slew(delay: Duration) -> Duration {
+    delay - delay / 2000
+}
 
 fn set_delay(emulator: &LinkEmulator, peer: dalton_types::ValidatorIndex, delay: Duration) {
     emulator.update_conditions(peer, |link| link.delay_ms = delay.as_secs_f64() * 1e3).unwrap();
@@ -44,7 +50,7 @@ fn delay_and_jitter_keep_order() {
     emulator.update_conditions(DIALER, |link| link.jitter_ms = 50.0).unwrap();
     let send_frame = |sequence| {
         std::thread::sleep(Duration::from_millis(1));
-        let sent_at = Instant::now();
+        let sent_at = RawInstant::now();
         dialer.sender.send_frame(ACCEPTOR, Priority::Control, create_payload(sequence, 9)).unwrap();
         sent_at
     };
@@ -53,8 +59,8 @@ fn delay_and_jitter_keep_order() {
     for (sequence, sent_at) in send_times.into_iter().enumerate() {
         let frame = acceptor.expect_frame();
         assert_eq!(frame.payload, create_payload(sequence, 9));
-        assert!(frame.received_at >= previous_arrival.max(sent_at + DELAY));
-        assert!(frame.received_at <= Instant::now());
+        assert!(frame.received_at >= previous_arrival.max(sent_at + allow_for_slew(DELAY)));
+        assert!(frame.received_at <= RawInstant::now());
         previous_arrival = frame.received_at;
     }
 }
@@ -63,11 +69,13 @@ fn delay_and_jitter_keep_order() {
 fn bandwidth_limits_bulk_without_delaying_control() {
     let (dialer, acceptor, emulator) = start_emulated_pair();
     emulator.update_conditions(DIALER, |link| link.bandwidth_mbit_per_s = Some(8.0)).unwrap();
-    let sent_at = Instant::now();
+    let sent_at = RawInstant::now();
     dialer.sender.send_frame(ACCEPTOR, Priority::Bulk, create_payload(0, 3_000_000)).unwrap();
     dialer.sender.send_frame(ACCEPTOR, Priority::Control, "vote".into()).unwrap();
     assert_eq!(acceptor.expect_frame().priority, Priority::Control);
-    assert!(acceptor.expect_frame().received_at >= sent_at + Duration::from_secs(3));
+    assert!(
+        acceptor.expect_frame().received_at >= sent_at + allow_for_slew(Duration::from_secs(3))
+    );
 }
 
 #[test]
@@ -94,7 +102,7 @@ fn cut_shorter_than_the_silence_timeout_loses_nothing() {
     acceptor.sender.send_frame(DIALER, Priority::Control, "reverse".into()).unwrap();
     assert_eq!(dialer.expect_frame().payload, "reverse");
     assert!(acceptor.events.recv_timeout(3 * DELAY).is_err());
-    let healed_at = Instant::now();
+    let healed_at = RawInstant::now();
     emulator.set_cut(DIALER, false).unwrap();
     let frame = acceptor.expect_frame();
     assert_eq!(frame.payload, "retransmitted");

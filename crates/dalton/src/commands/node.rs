@@ -2,6 +2,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf, absolute};
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use dalton_client::tls::ClientTls;
@@ -15,6 +16,7 @@ use tracing_subscriber::filter::LevelFilter;
 use super::ceremony::{list_addresses, verify_genesis};
 use crate::connection::{TlsArguments, parse_endpoint};
 use crate::format::{format_path, quote_path};
+use crate::input::time::parse_timeout;
 use crate::output::{ExitStatus, Output, Report};
 
 #[derive(clap::Subcommand)]
@@ -41,6 +43,12 @@ pub enum Command {
         config: PathBuf,
         #[command(flatten)]
         tls: TlsArguments,
+    },
+    /// Wait until the kernel bounds the system clock's error by 20 ms; exit with 1 on a timeout
+    WaitForClock {
+        /// How long to wait
+        #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_timeout)]
+        timeout: Duration,
     },
 }
 
@@ -101,6 +109,7 @@ impl Command {
             Self::Init(arguments) => arguments.run(),
             Self::Start { config } => start_node(&config, output),
             Self::Doctor { config, tls } => diagnose_node(&config, tls.load_roots()?),
+            Self::WaitForClock { timeout } => Ok(wait_for_clock(timeout)),
         }
     }
 }
@@ -214,13 +223,29 @@ fn diagnose_node(config_file: &Path, tls: Option<ClientTls>) -> Result<Report> {
     let config = NodeConfig::load(config_file)?;
     let findings =
         crate::runtime::block_on(async { Ok(dalton_node::diagnose_node(&config, tls).await?) })?;
+    Ok(report_findings(&findings))
+}
+
+fn wait_for_clock(timeout: Duration) -> Report {
+    const POLL_INTERVAL: Duration = Duration::from_millis(100);
+    let started_at = Instant::now();
+    loop {
+        let finding = dalton_node::check_clock_source();
+        if finding.severity == Severity::Ok || started_at.elapsed() >= timeout {
+            return report_findings(&[finding]);
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+fn report_findings(findings: &[Finding]) -> Report {
     let format_finding = |Finding { check, severity, message }: &Finding| {
         format!("{:<8} {check:<22} {message}\n", format!("{severity:?}").to_lowercase())
     };
     let text: String = findings.iter().map(format_finding).collect();
     let has_error = findings.iter().any(|finding| finding.severity == Severity::Error);
     let status = if has_error { ExitStatus::Failure } else { ExitStatus::Success };
-    Ok(Report { status, ..Report::new(text, json!({ "findings": findings })) })
+    Report { status, ..Report::new(text, json!({ "findings": findings })) }
 }
 
 /// Sets up the log and the limits of a long-running process.
