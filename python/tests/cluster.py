@@ -61,6 +61,7 @@ def create_terms(cutoff_ms: int, **changes: Any) -> AuctionTerms:
     terms = ClearingTerms(
         offering_cents=50_000_000, direction="lowest_rate_first", cutoff_ms=cutoff_ms
     )
+    changes.setdefault("accepts_any_rate", "reserve_rate_ppm" not in changes)
     return AuctionTerms(clearing=replace(terms, **changes), maturity_ms=cutoff_ms + 28 * DAY_MS)
 
 

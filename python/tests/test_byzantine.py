@@ -113,7 +113,9 @@ SUBMISSION_LIES: dict[str, Behaviour] = {
 
 @pytest.mark.parametrize("name", SUBMISSION_LIES)
 def test_submission_commits_despite_a_byzantine_validator(cluster: Cluster, name: str) -> None:
-    with connect_to_byzantine_validator(cluster, "/v1/submissions", SUBMISSION_LIES[name]) as client:
+    with connect_to_byzantine_validator(
+        cluster, "/v1/submissions", SUBMISSION_LIES[name]
+    ) as client:
         transaction = sign_transfer(cluster, client)
         certificate = client.execute_transaction(transaction).certificate
         assert client.verifier.verify_transaction(certificate, transaction.id).result == "applied"
@@ -160,7 +162,9 @@ def test_forged_certificate_does_not_answer_a_lookup(cluster: Cluster, client: C
     certificate = to_json(client.execute_transaction(sign_transfer(cluster, client)).certificate)
     certificate["inclusion"]["entry"]["id"] = unsent_id.hex()
     reply = Reply({"status": "committed", "certificate": certificate})
-    with connect_to_byzantine_validator(cluster, "/v1/transactions", lambda _: reply) as misled_client:
+    with connect_to_byzantine_validator(
+        cluster, "/v1/transactions", lambda _: reply
+    ) as misled_client:
         assert not isinstance(misled_client.get_transaction(unsent_id), Committed)
 
 

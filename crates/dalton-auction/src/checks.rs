@@ -32,6 +32,8 @@ pub fn open_contents(
 struct Usage {
     bid_count: u32,
     total_cents: u128,
+    /// What counts against `noncompetitive_limit_cents`.
+    noncompetitive_cents: u64,
 }
 
 /// Returns the status of each of `bids`, which are in ledger order.
@@ -63,13 +65,15 @@ fn check_bid(
     };
     let total_cents = usage.total_cents + u128::from(amount_cents);
     let is_exceeded = |limit: Option<u64>| limit.is_some_and(|cents| total_cents > cents.into());
+    let unused_noncompetitive_cents =
+        terms.noncompetitive_limit_cents.unwrap_or(0) - usage.noncompetitive_cents;
     if amount_cents == 0 || amount_cents % terms.lot_cents != 0 {
         EventStatus::InvalidAmount
     } else if rate_ppm.is_some_and(|rate| rate.unsigned_abs() % terms.rate_tick_ppm != 0) {
         EventStatus::InvalidRateTick
     } else if rate_ppm.zip(terms.reserve_rate_ppm).is_some_and(is_worse) {
         EventStatus::OutsideReserveRate
-    } else if rate_ppm.is_none() && amount_cents > terms.noncompetitive_limit_cents.unwrap_or(0) {
+    } else if rate_ppm.is_none() && amount_cents > unused_noncompetitive_cents {
         EventStatus::NoncompetitiveLimitExceeded
     } else if usage.bid_count >= terms.max_bids_per_bidder {
         EventStatus::BidCountExceeded
@@ -78,7 +82,10 @@ fn check_bid(
     } else if is_exceeded(limits.credit_cents) {
         EventStatus::CreditLimitExceeded
     } else {
-        *usage = Usage { bid_count: usage.bid_count + 1, total_cents };
+        (usage.bid_count, usage.total_cents) = (usage.bid_count + 1, total_cents);
+        if rate_ppm.is_none() && terms.noncompetitive_total_cents.is_some() {
+            usage.noncompetitive_cents += amount_cents;
+        }
         EventStatus::Valid
     }
 }

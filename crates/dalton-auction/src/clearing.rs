@@ -67,6 +67,15 @@ pub(crate) fn allocate_offering(
     bidder_count: usize,
 ) -> Allocation {
     let mut demands = rank_demands(terms, bids, statuses, bidder_count);
+    if let Some(total_cents) = terms.noncompetitive_total_cents {
+        // The other rules could exceed the total, and leave no supply to set a rate.
+        let count = demands.partition_point(|demand| demand.rate_ppm.is_none());
+        fill_level(
+            Proration::LargestRemainder,
+            total_cents / terms.lot_cents,
+            &mut demands[..count],
+        );
+    }
     let mut supply_lots = terms.offering_cents / terms.lot_cents;
     let mut filled_count = 0;
     for level in demands.chunk_by_mut(|left, right| left.rate_ppm == right.rate_ppm) {
@@ -74,14 +83,7 @@ pub(crate) fn allocate_offering(
             break;
         }
         filled_count += level.len();
-        let total_lots: u128 = level.iter().map(|demand| u128::from(demand.lots)).sum();
-        if total_lots > supply_lots.into() {
-            let demands_lots: Vec<u64> = level.iter().map(|demand| demand.lots).collect();
-            let shares_lots = prorate_lots(terms.proration, supply_lots, &demands_lots);
-            level.iter_mut().zip(shares_lots).for_each(|(demand, lots)| demand.lots = lots);
-            break;
-        }
-        supply_lots -= total_lots as u64;
+        supply_lots = fill_level(terms.proration, supply_lots, level);
     }
     let filled = &demands[..filled_count];
     let stop_out_rate_ppm = filled.last().and_then(|demand| demand.rate_ppm);
@@ -94,6 +96,18 @@ pub(crate) fn allocate_offering(
             .map(|rate_ppm| BidAward { amount_cents: demand.lots * terms.lot_cents, rate_ppm });
     }
     Allocation { stop_out_rate_ppm, awards }
+}
+
+/// Prorates `level` if it exceeds `supply_lots`, and returns the supply that it leaves.
+fn fill_level(proration: Proration, supply_lots: u64, level: &mut [Demand]) -> u64 {
+    let total_lots: u128 = level.iter().map(|demand| u128::from(demand.lots)).sum();
+    if total_lots <= supply_lots.into() {
+        return supply_lots - total_lots as u64;
+    }
+    let demands_lots: Vec<u64> = level.iter().map(|demand| demand.lots).collect();
+    let shares_lots = prorate_lots(proration, supply_lots, &demands_lots);
+    level.iter_mut().zip(shares_lots).for_each(|(demand, lots)| demand.lots = lots);
+    0
 }
 
 /// Returns the valid bids, noncompetitive ones first, then by rate and position, cut to the cap.

@@ -7,7 +7,7 @@ use dalton_types::Proration;
 const BASIS_POINTS: u128 = 10_000;
 
 /// Returns the lots of each bid. `demands_lots` are positive, in ledger order, and total more than
-/// `supply_lots`, which is positive. No share exceeds its demand.
+/// `supply_lots`, which only `LargestRemainder` allows to be 0. No share exceeds its demand.
 pub(crate) fn prorate_lots(rule: Proration, supply_lots: u64, demands_lots: &[u64]) -> Vec<u64> {
     let supply = u128::from(supply_lots);
     let demands = demands_lots.iter().map(|&lots| u128::from(lots));

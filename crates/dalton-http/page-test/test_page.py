@@ -41,7 +41,7 @@ class Cluster:
         return json.loads(process.stdout)
 
     def create_auction(self, cutoff: str) -> str:
-        terms = "--offering 10000 --direction borrow --maturity +48h"
+        terms = "--offering 10000 --no-reserve-rate --direction borrow --maturity +48h"
         command = f"auction create --key testnet/operator.key {terms} --cutoff {cutoff}"
         return str(self.run_command(command)["auction_id"])
 

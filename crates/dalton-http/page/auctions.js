@@ -7,6 +7,7 @@ import {
 } from "./support.js";
 
 const PHASE_CLASSES = { open: "accent", closed: "warning", opening: "warning", settled: "good", voided: "bad" };
+const CLOSE_CLASSES = { complete: "good", observed: "accent", degraded: "warning", missed: "bad" };
 
 let auctions = [];
 let selectedId = null;
@@ -39,7 +40,11 @@ function listFields({ summary, terms, phase }) {
   };
   if (phase.kind === "open") fields["Closes in"] = createElement("span", { id: "countdown" });
   if (phase.kind === "voided") fields["Voided"] = formatName(phase.reason);
-  if (summary.closing && !summary.is_cutoff_close_observed) fields["Cutoff close"] = createBadge("Missed", "bad");
+  if (summary.closing) {
+    // A close under rules version 1 has no status.
+    const status = summary.close_status ?? (summary.is_cutoff_close_observed ? "observed" : "missed");
+    fields["Cutoff close"] = createBadge(formatName(status), CLOSE_CLASSES[status]);
+  }
   if (phase.kind === "settled") {
     const { stop_out_rate_ppm, total_awarded_cents, valid_bid_cents } = phase.result;
     fields["Stop-out rate"] = stop_out_rate_ppm === null ? "–" : formatRate(stop_out_rate_ppm);

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
     AuctionClosing, AuctionId, AuctionSummary, BlockEntry, BlockInput, CUTOFF_GUARD_MS,
-    MAX_CUTOFF_NOTICE_MS, MIN_CUTOFF_NOTICE_MS, MIN_CUTOFF_SPACING_MS, PublicKey, Timestamp,
-    TransactionId, TransactionResult, ValidatorSet,
+    CloseStatus, MAX_CUTOFF_NOTICE_MS, MIN_CUTOFF_NOTICE_MS, MIN_CUTOFF_SPACING_MS, PublicKey,
+    RulesVersion, Timestamp, TransactionId, TransactionResult, ValidatorSet,
 };
 
 use crate::bids::{BidBook, BidKey, Bids};
@@ -82,14 +82,12 @@ impl<'a> AuctionExecution<'a> {
         };
         for (&id, auction) in open.iter() {
             if auction.cutoff_ms <= input.time_ms {
-                let closing =
-                    AuctionClosing { height: input.height, last_close_ms: parent_time_ms };
-                execution.close_auction(id, AuctionSummary { closing: Some(closing), ..*auction });
+                execution.close_auction(id, record_closing(auction, input, parent_time_ms));
                 continue;
             }
             execution.open_bid_count += u64::from(auction.bid_count);
-            if has_cutoff_close(input, auction.cutoff_ms, validators) {
-                execution.change_summary(id, |auction| auction.is_cutoff_close_observed = true);
+            if let Some(summary) = record_cutoff_close(auction, input, validators) {
+                execution.change_summary(id, |auction| *auction = summary);
             }
         }
         execution
@@ -225,9 +223,40 @@ pub(crate) fn check_auction_times(
     conflict.map_or(Ok(()), |_| Err(TransactionResult::CutoffConflict))
 }
 
+/// Returns `summary` with its cutoff close recorded, if this block is that of the close.
+pub(crate) fn record_cutoff_close(
+    summary: &AuctionSummary,
+    input: &BlockInput<'_>,
+    validators: &ValidatorSet,
+) -> Option<AuctionSummary> {
+    let close_ms = summary.cutoff_ms.subtract_ms(CUTOFF_GUARD_MS);
+    let close_status = match input.cutoff_close.filter(|close| close.close_ms == close_ms) {
+        Some(close) => Some(close.status),
+        None if !has_cutoff_votes(input, summary.cutoff_ms, validators) => return None,
+        None if input.rules_version == RulesVersion::V1 => None,
+        // Without a certificate, the votes cannot show that the close is complete.
+        None => summary.close_status.or(Some(CloseStatus::Degraded)),
+    };
+    Some(AuctionSummary { is_cutoff_close_observed: true, close_status, ..*summary })
+}
+
+/// Returns `summary` as this block closes it.
+pub(crate) fn record_closing(
+    summary: &AuctionSummary,
+    input: &BlockInput<'_>,
+    parent_time_ms: Timestamp,
+) -> AuctionSummary {
+    let is_missed = !summary.is_cutoff_close_observed && input.rules_version >= RulesVersion::V2;
+    AuctionSummary {
+        closing: Some(AuctionClosing { height: input.height, last_close_ms: parent_time_ms }),
+        close_status: if is_missed { Some(CloseStatus::Missed) } else { summary.close_status },
+        ..*summary
+    }
+}
+
 /// Returns whether more than a third of the stake votes, in this block, for the close before
 /// `cutoff_ms`. A vote with a close after the block's time contributes no batch, so it is ignored.
-pub(crate) fn has_cutoff_close(
+fn has_cutoff_votes(
     input: &BlockInput<'_>,
     cutoff_ms: Timestamp,
     validators: &ValidatorSet,

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DayCountBasis, MAX_CUTOFF_NOTICE_MS, MIN_CUTOFF_NOTICE_MS, PublicKey, Timestamp,
+    DayCountBasis, MAX_CUTOFF_NOTICE_MS, MIN_CUTOFF_NOTICE_MS, PublicKey, RulesVersion, Timestamp,
     TransactionResult,
 };
 
@@ -68,9 +68,7 @@ pub enum Proration {
 }
 
 /// The terms that clearing depends on. Rates are parts per million a year.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]
 pub struct ClearingTerms {
@@ -83,13 +81,31 @@ pub struct ClearingTerms {
     pub proration: Proration,
     /// The worst acceptable rate, inclusive.
     pub reserve_rate_ppm: Option<i32>,
+    /// States that there is no reserve rate, so that one lot can set any rate for every award. A new
+    /// auction needs either this or `reserve_rate_ppm`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub accepts_any_rate: bool,
     /// The limit on one bidder's competitive total. It is rounded down to whole lots.
     pub award_cap_cents: Option<u64>,
-    /// The limit on a bid with no rate. Without it, such bids are invalid.
+    /// The limit on one bidder's total of bids with no rate. Without it, such bids are invalid.
     pub noncompetitive_limit_cents: Option<u64>,
+    /// The limit on all awards to bids with no rate, below the offering. It is rounded down to
+    /// whole lots, and the ledger defaults it to half of the offering. Auctions of rules version 1
+    /// and offline files may lack it, and then `noncompetitive_limit_cents` limits each bid.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub noncompetitive_total_cents: Option<u64>,
     pub max_bids_per_bidder: u32,
     pub open_ms: Timestamp,
     pub cutoff_ms: Timestamp,
+}
+
+crate::implement_borsh! {
+    ClearingTerms {
+        offering_cents, lot_cents, rate_tick_ppm, direction, pricing, proration,
+        reserve_rate_ppm | accepts_any_rate, award_cap_cents,
+        noncompetitive_limit_cents | noncompetitive_total_cents,
+        max_bids_per_bidder, open_ms, cutoff_ms,
+    }
 }
 
 /// What happens at the cutoff if its close was missed.
@@ -165,6 +181,12 @@ pub enum TermsError {
     OutOfRange { name: &'static str, value: u64, minimum: u64, maximum: u64 },
     #[error("an auction in which the auctioneer lends needs a bidder_list")]
     MissingBidderList,
+    #[error("an auction needs reserve_rate_ppm, or accepts_any_rate to state that it has none")]
+    MissingReserveRate,
+    #[error("accepts_any_rate contradicts reserve_rate_ppm {0}")]
+    ContradictoryReserveRate(i32),
+    #[error("noncompetitive_total_cents needs noncompetitive_limit_cents")]
+    MissingNoncompetitiveLimit,
 }
 
 impl TermsError {
@@ -174,7 +196,11 @@ impl TermsError {
             Self::OpenNotBeforeCutoff { .. } => TransactionResult::InvalidAuctionTimes,
             Self::MissingBidderList => TransactionResult::UnknownBidderList,
             Self::NotWholeLots { .. } => TransactionResult::InvalidAuctionAmounts,
-            Self::Zero(_) | Self::OutOfRange { .. } => TransactionResult::AuctionTermOutOfRange,
+            Self::MissingReserveRate => TransactionResult::MissingReserveRate,
+            Self::Zero(_)
+            | Self::OutOfRange { .. }
+            | Self::ContradictoryReserveRate(_)
+            | Self::MissingNoncompetitiveLimit => TransactionResult::AuctionTermOutOfRange,
         }
     }
 }
@@ -197,6 +223,16 @@ impl ClearingTerms {
         if let Some(value) = self.award_cap_cents.filter(|&cents| cents < lot_cents) {
             let (name, minimum, maximum) = ("award_cap_cents", lot_cents, u64::MAX);
             return Err(TermsError::OutOfRange { name, value, minimum, maximum });
+        }
+        if let Some(rate_ppm) = self.reserve_rate_ppm.filter(|_| self.accepts_any_rate) {
+            return Err(TermsError::ContradictoryReserveRate(rate_ppm));
+        }
+        if let Some(value) = self.noncompetitive_total_cents {
+            self.noncompetitive_limit_cents.ok_or(TermsError::MissingNoncompetitiveLimit)?;
+            if value >= offering_cents {
+                let (name, maximum) = ("noncompetitive_total_cents", offering_cents - 1);
+                return Err(TermsError::OutOfRange { name, value, minimum: 0, maximum });
+            }
         }
         if open_ms >= cutoff_ms {
             return Err(TermsError::OpenNotBeforeCutoff { open_ms, cutoff_ms });
@@ -236,6 +272,22 @@ impl AuctionTerms {
             return Err(TermsError::MissingBidderList);
         }
         Ok(())
+    }
+
+    /// Validates the terms of an auction that is created under `rules_version`, and returns them
+    /// with the defaults applied.
+    pub fn resolve_defaults(mut self, rules_version: RulesVersion) -> Result<Self, TermsError> {
+        self.validate()?;
+        let clearing = &mut self.clearing;
+        if rules_version >= RulesVersion::V2 {
+            if clearing.reserve_rate_ppm.is_none() && !clearing.accepts_any_rate {
+                return Err(TermsError::MissingReserveRate);
+            }
+            if clearing.noncompetitive_limit_cents.is_some() {
+                clearing.noncompetitive_total_cents.get_or_insert(clearing.offering_cents / 2);
+            }
+        }
+        Ok(self)
     }
 
     /// Returns the most that the awards can total.

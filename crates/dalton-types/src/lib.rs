@@ -32,6 +32,7 @@ mod recovery;
 mod sealed_auction;
 mod sealing;
 mod share_allocation;
+mod shared_tag;
 mod state;
 mod status;
 #[cfg(feature = "testing")]
@@ -71,6 +72,7 @@ pub use recovery::*;
 pub use sealed_auction::*;
 pub use sealing::*;
 pub use share_allocation::*;
+pub use shared_tag::*;
 pub use state::*;
 pub use status::*;
 pub use time::*;

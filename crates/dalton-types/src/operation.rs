@@ -277,6 +277,11 @@ pub enum TransactionResult {
     InvalidConfirmation,
     /// The update removes the holders of a third or more of the shares of a sealing key in use.
     SealingSharesInUse,
+    /// The terms have neither `reserve_rate_ppm` nor `accepts_any_rate`.
+    MissingReserveRate,
+    /// The sender has placed no bid with this `bid_id`, so nothing is withdrawn. Unlike other
+    /// failures it has an effect: a bid with that id and no greater `version` will be stale.
+    WithdrawalBeforeBid,
 }
 
 impl TransactionResult {

@@ -131,9 +131,7 @@ pub enum AuctionPhase {
 }
 
 /// A sealed auction without its bids.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]
 pub struct SealedAuction {
@@ -143,10 +141,20 @@ pub struct SealedAuction {
     pub terms: AuctionTerms,
     pub sealing_key: SealingKey,
     pub opening_key: Option<OpeningKey>,
+    /// Whether a block of rules version 2 created the auction. It keeps its rules for life.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_rules_version_2: bool,
     pub phase: AuctionPhase,
     pub extension_count: u32,
     /// The newest block with a [`crate::LedgerEvent::AuctionActivity`] for this auction.
     pub last_activity_height: Height,
+}
+
+crate::implement_borsh! {
+    SealedAuction {
+        summary, terms, sealing_key, opening_key | has_rules_version_2, phase, extension_count,
+        last_activity_height,
+    }
 }
 
 impl SealedAuction {

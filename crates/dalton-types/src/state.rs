@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AuctionId, BlockEntry, Digest, Height, PublicKey, Roles, Timestamp};
+use crate::{AuctionId, BlockEntry, CloseStatus, Digest, Height, PublicKey, Roles, Timestamp};
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -16,9 +16,7 @@ pub struct Account {
 }
 
 /// An auction without its bids.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]
 pub struct AuctionSummary {
@@ -32,11 +30,22 @@ pub struct AuctionSummary {
     pub event_count: u64,
     /// The running hash of those transactions: see [`AuctionSummary::record_event`].
     pub events_hash: Digest,
-    /// Whether a block before the cutoff has more than a third of the stake voting for the
-    /// cutoff close. If this is false for a closed auction, timely bids may have been left out.
+    /// Whether the cutoff close has a block. If this is false for a closed auction, the close was
+    /// missed, and timely bids may have been left out.
     pub is_cutoff_close_observed: bool,
+    /// `None` until the cutoff close has a block or the auction closes, and for a close under rules
+    /// version 1, which cannot tell a complete close from a degraded one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub close_status: Option<CloseStatus>,
     /// `None` until a block's time reaches the cutoff.
     pub closing: Option<AuctionClosing>,
+}
+
+crate::implement_borsh! {
+    AuctionSummary {
+        id, auctioneer, open_ms, cutoff_ms, bid_count, event_count, events_hash,
+        is_cutoff_close_observed | close_status, closing,
+    }
 }
 
 #[derive(
@@ -68,6 +77,7 @@ impl AuctionSummary {
             event_count: 0,
             events_hash: Digest(id.0),
             is_cutoff_close_observed: false,
+            close_status: None,
             closing: None,
         }
     }

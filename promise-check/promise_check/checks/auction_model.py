@@ -14,6 +14,7 @@ from ..formats.auctions import (
     BidContent,
     BidOutcome,
     BidStatus,
+    CloseStatus,
     Loan,
     LoanId,
     LoanStatus,
@@ -26,6 +27,7 @@ from ..formats.auctions import (
 )
 from ..formats.borsh import encode_integer
 from ..formats.certificates import Header
+from ..formats.cutoff_certificates import compute_close_status
 from ..formats.events import AuctionChange, Event
 from ..formats.genesis import Genesis
 from ..formats.responses import Block
@@ -51,13 +53,23 @@ class Book:
     event_count: int = 0
     # The final version of each (bidder, bid_id), in ledger order.
     bids: dict[tuple[bytes, int], Bid] = field(default_factory=dict)
+    # None unless the cutoff close has a block.
+    close_status: CloseStatus | None = None
     closing_height: int | None = None
     is_finished: bool = False
 
     def get_summary(self) -> AuctionSummary:
+        is_missed = self.close_status is None and self.closing_height is not None
+        close_status = CloseStatus.MISSED if is_missed else self.close_status
         return AuctionSummary(
-            len(self.bids), self.event_count, self.events_hash, self.closing_height
+            len(self.bids), self.event_count, self.events_hash, close_status, self.closing_height
         )
+
+    def observe_close(self, genesis: Genesis, block: Block) -> None:
+        for certificate in block.time_votes.cutoff_certificates:
+            status = CloseStatus[compute_close_status(genesis, certificate).upper()]
+            if certificate.close_ms == self.cutoff_ms - GUARD_MS and status != CloseStatus.MISSED:
+                self.close_status = status
 
     def execute_bid(
         self, transaction: Transaction, bid: Bid, time_ms: int, is_eligible: bool
@@ -88,7 +100,6 @@ class Auction:
     auctioneer: bytes
     terms: Terms
     book: Book
-    is_cutoff_close_observed: bool = False
     closing_ms: int = 0
     # The funds and credit of each bidder that is not yet settled, or None without a limit.
     limits: dict[bytes, tuple[int | None, int | None]] = field(default_factory=dict)
@@ -122,6 +133,13 @@ class AuctionModel:
         )
 
     def create_auction(self, transaction: Transaction, terms: Terms) -> Result:
+        if terms.reserve_rate_ppm is None and not terms.accepts_any_rate:
+            return Result.MISSING_RESERVE_RATE
+        if (
+            terms.noncompetitive_limit_cents is not None
+            and terms.noncompetitive_total_cents is None
+        ):
+            terms = replace(terms, noncompetitive_total_cents=terms.offering_cents // 2)
         escrow_cents = get_max_award_cents(terms) if terms.is_auctioneer_lending else 0
         if escrow_cents > self.balances[transaction.sender]:
             return Result.INSUFFICIENT_FUNDS
@@ -195,18 +213,11 @@ class AuctionModel:
         for auction in sorted(self.open_auctions, key=lambda item: (item.book.cutoff_ms, item.id)):
             terms = auction.terms
             if header.time_ms < terms.cutoff_ms:
-                voters = (
-                    vote.validator
-                    for vote in block.time_votes.votes
-                    if terms.cutoff_ms - GUARD_MS <= vote.close_ms <= header.time_ms
-                )
-                auction.is_cutoff_close_observed |= 3 * genesis.sum_stake(voters) > sum(
-                    genesis.stakes
-                )
+                auction.book.observe_close(genesis, block)
                 continue
             rule = (
                 OutageRule.CLOSE
-                if auction.is_cutoff_close_observed
+                if auction.book.close_status is not None
                 else OutageRule(terms.outage_rule)
             )
             self.lifecycle_counts[rule.name.lower()] += 1

@@ -34,7 +34,8 @@ def get_status(
         and rank_rate(terms, rate_ppm) > rank_rate(terms, reserve_ppm)
     ):
         return BidStatus.OUTSIDE_RESERVE_RATE
-    if rate_ppm is None and amount_cents > (terms.noncompetitive_limit_cents or 0):
+    used_cents = sum(item.amount_cents for item in earlier_valid if item.rate_ppm is None)
+    if rate_ppm is None and used_cents + amount_cents > (terms.noncompetitive_limit_cents or 0):
         return BidStatus.NONCOMPETITIVE_LIMIT_EXCEEDED
     if len(earlier_valid) >= terms.max_bids_per_bidder:
         return BidStatus.BID_COUNT_EXCEEDED
@@ -81,6 +82,10 @@ def clear_auction(
             capped_lots[bidder] += lots
         if lots:
             levels.setdefault(content.rate_ppm, {})[position] = lots
+    total_lots = (terms.noncompetitive_total_cents or 0) // terms.lot_cents
+    if sum(asked := list(levels.get(None, {}).values())) > total_lots:
+        shares = prorate_lots(Proration.LARGEST_REMAINDER, asked, total_lots)
+        levels[None] = dict(zip(levels[None], shares, strict=True))
     supply, stop_out_ppm = terms.offering_cents // terms.lot_cents, None
     awarded: dict[int, int] = {}
     for rate_ppm, level in levels.items():

@@ -80,7 +80,11 @@ class LedgerModel:
                     payments.pop(0) if payments else None, expected, position.header.height
                 )
                 return Result.APPLIED
-            case Creation(terms) if result in (Result.APPLIED, Result.INSUFFICIENT_FUNDS):
+            case Creation(terms) if result in (
+                Result.APPLIED,
+                Result.INSUFFICIENT_FUNDS,
+                Result.MISSING_RESERVE_RATE,
+            ):
                 return self.sealed.create_auction(transaction, terms)
             case CreditLimits(bidder_list, limits) if result == Result.APPLIED:
                 for bidder, limit_cents in limits:
@@ -128,6 +132,7 @@ class LedgerModel:
     def execute_block(self, block: Block) -> None:
         header, transactions = block.certified.header, self.evidence.transactions
         for book in self.open_books:
+            book.observe_close(self.evidence.genesis, block)
             if header.time_ms >= book.cutoff_ms:
                 book.closing_height = header.height
         self.open_books = [book for book in self.open_books if book.closing_height is None]

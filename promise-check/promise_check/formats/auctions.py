@@ -29,6 +29,12 @@ class Phase(IntEnum):
     VOIDED = 4
 
 
+class CloseStatus(IntEnum):
+    COMPLETE = 0
+    DEGRADED = 1
+    MISSED = 2
+
+
 class VoidReason(IntEnum):
     MISSED_CUTOFF_CLOSE = 0
     OPENING_TIMEOUT = 1
@@ -61,8 +67,10 @@ class Terms:
     is_multiple_pricing: bool
     proration: int
     reserve_rate_ppm: int | None
+    accepts_any_rate: bool
     award_cap_cents: int | None
     noncompetitive_limit_cents: int | None
+    noncompetitive_total_cents: int | None
     max_bids_per_bidder: int
     open_ms: int
     cutoff_ms: int
@@ -80,6 +88,7 @@ class AuctionSummary:
     bid_count: int
     event_count: int
     events_hash: bytes
+    close_status: int | None
     closing_height: int | None
 
 
@@ -159,12 +168,29 @@ class Loan:
     accrued_until_ms: int
 
 
+def share_tag(first: bytes, second: bytes) -> bytes:
+    """Join two encodings, whose tags become bits 0 and 1 of one byte."""
+    return bytes([first[0] | second[0] << 1]) + first[1:] + second[1:]
+
+
+def read_shared_tag(reader: Reader) -> tuple[bool, bool]:
+    tag = reader.read_integer(1)
+    if tag > 3:
+        raise FormatError(f"shared tag is {tag}, expected 0 to 3")
+    return bool(tag & 1), bool(tag & 2)
+
+
 def encode_terms(terms: Terms) -> bytes:
     encoding = struct.pack("<QQI", terms.offering_cents, terms.lot_cents, terms.rate_tick_ppm)
     encoding += bytes([terms.is_auctioneer_lending, terms.is_multiple_pricing, terms.proration])
-    encoding += encode_option(terms.reserve_rate_ppm, "i")
+    encoding += share_tag(
+        encode_option(terms.reserve_rate_ppm, "i"), bytes([terms.accepts_any_rate])
+    )
     encoding += encode_option(terms.award_cap_cents, "Q")
-    encoding += encode_option(terms.noncompetitive_limit_cents, "Q")
+    encoding += share_tag(
+        encode_option(terms.noncompetitive_limit_cents, "Q"),
+        encode_option(terms.noncompetitive_total_cents, "Q"),
+    )
     encoding += struct.pack("<IQQ", terms.max_bids_per_bidder, terms.open_ms, terms.cutoff_ms)
     encoding += struct.pack("<Q?", terms.maturity_ms, terms.is_basis_365)
     encoding += encode_option(terms.bidder_list, "I") + bytes([terms.outage_rule])
@@ -181,9 +207,15 @@ def read_terms(reader: Reader) -> Terms:
         is_auctioneer_lending=reader.read_bool(),
         is_multiple_pricing=reader.read_bool(),
         proration=reader.read_integer(1),
-        reserve_rate_ppm=reader.read_option("i"),
+        reserve_rate_ppm=reader.read_fields("i")[0]
+        if (tags := read_shared_tag(reader))[0]
+        else None,
+        accepts_any_rate=tags[1],
         award_cap_cents=reader.read_option("Q"),
-        noncompetitive_limit_cents=reader.read_option("Q"),
+        noncompetitive_limit_cents=reader.read_integer(8)
+        if (tags := read_shared_tag(reader))[0]
+        else None,
+        noncompetitive_total_cents=reader.read_integer(8) if tags[1] else None,
         max_bids_per_bidder=reader.read_integer(4),
         open_ms=reader.read_integer(8),
         cutoff_ms=reader.read_integer(8),
@@ -202,18 +234,21 @@ def read_auction_summary(reader: Reader) -> tuple[bytes, AuctionSummary]:
     reader.read_array(32 + 8 + 8)  # auctioneer, open_ms, cutoff_ms
     bid_count, event_count = reader.read_integer(4), reader.read_integer(8)
     events_hash = reader.read_array(32)
-    reader.read_bool()  # is_cutoff_close_observed
+    _, has_close_status = read_shared_tag(reader)  # is_cutoff_close_observed
+    close_status = reader.read_integer(1) if has_close_status else None
     closing_height = None
     if reader.read_bool():
         closing_height = reader.read_integer(8)
         reader.read_array(8)  # last_close_ms
-    return auction_id, AuctionSummary(bid_count, event_count, events_hash, closing_height)
+    return auction_id, AuctionSummary(
+        bid_count, event_count, events_hash, close_status, closing_height
+    )
 
 
 def read_sealed_auction(reader: Reader) -> SealedAuction:
     auction_id, summary = read_auction_summary(reader)
     terms, sealing_key = read_terms(reader), reader.read_array(48)
-    opening_key = reader.read_array(96) if reader.read_bool() else None
+    opening_key = reader.read_array(96) if read_shared_tag(reader)[0] else None
     phase, result, reason = reader.read_integer(1), None, None
     if phase > Phase.VOIDED:
         raise FormatError(f"unknown auction phase {phase}")

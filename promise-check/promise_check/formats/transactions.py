@@ -41,6 +41,8 @@ class Result(IntEnum):
     UNKNOWN_LOAN = 28
     LOAN_ALREADY_REPAID = 29
     INVALID_REPAYMENT = 30
+    MISSING_RESERVE_RATE = 33
+    WITHDRAWAL_BEFORE_BID = 34
 
 
 class Refusal(IntEnum):

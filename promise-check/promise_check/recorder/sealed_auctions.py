@@ -40,16 +40,21 @@ def choose_terms() -> Terms:
     is_lending, proration = random.random() < 0.4, random.choice(list(Proration))
     outage_rule = random.choice(list(OutageRule))
     overallotment_cents = random.choice((1, 10)) * LOT_CENTS
+    offering_cents = random.randrange(1, 100) * LOT_CENTS
+    reserve_rate_ppm = random.choice((None, None, 2 * RATE_TICK_PPM))
+    limit_cents = random.choice((None, 15 * LOT_CENTS))
     return Terms(
-        offering_cents=random.randrange(1, 100) * LOT_CENTS,
+        offering_cents=offering_cents,
         lot_cents=LOT_CENTS,
         rate_tick_ppm=RATE_TICK_PPM,
         is_auctioneer_lending=is_lending,
         is_multiple_pricing=random.random() < 0.5,
         proration=proration,
-        reserve_rate_ppm=random.choice((None, None, 2 * RATE_TICK_PPM)),
+        reserve_rate_ppm=reserve_rate_ppm,
+        accepts_any_rate=reserve_rate_ppm is None and random.random() < 0.95,
         award_cap_cents=random.choice((None, random.randrange(LOT_CENTS, 30 * LOT_CENTS))),
-        noncompetitive_limit_cents=random.choice((None, 15 * LOT_CENTS)),
+        noncompetitive_limit_cents=limit_cents,
+        noncompetitive_total_cents=limit_cents and random.choice((None, offering_cents // 9)),
         max_bids_per_bidder=random.randrange(2, 5),
         open_ms=now_ms + OPEN_MS,
         cutoff_ms=cutoff_ms,

@@ -1,12 +1,13 @@
 """Auctions and settlements. docs/auction-rules.md defines each term."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import ClassVar, Literal
 
-from .codec import I32, U32, U64, Bytes32, Bytes48, Bytes96
+from .codec import I32, SHARED_TAG, U32, U64, Bytes32, Bytes48, Bytes96
 from .loans import DayCountBasis, LoanId
 
 Proration = Literal["largest_remainder", "round_up", "nearest_lot"]
+CloseStatus = Literal["complete", "degraded", "missed"]
 BidStatus = Literal[
     "valid",
     "duplicate",
@@ -30,6 +31,8 @@ BidStatus = Literal[
 
 @dataclass(frozen=True, kw_only=True)
 class ClearingTerms:
+    """A new auction needs `reserve_rate_ppm`, or `accepts_any_rate` to state that it has none."""
+
     offering_cents: U64
     lot_cents: U64 = 10_000
     rate_tick_ppm: U32 = 10
@@ -37,8 +40,10 @@ class ClearingTerms:
     pricing: Literal["uniform", "multiple"] = "uniform"
     proration: Proration = "largest_remainder"
     reserve_rate_ppm: I32 | None = None
+    accepts_any_rate: bool = field(default=False, metadata=SHARED_TAG)
     award_cap_cents: U64 | None = None
     noncompetitive_limit_cents: U64 | None = None
+    noncompetitive_total_cents: U64 | None = field(default=None, metadata=SHARED_TAG)
     max_bids_per_bidder: U32 = 10
     open_ms: U64 = 0
     cutoff_ms: U64
@@ -90,6 +95,7 @@ class AuctionSummary:
     event_count: U64
     events_hash: Bytes32
     is_cutoff_close_observed: bool
+    close_status: CloseStatus | None = field(default=None, kw_only=True, metadata=SHARED_TAG)
     closing: AuctionClosing | None
 
 
@@ -146,6 +152,7 @@ class SealedAuction:
     terms: AuctionTerms
     sealing_key: Bytes48
     opening_key: Bytes96 | None
+    has_rules_version_2: bool = field(default=False, kw_only=True, metadata=SHARED_TAG)
     phase: Open | Closed | Opening | Settled | Voided
     extension_count: U32
     last_activity_height: U64

@@ -60,6 +60,12 @@ def check_bids(terms: ClearingTerms, bids: Sequence[Bid]) -> None:
         bid_ids.add(bid.bid_id)
     if violations:
         raise FormatError("; ".join(violations))
+    total_cents = sum(bid.amount_cents for bid in bids if bid.rate_ppm is None)
+    limit_cents = terms.noncompetitive_limit_cents or 0
+    if terms.noncompetitive_total_cents is not None and total_cents > limit_cents:
+        raise FormatError(
+            f"noncompetitive bids total {total_cents} cents, above the limit of {limit_cents}"
+        )
 
 
 def seal_bids(

@@ -41,6 +41,8 @@ TransactionResult = Literal[
     "invalid_repayment",
     "invalid_confirmation",
     "sealing_shares_in_use",
+    "missing_reserve_rate",
+    "withdrawal_before_bid",
 ]
 
 

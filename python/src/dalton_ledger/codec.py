@@ -176,6 +176,14 @@ class Option(Codec):
         return None if value is None else self.inner.to_json(value)
 
 
+def decode_after_tag(codec: Codec, tag: int, reader: BytesIO) -> object:
+    """Decodes an optional or boolean value whose `tag` has been read."""
+    is_set = BOOLEAN.decode(BytesIO(bytes([tag])))
+    if isinstance(codec, Option):
+        return codec.inner.decode(reader) if is_set else None
+    return is_set
+
+
 class Sequence(Codec):
     def __init__(self, element: Codec) -> None:
         self.element = element
@@ -195,32 +203,59 @@ class Sequence(Codec):
         return list(map(self.element.to_json, value))
 
 
+SHARED_TAG = {"has_shared_tag": True}
+"""The metadata of an optional or boolean field whose tag is bit 1 of the previous field's tag."""
+
+
 class Structure(Codec):
     def __init__(self, structure: Any) -> None:
         hints = get_type_hints(structure, include_extras=True)
         self.structure = structure
         names = (field.name for field in dataclasses.fields(structure))
         self.fields = [(name, get_codec(hints[name])) for name in names]
+        self.shared_tag_indexes = {
+            index
+            for index, field in enumerate(dataclasses.fields(structure))
+            if field.metadata == SHARED_TAG
+        }
 
     def encode(self, value: object) -> bytes:
         if type(value) is not self.structure:
             raise create_error(self.structure.__name__, value)
-        data = b""
+        parts = []
         for name, codec in self.fields:
             try:
-                data += codec.encode(getattr(value, name))
+                parts.append(codec.encode(getattr(value, name)))
             except FormatError as error:
                 raise FormatError(f"{name}: {error}") from None
-        return data
+        for index in self.shared_tag_indexes:
+            first, second = parts[index - 1 : index + 1]
+            parts[index - 1 : index + 1] = (
+                bytes([first[0] | second[0] << 1]),
+                first[1:] + second[1:],
+            )
+        return b"".join(parts)
 
     def decode(self, reader: BytesIO) -> object:
-        return self.structure(**{name: codec.decode(reader) for name, codec in self.fields})
+        arguments = {}
+        tag = 0
+        for index, (name, codec) in enumerate(self.fields):
+            if index + 1 in self.shared_tag_indexes:
+                tag = UINT8.decode(reader)
+                arguments[name] = decode_after_tag(codec, tag & 1, reader)
+            elif index in self.shared_tag_indexes:
+                arguments[name] = decode_after_tag(codec, tag >> 1, reader)
+            else:
+                arguments[name] = codec.decode(reader)
+        return self.structure(**arguments)
 
     def from_json(self, value: object) -> object:
         if type(value) is not dict:
             raise create_error("an object", value)
         arguments = {}
-        for name, codec in self.fields:
+        for index, (name, codec) in enumerate(self.fields):
+            if name not in value and index in self.shared_tag_indexes:
+                continue
             try:
                 arguments[name] = codec.from_json(value.get(name))
             except FormatError as error:

@@ -27,12 +27,17 @@ prop_compose! {
         reserve_rate_ppm in prop::option::weighted(0.3, generate_rate()),
         award_cap_cents in prop::option::of(prop_oneof![lot_cents..20 * lot_cents, lot_cents..]),
         noncompetitive_limit_cents in prop::option::of(generate_cents(lot_cents, 12)),
+        noncompetitive_total_cents in prop::option::of(prop_oneof![0..9 * lot_cents, 0u64..]),
         max_bids_per_bidder in 1..5u32,
     ) -> ClearingTerms {
         let (open_ms, cutoff_ms) = (Timestamp(1), Timestamp(19));
         ClearingTerms {
             offering_cents, lot_cents, rate_tick_ppm, direction, pricing, proration, reserve_rate_ppm,
             award_cap_cents, noncompetitive_limit_cents, max_bids_per_bidder, open_ms, cutoff_ms,
+            accepts_any_rate: false,
+            noncompetitive_total_cents: noncompetitive_limit_cents
+                .and(noncompetitive_total_cents)
+                .map(|cents| cents % offering_cents),
         }
     }
 }
@@ -73,6 +78,19 @@ proptest! {
     #[test]
     fn clearing_equals_the_naive_model(file in generate_auction()) {
         prop_assert_eq!(clear_auction(&file).unwrap(), clear_naively(&file));
+    }
+
+    #[test]
+    fn noncompetitive_bids_stay_within_their_total_and_leave_a_stop_out_rate(file in generate_auction()) {
+        let Some(total_cents) = file.terms.noncompetitive_total_cents else { return Ok(()) };
+        let output = clear_auction(&file).unwrap();
+        let competitive_keys: Vec<_> = (file.events.iter().zip(&output.event_statuses))
+            .filter(|(event, status)| **status == EventStatus::Valid && event.rate_ppm.is_some())
+            .map(|(event, _)| (&event.bidder, event.bid_id))
+            .collect();
+        prop_assert_eq!(output.stop_out_rate_ppm.is_none(), competitive_keys.is_empty());
+        let awards = output.awards.iter().filter(|award| !competitive_keys.contains(&(&award.bidder, award.bid_id)));
+        prop_assert!(awards.map(|award| award.amount_cents).sum::<u64>() <= total_cents);
     }
 }
 

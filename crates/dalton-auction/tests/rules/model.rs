@@ -40,7 +40,9 @@ fn list_statuses(AuctionFile { terms, events }: &AuctionFile) -> Vec<EventStatus
         if statuses[index] == Valid {
             let is_counted =
                 |&other: &usize| statuses[other] == Valid && events[other].bidder == event.bidder;
-            statuses[index] = open_bid(terms, event, (0..index).filter(is_counted).count());
+            let earlier: Vec<_> =
+                (0..index).filter(is_counted).map(|other| &events[other]).collect();
+            statuses[index] = open_bid(terms, event, &earlier);
         }
     }
     statuses
@@ -50,8 +52,12 @@ fn get_rank(terms: &ClearingTerms, rate_ppm: i32) -> i64 {
     i64::from(rate_ppm) * if terms.direction == Direction::LowestRateFirst { 1 } else { -1 }
 }
 
-fn open_bid(terms: &ClearingTerms, event: &AuctionEvent, earlier_count: usize) -> EventStatus {
+fn open_bid(terms: &ClearingTerms, event: &AuctionEvent, earlier: &[&AuctionEvent]) -> EventStatus {
     let amount = event.amount_cents.unwrap();
+    let earlier_noncompetitive: i128 = (earlier.iter())
+        .filter(|other| other.rate_ppm.is_none() && terms.noncompetitive_total_cents.is_some())
+        .map(|other| other.amount_cents.unwrap())
+        .sum();
     match (event.rate_ppm, terms.reserve_rate_ppm, terms.noncompetitive_limit_cents) {
         _ if event.payload_malformed => MalformedPayload,
         _ if amount <= 0 || amount % i128::from(terms.lot_cents) != 0 => InvalidAmount,
@@ -61,10 +67,12 @@ fn open_bid(terms: &ClearingTerms, event: &AuctionEvent, earlier_count: usize) -
         (Some(rate), Some(reserve), _) if get_rank(terms, rate) > get_rank(terms, reserve) => {
             OutsideReserveRate
         }
-        (None, _, limit) if limit.is_none_or(|limit| amount > limit.into()) => {
+        (None, _, limit)
+            if limit.is_none_or(|limit| earlier_noncompetitive + amount > limit.into()) =>
+        {
             NoncompetitiveLimitExceeded
         }
-        _ if earlier_count >= terms.max_bids_per_bidder as usize => BidCountExceeded,
+        _ if earlier.len() >= terms.max_bids_per_bidder as usize => BidCountExceeded,
         _ => Valid,
     }
 }
@@ -109,6 +117,15 @@ pub fn clear_naively(file: &AuctionFile) -> AuctionOutput {
             lots = lots.min(to_rational(cap_cents / terms.lot_cents) - used);
         }
         demands[index] = lots;
+    }
+    if let Some(total_cents) = terms.noncompetitive_total_cents {
+        let level = || ranking.iter().filter(|&&index| events[index].rate_ppm.is_none());
+        let lots: Vec<_> = level().map(|&index| demands[index].clone()).collect();
+        let supply = to_rational(total_cents / terms.lot_cents);
+        if lots.iter().sum::<BigRational>() > supply {
+            let shares = prorate_level(Proration::LargestRemainder, &supply, &lots);
+            level().zip(shares).for_each(|(&index, lots)| demands[index] = lots);
+        }
     }
     ranking.retain(|&index| demands[index] > zero);
 

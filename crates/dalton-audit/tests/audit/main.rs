@@ -168,7 +168,7 @@ fn changing_any_byte_fails() {
 
 #[test]
 fn a_quorum_cannot_certify_a_time_other_than_the_median() {
-    assert_rejected("not the median", |file| {
+    assert_rejected("does not follow from the time votes", |file| {
         recertify_header(&mut file.blocks[BID_BLOCK], |header| header.time_ms.0 -= 1);
     });
     assert_rejected("invalid time votes", |file| {

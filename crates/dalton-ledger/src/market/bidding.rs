@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_sealing::{SEALED_BID_BYTES, SealedBid};
 use dalton_types::{
     AuctionId, AuctionPhase, AuctionSummary, AuctionTerms, BlockEntry, Direction, LedgerEvent,
-    OpenBid, PublicKey, SealedAuction, SealingState, TransactionId, TransactionResult,
+    OpenBid, PublicKey, RulesVersion, SealedAuction, SealingState, TermsError, TransactionId,
+    TransactionResult,
 };
 
 use super::credit::ListId;
@@ -89,7 +90,7 @@ impl MarketExecution<'_> {
         announced: &Auctions,
         withdraw_funds: impl FnOnce(u64) -> bool,
     ) -> Result<(), TransactionResult> {
-        terms.validate().map_err(|error| error.to_result())?;
+        let terms = &terms.resolve_defaults(self.rules_version).map_err(TermsError::to_result)?;
         let (open_ms, cutoff_ms) = (terms.clearing.open_ms, terms.clearing.cutoff_ms);
         let market = &self.market;
         check_auction_times(announced, market, self.time_ms, open_ms, cutoff_ms)?;
@@ -121,6 +122,7 @@ impl MarketExecution<'_> {
             terms: *terms,
             sealing_key,
             opening_key: None,
+            has_rules_version_2: self.rules_version >= RulesVersion::V2,
             phase: AuctionPhase::Open,
             extension_count: 0,
             last_activity_height: self.height,

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    AuctionClosing, AuctionId, AuctionPhase, AuctionTerms, BidContent, BlockInput, CUTOFF_GUARD_MS,
-    Direction, LedgerEvent, MIN_CUTOFF_SPACING_MS, OutageRule, Timestamp, VoidReason,
+    AuctionId, AuctionPhase, AuctionTerms, BidContent, BlockInput, CUTOFF_GUARD_MS, Direction,
+    LedgerEvent, MIN_CUTOFF_SPACING_MS, OutageRule, Timestamp, VoidReason,
 };
 
 use super::bidding::{Bidder, OpenBook};
@@ -14,7 +14,7 @@ use super::holds::FundsClaim;
 use super::opening::OpeningCache;
 use super::settlement::{SETTLED_BIDDERS_PER_BLOCK, Settlement};
 use super::{MarketExecution, Party};
-use crate::auctions::{Auctions, find_conflicting_cutoff, has_cutoff_close};
+use crate::auctions::{Auctions, find_conflicting_cutoff, record_closing, record_cutoff_close};
 use crate::balances::Balances;
 use crate::collections::CowVec;
 
@@ -73,21 +73,20 @@ impl MarketExecution<'_> {
         let near_keys: Vec<_> = keys.take_while(|key| key.0 <= last_cutoff_ms).collect();
         for (cutoff_ms, id) in near_keys {
             if cutoff_ms > self.time_ms {
-                if has_cutoff_close(input, cutoff_ms, &self.context.validators)
-                    && let Some(auction) = self.market.auctions.get_mut(&id)
+                let summary = &self.market.auctions[&id].summary;
+                if let Some(summary) = record_cutoff_close(summary, input, &self.context.validators)
                 {
-                    Arc::make_mut(auction).summary.is_cutoff_close_observed = true;
+                    Arc::make_mut(&mut self.market.auctions[&id]).summary = summary;
                 }
                 continue;
             }
             let book = self.market.open_books.remove(&(cutoff_ms, id)).expect("the key was listed");
-            let closing = AuctionClosing { height: self.height, last_close_ms: parent_time_ms };
             let auction = self.edit_auction(id);
+            let closed_summary = record_closing(&auction.summary, input, parent_time_ms);
             let is_observed = auction.summary.is_cutoff_close_observed;
             match if is_observed { OutageRule::Close } else { auction.terms.outage_rule } {
                 OutageRule::Close => {
-                    (auction.summary.closing, auction.phase) =
-                        (Some(closing), AuctionPhase::Closed);
+                    (auction.summary, auction.phase) = (closed_summary, AuctionPhase::Closed);
                     let auction = Box::new(*auction);
                     self.queue_auction(id, &auction.terms, &book, balances);
                     self.events.push(LedgerEvent::AuctionClosed { auction });
@@ -98,7 +97,7 @@ impl MarketExecution<'_> {
                     self.extend_auction(id, book, extension_ms, announced);
                 }
                 OutageRule::Void | OutageRule::Extend { .. } => {
-                    auction.summary.closing = Some(closing);
+                    auction.summary = closed_summary;
                     *balances.get_balance_mut(book.auctioneer.index) += book.escrow_cents;
                     self.record_voiding(id, VoidReason::MissedCutoffClose);
                 }

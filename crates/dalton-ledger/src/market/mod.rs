@@ -25,7 +25,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
     AuctionId, AuctionPhase, BlockInput, ChainContext, Height, LedgerEvent, PublicKey,
-    SealedAuction, SealingKey, Timestamp, ValidatorIndex,
+    RulesVersion, SealedAuction, SealingKey, Timestamp, ValidatorIndex,
 };
 
 pub(crate) use self::bidding::BidRequest;
@@ -127,6 +127,7 @@ impl Market {
 /// The market while one block executes.
 pub(crate) struct MarketExecution<'a> {
     context: &'a ChainContext,
+    rules_version: RulesVersion,
     height: Height,
     time_ms: Timestamp,
     pub market: Market,
@@ -147,6 +148,7 @@ impl<'a> MarketExecution<'a> {
     ) -> Self {
         let mut execution = Self {
             context,
+            rules_version: input.rules_version,
             height: input.height,
             time_ms: input.time_ms,
             market: parent.market.clone(),

@@ -82,7 +82,7 @@ fn time_decides_before_version_and_every_bid_is_an_event() {
 }
 
 #[test]
-fn cutoff_close_needs_more_than_a_third_of_the_stake_in_a_block_before_the_cutoff() {
+fn version_1_cutoff_close_needs_more_than_a_third_of_the_stake_in_a_block_before_the_cutoff() {
     // Times are in milliseconds before the cutoff. The total stake is 6.
     for (block_lead_ms, close_leads_ms, expected) in [
         (25, [25, 25, 25, 90, 90], true),
@@ -92,6 +92,7 @@ fn cutoff_close_needs_more_than_a_third_of_the_stake_in_a_block_before_the_cutof
         (0, [25, 25, 25, 25, 25], false),
     ] {
         let mut fixture = Fixture::new();
+        fixture.rules_version = RulesVersion::V1;
         let AuctionSummary { id, cutoff_ms, .. } = announce_auction(&mut fixture);
         let closes_ms = close_leads_ms.map(|lead_ms| cutoff_ms.subtract_ms(lead_ms));
         let block = fixture.create_child(cutoff_ms.subtract_ms(block_lead_ms), &[]);

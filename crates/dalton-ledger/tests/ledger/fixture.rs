@@ -32,6 +32,8 @@ pub struct TestBlock {
     pub time_ms: Timestamp,
     pub time_votes: TimeVoteSet,
     pub batches: Vec<CheckedBatch>,
+    pub rules_version: RulesVersion,
+    pub cutoff_close: Option<CutoffClose>,
 }
 
 impl TestBlock {
@@ -41,7 +43,14 @@ impl TestBlock {
         let (first, second) = transactions.split_at(transactions.len() / 2);
         let batches = [Some(first.into()), None, Some(second.into())]
             .map(|transactions| CheckedBatch { id, transactions });
-        Self { height, time_ms, time_votes: TimeVoteSet::default(), batches: batches.into() }
+        Self {
+            height,
+            time_ms,
+            time_votes: TimeVoteSet::default(),
+            batches: batches.into(),
+            rules_version: RulesVersion::CURRENT,
+            cutoff_close: None,
+        }
     }
 
     /// Adds one time vote per element of `closes_ms`, from validator 0 on.
@@ -56,9 +65,18 @@ impl TestBlock {
         self
     }
 
+    /// Certifies the close at the block's time, unless the rules have no cutoff certificates.
+    pub fn with_close_status(mut self, status: CloseStatus) -> Self {
+        let close = CutoffClose { close_ms: self.time_ms, status };
+        self.cutoff_close = (self.rules_version >= RulesVersion::V2).then_some(close);
+        self
+    }
+
     pub fn execute_on(&self, ledger: &Ledger, ancestors: &[&Overlay]) -> (BlockOutput, Overlay) {
-        let Self { height, time_ms, ref time_votes, ref batches } = *self;
-        ledger.execute_block(ancestors, &BlockInput::new(height, time_ms, time_votes, batches))
+        let Self { height, time_ms, ref time_votes, ref batches, rules_version, cutoff_close } =
+            *self;
+        let input = BlockInput::new(height, time_ms, time_votes, batches);
+        ledger.execute_block(ancestors, &BlockInput { rules_version, cutoff_close, ..input })
     }
 
     pub fn commit_to(&self, ledger: &mut Ledger) -> BlockOutput {
@@ -71,6 +89,8 @@ impl TestBlock {
 pub struct Fixture {
     pub chain: TestChain,
     pub ledger: Ledger,
+    /// The rules of the next blocks.
+    pub rules_version: RulesVersion,
     transaction_count: u128,
 }
 
@@ -86,7 +106,7 @@ impl Fixture {
         });
         let ledger =
             Ledger::from_genesis(Arc::clone(&chain.context), &chain.genesis, None).unwrap();
-        Self { chain, ledger, transaction_count: 0 }
+        Self { chain, ledger, rules_version: RulesVersion::CURRENT, transaction_count: 0 }
     }
 
     pub fn get_time_after(&self, duration_ms: u64) -> Timestamp {
@@ -107,7 +127,8 @@ impl Fixture {
     }
 
     pub fn create_child(&self, time_ms: Timestamp, transactions: &[Transaction]) -> TestBlock {
-        TestBlock::new(self.ledger.get_height().add_blocks(1), time_ms, transactions)
+        let block = TestBlock::new(self.ledger.get_height().add_blocks(1), time_ms, transactions);
+        TestBlock { rules_version: self.rules_version, ..block }
     }
 
     pub fn commit_transactions(

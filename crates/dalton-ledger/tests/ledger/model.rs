@@ -27,13 +27,14 @@ impl Model {
 
     pub fn execute_block(&mut self, block: &TestBlock) -> Vec<Option<TransactionResult>> {
         for auction in self.auctions.values_mut().filter(|auction| auction.closing.is_none()) {
-            let closes = auction.cutoff_ms.0 - 25..=block.time_ms.0;
-            let votes = block.time_votes.iter_readings();
-            let vote_count = votes.filter(|vote| closes.contains(&vote.close_ms.0)).count();
+            let close =
+                block.cutoff_close.filter(|close| close.close_ms.0 + 25 == auction.cutoff_ms.0);
             if block.time_ms >= auction.cutoff_ms {
                 auction.closing =
                     Some(AuctionClosing { height: block.height, last_close_ms: self.time_ms });
-            } else if vote_count > 2 {
+                auction.close_status.get_or_insert(CloseStatus::Missed);
+            } else if let Some(close) = close {
+                auction.close_status = Some(close.status);
                 auction.is_cutoff_close_observed = true;
             }
         }
@@ -112,6 +113,7 @@ impl Model {
             event_count: 0,
             events_hash: Digest(id.0),
             is_cutoff_close_observed: false,
+            close_status: None,
             closing: None,
         };
         self.auctions.insert(id, summary);

@@ -65,7 +65,19 @@ impl RandomChain {
             self.transactions.push(transaction);
         }
         let closes_ms = [(); 6].map(|()| Timestamp(time_ms.0 + 5 - self.rng.random_range(0..20)));
-        TestBlock::new(height, time_ms, &self.transactions[start..]).with_closes(&closes_ms)
+        let cutoff_close =
+            next_cutoff_ms.filter(|&cutoff_ms| time_ms < cutoff_ms).and_then(|cutoff_ms| {
+                let close_ms = cutoff_ms.subtract_ms(CUTOFF_GUARD_MS);
+                let votes =
+                    closes_ms.iter().filter(|vote_ms| (close_ms..=time_ms).contains(vote_ms));
+                let status = match votes.count() {
+                    0..=2 => return None,
+                    3..=4 => CloseStatus::Degraded,
+                    _ => CloseStatus::Complete,
+                };
+                Some(CutoffClose { close_ms, status })
+            });
+        TestBlock { cutoff_close, ..TestBlock::new(height, time_ms, &self.transactions[start..]) }
     }
 
     fn draw_transaction(&mut self, time_ms: Timestamp, parent: &Model) -> Transaction {

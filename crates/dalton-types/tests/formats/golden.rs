@@ -141,6 +141,8 @@ fn result_codes_are_fixed() {
         InvalidRepayment,
         InvalidConfirmation,
         SealingSharesInUse,
+        MissingReserveRate,
+        WithdrawalBeforeBid,
     ];
     assert_eq!(encode(&results), (0..results.len() as u8).collect::<Vec<_>>());
 }

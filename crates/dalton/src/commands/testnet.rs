@@ -318,7 +318,7 @@ Next:
   {program} transfer {genesis} --key {alice} --to {bob} --amount 25,000.00 --certificate transfer.json
   {program} verify transfer.json {genesis}
   {program} account get {bob} {genesis}
-  {program} auction create {genesis} --key {operator} --direction borrow --offering 500,000.00 --cutoff +5m --maturity +28d
+  {program} auction create {genesis} --key {operator} --direction borrow --offering 500,000.00 --reserve-rate 5% --cutoff +5m --maturity +28d
   {program} block get {genesis}
   {program} testnet stop --directory {directory}
 "

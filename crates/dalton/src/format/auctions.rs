@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use dalton_types::{
-    AuctionPhase, AuctionSummary, AuctionTerms, BidContent, BidderSettlement, Direction,
-    LedgerEvent, Loan, LoanId, OutageRule, SealedAuction, Timestamp,
+    AuctionPhase, AuctionSummary, AuctionTerms, BidContent, BidderSettlement, CloseStatus,
+    Direction, LedgerEvent, Loan, LoanId, OutageRule, SealedAuction, Timestamp,
 };
 
 use super::{format_amount, format_name, format_rate, format_signed_amount, format_time};
@@ -63,10 +63,17 @@ pub fn format_terms(terms: &AuctionTerms) -> String {
         format!("up to {} per bidder", clearing.max_bids_per_bidder),
         format!(", lot {}", format_amount(clearing.lot_cents)),
         format!(", tick {}", format_rate(clearing.rate_tick_ppm)),
-        format_option("reserve rate", clearing.reserve_rate_ppm.map(format_rate)),
+        format!(
+            ", reserve rate {}",
+            clearing.reserve_rate_ppm.map_or("none".to_owned(), format_rate)
+        ),
         format_option(
             "noncompetitive up to",
             clearing.noncompetitive_limit_cents.map(format_amount),
+        ),
+        format_option(
+            "all noncompetitive awards up to",
+            clearing.noncompetitive_total_cents.map(format_amount),
         ),
         format_option("bidder list", terms.bidder_list.map(|number| number.to_string())),
     ];
@@ -112,14 +119,23 @@ pub fn format_phase(phase: AuctionPhase) -> String {
 pub fn format_closing(auction: &AuctionSummary) -> Option<String> {
     let closing = auction.closing?;
     let last_time = format_time(closing.last_close_ms);
-    let warning = match auction.is_cutoff_close_observed {
-        true => "",
-        false => "; the close before the cutoff was MISSED, so timely bids may be absent",
+    Some(format!("closed in block {}; the block before it has time {last_time}", closing.height))
+}
+
+/// Returns no text until the status of the cutoff close is known.
+pub fn format_close_status(auction: &AuctionSummary) -> String {
+    let status = match auction.close_status {
+        None if auction.closing.is_none() => return String::new(),
+        None if auction.is_cutoff_close_observed => {
+            "observed under rules version 1, which cannot prove that every timely bid counts"
+        }
+        Some(CloseStatus::Complete) => "complete: every timely bid counts",
+        Some(CloseStatus::Degraded) => {
+            "DEGRADED: its votes cannot prove that every timely bid counts"
+        }
+        Some(CloseStatus::Missed) | None => "MISSED: timely bids may be absent",
     };
-    Some(format!(
-        "closed in block {}; the block before it has time {last_time}{warning}",
-        closing.height
-    ))
+    format_field("Cutoff close", status)
 }
 
 pub fn format_auction(auction: &SealedAuction) -> String {
@@ -132,6 +148,7 @@ pub fn format_auction(auction: &SealedAuction) -> String {
     }
     text += &format_field("State", format_phase(auction.phase));
     text.extend(format_closing(summary).map(|closing| format_field("Closing", closing)));
+    text += &format_close_status(summary);
     text += &format_field("Events", format!("{} bids and withdrawals", summary.event_count));
     text + &format_auction_result(auction)
 }

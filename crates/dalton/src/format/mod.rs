@@ -120,6 +120,10 @@ pub fn format_result(result: TransactionResult) -> String {
             &format!("another cutoff differs from this one by less than {MIN_CUTOFF_SPACING_MS} ms")
         }
         WithdrawalApplied => "the bid is withdrawn",
+        WithdrawalBeforeBid => {
+            "the sender has no bid with this id, so nothing is withdrawn; a later bid needs a higher version"
+        }
+        MissingReserveRate => "the auction needs --reserve-rate or --no-reserve-rate",
         InvalidAuctionAmounts => "the offering is not a positive multiple of the lot",
         AuctionTermOutOfRange => "a term of the auction is outside its documented range",
         UnknownBidderList => "the bidder list is empty, or an auction that lends names none",

@@ -51,7 +51,8 @@ fn a_killed_archive_resumes_and_serves_a_statement() {
 fn an_archive_alone_serves_an_audit_a_statement_and_a_transaction() {
     let workspace = Workspace::new();
     let archive = workspace.run_json(0, "testnet start --archives 1")["archives"][0].take();
-    let terms = "--offering 60 --lot 10 --maturity +30d --cutoff +15s --direction borrow";
+    let terms =
+        "--offering 60 --reserve-rate 9% --lot 10 --maturity +30d --cutoff +15s --direction borrow";
     let created =
         workspace.run_json(0, &format!("auction create --key testnet/operator.key {terms}"));
     let id = get_text(&created["auction_id"]);

@@ -24,7 +24,9 @@ fn sealed_auction_runs_from_creation_to_repayment_and_audit() {
         "bids.csv",
         "\u{feff}Our bids\r\n\r\nAmount;Rate\r\n40,00;4,215%\r\n40;4,100%\r\n10;5%\r\n",
     );
-    let create = format!("auction create {TERMS} --cutoff +1h --direction lend --bidder-list 3");
+    let create = format!(
+        "auction create {TERMS} --cutoff +1h --direction lend --bidder-list 3 --no-reserve-rate"
+    );
     let id = get_text(&workspace.run_json(0, &create)["auction_id"]);
     let bid = format!("auction bid --key alice.key --auction {id}");
     let sheet = workspace.run_json(0, &format!("{bid} --sheet bids.csv --certificate bid.json"));
@@ -83,6 +85,8 @@ fn sealed_auction_runs_from_creation_to_repayment_and_audit() {
     let expected_counts =
         json!({ "valid": 2, "superseded": 1, "withdrawn": 1, "withdrawal_applied": 1 });
     assert_eq!(audit["status_counts"], expected_counts);
+    assert_eq!(audit["auction"]["summary"]["close_status"], "missed");
+    assert!(workspace.run_text(0, "auction audit --verify audit.bin").contains("MISSED"));
     let book = workspace.read_file("book.csv");
     assert_eq!(book.lines().map(|line| line.split(',').count()).collect::<Vec<_>>(), [14; 6]);
     assert!(book.contains(",2,2,valid,3000,41250,2000,41250\n"), "{book}");
@@ -107,8 +111,13 @@ fn bad_bids_are_named_and_a_partial_submission_is_reported() {
     let _testnet = workspace.start_testnet(1);
     let create = format!("auction create {TERMS} --cutoff +1h --direction borrow");
     workspace.assert_error(2, "auction create --key operator.key --cutoff +1h", "--offering");
+    workspace.assert_error(2, &create, "--reserve-rate <RATE>|--no-reserve-rate");
+    let create = format!("{create} --reserve-rate 5%");
+    workspace.assert_error(2, &format!("{create} --no-reserve-rate"), "cannot be used with");
+    let whole_offering = format!("{create} --noncompetitive-limit 10 --noncompetitive-total 60");
+    workspace.assert_error(2, &whole_offering, "noncompetitive_total_cents is 6000");
     workspace.assert_error(2, &create.replace("60.00", "65.00"), "multiple of lot_cents");
-    let id = get_text(&workspace.run_json(0, &format!("{create} --reserve-rate 5%"))["auction_id"]);
+    let id = get_text(&workspace.run_json(0, &create)["auction_id"]);
     let bid = format!("auction bid --key alice.key --auction {id}");
     workspace.write_file("bad.csv", "amount,rate\n10,4%\n15,4%\n10,5.001%\n10,4.0005%\n10,NC\n");
     for expected_cause in [

@@ -20,6 +20,7 @@ fn create_auction(height: u64, phase: AuctionPhase) -> Observation {
         event_count: 0,
         events_hash: Digest::ZERO,
         is_cutoff_close_observed: true,
+        close_status: Some(dalton_types::CloseStatus::Complete),
         closing: None,
     };
     Observation::SealedAuction(Box::new(SealedAuction {
@@ -27,6 +28,7 @@ fn create_auction(height: u64, phase: AuctionPhase) -> Observation {
         terms: create_auction_terms(cutoff_ms),
         sealing_key: SealingKey::ZERO,
         opening_key: None,
+        has_rules_version_2: true,
         phase,
         extension_count: 0,
         last_activity_height: Height(height),

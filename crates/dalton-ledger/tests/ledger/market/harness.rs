@@ -23,13 +23,20 @@ pub struct Harness {
     pub blocks: Vec<(TestBlock, BlockOutput)>,
     pub recorded_events: BTreeMap<AuctionId, Vec<RecordedEvent>>,
     pub sealing_key: TestSealingKey,
+    /// The status of the next cutoff closes.
+    pub close_status: CloseStatus,
     pending: Vec<Transaction>,
     sealers: BTreeMap<(AuctionId, usize), BidSealer>,
 }
 
 impl Harness {
     pub fn new() -> Self {
+        Self::with_rules(RulesVersion::CURRENT)
+    }
+
+    pub fn with_rules(rules_version: RulesVersion) -> Self {
         let mut harness = Self::without_sealing_key();
+        harness.fixture.rules_version = rules_version;
         for (validator, operation) in harness.sealing_key.list_operations(6) {
             harness.queue_from_validator(validator, operation);
         }
@@ -44,6 +51,7 @@ impl Harness {
             blocks: Vec::new(),
             recorded_events: BTreeMap::new(),
             sealing_key: TestSealingKey::new(1),
+            close_status: CloseStatus::Complete,
             pending: Vec::new(),
             sealers: BTreeMap::new(),
         }
@@ -127,6 +135,7 @@ impl Harness {
         };
         let transactions: Vec<_> = self.pending.drain(..).map(set_expiry).collect();
         let block = self.fixture.create_child(time_ms, &transactions).with_closes(&[time_ms; 6]);
+        let block = block.with_close_status(self.close_status);
         let output = block.commit_to(&mut self.fixture.ledger);
         self.blocks.push((block, output.clone()));
         for event in output.events.iter().flat_map(|events| events.get_events()) {

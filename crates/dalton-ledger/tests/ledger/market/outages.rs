@@ -29,10 +29,26 @@ fn close_rule_records_the_miss() {
     assert_eq!(harness.settle_auction(id).total_awarded_cents, 1000);
     let summary = harness.get_auction(id).summary;
     assert!(!summary.is_cutoff_close_observed);
+    assert_eq!(summary.close_status, Some(CloseStatus::Missed));
     assert_eq!(
         summary.closing.unwrap().last_close_ms,
         harness.recorded_events[&id][0].block_time_ms
     );
+}
+
+#[test]
+fn result_states_a_complete_or_degraded_close_and_neither_triggers_the_outage_rule() {
+    for status in [CloseStatus::Complete, CloseStatus::Degraded] {
+        for outage_rule in [OutageRule::Void, OutageRule::Extend { extension_ms: 3000 }] {
+            let mut harness = Harness::new();
+            harness.close_status = status;
+            let id = harness.create_auction(AuctionTerms { outage_rule, ..harness.create_terms() });
+            harness.queue_bid(id, 1, 0, 1000, 50);
+            harness.close_auction(id);
+            assert_eq!(harness.settle_auction(id).total_awarded_cents, 1000);
+            assert_eq!(harness.get_auction(id).summary.close_status, Some(status));
+        }
+    }
 }
 
 #[test]

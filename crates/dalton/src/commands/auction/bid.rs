@@ -185,7 +185,10 @@ fn check_bids(terms: &AuctionTerms, labels: &[String], bids: &[Bid]) -> Result<(
                 format!("the reserve rate is {}", format_rate(rate_ppm))
             }
             (EventStatus::NoncompetitiveLimitExceeded, _, limit_cents) => {
-                format!("the noncompetitive limit is {}", format_amount(limit_cents.unwrap_or(0)))
+                format!(
+                    "a bidder's noncompetitive limit is {}",
+                    format_amount(limit_cents.unwrap_or(0))
+                )
             }
             (EventStatus::BidCountExceeded, ..) => {
                 format!("a bidder may have {} bids", terms.max_bids_per_bidder)

@@ -33,6 +33,7 @@ pub struct Arguments {
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Terms")]
+#[command(group = clap::ArgGroup::new("reserve").required(true).args(["reserve_rate", "no_reserve_rate"]))]
 struct TermsArguments {
     /// The amount on offer
     #[arg(long, value_name = "AMOUNT", value_parser = parse_amount)]
@@ -61,12 +62,18 @@ struct TermsArguments {
     /// The worst acceptable rate
     #[arg(long, value_name = "RATE", value_parser = parse_rate, allow_hyphen_values = true)]
     reserve_rate: Option<i32>,
+    /// Accept any rate. If the bids fall short of the offering, one lot then sets the rate of every award
+    #[arg(long)]
+    no_reserve_rate: bool,
     /// The most that one bidder's competitive bids can win
     #[arg(long, value_name = "AMOUNT", value_parser = parse_amount)]
     award_cap: Option<u64>,
-    /// Allow bids without a rate, each up to this amount
+    /// Allow bids without a rate, up to this total per bidder
     #[arg(long, value_name = "AMOUNT", value_parser = parse_amount)]
     noncompetitive_limit: Option<u64>,
+    /// The most that all bids without a rate can win; below the offering [default: half of it]
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_amount, requires = "noncompetitive_limit")]
+    noncompetitive_total: Option<u64>,
     /// The most valid bids of one bidder
     #[arg(long, value_name = "COUNT", default_value_t = 10)]
     max_bids: u32,
@@ -128,8 +135,10 @@ impl TermsArguments {
                 pricing: self.pricing,
                 proration: self.proration,
                 reserve_rate_ppm: self.reserve_rate,
+                accepts_any_rate: self.no_reserve_rate,
                 award_cap_cents: self.award_cap,
                 noncompetitive_limit_cents: self.noncompetitive_limit,
+                noncompetitive_total_cents: self.noncompetitive_total,
                 max_bids_per_bidder: self.max_bids,
                 open_ms,
                 cutoff_ms,

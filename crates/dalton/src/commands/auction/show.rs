@@ -11,8 +11,8 @@ use serde_json::json;
 use super::convert_lookup_error;
 use crate::connection::ConnectionArguments;
 use crate::format::{
-    describe_event_certificate, format_amount, format_auction, format_closing, format_deadline,
-    format_path, format_phase, format_time, format_version,
+    describe_event_certificate, format_amount, format_auction, format_close_status, format_closing,
+    format_deadline, format_path, format_phase, format_time, format_version,
 };
 use crate::input::parse_public_key;
 use crate::output::{ExitStatus, Report, format_field};
@@ -123,6 +123,7 @@ fn describe_bare_cutoff(auction: &AuctionSummary, height: Height) -> Report {
         format_field("Opens", format_time(auction.open_ms)),
         format_field("Cutoff", format_time(auction.cutoff_ms)),
         format_field("State", format_closing(auction).unwrap_or("not closed".to_owned())),
+        format_close_status(auction),
         format_field("Bids in time", auction.bid_count),
     ];
     let mut report = Report::new(text.concat(), json!(auction));
