@@ -10,6 +10,7 @@ use dalton_types::{
 };
 
 use crate::Identity;
+use crate::account_shares::{AccountShares, Headroom};
 use crate::batch_pool::{
     MAX_UNCOMMITTED_BATCH_COUNT, MAX_UNCOMMITTED_QUOTA_COUNT, get_listing_limit,
 };
@@ -38,6 +39,8 @@ pub struct BatchBuilder {
     /// How much of the admission bucket was in use at `refilled_at`.
     bucket_used_bytes: u64,
     refilled_at: MonotonicTime,
+    /// By [`AdmissionClass`], so that an account's transfers do not count against its bids.
+    account_shares: [AccountShares; 2],
     pub rate_limiter: RateLimiter,
     pub late_flush: LateFlushPolicy,
     inclusion_delay: Duration,
@@ -56,6 +59,7 @@ impl BatchBuilder {
             ids: HashSet::new(),
             bucket_used_bytes: 0,
             refilled_at: now,
+            account_shares: Default::default(),
             rate_limiter,
             late_flush: LateFlushPolicy::default(),
             inclusion_delay: Duration::ZERO,
@@ -93,23 +97,27 @@ impl BatchBuilder {
     ) -> Result<(), Refusal> {
         self.refill_bucket(now);
         let size_bytes = transaction.get_size_bytes() as u64;
-        let fits = |used: u64, limit: u64| match class {
-            AdmissionClass::Ordinary => used <= limit / 4 * 3,
-            AdmissionClass::Reserved => used <= limit,
+        let scale_limit = |limit: u64| match class {
+            AdmissionClass::Ordinary => limit / 4 * 3,
+            AdmissionClass::Reserved => limit,
         };
-        let uncommitted_bytes = self.flushed_bytes + self.unflushed_bytes + size_bytes;
-        let exceeds_rate = class == AdmissionClass::Ordinary
-            && self.rate_limiter.get_allowance_bytes().is_some_and(|bytes| bytes < size_bytes);
-        if exceeds_rate
-            || !fits(
-                self.bucket_used_bytes + size_bytes,
-                BURST_QUOTA_COUNT * self.get_quota_bytes(),
-            )
-            || !fits(uncommitted_bytes, MAX_UNCOMMITTED_QUOTA_COUNT / 2 * self.get_quota_bytes())
-            || !fits(self.flushed.len() as u64, MAX_UNCOMMITTED_BATCH_COUNT as u64 / 2)
+        let fixed_limits = [
+            (self.bucket_used_bytes, BURST_QUOTA_COUNT),
+            (self.flushed_bytes + self.unflushed_bytes, MAX_UNCOMMITTED_QUOTA_COUNT / 2),
+        ]
+        .map(|(used_bytes, quota_count)| {
+            Headroom::from_used_bytes(used_bytes, scale_limit(quota_count * self.get_quota_bytes()))
+        });
+        let rate_limit =
+            self.rate_limiter.get_headroom().filter(|_| class == AdmissionClass::Ordinary);
+        let (sender, shares) =
+            (transaction.get_body().sender, &mut self.account_shares[class as usize]);
+        if !shares.can_admit(now, &sender, size_bytes, fixed_limits.into_iter().chain(rate_limit))
+            || self.flushed.len() as u64 > scale_limit(MAX_UNCOMMITTED_BATCH_COUNT as u64 / 2)
         {
             return Err(Refusal::Overloaded);
         }
+        shares.record_admission(sender, size_bytes);
         self.rate_limiter.record_admission(size_bytes);
         self.bucket_used_bytes += size_bytes;
         self.unflushed_bytes += size_bytes;
@@ -202,7 +210,7 @@ mod tests {
     use super::*;
 
     fn create_batch_builder() -> (TestChain, BatchBuilder) {
-        let chain = TestChain::with_genesis_change(&[1], 1, |genesis| {
+        let chain = TestChain::with_genesis_change(&[1], 1000, |genesis| {
             genesis.parameters.batch_quota_bytes = 2 * MAX_TRANSACTION_BYTES as u32;
         });
         let signer = Arc::new(chain.validator_keys[0].clone());
@@ -219,10 +227,15 @@ mod tests {
     fn overload_is_refused_with_capacity_reserved_for_bids() {
         let (chain, mut batch_builder) = create_batch_builder();
         let size_bytes = chain.sign_transfer(0, GENESIS_TIME_MS).get_size_bytes();
+        let mut senders = 0..;
         let mut count_admitted = |now_ms: u64, class| {
             let now = MonotonicTime(now_ms * 1_000_000);
             let results = std::iter::repeat_with(|| {
-                batch_builder.admit_transaction(now, chain.sign_transfer(0, GENESIS_TIME_MS), class)
+                batch_builder.admit_transaction(
+                    now,
+                    chain.sign_transfer(senders.next().unwrap(), GENESIS_TIME_MS),
+                    class,
+                )
             });
             results.take_while(Result::is_ok).count()
         };
@@ -230,6 +243,19 @@ mod tests {
         assert!(count_admitted(0, AdmissionClass::Ordinary).abs_diff(quota_count * 3 / 2) <= 1);
         assert!(count_admitted(0, AdmissionClass::Reserved).abs_diff(quota_count / 2) <= 1);
         assert!(count_admitted(150, AdmissionClass::Reserved).abs_diff(quota_count) <= 1);
+    }
+
+    #[test]
+    fn an_account_that_is_refused_leaves_room_for_another_in_each_class() {
+        for class in [AdmissionClass::Ordinary, AdmissionClass::Reserved] {
+            let (chain, mut batch_builder) = create_batch_builder();
+            let mut admit_transfer = |sender| {
+                let transfer = chain.sign_transfer(sender, GENESIS_TIME_MS);
+                batch_builder.admit_transaction(MonotonicTime(0), transfer, class)
+            };
+            while admit_transfer(0).is_ok() {}
+            (0..10).for_each(|_| assert_eq!(admit_transfer(1), Ok(())));
+        }
     }
 
     #[test]

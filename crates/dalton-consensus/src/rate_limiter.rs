@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use dalton_types::{ChainContext, MAX_TRANSACTION_BYTES, MonotonicTime};
 
+use crate::account_shares::Headroom;
+
 /// Batches arrive together once per block interval, so a delay of one interval is no backlog. The
 /// target exceeds that by this margin, in which batches accumulate for verification.
 const TARGET_MARGIN: Duration = Duration::from_millis(50);
@@ -30,7 +32,7 @@ struct Limit {
     started_at: MonotonicTime,
     /// When the delay was last above half of the target.
     backlogged_at: MonotonicTime,
-    bytes_per_s: f64,
+    burst_bytes: f64,
     /// Negative after transactions that the limit does not apply to.
     token_bytes: f64,
 }
@@ -57,6 +59,12 @@ impl RateLimiter {
         self.limit.as_ref().map(|limit| limit.token_bytes as u64)
     }
 
+    /// Returns `None` if there is no limit.
+    pub fn get_headroom(&self) -> Option<Headroom> {
+        let Limit { token_bytes, burst_bytes, .. } = *self.limit.as_ref()?;
+        Some(Headroom { free_bytes: token_bytes as u64, capacity_bytes: burst_bytes as u64 })
+    }
+
     pub fn record_admission(&mut self, size_bytes: u64) {
         if let Some(limit) = &mut self.limit {
             limit.token_bytes -= size_bytes as f64;
@@ -81,7 +89,7 @@ impl RateLimiter {
             self.limit.get_or_insert(Limit {
                 started_at: now,
                 backlogged_at: now,
-                bytes_per_s: 0.0,
+                burst_bytes: 0.0,
                 // A full bucket, so that a short backlog causes no refusal.
                 token_bytes: f64::INFINITY,
             });
@@ -92,10 +100,11 @@ impl RateLimiter {
         }
         let gain =
             (ZERO_GAIN_FACTOR - queue_delay.as_secs_f64() / target_s) / (ZERO_GAIN_FACTOR - 1.0);
-        limit.bytes_per_s = self.min_bytes_per_s + self.committed_bytes_per_s * gain.max(0.0);
-        let burst_bytes = limit.bytes_per_s * target_s + MAX_TRANSACTION_BYTES as f64;
+        let bytes_per_s = self.min_bytes_per_s + self.committed_bytes_per_s * gain.max(0.0);
+        let burst_bytes = bytes_per_s * target_s + MAX_TRANSACTION_BYTES as f64;
+        limit.burst_bytes = burst_bytes;
         limit.token_bytes =
-            (limit.token_bytes + limit.bytes_per_s * elapsed_s).clamp(-burst_bytes, burst_bytes);
+            (limit.token_bytes + bytes_per_s * elapsed_s).clamp(-burst_bytes, burst_bytes);
 
         let backlog_duration = limit.backlogged_at.get_duration_since(limit.started_at);
         if now > limit.backlogged_at + backlog_duration.min(MAX_RELEASE_FACTOR * target_delay) {
