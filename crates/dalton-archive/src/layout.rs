@@ -19,14 +19,23 @@ pub const SNAPSHOT_PREFIX: &str = "snapshots";
 /// An empty object per snapshot, whose name reveals the loss of that snapshot.
 pub const SNAPSHOT_MARKER_PREFIX: &str = "snapshot-markers";
 pub const INDEX_PREFIX: &str = "indexes";
+const SEGMENT_PREFIX: &str = "segments";
+const REPAIRED_SEGMENT_PREFIX: &str = "repaired-segments";
+pub const WINDOW_PREFIXES: [&str; 3] = [INDEX_PREFIX, SEGMENT_PREFIX, REPAIRED_SEGMENT_PREFIX];
+pub const HEIGHT_PREFIX: &str = "heights";
+/// Numbered objects are grouped, which keeps the directories of a local store small.
+pub const GROUP_SIZE: u64 = 1000;
 
 pub fn get_root_path() -> Path {
     Path::from("root")
 }
 
-/// Groups objects by thousands, which keeps the directories of a local store small.
+pub fn get_group_path(prefix: &str, group: u64) -> Path {
+    Path::from(format!("{prefix}/{group:09}"))
+}
+
 fn get_numbered_path(prefix: &str, number: u64) -> Path {
-    Path::from(format!("{prefix}/{:09}/{number:012}", number / 1000))
+    get_group_path(prefix, number / GROUP_SIZE).join(format!("{number:012}"))
 }
 
 pub fn parse_object_number(path: &Path) -> Option<u64> {
@@ -50,7 +59,7 @@ pub fn get_index_path(window: WindowNumber) -> Path {
 
 /// A repair has its own prefix, so that no writer deletes its segments as unreferenced.
 pub fn get_segment_prefix(window: WindowNumber, is_repaired: bool) -> Path {
-    get_numbered_path(if is_repaired { "repaired-segments" } else { "segments" }, window)
+    get_numbered_path(if is_repaired { REPAIRED_SEGMENT_PREFIX } else { SEGMENT_PREFIX }, window)
 }
 
 pub fn get_segment_path(window: WindowNumber, is_repaired: bool, digest: Digest) -> Path {
@@ -59,7 +68,7 @@ pub fn get_segment_path(window: WindowNumber, is_repaired: bool, digest: Digest)
 
 /// Returns the name of the nearest pointer at or below `height`.
 pub fn get_height_pointer_path(height: Height) -> Path {
-    get_numbered_path("heights", height.subtract_blocks(1).0 / POINTER_INTERVAL_BLOCKS)
+    get_numbered_path(HEIGHT_PREFIX, height.subtract_blocks(1).0 / POINTER_INTERVAL_BLOCKS)
 }
 
 pub fn get_auction_pointer_path(id: AuctionId) -> Path {
@@ -70,14 +79,9 @@ pub fn get_configuration_path(number: u64) -> Path {
     get_numbered_path("configurations", number)
 }
 
-/// `prefix` is one of [`SNAPSHOT_PREFIX`] and [`SNAPSHOT_MARKER_PREFIX`], here and below.
-pub fn get_snapshot_group_path(prefix: &str, group: u64) -> Path {
-    Path::from(format!("{prefix}/{group:09}"))
-}
-
+/// `prefix` is one of [`SNAPSHOT_PREFIX`] and [`SNAPSHOT_MARKER_PREFIX`].
 pub fn get_snapshot_path(prefix: &str, height: Height) -> Path {
-    get_snapshot_group_path(prefix, height.0 / SNAPSHOT_GROUP_BLOCKS)
-        .join(format!("{:012}", height.0))
+    get_group_path(prefix, height.0 / SNAPSHOT_GROUP_BLOCKS).join(format!("{:012}", height.0))
 }
 
 /// The checksum covers `path`, so that an object under another name is detected.

@@ -9,7 +9,7 @@ use dalton_types::{
 use futures_util::TryStreamExt;
 
 use crate::layout::{
-    SNAPSHOT_GROUP_BLOCKS, SNAPSHOT_MARKER_PREFIX, SNAPSHOT_PREFIX, get_snapshot_group_path,
+    SNAPSHOT_GROUP_BLOCKS, SNAPSHOT_MARKER_PREFIX, SNAPSHOT_PREFIX, get_group_path,
     get_snapshot_path, parse_object_number,
 };
 use crate::segment::{compress_bytes, decompress_bytes};
@@ -45,7 +45,7 @@ impl Archive {
             heights.start().0 / SNAPSHOT_GROUP_BLOCKS..=heights.end().0 / SNAPSHOT_GROUP_BLOCKS
         {
             for prefix in [SNAPSHOT_PREFIX, SNAPSHOT_MARKER_PREFIX] {
-                let paths = self.store.list_objects(&get_snapshot_group_path(prefix, group));
+                let paths = self.store.list_objects(&get_group_path(prefix, group));
                 let paths: Vec<_> = paths.try_collect().await?;
                 let stored = paths.iter().filter_map(parse_object_number).map(Height);
                 found.extend(stored.filter(|height| heights.contains(height)));

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
-use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::io::AsyncWriteExt;
 
 use crate::{ArchiveError, Result};
@@ -109,8 +109,15 @@ impl Store {
 
     /// Lists the objects at any depth below `prefix`, in no defined order.
     pub(crate) fn list_objects(&self, prefix: &Path) -> impl Stream<Item = Result<Path>> + use<> {
+        self.list_metadata(prefix).map_ok(|metadata| metadata.location)
+    }
+
+    pub(crate) fn list_metadata(
+        &self,
+        prefix: &Path,
+    ) -> impl Stream<Item = Result<ObjectMeta>> + use<> {
         self.read_count.fetch_add(1, Ordering::Relaxed);
-        self.objects.list(Some(prefix)).map_ok(|metadata| metadata.location).err_into()
+        self.objects.list(Some(prefix)).err_into()
     }
 }
 

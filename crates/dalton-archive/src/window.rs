@@ -115,6 +115,20 @@ impl Window {
         get_segment_path(self.number, self.table.is_repaired, digest)
     }
 
+    /// Returns the name and size of the index and of each segment.
+    pub fn list_object_sizes(&self) -> impl Iterator<Item = (Path, u64)> {
+        let segments = self.table.segments.iter().enumerate().map(|(index, segment)| {
+            let frame_sizes = segment.frames.iter().map(|frame| u64::from(frame.size_bytes));
+            (self.get_segment_path(index), frame_sizes.sum())
+        });
+        segments.chain([(self.path.clone(), self.get_bucket_offset(self.table.buckets.len()))])
+    }
+
+    fn get_bucket_offset(&self, index: usize) -> u64 {
+        let sizes = self.table.buckets[..index].iter().map(|bucket| bucket.size_bytes);
+        sizes.fold(self.table_size_bytes, u64::saturating_add)
+    }
+
     /// Returns the blocks that may have `key`, in ascending order.
     pub async fn search_key(&self, store: &Store, key: IndexKey) -> Result<Vec<BlockLocation>> {
         if self.table.buckets.is_empty() {
@@ -131,11 +145,7 @@ impl Window {
 
     /// Reads consecutive buckets in one request, and checks their digests.
     pub async fn read_buckets(&self, store: &Store, indexes: Range<usize>) -> Result<Bytes> {
-        let get_offset = |index: usize| {
-            let sizes = self.table.buckets[..index].iter().map(|bucket| bucket.size_bytes);
-            sizes.fold(self.table_size_bytes, u64::saturating_add)
-        };
-        let range = get_offset(indexes.start)..get_offset(indexes.end);
+        let range = self.get_bucket_offset(indexes.start)..self.get_bucket_offset(indexes.end);
         let bytes = if range.is_empty() {
             Bytes::new()
         } else if range.end <= self.first_bytes.len() as u64 {

@@ -110,8 +110,8 @@ impl Driver {
         }
         if Instant::now() >= self.health.next_check_at {
             let usable_bytes = self.health.check_disk(self.storage.get_free_bytes()?);
-            self.pruning
-                .set_input(self.machine.get_validator().get_ledger().list_archives(), usable_bytes);
+            let archives = self.machine.get_validator().get_ledger().list_archives();
+            self.pruning.set_input(archives, &self.get_status(now), usable_bytes);
             self.report_progress(now)?;
             let validator = self.machine.get_validator();
             let context = &validator.get_identity().context;

@@ -59,7 +59,8 @@ pub fn create_registry(
     let has_key = validator.get_ledger().get_sealing_state().get_current_key(context).is_some();
     let lost_key_count = validator.count_keys_without_shares() as u64;
     let archives = validator.get_ledger().list_archives();
-    let archived_height = find_archived_height(archives, required_archive_count as usize).0;
+    let archived_height =
+        find_archived_height(archives, required_archive_count as usize, status.cluster_time_ms).0;
     let archive_lag_blocks = status.committed_height.0.saturating_sub(archived_height);
     for (name, help, value) in [
         ("archived_height", "The last block that enough archives hold", archived_height),

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dalton_storage::{BlockPruner, BlockReader, SnapshotStore, Storage, StorageError};
-use dalton_types::{ArchiveEntry, Height, Parameters, find_archived_height};
+use dalton_types::{
+    ArchiveEntry, Height, Parameters, RulesVersion, ValidatorStatus, find_archived_height,
+};
 
 use crate::mailbox::Mailbox;
 use crate::threads::{ThreadGroup, ThreadPriority};
@@ -61,9 +63,16 @@ impl Pruning {
         Ok(pruning)
     }
 
-    pub fn set_input(&self, archives: &[ArchiveEntry], usable_bytes: u64) {
-        let archived_height =
-            find_archived_height(archives, self.config.required_archive_count as usize);
+    pub fn set_input(
+        &self,
+        archives: &[ArchiveEntry],
+        status: &ValidatorStatus,
+        usable_bytes: u64,
+    ) {
+        // A validator that is not current may have missed the lowering of a confirmation.
+        let archives = if status.is_current { archives } else { &[] };
+        let copy_count = self.config.required_archive_count as usize;
+        let archived_height = find_archived_height(archives, copy_count, status.cluster_time_ms);
         let input = PruningInput { archived_height, usable_bytes };
         self.mailbox.update_state(|pending| *pending = Some(input));
     }
@@ -97,7 +106,17 @@ impl Worker {
                 time_left.as_secs_f64() / 3600.0
             );
         }
-        self.pruner.prune_blocks(archived_height.min(unneeded_height))
+        let height = archived_height.min(unneeded_height);
+        let is_permitted = height > self.reader.get_pruned_height()
+            && self.implies_store_check(archived_height)?;
+        self.pruner.prune_blocks(if is_permitted { height } else { Height(0) })
+    }
+
+    /// Archive nodes of release 0.2.0 confirm without checking their stores. They can read only
+    /// blocks under [`RulesVersion::V1`], so a confirmation of any later block is not theirs.
+    fn implies_store_check(&self, archived_height: Height) -> Result<bool, StorageError> {
+        let record = self.reader.read_record(archived_height)?;
+        Ok(record.is_some_and(|record| record.time_votes.rules_version != RulesVersion::V1))
     }
 
     /// Returns the height through which this validator and its peers need no block, or 0.

@@ -22,8 +22,8 @@ define_byte_array! {
 pub struct ArchiveConfirmation {
     pub store_id: StoreId,
     pub height: Height,
-    /// The expiry of the confirming transaction. Only a later one replaces the confirmation, so a
-    /// delayed transaction cannot undo the lowering of `height`.
+    /// The expiry of the confirming transaction, at which the confirmation stops permitting
+    /// pruning. Only a later one replaces it, so a delayed transaction cannot undo a lowering.
     pub expiry_ms: Timestamp,
 }
 
@@ -36,15 +36,26 @@ pub struct ArchiveEntry {
     pub confirmation: Option<ArchiveConfirmation>,
 }
 
-/// Returns the height through which `copy_count` distinct stores are confirmed, or 0. A store
-/// counts with its lowest confirmation, because only one of its archives may have found damage.
-pub fn find_archived_height(archives: &[ArchiveEntry], copy_count: usize) -> Height {
+/// Returns the height through which `copy_count` distinct stores are confirmed at `now_ms`, or 0.
+///
+/// A store counts only while one of its confirmations is unexpired. It counts with its lowest one,
+/// because only one of its archives may have found damage.
+pub fn find_archived_height(
+    archives: &[ArchiveEntry],
+    copy_count: usize,
+    now_ms: Timestamp,
+) -> Height {
     let mut stores = BTreeMap::new();
     for confirmation in archives.iter().filter_map(|archive| archive.confirmation) {
-        let height = stores.entry(confirmation.store_id).or_insert(confirmation.height);
+        let (height, is_current) =
+            stores.entry(confirmation.store_id).or_insert((confirmation.height, false));
         *height = confirmation.height.min(*height);
+        *is_current |= now_ms < confirmation.expiry_ms;
     }
-    let mut heights: Vec<_> = stores.into_values().collect();
+    let mut heights: Vec<_> = stores
+        .into_values()
+        .filter_map(|(height, is_current)| is_current.then_some(height))
+        .collect();
     heights.sort_unstable();
     let index = heights.len().checked_sub(copy_count);
     index.and_then(|index| heights.get(index)).copied().unwrap_or_default()

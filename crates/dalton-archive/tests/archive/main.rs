@@ -2,6 +2,7 @@
 
 mod damage;
 mod faults;
+mod inventory;
 mod location;
 mod lookup;
 mod support;

@@ -45,7 +45,7 @@ impl Fixture {
         let transaction = self.create_confirmation(archive, store, height);
         assert_eq!(self.ledger.check_sender(&transaction), Ok(()));
         assert_eq!(self.commit_one(transaction), Some(Applied));
-        find_archived_height(self.ledger.list_archives(), 2).0
+        find_archived_height(self.ledger.list_archives(), 2, self.get_time_after(0)).0
     }
 }
 
@@ -58,8 +58,22 @@ fn only_distinct_stores_count_and_each_with_its_lowest_confirmation() {
     assert_eq!(fixture.commit_confirmation(1, 1, 8), 6);
     assert_eq!(fixture.commit_confirmation(0, 1, 2), 2);
     assert_eq!(fixture.commit_update(&[create_removal(0), create_registration(2, "b:2")]), Applied);
-    assert_eq!(find_archived_height(fixture.ledger.list_archives(), 2), Height(6));
+    assert_eq!(
+        find_archived_height(fixture.ledger.list_archives(), 2, fixture.get_time_after(0)),
+        Height(6)
+    );
     assert_eq!(fixture.ledger.list_archives()[1].address, "b:2");
+}
+
+#[test]
+fn a_store_counts_only_until_its_last_confirmation_expires() {
+    let mut fixture = Fixture::with_archives(3);
+    fixture.commit_confirmation(0, 1, 4);
+    assert_eq!(fixture.commit_confirmation(2, 2, 6), 4);
+    fixture.commit_transactions(fixture.get_time_after(1000), &[]);
+    assert_eq!(fixture.commit_confirmation(2, 2, 7), 0);
+    assert_eq!(fixture.commit_confirmation(1, 1, 8), 4);
+    assert_eq!(fixture.commit_confirmation(0, 1, 8), 7);
 }
 
 #[test]
@@ -76,7 +90,10 @@ fn a_delayed_premature_or_unregistered_confirmation_has_no_effect() {
     let operation = unregistered.get_body().operation.clone();
     assert_eq!(fixture.commit_one(unregistered), None);
     assert_eq!(fixture.commit_operation(0, operation).result, MissingRole);
-    assert_eq!(find_archived_height(fixture.ledger.list_archives(), 1), Height(3));
+    assert_eq!(
+        find_archived_height(fixture.ledger.list_archives(), 1, fixture.get_time_after(0)),
+        Height(3)
+    );
 }
 
 #[test]

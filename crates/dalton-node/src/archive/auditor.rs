@@ -1,7 +1,8 @@
-//! Reading the store back, repairing it, and confirming on the ledger what is intact.
+//! Reading the store back, repairing it, and deciding which height may be confirmed.
 //!
 //! New windows and damaged windows are treated alike: each is in a [`Run`] until it has been read
-//! back. The confirmed height is the one before the first run.
+//! back. The verified height is the one before the first run. It is confirmed only after a check
+//! that the store still holds it.
 
 use std::convert::Infallible;
 use std::error::Error;
@@ -11,12 +12,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_archive::{ArchiveError, Checks, VerifiedWindow, WindowNumber, WindowRepair};
-use dalton_client::Outcome;
-use dalton_types::{DEFAULT_EXPIRY_MS, Height, Operation, StoreId, Timestamp, Transaction};
+use dalton_types::{Height, StoreId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::Context;
+use super::confirmation::{CheckedHeight, RENEWAL_INTERVAL, StoreChecker};
 use super::snapshots::scrub_snapshots;
 use super::source::BlockSource;
 use crate::config::read_toml;
@@ -28,6 +29,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_SCRUB_INTERVAL: Duration = Duration::from_secs(600);
 /// With this many runs that cannot be repaired, the search for more pauses.
 const MAX_RUN_COUNT: usize = 64;
+/// While the node catches up, a check is followed by this multiple of its duration without one.
+const CHECK_PAUSE_FACTOR: u32 = 4;
 /// The end of the run of new windows. TOML has no larger integer.
 const OPEN_END: WindowNumber = i64::MAX as u64;
 
@@ -54,12 +57,13 @@ pub struct Auditor {
     path: PathBuf,
     progress: Progress,
     saved_progress: Option<Progress>,
-    /// Once the store has another id, nothing may be confirmed under the old one.
-    is_store_replaced: bool,
+    checker: StoreChecker,
+    /// Until then, a higher verified height starts no check.
+    check_paused_until: Instant,
 }
 
 impl Auditor {
-    /// Sets the context's verified height. An unusable progress file sets it to 0.
+    /// With an unusable progress file, everything is read back again.
     pub fn load(context: Arc<Context>) -> Self {
         let (path, store_id) =
             (context.config.resolve_path(&context.config.progress_file), context.get_store_id());
@@ -77,15 +81,15 @@ impl Auditor {
         for run in progress.runs.iter_mut().filter(|run| run.parent_height > end.last_height) {
             (run.first_window, run.parent_height) = (windows.end, end.last_height);
         }
-        let auditor = Self { context, path, progress, saved_progress, is_store_replaced: false };
-        auditor.publish_height();
-        auditor
+        let (checker, check_paused_until) = (StoreChecker::new(&context), Instant::now());
+        Self { context, path, progress, saved_progress, checker, check_paused_until }
     }
 
     pub async fn audit_store(mut self) -> Infallible {
         let context = self.context.clone();
         let (mut next_scrub_at, mut next_read_at) = (Instant::now(), Instant::now());
         loop {
+            self.publish_height().await;
             let mut has_advanced = false;
             if Instant::now() >= next_read_at {
                 let result;
@@ -105,7 +109,6 @@ impl Auditor {
                     Instant::now() + period.div_f64(window_count as f64).min(MAX_SCRUB_INTERVAL);
                 context.record_result("scrub", self.scrub_next_window().await);
             }
-            self.publish_height();
             context.record_result("save the progress", self.save_progress());
             if !has_advanced {
                 sleep(POLL_INTERVAL).await;
@@ -130,13 +133,7 @@ impl Auditor {
                         }
                         has_advanced = true;
                     }
-                    Err(error) => {
-                        self.is_store_replaced |= matches!(
-                            error.downcast_ref(),
-                            Some(ArchiveError::ReplacedStore { .. })
-                        );
-                        result = Err(format!("window {number}: {error}").into());
-                    }
+                    Err(error) => result = Err(format!("window {number}: {error}").into()),
                 }
             }
         }
@@ -145,13 +142,8 @@ impl Auditor {
     }
 
     async fn scrub_next_window(&mut self) -> Result<(), ArchiveError> {
-        let archive = &self.context.archive;
-        let windows = archive.list_all_windows();
+        let windows = self.context.archive.list_all_windows();
         if !windows.contains(&self.progress.scrub_window) {
-            match archive.verify_metadata().await {
-                Err(error) if error.is_damage() => archive.repair_metadata().await?,
-                result => result?,
-            }
             self.progress.scrub_window = windows.start;
         }
         self.check_window(self.progress.scrub_window).await?;
@@ -196,12 +188,51 @@ impl Auditor {
         Ok(())
     }
 
-    fn publish_height(&self) {
-        let height = self.progress.runs.iter().map(|run| run.parent_height).min();
-        let height = height.filter(|_| !self.is_store_replaced).unwrap_or_default();
-        self.context
-            .verified_height
-            .send_if_modified(|last| std::mem::replace(last, height) != height);
+    fn get_first_run(&self) -> Run {
+        let runs = self.progress.runs.iter();
+        *runs.min_by_key(|run| (run.parent_height, run.first_window)).expect("one run never ends")
+    }
+
+    /// Checks the store if the verified height has changed or the confirmation is due for renewal,
+    /// and publishes the height to confirm. That is 0 if the check fails.
+    async fn publish_height(&mut self) {
+        let (height, checked_at) = (self.get_first_run().parent_height, Instant::now());
+        let is_due = self.context.checked_height.borrow().is_none_or(|last| {
+            height < last.height
+                || (height > last.height && checked_at >= self.check_paused_until)
+                || checked_at >= last.checked_at + RENEWAL_INTERVAL
+        });
+        if is_due {
+            let result = self.check_store().await;
+            let height = self.context.record_result("check the store", result);
+            let pause = height.map_or(RETRY_DELAY, |_| CHECK_PAUSE_FACTOR * checked_at.elapsed());
+            self.check_paused_until = Instant::now() + pause;
+            let checked = CheckedHeight { height: height.unwrap_or_default(), checked_at };
+            self.context.checked_height.send_replace(Some(checked));
+        }
+    }
+
+    /// Returns the verified height, after lowering it to the block before any damage.
+    async fn check_store(&mut self) -> Result<Height, Box<dyn Error>> {
+        let (archive, run) = (&self.context.archive, self.get_first_run());
+        // Once the store has another id, nothing may be confirmed under the old one.
+        archive.check_store_id().await?;
+        match archive.verify_metadata().await {
+            Err(error) if error.is_damage() => archive.repair_metadata().await?,
+            result => result?,
+        }
+        if run.parent_height > Height(0)
+            && let Some(number) = self
+                .checker
+                .find_damaged_window(&self.context, run.parent_height, run.first_window)
+                .await?
+        {
+            self.check_window(number).await?;
+            if self.get_first_run().first_window > number {
+                return Err(format!("window {number} is damaged").into());
+            }
+        }
+        Ok(self.get_first_run().parent_height)
     }
 
     fn save_progress(&mut self) -> Result<(), Box<dyn Error>> {
@@ -248,41 +279,4 @@ async fn read_back_window(
     tracing::warn!(window = number, %damage, "repaired a window");
     context.state.lock().repaired_window_count += 1;
     Ok((window, true))
-}
-
-/// Keeps the ledger's confirmation equal to the verified height. The first one replaces whatever
-/// an earlier process confirmed, possibly for another store.
-pub async fn confirm_heights(context: &Context) -> Infallible {
-    let (mut heights, mut last_expiry_ms) = (context.verified_height.subscribe(), Timestamp(0));
-    loop {
-        let height = *heights.borrow_and_update();
-        let result = submit_confirmation(context, height, &mut last_expiry_ms).await;
-        if context.record_result("confirm", result).is_some() {
-            context.state.lock().confirmed_height = height;
-            heights.changed().await.expect("the context holds the sender");
-        } else {
-            sleep(RETRY_DELAY).await;
-        }
-    }
-}
-
-async fn submit_confirmation(
-    context: &Context,
-    height: Height,
-    last_expiry_ms: &mut Timestamp,
-) -> Result<(), Box<dyn Error>> {
-    let Context { client, key, .. } = context;
-    // The ledger orders confirmations by expiry.
-    let expiry_ms = client.get_cluster_time().await?.add_ms(DEFAULT_EXPIRY_MS);
-    *last_expiry_ms = expiry_ms.max(last_expiry_ms.add_ms(1));
-    let operation = Operation::ConfirmArchive { store_id: context.get_store_id(), height };
-    let chain_id = client.get_context().chain_id;
-    match client.submit(Transaction::create(key, chain_id, *last_expiry_ms, operation)).await? {
-        Outcome::Committed(certificate) => match certificate.inclusion.entry.result {
-            result if result.is_success() => Ok(()),
-            result => Err(format!("the transaction's result is {result:?}").into()),
-        },
-        Outcome::Refused(refusal) => Err(format!("{refusal}; is this archive registered?").into()),
-        Outcome::Expired => Err("the transaction has expired".into()),
-    }
 }

@@ -5,6 +5,7 @@
 
 mod auditor;
 mod config;
+mod confirmation;
 mod follower;
 mod monitoring;
 mod restore;
@@ -42,8 +43,8 @@ struct Context {
     key: PrivateKey,
     client: Client,
     archive: Archive,
-    /// What the ledger should hold as confirmed.
-    verified_height: watch::Sender<Height>,
+    /// What the ledger should hold as confirmed. `None` until the first check of the store.
+    checked_height: watch::Sender<Option<confirmation::CheckedHeight>>,
     state: Mutex<State>,
 }
 
@@ -123,7 +124,7 @@ impl ArchiveNode {
                     _ = follower::follow_chain(context) => {}
                     _ = snapshots::store_snapshots(context) => {}
                     _ = snapshots::repair_snapshots(context) => {}
-                    _ = auditor::confirm_heights(context) => {}
+                    _ = confirmation::confirm_heights(context) => {}
                     _ = auditor.audit_store() => {}
                 }
             });
@@ -155,7 +156,7 @@ impl Context {
             archive_addresses: Vec::new(),
             failures: BTreeMap::new(),
         });
-        Self { config, key, client, archive, verified_height: watch::Sender::default(), state }
+        Self { config, key, client, archive, checked_height: watch::Sender::default(), state }
     }
 
     fn get_store_id(&self) -> StoreId {
@@ -171,7 +172,7 @@ impl Context {
             followed_height: state.followed_header.height,
             followed_time_ms: state.followed_header.time_ms,
             stored_height: self.archive.get_end().last_height,
-            verified_height: *self.verified_height.borrow(),
+            verified_height: self.checked_height.borrow().map_or(Height(0), |last| last.height),
             confirmed_height: state.confirmed_height,
             followed_transaction_count: state.followed_transaction_count,
             repaired_window_count: state.repaired_window_count,

@@ -5,7 +5,7 @@ use anyhow::{Context, Result};
 use dalton_archive::StoreLocation;
 use dalton_client::{Client, files};
 use dalton_node::{ArchiveConfig, ArchiveNode, NodeConfig};
-use dalton_types::{Signer, find_archived_height};
+use dalton_types::{ArchiveConfirmation, Signer, find_archived_height};
 use serde_json::json;
 
 use super::node::prepare_daemon;
@@ -129,12 +129,17 @@ impl InitArguments {
 }
 
 async fn describe_archives(client: &Client) -> Result<Report> {
-    let entries = client.list_archives().await?;
+    let (entries, now_ms) = (client.list_archives().await?, client.get_cluster_time().await?);
     let (mut text, mut archives, mut has_failure) = (String::new(), Vec::new(), false);
     for entry in &entries {
         text += &format_field("Archive", format!("{} at {}", entry.public_key, entry.address));
         let confirmed = entry.confirmation.map_or("nothing".to_owned(), |confirmation| {
-            format!("through height {} in store {}", confirmation.height, confirmation.store_id)
+            let ArchiveConfirmation { store_id, height, expiry_ms } = confirmation;
+            let validity = if now_ms < expiry_ms { "valid until" } else { "expired at" };
+            format!(
+                "through height {height} in store {store_id}, {validity} {}",
+                format_time(expiry_ms)
+            )
         });
         text += &format_field("Confirmed", confirmed);
         let (status, failures) = match client.get_archive_status(&entry.address).await {
@@ -152,10 +157,10 @@ async fn describe_archives(client: &Client) -> Result<Report> {
         archives.push(json!({ "entry": entry, "status": status, "failures": failures }));
     }
     let copy_count = dalton_node::PruningConfig::default().required_archive_count;
-    let height = find_archived_height(&entries, copy_count as usize);
+    let height = find_archived_height(&entries, copy_count as usize, now_ms);
     text += &match (entries.len(), height.0) {
         (0, _) => "No archive is registered; see `dalton validator propose --set-archive`.".into(),
-        (_, 0) => format!("No block is confirmed in {copy_count} distinct stores yet."),
+        (_, 0) => format!("No block is confirmed in {copy_count} distinct stores now."),
         _ => format!("{copy_count} distinct stores are confirmed through height {height}."),
     };
     let status = if has_failure { ExitStatus::Failure } else { ExitStatus::Success };

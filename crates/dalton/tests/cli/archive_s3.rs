@@ -131,7 +131,8 @@ impl Fixture {
 
     fn get_archived_height(&self, copy_count: usize) -> Height {
         let entries = self.runtime.block_on(self.client.list_archives()).unwrap();
-        find_archived_height(&entries, copy_count)
+        let now_ms = self.runtime.block_on(self.client.get_cluster_time()).unwrap();
+        find_archived_height(&entries, copy_count, now_ms)
     }
 
     /// Waits until the archive has confirmed a block that is new now.

@@ -12,7 +12,7 @@ use crate::harness::{await_with_timeout, commit_transaction, get_unix_time_ms, w
 const CLOCK_STEP_MS: u64 = 1000 * (RETAINED_HISTORY_SECONDS as u64 + 60);
 
 impl Fixture {
-    async fn advance_clocks(&mut self) {
+    pub async fn advance_clocks(&mut self) {
         (0..VALIDATOR_COUNT).for_each(|index| self.cluster.stop_node(index));
         for config in &mut self.cluster.configs {
             config.emulation.get_or_insert_default().source_clock.offset_ms += CLOCK_STEP_MS as f64;

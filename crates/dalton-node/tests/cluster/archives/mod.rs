@@ -4,6 +4,7 @@ mod auctions;
 mod faults;
 mod history;
 mod http;
+mod lost_stores;
 
 use std::fs;
 use std::net::TcpListener;
@@ -190,7 +191,8 @@ impl Fixture {
     }
 
     async fn get_archived_height(&self, copy_count: usize) -> Height {
-        find_archived_height(&self.client.list_archives().await.unwrap(), copy_count)
+        let now_ms = self.client.get_cluster_time().await.unwrap();
+        find_archived_height(&self.client.list_archives().await.unwrap(), copy_count, now_ms)
     }
 
     async fn wait_for_copies(&self, copy_count: usize) {

@@ -162,3 +162,26 @@ async fn a_chain_of_release_0_2_0_continues_with_its_auctions_loans_and_archive(
     drop(archive_node);
     assert!(fixture.verify_archive().await.intact_height >= height);
 }
+
+#[tokio::test]
+async fn a_confirmation_that_release_0_2_0_can_make_permits_no_pruning() {
+    let mut fixture = Fixture::unpack(RELEASE_0_2_0);
+    for config in &mut fixture.cluster.configs {
+        config.pruning.required_archive_count = 1;
+    }
+    let client = fixture.restart_validators(4, 3_600_000).await;
+    let confirmation = client.list_archives().await.unwrap()[0].confirmation.unwrap();
+    let (key, store_id) = (fixture.load_key("archive"), confirmation.store_id);
+    let confirm_height = async |height| {
+        let operation = Operation::ConfirmArchive { store_id, height };
+        assert!(commit_operation(&client, &key, operation).await.is_success());
+    };
+    confirm_height(confirmation.height).await;
+    let height = fixture.cluster.wait_for_status(0, |_| true).await.committed_height;
+    // More than the interval at which a validator prunes.
+    let height = height.add_blocks(120);
+    let status = fixture.cluster.wait_for_status(0, |status| status.committed_height > height);
+    assert_eq!(status.await.history_start, Height(1));
+    confirm_height(height).await;
+    fixture.cluster.wait_for_status(0, |status| status.history_start > Height(1)).await;
+}

@@ -1,0 +1,133 @@
+//! A confirmation permits pruning only while it is recent, and only after a check of the store.
+
+use std::os::unix::fs::symlink;
+
+use super::*;
+
+impl Fixture {
+    /// A dangling link in place of their directory fails the uploads of repairs, but no listing.
+    fn block_repairs(&self, store: &str) {
+        let path = self.get_path(store).join("repaired-segments");
+        let _ = fs::remove_dir_all(&path);
+        symlink("missing", path).unwrap();
+    }
+
+    fn allow_repairs(&self, store: &str) {
+        fs::remove_file(self.get_path(store).join("repaired-segments")).unwrap();
+    }
+
+    /// Atomically exchanges two store directories, as a mount does.
+    fn exchange_stores(&self, left: &str, right: &str) {
+        use rustix::fs::{CWD, RenameFlags, renameat_with};
+        renameat_with(CWD, self.get_path(left), CWD, self.get_path(right), RenameFlags::EXCHANGE)
+            .unwrap();
+    }
+
+    async fn wait_for_confirmation_below(&self, index: usize, height: Height) {
+        self.wait_for_archive(index, |status| {
+            status.confirmed_height < height && status.failures.concat().contains("or repair")
+        })
+        .await;
+    }
+
+    fn get_first_old_height(&self) -> Height {
+        self.old_transfers[0].1.block.header.height
+    }
+}
+
+#[tokio::test]
+async fn stores_that_are_emptied_under_running_nodes_are_filled_again_before_pruning() {
+    let mut fixture = Fixture::start(&["a", "b"], 2000, true).await;
+    fixture.start_archive(0);
+    fixture.wait_for_copies(1).await;
+    fs::create_dir(fixture.get_path("empty")).unwrap();
+    fixture.block_repairs("empty");
+    fixture.exchange_stores("a", "empty");
+    fixture.wait_for_confirmation_below(0, Height(1)).await;
+    fixture.start_archive(1);
+    fixture.wait_for_copies(1).await;
+    fixture.assert_nothing_is_pruned().await;
+
+    fixture.allow_repairs("a");
+    fixture.wait_for_pruning().await;
+    fixture.stop_archive(1);
+    fixture.assert_found(&fixture.old_transfers[0]).await;
+}
+
+#[tokio::test]
+async fn deleted_overwritten_and_rolled_back_objects_lower_the_confirmation_without_a_lookup() {
+    let mut fixture = Fixture::start(&["a", "b", "c", "d"], 200, false).await;
+    (0..4).for_each(|index| fixture.start_archive(index));
+    fixture.wait_for_copies(4).await;
+    fixture.stop_archive(3);
+    for path in list_files(&fixture.get_path("d")) {
+        let copy =
+            fixture.get_path("backup").join(path.strip_prefix(fixture.get_path("d")).unwrap());
+        fs::create_dir_all(copy.parent().unwrap()).unwrap();
+        fs::copy(path, copy).unwrap();
+    }
+    let height_after_backup = fixture.open_store(3).await.get_end().last_height.add_blocks(1);
+    fixture.start_archive(3);
+    fixture.wait_for_archive(3, |status| status.confirmed_height >= height_after_backup).await;
+
+    ["a", "b", "c", "backup"].into_iter().for_each(|store| fixture.block_repairs(store));
+    fs::remove_file(&fixture.list_old_objects("a/segments")[0]).unwrap();
+    fs::remove_file(&fixture.list_old_objects("b/indexes")[0]).unwrap();
+    let path = &fixture.list_old_objects("c/segments")[0];
+    fs::write(path, vec![0; fs::read(path).unwrap().len()]).unwrap();
+    fixture.exchange_stores("d", "backup");
+    for index in 0..3 {
+        fixture.wait_for_confirmation_below(index, fixture.get_first_old_height()).await;
+    }
+    fixture.wait_for_confirmation_below(3, height_after_backup).await;
+
+    ["a", "b", "c", "d"].into_iter().for_each(|store| fixture.allow_repairs(store));
+    fixture.wait_for_copies(4).await;
+    for index in 0..4 {
+        fixture.stop_archive(index);
+        let archive = fixture.open_store(index).await;
+        for number in archive.list_all_windows() {
+            archive.verify_window(number, Default::default()).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_store_that_is_replaced_by_another_archive_is_not_confirmed() {
+    let mut fixture = Fixture::start(&["a", "b"], 200, false).await;
+    (0..2).for_each(|index| fixture.start_archive(index));
+    fixture.wait_for_copies(2).await;
+    // Without new blocks, no write of the root overlaps the exchange.
+    (0..VALIDATOR_COUNT).for_each(|index| fixture.cluster.stop_node(index));
+    fixture.stop_archive(0);
+    fixture.start_archive(0);
+    symlink("b", fixture.get_path("link")).unwrap();
+    fixture.exchange_stores("a", "link");
+    fixture.cluster.start_nodes(0..VALIDATOR_COUNT).await;
+    fixture.wait_for_archive(0, |status| status.failures.concat().contains("has the id")).await;
+    wait_until(async || fixture.get_archived_height(2).await == Height(0)).await;
+}
+
+#[tokio::test]
+async fn stopped_nodes_permit_no_pruning_and_check_their_stores_when_they_start() {
+    let mut fixture = Fixture::start(&["a", "b"], 500, false).await;
+    (0..2).for_each(|index| fixture.start_archive(index));
+    fixture.wait_for_copies(2).await;
+    (0..2).for_each(|index| fixture.stop_archive(index));
+    fixture.advance_clocks().await;
+    // A validator keeps the blocks after its oldest snapshot.
+    fixture.cluster.wait_for_height(0, fixture.get_tip().await.add_blocks(4 * 64)).await;
+    fixture.assert_nothing_is_pruned().await;
+
+    fixture.block_repairs("a");
+    fs::remove_file(&fixture.list_old_objects("a/segments")[0]).unwrap();
+    (0..2).for_each(|index| fixture.start_archive(index));
+    fixture
+        .wait_for_archive(0, |status| {
+            assert!(status.verified_height < fixture.get_first_old_height());
+            status.failures.concat().contains("repair")
+        })
+        .await;
+    fixture.allow_repairs("a");
+    fixture.wait_for_pruning().await;
+}
