@@ -10,7 +10,6 @@ use std::ops::Range;
 use dalton_types::Height;
 use futures_util::TryStreamExt;
 use object_store::ObjectMeta;
-use object_store::path::Path;
 
 use crate::archive::ignore_damage;
 use crate::layout::{
