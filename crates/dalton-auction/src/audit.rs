@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use dalton_sealing::{SealedBid, verify_opening_key};
 use dalton_types::{
     AuctionPhase, AuctionResult, AuctionSummary, BidAward, BidContent, BidOutcome,
-    BidderSettlement, BlockEntry, ChainId, Digest, EventStatus, Operation, PublicKey,
-    SealedAuction, TermsError, Timestamp, Transaction, TransactionId, TransactionResult,
+    BidderSettlement, BlockEntry, ChainId, EventStatus, Operation, PublicKey, SealedAuction,
+    TermsError, Timestamp, Transaction, TransactionId, TransactionResult,
 };
 
 use crate::checks::{FinalBid, open_contents};
@@ -16,8 +16,9 @@ use crate::events::{EventHeader, list_final_indexes, resolve_events};
 /// A bid or withdrawal with a position.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RecordedEvent {
-    pub transaction: Transaction,
-    pub result: TransactionResult,
+    pub entry: BlockEntry,
+    /// May be `None` if the ledger refused it. The id in `entry` is its hash.
+    pub transaction: Option<Transaction>,
     pub block_time_ms: Timestamp,
 }
 
@@ -43,6 +44,8 @@ pub enum AuditError {
     InvalidTerms(#[from] TermsError),
     #[error("transaction {0} is not a bid or withdrawal in this auction")]
     ForeignTransaction(TransactionId),
+    #[error("the content of transaction {0} is missing")]
+    MissingTransaction(TransactionId),
     #[error("the {found} events do not give the events_hash of the auction's {expected} events")]
     IncompleteBook { found: u64, expected: u64 },
     #[error("transaction {id} has result {result:?}, but the rules give status {status:?}")]
@@ -73,6 +76,7 @@ pub fn audit_auction(
     check_completeness(&auction.summary, events)?;
     let parse = |event| parse_event(auction, event);
     let (headers, bids): (Vec<_>, Vec<_>) = events.iter().map(parse).collect::<Result<_, _>>()?;
+    let senders: Vec<_> = headers.iter().map(|header| header.key.0).collect();
     let statuses = resolve_events(&auction.terms.clearing, headers.into_iter());
     events.iter().zip(&statuses).try_for_each(|(event, &status)| check_result(event, status))?;
     let create_event = |&status| AuditedEvent { status, content: None, award: None };
@@ -94,12 +98,17 @@ pub fn audit_auction(
         }
     }
     let final_indexes = list_final_indexes(&statuses);
-    let get_bidder = |index: usize| events[index].transaction.get_body().sender;
+    let get_bidder = |index: usize| senders[index];
     for &index in &final_indexes {
         let bidder = get_bidder(index);
         bidders.get_mut(&bidder).ok_or(AuditError::WrongSettlement(bidder))?.1.push(index);
     }
-    for (bidder, (_, indexes)) in &bidders {
+    let unopened_statuses: Vec<_> =
+        settlements.iter().map(|settlement| find_unopened_status(auction, settlement)).collect();
+    for (bidder, (bidder_index, indexes)) in &bidders {
+        if unopened_statuses[*bidder_index as usize].is_some() {
+            continue;
+        }
         let own_bids: Vec<_> = indexes.iter().map(|&index| bids[index]).collect();
         let contents = open_contents(&opening_key, chain_id, auction_id, bidder, &own_bids);
         indexes.iter().zip(contents).for_each(|(&index, content)| audited[index].content = content);
@@ -115,6 +124,7 @@ pub fn audit_auction(
     for ((&index, status), award) in
         final_indexes.iter().zip(clearing.statuses).zip(clearing.awards)
     {
+        let status = unopened_statuses[bidders[&get_bidder(index)].0 as usize].unwrap_or(status);
         audited[index] = AuditedEvent { status, award, ..audited[index] };
     }
     for settlement in settlements {
@@ -138,52 +148,72 @@ fn check_completeness(
     summary: &AuctionSummary,
     events: &[RecordedEvent],
 ) -> Result<(), AuditError> {
-    let mut replayed =
-        AuctionSummary { event_count: 0, events_hash: Digest(summary.id.0), ..*summary };
-    for RecordedEvent { transaction, result, block_time_ms } in events {
-        let entry = BlockEntry { id: transaction.get_id(), result: *result };
-        replayed.record_event(entry, *block_time_ms);
-    }
-    let (found, expected) = (replayed.event_count, summary.event_count);
-    (replayed == *summary).then_some(()).ok_or(AuditError::IncompleteBook { found, expected })
+    let entries = events.iter().map(|event| (event.entry, event.block_time_ms));
+    let (found, expected) = (events.len() as u64, summary.event_count);
+    summary
+        .matches_events(entries)
+        .then_some(())
+        .ok_or(AuditError::IncompleteBook { found, expected })
 }
 
-/// A withdrawal is returned as a bid with no payload.
+/// Returns the status of the bidder's bids, if the ledger was allowed not to open them and did not.
+fn find_unopened_status(
+    auction: &SealedAuction,
+    settlement: &BidderSettlement,
+) -> Option<EventStatus> {
+    let status = settlement.limits.find_shortfall(auction.terms.clearing.lot_cents)?;
+    let is_unopened = |bid: &BidOutcome| bid.content.is_none() && bid.status == status;
+    (auction.has_rules_version_2 && settlement.bids.iter().all(is_unopened)).then_some(status)
+}
+
+/// A withdrawal, or an event without its transaction, is returned as a bid with no payload.
 fn parse_event<'a>(
     auction: &SealedAuction,
     event: &'a RecordedEvent,
 ) -> Result<(EventHeader<(PublicKey, u32)>, SealedBid<'a>), AuditError> {
-    let (body, id) = (event.transaction.get_body(), auction.summary.id);
-    let bid = match body.operation {
-        Operation::Bid { auction_id, bid_id, version, ref payload } if auction_id == id => {
+    let BlockEntry { id: transaction_id, result } = event.entry;
+    let (body, id) = (event.transaction.as_ref().map(Transaction::get_body), auction.summary.id);
+    let operation = body.map(|body| &body.operation);
+    let bid = match operation {
+        Some(&Operation::Bid { auction_id, bid_id, version, ref payload }) if auction_id == id => {
             SealedBid { bid_id, version, payload }
         }
-        Operation::WithdrawBid { auction_id, bid_id, version } if auction_id == id => {
+        Some(&Operation::WithdrawBid { auction_id, bid_id, version }) if auction_id == id => {
             SealedBid { bid_id, version, payload: &[] }
         }
-        _ => return Err(AuditError::ForeignTransaction(event.transaction.get_id())),
+        Some(_) => return Err(AuditError::ForeignTransaction(transaction_id)),
+        None => SealedBid { bid_id: 0, version: 0, payload: &[] },
     };
-    let is_rejected = matches!(
-        event.result,
-        TransactionResult::BidderNotEligible | TransactionResult::LimitExceeded
-    );
+    let given_id = event.transaction.as_ref().map(Transaction::get_id);
+    if given_id.map_or(result.is_accepted_in_auction(), |given_id| given_id != transaction_id) {
+        return Err(AuditError::MissingTransaction(transaction_id));
+    }
     let header = EventHeader {
-        key: (body.sender, bid.bid_id),
+        key: (body.map_or(PublicKey::ZERO, |body| body.sender), bid.bid_id),
         version: bid.version,
         block_time_ms: event.block_time_ms,
-        is_withdrawal: matches!(body.operation, Operation::WithdrawBid { .. }),
-        preset_status: is_rejected.then_some(EventStatus::Rejected),
+        is_withdrawal: matches!(operation, Some(Operation::WithdrawBid { .. })),
+        preset_status: match result {
+            TransactionResult::BidderNotEligible | TransactionResult::LimitExceeded => {
+                Some(EventStatus::Rejected)
+            }
+            TransactionResult::StaleBidVersion if body.is_none() => Some(EventStatus::StaleVersion),
+            _ => None,
+        },
     };
     Ok((header, bid))
 }
 
 fn check_result(event: &RecordedEvent, status: EventStatus) -> Result<(), AuditError> {
-    let (id, result) = (event.transaction.get_id(), event.result);
+    let BlockEntry { id, result } = event.entry;
     let expected = match status {
         EventStatus::Rejected => result,
         EventStatus::BeforeOpen => TransactionResult::BidBeforeOpen,
         EventStatus::Late => TransactionResult::BidLate,
         EventStatus::StaleVersion => TransactionResult::StaleBidVersion,
+        EventStatus::WithdrawalApplied if result == TransactionResult::WithdrawalBeforeBid => {
+            result
+        }
         EventStatus::WithdrawalApplied => TransactionResult::WithdrawalApplied,
         _ => TransactionResult::BidInTime,
     };

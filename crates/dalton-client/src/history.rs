@@ -123,13 +123,42 @@ impl Client {
             blocks.extend(self.fetch_history_page(id, Some(height)).await?);
         }
         blocks.reverse();
-        for block in &mut blocks {
-            if block.check_auction_selection(id).is_err() {
+        self.refetch_blocks(id, &mut blocks, |block| block.check_auction_selection(id).is_err())
+            .await?;
+        let events = blocks.iter().flat_map(|block| {
+            block
+                .transactions
+                .iter()
+                .map(|proven| (proven.inclusion.entry, block.get_header().time_ms))
+        });
+        let auction = blocks.last().and_then(|block| block.find_finished_auction(id));
+        if !auction.is_some_and(|auction| auction.summary.matches_events(events)) {
+            // A server has replaced an event by a refusal that the auction did not record.
+            let has_refusal = |block: &BlockContent| {
+                block
+                    .transactions
+                    .iter()
+                    .any(|proven| !proven.inclusion.entry.result.is_accepted_in_auction())
+            };
+            self.refetch_blocks(id, &mut blocks, has_refusal).await?;
+        }
+        Ok(blocks)
+    }
+
+    /// Selects the auction's events from all transactions of each block that `is_selected` accepts.
+    async fn refetch_blocks(
+        &self,
+        id: AuctionId,
+        blocks: &mut [BlockContent],
+        is_selected: impl Fn(&BlockContent) -> bool,
+    ) -> Result<(), LookupError> {
+        for block in blocks {
+            if is_selected(block) {
                 *block = self.get_block_content(block.get_header().height, true).await?;
                 block.retain_auction_transactions(id);
             }
         }
-        Ok(blocks)
+        Ok(())
     }
 
     /// Returns `None` if the ledger does not hold the auction, which an archive still may.

@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use dalton_audit::{Audit, AuditFile};
-use dalton_types::{ChainContext, EventCertificate, Genesis};
+use dalton_types::{ChainContext, ConfigurationChain, EventCertificate, Genesis};
 use serde_json::Value;
 
 use crate::signatures::ForgeableScheme;
@@ -29,7 +29,10 @@ pub fn get_audit_file() -> AuditFile {
 pub fn create_files() -> Vec<Vec<u8>> {
     let certificates = VECTORS["certificates"].as_array().unwrap().iter();
     let certificates = certificates.map(|vector| vector["json"].to_string().into_bytes());
-    certificates.chain([get_audit_file().to_bytes()]).collect()
+    let released = get_audit_file();
+    let chain = ConfigurationChain::new(CONTEXT.clone());
+    let current = AuditFile::new(&chain, released.auction_id, released.blocks.clone()).unwrap();
+    certificates.chain([released.to_bytes(), current.to_bytes()]).collect()
 }
 
 pub fn check_file(input: &[u8]) {
@@ -43,11 +46,7 @@ pub fn check_file(input: &[u8]) {
         && audit.auction == TRUE_AUDIT.auction
     {
         let list_outcomes = |audit: &Audit| -> Vec<_> {
-            audit
-                .book
-                .iter()
-                .map(|entry| (entry.recorded.transaction.get_id(), entry.outcome))
-                .collect()
+            audit.book.iter().map(|entry| (entry.recorded.entry.id, entry.outcome)).collect()
         };
         assert_eq!(list_outcomes(&audit), list_outcomes(&TRUE_AUDIT));
     }

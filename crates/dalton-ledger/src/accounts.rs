@@ -9,6 +9,7 @@ use dalton_types::{
 use foldhash::{HashMap, HashMapExt};
 
 use crate::collections::{CowVec, Interner, Table, prefetch_values};
+use crate::shared_limit::HolderCounts;
 
 pub const MAX_ACCOUNT_COUNT: u32 = 1 << 25;
 
@@ -34,6 +35,7 @@ pub(crate) struct Accounts {
     identities: Table<PublicKey, Roles>,
     /// Apart from the keys, so that writes after a snapshot copy 8 bytes per account, not 48.
     balances_cents: CowVec<u64>,
+    holders: HolderCounts,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -109,8 +111,9 @@ impl Accounts {
         if held_cents + bonded_cents > u128::from(u64::MAX) {
             return Err(GenesisError::SupplyOverflow.into());
         }
+        let holders = HolderCounts::default().add_accounts(identities.iter());
         let identities = Table::from_entries(identities).map_err(GenesisError::DuplicateAccount)?;
-        Ok(Self { identities, balances_cents })
+        Ok(Self { identities, balances_cents, holders })
     }
 
     pub fn create_image(&self) -> AccountsImage {
@@ -120,6 +123,10 @@ impl Accounts {
 
     pub fn get_count(&self) -> u32 {
         self.balances_cents.get_length()
+    }
+
+    pub fn count_holders(&self) -> HolderCounts {
+        self.holders
     }
 
     pub fn find_index(&self, public_key: &PublicKey) -> Option<u32> {
@@ -134,6 +141,7 @@ impl Accounts {
     /// Applies `changes` and returns the balances that they replace, in index order.
     pub fn apply_changes(&mut self, changes: AccountChanges) -> Vec<(u32, u64)> {
         let AccountChanges { registrations, mut balances_cents } = changes;
+        self.holders = self.holders.add_accounts(&registrations);
         self.identities.append_entries(&registrations);
         registrations.iter().for_each(|_| self.balances_cents.push(0));
         prefetch_values(balances_cents.iter().map(|&(index, _)| {
@@ -158,7 +166,7 @@ pub(crate) struct Handle(u32);
 pub(crate) struct WorkingAccount {
     pub index: u32,
     pub roles: Roles,
-    balance_cents: u64,
+    pub balance_cents: u64,
     parent_balance_cents: u64,
 }
 

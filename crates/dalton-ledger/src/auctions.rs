@@ -1,5 +1,6 @@
 //! Auctions without terms, whose bids stay opaque, and the cutoffs that they share with sealed ones.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -12,15 +13,16 @@ use dalton_types::{
 
 use crate::bids::{BidBook, BidKey, Bids};
 use crate::market::Market;
+use crate::shared_limit::{HolderCounts, SharedLimit};
 
-/// The limit on auctions that are announced and not closed.
+/// The shared limit on auctions that are announced and not closed.
 pub const MAX_OPEN_AUCTIONS: usize = 1024;
 pub const MAX_OPEN_AUCTIONS_PER_AUCTIONEER: usize = 256;
-/// The number of most recently closed auctions that the state keeps.
+/// The number of closed auctions that the state keeps.
 pub const RETAINED_CLOSED_AUCTIONS: usize = 1024;
 /// The limit on one bidder's distinct `bid_id` values in one auction.
 pub const MAX_BIDS_PER_BIDDER: u32 = 1024;
-/// The limit on distinct bids in all open auctions together.
+/// The shared limit on distinct bids in all open auctions together.
 pub const MAX_OPEN_BIDS: u64 = 1 << 22;
 
 /// All summaries after one block. Blocks share a map until one of them writes to it.
@@ -53,10 +55,14 @@ impl Auctions {
 
 /// The auctions while one block executes.
 pub(crate) struct AuctionExecution<'a> {
+    rules_version: RulesVersion,
     time_ms: Timestamp,
+    holders: HolderCounts,
     pub auctions: Auctions,
     changed_ids: BTreeSet<AuctionId>,
     open_bid_count: u64,
+    /// Each auctioneer's part of `open_bid_count`.
+    auctioneer_bid_counts: BTreeMap<PublicKey, u64>,
     written_bids: Bids,
     /// The ancestors' writes from newest to oldest, then the committed bids.
     earlier_bids: Vec<&'a Bids>,
@@ -70,13 +76,17 @@ impl<'a> AuctionExecution<'a> {
         parent_time_ms: Timestamp,
         input: &BlockInput<'_>,
         validators: &ValidatorSet,
+        holders: HolderCounts,
     ) -> Self {
         let open = Arc::clone(&auctions.open);
         let mut execution = Self {
+            rules_version: input.rules_version,
             time_ms: input.time_ms,
+            holders,
             auctions,
             changed_ids: BTreeSet::new(),
             open_bid_count: 0,
+            auctioneer_bid_counts: BTreeMap::new(),
             written_bids: Bids::default(),
             earlier_bids,
         };
@@ -85,7 +95,7 @@ impl<'a> AuctionExecution<'a> {
                 execution.close_auction(id, record_closing(auction, input, parent_time_ms));
                 continue;
             }
-            execution.open_bid_count += u64::from(auction.bid_count);
+            execution.add_open_bids(auction.auctioneer, auction.bid_count.into());
             if let Some(summary) = record_cutoff_close(auction, input, validators) {
                 execution.change_summary(id, |auction| *auction = summary);
             }
@@ -103,7 +113,7 @@ impl<'a> AuctionExecution<'a> {
     ) -> TransactionResult {
         let open = &self.auctions.open;
         let own_count = open.values().filter(|other| other.auctioneer == auctioneer).count();
-        if open.len() >= MAX_OPEN_AUCTIONS || own_count >= MAX_OPEN_AUCTIONS_PER_AUCTIONEER {
+        if !has_room_for_auction(own_count, open.len(), self.rules_version, self.holders) {
             return TransactionResult::LimitExceeded;
         }
         let summary = AuctionSummary::new(id, auctioneer, open_ms, cutoff_ms);
@@ -124,7 +134,7 @@ impl<'a> AuctionExecution<'a> {
             None => return TransactionResult::UnknownAuction,
             Some(auction) if time_ms >= auction.cutoff_ms => TransactionResult::BidLate,
             Some(auction) if time_ms < auction.open_ms => TransactionResult::BidBeforeOpen,
-            Some(_) => self.store_bid(auction_id, key, version),
+            Some(auction) => self.store_bid(auction_id, auction.auctioneer, key, version),
         };
         let entry = BlockEntry { id: transaction_id, result };
         self.change_summary(auction_id, |auction| auction.record_event(entry, time_ms));
@@ -140,7 +150,13 @@ impl<'a> AuctionExecution<'a> {
         (self.auctions, self.written_bids)
     }
 
-    fn store_bid(&mut self, auction_id: AuctionId, key: BidKey, version: u32) -> TransactionResult {
+    fn store_bid(
+        &mut self,
+        auction_id: AuctionId,
+        auctioneer: PublicKey,
+        key: BidKey,
+        version: u32,
+    ) -> TransactionResult {
         match self.find_latest(&auction_id, |book| book.versions.find_value(&key)) {
             Some(latest) if version <= latest => return TransactionResult::StaleBidVersion,
             Some(_) => {}
@@ -148,16 +164,32 @@ impl<'a> AuctionExecution<'a> {
                 let (bidder, _) = key;
                 let find_count = |book: &BidBook| book.bid_counts.find_value(&bidder);
                 let bid_count = self.find_latest(&auction_id, find_count).unwrap_or(0);
-                if bid_count >= MAX_BIDS_PER_BIDDER || self.open_bid_count >= MAX_OPEN_BIDS {
+                if bid_count >= MAX_BIDS_PER_BIDDER || !self.has_room_for_bid(auctioneer) {
                     return TransactionResult::LimitExceeded;
                 }
                 self.get_written_book(auction_id).bid_counts.set_value(bidder, bid_count + 1);
                 self.change_summary(auction_id, |auction| auction.bid_count += 1);
-                self.open_bid_count += 1;
+                self.add_open_bids(auctioneer, 1);
             }
         }
         self.get_written_book(auction_id).versions.set_value(key, version);
         TransactionResult::BidInTime
+    }
+
+    fn has_room_for_bid(&self, auctioneer: PublicKey) -> bool {
+        let own_count = self.auctioneer_bid_counts.get(&auctioneer).copied().unwrap_or(0);
+        let limit = SharedLimit { total: MAX_OPEN_BIDS, per_holder: MAX_OPEN_BIDS };
+        limit.has_room_for_auctioneer(
+            own_count,
+            self.open_bid_count,
+            self.rules_version,
+            self.holders,
+        )
+    }
+
+    fn add_open_bids(&mut self, auctioneer: PublicKey, bid_count: u64) {
+        self.open_bid_count += bid_count;
+        *self.auctioneer_bid_counts.entry(auctioneer).or_default() += bid_count;
     }
 
     fn find_latest(&self, id: &AuctionId, find: impl Fn(&BidBook) -> Option<u32>) -> Option<u32> {
@@ -180,12 +212,41 @@ impl<'a> AuctionExecution<'a> {
         closed.insert(id, summary);
         self.changed_ids.insert(id);
         if closed.len() > RETAINED_CLOSED_AUCTIONS
-            && let Some((&oldest, _)) = closed.iter().min_by_key(|(_, auction)| auction.cutoff_ms)
+            && let Some(oldest) = select_evicted_id(closed, self.rules_version)
         {
             closed.remove(&oldest);
             self.changed_ids.insert(oldest);
         }
     }
+}
+
+/// Selects the oldest auction of the auctioneer that has the most. Rules version 1 selects the
+/// oldest of all.
+fn select_evicted_id(
+    closed: &BTreeMap<AuctionId, AuctionSummary>,
+    rules_version: RulesVersion,
+) -> Option<AuctionId> {
+    let mut counts = foldhash::HashMap::<PublicKey, usize>::default();
+    if rules_version >= RulesVersion::V2 {
+        closed.values().for_each(|auction| *counts.entry(auction.auctioneer).or_default() += 1);
+    }
+    let get_rank =
+        |auction: &&AuctionSummary| (Reverse(counts.get(&auction.auctioneer)), auction.cutoff_ms);
+    closed.values().min_by_key(get_rank).map(|auction| auction.id)
+}
+
+/// Sealed auctions and those without terms each have this limit.
+pub(crate) fn has_room_for_auction(
+    own_count: usize,
+    total_count: usize,
+    rules_version: RulesVersion,
+    holders: HolderCounts,
+) -> bool {
+    let limit = SharedLimit {
+        total: MAX_OPEN_AUCTIONS as u64,
+        per_holder: MAX_OPEN_AUCTIONS_PER_AUCTIONEER as u64,
+    };
+    limit.has_room_for_auctioneer(own_count as u64, total_count as u64, rules_version, holders)
 }
 
 pub(crate) fn find_next_cutoff(

@@ -3,6 +3,7 @@
 use foldhash::HashMap;
 
 use crate::accounts::{AccountChanges, Accounts};
+use crate::shared_limit::HolderCounts;
 use crate::state::Overlay;
 
 pub(crate) struct Balances<'a> {
@@ -27,6 +28,12 @@ impl<'a> Balances<'a> {
             let get_committed = || self.committed.get_account(index).balance_cents;
             written_cents.or_else(|| is_committed.then(get_committed)).unwrap_or(0)
         })
+    }
+
+    /// Counts the accounts as of the parent block.
+    pub fn count_holders(&self) -> HolderCounts {
+        let committed = self.committed.count_holders();
+        self.ancestors.last().map_or(committed, |parent| parent.holders)
     }
 
     /// Lists every balance that was loaded, whether or not it has changed.

@@ -75,6 +75,7 @@ pub(crate) fn execute_block(
         parent.time_ms,
         input,
         &context.validators,
+        market.holders,
     );
     let recipient_handles = handles[2 * transactions.len()..].iter().copied();
     let epochs =
@@ -123,6 +124,7 @@ pub(crate) fn execute_block(
     let position = BlockPosition { height: input.height, time_ms: input.time_ms };
     let next_context = epochs.end_block(&mut penalties, position);
     let next_epoch = next_context.as_ref().map(|next| (next.epoch, next.configuration_hash));
+    let holders = market.holders;
     let (market, events) = market.end_block();
     let is_key_needed = |key: &_| market.is_sealing_key_needed(key);
     let (sealing, sealing_hash) =
@@ -151,7 +153,8 @@ pub(crate) fn execute_block(
         rules_version: input.rules_version,
     };
     let context = Arc::clone(next_context.as_ref().unwrap_or(context));
-    let overlay = Overlay { context, head, accounts, bids, ids };
+    let holders = holders.add_accounts(&accounts.registrations);
+    let overlay = Overlay { context, head, accounts, holders, bids, ids };
     ExecutedBlock { results, state_changes_hash, events, next_context, overlay }
 }
 
@@ -279,13 +282,16 @@ impl BlockState<'_> {
             | Operation::SubmitEvidence { .. } => TransactionResult::MissingRole,
             Operation::Bid { auction_id, bid_id, version, ref payload } => {
                 let request = BidRequest { auction_id, bid_id, version, payload: Some(payload) };
-                self.market.execute_bid(id, get_party(), &request).unwrap_or_else(|| {
-                    self.auctions.execute_bid(id, auction_id, (account.index, bid_id), version)
-                })
+                self.market
+                    .execute_bid(id, get_party(), account.balance_cents, &request)
+                    .unwrap_or_else(|| {
+                        self.auctions.execute_bid(id, auction_id, (account.index, bid_id), version)
+                    })
             }
             Operation::WithdrawBid { auction_id, bid_id, version } => {
                 let request = BidRequest { auction_id, bid_id, version, payload: None };
-                let result = self.market.execute_bid(id, get_party(), &request);
+                let result =
+                    self.market.execute_bid(id, get_party(), account.balance_cents, &request);
                 result.unwrap_or(TransactionResult::UnknownAuction)
             }
         }

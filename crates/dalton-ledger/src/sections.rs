@@ -30,6 +30,7 @@ impl Sections {
         head.archives = self.archives;
         head.sealing = self.sealing;
         head.market = self.market;
+        head.market.restore_usage();
     }
 
     /// Returns whether every section has its default value.

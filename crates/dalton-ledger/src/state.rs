@@ -14,6 +14,7 @@ use crate::bids::{Bids, BidsImage};
 use crate::market::Market;
 use crate::penalties::Penalties;
 use crate::positions::{Positions, PositionsImage, ShortId};
+use crate::shared_limit::HolderCounts;
 use crate::snapshot::SnapshotError;
 
 /// The part of the state that every overlay holds in full. Cloning it copies only pointers.
@@ -40,6 +41,7 @@ pub struct Overlay {
     pub(crate) context: Arc<ChainContext>,
     pub(crate) head: Head,
     pub(crate) accounts: AccountChanges,
+    pub(crate) holders: HolderCounts,
     pub(crate) bids: Bids,
     /// In position order.
     pub(crate) ids: Vec<ShortId>,
@@ -107,6 +109,7 @@ impl State {
     }
 
     pub fn create_image(&self) -> StateImage {
+        debug_assert!(self.head.market.is_usage_consistent());
         StateImage {
             epoch: self.context.epoch,
             configuration: self.context.get_configuration(),
@@ -119,7 +122,7 @@ impl State {
 
     /// Applies the overlay of a child block, and returns the balances that it replaces.
     pub fn apply_overlay(&mut self, overlay: Overlay) -> Vec<(u32, u64)> {
-        let Overlay { context, head, accounts, bids, ids } = overlay;
+        let Overlay { context, head, accounts, bids, ids, .. } = overlay;
         assert_eq!(head.height, self.head.height.add_blocks(1), "blocks commit in height order");
         self.positions.apply_block(head.height, head.time_ms, &ids);
         self.bids.apply_writes(bids, |id| head.auctions.is_open(id));

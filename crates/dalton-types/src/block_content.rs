@@ -78,9 +78,11 @@ impl BlockContent {
         let events = block.record.get_events();
         let has_transactions =
             find_activity(events, auction_id).is_some_and(|(_, count)| count > 0);
-        Self::select_transactions(block, |_, transaction, result| {
+        let mut content = Self::select_transactions(block, |_, transaction, result| {
             has_transactions && is_auction_event(auction_id, transaction, result)
-        })
+        });
+        content.retain_auction_transactions(auction_id);
+        content
     }
 
     fn select_transactions(
@@ -102,6 +104,14 @@ impl BlockContent {
         self.transactions.retain(|ProvenTransaction { transaction, inclusion }| {
             is_auction_event(auction_id, transaction, inclusion.entry.result)
         });
+        // The event list has every accepted transaction, and the first of the refused ones.
+        let is_accepted =
+            |proven: &ProvenTransaction| proven.inclusion.entry.result.is_accepted_in_auction();
+        let event_count =
+            find_activity(self.get_events(), auction_id).map_or(0, |(_, count)| count);
+        let accepted_count = self.transactions.iter().filter(|proven| is_accepted(proven)).count();
+        let mut refusal_indexes = accepted_count..event_count as usize;
+        self.transactions.retain(|proven| is_accepted(proven) || refusal_indexes.next().is_some());
     }
 
     pub fn get_header(&self) -> &BlockHeader {
@@ -163,8 +173,18 @@ impl BlockContent {
         are_signed.then_some(()).ok_or(ContentError::InvalidSignature)
     }
 
-    /// Checks that verified content has exactly the selection of [`Self::from_auction`].
+    /// Checks that verified content has as many of the auction's transactions as
+    /// [`Self::from_auction`] selects. Unless the block has unrecorded refusals, they are the same.
     pub fn check_auction_selection(&self, auction_id: AuctionId) -> Result<(), ContentError> {
+        self.check_partial_auction_selection(auction_id, 0)
+    }
+
+    /// As [`Self::check_auction_selection`], for content that lacks `omitted_count` transactions.
+    pub fn check_partial_auction_selection(
+        &self,
+        auction_id: AuctionId,
+        omitted_count: usize,
+    ) -> Result<(), ContentError> {
         let (_, expected) = find_activity(self.get_events(), auction_id)
             .ok_or(ContentError::NoAuctionActivity(auction_id))?;
         for ProvenTransaction { transaction, inclusion } in &self.transactions {
@@ -172,7 +192,7 @@ impl BlockContent {
                 return Err(ContentError::ForeignTransaction(inclusion.index));
             }
         }
-        let found = self.transactions.len();
+        let found = self.transactions.len() + omitted_count;
         let error = ContentError::IncompleteAuctionEvents { found, expected };
         (found == expected as usize).then_some(()).ok_or(error)
     }

@@ -285,6 +285,11 @@ pub enum TransactionResult {
 }
 
 impl TransactionResult {
+    /// Returns whether a bid or withdrawal with this result changed its auction's book.
+    pub fn is_accepted_in_auction(self) -> bool {
+        matches!(self, Self::BidInTime | Self::WithdrawalApplied | Self::WithdrawalBeforeBid)
+    }
+
     pub fn is_success(self) -> bool {
         matches!(self, Self::Applied | Self::BidInTime | Self::WithdrawalApplied)
     }

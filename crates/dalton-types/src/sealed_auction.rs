@@ -8,6 +8,10 @@ use crate::{
     Timestamp, encode,
 };
 
+/// An auction of rules version 2 adds a refused bid or withdrawal to its event list only while that
+/// has fewer than this many events beyond one per bid.
+pub const MAX_RECORDED_REFUSALS: u64 = 1 << 14;
+
 /// The plaintext of a sealed bid.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -166,6 +170,13 @@ impl SealedAuction {
         }
     }
 
+    /// Returns whether a refused bid or withdrawal would join the event list. Once this is false, it
+    /// stays so.
+    pub fn records_refusals(&self) -> bool {
+        let AuctionSummary { event_count, bid_count, .. } = self.summary;
+        !self.has_rules_version_2 || event_count < u64::from(bid_count) + MAX_RECORDED_REFUSALS
+    }
+
     /// Returns whether the auction is settled or voided, after which nothing changes it.
     pub fn is_finished(&self) -> bool {
         matches!(self.phase, AuctionPhase::Settled { .. } | AuctionPhase::Voided { .. })
@@ -194,6 +205,15 @@ pub struct BidderLimits {
     pub credit_cents: Option<u64>,
 }
 
+impl BidderLimits {
+    /// Returns the status of a bid that was not opened, if a limit is below one lot.
+    pub fn find_shortfall(&self, lot_cents: u64) -> Option<EventStatus> {
+        let is_short = |limit: Option<u64>| limit.is_some_and(|cents| cents < lot_cents);
+        (is_short(self.funds_cents).then_some(EventStatus::InsufficientFunds))
+            .or(is_short(self.credit_cents).then_some(EventStatus::CreditLimitExceeded))
+    }
+}
+
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -213,7 +233,7 @@ pub struct BidAward {
 pub struct BidOutcome {
     pub bid_id: u32,
     pub version: u32,
-    /// `None` if the payload did not decrypt.
+    /// `None` if the payload did not decrypt, or was not opened for lack of funds or credit.
     pub content: Option<BidContent>,
     pub status: EventStatus,
     pub award: Option<BidAward>,

@@ -26,7 +26,8 @@ pub struct AuctionSummary {
     pub cutoff_ms: Timestamp,
     /// The number of distinct `(bidder, bid_id)` pairs that were in time.
     pub bid_count: u32,
-    /// The number of bid transactions that named the auction, whatever their result.
+    /// The number of bid transactions that named the auction, whatever their result, up to
+    /// [`crate::MAX_RECORDED_REFUSALS`].
     pub event_count: u64,
     /// The running hash of those transactions: see [`AuctionSummary::record_event`].
     pub events_hash: Digest,
@@ -80,6 +81,13 @@ impl AuctionSummary {
             close_status: None,
             closing: None,
         }
+    }
+
+    /// Returns whether `events`, each with its block's time, are exactly the recorded ones.
+    pub fn matches_events(&self, events: impl Iterator<Item = (BlockEntry, Timestamp)>) -> bool {
+        let mut replayed = Self { event_count: 0, events_hash: Digest(self.id.0), ..*self };
+        events.for_each(|(entry, block_time_ms)| replayed.record_event(entry, block_time_ms));
+        replayed == *self
     }
 
     /// Appends a bid transaction of a block with time `block_time_ms` to the running hash, which

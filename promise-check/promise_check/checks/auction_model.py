@@ -53,6 +53,8 @@ class Book:
     event_count: int = 0
     # The final version of each (bidder, bid_id), in ledger order.
     bids: dict[tuple[bytes, int], Bid] = field(default_factory=dict)
+    # The keys for which a bid, and not only a withdrawal, was in time.
+    placed_keys: set[tuple[bytes, int]] = field(default_factory=set)
     # None unless the cutoff close has a block.
     close_status: CloseStatus | None = None
     closing_height: int | None = None
@@ -62,7 +64,11 @@ class Book:
         is_missed = self.close_status is None and self.closing_height is not None
         close_status = CloseStatus.MISSED if is_missed else self.close_status
         return AuctionSummary(
-            len(self.bids), self.event_count, self.events_hash, close_status, self.closing_height
+            len(self.placed_keys),
+            self.event_count,
+            self.events_hash,
+            close_status,
+            self.closing_height,
         )
 
     def observe_close(self, genesis: Genesis, block: Block) -> None:
@@ -84,7 +90,13 @@ class Book:
         elif key in self.bids and self.bids[key].version >= bid.version:
             result = Result.STALE_BID_VERSION
         else:
-            result = Result.WITHDRAWAL_APPLIED if bid.payload is None else Result.BID_IN_TIME
+            if bid.payload is not None:
+                result = Result.BID_IN_TIME
+                self.placed_keys.add(key)
+            elif key in self.placed_keys:
+                result = Result.WITHDRAWAL_APPLIED
+            else:
+                result = Result.WITHDRAWAL_BEFORE_BID
             self.bids.pop(key, None)
             self.bids[key] = bid
         if not self.is_finished:
@@ -103,6 +115,8 @@ class Auction:
     closing_ms: int = 0
     # The funds and credit of each bidder that is not yet settled, or None without a limit.
     limits: dict[bytes, tuple[int | None, int | None]] = field(default_factory=dict)
+    # The bidders with funds or credit below one lot at the cutoff.
+    unopened_bidders: set[bytes] = field(default_factory=set)
     escrow_cents: int = 0
     result: AuctionResult | None = None
 
@@ -189,6 +203,11 @@ class AuctionModel:
                 funds_cents = self.balances[bidder] + self.held[bidder]
                 auction.limits[bidder] = (funds_cents, None)
                 self.update_hold(bidder, funds_cents)
+            if any(
+                cents is not None and cents < auction.terms.lot_cents
+                for cents in auction.limits[bidder]
+            ):
+                auction.unopened_bidders.add(bidder)
 
     def finish_auction(self, auction: Auction) -> None:
         self.queue.remove(auction)
@@ -257,6 +276,14 @@ class AuctionModel:
                 content = self.plaintexts.get(bid.payload)
                 earlier = [item for owner, item in valid.values() if owner == bidder]
                 status = get_status(auction.terms, content, earlier, *auction.limits[bidder])
+                if bidder in auction.unopened_bidders:
+                    is_lending = auction.terms.is_auctioneer_lending
+                    content = None
+                    status = (
+                        BidStatus.CREDIT_LIMIT_EXCEEDED
+                        if is_lending
+                        else BidStatus.INSUFFICIENT_FUNDS
+                    )
                 self.status_counts[status.name.lower()] += 1
                 outcomes[position] = (
                     bidder,

@@ -115,6 +115,52 @@ fn a_voided_auction_has_a_complete_book_and_no_opened_bid() {
 }
 
 #[test]
+fn refused_bids_are_hashes_and_their_number_is_bounded() {
+    let mut chain = AuctionChain::new(4, 1, 10, 3000);
+    let auction_id = chain.auction_id;
+    // The auctioneer is not eligible.
+    let add_refusals = |chain: &mut AuctionChain, bid_count, payload_bytes| {
+        let bid = Operation::Bid {
+            auction_id,
+            bid_id: 0,
+            version: 1,
+            payload: vec![0xab; payload_bytes],
+        };
+        (0..bid_count).for_each(|_| _ = chain.add_operation(0, bid.clone()));
+    };
+    add_refusals(&mut chain, 4, MAX_BID_PAYLOAD_BYTES);
+    for _ in 0..MAX_RECORDED_REFUSALS / 2048 {
+        chain.commit_block();
+        add_refusals(&mut chain, 2048, 0);
+    }
+    chain.add_bids(1, &[(0, 1, 6, 42_000)]);
+    chain.commit_block();
+    add_refusals(&mut chain, 1, 0);
+    chain.pass_cutoff();
+    chain.add_opening_key();
+    let bytes = chain.export_audit_file().to_bytes();
+    assert!(!bytes.windows(32).any(|window| window == [0xab; 32]));
+    assert!(bytes.len() < 8 << 20, "the file has {} bytes", bytes.len());
+    let audit = AuditFile::from_bytes(&bytes).unwrap().verify(chain.chain.context).unwrap();
+    assert_eq!(audit.book.len() as u64, MAX_RECORDED_REFUSALS + 1);
+    assert!(audit.book.last().unwrap().outcome.award.is_some());
+    assert!(!audit.auction.records_refusals());
+}
+
+#[test]
+fn a_refused_bid_cannot_be_omitted_or_added_nor_an_accepted_one_reduced_to_its_hash() {
+    assert_eq!(SETTLED.1.refused_bids.len(), 2);
+    assert_rejected("are given", |file| drop(file.refused_bids.pop()));
+    assert_rejected("out of order", |file| file.refused_bids.push(file.refused_bids[0].clone()));
+    assert_rejected("content of transaction", |file| {
+        let block = &mut file.blocks[BID_BLOCK];
+        let (height, inclusion) =
+            (block.get_header().height, block.transactions.remove(0).inclusion);
+        file.refused_bids.insert(0, RefusedBid { height, inclusion });
+    });
+}
+
+#[test]
 fn omitting_any_block_or_transaction_fails() {
     for (index, block) in SETTLED.1.blocks.iter().enumerate() {
         let is_last = index + 1 == SETTLED.1.blocks.len();
@@ -163,7 +209,7 @@ fn changing_any_byte_fails() {
         assert!(audit.is_err(), "byte {index} is not verified");
     }
     assert!(AuditFile::from_bytes(&bytes[..bytes.len() - 1]).is_err());
-    assert_eq!(AuditFile::from_bytes(b"daltonau\x02"), Err(AuditFileError::UnsupportedVersion(2)));
+    assert_eq!(AuditFile::from_bytes(b"daltonau\x03"), Err(AuditFileError::UnsupportedVersion(3)));
 }
 
 #[test]

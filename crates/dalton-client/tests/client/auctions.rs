@@ -60,8 +60,9 @@ fn commit_activity(
         };
         Transaction::create(&chain.account_keys[0], chain.context.chain_id, tip.time_ms, bid)
     };
+    // The last bid stands for a refusal that the auction does not record.
     let transactions: Vec<_> =
-        (0..bid_count).map(sign_bid).chain([cluster.sign_transfer(1000)]).collect();
+        (0..=bid_count).map(sign_bid).chain([cluster.sign_transfer(1000)]).collect();
     let activity = LedgerEvent::AuctionActivity {
         auction_id: AUCTION_ID,
         previous_height: previous.map(Height),
@@ -104,7 +105,13 @@ fn settle_auction(cluster: &Cluster) {
         valid_bid_cents: 0,
     };
     let phase = AuctionPhase::Settled { height: Height(6), time_ms: START_TIME_MS, result };
-    let event = LedgerEvent::AuctionFinished { auction: create_auction(phase, 6) };
+    let mut auction = create_auction(phase, 6);
+    auction.summary.events_hash = Digest(AUCTION_ID.0);
+    let bids = BlockContent::from_auction(&cluster.ledger.blocks.borrow()[2], AUCTION_ID);
+    for proven in &bids.transactions {
+        auction.summary.record_event(proven.inclusion.entry, bids.get_header().time_ms);
+    }
+    let event = LedgerEvent::AuctionFinished { auction };
     commit_activity(cluster, Some(5), 0, Some(event));
 }
 
@@ -168,6 +175,22 @@ async fn a_validator_cannot_withhold_a_bid_a_block_or_an_event() {
 }
 
 #[tokio::test]
+async fn a_validator_cannot_replace_a_bid_by_an_unrecorded_refusal() {
+    let replace_bid = Fault::rewrite_replies(|mock, reply| {
+        if let Reply::BlockContents(contents) = reply
+            && contents[0].get_header().height == Height(3)
+        {
+            contents[0] = BlockContent::from_range(&mock.ledger.blocks.borrow()[2], 1..3);
+        }
+    });
+    let cluster = Cluster::start_with_faulty_entry(replace_bid).await;
+    open_auction(&cluster);
+    settle_auction(&cluster);
+    let blocks = cluster.create_client().get_auction_history(AUCTION_ID).await.unwrap();
+    assert!(blocks[1].transactions.iter().map(|proven| proven.inclusion.index).eq(0..2));
+}
+
+#[tokio::test]
 async fn a_large_block_is_read_in_complete_pages() {
     let cluster = Cluster::start_with_faulty_entry(rewrite_contents(|contents| {
         drop(contents[0].transactions.pop())
@@ -176,7 +199,7 @@ async fn a_large_block_is_read_in_complete_pages() {
     commit_activity(&cluster, None, MAX_TRANSACTIONS_PER_REPLY + 1, None);
     let content = cluster.create_client().get_block_content(Height(1), true).await.unwrap();
     let indexes = content.transactions.iter().map(|proven| proven.inclusion.index);
-    assert!(indexes.eq(0..MAX_TRANSACTIONS_PER_REPLY + 2));
+    assert!(indexes.eq(0..MAX_TRANSACTIONS_PER_REPLY + 3));
     let load_block = async |_| Ok(cluster.ledger.blocks.borrow()[0].clone());
     let history = read_auction_history(AUCTION_ID, Height(1), load_block).await.unwrap();
     assert!(history[0].transactions.is_empty());

@@ -2,74 +2,26 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_sealing::{SEALED_BID_BYTES, SealedBid};
+use dalton_sealing::SEALED_BID_BYTES;
 use dalton_types::{
     AuctionId, AuctionPhase, AuctionSummary, AuctionTerms, BlockEntry, Direction, LedgerEvent,
-    OpenBid, PublicKey, RulesVersion, SealedAuction, SealingState, TermsError, TransactionId,
-    TransactionResult,
+    RulesVersion, SealedAuction, SealingState, TermsError, TransactionId, TransactionResult,
 };
 
+use super::book::{BidHistory, BidVersion, Bidder, OpenBook};
 use super::credit::ListId;
-use super::{MAX_LOANS, MAX_LOANS_PER_AUCTIONEER, Market, MarketExecution, Party};
-use crate::auctions::{
-    Auctions, MAX_OPEN_AUCTIONS, MAX_OPEN_AUCTIONS_PER_AUCTIONEER, check_auction_times,
-};
+use super::{MarketExecution, Party};
+use crate::auctions::{Auctions, check_auction_times, has_room_for_auction};
 use crate::collections::PersistentMap;
+use crate::shared_limit::SharedLimit;
 
-/// The limit on distinct bids in all unfinished sealed auctions together.
-pub const MAX_SEALED_BIDS: u32 = 1 << 20;
-pub const MAX_BIDDERS_PER_AUCTION: usize = 1 << 15;
 /// How many `bid_id` values a bidder may use beyond `max_bids_per_bidder`.
 pub const SPARE_BID_IDS: u32 = 16;
-
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct OpenBook {
-    pub auctioneer: Party,
-    /// The most that the auction can award, if the auctioneer lends.
-    pub escrow_cents: u64,
-    /// By account index.
-    pub bidders: PersistentMap<u32, Arc<Bidder>>,
-}
-
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct Bidder {
-    pub key: PublicKey,
-    /// The latest version of each bid, in ledger order.
-    versions: Vec<BidVersion>,
-}
-
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-struct BidVersion {
-    bid_id: u32,
-    version: u32,
-    /// The index in the auction's event list.
-    position: u64,
-    /// `None` for a withdrawal. A payload of the wrong length cannot open, and is stored as empty.
-    payload: Option<Arc<[u8]>>,
-}
-
-impl Bidder {
-    /// Returns the position and content of each bid in force, in ledger order.
-    pub fn iter_bids(&self) -> impl Iterator<Item = (u64, SealedBid<'_>)> {
-        self.versions.iter().filter_map(|&BidVersion { bid_id, version, position, ref payload }| {
-            Some((position, SealedBid { bid_id, version, payload: payload.as_deref()? }))
-        })
-    }
-}
-
-impl Market {
-    /// Returns the bids of the account with `bidder_index`, in ledger order, if the auction is open.
-    pub fn list_open_bids(&self, id: AuctionId, bidder_index: u32) -> Option<Vec<OpenBid>> {
-        let book = self.open_books.get(&(self.get_auction(&id)?.summary.cutoff_ms, id))?;
-        let create_bid = |&BidVersion { bid_id, version, ref payload, .. }: &BidVersion| OpenBid {
-            bid_id,
-            version,
-            is_withdrawn: payload.is_none(),
-        };
-        Some(book.bidders.get(&bidder_index)?.versions.iter().map(create_bid).collect())
-    }
-}
+/// A bidder's limit on accepted events in one auction, for each `bid_id` that it may use.
+pub const EVENTS_PER_BID_ID: u32 = 64;
+/// The shared limit on an auction's events, for bidders with neither a credit limit nor the funds
+/// for one lot. It keeps the audit file within its limit even if each event has its own block.
+pub const MAX_UNBACKED_EVENTS: u64 = 1 << 16;
 
 /// A bid, or without a payload a withdrawal.
 pub(crate) struct BidRequest<'a> {
@@ -101,10 +53,9 @@ impl MarketExecution<'_> {
         let open_auctioneers = market.open_books.values().map(|book| book.auctioneer);
         let auctioneers =
             open_auctioneers.chain(market.queue.iter().map(|closed| closed.auctioneer));
-        if market.open_books.len() + market.queue.len() >= MAX_OPEN_AUCTIONS
-            || auctioneers.filter(|other| other.index == auctioneer.index).count()
-                >= MAX_OPEN_AUCTIONS_PER_AUCTIONEER
-        {
+        let own_count = auctioneers.filter(|other| other.index == auctioneer.index).count();
+        let total_count = market.open_books.len() + market.queue.len();
+        if !has_room_for_auction(own_count, total_count, self.rules_version, self.holders) {
             return Err(TransactionResult::LimitExceeded);
         }
         let sealing_key = sealing
@@ -140,41 +91,41 @@ impl MarketExecution<'_> {
         &mut self,
         transaction_id: TransactionId,
         bidder: Party,
+        balance_cents: u64,
         request: &BidRequest<'_>,
     ) -> Option<TransactionResult> {
         let (id, time_ms) = (request.auction_id, self.time_ms);
         let auction = self.market.get_auction(&id)?;
-        let (result, is_new) = match auction.phase {
+        let checked = match auction.phase {
             _ if auction.is_finished() => return Some(TransactionResult::BidLate),
             AuctionPhase::Open if time_ms < auction.summary.open_ms => {
-                (TransactionResult::BidBeforeOpen, false)
+                Err(TransactionResult::BidBeforeOpen)
             }
-            AuctionPhase::Open => match (self.store_version(bidder, request), request.payload) {
-                (Ok(is_new), Some(_)) => (TransactionResult::BidInTime, is_new),
-                (Ok(is_new), None) => (TransactionResult::WithdrawalApplied, is_new),
-                (Err(result), _) => (result, false),
-            },
-            _ => (TransactionResult::BidLate, false),
+            AuctionPhase::Open => self.check_request(auction, bidder, balance_cents, request),
+            _ => Err(TransactionResult::BidLate),
+        };
+        let result = match checked {
+            Ok(version) => self.store_version(id, bidder, version),
+            Err(refusal) if auction.records_refusals() => refusal,
+            Err(refusal) => return Some(refusal),
         };
         let summary = &mut self.edit_auction(id).summary;
         summary.record_event(BlockEntry { id: transaction_id, result }, time_ms);
-        summary.bid_count += u32::from(is_new);
-        self.market.bid_count += u32::from(is_new);
         self.activities.entry(id).and_modify(|(_, new_event_count)| *new_event_count += 1);
         Some(result)
     }
 
-    /// Returns whether the bidder uses the `bid_id` for the first time.
-    fn store_version(
-        &mut self,
+    /// Returns the version that an open auction would store for `request`.
+    fn check_request(
+        &self,
+        auction: &SealedAuction,
         bidder: Party,
+        balance_cents: u64,
         request: &BidRequest<'_>,
-    ) -> Result<bool, TransactionResult> {
+    ) -> Result<BidVersion, TransactionResult> {
         let BidRequest { auction_id, bid_id, version, payload } = *request;
-        let market = &mut self.market;
-        let SealedAuction { summary, terms, .. } = &*market.auctions[&auction_id];
-        let book = market.open_books.get_mut(&(summary.cutoff_ms, auction_id));
-        let book = book.expect("an open auction has a book");
+        let (market, SealedAuction { summary, terms, .. }) = (&self.market, auction);
+        let book = &market.open_books[&(summary.cutoff_ms, auction_id)];
         let versions = book.bidders.get(&bidder.index).map_or(&[][..], |own| &own.versions);
         let latest = versions.iter().find(|latest| latest.bid_id == bid_id);
         let is_eligible = bidder.index != book.auctioneer.index
@@ -187,27 +138,95 @@ impl MarketExecution<'_> {
         if latest.is_some_and(|latest| version <= latest.version) {
             return Err(TransactionResult::StaleBidVersion);
         }
-        // Each bid reserves room for a loan, so that settlement never meets that limit.
-        let is_new = latest.is_none();
-        if is_new
-            && (versions.len() as u32 >= terms.clearing.max_bids_per_bidder + SPARE_BID_IDS
-                || (versions.is_empty() && book.bidders.len() >= MAX_BIDDERS_PER_AUCTION)
-                || market.bid_count >= MAX_SEALED_BIDS
-                || market.bid_count + market.loans.get_count() >= MAX_LOANS
-                || market.slot_counts.get(&summary.auctioneer) == Some(&MAX_LOANS_PER_AUCTIONEER))
-        {
+        let has_room = match auction.has_rules_version_2 {
+            true => self.is_within_limits(auction, bidder.index, balance_cents, versions, request),
+            false => {
+                latest.is_some() || market.has_room_for_version_1_bid(auction, book, bidder.index)
+            }
+        };
+        if !has_room || (latest.is_none() && versions.len() as u32 >= get_max_bid_ids(terms)) {
             return Err(TransactionResult::LimitExceeded);
         }
-        if is_new {
-            *market.slot_counts.entry(summary.auctioneer).or_default() += 1;
-        }
-        let create_bidder = || Arc::new(Bidder { key: bidder.key, versions: Vec::new() });
-        let own = Arc::make_mut(book.bidders.entry(bidder.index).or_insert_with(create_bidder));
+        let earlier = latest.and_then(|latest| latest.history).unwrap_or_default();
+        let history = auction.has_rules_version_2.then_some(BidHistory {
+            event_count: earlier.event_count + 1,
+            has_bid: earlier.has_bid || payload.is_some(),
+        });
         let payload = payload.map(|bytes| {
             if bytes.len() == SEALED_BID_BYTES { bytes.into() } else { Arc::default() }
         });
-        own.versions.retain(|replaced| replaced.bid_id != bid_id);
-        own.versions.push(BidVersion { bid_id, version, position: summary.event_count, payload });
-        Ok(is_new)
+        Ok(BidVersion { bid_id, version, position: summary.event_count, payload, history })
     }
+
+    /// Applies the limits of rules version 2. `versions` are those of `account` in the auction.
+    fn is_within_limits(
+        &self,
+        auction: &SealedAuction,
+        account: u32,
+        balance_cents: u64,
+        versions: &[BidVersion],
+        request: &BidRequest<'_>,
+    ) -> bool {
+        let (market, terms) = (&self.market, &auction.terms);
+        let latest = versions.iter().find(|latest| latest.bid_id == request.bid_id);
+        // A bid in force can always be withdrawn.
+        if request.payload.is_none() && latest.is_some_and(|latest| latest.payload.is_some()) {
+            return true;
+        }
+        let is_backed = terms.bidder_list.is_some()
+            || balance_cents + market.holds.get_held_cents(account) >= terms.clearing.lot_cents;
+        let event_limit = SharedLimit {
+            total: if is_backed { u64::MAX } else { MAX_UNBACKED_EVENTS },
+            per_holder: (EVENTS_PER_BID_ID * get_max_bid_ids(terms)).into(),
+        };
+        let histories = versions.iter().filter_map(|version| version.history);
+        let own_count = histories.map(|history| u64::from(history.event_count)).sum();
+        event_limit.has_room(own_count, auction.summary.event_count, self.holders.account_count)
+            && match request.payload {
+                Some(payload) if payload.len() > SEALED_BID_BYTES => false,
+                Some(_) if latest.is_none_or(BidVersion::is_early_withdrawal) => {
+                    market.has_room_for_bid(auction, account, is_backed, self.holders)
+                }
+                None if latest.is_none() => {
+                    market.usage.has_room_for_early_withdrawal(account, self.holders)
+                }
+                _ => true,
+            }
+    }
+
+    fn store_version(
+        &mut self,
+        id: AuctionId,
+        bidder: Party,
+        version: BidVersion,
+    ) -> TransactionResult {
+        let market = &mut self.market;
+        let auction = Arc::make_mut(&mut market.auctions[&id]);
+        let book = &mut market.open_books[&(auction.summary.cutoff_ms, id)];
+        let create_bidder = || Arc::new(Bidder { key: bidder.key, versions: Vec::new() });
+        let own = Arc::make_mut(book.bidders.entry(bidder.index).or_insert_with(create_bidder));
+        let replaced = own.versions.extract_if(.., |other| other.bid_id == version.bid_id).next();
+        let was_early = replaced.as_ref().is_some_and(BidVersion::is_early_withdrawal);
+        let is_early = version.is_early_withdrawal();
+        market
+            .usage
+            .add_early_withdrawals(bidder.index, i64::from(is_early) - i64::from(was_early));
+        if !is_early && (was_early || replaced.is_none()) {
+            auction.summary.bid_count += 1;
+            market.bid_count += 1;
+            *market.slot_counts.entry(auction.summary.auctioneer).or_default() += 1;
+            market.usage.add_bid(auction, bidder.index);
+        }
+        let result = match version.payload {
+            Some(_) => TransactionResult::BidInTime,
+            None if is_early => TransactionResult::WithdrawalBeforeBid,
+            None => TransactionResult::WithdrawalApplied,
+        };
+        own.versions.push(version);
+        result
+    }
+}
+
+fn get_max_bid_ids(terms: &AuctionTerms) -> u32 {
+    terms.clearing.max_bids_per_bidder + SPARE_BID_IDS
 }

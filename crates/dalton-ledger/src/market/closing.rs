@@ -5,14 +5,15 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
     AuctionId, AuctionPhase, AuctionTerms, BidContent, BlockInput, CUTOFF_GUARD_MS, Direction,
-    LedgerEvent, MIN_CUTOFF_SPACING_MS, OutageRule, Timestamp, VoidReason,
+    LedgerEvent, MIN_CUTOFF_SPACING_MS, OutageRule, Timestamp, VoidReason, implement_borsh,
 };
 
-use super::bidding::{Bidder, OpenBook};
+use super::book::{Bidder, OpenBook};
 use super::credit::ListId;
 use super::holds::FundsClaim;
 use super::opening::OpeningCache;
-use super::settlement::{SETTLED_BIDDERS_PER_BLOCK, Settlement};
+use super::settlement::Settlement;
+use super::settlement_order::SETTLED_BIDDERS_PER_BLOCK;
 use super::{MarketExecution, Party};
 use crate::auctions::{Auctions, find_conflicting_cutoff, record_closing, record_cutoff_close};
 use crate::balances::Balances;
@@ -50,7 +51,7 @@ pub(super) struct ClosedBook {
 }
 
 /// A bidder with a bid in force at the cutoff.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone)]
 pub(super) struct Participant {
     pub account_index: u32,
     pub bidder: Arc<Bidder>,
@@ -58,6 +59,13 @@ pub(super) struct Participant {
     pub funds: Option<FundsClaim>,
     /// Set if there is a bidder list: see [`super::credit::CreditLine::get_ceiling_cents`].
     pub credit_ceiling_cents: Option<u128>,
+    /// Whether its funds or credit at the cutoff were below one lot, under rules version 2. None
+    /// of its bids can then be valid, so they are not opened and delay no other auction.
+    pub is_unfunded: bool,
+}
+
+implement_borsh! {
+    Participant { account_index, bidder, funds, credit_ceiling_cents | is_unfunded }
 }
 
 impl MarketExecution<'_> {
@@ -89,6 +97,7 @@ impl MarketExecution<'_> {
                     (auction.summary, auction.phase) = (closed_summary, AuctionPhase::Closed);
                     let auction = Box::new(*auction);
                     self.queue_auction(id, &auction.terms, &book, balances);
+                    self.market.usage.release_book(&book, true);
                     self.events.push(LedgerEvent::AuctionClosed { auction });
                 }
                 OutageRule::Extend { extension_ms }
@@ -99,6 +108,7 @@ impl MarketExecution<'_> {
                 OutageRule::Void | OutageRule::Extend { .. } => {
                     auction.summary = closed_summary;
                     *balances.get_balance_mut(book.auctioneer.index) += book.escrow_cents;
+                    self.market.usage.release_book(&book, false);
                     self.record_voiding(id, VoidReason::MissedCutoffClose);
                 }
             }
@@ -113,6 +123,7 @@ impl MarketExecution<'_> {
         {
             *balances.get_balance_mut(closed.auctioneer.index) += closed.escrow_cents;
             for participant in closed.book.participants.iter() {
+                self.market.usage.release_bidder(participant.account_index, &participant.bidder);
                 if let Some(claim) = participant.funds {
                     self.market.holds.release_claim(participant.account_index, claim, 0, balances);
                 }
@@ -166,6 +177,7 @@ impl MarketExecution<'_> {
         balances: &mut Balances<'_>,
     ) {
         let (market, list) = (&mut self.market, ListId::from_terms(book.auctioneer, terms));
+        let has_rules_version_2 = market.auctions[&id].has_rules_version_2;
         let create_participant = |(&account_index, bidder): (&u32, &Arc<Bidder>)| {
             bidder.iter_bids().next()?;
             let line = list.map(|list| market.credit_lines.get_line(list, bidder.key));
@@ -176,7 +188,19 @@ impl MarketExecution<'_> {
                 .then(|| market.holds.add_claim(account_index, exposure_cents, balances));
             let credit_ceiling_cents = line.map(|line| line.get_ceiling_cents());
             let bidder = Arc::clone(bidder);
-            Some(Participant { account_index, bidder, funds, credit_ceiling_cents })
+            let participant = Participant {
+                account_index,
+                bidder,
+                funds,
+                credit_ceiling_cents,
+                is_unfunded: false,
+            };
+            let shortfall =
+                market.get_limits(&participant, list).find_shortfall(terms.clearing.lot_cents);
+            Some(Participant {
+                is_unfunded: has_rules_version_2 && shortfall.is_some(),
+                ..participant
+            })
         };
         let participants = book.bidders.iter().filter_map(create_participant).collect();
         Arc::make_mut(&mut market.queue).push_back(ClosedAuction {

@@ -5,8 +5,9 @@ use dalton_types::{AuctionTerms, CreditLimit, PublicKey, TransactionResult};
 
 use super::{MarketExecution, Party};
 use crate::collections::PersistentMap;
+use crate::shared_limit::SharedLimit;
 
-/// The limit on the entries of all bidder lists together.
+/// The shared limit on the entries of all bidder lists together.
 pub const MAX_CREDIT_LINES: usize = 1 << 21;
 pub const MAX_CREDIT_LINES_PER_AUCTIONEER: u32 = 1 << 17;
 
@@ -100,7 +101,19 @@ impl MarketExecution<'_> {
             }
         }
         let own_count = lines.len() as u32 - other_count;
-        if own_count > MAX_CREDIT_LINES_PER_AUCTIONEER || lines.len() > MAX_CREDIT_LINES {
+        let limit = SharedLimit {
+            total: MAX_CREDIT_LINES as u64,
+            per_holder: MAX_CREDIT_LINES_PER_AUCTIONEER.into(),
+        };
+        // If the last added line has room, so have the others.
+        if lines.len() > self.market.credit_lines.lines.len()
+            && !limit.has_room_for_auctioneer(
+                u64::from(own_count) - 1,
+                lines.len() as u64 - 1,
+                self.rules_version,
+                self.holders,
+            )
+        {
             return Err(TransactionResult::LimitExceeded);
         }
         if own_count > 0 {

@@ -11,6 +11,7 @@
 //! what its block writes.
 
 mod bidding;
+mod book;
 mod closing;
 mod credit;
 mod holds;
@@ -18,6 +19,8 @@ mod loans;
 mod maturity;
 mod opening;
 mod settlement;
+mod settlement_order;
+mod usage;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -29,8 +32,8 @@ use dalton_types::{
 };
 
 pub(crate) use self::bidding::BidRequest;
-use self::bidding::OpenBook;
-pub use self::bidding::{MAX_BIDDERS_PER_AUCTION, MAX_SEALED_BIDS, SPARE_BID_IDS};
+pub use self::bidding::{EVENTS_PER_BID_ID, MAX_UNBACKED_EVENTS, SPARE_BID_IDS};
+use self::book::OpenBook;
 use self::closing::ClosedAuction;
 pub use self::closing::{MAX_EXTENSION_COUNT, MIN_OPENING_TIMEOUT_BLOCKS};
 use self::credit::CreditLines;
@@ -40,13 +43,13 @@ use self::loans::Loans;
 pub use self::loans::{MAX_LOANS, MAX_LOANS_PER_AUCTIONEER};
 pub use self::maturity::{DEFAULTED_LOAN_RETENTION_MS, LOANS_PER_BLOCK, REPAID_LOAN_RETENTION_MS};
 pub use self::opening::OpeningJob;
-pub use self::settlement::SETTLED_BIDDERS_PER_BLOCK;
+pub use self::settlement_order::SETTLED_BIDDERS_PER_BLOCK;
+use self::usage::Usage;
+pub use self::usage::{MAX_BIDDER_PART, MAX_SEALED_BIDS, RETAINED_FINISHED_AUCTIONS};
 use crate::balances::Balances;
 use crate::collections::PersistentMap;
+use crate::shared_limit::HolderCounts;
 use crate::state::Head;
-
-/// The number of most recently settled or voided auctions that the state keeps.
-pub const RETAINED_FINISHED_AUCTIONS: usize = 4096;
 
 /// An account's key and index.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -60,7 +63,7 @@ pub(crate) struct Market {
     auctions: PersistentMap<AuctionId, Arc<SealedAuction>>,
     /// By cutoff.
     open_books: PersistentMap<(Timestamp, AuctionId), OpenBook>,
-    /// In order of closing, which is the order of settlement.
+    /// In order of closing.
     queue: Arc<VecDeque<ClosedAuction>>,
     /// From oldest to newest.
     finished_ids: Arc<VecDeque<AuctionId>>,
@@ -68,6 +71,8 @@ pub(crate) struct Market {
     bid_count: u32,
     /// Each auctioneer's part of `bid_count`, plus its retained loans. No value is 0.
     slot_counts: PersistentMap<PublicKey, u32>,
+    #[borsh(skip)]
+    usage: Usage,
     /// The budget spent since the last block that opened no bid.
     run_pairing_count: u64,
     holds: Holds,
@@ -130,6 +135,7 @@ pub(crate) struct MarketExecution<'a> {
     rules_version: RulesVersion,
     height: Height,
     time_ms: Timestamp,
+    pub holders: HolderCounts,
     pub market: Market,
     events: Vec<LedgerEvent>,
     /// The previous height and new event count of each auction that the block links.
@@ -151,6 +157,7 @@ impl<'a> MarketExecution<'a> {
             rules_version: input.rules_version,
             height: input.height,
             time_ms: input.time_ms,
+            holders: balances.count_holders(),
             market: parent.market.clone(),
             events: Vec::new(),
             activities: BTreeMap::new(),
@@ -191,13 +198,9 @@ impl<'a> MarketExecution<'a> {
         let loan_count = auction.get_result().map_or(0, |result| result.award_count);
         self.market
             .release_slots(auction.summary.auctioneer, auction.summary.bid_count - loan_count);
+        self.market.usage.record_finish(&auction);
         self.events.push(LedgerEvent::AuctionFinished { auction });
-        let finished_ids = Arc::make_mut(&mut self.market.finished_ids);
-        finished_ids.push_back(id);
-        if finished_ids.len() > RETAINED_FINISHED_AUCTIONS
-            && let Some(oldest) = finished_ids.pop_front()
-        {
-            self.market.auctions.remove(&oldest);
-        }
+        Arc::make_mut(&mut self.market.finished_ids).push_back(id);
+        self.market.evict_finished_auction(self.rules_version);
     }
 }

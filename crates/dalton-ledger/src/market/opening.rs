@@ -4,13 +4,15 @@
 //! computes whatever is missing, so the cache changes how long a block takes and never its output.
 //! A miss costs a block at most its budget.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use dalton_auction::open_contents;
 use dalton_sealing::{SealedBid, count_pairings, verify_opening_key};
 use dalton_types::{
-    AuctionId, AuctionPhase, BidContent, ChainId, OpeningKey, TransactionResult, ValidatorIndex,
+    AuctionId, AuctionPhase, BidContent, ChainId, OpeningKey, RulesVersion, TransactionResult,
+    ValidatorIndex,
 };
 
 use super::closing::{ClosedAuction, ClosedBook, Participant};
@@ -70,6 +72,9 @@ impl OpeningJob {
             // Decrypting outside of the `OnceLock` keeps execution from waiting for a worker
             // that has lost its core.
             let (bidder, bids) = (&participants[index].bidder.key, participants[index].list_bids());
+            if participants[index].is_unfunded {
+                return slots[index].get_or_init(|| vec![None; bids.len()].into());
+            }
             let contents =
                 open_contents(&self.opening_key, self.chain_id, self.auction_id, bidder, &bids);
             slots[index].get_or_init(|| contents.into())
@@ -86,6 +91,10 @@ impl std::fmt::Debug for OpeningJob {
 impl Participant {
     fn list_bids(&self) -> Vec<SealedBid<'_>> {
         self.bidder.iter_bids().map(|(_, bid)| bid).collect()
+    }
+
+    fn count_pairings(&self) -> u64 {
+        if self.is_unfunded { 0 } else { count_pairings(&self.list_bids()).max(1) as u64 }
     }
 }
 
@@ -107,14 +116,19 @@ impl Market {
     /// earlier calls have returned them all.
     pub fn take_opening_jobs(&self, chain_id: ChainId) -> Option<Vec<OpeningJob>> {
         let mut has_new_job = false;
+        let mut backlogs = BTreeMap::<u32, usize>::new();
         let create_job = |closed: &ClosedAuction| {
             let cache = &closed.book.cache;
             let key = cache.opening_key.get().copied().or(self.auctions[&closed.id].opening_key)?;
             has_new_job |= !cache.is_job_listed.swap(true, Relaxed);
-            Some(OpeningJob::new(chain_id, closed, key))
+            // Auctioneers open at equal rates, so this orders the jobs by when they complete.
+            let backlog = backlogs.entry(closed.auctioneer.index).or_default();
+            *backlog += closed.book.participants.len() - closed.opened_count as usize;
+            Some((*backlog, OpeningJob::new(chain_id, closed, key)))
         };
-        let jobs = self.queue.iter().filter_map(create_job).collect();
-        has_new_job.then_some(jobs)
+        let mut jobs: Vec<_> = self.queue.iter().filter_map(create_job).collect();
+        jobs.sort_by_key(|&(backlog, _)| backlog);
+        has_new_job.then(|| jobs.into_iter().map(|(_, job)| job).collect())
     }
 }
 
@@ -148,12 +162,44 @@ impl MarketExecution<'_> {
         Ok(())
     }
 
+    /// Each auctioneer with bids to open gets an equal part of the budget, and the rest goes to
+    /// the auctions in queue order. Under rules version 1 all of it does.
     pub(super) fn open_queued_bids(&mut self) {
-        let market = &mut self.market;
-        let budget =
-            get_pairing_budget(market.run_pairing_count, self.context.parameters.block_interval_ms);
+        let (run_count, queue) = (self.market.run_pairing_count, &self.market.queue);
+        let budget = get_pairing_budget(run_count, self.context.parameters.block_interval_ms);
+        let mut by_auctioneer = BTreeMap::<u32, Vec<usize>>::new();
+        for (index, closed) in queue.iter().enumerate() {
+            if self.rules_version >= RulesVersion::V2
+                && !closed.is_opened()
+                && self.market.auctions[&closed.id].opening_key.is_some()
+            {
+                by_auctioneer.entry(closed.auctioneer.index).or_default().push(index);
+            }
+        }
+        let mut index_lists: Vec<_> = by_auctioneer.into_values().collect();
+        let auctioneer_count = index_lists.len().max(1) as u64;
+        // The budget may not reach every auctioneer, so they take turns at being first.
+        index_lists.rotate_left((self.height.0 % auctioneer_count) as usize);
         let mut pairing_count = 0;
-        for index in 0..market.queue.len() {
+        for indexes in index_lists {
+            let part = budget.div_ceil(auctioneer_count).min(budget.saturating_sub(pairing_count));
+            pairing_count += self.open_auctions(indexes, part);
+        }
+        pairing_count +=
+            self.open_auctions(0..self.market.queue.len(), budget.saturating_sub(pairing_count));
+        self.market.run_pairing_count =
+            if pairing_count > 0 { run_count + pairing_count } else { 0 };
+    }
+
+    /// Opens bidders of the auctions at `queue_indexes` until `budget` is spent, and returns the
+    /// number of pairings.
+    fn open_auctions(
+        &mut self,
+        queue_indexes: impl IntoIterator<Item = usize>,
+        budget: u64,
+    ) -> u64 {
+        let (market, mut pairing_count) = (&mut self.market, 0);
+        for index in queue_indexes {
             let closed = &market.queue[index];
             if pairing_count >= budget || closed.is_opened() {
                 continue;
@@ -164,7 +210,7 @@ impl MarketExecution<'_> {
             let mut end = start;
             while let Some(next) = job.book.participants.get(end).filter(|_| pairing_count < budget)
             {
-                pairing_count += count_pairings(&next.list_bids()).max(1) as u64;
+                pairing_count += next.count_pairings();
                 end += 1;
             }
             // Claiming like a worker avoids repeating the pairings that workers are computing.
@@ -174,8 +220,7 @@ impl MarketExecution<'_> {
                 .for_each(|index| closed.contents.extend_from_slice(job.load_contents(index)));
             closed.opened_count = end as u32;
         }
-        market.run_pairing_count =
-            if pairing_count > 0 { market.run_pairing_count + pairing_count } else { 0 };
+        pairing_count
     }
 }
 

@@ -1,4 +1,4 @@
-//! Clears the first auction of the queue, and turns its awards into payments and loans.
+//! Clears an opened auction, and turns its awards into payments and loans.
 
 use std::sync::Arc;
 
@@ -11,12 +11,9 @@ use dalton_types::{
 
 use super::closing::{ClosedAuction, Participant};
 use super::credit::ListId;
+use super::settlement_order::SettlementBudget;
 use super::{Market, MarketExecution, Party};
 use crate::balances::Balances;
-
-/// A block settles no further bidder once it has settled this many, or four times as many bids.
-pub const SETTLED_BIDDERS_PER_BLOCK: usize = 1024;
-const SETTLED_BIDS_PER_BLOCK: usize = 4 * SETTLED_BIDDERS_PER_BLOCK;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Settlement {
@@ -30,21 +27,34 @@ pub(super) struct Settlement {
     loan_count: u32,
 }
 
+impl ClosedAuction {
+    pub fn get_unsettled_participants(&self) -> &[Participant] {
+        let settled_count =
+            self.settlement.as_ref().map_or(0, |progress| progress.settled_bidder_count);
+        self.book.participants.get(settled_count as usize..).unwrap_or_default()
+    }
+}
+
 impl Market {
+    pub(super) fn get_limits(
+        &self,
+        participant: &Participant,
+        list: Option<ListId>,
+    ) -> BidderLimits {
+        let get_funds = |claim| self.holds.get_funds_cents(participant.account_index, claim);
+        let get_credit = |(list, ceiling_cents)| {
+            self.credit_lines.get_line(list, participant.bidder.key).get_credit_cents(ceiling_cents)
+        };
+        BidderLimits {
+            funds_cents: participant.funds.map(get_funds),
+            credit_cents: list.zip(participant.credit_ceiling_cents).map(get_credit),
+        }
+    }
+
     fn clear_auction(&self, closed: &ClosedAuction, terms: &AuctionTerms) -> Settlement {
         let (participants, list) =
             (&closed.book.participants, ListId::from_terms(closed.auctioneer, terms));
-        let get_limits = |participant: &Participant| BidderLimits {
-            funds_cents: participant
-                .funds
-                .map(|claim| self.holds.get_funds_cents(participant.account_index, claim)),
-            credit_cents: list.zip(participant.credit_ceiling_cents).map(
-                |(list, ceiling_cents)| {
-                    let line = self.credit_lines.get_line(list, participant.bidder.key);
-                    line.get_credit_cents(ceiling_cents)
-                },
-            ),
-        };
+        let get_limits = |participant| self.get_limits(participant, list);
         let limits: Arc<[_]> = participants.iter().map(get_limits).collect();
 
         let mut ledger_order = Vec::with_capacity(closed.contents.get_length() as usize);
@@ -60,8 +70,11 @@ impl Market {
         let clearing = clear_bids(terms, &bids, &limits);
         let mut outcomes = vec![(EventStatus::Valid, None); bids.len()];
         let cleared = clearing.statuses.into_iter().zip(clearing.awards);
-        for ((_, index, _), outcome) in ledger_order.into_iter().zip(cleared) {
-            outcomes[index as usize] = outcome;
+        for ((_, index, bidder_index), (status, award)) in ledger_order.into_iter().zip(cleared) {
+            let shortfall = limits[bidder_index as usize].find_shortfall(terms.clearing.lot_cents);
+            let unopened_status =
+                shortfall.filter(|_| participants[bidder_index as usize].is_unfunded);
+            outcomes[index as usize] = (unopened_status.unwrap_or(status), award);
         }
         Settlement {
             result: clearing.result,
@@ -75,36 +88,37 @@ impl Market {
 }
 
 impl MarketExecution<'_> {
-    /// An auction is cleared only when all earlier ones are finished, because their awards reduce
-    /// its bidders' funds and credit.
-    pub(super) fn settle_queued_auctions(&mut self, balances: &mut Balances<'_>) {
-        let (mut bidder_count, mut bid_count) = (0, 0);
-        let has_budget = |bidder_count, bid_count| {
-            bidder_count < SETTLED_BIDDERS_PER_BLOCK && bid_count < SETTLED_BIDS_PER_BLOCK
-        };
-        while has_budget(bidder_count, bid_count)
-            && self.market.queue.front().is_some_and(|closed| {
-                closed.is_opened() && self.market.auctions[&closed.id].opening_key.is_some()
-            })
-            && let Some(mut closed) = Arc::make_mut(&mut self.market.queue).pop_front()
+    /// Settles bidders of the opened auction at `queue_index` while `budget` lasts.
+    pub(super) fn settle_auction(
+        &mut self,
+        queue_index: usize,
+        budget: &mut SettlementBudget,
+        balances: &mut Balances<'_>,
+    ) {
+        let closed = Arc::make_mut(&mut self.market.queue).remove(queue_index);
+        let mut closed = closed.expect("the caller found the auction");
+        let terms = self.edit_auction(closed.id).terms;
+        let mut settlement = (closed.settlement.take())
+            .unwrap_or_else(|| self.market.clear_auction(&closed, &terms));
+        while let Some(next) =
+            closed.book.participants.get(settlement.settled_bidder_count as usize)
         {
-            let terms = self.edit_auction(closed.id).terms;
-            let mut settlement = (closed.settlement.take())
-                .unwrap_or_else(|| self.market.clear_auction(&closed, &terms));
-            while settlement.settled_bidder_count < settlement.result.bidder_count {
-                if !has_budget(bidder_count, bid_count) {
-                    closed.settlement = Some(settlement);
-                    return Arc::make_mut(&mut self.market.queue).push_front(closed);
-                }
-                bid_count +=
-                    self.settle_next_bidder(&mut closed, &mut settlement, &terms, balances);
-                bidder_count += 1;
+            if budget.is_spent() {
+                closed.settlement = Some(settlement);
+                return Arc::make_mut(&mut self.market.queue).insert(queue_index, closed);
             }
-            *balances.get_balance_mut(closed.auctioneer.index) += closed.escrow_cents;
-            self.market.loans.schedule_maturity(closed.id);
-            let (height, time_ms, result) = (self.height, self.time_ms, settlement.result);
-            self.finish_auction(closed.id, AuctionPhase::Settled { height, time_ms, result });
+            self.market.usage.release_bidder(next.account_index, &next.bidder);
+            budget.charge_bidder(self.settle_next_bidder(
+                &mut closed,
+                &mut settlement,
+                &terms,
+                balances,
+            ));
         }
+        *balances.get_balance_mut(closed.auctioneer.index) += closed.escrow_cents;
+        self.market.loans.schedule_maturity(closed.id);
+        let (height, time_ms, result) = (self.height, self.time_ms, settlement.result);
+        self.finish_auction(closed.id, AuctionPhase::Settled { height, time_ms, result });
     }
 
     /// Returns the number of the bidder's bids.

@@ -116,8 +116,9 @@ fn bidder_at_the_limit_can_amend_and_does_not_affect_others() {
 }
 
 #[test]
-fn open_auctions_are_limited_and_the_oldest_closed_ones_are_removed() {
+fn version_1_limits_open_auctions_and_removes_the_oldest_closed_ones() {
     let mut fixture = Fixture::new();
+    fixture.rules_version = RulesVersion::V1;
     let oldest = announce_auction(&mut fixture);
     fixture.commit_transactions(oldest.cutoff_ms, &[]);
     let auctioneers = 10..10 + MAX_OPEN_AUCTIONS / MAX_OPEN_AUCTIONS_PER_AUCTIONEER;

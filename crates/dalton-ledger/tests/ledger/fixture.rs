@@ -26,6 +26,10 @@ pub fn create_bid(auction_id: AuctionId, bid_id: u32, version: u32) -> Operation
     Operation::Bid { auction_id, bid_id, version, payload: Vec::new() }
 }
 
+pub fn create_withdrawal(auction_id: AuctionId, bid_id: u32, version: u32) -> Operation {
+    Operation::WithdrawBid { auction_id, bid_id, version }
+}
+
 #[derive(Clone, Debug)]
 pub struct TestBlock {
     pub height: Height,
@@ -101,8 +105,12 @@ impl Fixture {
     }
 
     pub fn with_stakes(stakes: &[u64]) -> Self {
+        Self::with_snapshot_interval(stakes, SNAPSHOT_INTERVAL_BLOCKS)
+    }
+
+    pub fn with_snapshot_interval(stakes: &[u64], interval_blocks: u64) -> Self {
         let chain = TestChain::with_genesis_change(stakes, GENESIS_ACCOUNT_COUNT, |genesis| {
-            genesis.parameters.snapshot_interval_blocks = SNAPSHOT_INTERVAL_BLOCKS;
+            genesis.parameters.snapshot_interval_blocks = interval_blocks;
         });
         let ledger =
             Ledger::from_genesis(Arc::clone(&chain.context), &chain.genesis, None).unwrap();

@@ -8,10 +8,6 @@ use dalton_types::*;
 use super::harness::*;
 use crate::fixture::*;
 
-fn create_withdrawal(auction_id: AuctionId, bid_id: u32, version: u32) -> Operation {
-    Operation::WithdrawBid { auction_id, bid_id, version }
-}
-
 #[test]
 fn each_invalid_term_has_its_result() {
     let mut harness = Harness::new();
@@ -163,11 +159,17 @@ fn audit_rejects_each_kind_of_change() {
     use AuditError::*;
     assert!(matches!(audit(|input| input.1.truncate(12)), Err(IncompleteBook { .. })));
     assert!(matches!(audit(|input| input.1.swap(1, 2)), Err(IncompleteBook { .. })));
+    assert!(matches!(audit(|input| input.1[1].transaction = None), Err(MissingTransaction(_))));
     let open_early = |input: &mut Input| input.0.terms.clearing.open_ms = Timestamp(0);
     assert!(matches!(audit(open_early), Err(WrongTransactionResult { .. })));
     assert_eq!(audit(|input| input.0.opening_key = Some(OpeningKey::ZERO)), Err(InvalidOpeningKey));
     assert_eq!(audit(|input| input.2.truncate(2)), Err(WrongSettlement(get_key(3))));
     assert_eq!(audit(|input| input.2[1].bids[0].award = None), Err(WrongSettlement(get_key(2))));
+    let skip_funded_bidder = |input: &mut Input| {
+        let bid = &mut input.2[1].bids[0];
+        (bid.content, bid.status, bid.award) = (None, EventStatus::InsufficientFunds, None);
+    };
+    assert_eq!(audit(skip_funded_bidder), Err(WrongSettlement(get_key(2))));
     let change_result = |input: &mut Input| {
         let AuctionPhase::Settled { result, .. } = &mut input.0.phase else { unreachable!() };
         result.stop_out_rate_ppm = Some(0);

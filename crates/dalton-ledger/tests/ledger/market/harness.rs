@@ -2,6 +2,7 @@
 //! every auction that finishes.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use dalton_auction::{RecordedEvent, audit_auction};
 use dalton_sealing::BidSealer;
@@ -15,6 +16,7 @@ pub const DAY_MS: u64 = 86_400_000;
 pub const INTERVAL_MS: u64 = 150;
 /// The account that creates every auction.
 pub const AUCTIONEER: usize = 0;
+pub const AUCTIONEER_ROLES: Roles = Roles { auctioneer: true, operator: false };
 
 pub struct Harness {
     pub fixture: Fixture,
@@ -37,11 +39,21 @@ impl Harness {
     pub fn with_rules(rules_version: RulesVersion) -> Self {
         let mut harness = Self::without_sealing_key();
         harness.fixture.rules_version = rules_version;
-        for (validator, operation) in harness.sealing_key.list_operations(6) {
-            harness.queue_from_validator(validator, operation);
+        harness.generate_sealing_key()
+    }
+
+    /// For states that are too large to hash every few blocks.
+    pub fn with_snapshot_interval(interval_blocks: u64) -> Self {
+        let fixture = Fixture::with_snapshot_interval(&[1; 6], interval_blocks);
+        Self { fixture, ..Self::without_sealing_key() }.generate_sealing_key()
+    }
+
+    fn generate_sealing_key(mut self) -> Self {
+        for (validator, operation) in self.sealing_key.list_operations(6) {
+            self.queue_from_validator(validator, operation);
         }
-        harness.commit_after(1);
-        harness
+        self.commit_after(1);
+        self
     }
 
     pub fn without_sealing_key() -> Self {
@@ -149,11 +161,13 @@ impl Harness {
         let mut entries = Vec::new();
         for (transaction, result) in transactions.into_iter().zip(output.results) {
             let result = result.expect("the transaction has a position");
-            entries.push(BlockEntry { id: transaction.get_id(), result });
+            let entry = BlockEntry { id: transaction.get_id(), result };
+            entries.push(entry);
             if let Operation::Bid { auction_id, .. } | Operation::WithdrawBid { auction_id, .. } =
                 transaction.get_body().operation
             {
-                let event = RecordedEvent { transaction, result, block_time_ms: time_ms };
+                let event =
+                    RecordedEvent { entry, transaction: Some(transaction), block_time_ms: time_ms };
                 self.recorded_events.entry(auction_id).or_default().push(event);
             }
         }
@@ -183,9 +197,37 @@ impl Harness {
     }
 
     pub fn create_auction(&mut self, terms: AuctionTerms) -> AuctionId {
-        let entry = self.submit_terms(terms);
+        self.create_auction_as(AUCTIONEER, terms)
+    }
+
+    pub fn create_auction_as(&mut self, auctioneer: usize, terms: AuctionTerms) -> AuctionId {
+        self.queue_operation(auctioneer, Operation::CreateAuction { terms: Box::new(terms) });
+        let entry = self.commit_at(self.fixture.get_time_after(1)).pop().unwrap();
         assert_eq!(entry.result, TransactionResult::Applied);
         entry.id.into()
+    }
+
+    /// Commits a block that is neither checked, audited nor kept for a replay.
+    pub fn commit_unrecorded(
+        &mut self,
+        sender: usize,
+        operations: impl IntoIterator<Item = Operation>,
+    ) -> Vec<TransactionResult> {
+        let entries =
+            self.fixture.commit_operations(self.fixture.get_time_after(1), sender, operations);
+        entries.iter().map(|entry| entry.result).collect()
+    }
+
+    /// Registers accounts without funds in an unrecorded block, and returns their indexes.
+    pub fn register_accounts(&mut self, account_count: usize, roles: Roles) -> Range<usize> {
+        let indexes = self.account_count..self.account_count + account_count;
+        self.commit_unrecorded(0, indexes.clone().map(|index| create_registration(index, roles)));
+        self.account_count = indexes.end;
+        indexes
+    }
+
+    pub fn register_auctioneer(&mut self) -> usize {
+        self.register_accounts(1, AUCTIONEER_ROLES).start
     }
 
     pub fn set_credit_limit(&mut self, bidder: usize, limit_cents: u64) {

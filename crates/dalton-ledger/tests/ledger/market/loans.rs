@@ -170,7 +170,8 @@ fn many_loans_are_listed_in_pages_and_collected_over_several_blocks() {
 
 #[test]
 fn one_auctioneers_loans_and_bids_leave_room_for_the_others() {
-    let mut harness = Harness::new();
+    let mut harness = Harness::with_snapshot_interval(1024);
+    harness.fixture.rules_version = RulesVersion::V1;
     let id = harness.create_auction(harness.create_terms());
     (0..3).for_each(|bid_id| harness.queue_bid(id, 1, bid_id, 1000, 50));
     harness.close_auction(id);

@@ -3,7 +3,10 @@
 mod bidding;
 mod funds;
 mod harness;
+mod limits;
 mod loans;
 mod opening;
 mod outages;
 mod random;
+mod scheduling;
+mod terms;

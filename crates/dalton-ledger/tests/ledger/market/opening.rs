@@ -84,9 +84,9 @@ fn large_book_takes_a_fixed_number_of_blocks_on_every_validator() {
         let id = harness.create_auction(harness.create_terms());
         for account in GENESIS_ACCOUNT_COUNT..harness.account_count {
             harness.queue_operation(0, create_registration(account, Roles::default()));
+            harness.queue_operation(1 + account % 2, create_transfer(account, 1000));
             // A malformed bid uses the same budget as a real one, and no pairing.
             if account % 50 == 49 {
-                harness.queue_operation(1, create_transfer(account, 1000));
                 harness.queue_bid(id, account, 0, 1000, 50);
             } else {
                 harness.queue_operation(account, create_bid(id, 0, 0));

@@ -144,6 +144,13 @@ async fn a_chain_of_release_0_2_0_continues_with_its_auctions_loans_and_archive(
     let result = audit.auction.get_result().unwrap();
     assert_eq!((result.valid_bid_count, result.award_count), (5, 4));
     assert_eq!((result.stop_out_rate_ppm, result.total_awarded_cents), (Some(44_000), 10_000_000));
+    // Alice's two noncompetitive bids exceed both limits of the current rules, and are filled.
+    assert!(!audit.auction.has_rules_version_2);
+    assert_eq!(audit.auction.terms.clearing.noncompetitive_total_cents, None);
+    let outcomes = audit.book.iter().map(|entry| entry.outcome);
+    let noncompetitive = outcomes.filter(|outcome| outcome.content.unwrap().rate_ppm.is_none());
+    assert!(noncompetitive.map(|outcome| outcome.award.unwrap().amount_cents).eq([3_000_000; 2]));
+    assert_eq!(audit.auction.summary.close_status, Some(dalton_types::CloseStatus::Missed));
 
     // The open loans mature.
     let client = fixture.restart_validators(3, 300_000).await;

@@ -5,7 +5,7 @@ use anyhow::{Context, Result};
 use dalton_audit::{Audit, AuditFile, BookEntry, MAX_AUDIT_FILE_BYTES};
 use dalton_client::files;
 use dalton_types::{
-    AuctionId, EventStatus, Height, Operation, PublicKey, Timestamp, TransactionId,
+    AuctionId, EventStatus, Height, Operation, PublicKey, Timestamp, Transaction, TransactionId,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -46,9 +46,10 @@ struct BookRow {
     block_time_ms: Timestamp,
     transaction_id: TransactionId,
     kind: &'static str,
-    bidder: PublicKey,
-    bid_id: u32,
-    version: u32,
+    /// The file has no bidder, id or version of a refused bid.
+    bidder: Option<PublicKey>,
+    bid_id: Option<u32>,
+    version: Option<u32>,
     status: EventStatus,
     amount_cents: Option<u64>,
     rate_ppm: Option<i32>,
@@ -117,9 +118,14 @@ pub fn describe_audit(audit: &Audit) -> Report {
         }
         None => "the auction is certified as voided, so no bid is opened".to_owned(),
     };
+    let exception = if auction.records_refusals() { "" } else { ", but for later refusals," };
     let text = [
         format!("{block_count} block times follow from {signed_timestamp_count} signed timestamps"),
-        format!("the book is complete with {} events: {}", book.len(), counts.join(", ")),
+        format!(
+            "the book is complete{exception} with {} events: {}",
+            book.len(),
+            counts.join(", ")
+        ),
         clearing,
     ];
     let json = json!({
@@ -128,6 +134,7 @@ pub fn describe_audit(audit: &Audit) -> Report {
         "block_count": block_count,
         "signed_timestamp_count": signed_timestamp_count,
         "event_count": book.len(),
+        "has_all_refusals": auction.records_refusals(),
         "status_counts": status_counts,
     });
     Report::new(
@@ -141,20 +148,22 @@ fn format_book(book: &[BookEntry]) -> Result<Vec<u8>> {
     let mut writer =
         csv::WriterBuilder::new().has_headers(false).from_writer(Vec::from(BOOK_HEADER));
     for &BookEntry { height, index, ref recorded, outcome } in book {
-        let body = recorded.transaction.get_body();
-        let (kind, bid_id, version) = match body.operation {
-            Operation::Bid { bid_id, version, .. } => ("bid", bid_id, version),
-            Operation::WithdrawBid { bid_id, version, .. } => ("withdrawal", bid_id, version),
-            _ => unreachable!("a verified book holds only bids and withdrawals"),
+        let body = recorded.transaction.as_ref().map(Transaction::get_body);
+        let (kind, bid_id, version) = match body.map(|body| &body.operation) {
+            Some(&Operation::Bid { bid_id, version, .. }) => ("bid", Some(bid_id), Some(version)),
+            Some(&Operation::WithdrawBid { bid_id, version, .. }) => {
+                ("withdrawal", Some(bid_id), Some(version))
+            }
+            _ => ("bid", None, None),
         };
         writer.serialize(BookRow {
             height,
             index,
             block_time: format_time(recorded.block_time_ms),
             block_time_ms: recorded.block_time_ms,
-            transaction_id: recorded.transaction.get_id(),
+            transaction_id: recorded.entry.id,
             kind,
-            bidder: body.sender,
+            bidder: body.map(|body| body.sender),
             bid_id,
             version,
             status: outcome.status,
