@@ -203,7 +203,12 @@ impl BatchPool {
     ///
     /// A vote supports batches only in a block at or after its close, so leaving out those that
     /// are expired at the close changes no block, and it bounds the list during a stall.
-    pub fn list_batches(&self, close_ms: Timestamp, closed_at: MonotonicTime) -> Vec<BatchId> {
+    pub fn list_batches(
+        &self,
+        close_ms: Timestamp,
+        closed_at: MonotonicTime,
+        is_listable: impl Fn(&BatchId) -> bool,
+    ) -> Vec<BatchId> {
         let limit = get_listing_limit(&self.context);
         let mut listed = Vec::new();
         for owned in &self.uncommitted {
@@ -214,7 +219,9 @@ impl BatchPool {
                 .take_while(|(id, _)| !id.is_expired_at(close_ms, &self.context.parameters));
             let start = listed.len();
             listed.extend(
-                unexpired.filter(|(_, pooled)| pooled.arrived_at < closed_at).map(|(id, _)| *id),
+                unexpired
+                    .filter(|(id, pooled)| pooled.arrived_at < closed_at && is_listable(id))
+                    .map(|(id, _)| *id),
             );
             listed[start..].reverse();
             listed.truncate(start + limit);

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dalton_types::{
-    Application, BlockHeader, BlockRecord, ConfigurationProof, Digest, Height, QuorumCertificate,
-    Timestamp, ValidatorIndex, VotingState, get_encoded_size,
+    Application, BID_SLOT_WINDOW_MS, BatchId, BlockHeader, BlockRecord, ConfigurationProof, Digest,
+    Height, MAX_FLUSH_LEAD_MS, QuorumCertificate, SlotKind, Timestamp, ValidatorIndex, VotingState,
+    get_encoded_size,
 };
 
 use crate::block_tree::{BlockTree, ProposalId};
@@ -81,6 +82,25 @@ impl<A: Application> ChainState<A> {
             interval_ms: self.application.get_context().parameters.block_interval_ms,
             find_next_cutoff: |after_ms| self.application.find_next_cutoff(after_ms),
         }
+    }
+
+    /// Returns whether `slot_ms` is a regular slot, or a bid slot shortly before a known cutoff.
+    pub fn is_slot_open(&self, slot_ms: Timestamp) -> bool {
+        match SlotKind::from_slot(slot_ms) {
+            Some(SlotKind::Regular) => true,
+            Some(SlotKind::Bid) => self
+                .application
+                .find_next_cutoff(slot_ms)
+                .is_some_and(|cutoff_ms| cutoff_ms <= slot_ms.add_ms(BID_SLOT_WINDOW_MS)),
+            None => false,
+        }
+    }
+
+    /// Returns whether a block between the committed one and `now_ms` could hold the batch.
+    pub fn is_slot_current(&self, now_ms: Timestamp, id: &BatchId) -> bool {
+        let parameters = &self.application.get_context().parameters;
+        id.flush_ms <= now_ms.add_ms(MAX_FLUSH_LEAD_MS)
+            && !id.is_expired_at(self.tree.committed_header.time_ms, parameters)
     }
 
     /// Returns the size of the current leader's uncommitted proposals.

@@ -33,6 +33,7 @@ mod recovery_state;
 mod replica;
 pub mod safety;
 pub mod schedule;
+mod slot_reservation;
 mod tally;
 mod time_vote_collector;
 mod time_voter;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
     Batch, BatchId, BlockHeader, BlockVotes, ChainContext, CommitProof, Digest, Domain, Epoch,
-    Height, Phase, Proposal, QuorumCertificate, Signable, Signature, TimeVoteSet, ValidatorIndex,
-    ValidatorMask, View, Vote, VoteTarget,
+    Height, Phase, Proposal, QuorumCertificate, Signable, Signature, SignedBatchId, TimeVoteSet,
+    ValidatorIndex, ValidatorMask, View, Vote, VoteTarget,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -18,6 +18,8 @@ pub enum Message {
     /// `verifiers`, and asks the others for a [`Self::Attestation`].
     Batch {
         batch: Arc<Batch>,
+        /// The owner's signature of the batch id.
+        signature: Signature,
         verifiers: ValidatorMask,
     },
     /// The batches in which the sender itself found every client signature valid, to everyone.
@@ -49,6 +51,10 @@ pub enum Message {
     FetchedBatch(Arc<Batch>),
     /// From the leader, right after a proposal: batches of it that the recipient probably lacks.
     ForwardedBatches(Vec<Arc<Batch>>),
+    /// Asks for the owners' signatures of ids that the recipient has listed.
+    SignatureRequest(Vec<BatchId>),
+    /// The answer to that request, or two ids of one slot, to everyone.
+    BatchSignatures(Vec<SignedBatchId>),
 }
 
 /// A control message must never queue behind a bulk message.

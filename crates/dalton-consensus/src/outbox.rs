@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 
 use dalton_types::{Evidence, LogEntry, MonotonicTime, ValidatorIndex};
 
+use crate::slot_reservation::SlotReservation;
 use crate::{Action, Message};
 
 #[derive(Debug, Default)]
@@ -13,6 +14,7 @@ pub struct Outbox {
     withheld: VecDeque<(u64, MonotonicTime, Message)>,
     last_sequence: u64,
     evidence: VecDeque<Evidence>,
+    pub slot_reservation: SlotReservation,
 }
 
 impl Outbox {
@@ -41,8 +43,10 @@ impl Outbox {
     }
 
     /// Returns the sequence number that acknowledges the entry.
-    pub fn persist_entry(&mut self, entry: LogEntry) -> u64 {
+    pub fn persist_entry(&mut self, mut entry: LogEntry) -> u64 {
         self.last_sequence += 1;
+        entry.voting_state.reserved_slot_ms =
+            self.slot_reservation.record_entry(self.last_sequence);
         self.push_action(Action::Persist { sequence: self.last_sequence, entry });
         self.last_sequence
     }

@@ -20,10 +20,24 @@ pub const SAFE_FLUSH_MARGIN: Duration = Duration::from_millis(15);
 /// The rest are flushed just in time, while [`crate::late_flush`] allows it. They lose nothing by a
 /// miss: they would have waited anyway.
 pub const LAST_FLUSH_MARGIN: Duration = Duration::from_millis(3);
-/// A bid must reach every honest validator by the cutoff's close, not only the usual voters. So
-/// for up to this long before a cutoff, bids are flushed as often as a time vote has room for:
-/// every 10 ms with up to 64 validators.
-pub const MAX_BID_WINDOW_MS: u64 = 600;
+/// How far ahead of its clock an owner may take a slot, so that four flushes can be close together.
+pub const MAX_SLOT_LEAD_MS: u64 = 150;
+/// The same on another honest validator's clock, or on that of the owner's next process.
+pub const MAX_OBSERVED_SLOT_LEAD_MS: u64 = MAX_SLOT_LEAD_MS + 100;
+/// How far ahead a log entry reserves slots. A restarted owner flushes nothing until then.
+pub const SLOT_RESERVATION_MS: u64 = 1000;
+/// A slow disk extends the reservation by three times its sync latency, up to this.
+pub const MAX_RESERVATION_EXTENSION_MS: u64 = 4000;
+/// If no vote has renewed the reservation for this long, a log entry is written only for it.
+pub const RESERVATION_RENEWAL_MS: u64 = 350;
+/// A bid is admitted only while the durable reservation lasts this much longer.
+pub const MIN_BID_RESERVATION_MS: u64 = 200;
+/// Nothing is admitted while the first usable slot is further ahead than this.
+pub const MAX_SLOT_WAIT_MS: u64 = 2000;
+/// How long an owner with two batches in one slot is excluded while the evidence commits.
+pub const EQUIVOCATOR_EXCLUSION: Duration = Duration::from_secs(10);
+/// After an invalid batch signature, none from the same sender is verified for this long.
+pub const INVALID_SIGNATURE_BACKOFF: Duration = Duration::from_millis(150);
 /// An honest validator whose clock is ahead closes earlier. Half of a short round trip does not cover that.
 pub const CLOCK_SPREAD_MARGIN: Duration = Duration::from_millis(60);
 

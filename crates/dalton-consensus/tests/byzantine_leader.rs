@@ -42,6 +42,10 @@ impl Application for CountingApplication {
     fn is_penalized(&self, _: ValidatorIndex) -> bool {
         false
     }
+
+    fn is_batch_equivocator(&self, _: ValidatorIndex) -> bool {
+        false
+    }
 }
 
 struct Fixture {

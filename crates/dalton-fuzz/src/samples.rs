@@ -103,9 +103,17 @@ pub fn create_transactions() -> Vec<Transaction> {
     let certificates = certificates.map(sign_quorum);
     let votes = certificates.each_ref().map(|votes| votes.iter_votes().next().expect("4 votes"));
     let [commit_votes, _] = certificates;
-    for evidence in
-        [Evidence::ConflictingVotes(Box::new(votes)), Evidence::CommitVotes(commit_votes.into())]
-    {
+    let batches = [0, 1].map(|size_bytes| {
+        CHAIN.sign_batch_id(BatchId {
+            size_bytes,
+            ..Batch::new(ValidatorIndex(3), header.time_ms, &[]).id
+        })
+    });
+    for evidence in [
+        Evidence::ConflictingBatches(Box::new(batches)),
+        Evidence::ConflictingVotes(Box::new(votes)),
+        Evidence::CommitVotes(commit_votes.into()),
+    ] {
         transactions.push(from_validator(1, Operation::SubmitEvidence { evidence }));
     }
     transactions.push(from_validator(2, Operation::Rejoin { incarnation: Nonce::ZERO }));

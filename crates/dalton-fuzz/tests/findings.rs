@@ -73,14 +73,19 @@ fn catch_up_waits_for_no_timeout_between_requests() {
 fn the_answer_to_a_batch_request_is_bounded() {
     let mut cluster = Cluster::start();
     let payload = bytes::Bytes::from(vec![0; 1 << 20]);
+    let now_ms = cluster.get_status(0).cluster_time_ms;
     let id = BatchId {
         owner: ValidatorIndex(BYZANTINE as u16),
-        flush_ms: cluster.get_status(0).cluster_time_ms,
+        flush_ms: SlotKind::Regular.iter_slots(now_ms, now_ms.add_ms(150)).next().unwrap(),
         size_bytes: payload.len() as u32,
         digest: Digest::hash_bulk(&payload),
     };
     for message in [
-        Message::Batch { batch: Arc::new(Batch { id, payload }), verifiers: ValidatorMask::EMPTY },
+        Message::Batch {
+            batch: Arc::new(Batch { id, payload }),
+            signature: Signature::ZERO,
+            verifiers: ValidatorMask::EMPTY,
+        },
         Message::BatchRequest { height: Height(1), ids: vec![id; 1024] },
     ] {
         cluster.inject_message(0, PeerMessage::Consensus(message));

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use dalton_types::{
-    BlockEvents, BlockInput, ChainContext, Digest, Operation, PublicKey, Timestamp, Transaction,
-    TransactionResult, ValidatorIndex, encode, iter_transactions,
+    BlockEvents, BlockInput, ChainContext, Digest, Evidence, Operation, PublicKey, RulesVersion,
+    Timestamp, Transaction, TransactionResult, ValidatorIndex, encode, iter_transactions,
 };
 
 use crate::accounts::{Handle, WorkingAccount, WorkingSet};
@@ -195,6 +195,11 @@ impl BlockState<'_> {
         match &transaction.get_body().operation {
             Operation::ReportClock { report } => {
                 self.penalties.execute_report(&context.validators, sender, report, block)
+            }
+            Operation::SubmitEvidence { evidence: Evidence::ConflictingBatches(_) }
+                if input.rules_version == RulesVersion::V1 =>
+            {
+                TransactionResult::NoNewOffence
             }
             Operation::SubmitEvidence { evidence } => {
                 self.penalties.execute_evidence(context, sender, evidence, block)

@@ -219,4 +219,8 @@ impl Application for Ledger {
     fn is_penalized(&self, validator: ValidatorIndex) -> bool {
         self.state.head.penalties.is_penalized(validator, self.get_time_ms())
     }
+
+    fn is_batch_equivocator(&self, validator: ValidatorIndex) -> bool {
+        self.state.head.penalties.is_batch_equivocator(validator, self.get_time_ms())
+    }
 }

@@ -5,11 +5,12 @@
 //! the previous segment obsolete as soon as that frame is synced. Each frame is synced before the
 //! next is written, so a crash leaves at most one torn frame and no valid frame after it.
 
+use std::io::{self, Read, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{Height, LogEntry, Proposal, VotingState, decode};
+use dalton_types::{Height, LogEntry, Proposal, Timestamp, VotingState, decode};
 
 use crate::data_log::SyncPoint;
 use crate::directory::{Directory, WAL_DIRECTORY, recreate_directory, sync_path, write_atomically};
@@ -22,11 +23,34 @@ const SEGMENT_BYTES: u64 = 1 << 20;
 /// The initial size of a file. It grows if the live proposals need more.
 const FILE_BYTES: usize = 3 << 19;
 
-#[derive(BorshSerialize, BorshDeserialize)]
 struct WalRecord {
     /// The data log was durable below this position, with all that the entry depends on.
     data_position: Position,
     entry: LogEntry,
+}
+
+/// Follows the entry and precedes the slot reservation. A record of version 1 ends with the entry.
+const RECORD_VERSION: u8 = 2;
+
+impl BorshSerialize for WalRecord {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let reserved_slot_ms = self.entry.voting_state.reserved_slot_ms;
+        (self.data_position, &self.entry, RECORD_VERSION, reserved_slot_ms).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for WalRecord {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (data_position, mut entry) = <(Position, LogEntry)>::deserialize_reader(reader)?;
+        let mut version = [0];
+        if reader.read(&mut version)? > 0 {
+            if version != [RECORD_VERSION] {
+                return Err(io::Error::other(format!("unknown log record version {}", version[0])));
+            }
+            entry.voting_state.reserved_slot_ms = Timestamp::deserialize_reader(reader)?;
+        }
+        Ok(Self { data_position, entry })
+    }
 }
 
 /// The result of applying all records.

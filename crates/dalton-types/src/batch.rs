@@ -77,8 +77,8 @@ impl SignedBatchId {
     }
 }
 
-/// A batch needs no signature. An honest validator lists one only if it came over the owner's
-/// authenticated link or more than `f` stake had listed it, so a block's votes prove its origin.
+/// A stored or fetched batch needs no signature. An honest validator lists one only with its
+/// owner's [`SignedBatchId`], so a block's votes prove its origin.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Batch {
     pub id: BatchId,

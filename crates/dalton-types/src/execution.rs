@@ -87,4 +87,7 @@ pub trait Application {
 
     /// Returns whether the committed state excludes `validator` from leadership.
     fn is_penalized(&self, validator: ValidatorIndex) -> bool;
+
+    /// Returns whether `validator` is serving a committed penalty for two batches in one slot.
+    fn is_batch_equivocator(&self, validator: ValidatorIndex) -> bool;
 }

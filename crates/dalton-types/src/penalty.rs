@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchId, Height, QuorumCertificate, Timestamp, ValidatorIndex, Vote};
+use crate::{BatchId, Height, QuorumCertificate, SignedBatchId, Timestamp, ValidatorIndex, Vote};
 
 /// Signed messages that a validator submits against others.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -17,6 +17,8 @@ pub enum Evidence {
     CommitVotes(Arc<QuorumCertificate>),
     /// Two votes of one validator for different blocks at one phase, view and height.
     ConflictingVotes(Box<[Vote; 2]>),
+    /// Two batches of one owner for one slot. It needs rules version 2.
+    ConflictingBatches(Box<[SignedBatchId; 2]>),
 }
 
 /// One reporter's proof of a skew.
@@ -48,6 +50,10 @@ pub enum Offence {
     /// It sealed a batch with a malformed or wrongly signed transaction.
     InvalidBatch {
         batch: BatchId,
+    },
+    /// It signed two batches for one slot. No validator accepts its batches during the penalty.
+    ConflictingBatches {
+        batches: Box<[SignedBatchId; 2]>,
     },
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Batch, BlockRecord, Epoch, Proposal, QuorumCertificate, View, VoteTarget};
+use crate::{Batch, BlockRecord, Epoch, Proposal, QuorumCertificate, Timestamp, View, VoteTarget};
 
 /// The promises that a validator has made by voting.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -18,6 +18,9 @@ pub struct VotingState {
     pub last_prepared: Option<VoteTarget>,
     /// Its highest prepare certificate, ordered by view and height.
     pub highest_certificate: Option<Arc<QuorumCertificate>>,
+    /// It has signed no batch for a later slot. The log stores this after the encoded entry.
+    #[borsh(skip)]
+    pub reserved_slot_ms: Timestamp,
 }
 
 impl VotingState {

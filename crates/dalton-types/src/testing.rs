@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use crate::{
-    Approval, AuctionTerms, Batch, BlockBody, BlockEvents, BlockHeader, BlockRecord, BlockVotes,
-    ChainContext, CheckedBatch, ClearingTerms, CommitProof, CommittedBlock, ConfigurationUpdate,
-    DEFAULT_OPENING_TIMEOUT_MS, DayCountBasis, Digest, Direction, GENESIS_VERSION, Genesis,
-    GenesisAccount, GenesisValidator, LedgerEvent, Operation, OutageRule, Parameters, Phase,
-    Pricing, PrivateKey, Proration, QuorumCertificate, Roles, Signer, Stake, TimeReading, TimeVote,
-    TimeVoteSet, Timestamp, Transaction, TransactionResult, ValidatorIndex, View, Vote,
-    VoteContent, VoteTarget, iter_transactions,
+    Approval, AuctionTerms, Batch, BatchId, BlockBody, BlockEvents, BlockHeader, BlockRecord,
+    BlockVotes, ChainContext, CheckedBatch, ClearingTerms, CommitProof, CommittedBlock,
+    ConfigurationUpdate, DEFAULT_OPENING_TIMEOUT_MS, DayCountBasis, Digest, Direction,
+    GENESIS_VERSION, Genesis, GenesisAccount, GenesisValidator, LedgerEvent, Operation, OutageRule,
+    Parameters, Phase, Pricing, PrivateKey, Proration, QuorumCertificate, Roles, SignedBatchId,
+    Signer, Stake, TimeReading, TimeVote, TimeVoteSet, Timestamp, Transaction, TransactionResult,
+    ValidatorIndex, View, Vote, VoteContent, VoteTarget, iter_transactions,
 };
 
 /// A multiple of the default block interval.
@@ -104,6 +104,11 @@ impl TestChain {
         transactions: &[Transaction],
     ) -> Arc<Batch> {
         Arc::new(Batch::new(ValidatorIndex(owner), flush_ms, transactions))
+    }
+
+    pub fn sign_batch_id(&self, id: BatchId) -> SignedBatchId {
+        let key = &self.validator_keys[id.owner.to_usize()];
+        SignedBatchId { id, signature: self.context.sign_message(key, &id) }
     }
 
     pub fn sign_quorum(

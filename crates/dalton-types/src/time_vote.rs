@@ -107,6 +107,8 @@ pub enum TimeVoteError {
     MalformedDictionary,
     #[error("a time vote of validator {0} lists too many batches or one of an unknown owner")]
     InvalidBatchList(ValidatorIndex),
+    #[error("a time vote of validator {0} lists an invalid, expired or repeated batch slot")]
+    InvalidSlot(ValidatorIndex),
     #[error(transparent)]
     InvalidQuorum(#[from] QuorumError),
     #[error("a cutoff certificate is out of order, after the median or beyond the limit")]

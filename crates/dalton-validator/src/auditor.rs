@@ -7,8 +7,9 @@ use dalton_clock::Clock;
 use dalton_consensus::{Identity, Replica};
 use dalton_ledger::Ledger;
 use dalton_types::{
-    BlockRecord, ClockStatus, Evidence, MonotonicTime, Nonce, Operation, TRANSACTION_VERSION,
-    Timestamp, Transaction, TransactionBody, ValidatorClockStatus, ValidatorIndex, Vote,
+    BlockRecord, ClockStatus, Evidence, MAX_FLUSH_LEAD_MS, MonotonicTime, Nonce, Operation,
+    SignedBatchId, TRANSACTION_VERSION, Timestamp, Transaction, TransactionBody,
+    ValidatorClockStatus, ValidatorIndex, Vote,
 };
 
 use crate::Validator;
@@ -28,6 +29,8 @@ pub(crate) struct Auditor {
     reported_ms: Timestamp,
     /// Per validator, its lowest conflict. The ledger takes it once it has reached that height.
     conflicts: BTreeMap<ValidatorIndex, Box<[Vote; 2]>>,
+    /// Per owner. The ledger takes a pair once a block could hold its slot.
+    batch_conflicts: BTreeMap<ValidatorIndex, Box<[SignedBatchId; 2]>>,
     commit_votes: Option<Evidence>,
     next_commit_votes_at: MonotonicTime,
 }
@@ -36,6 +39,9 @@ impl Auditor {
     pub fn handle_evidence(&mut self, evidence: Evidence) {
         match evidence {
             Evidence::ConflictingVotes(votes) => self.handle_conflict(votes),
+            Evidence::ConflictingBatches(batches) => {
+                self.batch_conflicts.insert(batches[0].id.owner, batches);
+            }
             Evidence::CommitVotes(_) => self.commit_votes = Some(evidence),
         }
     }
@@ -79,8 +85,13 @@ impl Auditor {
         let report = self.take_report(clock, ledger.get_time_ms(), now_ms);
         let reached =
             self.conflicts.extract_if(.., |_, votes| votes[0].target.height <= ledger.get_height());
+        let last_slot_ms = ledger.get_time_ms().add_ms(MAX_FLUSH_LEAD_MS);
+        let reached_batches = self
+            .batch_conflicts
+            .extract_if(.., |_, batches| batches[0].id.flush_ms <= last_slot_ms);
         let evidence = reached
             .map(|(_, votes)| Evidence::ConflictingVotes(votes))
+            .chain(reached_batches.map(|(_, batches)| Evidence::ConflictingBatches(batches)))
             .chain(self.commit_votes.take())
             .filter(|evidence| ledger.shows_new_offence(evidence))
             .map(|evidence| Operation::SubmitEvidence { evidence });

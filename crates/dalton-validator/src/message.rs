@@ -53,7 +53,7 @@ impl PeerMessage {
     pub fn remove_attestations(&mut self) {
         match self {
             Self::Consensus(Message::Attestation(ids)) => ids.clear(),
-            Self::Consensus(Message::Batch { batch, verifiers }) => {
+            Self::Consensus(Message::Batch { batch, verifiers, .. }) => {
                 *verifiers = *verifiers - batch.id.owner.into();
             }
             _ => {}

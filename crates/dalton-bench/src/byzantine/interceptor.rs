@@ -6,8 +6,8 @@ use std::time::Duration;
 use dalton_consensus::Message;
 use dalton_types::{
     Batch, BatchId, ChainContext, ClockReading, CorrectedReading, MonotonicTime, Nonce, Operation,
-    PublicKey, Signer, TRANSACTION_VERSION, TimeReading, TimeVote, Timestamp, Transaction,
-    TransactionBody, ValidatorIndex, Vote, VoteContent,
+    PublicKey, Signer, SlotKind, TRANSACTION_VERSION, TimeReading, TimeVote, Timestamp,
+    Transaction, TransactionBody, ValidatorIndex, Vote, VoteContent,
 };
 use dalton_validator::{Action, Event, PeerMessage, Validator};
 use rand::RngExt;
@@ -144,23 +144,44 @@ impl<'a> Context<'a> {
         vec![self.sign_transaction(self.get_key(self.get_index()), expiry_ms, operation); count]
     }
 
+    /// Takes the latest unused regular slot at or before `latest_ms` that the validator has passed.
+    /// If every unexpired one is used, the result is not a slot, and honest validators reject it.
+    pub fn take_slot(&mut self, latest_ms: Timestamp) -> Timestamp {
+        let (now_ms, kind) = (self.read_clock().to_timestamp(), SlotKind::Regular);
+        let expired_ms = now_ms.subtract_ms(self.get_chain().parameters.get_batch_lifetime_ms());
+        let last_ms = latest_ms.min(now_ms.subtract_ms(kind.get_spacing_ms()));
+        let used_slots = &mut self.queue.used_slots;
+        *used_slots = used_slots.split_off(&expired_ms);
+        let free_slot =
+            kind.iter_slots(expired_ms, last_ms).rfind(|&slot_ms| used_slots.insert(slot_ms));
+        let mut times = (last_ms.0..).map(Timestamp);
+        free_slot
+            .or_else(|| times.find(|&time_ms| SlotKind::from_slot(time_ms).is_none()))
+            .expect("most times are not slots")
+    }
+
+    /// The owner of `batch` must be in the coalition.
+    fn create_batch_message(&self, batch: Arc<Batch>) -> Message {
+        let owner = batch.id.owner;
+        let signature = self.get_chain().sign_message(self.get_key(owner), &batch.id);
+        Message::Batch { batch, signature, verifiers: owner.into() }
+    }
+
     /// Sends `batch` to `recipient` alone. The validator does not learn of it.
     pub fn send_batch(&mut self, recipient: ValidatorIndex, batch: Batch) {
-        let verifiers = batch.id.owner.into();
-        self.send_message(recipient, Message::Batch { batch: Arc::new(batch), verifiers });
+        self.send_message(recipient, self.create_batch_message(Arc::new(batch)));
     }
 
     /// Flushes a batch without the validator's batch builder, and gives it to the validator and all
-    /// peers.
+    /// peers. Its slot is from [`Self::take_slot`].
     pub fn publish_batch(
         &mut self,
-        flush_ms: Timestamp,
+        latest_ms: Timestamp,
         transactions: &[Transaction],
     ) -> Arc<Batch> {
         let owner = self.get_index();
-        let batch = Batch::new(owner, flush_ms, transactions);
-        let batch = Arc::new(batch);
-        let message = Message::Batch { batch: Arc::clone(&batch), verifiers: owner.into() };
+        let batch = Arc::new(Batch::new(owner, self.take_slot(latest_ms), transactions));
+        let message = self.create_batch_message(Arc::clone(&batch));
         self.emit_action(Action::Broadcast(PeerMessage::Consensus(message.clone())));
         self.deliver_message(owner, message);
         batch

@@ -1,9 +1,9 @@
 //! The [`StateMachine`] that routes events and actions through a stack of interceptors.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use dalton_types::{ClockReading, MonotonicTime, Refusal, Transaction};
+use dalton_types::{ClockReading, MonotonicTime, Refusal, Timestamp, Transaction};
 use dalton_validator::{Action, Event, StateMachine, Validator};
 
 use super::{Coalition, Context, Interceptor};
@@ -26,6 +26,8 @@ pub(super) struct StepQueue {
     delayed: BTreeMap<(MonotonicTime, u64), Step>,
     delayed_count: u64,
     pub observations: VecDeque<Observation>,
+    /// The slots that the validator or a behaviour has signed.
+    pub used_slots: BTreeSet<Timestamp>,
 }
 
 impl StepQueue {
@@ -67,6 +69,11 @@ impl ByzantineValidator {
 
     fn collect_actions(&mut self) {
         while let Some(action) = self.validator.poll_action() {
+            if let Action::StoreBatch(batch) = &action
+                && batch.id.owner == self.validator.get_identity().index
+            {
+                self.queue.used_slots.insert(batch.id.flush_ms);
+            }
             self.queue.ready.push_back(Step::Action { layer: self.interceptors.len(), action });
         }
     }

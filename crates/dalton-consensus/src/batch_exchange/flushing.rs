@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_types::{
-    Application, BatchId, CUTOFF_GUARD_MS, MonotonicTime, Refusal, Stake, TimeVoteSet, Transaction,
-    TransactionId,
+    Application, BID_SLOT_WINDOW_MS, BatchId, CUTOFF_GUARD_MS, MonotonicTime, Refusal,
+    SignedBatchId, SlotKind, Stake, TimeVoteSet, Timestamp, Transaction, TransactionId,
 };
 
 use super::BatchExchange;
@@ -13,7 +13,10 @@ use crate::batch_pool::{SignatureState, get_listing_limit};
 use crate::chain_state::ChainState;
 use crate::environment::Environment;
 use crate::timer::Timer;
-use crate::timing::{CLOCK_SPREAD_MARGIN, LAST_FLUSH_MARGIN, MAX_BID_WINDOW_MS, SAFE_FLUSH_MARGIN};
+use crate::timing::{
+    CLOCK_SPREAD_MARGIN, LAST_FLUSH_MARGIN, MAX_SLOT_LEAD_MS, MAX_SLOT_WAIT_MS,
+    MIN_BID_RESERVATION_MS, SAFE_FLUSH_MARGIN,
+};
 use crate::{Action, AdmissionClass, Message};
 
 impl BatchExchange {
@@ -26,18 +29,43 @@ impl BatchExchange {
         class: AdmissionClass,
     ) -> Result<(), Refusal> {
         let is_bid = transaction.get_body().operation.is_bid();
+        if !self.can_sign_in_time(env, chain, is_bid) {
+            return Err(Refusal::Unavailable);
+        }
         let is_first = !self.builder.has_unflushed();
         self.builder.admit_transaction(env.now.monotonic, transaction, class)?;
         if is_first {
             self.schedule_flush(env, chain);
         }
         let now_ms = env.now.to_timestamp();
-        if self.builder.is_batch_full() && self.builder.can_flush_early(now_ms) {
-            self.flush_batches(env, chain);
-        } else if is_bid && self.builder.can_flush_early(now_ms) {
+        // An early flush takes no slot ahead of the clock, which leaves those for the deadlines.
+        let has_spare_slot = || {
+            self.slots
+                .find_free_slot(env, SlotKind::Regular)
+                .is_some_and(|slot_ms| slot_ms <= now_ms)
+        };
+        if self.builder.is_batch_full() && self.builder.can_flush_early(now_ms) && has_spare_slot()
+        {
+            self.flush_batch(env, chain, SlotKind::Regular);
+        }
+        if is_bid && self.builder.has_unflushed() {
             self.schedule_bid_flush(env, chain);
         }
         Ok(())
+    }
+
+    /// Returns whether a slot will be usable soon, which for a bid is at its next flush.
+    fn can_sign_in_time(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        is_bid: bool,
+    ) -> bool {
+        let max_lead_ms = if is_bid { MAX_SLOT_LEAD_MS } else { MAX_SLOT_WAIT_MS };
+        let reserved_ms = env.outbox.slot_reservation.get_durable_ms();
+        self.slots.get_used_lead_ms(env, SlotKind::Regular) <= max_lead_ms
+            && (!is_bid || reserved_ms >= env.now.to_timestamp().add_ms(MIN_BID_RESERVATION_MS))
+            && !self.is_owner_excluded(env, chain, env.identity.index)
     }
 
     pub fn holds_transaction(&self, id: &TransactionId) -> bool {
@@ -59,10 +87,11 @@ impl BatchExchange {
         let round_trips = env.peers.iter_reachable().map(|index| env.peers.get_round_trip(index));
         let round_trip = round_trips.max().unwrap_or_default() + SAFE_FLUSH_MARGIN;
         let lead = round_trip.max(round_trip / 2 + CLOCK_SPREAD_MARGIN);
-        let window_ms = (CUTOFF_GUARD_MS + lead.as_millis() as u64).min(MAX_BID_WINDOW_MS);
+        let window_ms = (CUTOFF_GUARD_MS + lead.as_millis() as u64).min(BID_SLOT_WINDOW_MS);
         let window_start = env.now.get_monotonic_time_at(cutoff_ms.subtract_ms(window_ms));
         let flush_count = get_listing_limit(&env.identity.context) as u64 / 2;
-        let delay = Duration::from_millis(MAX_BID_WINDOW_MS.div_ceil(flush_count));
+        let delay = Duration::from_millis(BID_SLOT_WINDOW_MS.div_ceil(flush_count));
+        self.is_bid_waiting = true;
         env.timers.schedule(Timer::Flush, window_start.max(env.now.monotonic + delay));
     }
 
@@ -72,8 +101,9 @@ impl BatchExchange {
         chain: &ChainState<impl Application>,
     ) -> Option<MonotonicTime> {
         let now_ms = env.now.to_timestamp();
-        let can_flush_late =
-            self.builder.late_flush.is_enabled() && self.builder.can_flush_early(now_ms);
+        let can_flush_late = self.builder.late_flush.is_enabled()
+            && self.slots.get_used_lead_ms(env, SlotKind::Regular) <= MAX_SLOT_LEAD_MS / 2
+            && self.builder.can_flush_early(now_ms);
         let lead_count = if can_flush_late { 2 } else { 1 };
         let deadlines = self.flush_leads[..lead_count].iter().map(|lead| {
             let lead_ms = lead.as_millis() as u64;
@@ -92,25 +122,58 @@ impl BatchExchange {
     }
 
     pub fn flush_batches(&mut self, env: &mut Environment, chain: &ChainState<impl Application>) {
-        while env.can_close()
-            && let Some((batch, checked)) = self.builder.flush_batch(env.now.to_timestamp())
-        {
-            self.record_late_flush(chain, batch.id);
-            let verifiers = self.select_verifiers(env);
-            env.outbox.broadcast_message(Message::Batch { batch: Arc::clone(&batch), verifiers });
-            env.outbox.push_action(Action::StoreBatch(Arc::clone(&batch)));
-            let pooled = self.pool.insert_batch(batch, checked, verifiers, env.now.monotonic);
-            pooled.state = SignatureState::Known;
+        if self.is_bid_waiting && self.builder.can_flush_early(env.now.to_timestamp()) {
+            self.flush_batch(env, chain, SlotKind::Bid);
         }
+        while self.flush_batch(env, chain, SlotKind::Regular).is_some() {}
+        self.is_bid_waiting &= self.builder.has_unflushed();
+        if self.builder.has_unflushed() && env.can_close() {
+            let delay = Duration::from_millis(SlotKind::Bid.get_spacing_ms());
+            env.timers.schedule(Timer::Flush, env.now.monotonic + delay);
+        }
+    }
+
+    /// Signs and sends one batch, if a transaction waits and a slot of `kind` is free.
+    fn flush_batch(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        kind: SlotKind,
+    ) -> Option<BatchId> {
+        let slot_ms = self
+            .slots
+            .find_free_slot(env, kind)
+            .filter(|&slot_ms| env.can_close() && chain.is_slot_open(slot_ms))?;
+        let (batch, checked) = self.builder.flush_batch(slot_ms)?;
+        let id = batch.id;
+        self.slots.record_slot(kind, slot_ms);
+        let signature = env.identity.context.sign_message(env.identity.signer.as_ref(), &id);
+        self.record_signed_id(env, SignedBatchId { id, signature });
+        self.record_late_flush(chain, id, env.now.to_timestamp());
+        let verifiers = self.select_verifiers(env);
+        env.outbox.broadcast_message(Message::Batch {
+            batch: Arc::clone(&batch),
+            signature,
+            verifiers,
+        });
+        env.outbox.push_action(Action::StoreBatch(Arc::clone(&batch)));
+        let pooled = self.pool.insert_batch(batch, checked, verifiers, env.now.monotonic);
+        pooled.state = SignatureState::Known;
+        Some(id)
     }
 
     /// Reports a batch that was flushed well after the safe deadline of a close and by its last
     /// one.
-    fn record_late_flush(&mut self, chain: &ChainState<impl Application>, id: BatchId) {
+    fn record_late_flush(
+        &mut self,
+        chain: &ChainState<impl Application>,
+        id: BatchId,
+        now_ms: Timestamp,
+    ) {
         let [safe_lead_ms, last_lead_ms] = self.flush_leads.map(|lead| lead.as_millis() as u64);
         let delay_ms = last_lead_ms.saturating_sub(LAST_FLUSH_MARGIN.as_millis() as u64);
-        let close_ms = chain.get_schedule().find_next_close(id.flush_ms.add_ms(delay_ms));
-        if close_ms.get_ms_since(id.flush_ms) < safe_lead_ms.midpoint(last_lead_ms) {
+        let close_ms = chain.get_schedule().find_next_close(now_ms.add_ms(delay_ms));
+        if close_ms.get_ms_since(now_ms) < safe_lead_ms.midpoint(last_lead_ms) {
             self.builder.late_flush.record_attempt(id, close_ms);
         }
     }

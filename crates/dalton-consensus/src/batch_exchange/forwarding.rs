@@ -52,7 +52,7 @@ impl BatchExchange {
         let (own_index, now) = (env.identity.index, env.now.monotonic);
         let Some(leader) = chain.leader.filter(|&leader| leader != own_index) else { return };
         if now <= env.peers.get_connection_time(leader) + FORWARDING_PERIOD {
-            let ids = self.pool.list_batches(chain.tree.committed_header.time_ms, now);
+            let ids = self.pool.list_batches(chain.tree.committed_header.time_ms, now, |_| true);
             self.send_within_budget(env, leader, ids.iter().filter(|id| id.owner != own_index));
         }
     }

@@ -4,24 +4,31 @@
 mod flushing;
 mod forwarding;
 mod receiving;
+mod signatures;
+mod slots;
 mod verification;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_types::{
-    Application, Batch, BatchId, BlockHeader, BlockRecord, ChainContext, ValidatorMask,
+    Application, Batch, BatchId, BlockHeader, BlockRecord, ChainContext, MonotonicTime, Timestamp,
+    ValidatorMask,
 };
 
 use self::forwarding::ForwardedBytes;
-pub use self::receiving::BatchArrival;
+pub use self::receiving::{BatchArrival, ReceivedBatch};
+use self::signatures::SignatureRegistry;
+use self::slots::SlotAllocator;
 use self::verification::VerificationGroup;
+use crate::Message;
 use crate::batch_builder::BatchBuilder;
 use crate::batch_fetcher::BatchFetcher;
 use crate::batch_pool::BatchPool;
 use crate::block_rule::Derivation;
 use crate::chain_state::ChainState;
 use crate::environment::Environment;
+use crate::timing::MAX_OBSERVED_SLOT_LEAD_MS;
 
 pub struct BatchExchange {
     pub builder: BatchBuilder,
@@ -30,6 +37,10 @@ pub struct BatchExchange {
     pub flush_leads: [Duration; 2],
     pub pool: BatchPool,
     pub fetcher: BatchFetcher,
+    pub signatures: SignatureRegistry,
+    slots: SlotAllocator,
+    /// Whether a bid waits for a bid slot.
+    is_bid_waiting: bool,
     is_verifying_all: bool,
     /// How long after its block time the latest proposal arrived.
     proposal_lag_ms: u64,
@@ -46,6 +57,9 @@ impl BatchExchange {
             flush_leads: [Duration::ZERO; 2],
             pool: BatchPool::new(Arc::clone(&env.identity.context)),
             fetcher: BatchFetcher::default(),
+            signatures: SignatureRegistry::default(),
+            slots: SlotAllocator::new(env),
+            is_bid_waiting: false,
             is_verifying_all: false,
             proposal_lag_ms: 0,
             last_voters: ValidatorMask::EMPTY,
@@ -70,7 +84,9 @@ impl BatchExchange {
         }
     }
 
-    pub fn set_context(&mut self, context: Arc<ChainContext>) {
+    /// Call this before `env` changes to `context`.
+    pub fn set_context(&mut self, env: &Environment, context: Arc<ChainContext>) {
+        self.signatures.change_context(&env.identity.context, &context);
         self.pool.set_context(Arc::clone(&context));
         self.builder.set_context(context);
     }
@@ -79,6 +95,7 @@ impl BatchExchange {
         self.update_verifier_preference(env, record);
         self.pool.handle_commit(record);
         self.builder.handle_commit(record);
+        self.signatures.remove_expired(record.header.time_ms, &env.identity.context.parameters);
         self.update_flush_lead(env, &record.time_votes.quorum);
     }
 
@@ -90,6 +107,34 @@ impl BatchExchange {
             self.builder.handle_commit(record);
         }
         self.cancel_obsolete_requests();
+    }
+
+    /// Returns what a time vote for `close_ms`, the instant `closed_at`, lists.
+    pub fn list_batches(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        close_ms: Timestamp,
+        closed_at: MonotonicTime,
+    ) -> Vec<BatchId> {
+        let last_slot_ms = close_ms.add_ms(MAX_OBSERVED_SLOT_LEAD_MS);
+        self.pool.list_batches(close_ms, closed_at, |id| {
+            id.flush_ms <= last_slot_ms
+                && self.signatures.get_signed_id(id).is_some()
+                && !self.is_owner_excluded(env, chain, id.owner)
+        })
+    }
+
+    /// Yields the messages with which this process sent its uncommitted batches.
+    pub fn iter_own_messages(&self, env: &Environment) -> impl Iterator<Item = Message> {
+        self.pool.iter_owned_batches(env.identity.index).filter_map(|pooled| {
+            let signature = self.signatures.get_signed_id(&pooled.batch.id)?.signature;
+            Some(Message::Batch {
+                batch: Arc::clone(&pooled.batch),
+                signature,
+                verifiers: pooled.verifiers,
+            })
+        })
     }
 
     /// Returns the batches of the child of `parent`, which must be executed or the committed block.

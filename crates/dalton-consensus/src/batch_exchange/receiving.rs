@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dalton_types::{
-    Application, Batch, BatchId, Height, MAX_FLUSH_LEAD_MS, MonotonicTime, TimeVoteSet,
+    Application, Batch, BatchId, Height, MonotonicTime, Signature, SignedBatchId, TimeVoteSet,
     ValidatorIndex, ValidatorMask,
 };
 
@@ -21,26 +21,37 @@ pub enum BatchArrival {
     NotAwaited,
 }
 
+/// A batch as its owner sends it.
+#[derive(Debug)]
+pub struct ReceivedBatch {
+    pub batch: Arc<Batch>,
+    pub signature: Signature,
+    pub verifiers: ValidatorMask,
+    pub received_at: MonotonicTime,
+}
+
 impl BatchExchange {
     pub fn handle_batch(
         &mut self,
         env: &mut Environment,
         chain: &ChainState<impl Application>,
         sender: ValidatorIndex,
-        batch: Arc<Batch>,
-        verifiers: ValidatorMask,
-        received_at: MonotonicTime,
+        received: ReceivedBatch,
     ) -> BatchArrival {
+        let ReceivedBatch { batch, signature, verifiers, received_at } = received;
         let id = batch.id;
         if id.owner != sender {
             log_invalid_message(sender, "a batch from another owner");
             return BatchArrival::NotAwaited;
         }
         // Far behind the chain, new batches would only compete with catch-up for memory and CPU.
-        let is_timely = id.flush_ms <= env.now.to_timestamp().add_ms(MAX_FLUSH_LEAD_MS)
+        let is_timely = chain.is_slot_current(env.now.to_timestamp(), &id)
             && chain.get_lag_blocks() <= MAX_EXECUTION_DEPTH;
+        // A batch that was fetched or loaded from the store can be listed once its signature arrives.
+        let is_signed =
+            is_timely && self.accept_signed_id(env, chain, sender, SignedBatchId { id, signature });
         if self.fetcher.is_requested(&id)
-            || (is_timely && self.pool.reserve_capacity(env.now.monotonic, &id))
+            || (is_signed && self.pool.reserve_capacity(env.now.monotonic, &id))
         {
             return self.accept_batch(env, chain, sender, batch, verifiers, received_at);
         }

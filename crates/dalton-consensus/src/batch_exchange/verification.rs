@@ -213,7 +213,10 @@ impl BatchExchange {
         let (earliest, latest) =
             (env.now.monotonic + MIN_GROUP_DELAY, env.now.monotonic + MAX_GROUP_DELAY);
         let Some(leader) = chain.leader else { return latest };
-        let close_ms = chain.get_schedule().find_next_close(id.flush_ms);
+        // A slot can be later than the flush.
+        let delay = env.peers.get_round_trip(id.owner) / 2;
+        let sent_ms = env.now.to_timestamp().subtract_ms(delay.as_millis() as u64);
+        let close_ms = chain.get_schedule().find_next_close(id.flush_ms.min(sent_ms));
         let is_verifier = self
             .pool
             .get_batch(id)

@@ -43,6 +43,13 @@ impl<A: Application> Replica<A> {
         self.batches.find_flush_deadline(&self.env, &self.chain)
     }
 
+    /// Keeps the slots of the next batches reserved in the log.
+    pub(super) fn reserve_slots(&mut self) {
+        if self.env.can_close() && self.env.outbox.slot_reservation.update_target(self.env.now) {
+            self.persist_voting_state();
+        }
+    }
+
     pub(super) fn handle_fetched_batch(
         &mut self,
         sender: ValidatorIndex,

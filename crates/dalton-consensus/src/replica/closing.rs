@@ -33,8 +33,12 @@ impl<A: Application> Replica<A> {
         let close_ms =
             self.chain.get_schedule().find_latest_close(handled_close_ms, timestamp_ms)?;
         let is_cutoff_close = self.chain.get_schedule().is_cutoff_close(close_ms);
-        let batches =
-            self.batches.pool.list_batches(close_ms, reading.get_monotonic_time_at(close_ms));
+        let batches = self.batches.list_batches(
+            &self.env,
+            &self.chain,
+            close_ms,
+            reading.get_monotonic_time_at(close_ms),
+        );
         let vote = self.time_voter.cast_vote(
             &self.env.identity,
             close_ms,

@@ -32,11 +32,13 @@ impl<A: Application> Replica<A> {
         self.env.participation = Participation::Rejoining { is_nonce_committed: false };
         self.proposer.stop_leading();
         self.env.outbox.discard_withheld_messages();
-        self.env.outbox.persist_entry(LogEntry {
-            voting_state: self.get_logged_state(),
-            proposals: Vec::new(),
-        });
+        self.persist_voting_state();
         self.env.outbox.broadcast_message(Message::Status(self.get_status()));
+    }
+
+    pub(super) fn persist_voting_state(&mut self) {
+        let entry = LogEntry { voting_state: self.get_logged_state(), proposals: Vec::new() };
+        self.env.outbox.persist_entry(entry);
     }
 
     /// Returns the voting state that the log must hold.
@@ -67,8 +69,8 @@ impl<A: Application> Replica<A> {
 
         let context = Arc::clone(self.chain.application.get_context());
         tracing::info!(epoch = %context.epoch, %height, "starting an epoch");
+        self.batches.set_context(&self.env, Arc::clone(&context));
         self.env.set_context(Arc::clone(&context));
-        self.batches.set_context(Arc::clone(&context));
         self.proposer.set_context(Arc::clone(&context));
         self.tallies = VoteTallies::new(context);
         self.chain.tree = BlockTree::new(last_record.header.clone());
@@ -85,10 +87,7 @@ impl<A: Application> Replica<A> {
         self.load_voting_state();
         if was_rejoining && !self.needs_new_epoch() {
             // A standby casts no vote that would log this, and a restart must not undo it.
-            self.env.outbox.persist_entry(LogEntry {
-                voting_state: self.get_logged_state(),
-                proposals: Vec::new(),
-            });
+            self.persist_voting_state();
         }
         self.env.outbox.broadcast_message(Message::Status(self.get_status()));
         self.handle_peer_change();

@@ -21,12 +21,13 @@ use dalton_types::{
 };
 
 use self::load::Backlog;
-use crate::batch_exchange::BatchExchange;
+use crate::batch_exchange::{BatchExchange, ReceivedBatch};
 use crate::block_fetcher::BlockFetcher;
 use crate::chain_state::{ChainState, MAX_LAG_BLOCKS};
 use crate::environment::Environment;
 use crate::participation::Participation;
 use crate::proposer::Proposer;
+use crate::slot_reservation::SlotReservation;
 use crate::tally::VoteTallies;
 use crate::time_voter::TimeVoter;
 use crate::timer::Timer;
@@ -69,8 +70,10 @@ impl<A: Application> Replica<A> {
         let context = Arc::clone(application.get_context());
         identity.context = Arc::clone(&context);
         let last_record = recovered.recent_blocks.last();
+        let slot_reservation = SlotReservation::new(recovered.voting_state.reserved_slot_ms);
         let participation = Participation::from_log(recovered.voting_state, recovered.proposals);
-        let env = Environment::new(identity, participation, now);
+        let mut env = Environment::new(identity, participation, now);
+        env.outbox.slot_reservation = slot_reservation;
 
         let mut replica = Self {
             chain: ChainState::new(application, &recovered.recent_blocks),
@@ -134,15 +137,10 @@ impl<A: Application> Replica<A> {
             Message::Batch { .. } if stake.is_none() => {}
             Message::TimeVotes(_) | Message::Vote(_) | Message::Attestation(_)
                 if stake <= Some(Stake(0)) => {}
-            Message::Batch { batch, verifiers } => {
-                let arrival = self.batches.handle_batch(
-                    &mut self.env,
-                    &self.chain,
-                    sender,
-                    batch,
-                    verifiers,
-                    received_at,
-                );
+            Message::Batch { batch, signature, verifiers } => {
+                let received = ReceivedBatch { batch, signature, verifiers, received_at };
+                let arrival =
+                    self.batches.handle_batch(&mut self.env, &self.chain, sender, received);
                 self.handle_batch_arrival(arrival);
             }
             Message::Attestation(ids) => {
@@ -166,6 +164,15 @@ impl<A: Application> Replica<A> {
             Message::BatchRequest { height, ids } => {
                 self.batches.handle_batch_request(&mut self.env, &self.chain, sender, height, &ids)
             }
+            Message::SignatureRequest(ids) => {
+                self.batches.handle_signature_request(&mut self.env, sender, &ids)
+            }
+            Message::BatchSignatures(signed_ids) => self.batches.handle_batch_signatures(
+                &mut self.env,
+                &self.chain,
+                sender,
+                &signed_ids,
+            ),
             Message::FetchedBatch(batch) => self.handle_fetched_batch(sender, batch, received_at),
             Message::ForwardedBatches(batches) => {
                 for batch in batches {
@@ -177,6 +184,7 @@ impl<A: Application> Replica<A> {
 
     /// Handles the completion of every [`Action::Persist`] up to `sequence`.
     pub fn handle_persisted(&mut self, sequence: u64) {
+        self.env.outbox.slot_reservation.handle_persisted(self.env.now.monotonic, sequence);
         if self.env.epoch_barrier.take_if(|barrier| *barrier <= sequence).is_some() {
             self.resume_work();
         }
@@ -268,6 +276,7 @@ impl<A: Application> Replica<A> {
         self.views.update_placement(&self.env, &self.chain);
         self.handle_peer_change();
         self.update_close_deadline();
+        self.reserve_slots();
         self.block_fetcher.request_blocks(&mut self.env, &mut self.chain);
         self.batches.request_batches(&mut self.env, &self.chain);
         self.propose_block();
@@ -276,6 +285,7 @@ impl<A: Application> Replica<A> {
     /// Does whatever waited for a synchronized clock, a quorum or a confirmed log.
     fn resume_work(&mut self) {
         self.update_close_deadline();
+        self.reserve_slots();
         self.batches.schedule_flush(&mut self.env, &self.chain);
         self.views.send_new_view(&mut self.env, &self.chain);
         self.prepare_blocks();

@@ -36,11 +36,7 @@ impl<A: Application> Replica<A> {
             }));
         }
         messages.extend(self.sent_votes.iter().copied().map(Message::Vote));
-        let own_batches = self.batches.pool.iter_owned_batches(self.env.identity.index);
-        messages.extend(own_batches.map(|pooled| Message::Batch {
-            batch: Arc::clone(&pooled.batch),
-            verifiers: pooled.verifiers,
-        }));
+        messages.extend(self.batches.iter_own_messages(&self.env));
         messages.into_iter().for_each(|message| self.env.outbox.send_message(peer, message));
 
         if self.chain.leader == Some(peer) {

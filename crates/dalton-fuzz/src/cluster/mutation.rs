@@ -7,7 +7,7 @@ use dalton_consensus::Message;
 use dalton_types::{Digest, decode, encode};
 use dalton_validator::PeerMessage;
 
-pub const KIND_COUNT: u8 = 16;
+pub const KIND_COUNT: u8 = 18;
 
 /// Returns a number below [`KIND_COUNT`] for the variant of `message`.
 pub fn get_kind(message: &PeerMessage) -> u8 {

@@ -1,4 +1,4 @@
-//! Signed evidence: time votes from the future, and conflicting votes.
+//! Signed evidence: time votes from the future, conflicting votes and conflicting batches.
 //!
 //! Signatures are verified last, and only for evidence that would impose a penalty. So a
 //! verification either starts a penalty or bars its sender, which bounds the cost.
@@ -7,16 +7,18 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    ChainContext, Evidence, Height, Offence, Phase, QuorumCertificate, TimeVoteSet, Timestamp,
-    TransactionResult, ValidatorIndex, Vote, VoteTarget,
+    ChainContext, Evidence, Height, MAX_FLUSH_LEAD_MS, Offence, Phase, QuorumCertificate,
+    SignedBatchId, TimeVoteSet, Timestamp, TransactionResult, ValidatorIndex, Vote, VoteTarget,
 };
 
-use super::{BlockPosition, MAX_SKEW_MS, Penalties};
+use super::{BlockPosition, MAX_SKEW_MS, PENALTY_DURATION_MS, Penalties};
 
 /// How many blocks the ledger remembers time votes that may be from the future.
 pub const EVIDENCE_WINDOW_BLOCKS: u64 = 64;
 /// How long a validator's evidence is refused after one with an invalid signature.
 const INVALID_EVIDENCE_BACKOFF_MS: u64 = 10_000;
+/// Shorter than a penalty, so that no pair of batches counts twice.
+const BATCH_EVIDENCE_WINDOW_MS: u64 = PENALTY_DURATION_MS / 2;
 /// A validator that was cut off is allowed its silence divided by this, 200 ppm, in extra skew.
 const DRIFT_ALLOWANCE_DIVISOR: u64 = 5000;
 
@@ -104,6 +106,9 @@ impl Penalties {
             Evidence::ConflictingVotes(votes) => {
                 votes.iter().all(|vote| vote.is_authentic(context))
             }
+            Evidence::ConflictingBatches(batches) => {
+                batches.iter().all(|batch| batch.is_authentic(context))
+            }
         };
         if !is_authentic {
             self.edit_record(sender).next_evidence_ms =
@@ -131,7 +136,13 @@ impl Penalties {
                     Offence::ConflictingVotes { votes: votes.clone() },
                 )]
             }
-            Evidence::ConflictingVotes(_) => Vec::new(),
+            Evidence::ConflictingBatches(batches) if self.is_new_batch_conflict(batches, block) => {
+                vec![(
+                    batches[0].id.owner,
+                    Offence::ConflictingBatches { batches: batches.clone() },
+                )]
+            }
+            Evidence::ConflictingVotes(_) | Evidence::ConflictingBatches(_) => Vec::new(),
         }
     }
 
@@ -199,6 +210,15 @@ impl Penalties {
             && epoch <= context.epoch
             && height <= block.height
             && self.is_punishable(first.signer.validator, height, block)
+    }
+
+    fn is_new_batch_conflict(&self, batches: &[SignedBatchId; 2], block: BlockPosition) -> bool {
+        let [first, second] = batches.map(|batch| batch.id);
+        let window = block.time_ms.subtract_ms(BATCH_EVIDENCE_WINDOW_MS)
+            ..=block.time_ms.add_ms(MAX_FLUSH_LEAD_MS);
+        first.conflicts_with(&second)
+            && window.contains(&first.flush_ms)
+            && !self.is_batch_equivocator(first.owner, block.time_ms)
     }
 
     /// A penalty covers every offence up to its own height, so that no evidence counts twice.

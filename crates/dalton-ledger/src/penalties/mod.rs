@@ -150,6 +150,13 @@ impl Penalties {
         self.get_last_penalty(validator).is_some_and(|penalty| time_ms < penalty.end_ms)
     }
 
+    pub fn is_batch_equivocator(&self, validator: ValidatorIndex, time_ms: Timestamp) -> bool {
+        self.get_last_penalty(validator).is_some_and(|penalty| {
+            time_ms < penalty.end_ms
+                && matches!(penalty.offence, Offence::ConflictingBatches { .. })
+        })
+    }
+
     pub fn list_standings(&self, validators: &ValidatorSet, time_ms: Timestamp) -> Vec<Standing> {
         let get_standing = |(validator, record): (ValidatorIndex, &Arc<Record>)| Standing {
             state: if self.is_penalized(validator, time_ms) {
@@ -213,14 +220,16 @@ impl Penalties {
     }
 
     /// Does nothing during an earlier penalty, which limits what a broken clock can cost.
+    /// Conflicting batches are the exception, or a lesser offence would keep them accepted.
     fn impose_penalty(
         &mut self,
         validator: ValidatorIndex,
         offence: Offence,
         block: BlockPosition,
     ) {
-        if validator.to_usize() >= self.records.len() || self.is_penalized(validator, block.time_ms)
-        {
+        let is_covered = self.is_penalized(validator, block.time_ms)
+            && !matches!(offence, Offence::ConflictingBatches { .. });
+        if validator.to_usize() >= self.records.len() || is_covered {
             return;
         }
         let record = self.edit_record(validator);

@@ -140,6 +140,9 @@ fn format_penalty(penalty: &Penalty) -> String {
             let target = votes[0].target;
             format!("it voted for two blocks at height {} in view {}", target.height, target.view)
         }
+        Offence::ConflictingBatches { batches } => {
+            format!("it signed two batches for the slot at {}", format_time(batches[0].id.flush_ms))
+        }
         Offence::InvalidBatch { batch } => format!("its batch {} is invalid", batch.digest),
     };
     format!(

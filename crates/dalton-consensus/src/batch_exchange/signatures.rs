@@ -1,0 +1,167 @@
+//! The owners' signatures of batch ids, and the detection of two in one slot.
+//!
+//! A validator lists only ids whose signature it can show. It excludes an owner as soon as it sees
+//! a conflict, shows the pair to all peers, and submits it so that the ledger prolongs the exclusion.
+
+use std::collections::BTreeMap;
+
+use dalton_types::{
+    Application, BatchId, ChainContext, Evidence, MAX_VALIDATOR_COUNT, MonotonicTime, Parameters,
+    SignedBatchId, Timestamp, ValidatorIndex,
+};
+
+use super::BatchExchange;
+use crate::Message;
+use crate::batch_pool::MAX_UNCOMMITTED_BATCH_COUNT;
+use crate::chain_state::ChainState;
+use crate::environment::{Environment, log_invalid_message};
+use crate::timing::{EQUIVOCATOR_EXCLUSION, INVALID_SIGNATURE_BACKOFF};
+
+/// The most ids in a signature request or its answer.
+pub const MAX_REQUESTED_SIGNATURE_COUNT: usize = MAX_VALIDATOR_COUNT;
+/// Nothing expires during a stall, so beyond this count an owner's oldest signature is dropped.
+const MAX_SIGNATURES_PER_OWNER: usize = 2 * MAX_UNCOMMITTED_BATCH_COUNT;
+
+/// The first verified id of each slot, until the committed time expires it.
+#[derive(Debug, Default)]
+pub struct SignatureRegistry {
+    by_owner: BTreeMap<ValidatorIndex, BTreeMap<Timestamp, SignedBatchId>>,
+    /// The owners with a recent conflict.
+    excluded_until: BTreeMap<ValidatorIndex, MonotonicTime>,
+    /// The senders of a recent invalid signature.
+    ignored_until: BTreeMap<ValidatorIndex, MonotonicTime>,
+}
+
+impl SignatureRegistry {
+    pub fn get_signed_id(&self, id: &BatchId) -> Option<SignedBatchId> {
+        self.find_in_slot(id.owner, id.flush_ms).filter(|signed| signed.id == *id)
+    }
+
+    pub fn find_in_slot(&self, owner: ValidatorIndex, slot_ms: Timestamp) -> Option<SignedBatchId> {
+        self.by_owner.get(&owner)?.get(&slot_ms).copied()
+    }
+
+    /// Returns the first id of the slot, which is `signed` unless the slot was occupied.
+    fn insert_signed_id(&mut self, signed: SignedBatchId) -> SignedBatchId {
+        let owned = self.by_owner.entry(signed.id.owner).or_default();
+        let first = *owned.entry(signed.id.flush_ms).or_insert(signed);
+        if owned.len() > MAX_SIGNATURES_PER_OWNER {
+            owned.pop_first();
+        }
+        first
+    }
+
+    pub(super) fn remove_expired(&mut self, time_ms: Timestamp, parameters: &Parameters) {
+        for owned in self.by_owner.values_mut() {
+            while let Some(oldest) = owned.first_entry()
+                && oldest.get().id.is_expired_at(time_ms, parameters)
+            {
+                oldest.remove();
+            }
+        }
+    }
+
+    /// Drops the signatures that no longer verify, because their owner's key changes.
+    pub(super) fn change_context(&mut self, previous: &ChainContext, next: &ChainContext) {
+        let get_key = |context: &ChainContext, owner| {
+            context.validators.get_entry(owner).map(|entry| entry.public_key)
+        };
+        self.by_owner.retain(|&owner, _| get_key(previous, owner) == get_key(next, owner));
+    }
+}
+
+impl BatchExchange {
+    /// Returns whether this validator neither accepts nor lists the batches of `owner`.
+    pub fn is_owner_excluded(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        owner: ValidatorIndex,
+    ) -> bool {
+        self.signatures.excluded_until.get(&owner) > Some(&env.now.monotonic)
+            || chain.application.is_batch_equivocator(owner)
+    }
+
+    /// Records an id whose signature is verified. If its slot holds another id, that one is kept,
+    /// the owner is excluded, and the result is the pair.
+    pub fn record_signed_id(
+        &mut self,
+        env: &mut Environment,
+        signed: SignedBatchId,
+    ) -> Option<[SignedBatchId; 2]> {
+        let first = self.signatures.insert_signed_id(signed);
+        if first.id == signed.id {
+            return None;
+        }
+        let (pair, BatchId { owner, flush_ms, .. }) = ([first, signed], signed.id);
+        let excluded_until = self.signatures.excluded_until.entry(owner).or_default();
+        if *excluded_until <= env.now.monotonic {
+            *excluded_until = env.now.monotonic + EQUIVOCATOR_EXCLUSION;
+            tracing::warn!(%owner, %flush_ms, "conflicting batches");
+            env.outbox.broadcast_message(Message::BatchSignatures(pair.to_vec()));
+            env.outbox.push_evidence(Evidence::ConflictingBatches(Box::new(pair)));
+        }
+        Some(pair)
+    }
+
+    /// Verifies and records an id from `sender`, and returns whether it is the id of its slot.
+    pub(super) fn accept_signed_id(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        sender: ValidatorIndex,
+        signed: SignedBatchId,
+    ) -> bool {
+        if self.is_owner_excluded(env, chain, signed.id.owner)
+            || !chain.is_slot_open(signed.id.flush_ms)
+        {
+            return false;
+        }
+        if self.signatures.get_signed_id(&signed.id).is_some() {
+            return true;
+        }
+        let ignored_until = self.signatures.ignored_until.entry(sender).or_default();
+        if *ignored_until > env.now.monotonic {
+            return false;
+        }
+        if !signed.is_authentic(&env.identity.context) {
+            *ignored_until = env.now.monotonic + INVALID_SIGNATURE_BACKOFF;
+            log_invalid_message(sender, "a batch id with an invalid signature");
+            return false;
+        }
+        self.record_signed_id(env, signed).is_none()
+    }
+
+    pub fn handle_signature_request(
+        &self,
+        env: &mut Environment,
+        sender: ValidatorIndex,
+        ids: &[BatchId],
+    ) {
+        if ids.len() > MAX_REQUESTED_SIGNATURE_COUNT {
+            return log_invalid_message(sender, "a request for too many batch signatures");
+        }
+        let signed_ids: Vec<_> =
+            ids.iter().filter_map(|id| self.signatures.get_signed_id(id)).collect();
+        if !signed_ids.is_empty() {
+            env.outbox.send_message(sender, Message::BatchSignatures(signed_ids));
+        }
+    }
+
+    pub fn handle_batch_signatures(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        sender: ValidatorIndex,
+        signed_ids: &[SignedBatchId],
+    ) {
+        if signed_ids.len() > MAX_REQUESTED_SIGNATURE_COUNT {
+            return log_invalid_message(sender, "too many batch signatures");
+        }
+        for &signed in signed_ids {
+            if chain.is_slot_current(env.now.to_timestamp(), &signed.id) {
+                self.accept_signed_id(env, chain, sender, signed);
+            }
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! Which slot an own batch takes.
+//!
+//! A slot is a label, not a deadline: a batch takes the current slot of its kind if that is free,
+//! and otherwise the next one, up to [`MAX_SLOT_LEAD_MS`] ahead.
+
+use dalton_types::{MonotonicTime, SlotKind, Timestamp};
+
+use crate::environment::Environment;
+use crate::timing::{MAX_OBSERVED_SLOT_LEAD_MS, MAX_SLOT_LEAD_MS};
+
+#[derive(Debug)]
+pub(super) struct SlotAllocator {
+    /// By kind, the last slot that this process or an earlier one may have signed.
+    last_slots_ms: [Timestamp; 2],
+    started_at: MonotonicTime,
+}
+
+impl SlotAllocator {
+    pub fn new(env: &Environment) -> Self {
+        Self {
+            last_slots_ms: [env.outbox.slot_reservation.get_durable_ms(); 2],
+            started_at: env.now.monotonic,
+        }
+    }
+
+    /// Returns the slot for a batch that is flushed now, if one may be signed.
+    pub fn find_free_slot(&self, env: &Environment, kind: SlotKind) -> Option<Timestamp> {
+        let now_ms = env.now.to_timestamp();
+        let after_ms =
+            self.get_last_used_ms(env, kind).max(now_ms.subtract_ms(kind.get_spacing_ms()));
+        let last_ms =
+            now_ms.add_ms(MAX_SLOT_LEAD_MS).min(env.outbox.slot_reservation.get_durable_ms());
+        kind.iter_slots(after_ms, last_ms).next()
+    }
+
+    /// Returns how far the used slots of `kind` are ahead of the clock.
+    pub fn get_used_lead_ms(&self, env: &Environment, kind: SlotKind) -> u64 {
+        self.get_last_used_ms(env, kind).get_ms_since(env.now.to_timestamp())
+    }
+
+    pub fn record_slot(&mut self, kind: SlotKind, slot_ms: Timestamp) {
+        let previous_ms = std::mem::replace(&mut self.last_slots_ms[kind as usize], slot_ms);
+        assert!(previous_ms < slot_ms, "slot {slot_ms} may already be signed");
+    }
+
+    /// A lost or rolled-back log lacks the reservation, so the clock bounds the earlier slots too.
+    fn get_last_used_ms(&self, env: &Environment, kind: SlotKind) -> Timestamp {
+        let uptime = env.now.monotonic.get_duration_since(self.started_at);
+        let start_ms = env.now.to_timestamp().subtract_ms(uptime.as_millis() as u64);
+        self.last_slots_ms[kind as usize].max(start_ms.add_ms(MAX_OBSERVED_SLOT_LEAD_MS))
+    }
+}
