@@ -25,6 +25,16 @@ class Request:
             response = connection.getresponse()
             return Reply(json.load(response), response.status)
 
+    def forward_stream(self) -> Iterator[Any]:
+        """Yields the blocks of a stream, up to its first failure."""
+        with closing(HTTPConnection(urlsplit(self.upstream.address).netloc)) as connection:
+            connection.request("GET", self.path)
+            for line in connection.getresponse():
+                if line.startswith(b"event: failure"):
+                    return
+                if line.startswith(b"data:"):
+                    yield json.loads(line.removeprefix(b"data:"))
+
 
 @dataclass
 class Reply:
@@ -41,14 +51,15 @@ Behaviour = Callable[[Request], Reply]
 @contextmanager
 def start_proxy(upstream: Endpoint, prefix: str, behaviour: Behaviour) -> Iterator[Endpoint]:
     """Applies `behaviour` to the paths that start with `prefix`, of which there must be one."""
-    replies: list[Reply] = []
+    matched_paths: list[str] = []
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             request = Request(upstream, self.path, body or None)
             if self.path.startswith(prefix):
-                replies.append(reply := behaviour(request))
+                matched_paths.append(self.path)
+                reply = behaviour(request)
             else:
                 reply = request.forward()
             is_raw = isinstance(reply.body, Iterator)
@@ -72,4 +83,4 @@ def start_proxy(upstream: Endpoint, prefix: str, behaviour: Behaviour) -> Iterat
             yield Endpoint(upstream.validator, f"http://127.0.0.1:{server.server_port}")
         finally:
             server.shutdown()
-    assert replies, f"the client requested no path that starts with {prefix}"
+    assert matched_paths, f"the client requested no path that starts with {prefix}"

@@ -4,7 +4,6 @@ import os
 import signal
 import ssl
 import subprocess
-import tomllib
 from dataclasses import replace
 from pathlib import Path
 
@@ -15,7 +14,6 @@ from dalton_ledger import (
     Account,
     Client,
     Committed,
-    Endpoint,
     Roles,
     TransactionError,
     UnavailableError,
@@ -95,8 +93,7 @@ def test_archive_serves_history_that_validators_have_pruned(tmp_path: Path) -> N
     with start_cluster(tmp_path, "--validators", 1, "--archives", 1) as cluster:
         with Client.from_files(cluster.genesis_file) as client:
             transfer = client.send_transfer(cluster.alice, cluster.bob.public_key, amount_cents=1)
-        config = tomllib.loads((cluster.directory / "archive-0/config.toml").read_text())
-        archive = Endpoint(None, f"http://{config['http_listen_address']}")
+        archive = cluster.endpoints[1]
         pruned = Reply({"error": {"code": "not_retained", "message": ""}}, 410)
         with (
             start_proxy(cluster.endpoints[0], "/v1/", lambda _: pruned) as validator,

@@ -41,7 +41,8 @@ impl Layout {
         let genesis_file = Path::new("..").join(GENESIS_FILE);
         let config =
             ArchiveConfig { genesis_file, key_file: KEY_FILE.into(), ..Default::default() };
-        self.write_archive_config(archive, config, adjust_config)
+        self.write_archive_config(archive, config, adjust_config)?;
+        self.write_http_endpoints()
     }
 
     pub fn get_archive_count(&self) -> usize {
@@ -55,6 +56,13 @@ impl Layout {
     pub fn read_archive_address(&self, archive: usize) -> Result<String, TestnetError> {
         let path = self.get_archive_directory(archive).join(ADDRESS_FILE);
         fs::read_to_string(&path).map_err(describe_io("read", &path))
+    }
+
+    pub(crate) fn find_archive_http_url(&self, archive: usize) -> Option<String> {
+        let config =
+            ArchiveConfig::load(&self.get_archive_directory(archive).join(CONFIG_FILE)).ok()?;
+        let scheme = if config.tls.is_some() { "https" } else { "http" };
+        Some(format!("{scheme}://{}", config.http_listen_address?))
     }
 
     /// Returns the process id of a detached archive node that is running.

@@ -269,10 +269,15 @@ impl Layout {
     }
 
     /// Writes the endpoints file of HTTP clients, whose addresses are URLs.
-    fn write_http_endpoints(&self) -> Result<(), TestnetError> {
-        let find_endpoint =
-            |validator| Some(Endpoint { validator, address: self.find_http_url(validator)? });
-        let endpoints: Vec<_> = self.iter_validators().filter_map(find_endpoint).collect();
+    pub(crate) fn write_http_endpoints(&self) -> Result<(), TestnetError> {
+        let validators =
+            self.iter_validators().map(|index| (Some(index), self.find_http_url(index)));
+        let archives =
+            (0..self.get_archive_count()).map(|index| (None, self.find_archive_http_url(index)));
+        let create_endpoint = |(validator, address): (_, Option<String>)| {
+            Some(serde_json::json!({ "validator": validator, "address": address? }))
+        };
+        let endpoints: Vec<_> = validators.chain(archives).filter_map(create_endpoint).collect();
         let text = format!("{:#}\n", serde_json::json!({ "version": 1, "endpoints": endpoints }));
         let path = self.directory.join("http-endpoints.json");
         replace_file(&path, text.as_bytes()).map_err(describe_io("write", &path))

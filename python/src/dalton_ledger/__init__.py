@@ -16,7 +16,7 @@ from .auctions import (
     Voided,
     VoidOnOutage,
 )
-from .bids import Bid
+from .bids import Bid, OpenBid
 from .certificates import EventCertificate, TransactionCertificate
 from .chain import Account, Genesis, Roles
 from .client import Client
@@ -34,7 +34,16 @@ from .files import (
 )
 from .history import Block, Certified
 from .loans import Loan, LoanId
-from .outcomes import Committed, Expired, Outcome, Pending, Refused, TransactionError, Undetermined
+from .outcomes import (
+    Committed,
+    Expired,
+    Outcome,
+    Pending,
+    Refused,
+    SubmissionInterrupt,
+    TransactionError,
+    Undetermined,
+)
 from .transactions import Transaction
 from .verifier import Verifier
 
@@ -62,6 +71,7 @@ __all__ = [
     "Loan",
     "LoanId",
     "NotFoundError",
+    "OpenBid",
     "Outcome",
     "Pending",
     "PrivateKey",
@@ -69,6 +79,7 @@ __all__ = [
     "Roles",
     "SealedAuction",
     "Settled",
+    "SubmissionInterrupt",
     "Transaction",
     "TransactionCertificate",
     "TransactionError",

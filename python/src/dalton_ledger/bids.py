@@ -23,6 +23,15 @@ class Bid:
     version: U32 = 1
 
 
+@dataclass(frozen=True)
+class OpenBid:
+    """The latest version of a bid in an open auction."""
+
+    bid_id: U32
+    version: U32
+    is_withdrawn: bool
+
+
 def find_violation(terms: ClearingTerms, bid: Bid) -> str | None:
     """Applies those opening checks of docs/auction-rules.md that need only the terms."""
     amount_cents, rate_ppm = bid.amount_cents, bid.rate_ppm

@@ -5,26 +5,38 @@ import ssl
 import time
 import weakref
 from collections.abc import Callable, Generator, Iterable
+from contextlib import closing
 from functools import partial
 from pathlib import Path
 from typing import Self, TypeVar
 
 from . import state
-from .auctions import AuctionTerms, BidderSettlement, SealedAuction, Settled, Voided
-from .bids import Bid, seal_bids
+from .auctions import AuctionTerms, BidderSettlement, Open, SealedAuction, Settled, Voided
+from .bid_registry import BID_LIFETIME_MS, BidRegistry
+from .bids import Bid, OpenBid, seal_bids
 from .chain import Account, Genesis
-from .clock import ClusterClock
-from .cluster import Cluster, check_endpoints
+from .clock import MAX_COARSE_AGE_S, ClusterClock
+from .cluster import Cluster, check_endpoints, logger
 from .codec import UINT64, Bytes
 from .crypto import PrivateKey
-from .errors import FormatError, NotFoundError
+from .errors import DaltonError, FormatError, NotFoundError
 from .files import Endpoint, FilePath, load_endpoints, load_genesis
 from .history import Block, BlockStream, Certified, fetch_event
 from .loans import Loan, LoanId
+from .lookup import TransactionLookup
 from .operations import CreateAuction, Operation, RepayLoan, Transfer, WithdrawBid
-from .outcomes import Committed, Expired, Outcome, Pending, TransactionError
+from .outcomes import (
+    Committed,
+    Expired,
+    Outcome,
+    Pending,
+    SubmissionInterrupt,
+    TransactionError,
+    Undetermined,
+    describe_interruption,
+)
 from .runner import Runner
-from .submission import TransactionLookup, submit_transactions
+from .submission import submit_transactions
 from .transactions import Transaction
 from .verifier import MAX_LIFETIME_MS, Verifier
 
@@ -58,6 +70,7 @@ class Client:
         self._finalizer = weakref.finalize(self, self._runner.close)
         self._cluster = Cluster(self.verifier, endpoints, self._runner.transport)
         self._clock = ClusterClock(self._cluster)
+        self._bids = BidRegistry()
 
     @classmethod
     def from_files(
@@ -108,11 +121,32 @@ class Client:
 
         The transactions commit separately and in any order. They first go to `fanout` validators:
         by default one, or three if there is a bid or withdrawal.
+
+        Ctrl-C raises `SubmissionInterrupt`. Any other exception that ends the wait, such as one
+        from a signal handler, gets a note with the ids.
         """
         deadline = self._compute_deadline()
-        return self._runner.run(
-            submit_transactions(self._cluster, list(transactions), deadline, fanout)
-        )
+        sent = [self._bids.renew_bid(signed, self._estimate_time_ms) for signed in transactions]
+        for transaction in sent:
+            logger.info("submitting transaction %s", transaction.id.hex())
+        try:
+            outcomes = self._runner.run(submit_transactions(self._cluster, sent, deadline, fanout))
+            self._bids.record_sent(
+                transaction
+                for transaction, outcome in zip(sent, outcomes, strict=True)
+                if isinstance(outcome, Undetermined)
+                or (isinstance(outcome, Committed) and outcome.is_success)
+            )
+        except DaltonError:
+            # It is raised only before anything is sent.
+            raise
+        except BaseException as error:
+            self._bids.record_sent(sent)
+            if isinstance(error, KeyboardInterrupt):
+                raise SubmissionInterrupt(sent) from None
+            error.add_note(describe_interruption(sent))
+            raise
+        return outcomes
 
     def execute_transaction(self, transaction: Transaction) -> Committed:
         """Submits `transaction`, and raises `TransactionError` unless it succeeds."""
@@ -142,21 +176,44 @@ class Client:
                     raise
 
     def seal_bids(
-        self, key: PrivateKey, auction_id: bytes, bids: Iterable[Bid]
+        self,
+        key: PrivateKey,
+        auction_id: bytes,
+        bids: Iterable[Bid],
+        *,
+        send_at_ms: int | None = None,
     ) -> list[Transaction]:
-        """Seals and signs `bids` without sending them. One that breaks the terms fails the call."""
+        """Seals and signs `bids` without sending them. One that breaks the terms fails the call.
+
+        The bytes are valid for 115 s from `send_at_ms`, which defaults to now. This client can also
+        submit them later: it then signs the sealed bids again, so that the outcomes have new ids.
+        """
         auction = self.get_auction(auction_id)
         if auction is None:
             raise NotFoundError(f"the ledger holds no sealed auction {auction_id.hex()}")
         operations = seal_bids(key, self.verifier.chain_id, auction, list(bids))
-        return self.sign_transactions(key, operations)
+        expiry_ms = (self.get_time_ms() if send_at_ms is None else send_at_ms) + BID_LIFETIME_MS
+        chain_id = self.verifier.chain_id
+        transactions = [Transaction.sign(key, chain_id, bid, expiry_ms) for bid in operations]
+        self._bids.record_sealed(key, transactions)
+        return transactions
 
     def place_bid(self, key: PrivateKey, auction_id: bytes, bid: Bid) -> Committed:
         """Places or amends a sealed bid, and raises `TransactionError` unless it is in time."""
         return self.execute_transaction(*self.seal_bids(key, auction_id, [bid]))
 
     def withdraw_bid(self, key: PrivateKey, auction_id: bytes, bid_id: int) -> Committed:
-        return self.execute_operation(key, WithdrawBid(auction_id, bid_id))
+        """Raises `NotFoundError`, and sends nothing, if the open auction has no such bid.
+
+        The ledger applies a withdrawal of any id, because it can precede its bid. A bid that this
+        client has sent needs no lookup, and is withdrawn even if it has yet to commit.
+        """
+        if not self._bids.was_sent(state.KEY.encode(auction_id), key.public_key, bid_id):
+            self._check_bid_exists(auction_id, key.public_key, bid_id)
+        operation = WithdrawBid(auction_id, bid_id)
+        expiry_ms = self._estimate_time_ms() + DEFAULT_LIFETIME_MS
+        transaction = Transaction.sign(key, self.verifier.chain_id, operation, expiry_ms)
+        return self.execute_transaction(transaction)
 
     def repay_loan(
         self, key: PrivateKey, loan_id: LoanId, *, principal_cents: int | None
@@ -165,9 +222,9 @@ class Client:
         return self.execute_operation(key, RepayLoan(loan_id, principal_cents))
 
     def get_transaction(self, transaction_id: bytes) -> Committed | Expired | Pending:
-        request = TransactionLookup(self._cluster, Bytes(40).encode(transaction_id)).request_status
-        deadline = self._compute_deadline()
-        return self._runner.run(self._cluster.poll_nodes(request, deadline, include_archives=True))
+        """A mistyped id gives `Expired` or `Pending`, whatever became of the intended one."""
+        lookup = TransactionLookup(self._cluster, Bytes(40).encode(transaction_id))
+        return self._runner.run(lookup.find_status(self._compute_deadline()))
 
     def get_account(self, public_key: bytes) -> Account | None:
         return self._read_state(state.select_account(public_key)).value
@@ -178,6 +235,10 @@ class Client:
     def list_auctions(self) -> list[SealedAuction]:
         """Returns the sealed auctions that the ledger holds, latest cutoff first."""
         return self._read_pages(state.select_auctions)
+
+    def list_open_bids(self, auction_id: bytes, bidder: bytes) -> list[OpenBid]:
+        """Returns the ids and versions of the bids of `bidder`, if the auction is open."""
+        return list(self._read_state(state.select_open_bids(auction_id, bidder)).value)
 
     def get_loan(self, loan_id: LoanId) -> Loan | None:
         return next(iter(self._read_state(state.select_loan(loan_id)).value), None)
@@ -230,6 +291,25 @@ class Client:
         blocks = BlockStream(self._cluster, first_height).iterate_blocks(self._timeout_s)
         # A generator, so that the stream keeps the client from being collected.
         yield from self._runner.iterate(blocks)
+
+    def _check_bid_exists(self, auction_id: bytes, bidder: bytes, bid_id: int) -> None:
+        if any(bid.bid_id == bid_id for bid in self.list_open_bids(auction_id, bidder)):
+            return
+        # The validators that answered may lack a block that another client has seen certified.
+        time_ms = self.get_time_ms()
+        with closing(self.stream_blocks(self.get_height() + 1)) as blocks:
+            next(block for block in blocks if block.header.time_ms >= time_ms)
+        bids, auction = self.list_open_bids(auction_id, bidder), self.get_auction(auction_id)
+        # In any other phase the ledger certifies why the withdrawal fails.
+        if auction and isinstance(auction.phase, Open) and all(b.bid_id != bid_id for b in bids):
+            raise NotFoundError(
+                f"the bidder has no bid_id {bid_id} in auction {auction_id.hex()}; its bids in "
+                f"force are {[bid.bid_id for bid in bids if not bid.is_withdrawn]}"
+            )
+
+    def _estimate_time_ms(self) -> int:
+        """As `get_time_ms`, but within about 2 s, and with at most one lookup an hour."""
+        return self._runner.run(self._clock.get_time_ms(self._compute_deadline(), MAX_COARSE_AGE_S))
 
     def _compute_deadline(self) -> float:
         return time.monotonic() + self._timeout_s

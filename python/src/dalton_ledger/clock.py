@@ -10,6 +10,8 @@ from .verifier import require
 
 MAX_DISAGREEMENT_MS = 500
 MAX_AGE_S = 10.0
+# For uses that tolerate an error of 2 s, which a drift of 500 ppm reaches in this time.
+MAX_COARSE_AGE_S = 3600.0
 
 
 class ClusterClock:
@@ -18,18 +20,19 @@ class ClusterClock:
         self._offset_ms = 0.0
         self._measured_at: tuple[float, float] | None = None
 
-    async def get_time_ms(self, deadline: float) -> int:
-        if self._is_stale():
+    async def get_time_ms(self, deadline: float, max_age_s: float = MAX_AGE_S) -> int:
+        if self._is_stale(max_age_s):
             self._offset_ms = await self._measure_offset_ms(deadline)
             self._measured_at = time.monotonic(), time.time()
         return round(time.monotonic() * 1000 + self._offset_ms)
 
-    def _is_stale(self) -> bool:
+    def _is_stale(self, max_age_s: float) -> bool:
         if self._measured_at is None:
             return True
         # The monotonic clock stops while the machine is suspended, and the system clock does not.
         monotonic_s, system_s = self._measured_at
-        return max(time.monotonic() - monotonic_s, time.time() - system_s) > MAX_AGE_S
+        age_s, system_age_s = time.monotonic() - monotonic_s, time.time() - system_s
+        return age_s > max_age_s or abs(system_age_s - age_s) * 1000 > MAX_DISAGREEMENT_MS
 
     async def _measure_offset_ms(self, deadline: float) -> float:
         """Returns the middle of clocks that agree and include an honest one."""

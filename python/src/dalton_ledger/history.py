@@ -2,10 +2,11 @@
 
 import asyncio
 import time
+from abc import ABC, abstractmethod
 from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing
 from dataclasses import dataclass
-from typing import Generic, Literal, TypeVar
+from typing import ClassVar, Generic, Literal, TypeVar
 
 from .certificates import EventCertificate
 from .chain import BlockHeader
@@ -58,14 +59,17 @@ async def fetch_event(
     return await cluster.poll_nodes(request_event, deadline, include_archives=True) or None
 
 
-class BlockStream:
-    """Yields each block once and in order, from whichever node keeps up."""
+class HeaderStream(ABC, Generic[T]):
+    """Yields the content of each block once and in order, from whichever node keeps up."""
+
+    # The query parameter that selects the content.
+    PARAMETER: ClassVar[str]
 
     def __init__(self, cluster: Cluster, first_height: int) -> None:
         self._cluster, self._next_height = cluster, first_height
         self._parent: BlockHeader | None = None
 
-    async def iterate_blocks(self, timeout_s: float) -> AsyncGenerator[Block, None]:
+    async def iterate_blocks(self, timeout_s: float) -> AsyncGenerator[T, None]:
         deadline, failure_count = time.monotonic() + timeout_s, 0
         reasons: dict[str, str] = {}
         while time.monotonic() < deadline:
@@ -82,10 +86,10 @@ class BlockStream:
                 self._cluster.demote(endpoint, reasons[endpoint.address])
         raise UnavailableError(f"no block at height {self._next_height} in time ({reasons})")
 
-    async def _follow_node(self, endpoint: Endpoint) -> AsyncGenerator[Block, None]:
+    async def _follow_node(self, endpoint: Endpoint) -> AsyncGenerator[T, None]:
         """Fails once the time spent waiting exceeds the block time that has passed by a margin."""
         cluster, lag_s = self._cluster, 0.0
-        path = f"stream?include_events=true&first_height={self._next_height}"
+        path = f"stream?{self.PARAMETER}=true&first_height={self._next_height}"
         async with aclosing(cluster.transport.stream_json(endpoint, path)) as values:
             while True:
                 start = time.monotonic()
@@ -96,7 +100,8 @@ class BlockStream:
                     reply = from_json(BlockReply, await anext(values))
                     await cluster.follow_configurations(endpoint, reply.configuration_number)
                 waited_s, header = time.monotonic() - start, reply.block.header
-                block = self._verify_block(reply)
+                self._verify_header(reply)
+                block = self._verify_content(reply)
                 if self._parent:
                     lag_s = max(
                         0, lag_s + waited_s - (header.time_ms - self._parent.time_ms) / 1000
@@ -105,12 +110,23 @@ class BlockStream:
                 cluster.observe_height(header.height)
                 yield block
 
-    def _verify_block(self, reply: BlockReply) -> Block:
-        verifier, header, proofs = self._cluster.verifier, reply.block.header, reply.events or ()
+    def _verify_header(self, reply: BlockReply) -> None:
+        verifier, header = self._cluster.verifier, reply.block.header
         require(header.height == self._next_height, f"it sent height {header.height} out of order")
         verifier.verify_block(reply.block, reply.configuration_number)
         if self._parent:
             require(header.parent_hash == hash_value(self._parent), "the block has another parent")
+
+    @abstractmethod
+    def _verify_content(self, reply: BlockReply) -> T:
+        """Returns the content of a block whose header is verified."""
+
+
+class BlockStream(HeaderStream[Block]):
+    PARAMETER = "include_events"
+
+    def _verify_content(self, reply: BlockReply) -> Block:
+        verifier, header, proofs = self._cluster.verifier, reply.block.header, reply.events or ()
         has_events = header.state_changes_hash.startswith(EVENTS_PREFIX)
         require(proofs or not has_events, "it withheld the events")
         configurations = verifier.get_proofs(reply.configuration_number)

@@ -39,12 +39,18 @@ class Committed:
 
 @dataclass(frozen=True)
 class Expired:
-    """More than f stake signed that the transaction has no position and can get none."""
+    """More than f stake signed, or the blocks prove, that this id has no position and can get none.
+
+    The ledger cannot distinguish an expired transaction from a mistyped id.
+    """
+
+    def __repr__(self) -> str:
+        return "Expired(no block holds or will hold this exact id)"
 
 
 @dataclass(frozen=True)
 class Pending:
-    """More than f stake knows no position yet. This is not final."""
+    """More than f stake knows no position yet, also if the id is mistyped. This is not final."""
 
 
 @dataclass(frozen=True)
@@ -74,3 +80,21 @@ class TransactionError(DaltonError):
 
     def __str__(self) -> str:
         return f"transaction {self.transaction.id.hex()}: {self.outcome}"
+
+
+class SubmissionInterrupt(KeyboardInterrupt):
+    """The `transactions` may have committed, or may still: submit the same ones again."""
+
+    def __init__(self, transactions: list[Transaction]) -> None:
+        super().__init__(describe_interruption(transactions))
+        self.transactions = transactions
+
+    @property
+    def transaction(self) -> Transaction:
+        """The first of `transactions`, for the methods that send only one."""
+        return self.transactions[0]
+
+
+def describe_interruption(transactions: list[Transaction]) -> str:
+    ids = ", ".join(transaction.id.hex() for transaction in transactions)
+    return f"these transactions may have committed, so look them up before repeating any: {ids}"

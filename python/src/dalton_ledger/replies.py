@@ -3,8 +3,14 @@
 from dataclasses import dataclass
 from typing import ClassVar
 
-from .certificates import EventCertificate, EventProof, InclusionProof, TransactionCertificate
-from .chain import CertifiedHeader, ConfigurationProof
+from .certificates import (
+    BlockEntry,
+    EventCertificate,
+    EventProof,
+    InclusionProof,
+    TransactionCertificate,
+)
+from .chain import BlockHeader, CertifiedHeader, ConfigurationProof
 from .codec import U16, U32, U64, Bytes32, Bytes64
 
 
@@ -48,7 +54,15 @@ class EventReply:
 class BlockReply:
     configuration_number: U64
     block: CertifiedHeader
+    entries: tuple[BlockEntry, ...] | None
     events: tuple[EventProof, ...] | None
+
+
+@dataclass(frozen=True)
+class BlockAtReply:
+    configuration_number: U64
+    parent: BlockHeader
+    block: CertifiedHeader
 
 
 @dataclass(frozen=True)

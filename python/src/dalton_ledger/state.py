@@ -12,6 +12,7 @@ from typing import Any, Generic, TypeVar
 from urllib.parse import urlencode
 
 from .auctions import SealedAuction
+from .bids import OpenBid
 from .chain import Account
 from .cluster import Cluster, Signers
 from .codec import UINT64, Bytes, Codec, create_error, encode, get_codec
@@ -75,6 +76,12 @@ def select_auctions(after: SealedAuction | None) -> Query[tuple[SealedAuction, .
     return create_auction_query(
         "auctions", query, after_cutoff_ms=cutoff_ms, after_auction_id=auction_id.hex()
     )
+
+
+def select_open_bids(auction_id: bytes, bidder: bytes) -> Query[tuple[OpenBid, ...]]:
+    subject = b"\3\4" + KEY.encode(auction_id) + KEY.encode(bidder)
+    keys, codec = ("state", "answer", "open_bids"), get_codec(tuple[OpenBid, ...])
+    return Query(f"auctions/{auction_id.hex()}/bids/{bidder.hex()}", subject, keys, codec, b"\2")
 
 
 def select_loan(loan_id: LoanId) -> Query[tuple[Loan, ...]]:

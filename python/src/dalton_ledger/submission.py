@@ -5,20 +5,18 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
 from .certificates import TransactionCertificate
-from .cluster import Cluster, Signers
-from .codec import from_json, get_codec
+from .cluster import Cluster
+from .codec import from_json
 from .errors import DaltonError, FormatError, UnavailableError
 from .files import Endpoint
+from .lookup import MAX_CONCURRENT_LOOKUP_COUNT, ArchiveSearch, TransactionLookup
 from .operations import SubmitBid, WithdrawBid
-from .outcomes import Committed, Expired, Outcome, Pending, Refused, Undetermined
+from .outcomes import Committed, Expired, Outcome, Refused, Undetermined
 from .replies import (
-    CommittedReply,
-    ExpiredReply,
     FailedReply,
     Failure,
     IncludedReply,
     SubmissionsReply,
-    TransactionReply,
 )
 from .transactions import Transaction
 from .transport import NodeError
@@ -27,36 +25,11 @@ from .verifier import hash_value, require, verify_inclusion
 # It keeps the body below the 1 MiB that aiohttp sends in one piece.
 MAX_BATCH_BYTES = 400_000
 MAX_CONCURRENT_BATCH_COUNT = 8
-MAX_CONCURRENT_LOOKUP_COUNT = 32
 WAIT_MS = 5_000
 RESEND_DELAY_S = 2.0
 BID_FANOUT = 3
 # The client has checked everything else that a validator may refuse for good.
 REFUSAL_CODES = ("unknown_sender", "expiry_too_far")
-
-
-class TransactionLookup:
-    """Collects the nodes' answers about one id."""
-
-    def __init__(self, cluster: Cluster, transaction_id: bytes) -> None:
-        self._cluster, self._id = cluster, transaction_id
-        self.expiry_signers: Signers = {}
-        self._pending_endpoints: set[Endpoint] = set()
-
-    async def request_status(self, endpoint: Endpoint) -> Committed | Expired | Pending | None:
-        cluster = self._cluster
-        value = await cluster.transport.fetch_json(endpoint, f"transactions/{self._id.hex()}")
-        match get_codec(TransactionReply).from_json(value):
-            case CommittedReply(certificate):
-                cluster.verifier.verify_transaction(certificate, self._id)
-                cluster.observe_height(certificate.block.header.height)
-                return Committed(certificate)
-            case ExpiredReply():
-                key = await cluster.verify_statement(endpoint, value, b"\0" + self._id)
-                self.expiry_signers[endpoint] = key
-                return Expired() if cluster.is_attested(self.expiry_signers) else None
-        self._pending_endpoints.add(endpoint)
-        return Pending() if cluster.includes_honest(self._pending_endpoints) else None
 
 
 class Batch:
@@ -80,15 +53,25 @@ class Batch:
             await self._cluster.poll_nodes(
                 self._send, deadline, fanout=fanout, hedge_delay_s=RESEND_DELAY_S
             )
+            await self._search_archives(deadline)
         except UnavailableError as error:
             for transaction in self._undecided.values():
                 self._outcomes[transaction.id] = Undetermined(transaction, str(error))
+
+    async def _search_archives(self, deadline: float) -> None:
+        search = ArchiveSearch(self._cluster, self._undecided)
+        try:
+            await search.run(deadline)
+        finally:
+            for transaction_id, outcome in search.outcomes.items():
+                self._decide(transaction_id, outcome)
 
     def _decide(self, transaction_id: bytes, outcome: Outcome) -> None:
         if self._undecided.pop(transaction_id, None):
             self._outcomes[transaction_id] = outcome
 
     async def _send(self, endpoint: Endpoint) -> bool | None:
+        """Returns `True` once every transaction is decided, or can be only by an archive."""
         ids = list(self._undecided)
         if not ids:
             return True
@@ -120,7 +103,8 @@ class Batch:
         await self._look_up_expired(endpoint, expired_ids)
         if failure and self._undecided:
             raise NodeError(failure)
-        return None if self._undecided else True
+        lookups = map(self._lookups.get, self._undecided)
+        return all(lookup and lookup.is_pruned() for lookup in lookups) or None
 
     def _verify_blocks(self, reply: SubmissionsReply) -> list[int]:
         """Returns the configuration number of each block."""
@@ -158,7 +142,7 @@ class Batch:
                 if isinstance(status, Committed | Expired):
                     self._decide(transaction_id, status)
 
-        # A failed lookup, such as of a pruned range, must not keep the later ids undecided.
+        # A failed lookup must not keep the later ids undecided.
         last_error = None
         for start in range(0, len(ids), MAX_CONCURRENT_LOOKUP_COUNT):
             lookups = map(look_up, ids[start : start + MAX_CONCURRENT_LOOKUP_COUNT])

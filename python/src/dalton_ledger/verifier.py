@@ -1,7 +1,7 @@
 """Verifies certificates from the genesis alone. The check numbers are those of docs/formats.md."""
 
 import threading
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 
 from .auctions import BidderSettlement, SealedAuction
@@ -39,6 +39,28 @@ def hash_value(value: object) -> bytes:
     return compute_hash(encode(value))
 
 
+def get_expiry_ms(transaction_id: bytes) -> int:
+    return int.from_bytes(transaction_id[:8], "big")
+
+
+class MerkleTree:
+    """The last node of a level with an odd length moves up unchanged."""
+
+    def __init__(self, leaves: Iterable[bytes]) -> None:
+        self._levels = [[compute_hash(b"\0" + leaf) for leaf in leaves] or [bytes(32)]]
+        while len(level := self._levels[-1]) > 1:
+            pairs = zip(level[::2], level[1::2], strict=False)
+            parents = [compute_hash(b"\1" + left + right) for left, right in pairs]
+            self._levels.append(parents + level[2 * len(parents) :])
+
+    def get_root(self) -> bytes:
+        return self._levels[-1][0]
+
+    def get_path(self, index: int) -> tuple[bytes, ...]:
+        siblings = ((level, (index >> depth) ^ 1) for depth, level in enumerate(self._levels))
+        return tuple(level[sibling] for level, sibling in siblings if sibling < len(level))
+
+
 @lru_cache(maxsize=256)
 def compute_root(node: bytes, index: int, count: int, path: tuple[bytes, ...]) -> bytes:
     """Neighbouring leaves share the upper part of their paths, which the cache hashes once."""
@@ -62,7 +84,7 @@ def verify_path(leaf: bytes, index: int, count: int, path: tuple[bytes, ...], ro
 def verify_inclusion(header: BlockHeader, proof: InclusionProof, transaction_id: bytes) -> None:
     """Checks 7 and 8, for a verified `header`."""
     require(proof.entry.id == transaction_id, "the certificate is of another transaction")
-    lifetime_ms = int.from_bytes(transaction_id[:8], "big") - header.time_ms
+    lifetime_ms = get_expiry_ms(transaction_id) - header.time_ms
     require(lifetime_ms <= MAX_LIFETIME_MS, f"the expiry is {lifetime_ms} ms after the block time")
     leaf = encode(proof.entry)
     verify_path(leaf, proof.index, header.transaction_count, proof.path, header.transactions_root)

@@ -1,0 +1,62 @@
+"""What a client remembers of the bids that it has sealed and sent."""
+
+import threading
+import weakref
+from collections.abc import Callable, Iterable
+
+from .crypto import PrivateKey
+from .operations import SubmitBid
+from .transactions import Transaction
+
+# A transaction lives for at most 120 s. The difference covers the error of the cluster's time.
+BID_LIFETIME_MS = 115_000
+MIN_REMAINING_LIFETIME_MS = 15_000
+MAX_SENT_BID_COUNT = 65_536
+
+
+class BidRegistry:
+    """Thread-safe."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        # A sealed bid maps to its sender's key until its first submission. If it was signed again
+        # then, it maps to that transaction, so that every later submission sends the same bytes.
+        self._sealed = weakref.WeakKeyDictionary[Transaction, PrivateKey | Transaction]()
+        # The auction id, bidder and bid id of each bid that may have committed, oldest first.
+        self._sent: dict[tuple[bytes, bytes, int], None] = {}
+
+    def record_sealed(self, key: PrivateKey, transactions: Iterable[Transaction]) -> None:
+        with self._lock:
+            self._sealed.update(dict.fromkeys(transactions, key))
+
+    def renew_bid(self, transaction: Transaction, get_time_ms: Callable[[], int]) -> Transaction:
+        """Returns the transaction to send: a new one for an unsent bid near or past its expiry.
+
+        The ledger accepts each version of a bid once, so the two cannot both take effect.
+        """
+        body = transaction.body
+        if not isinstance(body.operation, SubmitBid) or transaction not in self._sealed:
+            return transaction
+        time_ms = get_time_ms()
+        with self._lock:
+            entry = self._sealed.get(transaction, transaction)
+            if isinstance(entry, Transaction):
+                return entry
+            if body.expiry_ms - time_ms >= MIN_REMAINING_LIFETIME_MS:
+                del self._sealed[transaction]
+                return transaction
+            expiry_ms = time_ms + BID_LIFETIME_MS
+            renewed = Transaction.sign(entry, body.chain_id, body.operation, expiry_ms)
+            self._sealed[transaction] = renewed
+            return renewed
+
+    def record_sent(self, transactions: Iterable[Transaction]) -> None:
+        with self._lock:
+            for transaction in transactions:
+                if isinstance(bid := transaction.body.operation, SubmitBid):
+                    self._sent[bid.auction_id, transaction.body.sender, bid.bid_id] = None
+                    if len(self._sent) > MAX_SENT_BID_COUNT:
+                        del self._sent[next(iter(self._sent))]
+
+    def was_sent(self, auction_id: bytes, bidder: bytes, bid_id: int) -> bool:
+        return (auction_id, bidder, bid_id) in self._sent

@@ -1,0 +1,78 @@
+"""Withdrawals of unknown ids, and bids that are sealed long before they are sent."""
+
+import time
+
+import pytest
+
+from dalton_ledger import (
+    Bid,
+    Client,
+    Committed,
+    Expired,
+    NotFoundError,
+    OpenBid,
+    Refused,
+    Transaction,
+    TransactionError,
+)
+
+from .cluster import DAY_MS, Cluster
+from .proxy import Reply, Request, start_proxy
+
+BID = Bid(amount_cents=10_000, rate_ppm=42_150)
+
+
+def test_withdrawal_of_an_unplaced_id_is_refused(cluster: Cluster, client: Client) -> None:
+    key, auction_id = cluster.alice, cluster.create_auction(client, DAY_MS)
+    client.place_bid(key, auction_id, BID)
+    with pytest.raises(NotFoundError, match=r"no bid_id 1 .* in force are \[0\]"):
+        client.withdraw_bid(key, auction_id, 1)
+    with pytest.raises(NotFoundError, match="no bid_id 0"):
+        client.withdraw_bid(cluster.bob, auction_id, 0)
+    with pytest.raises(TransactionError, match="unknown_auction"):
+        client.withdraw_bid(key, bytes(32), 0)
+    assert client.list_open_bids(auction_id, key.public_key) == [OpenBid(0, 1, False)]
+    with Client.from_files(cluster.genesis_file) as other_client:
+        assert other_client.withdraw_bid(key, auction_id, 0).result == "withdrawal_applied"
+    with pytest.raises(TransactionError, match="stale_bid_version"):
+        client.withdraw_bid(key, auction_id, 0)
+
+
+def test_stored_bid_is_valid_when_it_is_due(cluster: Cluster, client: Client) -> None:
+    auction_id, time_ms = cluster.create_auction(client, DAY_MS), client.get_time_ms()
+    (transaction,) = client.seal_bids(cluster.alice, auction_id, [BID])
+    assert transaction.body.expiry_ms > time_ms + 110_000
+    early = client.seal_bids(cluster.alice, auction_id, [BID], send_at_ms=time_ms + 600_000)
+    assert client.submit_transactions(early) == [Refused("expiry_too_far")]
+    (due,) = client.seal_bids(cluster.alice, auction_id, [BID], send_at_ms=time_ms - 35_000)
+    with Client.from_files(cluster.genesis_file) as other_client:
+        assert other_client.execute_transaction(Transaction.from_bytes(due.encoding)).id == due.id
+
+
+def test_bid_sealed_before_its_lifetime_counts_once_without_a_lookup(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    paths: list[str] = []
+
+    def record_path(request: Request) -> Reply:
+        paths.append(request.path)
+        return request.forward()
+
+    with (
+        start_proxy(cluster.endpoints[0], "/v1/", record_path) as proxy,
+        Client(cluster.genesis, [proxy, cluster.endpoints[1]]) as client,
+    ):
+        key, auction_id = cluster.alice, cluster.create_auction(client, DAY_MS)
+        # The bytes have expired, and the client's sample of the cluster's time is a minute old.
+        sealed = client.seal_bids(key, auction_id, [BID], send_at_ms=client.get_time_ms() - 600_000)
+        monkeypatch.setattr(
+            client._clock, "_measured_at", (time.monotonic() - 60, time.time() - 60)
+        )
+        paths.clear()
+        first, second = (client.submit_transactions(sealed)[0] for _ in range(2))
+        client.withdraw_bid(key, auction_id, 0)
+        assert set(paths) <= {"/v1/submissions"}
+        assert isinstance(first, Committed) and isinstance(second, Committed)
+        assert first.result == "bid_in_time"
+        assert first.certificate.inclusion == second.certificate.inclusion
+        assert client.get_transaction(sealed[0].id) == Expired()

@@ -1,0 +1,209 @@
+"""A payment's outcome after an interruption, and after the validators have pruned its blocks."""
+
+import json
+import re
+import shutil
+import signal
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from typing import Any
+
+import pytest
+
+from dalton_ledger import (
+    Client,
+    Committed,
+    Endpoint,
+    Expired,
+    SubmissionInterrupt,
+    Transaction,
+    UnavailableError,
+    Undetermined,
+    Verifier,
+    lookup,
+)
+from dalton_ledger.operations import Transfer
+from dalton_ledger.verifier import MerkleTree, verify_path
+
+from .cluster import Cluster, run_dalton, start_cluster
+from .proxy import Behaviour, Reply, Request, start_proxy
+
+NOT_RETAINED = Reply({"error": {"code": "not_retained", "message": ""}}, 410)
+
+
+@contextmanager
+def signal_after_commit(cluster: Cluster, handler: Callable[..., Any]) -> Iterator[Client]:
+    """The client's caller runs the signal `handler` while it waits for a committed transaction."""
+
+    def send_signal(request: Request) -> Reply:
+        reply = request.forward()
+        signal.pthread_kill(caller_id, signal.SIGUSR1)
+        is_interrupted.wait(60)
+        return reply
+
+    caller_id, is_interrupted = threading.get_ident(), threading.Event()
+    previous_handler = signal.signal(signal.SIGUSR1, handler)
+    with ExitStack() as stack:
+        stack.callback(signal.signal, signal.SIGUSR1, previous_handler)
+        # The first validator fails, so that only the second can answer.
+        behaviours: list[Behaviour] = [lambda _: NOT_RETAINED, send_signal]
+        proxies = [
+            stack.enter_context(start_proxy(endpoint, "/v1/submissions", behaviour))
+            for endpoint, behaviour in zip(cluster.endpoints, behaviours, strict=False)
+        ]
+        stack.callback(is_interrupted.set)
+        yield stack.enter_context(Client(cluster.genesis, proxies))
+
+
+def test_interrupted_transfer_exposes_its_transaction(cluster: Cluster, client: Client) -> None:
+    with (
+        signal_after_commit(cluster, signal.default_int_handler) as interrupted_client,
+        pytest.raises(KeyboardInterrupt) as interrupt,
+    ):
+        interrupted_client.send_transfer(cluster.alice, cluster.bob.public_key, amount_cents=1)
+    assert isinstance(interrupt.value, SubmissionInterrupt)
+    transaction = interrupt.value.transaction
+    assert transaction.id.hex() in repr(interrupt.value)
+    later = client.send_transfer(cluster.alice, cluster.bob.public_key, amount_cents=1)
+    assert client.execute_transaction(transaction).height < later.height
+
+
+def test_exit_from_a_signal_handler_names_the_transaction(cluster: Cluster) -> None:
+    with signal_after_commit(cluster, lambda *_: sys.exit()) as client:
+        (transaction,) = client.sign_transactions(
+            cluster.bob, [Transfer(cluster.bob.public_key, 1)]
+        )
+        with pytest.raises(SystemExit, match=transaction.id.hex()):
+            client.execute_transaction(transaction)
+
+
+@dataclass
+class History:
+    """Expired transactions, whose whole lifetime the archive holds."""
+
+    cluster: Cluster
+    committed: Transaction
+    certified: Committed
+    unsent: Transaction
+
+
+@pytest.fixture(scope="module")
+def history(tmp_path_factory: pytest.TempPathFactory) -> Iterator[History]:
+    options = "--validators", 1, "--archives", 1
+    with start_cluster(tmp_path_factory.mktemp("pruned"), *options) as first_run:
+        directory = first_run.directory
+        run_dalton("testnet", "stop", "--directory", directory)
+        # A short window is stored sooner. The setting applies only to a new store.
+        shutil.rmtree(directory / "archive-0/store", ignore_errors=True)
+        (directory / "archive-0/progress.toml").unlink(missing_ok=True)
+        config_file = directory / "archive-0/config.toml"
+        config_file.write_text(
+            re.sub(r"(?m)^window_ms.*", "window_ms = 1000", config_file.read_text())
+        )
+        cluster = Cluster(directory, run_dalton("testnet", "start", "--directory", directory))
+        with Client.from_files(cluster.genesis_file) as client:
+            transfers = [Transfer(cluster.bob.public_key, 100)] * 6
+            unsent, *sent = client.sign_transactions(cluster.alice, transfers, lifetime_ms=5000)
+            certified = client.submit_transactions(sent)[0]
+            assert isinstance(certified, Committed)
+        request = Request(cluster.endpoints[1], f"/v1/blocks?time_ms={unsent.body.expiry_ms}", None)
+        deadline = time.monotonic() + 180
+        while request.forward().status != 200:
+            assert time.monotonic() < deadline
+            time.sleep(0.1)
+        yield History(cluster, sent[0], certified, unsent)
+
+
+@contextmanager
+def connect_after_pruning(
+    history: History, *archives: Endpoint, timeout_s: float = 60
+) -> Iterator[Client]:
+    def deny_history(request: Request) -> Reply:
+        if request.body:
+            refusal = {"status": "failed", "error": {"code": "expired", "message": ""}}
+            outcomes = [refusal] * len(json.loads(request.body)["transactions"])
+            return Reply({"configurations": [], "blocks": [], "outcomes": outcomes})
+        is_history = request.path.startswith(("/v1/transactions", "/v1/blocks", "/v1/stream"))
+        return NOT_RETAINED if is_history else request.forward()
+
+    with (
+        start_proxy(history.cluster.endpoints[0], "/v1/", deny_history) as validator,
+        Client(history.cluster.genesis, [validator, *archives], timeout_s=timeout_s) as client,
+    ):
+        yield client
+
+
+def test_resubmission_after_pruning_has_a_definite_outcome(history: History) -> None:
+    with connect_after_pruning(history, history.cluster.endpoints[1]) as client:
+        committed, unsent = client.submit_transactions([history.committed, history.unsent])
+        assert isinstance(committed, Committed)
+        assert committed.certificate.inclusion == history.certified.certificate.inclusion
+        assert unsent == client.get_transaction(history.unsent.id) == Expired()
+
+
+def create_lying_archive(
+    edit_block: Callable[[Any], Any], late_start_ms: int | None = None
+) -> Behaviour:
+    """It denies every transaction, and omits each block for which `edit_block` returns `None`."""
+
+    def answer_request(request: Request) -> Reply:
+        if request.path.startswith("/v1/transactions"):
+            return NOT_RETAINED
+        if request.path.startswith("/v1/stream"):
+            blocks = filter(None, map(edit_block, request.forward_stream()))
+            return Reply(f"data: {json.dumps(block)}\n\n".encode() for block in blocks)
+        if late_start_ms and request.path.startswith("/v1/blocks"):
+            request.path = f"/v1/blocks?time_ms={late_start_ms}"
+        return request.forward()
+
+    return answer_request
+
+
+def test_scan_finds_a_transaction_that_the_archive_denies(history: History) -> None:
+    behaviour = create_lying_archive(lambda block: block)
+    with (
+        start_proxy(history.cluster.endpoints[1], "/v1/", behaviour) as archive,
+        connect_after_pruning(history, archive) as client,
+    ):
+        certificate = client.execute_transaction(history.committed).certificate
+    Verifier(history.cluster.genesis).verify_transaction(certificate, history.committed.id)
+
+
+@pytest.mark.parametrize("omitted", ["entry", "block", "start"])
+def test_archive_cannot_make_a_payment_appear_expired(history: History, omitted: str) -> None:
+    def edit_block(block: Any) -> Any:
+        entries = [entry for entry in block["entries"] if entry["id"] != history.committed.id.hex()]
+        if omitted == "block" and entries != block["entries"]:
+            return None
+        return block | {"entries": entries}
+
+    late_start_ms = history.certified.time_ms + 1 if omitted == "start" else None
+    upstream = history.cluster.endpoints[1]
+    with (
+        start_proxy(upstream, "/v1/", create_lying_archive(edit_block, late_start_ms)) as first,
+        start_proxy(upstream, "/v1/", create_lying_archive(lambda block: block)) as second,
+        connect_after_pruning(history, first, second) as client,
+    ):
+        assert isinstance(client.submit_transactions([history.committed])[0], Committed)
+
+
+def test_missing_archive_is_named(history: History, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(lookup, "ARCHIVE_TIMEOUT_S", 0.5)
+    with connect_after_pruning(history, timeout_s=2) as client:
+        (outcome,) = client.submit_transactions([history.committed])
+        assert isinstance(outcome, Undetermined)
+        assert "lists no archive" in outcome.reason
+        with pytest.raises(UnavailableError, match="lists no archive"):
+            client.get_transaction(history.unsent.id)
+
+
+@pytest.mark.parametrize("leaf_count", range(1, 10))
+def test_merkle_paths_lead_to_the_root(leaf_count: int) -> None:
+    leaves = [bytes([index]) for index in range(leaf_count)]
+    tree = MerkleTree(leaves)
+    for index, leaf in enumerate(leaves):
+        verify_path(leaf, index, leaf_count, tree.get_path(index), tree.get_root())
