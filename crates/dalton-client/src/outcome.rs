@@ -58,7 +58,8 @@ pub enum TransactionState {
     Committed(Box<CommittedTransaction>),
     /// Not final: an honest validator has committed neither it nor a block past its expiry.
     Pending,
-    /// Final, as [`Outcome::Expired`].
+    /// Final, as [`Outcome::Expired`], for exactly this id. A mistyped id also gives this or
+    /// [`Self::Pending`], whatever became of the intended transaction.
     Expired,
 }
 

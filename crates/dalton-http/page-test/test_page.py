@@ -145,7 +145,7 @@ def test_clocks_and_penalties_are_grouped_by_region(page: Page) -> None:
 def test_lookup_shows_a_memo_as_text(page: Page, cluster: Cluster) -> None:
     look_up_transaction(page, "<b>abc</b>")
     expect(page.locator("#lookup")).to_contain_text("80 hexadecimal digits")
-    for expiry, status in [("f" * 16, "Pending"), ("0" * 16, "Expired")]:
+    for expiry, status in [("f" * 16, "Not found yet"), ("0" * 16, "Not found")]:
         look_up_transaction(page, expiry + "a" * 64)
         expect(page.locator("#lookup h2")).to_have_text(status)
     command = "transfer --key testnet/alice.key --to testnet/bob.key --amount 1234.50 --memo"
@@ -159,6 +159,16 @@ def test_lookup_shows_a_memo_as_text(page: Page, cluster: Cluster) -> None:
     expect(page.locator("#lookup")).to_contain_text("1,234.50")
     assert page.locator("#lookup dt:text-is('Memo') + dd").text_content() == MEMO
     assert page.locator("#lookup img, #lookup script").count() == 0
+
+
+def test_mistyped_id_does_not_read_as_a_failed_payment(page: Page, cluster: Cluster) -> None:
+    command = "transfer --key testnet/alice.key --to testnet/bob.key --amount 1"
+    transaction_id = cluster.run_command(command)["transaction_id"]
+    # The first nonzero digit is the most significant one of the expiry.
+    look_up_transaction(page, re.sub("[1-9a-f]", "0", transaction_id, count=1))
+    expect(page.locator("#lookup h2")).to_have_text("Not found")
+    expect(page.locator("#lookup")).to_contain_text("a mistyped id gives the same answer")
+    expect(page.locator("#lookup")).not_to_contain_text("expired", ignore_case=True)
 
 
 def test_policy_forbids_html_from_strings(browser: Browser, cluster: Cluster) -> None:

@@ -5,7 +5,7 @@ import {
   getElement,
 } from "./support.js";
 
-const SUCCESSFUL_RESULTS = ["applied", "bid_in_time"];
+const SUCCESSFUL_RESULTS = ["applied", "bid_in_time", "withdrawal_applied"];
 const MAX_VALUE_LENGTH = 400;
 
 const createCode = (text) =>
@@ -41,8 +41,14 @@ async function describeTransaction(id) {
   if (!/^[0-9a-f]{80}$/i.test(id)) throw new Error("a transaction id is 80 hexadecimal digits");
   const answer = await fetchJson(`transactions/${id}`);
   if (answer.status === "committed") return ["Committed", describeCommitted(id, answer)];
-  if (answer.status === "expired") return ["Expired", [createNote("No block holds it, and its expiry has passed.")]];
-  return ["Pending", [createNote("No block holds it yet, and it has not expired. This node may never have seen it.")]];
+  // An id has no checksum, so the node answers a mistyped one as it does an uncommitted transaction.
+  const [status, consequence] = answer.status === "expired"
+    ? ["Not found", "its validity period is over, and no block will hold it"]
+    : ["Not found yet", "the transaction can still commit, so do not repeat it"];
+  return [status, [
+    createNote("No block holds a transaction with this id. Compare it with the sender's record: a mistyped id gives the same answer, even if the payment succeeded."),
+    createNote(`If the id is exact, ${consequence}.`),
+  ]];
 }
 
 async function showTransaction() {

@@ -258,7 +258,7 @@ fn report_refusal(id: TransactionId, refusal: &Refusal) -> Report {
     report
 }
 
-pub fn report_expiry(id: TransactionId) -> Report {
+fn report_expiry(id: TransactionId) -> Report {
     report_uncommitted(id, "expired", "no block holds the transaction, and none ever will")
 }
 
@@ -272,7 +272,7 @@ pub fn report_open_outcome(id: TransactionId, status: &str, cause: &str) -> Repo
     Report { status: ExitStatus::Undetermined, ..report }
 }
 
-fn report_uncommitted(id: TransactionId, status: &str, cause: &str) -> Report {
+pub fn report_uncommitted(id: TransactionId, status: &str, cause: &str) -> Report {
     let text =
         format_field("Transaction", id) + &format_field("Status", format!("{status}: {cause}"));
     let json = json!({

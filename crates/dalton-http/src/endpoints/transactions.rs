@@ -24,10 +24,16 @@ pub struct TransactionParameters {
 pub enum TransactionAnswer {
     /// Final. The certified result can be a failure.
     Committed { certificate: TransactionCertificate, transaction: Transaction },
-    /// Not final. The node may never have seen the transaction.
+    /// Not final. The node may never have seen the transaction, and the id may be mistyped.
     Pending,
-    /// Final once a third of the stake has signed it.
-    Expired(StatementAnswer),
+    /// No block holds this id or ever will, which is also true of a mistyped one. Final once a
+    /// third of the stake has signed it.
+    Expired {
+        /// For people. Its wording can change.
+        message: &'static str,
+        #[serde(flatten)]
+        statement: StatementAnswer,
+    },
 }
 
 impl Gateway {
@@ -53,6 +59,10 @@ pub async fn get_transaction(
             TransactionAnswer::Committed { certificate, transaction }
         }
         Reply::Pending => TransactionAnswer::Pending,
-        reply => TransactionAnswer::Expired(gateway.describe_statement(reply)?),
+        reply => TransactionAnswer::Expired {
+            message: "no block holds this exact id, and none ever will; a mistyped id gives the \
+                      same answer",
+            statement: gateway.describe_statement(reply)?,
+        },
     })
 }

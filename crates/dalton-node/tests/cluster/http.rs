@@ -149,6 +149,7 @@ async fn each_of_many_transactions_gets_its_own_outcome() {
     assert_eq!(codes, ["invalid_signature", "expired", "malformed"]);
     let answer = client.get_answer(&format!("/v1/transactions/{}", expired.get_id())).await;
     assert_eq!(answer["status"], "expired");
+    assert!(answer["message"].as_str().unwrap().contains("mistyped id"));
     cluster.check_statement(&answer, &Statement::Expired(expired.get_id()));
 }
 

@@ -9,7 +9,7 @@ use dalton_types::TransactionId;
 use crate::connection::HistoryArguments;
 use crate::format::{describe_certificate, format_path};
 use crate::output::Report;
-use crate::submission::{report_expiry, report_open_outcome};
+use crate::submission::{report_open_outcome, report_uncommitted};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -32,10 +32,13 @@ impl Command {
         let CommittedTransaction { certificate, transaction } =
             match client.get_transaction(id).await? {
                 TransactionState::Committed(committed) => *committed,
-                TransactionState::Expired => return Ok(report_expiry(id)),
+                TransactionState::Expired => {
+                    let cause = "no block holds this id, and none ever will";
+                    return Ok(add_id_warning(report_uncommitted(id, "expired", cause)));
+                }
                 TransactionState::Pending => {
-                    let cause = "no block holds the transaction yet, and it has not expired";
-                    return Ok(report_open_outcome(id, "pending", cause));
+                    let cause = "no block holds this id, and it has not expired";
+                    return Ok(add_id_warning(report_open_outcome(id, "pending", cause)));
                 }
             };
         let mut report =
@@ -47,4 +50,13 @@ impl Command {
         }
         Ok(report)
     }
+}
+
+/// An id has no checksum, so the validators answer a mistyped one as an uncommitted transaction.
+fn add_id_warning(mut report: Report) -> Report {
+    let warning = "Compare the id with the sender's record: a mistyped id gives the same answer, \
+                   even if the payment succeeded.";
+    report.text = format!("NOT FOUND. {warning}\nIf the id is exact:\n\n{}", report.text);
+    report.json["warning"] = warning.into();
+    report
 }

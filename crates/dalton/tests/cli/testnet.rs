@@ -94,4 +94,9 @@ fn transfers_report_each_outcome_with_its_exit_status() {
     let pending =
         workspace.run_json(5, &format!("transaction get {}", create_id(expiry_ms + 3_600_000)));
     assert_eq!(pending["status"], "pending");
+    for report in [expired, pending] {
+        assert!(get_text(&report["warning"]).contains("mistyped id"));
+    }
+    let text = workspace.run_text(4, &format!("transaction get {}", create_id(expiry_ms)));
+    assert!(text.starts_with("NOT FOUND"), "{text}");
 }
