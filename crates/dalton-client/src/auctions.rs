@@ -26,6 +26,8 @@ pub struct Bid {
 
 /// Returns one operation per bid. `auction` must come from [`Client::get_sealed_auction`] or a
 /// verified event: whoever chooses its `sealing_key` can read the bids.
+///
+/// An operation does not expire, but its transaction does: seal at any time, and sign when sending.
 pub fn seal_bids(
     bidder: &PrivateKey,
     chain_id: ChainId,
@@ -85,6 +87,35 @@ impl Client {
                 _ => None,
             });
         Ok(page.await?.items)
+    }
+
+    /// As [`Self::list_open_bids`], but first waits for a block that closes after this call, so that
+    /// the list reflects what another client has just got certified.
+    pub async fn list_current_bids(
+        &self,
+        auction_id: AuctionId,
+        bidder: PublicKey,
+    ) -> Result<Vec<OpenBid>, LookupError> {
+        self.get_block_at(self.get_cluster_time().await?).await?;
+        self.list_open_bids(auction_id, bidder).await
+    }
+
+    /// Returns the operation that withdraws every version of a bid, or `None` if `bidder` has no
+    /// such bid in force in an open auction.
+    ///
+    /// The ledger applies a withdrawal of any id, because it can precede its bid. Without this
+    /// lookup, a wrong `bid_id` would succeed and leave the intended bid in force.
+    pub async fn prepare_withdrawal(
+        &self,
+        auction_id: AuctionId,
+        bidder: PublicKey,
+        bid_id: u32,
+    ) -> Result<Option<Operation>, LookupError> {
+        let has_bid =
+            |bids: Vec<OpenBid>| bids.iter().any(|bid| bid.bid_id == bid_id && !bid.is_withdrawn);
+        let is_in_force = has_bid(self.list_open_bids(auction_id, bidder).await?)
+            || has_bid(self.list_current_bids(auction_id, bidder).await?);
+        Ok(is_in_force.then_some(Operation::WithdrawBid { auction_id, bid_id, version: u32::MAX }))
     }
 
     /// Returns the loan with its interest up to the time of the block at the returned height.

@@ -11,9 +11,23 @@ use serde_json::json;
 use super::ceremony::{CeremonyArguments, ContributeArguments};
 use crate::format::{format_amount, format_path, format_sealing};
 use crate::input::amount::{parse_amount, parse_whole_number};
-use crate::input::table::{parse_records, read_text};
+use crate::input::columns::{Column, ColumnKind, Substitutes};
+use crate::input::records::parse_records;
+use crate::input::text::read_table_text;
 use crate::input::{parse_public_key, parse_roles};
 use crate::output::Report;
+
+const ACCOUNT_COLUMNS: [Column; 3] = [
+    Column::new_required(&["public_key"], ColumnKind::Identifier),
+    Column::new_required(&["balance"], ColumnKind::Amount),
+    Column::new_optional(&["roles"], ColumnKind::Identifier, Substitutes::Any),
+];
+const VALIDATOR_COLUMNS: [Column; 4] = [
+    Column::new_required(&["public_key"], ColumnKind::Identifier),
+    Column::new_required(&["stake"], ColumnKind::Amount),
+    Column::new_optional(&["bond"], ColumnKind::Amount, Substitutes::Any),
+    Column::new_optional(&["name"], ColumnKind::Text, Substitutes::Any),
+];
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -70,7 +84,7 @@ impl ChainArguments {
     pub fn load_accounts(&self) -> Result<Vec<GenesisAccount>> {
         let mut accounts = self.account.clone();
         if let Some(path) = &self.accounts_file {
-            accounts.extend(load_records(path, ["public_key", "balance", "roles"], parse_account)?);
+            accounts.extend(load_records(path, ACCOUNT_COLUMNS, parse_account)?);
         }
         Ok(accounts)
     }
@@ -90,8 +104,7 @@ impl Command {
 fn create_genesis(arguments: CreateArguments) -> Result<Report> {
     let (mut validators, accounts) = (arguments.validator, arguments.chain.load_accounts()?);
     if let Some(path) = &arguments.validators_file {
-        let columns = ["public_key", "stake", "bond", "name"];
-        validators = load_records(path, columns, parse_validator)?;
+        validators = load_records(path, VALIDATOR_COLUMNS, parse_validator)?;
     }
     for (index, validator) in validators.iter_mut().enumerate() {
         if validator.name.is_empty() {
@@ -143,13 +156,13 @@ pub fn describe_genesis(path: &Path, genesis: &Genesis) -> Result<Report> {
     Ok(report)
 }
 
-/// The first two of `columns` are required.
 fn load_records<T, const COUNT: usize>(
     path: &Path,
-    columns: [&str; COUNT],
+    columns: [Column; COUNT],
     parse_record: fn([&str; COUNT]) -> Result<T>,
 ) -> Result<Vec<T>> {
-    let records = read_text(path).and_then(|text| parse_records(&text, columns, 2, parse_record));
+    let records =
+        read_table_text(path).and_then(|text| parse_records(&text, columns, parse_record));
     records.with_context(|| format!("table file {}", path.display()))
 }
 

@@ -4,12 +4,15 @@ use anyhow::{Context, Result, bail, ensure};
 
 const DECIMAL_SEPARATORS: [char; 2] = ['.', ','];
 const GROUP_SEPARATORS: [char; 8] = ['.', ',', '\'', '’', '_', ' ', '\u{a0}', '\u{202f}'];
+/// An explicit list, because other letters beside a number can be a scale, such as MIO or TSD.
+const CURRENCIES: [&str; 28] = [
+    "US$", "$", "€", "£", "¥", "₹", "₩", "AUD", "BRL", "CAD", "CHF", "CNY", "CZK", "DKK", "EUR",
+    "GBP", "HKD", "INR", "JPY", "KRW", "MXN", "NOK", "NZD", "PLN", "SEK", "SGD", "USD", "ZAR",
+];
 
 /// Returns cents. Never rounds, and refuses a form whose value depends on the locale.
 pub fn parse_amount(text: &str) -> Result<u64> {
-    let number = text.trim();
-    let number = number.strip_prefix('$').unwrap_or(number).trim_start();
-    let (whole, fraction) = split_fraction(number);
+    let (whole, fraction) = split_fraction(split_currency(text).0);
     let digits = join_groups(whole).filter(|digits| {
         let is_decimal = digits.chars().chain(fraction.chars()).all(|digit| digit.is_ascii_digit());
         is_decimal && digits.len() + fraction.len() > 0
@@ -32,6 +35,35 @@ pub fn parse_whole_number(text: &str) -> Result<u64> {
     let hundredths = parse_amount(text)?;
     ensure!(hundredths % 100 == 0, "{text:?} is not a whole number");
     Ok(hundredths / 100)
+}
+
+/// Returns `text` without its leading or trailing currency sign or code, and that currency.
+pub fn split_currency(text: &str) -> (&str, Option<&'static str>) {
+    let text = text.trim();
+    let remove_currency = |currency: &'static str| {
+        let prefix = text.split_at_checked(currency.len());
+        let suffix = text.split_at_checked(text.len().checked_sub(currency.len())?);
+        let mut splits = prefix.into_iter().chain(suffix.map(|(number, affix)| (affix, number)));
+        let (_, number) = splits.find(|(affix, _)| affix.eq_ignore_ascii_case(currency))?;
+        Some((number.trim(), Some(currency)))
+    };
+    CURRENCIES.into_iter().find_map(remove_currency).unwrap_or((text, None))
+}
+
+/// Returns which of point and comma marks thousands, if `text` is an amount that shows it.
+pub fn find_group_separator(text: &str) -> Option<char> {
+    parse_amount(text).ok()?;
+    let last = text.chars().rfind(|character| DECIMAL_SEPARATORS.contains(character))?;
+    let is_repeated = text.matches(last).count() > 1;
+    DECIMAL_SEPARATORS.into_iter().find(|&separator| (separator == last) == is_repeated)
+}
+
+/// Resolves a form such as 25,000, given that `separator` marks thousands. Other text is unchanged.
+pub fn remove_group_separator(text: &str, separator: char) -> String {
+    let number = Some(split_currency(text).0).filter(|number| number.contains(separator));
+    let digits = number.and_then(join_groups);
+    let is_whole = |digits: &String| digits.bytes().all(|digit| digit.is_ascii_digit());
+    digits.filter(is_whole).unwrap_or_else(|| text.to_owned())
 }
 
 /// The last point or comma is the decimal separator, unless it occurs more than once.
@@ -73,6 +105,9 @@ mod tests {
             (" $1,000,000 ", 100_000_000),
             ("1.000.000", 100_000_000),
             ("12,50", 1250),
+            ("150.000,00 €", 15_000_000),
+            ("£5", 500),
+            ("usd 5", 500),
             (".07", 7),
             ("0", 0),
             ("184467440737095516.15", u64::MAX),
@@ -93,6 +128,9 @@ mod tests {
             ("1.000,000.00", "not an amount"),
             ("-5", "not an amount"),
             ("+5", "not an amount"),
+            ("5 MIO", "not an amount"),
+            ("5 k€", "not an amount"),
+            ("$5 €", "not an amount"),
             ("1e3", "not an amount"),
             (".", "not an amount"),
             ("", "not an amount"),

@@ -2,8 +2,11 @@
 
 pub mod amount;
 pub mod bid_sheet;
+pub mod columns;
 pub mod rate;
-pub mod table;
+pub mod records;
+mod table;
+pub mod text;
 pub mod time;
 pub mod topology;
 
@@ -24,7 +27,7 @@ pub fn read_bytes(path: &Path, limit_bytes: u64) -> Result<Vec<u8>> {
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    Ok(serde_json::from_str(&table::read_text(path)?)?)
+    Ok(serde_json::from_str(&text::read_text(path, "JSON in UTF-8")?)?)
 }
 
 /// Accepts the JSON name of a variant, in any letter case and with hyphens or underscores.

@@ -5,14 +5,15 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use dalton_testnet::Topology;
 
-use super::table::{Row, Table, normalize_name, read_text};
+use super::table::{Row, Table, normalize_name};
+use super::text::read_table_text;
 
 /// Accepts `reference`, `local` or the path of a matrix file.
 pub fn load_topology(name: &Path) -> Result<Topology> {
     match name.to_str() {
         Some("reference") => Ok(Topology::create_reference()),
         Some("local") => Ok(Topology::create_local()),
-        _ => read_text(name)
+        _ => read_table_text(name)
             .and_then(|text| parse_matrix(&text))
             .with_context(|| format!("round-trip matrix file {}", name.display())),
     }
@@ -27,7 +28,7 @@ fn parse_matrix(text: &str) -> Result<Topology> {
                 && rows[0].cells.iter().skip(column + 1).any(|cell| normalize_name(cell) == name)
         })
     };
-    let Table { header, rows } = Table::parse(text, starts_table)?.context(
+    let Table { header, rows, .. } = Table::parse(text, starts_table)?.context(
         "expected CSV with the same region names in the header row and in the first column",
     )?;
     let name_column = find_name_column(&rows[0]);

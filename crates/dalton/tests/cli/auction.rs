@@ -142,7 +142,7 @@ fn bad_bids_are_named_and_a_partial_submission_is_reported() {
     workspace.run_json(0, &format!("{bid} --bid-id 2 --amount 10 --rate 4%"));
     let withdraw = format!("auction withdraw --key alice.key --auction {id} --bid-id");
     workspace.assert_error(7, &format!("{withdraw} 1"), "no bid 1 in force");
-    workspace.write_file("bids.csv", "amount,rate\n10,4%\n20,4%\n");
+    workspace.write_file("bids.csv", "bid_id,amount,rate\n1,10,4%\n2,20,4%\n");
     let text = workspace.run_text(3, &format!("{bid} --sheet bids.csv"));
     assert!(text.contains("ONLY 1 of 2") && text.contains("stale_bid_version"), "{text}");
     workspace.run_json(0, &format!("{withdraw} 2"));

@@ -5,6 +5,7 @@ mod archive_s3;
 mod archive_verify;
 mod auction;
 mod bare_cutoff;
+mod bid_sheet;
 mod ceremony;
 mod demo;
 mod files;

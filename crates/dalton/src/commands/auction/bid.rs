@@ -5,16 +5,16 @@ use anyhow::{Context, Result, ensure};
 use dalton_auction::{FinalBid, clear_bids};
 use dalton_client::{Bid, Client, seal_bids};
 use dalton_types::{
-    AuctionId, AuctionTerms, BidContent, BidderLimits, EventStatus, Operation, SealedAuction,
-    Signer,
+    AuctionId, AuctionTerms, BidContent, BidderLimits, EventStatus, OpenBid, SealedAuction, Signer,
 };
 
+use super::amendments::{check_amendments, depends_on_placed_bids, list_remaining_ids};
 use crate::connection::wait_for_block_time;
 use crate::format::{format_amount, format_bid_content, format_deadline, format_name, format_rate};
 use crate::input::amount::parse_amount;
-use crate::input::bid_sheet::parse_bid_sheet;
+use crate::input::bid_sheet::{BidSheet, parse_bid_sheet};
 use crate::input::rate::parse_rate;
-use crate::input::table::read_text;
+use crate::input::text::read_table_text;
 use crate::output::{ExitStatus, Output, Report};
 use crate::submission::SubmissionArguments;
 
@@ -47,73 +47,45 @@ pub struct BidArguments {
     submission: SubmissionArguments,
 }
 
-#[derive(clap::Args)]
-pub struct WithdrawArguments {
-    /// The id that `auction create` printed
-    #[arg(long, value_name = "ID")]
-    auction: AuctionId,
-    /// The id of a bid in force, as `auction show --bidder` lists them
-    #[arg(long, value_name = "NUMBER")]
-    bid_id: u32,
-    /// Withdraw every lower version, also one that has not committed yet [default: all versions of
-    /// a committed bid, so that its id cannot be used again]
-    #[arg(long, value_name = "NUMBER")]
-    bid_version: Option<u32>,
-    #[command(flatten)]
-    submission: SubmissionArguments,
-}
-
-impl WithdrawArguments {
-    pub async fn run(self, output: Output) -> Result<Report> {
-        let Self { auction: auction_id, bid_id, bid_version, submission } = self;
-        let timeout = submission.connection.timeout;
-        let mut session = submission.open_session(output)?;
-        let (client, bidder) = (session.client.clone(), session.key.get_public_key());
-        // The ledger applies a withdrawal of any id, so a mistyped one would leave the bid in force.
-        let is_in_force = async || {
-            let bids = client.list_open_bids(auction_id, bidder).await?;
-            anyhow::Ok(bids.iter().any(|bid| bid.bid_id == bid_id && !bid.is_withdrawn))
-        };
-        let find_bid = async {
-            if bid_version.is_some() || is_in_force().await? {
-                return Ok(true);
-            }
-            wait_for_block_time(&client, client.get_cluster_time().await?, timeout).await?;
-            is_in_force().await
-        };
-        if !session.run_lookup(find_bid).await? {
-            return Err(ExitStatus::NotFound.create_error(format!(
-                "nothing was submitted: the sender has no bid {bid_id} in force, or auction {auction_id} is not open"
-            )));
-        }
-        let version = bid_version.unwrap_or(u32::MAX);
-        session.submit_operation(Operation::WithdrawBid { auction_id, bid_id, version }).await
-    }
-}
-
 impl BidArguments {
     pub async fn run(self, output: Output) -> Result<Report> {
-        let (labels, bids): (Vec<_>, Vec<_>) = self.read_bids()?.into_iter().unzip();
+        let sheet = self.read_sheet()?;
+        let (labels, bids): (Vec<_>, Vec<_>) = self.list_bids(sheet.as_ref()).into_iter().unzip();
         let auction_id = self.auction;
         let timeout = self.submission.connection.timeout;
         let mut session = self.submission.open_session(output)?;
-        let client = session.client.clone();
+        let (client, bidder) = (session.client.clone(), session.key.get_public_key());
         let lookups = async {
             let measure_clock = async {
                 Ok(tokio::try_join!(client.get_cluster_time(), client.measure_safe_lead())?.1)
             };
-            tokio::try_join!(find_auction(&client, auction_id, timeout), measure_clock)
+            let list_placed_bids = async {
+                Ok(match sheet.as_ref().map(depends_on_placed_bids) {
+                    Some(true) => client.list_current_bids(auction_id, bidder).await?,
+                    Some(false) => client.list_open_bids(auction_id, bidder).await?,
+                    None => Vec::new(),
+                })
+            };
+            tokio::try_join!(
+                find_auction(&client, auction_id, timeout),
+                measure_clock,
+                list_placed_bids
+            )
         };
-        let (auction, safe_lead) = session.run_lookup(lookups).await?;
+        let (auction, safe_lead, placed_bids) = session.run_lookup(lookups).await?;
         let auction = auction.ok_or_else(|| {
             let message = format!("the ledger holds no sealed auction {auction_id}");
             ExitStatus::NotFound.create_error(message)
         })?;
         check_bids(&auction.terms, &labels, &bids).context("nothing was submitted")?;
+        if let Some(sheet) = &sheet {
+            check_amendments(sheet, &placed_bids).context("nothing was submitted")?;
+            print_sheet_notices(output, sheet, &placed_bids);
+        }
         let operations = seal_bids(&session.key, client.get_context().chain_id, &auction, &bids)?;
         let now_ms = session.get_cluster_time().await?;
         output.print_notice(&format_deadline(now_ms, auction.summary.cutoff_ms, safe_lead));
-        if self.sheet.is_none() {
+        if sheet.is_none() {
             let (operation, content) = (operations[0].clone(), bids[0].content);
             let mut report = session.submit_operation(operation).await?;
             report.add_field("Sealed", format_bid_content(content), "content", content);
@@ -128,9 +100,16 @@ impl BidArguments {
             .await
     }
 
+    fn read_sheet(&self) -> Result<Option<BidSheet>> {
+        let Some(path) = &self.sheet else { return Ok(None) };
+        read_table_text(path)
+            .and_then(|text| parse_bid_sheet(&text, self.auction, self.bid_version).map(Some))
+            .with_context(|| format!("nothing was submitted: bid sheet {}", path.display()))
+    }
+
     /// Returns each bid with a label that says where the user wrote it.
-    fn read_bids(&self) -> Result<Vec<(String, Bid)>> {
-        let Some(path) = &self.sheet else {
+    fn list_bids(&self, sheet: Option<&BidSheet>) -> Vec<(String, Bid)> {
+        let Some(sheet) = sheet else {
             let create_bid = |amount_cents| {
                 let content = BidContent { amount_cents, rate_ppm: self.rate };
                 (
@@ -138,12 +117,22 @@ impl BidArguments {
                     Bid { bid_id: self.bid_id, version: self.bid_version, content },
                 )
             };
-            return Ok(self.amount.map(create_bid).into_iter().collect());
+            return self.amount.map(create_bid).into_iter().collect();
         };
-        let rows = read_text(path).and_then(|text| parse_bid_sheet(&text, self.bid_version));
-        let rows =
-            rows.with_context(|| format!("nothing was submitted: bid sheet {}", path.display()))?;
-        Ok(rows.into_iter().map(|row| (format!("line {}", row.line), row.bid)).collect())
+        sheet.rows.iter().map(|row| (format!("line {}", row.line), row.bid)).collect()
+    }
+}
+
+fn print_sheet_notices(output: Output, sheet: &BidSheet, placed_bids: &[OpenBid]) {
+    if !sheet.ignored_columns.is_empty() {
+        output.print_notice(&format!("The columns {:?} are not read", sheet.ignored_columns));
+    }
+    let remaining_ids = list_remaining_ids(sheet, placed_bids);
+    if !remaining_ids.is_empty() {
+        output.print_notice(&format!(
+            "warning: the bids {remaining_ids:?} are not in the sheet and stay in force; \
+             `dalton auction withdraw` cancels one"
+        ));
     }
 }
 

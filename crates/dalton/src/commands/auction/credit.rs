@@ -5,10 +5,17 @@ use anyhow::{Context, Result, ensure};
 use dalton_types::{CreditLimit, MAX_CREDIT_LIMITS_PER_TRANSACTION, Operation};
 
 use crate::input::amount::parse_amount;
+use crate::input::columns::{Column, ColumnKind};
 use crate::input::parse_public_key;
-use crate::input::table::{parse_records, read_text};
+use crate::input::records::parse_records;
+use crate::input::text::read_table_text;
 use crate::output::{Output, Report};
 use crate::submission::SubmissionArguments;
+
+const COLUMNS: [Column; 2] = [
+    Column::new_required(&["public_key"], ColumnKind::Identifier),
+    Column::new_required(&["limit"], ColumnKind::Amount),
+];
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("limits").required(true).args(["limit", "limits_file"]))]
@@ -33,8 +40,8 @@ impl Arguments {
             let parse_row = |[bidder, limit]: [&str; 2]| {
                 Ok(CreditLimit { bidder: bidder.parse()?, limit_cents: parse_amount(limit)? })
             };
-            limits = read_text(&path)
-                .and_then(|text| parse_records(&text, ["public_key", "limit"], 2, parse_row))
+            limits = read_table_text(&path)
+                .and_then(|text| parse_records(&text, COLUMNS, parse_row))
                 .with_context(|| format!("limits file {}", path.display()))?;
             ensure!(!limits.is_empty(), "limits file {} has no rows", path.display());
         }

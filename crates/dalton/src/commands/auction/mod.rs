@@ -1,9 +1,11 @@
+mod amendments;
 mod audit;
 mod bid;
 mod clear;
 mod create;
 mod credit;
 mod show;
+mod withdraw;
 
 use anyhow::Result;
 use dalton_client::LookupError;
@@ -25,7 +27,7 @@ pub enum Command {
     /// Seal and place one bid or a bid sheet, or amend earlier bids
     Bid(bid::BidArguments),
     /// Withdraw a bid before the cutoff
-    Withdraw(bid::WithdrawArguments),
+    Withdraw(withdraw::Arguments),
     /// Show an auction's terms, state and result, or one bidder's awards
     Show(show::Arguments),
     /// List the sealed auctions that the ledger holds, latest cutoff first

@@ -1,0 +1,133 @@
+//! A bidder's bids as a table.
+
+mod descriptions;
+#[cfg(test)]
+mod tests;
+mod totals;
+
+use anyhow::{Context, Result, bail, ensure};
+use dalton_client::Bid;
+use dalton_types::{AuctionId, BidContent, MAX_BIDS_PER_BIDDER_TERM};
+
+use super::amount::{parse_amount, parse_whole_number};
+use super::columns::ColumnKind::{Amount, Identifier, Rate};
+use super::columns::{Column, Substitutes};
+use super::rate::parse_rate;
+use super::records::{Records, ensure_no_errors};
+use super::table::normalize_name;
+
+const COLUMNS: [Column; 6] = [
+    Column::new_required(&["amount", "bid_amount"], Amount),
+    Column::new_required(&["rate", "bid_rate"], Rate),
+    Column::new_optional(
+        &["bid_id"],
+        Identifier,
+        Substitutes::Similar(&["id", "bid", "bidno", "bidnr", "bidnumber", "bidref"]),
+    ),
+    Column::new_optional(
+        &["version", "bid_version"],
+        Identifier,
+        Substitutes::Similar(&["v", "ver", "vers", "versionno", "rev", "revision"]),
+    ),
+    Column::new_optional(&["auction", "auction_id"], Identifier, Substitutes::Similar(&[])),
+    Column::new_optional(&["action"], Identifier, Substitutes::Similar(&[])),
+];
+
+#[derive(Debug)]
+pub struct BidSheet {
+    pub rows: Vec<SheetBid>,
+    /// Without a `bid_id` column the rows are numbered from 1, so an id depends on the rows above.
+    pub has_bid_ids: bool,
+    /// The headings of the columns that have values and are not read.
+    pub ignored_columns: Vec<String>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct SheetBid {
+    pub line: u64,
+    pub bid: Bid,
+    pub action: Option<Action>,
+}
+
+/// What a row states about the ledger: that its id is unused, or that its bid is in force.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    New,
+    Amend,
+}
+
+/// Without a `version` column, each bid has `default_version`.
+pub fn parse_bid_sheet(
+    text: &str,
+    auction_id: AuctionId,
+    default_version: u32,
+) -> Result<BidSheet> {
+    let records = Records::read(text, COLUMNS)?;
+    let (table, unread_indexes) = (&records.table, &records.unread_indexes);
+    let (row_count, limit) = (table.rows.len(), MAX_BIDS_PER_BIDDER_TERM as usize);
+    ensure!((1..=limit).contains(&row_count), "it has {row_count} bids; it must have 1 to {limit}");
+    totals::check_labels(&table.rows)?;
+    descriptions::check_title(table)?;
+    descriptions::check_columns(table, unread_indexes)?;
+
+    let [_, _, has_bid_ids, has_versions, has_auctions, _] = records.list_present_columns();
+    let values = records.parse_rows(|[amount, rate, bid_id, version, auction, action]| {
+        let action = parse_action(action)?;
+        ensure!(
+            !has_auctions || auction.parse().ok() == Some(auction_id),
+            "auction {auction:?} is not the id in --auction; a sheet holds the bids of one \
+             auction, so remove the other rows, and write the id or remove the column"
+        );
+        let content =
+            BidContent { amount_cents: parse_amount(amount)?, rate_ppm: parse_rate_cell(rate)? };
+        let bid_id = has_bid_ids.then(|| parse_number(bid_id).context("bid_id")).transpose()?;
+        let version = has_versions.then(|| parse_number(version).context("version")).transpose()?;
+        Ok((content, bid_id, version, action))
+    })?;
+    let mut rows = Vec::new();
+    for (row, (content, bid_id, version, action)) in table.rows.iter().zip(values) {
+        let bid_id = bid_id.unwrap_or(rows.len() as u32 + 1);
+        let bid = Bid { bid_id, version: version.unwrap_or(default_version), content };
+        rows.push(SheetBid { line: row.line, bid, action });
+    }
+    check_distinct_ids(&rows)?;
+    totals::check_sums(&table.rows, &rows, has_bid_ids)?;
+    let get_heading = |&index: &usize| table.header.cells[index].clone();
+    Ok(BidSheet {
+        rows,
+        has_bid_ids,
+        ignored_columns: unread_indexes.iter().map(get_heading).collect(),
+    })
+}
+
+fn check_distinct_ids(rows: &[SheetBid]) -> Result<()> {
+    ensure_no_errors(rows.iter().enumerate().filter_map(|(index, SheetBid { line, bid, .. })| {
+        let earlier = rows[..index].iter().find(|earlier| earlier.bid.bid_id == bid.bid_id)?;
+        Some(format!("line {line}: bid id {} is also on line {}", bid.bid_id, earlier.line))
+    }))
+}
+
+fn parse_number(cell: &str) -> Result<u32> {
+    u32::try_from(parse_whole_number(cell)?).with_context(|| format!("{cell:?} is too large"))
+}
+
+fn parse_action(cell: &str) -> Result<Option<Action>> {
+    Ok(match cell.to_lowercase().as_str() {
+        "" | "bid" => None,
+        "new" | "add" => Some(Action::New),
+        "amend" | "change" | "modify" | "replace" | "update" => Some(Action::Amend),
+        _ => bail!(
+            "action {cell:?} is neither new nor amend; to cancel a bid, remove its row and run \
+             `dalton auction withdraw`"
+        ),
+    })
+}
+
+/// An empty cell is an error, so that a forgotten rate does not become a bid at any rate.
+fn parse_rate_cell(cell: &str) -> Result<Option<i32>> {
+    ensure!(!cell.is_empty(), "the rate is empty; write a rate or \"noncompetitive\"");
+    if ["noncompetitive", "nc"].contains(&normalize_name(cell).as_str()) {
+        return Ok(None);
+    }
+    parse_rate(cell).map(Some)
+}

@@ -1,0 +1,157 @@
+use super::*;
+
+const AUCTION_ID: AuctionId = AuctionId([0xab; 32]);
+
+/// Returns each bid's amount in whole units and its rate in parts per million.
+#[track_caller]
+fn parse_contents(text: &str) -> Vec<(u64, i32)> {
+    let rows = parse_bid_sheet(text, AUCTION_ID, 1).expect(text).rows;
+    let contents = rows.iter().map(|row| row.bid.content);
+    contents.map(|content| (content.amount_cents / 100, content.rate_ppm.unwrap())).collect()
+}
+
+#[track_caller]
+fn assert_refusal(text: &str, expected_start: &str) -> String {
+    let message = parse_bid_sheet(text, AUCTION_ID, 1).expect_err(text).to_string();
+    assert!(message.starts_with(expected_start), "{text:?}: {message}");
+    message
+}
+
+#[test]
+fn spreadsheet_spellings_give_the_same_bids() {
+    let expected = [(1, 2_500_000_000, Some(42_150)), (2, 100_000, None)].map(
+        |(bid_id, amount_cents, rate_ppm)| Bid {
+            bid_id,
+            version: 3,
+            content: BidContent { amount_cents, rate_ppm },
+        },
+    );
+    for text in [
+        "amount,rate,Notes\n\"25,000,000.00\",4.215%,for a client\n1000,noncompetitive\n",
+        "Bids for 31 January\r\n;;\r\nRate (%);Amount\r\n4,215;25.000.000,00\r\nNC;1000\r\n;\r\n",
+        "Bid ID\tVersion\tAmount ($)\tRate\n1\t3\t$25,000,000\t421.5bp\n2.0\t3\t1000\tNon-competitive",
+        "Amount;Rate in % p.a.\n25.000.000,00\u{a0}€;4,215\n1.000 €;NC\n",
+        "Bid amount [CHF],Rate (bp)\nCHF 25'000'000,421.5\n1000 chf,NC\n",
+        "Bid ID,Desk,Trader ID,Amount,rate_bps\n1,A,7,\"25,000,000\",421.5\n2,B,8,\"1,000\",NC\n",
+        ",Tenor,Amount,Rate,Status\n0,1W,£25000000,4.215%,approved\n1,1w,£1000,NC,\n",
+        &format!(
+            "Auction ID,amount,rate,action\n{AUCTION_ID},25000000,4.215%,New\n{AUCTION_ID},1000,NC\n"
+        ),
+    ] {
+        let rows = parse_bid_sheet(text, AUCTION_ID, 3).expect(text).rows;
+        assert_eq!(rows.iter().map(|row| row.bid).collect::<Vec<_>>(), expected, "{text:?}");
+    }
+}
+
+#[test]
+fn the_error_names_every_bad_row() {
+    let text = "bid_id,amount,rate\n1,100,4%\n2,100,0.04\n\n3,100,\n4,100,4%\n,100,4%\n5,x,4%\n";
+    let message = parse_bid_sheet(text, AUCTION_ID, 1).unwrap_err().to_string();
+    let expected_starts = [
+        "line 3: rate \"0.04\" has no unit",
+        "line 5: the rate is empty",
+        "line 7: bid_id: ",
+        "line 8: \"x\" is not an amount",
+    ];
+    assert_eq!(message.lines().count(), expected_starts.len(), "{message}");
+    for (line, expected_start) in message.lines().zip(expected_starts) {
+        assert!(line.starts_with(expected_start), "{line}");
+    }
+    assert_refusal(
+        "bid_id,amount,rate\n1,100,4%\n1,100,4%\n",
+        "line 3: bid id 1 is also on line 2",
+    );
+    assert_refusal("amount,rate\n", "it has 0 bids");
+}
+
+#[test]
+fn total_rows_are_refused() {
+    let (header, bids) = ("Amount,Rate,Comment\n", "100,4.20%,\n300,4.30%,\n");
+    let unlabelled = "the row appears to be the total of lines";
+    for (total, expected_start) in [
+        (",,\n400,4.25%,Total / average", "line 5: \"Total / average\" marks a total"),
+        ("400,,Summe:", "line 4: \"Summe:\" marks a total"),
+        ("Grand total,400", "line 4: \"Grand total\" marks a total"),
+        ("400,4.30%,Desk A total", &format!("line 4: {unlabelled} 2 to 3")),
+        ("400,4.25%", &format!("line 4: {unlabelled}")),
+        ("400,4.28%,合計", &format!("line 4: {unlabelled}")),
+        ("400,8.50%", &format!("line 4: {unlabelled}")),
+        ("\n400,4.30%", &format!("line 5: {unlabelled}")),
+    ] {
+        assert_refusal(&format!("{header}{bids}{total}\n"), expected_start);
+    }
+    assert_refusal(&format!("{header}400,4.25%\n{bids}"), &format!("line 2: {unlabelled} 3 to 4"));
+    assert_refusal("bid_id,amount,rate,desk\n1,100,4%,A\n2,100,4%,TOTAL\n", "line 3: \"TOTAL\"");
+}
+
+#[test]
+fn bids_that_resemble_a_total_are_accepted() {
+    for text in [
+        "amount,rate\n100,4.1%\n100,4.2%\n200,4.3%\n",
+        "amount,rate\n\n100,4.1%\n\n100,4.2%\n\n200,4.3%\n",
+        "bid_id,amount,rate\n1,100,4.1%\n2,100,4.3%\n3,200,4.2%\n",
+        "amount,rate,note\n100,4.1%\n200,4.2%\n400,4.3%,total return fund\n",
+    ] {
+        assert_eq!(parse_contents(text).len(), 3);
+    }
+}
+
+#[test]
+fn columns_that_change_the_meaning_of_a_row_are_refused() {
+    for (heading, [first, second], expected_start) in [
+        ("auction", [&*AUCTION_ID.to_string(), "1W"], "line 3: auction \"1W\" is not the id"),
+        ("auction", [&*AUCTION_ID.to_string(), &"cd".repeat(32)], "line 3: auction \"cdcd"),
+        ("action", ["new", "cancel"], "line 3: action \"cancel\" is neither"),
+        ("action", ["new", "-"], "line 3: action \"-\" is neither"),
+        ("Status", ["", "Cancelled"], "line 3: column \"Status\" has \"Cancelled\""),
+        ("Withdraw?", ["", "x"], "line 3: column \"Withdraw?\" has \"x\""),
+        ("Include", ["yes", "no"], "line 2: column \"Include\""),
+        ("Unit", ["millions", ""], "line 2: column \"Unit\""),
+        ("Side", ["lend", "borrow"], "line 3: column \"Side\" has \"borrow\", but line 2 differs"),
+        ("Auction name", ["ON", "1W"], "line 3: column \"Auction name\""),
+        ("ID", ["7", "8"], "column \"ID\" is unknown"),
+        ("verison", ["2", "2"], "column \"verison\" is unknown"),
+    ] {
+        let text = format!("amount,rate,{heading}\n100,4%,{first}\n200,5%,{second}\n");
+        assert_refusal(&text, expected_start);
+    }
+    for header in ["Amount (millions),Rate", "Amount (%),Rate", "Amount,Rate (‰)"] {
+        assert_refusal(&format!("{header}\n100,4%\n"), "line 1: the header");
+    }
+    assert_refusal("Amounts in EUR millions\nAmount,Rate\n100,4%\n", "line 1: the title");
+}
+
+#[test]
+fn numbers_split_by_an_unquoted_comma_are_refused() {
+    for (text, expected_heading) in [
+        ("bid_id,Amount,Rate (%),Comment\n1,150000,4,25\n", "Rate (%)"),
+        ("Amount,Rate,Comment\n150000,4,25%\n", "Rate"),
+        ("Amount,Rate (bp),Desk,Comment\n150000,421,5,A\n", "Rate (bp)"),
+        ("Amount,Rate (%),bid_id,Comment\n150000,4,25,1\n", "Rate (%)"),
+        ("Amount,Rate (%),Comment\n100,500,4.25\n", "Amount"),
+        ("Amount,Rate (%),Desk,Comment\n100,500,4,25\n", "Amount"),
+        ("Rate,Amount,Comment\n4%,$100,500.00\n", "Amount"),
+        ("Rate,Amount,Desk,Comment\n4%,100,500,000\n", "Amount"),
+    ] {
+        let message = assert_refusal(text, "line 2: an unquoted comma may have split");
+        assert!(message.contains(&format!("in column {expected_heading:?}")), "{message}");
+    }
+    for text in [
+        "Amount,Rate (bp),Comment\n100,400,urgent\n",
+        "Amount,Rate (%),Desk\n100,4.0,25\n",
+        "Amount,Rate (%),Comment\n100,4,2nd tranche\n",
+        "Amount,Rate (%),bid_id\n100,4,25\n",
+        "Amount;Rate (%);Desk\n100;4;25\n",
+    ] {
+        assert_eq!(parse_contents(text), [(100, 40_000)], "{text:?}");
+    }
+}
+
+#[test]
+fn an_ambiguous_amount_needs_consistent_evidence_in_its_column() {
+    let create_sheet = |others| format!("amount;rate\n150,000;4%\n{others}");
+    assert_eq!(parse_contents(&create_sheet("200.50;4%"))[0], (150_000, 40_000));
+    for others in ["200;4%", "200,50;4%", "1,500,000;4%\n200,50;4%"] {
+        assert_refusal(&create_sheet(others), "line 2: \"150,000\" is ambiguous");
+    }
+}

@@ -1,0 +1,288 @@
+//! The rows of a table as records with named columns. A row with two readings is refused.
+
+use anyhow::{Result, anyhow, bail, ensure};
+
+use super::amount::{find_group_separator, remove_group_separator, split_currency};
+use super::columns::{Column, ColumnKind};
+use super::table::{Row, Table, split_rows};
+
+const MAX_REPORTED_ERROR_COUNT: usize = 100;
+/// The largest amount has six groups of digits and a fraction.
+const MAX_NUMBER_PART_COUNT: usize = 7;
+
+/// Parses each row from its cells in the order of `columns`. An absent column gives empty cells.
+pub fn parse_records<T, const COUNT: usize>(
+    text: &str,
+    columns: [Column; COUNT],
+    parse_record: impl Fn([&str; COUNT]) -> Result<T>,
+) -> Result<Vec<T>> {
+    Records::read(text, columns)?.parse_rows(parse_record)
+}
+
+/// Fails with one line per error, if there is any.
+pub fn ensure_no_errors(errors: impl IntoIterator<Item = String>) -> Result<()> {
+    let errors: Vec<_> = errors.into_iter().take(MAX_REPORTED_ERROR_COUNT).collect();
+    ensure!(errors.is_empty(), errors.join("\n"));
+    Ok(())
+}
+
+/// A column that the header has.
+#[derive(Clone, Copy)]
+struct Field {
+    index: usize,
+    kind: ColumnKind,
+    /// Applies to the cells that state none.
+    rate_unit: &'static str,
+    /// The thousands separator on which the column's unambiguous amounts agree.
+    group_separator: Option<char>,
+}
+
+impl Field {
+    fn read_cell(&self, row: &Row) -> String {
+        let cell = row.get_cell(self.index);
+        match self.group_separator {
+            Some(separator) => remove_group_separator(cell, separator),
+            None if cell.ends_with(|last: char| last.is_ascii_digit()) => {
+                format!("{cell}{}", self.rate_unit)
+            }
+            None => cell.to_owned(),
+        }
+    }
+}
+
+pub struct Records<const COUNT: usize> {
+    pub table: Table,
+    fields: [Option<Field>; COUNT],
+    /// The indexes of the columns that have values and are not read.
+    pub unread_indexes: Vec<usize>,
+}
+
+impl<const COUNT: usize> Records<COUNT> {
+    pub fn read(text: &str, columns: [Column; COUNT]) -> Result<Self> {
+        let table = find_table(text, &columns)?;
+        let mut has_values = vec![false; table.header.cells.len()];
+        for (index, cell) in table.rows.iter().flat_map(|row| row.cells.iter().enumerate()) {
+            has_values[index] |= !cell.is_empty();
+        }
+        let mut unread_indexes: Vec<_> =
+            (0..has_values.len()).filter(|&index| has_values[index]).collect();
+        let mut fields = [None; COUNT];
+        for (field, column) in fields.iter_mut().zip(&columns) {
+            *field = find_field(&table, column)?;
+            unread_indexes.retain(|&index| field.is_none_or(|field| field.index != index));
+        }
+        for heading in unread_indexes.iter().map(|&index| &table.header.cells[index]) {
+            for (field, column) in fields.iter().zip(&columns) {
+                ensure!(column.match_heading(heading).is_none(), "column {heading:?} is repeated");
+                ensure!(
+                    field.is_some() || !column.has_substitute(heading),
+                    "column {heading:?} is unknown; rename it, remove it, or add the column {}",
+                    column.names[0]
+                );
+            }
+        }
+        Ok(Self { table, fields, unread_indexes })
+    }
+
+    pub fn list_present_columns(&self) -> [bool; COUNT] {
+        self.fields.map(|field| field.is_some())
+    }
+
+    /// Returns one value per row of the table. The error names every bad row.
+    pub fn parse_rows<T>(
+        &self,
+        parse_record: impl Fn([&str; COUNT]) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let parse_row = |row: &Row| {
+            let read_cell = |field: Option<Field>| Some(field?.read_cell(row));
+            let cells = self.fields.map(read_cell).map(Option::unwrap_or_default);
+            parse_record(cells.each_ref().map(String::as_str))
+        };
+        let is_record = |row: &Row| parse_row(row).is_ok();
+        if let Some(row) = self.table.title_rows.iter().find(|row| is_record(row)) {
+            bail!("line {}: the row is above the header; move it below", row.line);
+        }
+        let mut values = Vec::new();
+        ensure_no_errors(self.table.rows.iter().filter_map(|row| {
+            let value = self
+                .check_split_numbers(row, is_record)
+                .and_then(|()| self.check_quotes(row, is_record))
+                .and_then(|()| parse_row(row));
+            let error = value.map(|value| values.push(value)).err()?;
+            Some(format!("line {}: {error:#}", row.line))
+        }))?;
+        Ok(values)
+    }
+
+    /// An unquoted comma in a number moves the later cells to the right. The row then still parses
+    /// if a column that accepts any text, or an empty optional one, takes the extra cell.
+    fn check_split_numbers(&self, row: &Row, is_record: impl Fn(&Row) -> bool) -> Result<()> {
+        if self.table.delimiter != b',' {
+            return Ok(());
+        }
+        let fields = || self.fields.iter().flatten();
+        let is_text =
+            |index| fields().all(|field| field.index != index || field.kind == ColumnKind::Text);
+        let mut readings = Vec::new();
+        for &Field { index: start, kind, .. } in fields() {
+            if !matches!(kind, ColumnKind::Amount | ColumnKind::Rate) {
+                continue;
+            }
+            let has_leading_zero =
+                matches!(row.get_cell(start + 1).as_bytes(), [b'0', b'0'..=b'9', ..]);
+            if !has_leading_zero
+                && !(start + 1..row.cells.len())
+                    .any(|index| is_text(index) && !row.cells[index].is_empty())
+            {
+                continue;
+            }
+            let continues_number = |&index: &usize| {
+                row.get_cell(index - 1).ends_with(|last: char| last.is_ascii_digit())
+                    && row.get_cell(index).starts_with(|first: char| first.is_ascii_digit())
+            };
+            for end in (start + 1..start + MAX_NUMBER_PART_COUNT).take_while(continues_number) {
+                let number = row.cells[start..=end].join(",");
+                let joined_cell = match kind {
+                    ColumnKind::Amount => remove_group_separator(&number, ','),
+                    _ => number.clone(),
+                };
+                let mut cells = row.cells.clone();
+                cells.splice(start..=end, [joined_cell]);
+                if is_record(&Row { line: row.line, cells }) {
+                    readings
+                        .push(format!("{number} in column {:?}", self.table.header.cells[start]));
+                }
+            }
+        }
+        ensure!(
+            readings.is_empty(),
+            "an unquoted comma may have split {}; put that number in quotes, or write each number \
+             with a decimal point and no comma",
+            readings.join(" or ")
+        );
+        Ok(())
+    }
+
+    /// After a quote that is not closed, the following rows are part of one cell.
+    fn check_quotes(&self, row: &Row, is_record: impl Fn(&Row) -> bool) -> Result<()> {
+        for (_, later_lines) in row.cells.iter().filter_map(|cell| cell.split_once('\n')) {
+            ensure!(
+                !split_rows(later_lines, self.table.delimiter)?.iter().any(&is_record),
+                "a quote is not closed, so that a cell contains later rows"
+            );
+        }
+        Ok(())
+    }
+}
+
+fn find_table(text: &str, columns: &[Column]) -> Result<Table> {
+    let required = || columns.iter().filter(|column| column.is_required());
+    let list_absent = |row: &Row| -> Vec<_> {
+        let is_absent =
+            |column: &&Column| row.cells.iter().all(|cell| column.match_heading(cell).is_none());
+        required().filter(is_absent).map(|column| column.names[0]).collect()
+    };
+    if let Some(table) = Table::parse(text, |rows| list_absent(&rows[0]).is_empty())? {
+        return Ok(table);
+    }
+    Err(match Table::parse(text, |rows| list_absent(&rows[0]).len() < required().count()) {
+        Ok(Some(Table { header, .. })) => anyhow!(
+            "line {}: the header {:?} lacks the column {}; a heading may add a currency, % or bp \
+             to the name, but no scale such as thousands",
+            header.line,
+            header.cells,
+            list_absent(&header).join(", ")
+        ),
+        _ => {
+            let names: Vec<_> = required().map(|column| column.names[0]).collect();
+            anyhow!("no header row has the columns {}", names.join(", "))
+        }
+    })
+}
+
+fn find_field(table: &Table, column: &Column) -> Result<Option<Field>> {
+    let match_cell = |(index, cell): (usize, &String)| Some((index, column.match_heading(cell)?));
+    let Some((index, rate_unit)) = table.header.cells.iter().enumerate().find_map(match_cell)
+    else {
+        return Ok(None);
+    };
+    let mut group_separator = None;
+    if column.kind == ColumnKind::Amount {
+        check_currencies(table, index)?;
+        let mut separators =
+            table.rows.iter().filter_map(|row| find_group_separator(row.get_cell(index)));
+        group_separator = separators.next().filter(|&first| separators.all(|other| other == first));
+    }
+    Ok(Some(Field { index, kind: column.kind, rate_unit, group_separator }))
+}
+
+fn check_currencies(table: &Table, index: usize) -> Result<()> {
+    let find_currency = |row: &Row| Some((row.line, split_currency(row.get_cell(index)).1?));
+    let mut currencies = table.rows.iter().filter_map(find_currency);
+    if let Some((first_line, first)) = currencies.next()
+        && let Some((line, other)) = currencies.find(|&(_, currency)| currency != first)
+    {
+        bail!(
+            "line {line}: the amount is in {other}, but that of line {first_line} is in {first}; \
+             the ledger has one currency"
+        );
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::input::amount::parse_amount;
+    use crate::input::columns::Substitutes;
+
+    fn parse_balances(text: &str) -> Result<Vec<(String, u64)>> {
+        let columns = [
+            Column::new_required(&["public_key"], ColumnKind::Identifier),
+            Column::new_required(&["balance"], ColumnKind::Amount),
+            Column::new_optional(&["roles"], ColumnKind::Identifier, Substitutes::Any),
+            Column::new_optional(&["bond"], ColumnKind::Amount, Substitutes::Any),
+        ];
+        parse_records(text, columns, |[key, balance, ..]| {
+            Ok((key.to_owned(), parse_amount(balance)?))
+        })
+    }
+
+    #[test]
+    fn spreadsheet_spellings_give_the_same_records() {
+        for text in [
+            "public_key,balance\na,1000.50\n",
+            "Accounts, 2030\r\n\r\n;Balance;Public Key;\r\n;;;\r\n;1.000,50; a ;\r\n",
+            "public_key,balance,roles,remarks\na,1000.50,,new\n",
+            "PUBLIC-KEY\tbalance\troles\ra\t\"1,000.50\"",
+            "public_key,Balance in EUR,note\na,€1000.50,\"two\nlines\"\n",
+        ] {
+            assert_eq!(parse_balances(text).unwrap(), [("a".to_owned(), 100_050)], "{text:?}");
+        }
+    }
+
+    #[test]
+    fn adjacent_numeric_columns_are_separate_numbers() {
+        assert_eq!(parse_balances("public_key,balance,bond\na,1,500\n").unwrap()[0].1, 100);
+    }
+
+    #[test]
+    fn errors_name_the_line_or_the_column() {
+        for (text, expected) in [
+            ("public_key,balance\r\n\r\na,1.234\r\n", "line 3: \"1.234\" is ambiguous"),
+            ("public_key,balance\na,1,000.50\n", "line 2 has more cells"),
+            ("public_key,balance,note\na,1,500\n", "line 2: an unquoted comma"),
+            ("public_key,balance,bond\na,1,000\n", "line 2: an unquoted comma"),
+            ("public_key,balance,role\na,1,operator\n", "column \"role\" is unknown"),
+            ("public_key,balance,Balance\na,1,2\n", "column \"Balance\" is repeated"),
+            ("public_key,balance\na,$1\nb,£1\n", "line 3: the amount is in £"),
+            ("a,1\npublic_key,balance\nb,1\n", "line 1: the row is above the header"),
+            ("public_key,balance,note\na,1,\"new\nb,2\n", "line 2: a quote is not closed"),
+            ("public_key,Balance ($000)\na,1\n", "line 1: the header"),
+            ("a,1\n", "no header row"),
+        ] {
+            let message = format!("{:#}", parse_balances(text).unwrap_err());
+            assert!(message.starts_with(expected), "{message}");
+        }
+    }
+}
