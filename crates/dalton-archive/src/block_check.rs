@@ -16,7 +16,7 @@ pub enum BlockError {
     InvalidTimeVotes(#[from] TimeVoteError),
     #[error("a time vote is not eligible after the parent's time {0}")]
     IneligibleTimeVote(Timestamp),
-    #[error("its time is {found}, but the median of its time votes is {expected}")]
+    #[error("its time is {found}, but its time votes give {expected}")]
     WrongMedian { found: Timestamp, expected: Timestamp },
     #[error("it holds a batch that too little stake listed before the block's time")]
     UnsupportedBatch,
@@ -55,7 +55,7 @@ pub(crate) fn verify_votes(
         return Err(BlockError::IneligibleTimeVote(parent_time_ms));
     }
     let Derivation { time_ms, supported_batches } =
-        Derivation::new(context, &record.time_votes.quorum);
+        Derivation::from_block_votes(context, &record.time_votes);
     if time_ms != record.header.time_ms {
         return Err(BlockError::WrongMedian { found: record.header.time_ms, expected: time_ms });
     }

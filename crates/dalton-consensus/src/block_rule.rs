@@ -13,9 +13,22 @@
 //! includes an honest validator, which held the batch before the block's time: nothing can be
 //! backdated. A quorum includes more than `f` honest stake, so a batch that all honest validators
 //! list cannot be omitted.
+//!
+//! That last argument fails as soon as one honest validator is late, so under rules version 2 a
+//! cutoff close `C` has its own:
+//!
+//! 4. The block needs a [`dalton_types::CutoffCertificate`] for each `C` after `P` and up to the
+//!    median, in ascending order, until one whose votes exceed `f` stake. The others are missed.
+//! 5. If there is such a certificate, its votes replace the quorum's in rule 3, without the batches
+//!    that a quorum calls missing. The block's time is the earlier of the median and the timestamp
+//!    at which those votes exceed `f` stake.
+//!
+//! That timestamp is at or after an honest one and before the cutoff, and the median bounds it
+//! from above. So the block counts for the auction, and its time is within the honest range.
 
 use dalton_types::{
-    BatchId, ChainContext, Height, MAX_FLUSH_LEAD_MS, Stake, TimeVoteSet, Timestamp,
+    BatchId, BlockVotes, CUTOFF_GUARD_MS, ChainContext, Height, MAX_CUTOFF_CERTIFICATES_PER_BLOCK,
+    RulesVersion, Stake, TimeVoteSet, Timestamp,
 };
 
 /// An owner's limit in one block is this many quotas plus one per elapsed block interval.
@@ -33,10 +46,72 @@ pub fn are_all_eligible(time_votes: &TimeVoteSet, parent_time_ms: Timestamp) -> 
     time_votes.iter_readings().all(|reading| reading.is_eligible(parent_time_ms))
 }
 
+/// Yields the cutoff closes after `after_ms` and at or before `last_ms`.
+pub fn iter_cutoff_closes(
+    after_ms: Timestamp,
+    last_ms: Timestamp,
+    find_next_cutoff: impl Fn(Timestamp) -> Option<Timestamp>,
+) -> impl Iterator<Item = Timestamp> {
+    let first_cutoff_ms = find_next_cutoff(after_ms.add_ms(CUTOFF_GUARD_MS));
+    std::iter::successors(first_cutoff_ms, move |&cutoff_ms| find_next_cutoff(cutoff_ms))
+        .map(|cutoff_ms| cutoff_ms.subtract_ms(CUTOFF_GUARD_MS))
+        .take_while(move |&close_ms| close_ms <= last_ms)
+}
+
+/// Returns the close whose certificate must follow the first `count` of `votes`, if one must.
+/// `find_next_cutoff` answers from the parent's state.
+pub fn find_required_close(
+    context: &ChainContext,
+    (votes, count): (&BlockVotes, usize),
+    parent_time_ms: Timestamp,
+    find_next_cutoff: impl Fn(Timestamp) -> Option<Timestamp>,
+) -> Option<Timestamp> {
+    let previous = votes.cutoff_certificates[..count].last();
+    if votes.rules_version == RulesVersion::V1
+        || count == MAX_CUTOFF_CERTIFICATES_PER_BLOCK
+        || previous.is_some_and(|certificate| !certificate.is_missed(context))
+    {
+        return None;
+    }
+    let after_ms = previous.map_or(parent_time_ms, |certificate| certificate.close_ms);
+    iter_cutoff_closes(after_ms, votes.quorum.find_median_ms(context)?, find_next_cutoff).next()
+}
+
+/// Returns whether verified `votes` meet rules 1 and 4.
+pub fn can_follow_parent(
+    context: &ChainContext,
+    votes: &BlockVotes,
+    parent_time_ms: Timestamp,
+    find_next_cutoff: impl Fn(Timestamp) -> Option<Timestamp>,
+) -> bool {
+    let certificates = &votes.cutoff_certificates;
+    are_all_eligible(&votes.quorum, parent_time_ms)
+        && (0..=certificates.len()).all(|count| {
+            find_required_close(context, (votes, count), parent_time_ms, &find_next_cutoff)
+                == certificates.get(count).map(|certificate| certificate.close_ms)
+        })
+}
+
 impl Derivation {
+    /// `votes` must be verified.
+    pub fn from_block_votes(context: &ChainContext, votes: &BlockVotes) -> Self {
+        let time_ms = votes.find_time_ms(context).expect("a quorum is not empty");
+        let mut derivation =
+            Self::count_support(context, votes.get_listing_votes(context), time_ms);
+        if let Some(certificate) = votes.find_deciding_certificate(context) {
+            let missing = certificate.list_missing(context);
+            derivation.supported_batches.retain(|id| missing.binary_search(id).is_err());
+        }
+        derivation
+    }
+
     /// `time_votes` must be a well-formed quorum.
     pub fn new(context: &ChainContext, time_votes: &TimeVoteSet) -> Self {
         let time_ms = time_votes.find_median_ms(context).expect("a quorum is not empty");
+        Self::count_support(context, time_votes, time_ms)
+    }
+
+    fn count_support(context: &ChainContext, time_votes: &TimeVoteSet, time_ms: Timestamp) -> Self {
         let mut support = vec![Stake(0); time_votes.dictionary.len()];
         for vote in time_votes.votes.iter().filter(|vote| vote.reading.close_ms <= time_ms) {
             let stake = context.validators.get_stake(vote.reading.validator);
@@ -44,8 +119,7 @@ impl Derivation {
         }
         let is_supported = |(id, stake): &(&BatchId, Stake)| {
             *stake >= context.validators.get_witness_stake()
-                && !id.is_expired_at(time_ms, &context.parameters)
-                && id.flush_ms <= time_ms.add_ms(MAX_FLUSH_LEAD_MS)
+                && id.fits_block_time(time_ms, &context.parameters)
         };
         let listed = time_votes.dictionary.iter().zip(support);
         Self {

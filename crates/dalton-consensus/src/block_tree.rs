@@ -101,7 +101,7 @@ impl<Overlay> BlockTree<Overlay> {
     ) -> Option<&mut PendingBlock> {
         (!self.executed.contains_key(&id)).then(|| {
             self.pending.entry(id).or_insert_with(|| PendingBlock {
-                derivation: Derivation::new(context, &proposal.time_votes.quorum),
+                derivation: Derivation::from_block_votes(context, &proposal.time_votes),
                 proposal,
                 proposed_at: None,
                 batch_ids: None,

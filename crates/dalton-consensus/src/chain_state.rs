@@ -103,6 +103,20 @@ impl<A: Application> ChainState<A> {
             && !id.is_expired_at(self.tree.committed_header.time_ms, parameters)
     }
 
+    /// Returns the search for the next cutoff in the state after `header`, which must be executed or
+    /// the committed block. A block's validity must not depend on which ancestors have committed.
+    pub fn get_cutoff_lookup(
+        &self,
+        header: &BlockHeader,
+    ) -> impl Fn(Timestamp) -> Option<Timestamp> + use<'_, A> {
+        let id = self.tree.find_executed_id(header.height, header.get_hash());
+        let overlay = id.map(|id| &self.tree.executed[&id].overlay);
+        move |after_ms| match overlay {
+            Some(overlay) => A::find_next_cutoff_in(overlay, after_ms),
+            None => self.application.find_next_cutoff(after_ms),
+        }
+    }
+
     /// Returns the size of the current leader's uncommitted proposals.
     pub fn sum_proposal_bytes(&self) -> usize {
         let proposals = self.view_proposals.values().filter_map(|id| self.tree.get_proposal(id));

@@ -17,6 +17,7 @@ mod block_fetcher;
 pub mod block_rule;
 mod block_tree;
 mod chain_state;
+pub mod cutoff;
 mod environment;
 mod identity;
 mod late_flush;

@@ -4,10 +4,12 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::cutoff::CutoffMessage;
 use dalton_types::{
     Batch, BatchId, BlockHeader, BlockVotes, ChainContext, CommitProof, Digest, Domain, Epoch,
     Height, Phase, Proposal, QuorumCertificate, Signable, Signature, SignedBatchId, TimeVoteSet,
-    ValidatorIndex, ValidatorMask, View, Vote, VoteTarget,
+    Timestamp, ValidatorIndex, ValidatorMask, View, Vote, VoteTarget,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -51,6 +53,10 @@ pub enum Message {
     FetchedBatch(Arc<Batch>),
     /// From the leader, right after a proposal: batches of it that the recipient probably lacks.
     ForwardedBatches(Vec<Arc<Batch>>),
+    Cutoff {
+        close_ms: Timestamp,
+        content: Box<CutoffMessage>,
+    },
     /// Asks for the owners' signatures of ids that the recipient has listed.
     SignatureRequest(Vec<BatchId>),
     /// The answer to that request, or two ids of one slot, to everyone.

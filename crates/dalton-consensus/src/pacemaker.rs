@@ -4,12 +4,17 @@
 //! due one timeout after a point that starts at the view's start and advances, with each commit, by
 //! two thirds of the time that the block covers. A leader therefore keeps its view only by
 //! shrinking the lag: one commit per timeout is not enough.
+//!
+//! A cutoff's block needs an extra round, so its timeout starts when the reports are due, and also
+//! allows for one fetch of votes or missing statements. Neither extension accumulates.
 
 use std::time::Duration;
 
 use dalton_types::MonotonicTime;
 
-use crate::timing::{LEADER_TERM, MAX_QUEUE_DELAY, PROCESSING_ALLOWANCE, VOTING_ALLOWANCE};
+use crate::timing::{
+    FETCH_ALLOWANCE, LEADER_TERM, MAX_QUEUE_DELAY, PROCESSING_ALLOWANCE, VOTING_ALLOWANCE,
+};
 
 /// A view's first commit takes five one-way delays.
 const ROUND_TRIP_COUNT: u32 = 3;
@@ -27,6 +32,10 @@ pub struct Pacemaker {
     view_count: u32,
     quorum_round_trip: Duration,
     queue_delay: Duration,
+    /// When the reports are due for the last cutoff close that was next to commit.
+    reports_due_at: MonotonicTime,
+    /// Whether a cutoff close has been uncommitted since the last timely commit.
+    is_cutoff_in_backlog: bool,
 }
 
 impl Pacemaker {
@@ -35,6 +44,8 @@ impl Pacemaker {
             view_entered_at: now,
             backlog_origin: now,
             view_count: 0,
+            reports_due_at: now,
+            is_cutoff_in_backlog: false,
             quorum_round_trip: Duration::ZERO,
             queue_delay: Duration::ZERO,
         }
@@ -47,6 +58,13 @@ impl Pacemaker {
     /// Extends the timeout by a wait in the validators' queues, which no other leader would avoid.
     pub fn set_queue_delay(&mut self, queue_delay: Duration) {
         self.queue_delay = queue_delay.min(MAX_QUEUE_DELAY);
+    }
+
+    /// Records that a cutoff close has passed and is uncommitted. `reports_due_at` is given if no
+    /// other close precedes it.
+    pub fn handle_pending_cutoff(&mut self, reports_due_at: Option<MonotonicTime>) {
+        self.is_cutoff_in_backlog = true;
+        self.reports_due_at = reports_due_at.unwrap_or(self.reports_due_at);
     }
 
     pub fn get_quorum_round_trip(&self) -> Duration {
@@ -97,6 +115,7 @@ impl Pacemaker {
         self.backlog_origin = (self.backlog_origin + covered * 2 / 3).min(now);
         if !self.has_backlog(now, closed_at) {
             self.view_count = 0;
+            self.is_cutoff_in_backlog = false;
         }
     }
 
@@ -115,7 +134,10 @@ impl Pacemaker {
     fn is_commit_overdue(&self, now: MonotonicTime, next_close_at: MonotonicTime) -> bool {
         let step_count = self.view_count.saturating_sub(BASE_VIEW_COUNT).min(MAX_GROWTH_STEP_COUNT);
         let timeout = self.get_base_timeout() * 3_u32.pow(step_count) / 2_u32.pow(step_count);
-        now > next_close_at.max(self.backlog_origin) + timeout + self.queue_delay
+        let fetch_time =
+            (FETCH_ALLOWANCE + 2 * self.quorum_round_trip) * self.is_cutoff_in_backlog.into();
+        let origin = next_close_at.max(self.backlog_origin).max(self.reports_due_at);
+        now > origin + timeout + fetch_time + self.queue_delay
     }
 
     pub fn has_term_ended(&self, now: MonotonicTime) -> bool {
@@ -172,6 +194,16 @@ mod tests {
         pacemaker.set_queue_delay(Duration::from_secs(60));
         assert!(!pacemaker.is_commit_overdue(get_time(2400), get_time(0)));
         assert!(pacemaker.is_commit_overdue(get_time(2401), get_time(0)));
+    }
+
+    #[test]
+    fn a_cutoff_extends_the_timeout_only_until_the_next_timely_commit() {
+        let mut pacemaker = Pacemaker::new(get_time(0));
+        (0..3).for_each(|_| pacemaker.handle_pending_cutoff(Some(get_time(600))));
+        assert!(!pacemaker.is_commit_overdue(get_time(1150), get_time(0)));
+        assert!(pacemaker.is_commit_overdue(get_time(1151), get_time(0)));
+        pacemaker.handle_commit(get_time(1000), get_time(900), Duration::from_millis(150));
+        assert!(pacemaker.is_commit_overdue(get_time(1451), get_time(1050)));
     }
 
     #[test]

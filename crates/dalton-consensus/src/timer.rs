@@ -9,6 +9,8 @@ pub enum Timer {
     Flush,
     /// A group of batches has waited long enough for more.
     Verify,
+    /// A cutoff report is due, or cutoff messages have arrived.
+    Cutoff,
     Propose,
     /// Execution continues after the driver has seen the actions of the previous block.
     Execute,
@@ -17,8 +19,15 @@ pub enum Timer {
 }
 
 impl Timer {
-    pub const ALL: [Self; 6] =
-        [Self::Tick, Self::Flush, Self::Verify, Self::Propose, Self::Execute, Self::Prepare];
+    pub const ALL: [Self; 7] = [
+        Self::Tick,
+        Self::Flush,
+        Self::Verify,
+        Self::Cutoff,
+        Self::Propose,
+        Self::Execute,
+        Self::Prepare,
+    ];
 }
 
 #[derive(Debug, Default)]

@@ -61,6 +61,22 @@ pub const MIN_LATE_MEDIAN_WAIT: Duration = Duration::from_millis(100);
 /// one-way delay.
 pub const VOTE_WAIT_MS: u64 = 250;
 
+// Cutoff reports
+
+/// How long after a cutoff close the votes of reachable validators are awaited.
+pub const CUTOFF_VOTE_WAIT_MS: u64 = VOTE_WAIT_MS;
+/// The latest that a punctual validator reports, counted from the close.
+pub const MAX_REPORT_DELAY_MS: u64 = 600;
+/// A validator with answers from less than a quorum at the end of the wait has probably stalled
+/// itself. It then first handles its queued messages, for at least this long.
+pub const QUEUED_VOTE_WAIT: Duration = Duration::from_millis(50);
+/// A voter has this long, plus a round trip, to supply the ids that its cutoff vote lists.
+pub const ID_REQUEST_ALLOWANCE: Duration = Duration::from_millis(50);
+/// A leader ignores a report until it has committed the auction, so reports are repeated.
+pub const REPORT_RESEND_INTERVAL: Duration = Duration::from_millis(250);
+/// Cutoff votes are accepted this long before their close, because the local clock may be behind.
+pub const MAX_CUTOFF_VOTE_LEAD_MS: u64 = 1000;
+
 // View timeouts
 
 /// Covers execution, two fsyncs and scheduling delays.

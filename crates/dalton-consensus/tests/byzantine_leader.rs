@@ -39,6 +39,10 @@ impl Application for CountingApplication {
         None
     }
 
+    fn find_next_cutoff_in(_: &Arc<()>, _: Timestamp) -> Option<Timestamp> {
+        None
+    }
+
     fn is_penalized(&self, _: ValidatorIndex) -> bool {
         false
     }

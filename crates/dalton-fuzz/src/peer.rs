@@ -45,7 +45,10 @@ fn verify_message(message: Message) {
             assert_eq!(dalton_types::TimeVoteSet::pack(&unpacked), *votes);
         }
         Message::Proposal { proposal, .. } if proposal.time_votes.verify(context).is_ok() => {
-            dalton_consensus::block_rule::Derivation::new(context, &proposal.time_votes.quorum);
+            dalton_consensus::block_rule::Derivation::from_block_votes(
+                context,
+                &proposal.time_votes,
+            );
         }
         Message::Certificate(certificate) => _ = certificate.verify(context),
         Message::StartView(start_view) => _ = start_view.is_justified(context),

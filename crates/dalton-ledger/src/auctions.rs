@@ -291,12 +291,12 @@ pub(crate) fn record_cutoff_close(
     validators: &ValidatorSet,
 ) -> Option<AuctionSummary> {
     let close_ms = summary.cutoff_ms.subtract_ms(CUTOFF_GUARD_MS);
-    let close_status = match input.cutoff_close.filter(|close| close.close_ms == close_ms) {
-        Some(close) => Some(close.status),
-        None if !has_cutoff_votes(input, summary.cutoff_ms, validators) => return None,
-        None if input.rules_version == RulesVersion::V1 => None,
-        // Without a certificate, the votes cannot show that the close is complete.
-        None => summary.close_status.or(Some(CloseStatus::Degraded)),
+    let close_status = match input.rules_version {
+        RulesVersion::V1 if has_cutoff_votes(input, summary.cutoff_ms, validators) => None,
+        RulesVersion::V1 => return None,
+        RulesVersion::V2 => {
+            Some(input.cutoff_close.filter(|close| close.close_ms == close_ms)?.status)
+        }
     };
     Some(AuctionSummary { is_cutoff_close_observed: true, close_status, ..*summary })
 }

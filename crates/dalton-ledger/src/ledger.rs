@@ -216,6 +216,10 @@ impl Application for Ledger {
         find_next_cutoff(&self.state.head.auctions, &self.state.head.market, after_ms)
     }
 
+    fn find_next_cutoff_in(overlay: &Overlay, after_ms: Timestamp) -> Option<Timestamp> {
+        find_next_cutoff(&overlay.head.auctions, &overlay.head.market, after_ms)
+    }
+
     fn is_penalized(&self, validator: ValidatorIndex) -> bool {
         self.state.head.penalties.is_penalized(validator, self.get_time_ms())
     }

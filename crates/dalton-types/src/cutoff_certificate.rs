@@ -69,8 +69,7 @@ impl CutoffEquivocation {
         let signer = self.get_signer();
         match self {
             Self::Batches(pair @ [first, second]) => {
-                first.id != second.id
-                    && (signer, first.id.flush_ms) == (second.id.owner, second.id.flush_ms)
+                first.id.conflicts_with(&second.id)
                     && first.id.fits_block_time(close_ms, &context.parameters)
                     && pair.iter().all(|signed| signed.is_authentic(context))
             }
@@ -215,8 +214,7 @@ impl CutoffCertificate {
     /// Returns the validators whose vote, or part of it, the certificate wrongly leaves out.
     fn find_uncovered_voters(&self, context: &ChainContext) -> ValidatorMask {
         let validators = &context.validators;
-        let staked = validators.iter_indexes().filter(|&it| validators.get_stake(it) > Stake(0));
-        let everyone = Citations { voters: staked.collect(), uncited_lists: Vec::new() };
+        let everyone = Citations::cite_everyone(validators);
         let reported = self.reports.iter().map(|report| &report.citations);
         let omissions: Vec<_> = self.iter_omitted_owners().collect();
         let equivocators = self.get_equivocators();

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use crate::{
-    BatchId, Digest, Domain, Signable, Signature, TimeReading, Timestamp, ValidatorIndex,
-    ValidatorMask, encode,
+    BatchId, Digest, Domain, Signable, Signature, Stake, TimeReading, Timestamp, ValidatorIndex,
+    ValidatorMask, ValidatorSet, encode,
 };
 
 /// Commits to the batches of one owner in a cutoff vote.
@@ -87,6 +87,12 @@ pub struct Citations {
 }
 
 impl Citations {
+    /// Returns what a certificate without reports must cover: all that any report could add.
+    pub fn cite_everyone(validators: &ValidatorSet) -> Self {
+        let has_stake = |&index: &ValidatorIndex| validators.get_stake(index) > Stake(0);
+        Self { voters: validators.iter_indexes().filter(has_stake).collect(), ..Self::default() }
+    }
+
     pub fn is_well_formed(&self) -> bool {
         self.uncited_lists.is_sorted_by(|left, right| left.voter < right.voter)
             && self.uncited_lists.iter().all(|uncited| self.voters.contains(uncited.voter))

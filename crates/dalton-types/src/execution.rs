@@ -85,6 +85,9 @@ pub trait Application {
     /// The answer must be right for any `after_ms` at or after the last committed block's time.
     fn find_next_cutoff(&self, after_ms: Timestamp) -> Option<Timestamp>;
 
+    /// Like [`Self::find_next_cutoff`], in the state after the block of `overlay`.
+    fn find_next_cutoff_in(overlay: &Self::Overlay, after_ms: Timestamp) -> Option<Timestamp>;
+
     /// Returns whether the committed state excludes `validator` from leadership.
     fn is_penalized(&self, validator: ValidatorIndex) -> bool;
 

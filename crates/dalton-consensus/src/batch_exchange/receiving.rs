@@ -113,7 +113,10 @@ impl BatchExchange {
             let needed = block.batch_ids.as_ref().unwrap_or(&block.derivation.supported_batches);
             MissingBatches {
                 height: block.proposal.height,
-                time_votes: &block.proposal.time_votes.quorum,
+                time_votes: block
+                    .proposal
+                    .time_votes
+                    .get_listing_votes(chain.application.get_context()),
                 ids: needed.iter().filter(|id| self.pool.is_missing(id)).copied().collect(),
             }
         });

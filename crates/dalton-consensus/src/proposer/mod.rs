@@ -3,17 +3,19 @@
 //! Proposals are neither signed nor synced before they are sent. A leader that restarts never
 //! proposes again in the view in its log, so it cannot contradict itself.
 
+mod cutoffs;
 mod selection;
 
 use std::sync::Arc;
 
 use dalton_types::{
-    Application, BatchId, BlockHeader, ChainContext, Height, MonotonicTime, Proposal, TimeVoteSet,
-    Timestamp, ValidatorIndex,
+    Application, BatchId, BlockHeader, ChainContext, Digest, Height, MonotonicTime, Proposal,
+    TimeVoteSet, Timestamp, ValidatorIndex,
 };
 
 use crate::batch_exchange::BatchExchange;
 use crate::chain_state::{ChainState, MAX_PIPELINE_BYTES, MAX_PIPELINE_DEPTH};
+use crate::cutoff::CutoffCertifier;
 use crate::environment::{Environment, log_invalid_message};
 use crate::time_vote_collector::TimeVoteCollector;
 use crate::time_voter::VOTES_PER_SET;
@@ -23,6 +25,8 @@ use crate::{Message, StartView};
 #[derive(Debug)]
 struct Leadership {
     start_view: Arc<StartView>,
+    /// The next block's parent hash, quorum and batches, while it waits for cutoff certificates.
+    cutoff_quorum: Option<(Digest, (TimeVoteSet, Vec<BatchId>))>,
     /// When the leader stops waiting for votes that could lower the next block's median.
     late_median_deadline: Option<MonotonicTime>,
     /// The batches that the next block needed and the leader lacked when it last tried.
@@ -37,6 +41,7 @@ impl Leadership {
     fn new(start_view: Arc<StartView>) -> Self {
         Self {
             start_view,
+            cutoff_quorum: None,
             late_median_deadline: None,
             missing_batches: Vec::new(),
             has_prefetched: false,
@@ -69,6 +74,10 @@ impl Proposer {
 
     pub fn is_leading(&self) -> bool {
         self.leadership.is_some()
+    }
+
+    pub fn is_awaiting_certificates(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| leadership.cutoff_quorum.is_some())
     }
 
     /// Returns the start of the current view, if this validator leads it.
@@ -108,6 +117,7 @@ impl Proposer {
         env: &mut Environment,
         chain: &ChainState<impl Application>,
         batches: &mut BatchExchange,
+        cutoffs: &mut CutoffCertifier,
     ) -> Option<Proposal> {
         let parent = self.find_leader_tip(chain)?;
         if !env.is_clock_synchronized {
@@ -120,11 +130,21 @@ impl Proposer {
         if is_pipeline_full || chain.ends_current_epoch(&parent) || !env.can_vote() {
             return None;
         }
-        let (time_votes, batch_ids) = self.select_time_votes(env, chain, batches, &parent)?;
+        let kept = self.leadership.as_mut()?.cutoff_quorum.take();
+        let quorum = match kept.filter(|(parent_hash, _)| *parent_hash == parent.get_hash()) {
+            Some((_, quorum)) => quorum,
+            None => self.select_time_votes(env, chain, batches, &parent)?,
+        };
+        let Some((time_votes, batch_ids)) =
+            cutoffs::add_certificates(env, chain, batches, cutoffs, &parent, &quorum)
+        else {
+            self.leadership.as_mut()?.cutoff_quorum = Some((parent.get_hash(), quorum));
+            return None;
+        };
         let proposal = Proposal {
             height: parent.height.add_blocks(1),
             parent_hash: parent.get_hash(),
-            time_votes: Arc::new(time_votes.into()),
+            time_votes: Arc::new(time_votes),
         };
         self.leadership = self.leadership.take().map(|leadership| Leadership {
             prefetched_block: leadership.prefetched_block,

@@ -7,6 +7,7 @@ use dalton_types::{
 };
 
 use super::Replica;
+use crate::timer::Timer;
 use crate::timing::CLOSE_DEADLINE_SLACK;
 use crate::{Message, get_leader};
 
@@ -19,6 +20,7 @@ impl<A: Application> Replica<A> {
     /// Casts a time vote with `reading`, for the latest close at or before it, and returns it.
     pub fn handle_close(&mut self, reading: CorrectedReading) -> Option<TimeReading> {
         let vote = self.cast_time_vote(reading);
+        self.env.timers.schedule(Timer::Cutoff, self.env.now.monotonic);
         self.close_deadline = None;
         self.update_close_deadline();
         vote
@@ -47,6 +49,10 @@ impl<A: Application> Replica<A> {
             batches,
         )?;
         let (time_reading, votes) = (vote.reading, TimeVoteSet::pack([vote]));
+        if is_cutoff_close {
+            let vote = vote.clone();
+            self.call_certifier(|cutoffs, context| cutoffs.cast_vote(context, &vote));
+        }
         let message = Message::TimeVotes(Arc::new(votes));
         if let Some(next_leader) = self.next_epoch_leader {
             self.env.outbox.send_message(next_leader, message.clone());

@@ -70,6 +70,7 @@ impl<A: Application> Replica<A> {
         let context = Arc::clone(self.chain.application.get_context());
         tracing::info!(epoch = %context.epoch, %height, "starting an epoch");
         self.batches.set_context(&self.env, Arc::clone(&context));
+        self.cutoffs.change_configuration(&self.env.identity.context, &context);
         self.env.set_context(Arc::clone(&context));
         self.proposer.set_context(Arc::clone(&context));
         self.tallies = VoteTallies::new(context);

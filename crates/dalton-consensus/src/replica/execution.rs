@@ -10,7 +10,7 @@ use dalton_types::{
 };
 
 use super::Replica;
-use crate::block_rule::are_all_eligible;
+use crate::block_rule::can_follow_parent;
 use crate::block_tree::{ExecutedBlock, ProposalId};
 use crate::chain_state::{MAX_EXECUTION_DEPTH, MAX_PROPOSAL_WINDOW_BYTES};
 use crate::environment::log_invalid_message;
@@ -57,6 +57,9 @@ impl<A: Application> Replica<A> {
         }
         if is_window_full && let Some((_, id)) = self.chain.view_proposals.pop_first() {
             self.chain.tree.discard_proposal(&id);
+        }
+        if let Some(certificate) = proposal.time_votes.cutoff_certificates.last() {
+            self.views.record_cutoff_proposal(&self.env, certificate.close_ms);
         }
         // Under a backlog every leader is late.
         if self.get_admission_allowance_bytes().is_none()
@@ -131,7 +134,12 @@ impl<A: Application> Replica<A> {
         let Some(block) = self.chain.tree.pending.get(id) else { return false };
         if block.batch_ids.is_none() {
             if self.chain.ends_current_epoch(parent)
-                || !are_all_eligible(&block.proposal.time_votes.quorum, parent.time_ms)
+                || !can_follow_parent(
+                    &self.env.identity.context,
+                    &block.proposal.time_votes,
+                    parent.time_ms,
+                    self.chain.get_cutoff_lookup(parent),
+                )
             {
                 self.chain.tree.pending.remove(id);
                 self.views.request_next_view(
@@ -329,9 +337,12 @@ impl<A: Application> Replica<A> {
     }
 
     pub(super) fn propose_block(&mut self) {
-        if let Some(proposal) =
-            self.proposer.propose_block(&mut self.env, &self.chain, &mut self.batches)
-        {
+        if let Some(proposal) = self.proposer.propose_block(
+            &mut self.env,
+            &self.chain,
+            &mut self.batches,
+            &mut self.cutoffs,
+        ) {
             self.accept_proposal(proposal);
             // The proposal leaves before the leader spends time on executing it.
             self.env.timers.schedule(Timer::Execute, self.env.now.monotonic);

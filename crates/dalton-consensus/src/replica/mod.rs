@@ -3,6 +3,7 @@
 
 mod batches;
 mod closing;
+mod cutoffs;
 mod epochs;
 mod execution;
 mod handover;
@@ -24,6 +25,7 @@ use self::load::Backlog;
 use crate::batch_exchange::{BatchExchange, ReceivedBatch};
 use crate::block_fetcher::BlockFetcher;
 use crate::chain_state::{ChainState, MAX_LAG_BLOCKS};
+use crate::cutoff::CutoffCertifier;
 use crate::environment::Environment;
 use crate::participation::Participation;
 use crate::proposer::Proposer;
@@ -43,6 +45,7 @@ pub struct Replica<A: Application> {
     chain: ChainState<A>,
     batches: BatchExchange,
     proposer: Proposer,
+    cutoffs: CutoffCertifier,
     views: ViewSynchronizer,
     block_fetcher: BlockFetcher,
     backlog: Backlog,
@@ -81,6 +84,7 @@ impl<A: Application> Replica<A> {
             proposer: Proposer::new(Arc::clone(&context)),
             views: ViewSynchronizer::new(now.monotonic),
             block_fetcher: BlockFetcher::default(),
+            cutoffs: CutoffCertifier::default(),
             backlog: Backlog::default(),
             time_voter: TimeVoter::new(
                 last_record.map_or(&context.genesis_header, |record| &record.header).time_ms,
@@ -149,6 +153,10 @@ impl<A: Application> Replica<A> {
             Message::TimeVotes(votes) => {
                 self.proposer.handle_time_votes(&mut self.env, &self.batches, sender, &votes)
             }
+            Message::Cutoff { .. } if stake.is_none() => {}
+            Message::Cutoff { close_ms, content } => {
+                self.handle_cutoff_message(sender, close_ms, *content)
+            }
             Message::Proposal { epoch, .. } if epoch != self.env.identity.context.epoch => {}
             Message::Proposal { view, proposal, .. } => {
                 self.handle_proposal(sender, view, proposal)
@@ -206,6 +214,7 @@ impl<A: Application> Replica<A> {
                     Timer::Tick => self.handle_tick(),
                     Timer::Flush => self.batches.flush_batches(&mut self.env, &self.chain),
                     Timer::Verify => self.batches.handle_verification_timer(&mut self.env),
+                    Timer::Cutoff => self.advance_cutoffs(),
                     Timer::Propose => self.propose_block(),
                     Timer::Execute => self.execute_next_block(),
                     Timer::Prepare => self.prepare_blocks(),
@@ -279,6 +288,7 @@ impl<A: Application> Replica<A> {
         self.reserve_slots();
         self.block_fetcher.request_blocks(&mut self.env, &mut self.chain);
         self.batches.request_batches(&mut self.env, &self.chain);
+        self.call_certifier(CutoffCertifier::advance_closes);
         self.propose_block();
     }
 

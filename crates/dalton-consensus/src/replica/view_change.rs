@@ -5,6 +5,7 @@ use std::sync::Arc;
 use dalton_types::{Application, ValidatorIndex, View};
 
 use super::Replica;
+use crate::timer::Timer;
 use crate::{NewView, StartView, Status, get_leader};
 
 impl<A: Application> Replica<A> {
@@ -53,6 +54,7 @@ impl<A: Application> Replica<A> {
         self.release_view_blocks();
         self.views.handle_view_entered(&mut self.env, &self.chain);
         self.send_retained_time_votes();
+        self.env.timers.schedule(Timer::Cutoff, self.env.now.monotonic);
     }
 
     pub(super) fn handle_new_view(&mut self, sender: ValidatorIndex, new_view: NewView) {

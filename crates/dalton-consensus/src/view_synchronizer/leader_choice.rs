@@ -8,8 +8,10 @@ use dalton_types::{
 };
 
 use super::{ViewChangeReason, ViewSynchronizer};
+use crate::block_rule::iter_cutoff_closes;
 use crate::chain_state::{ChainState, MAX_LAG_BLOCKS};
 use crate::environment::Environment;
+use crate::timing::MAX_REPORT_DELAY_MS;
 use crate::{Status, get_leader};
 
 /// How many views ahead a validator searches for a usable leader.
@@ -26,6 +28,7 @@ impl ViewSynchronizer {
         let view = chain.rules.get_view();
         let Some(leader) = chain.leader else { return Some(ViewChangeReason::NoLeader) };
         let next_close_at = self.find_next_close_time(env, chain);
+        self.extend_timeout_for_cutoff(env, chain);
         let is_connecting = self.is_connecting(env, chain, leader);
         if !is_connecting && !env.peers.is_reachable(leader) {
             Some(ViewChangeReason::LeaderUnreachable)
@@ -180,6 +183,21 @@ impl ViewSynchronizer {
             .unwrap_or_else(|| self.find_usable_view(env, chain, self.get_lowest_next_view(chain)))
     }
 
+    fn extend_timeout_for_cutoff(
+        &mut self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+    ) {
+        let (schedule, committed_ms) = (chain.get_schedule(), chain.tree.committed_header.time_ms);
+        let mut closes =
+            iter_cutoff_closes(committed_ms, env.now.to_timestamp(), &schedule.find_next_cutoff);
+        if let Some(close_ms) = closes.next() {
+            let due_at = env.now.get_monotonic_time_at(close_ms.add_ms(MAX_REPORT_DELAY_MS));
+            let is_next = schedule.find_next_close(committed_ms) == close_ms;
+            self.pacemaker.handle_pending_cutoff(is_next.then_some(due_at));
+        }
+    }
+
     /// Returns the time of the first close after the last committed block.
     fn find_next_close_time(
         &self,
@@ -299,6 +317,11 @@ impl ViewSynchronizer {
         self.placement.update_witness_claim(env.now.monotonic, validators, claims);
     }
 
+    /// A cutoff's block and those behind it are late under any leader.
+    pub fn record_cutoff_proposal(&mut self, env: &Environment, close_ms: Timestamp) {
+        self.cutoff_delay_end_ms = close_ms.min(env.now.to_timestamp()).add_ms(MAX_REPORT_DELAY_MS);
+    }
+
     /// Compares a proposal's arrival with its leader's claim.
     pub fn record_proposal_arrival(
         &mut self,
@@ -307,6 +330,9 @@ impl ViewSynchronizer {
         leader: ValidatorIndex,
         block_time_ms: Timestamp,
     ) {
+        if block_time_ms < self.cutoff_delay_end_ms {
+            return;
+        }
         let delay = (self.get_claimed_round_trip(env, chain, leader)
             + env.peers.get_round_trip(leader))
             / 2;

@@ -71,6 +71,8 @@ pub struct ViewSynchronizer {
     rejoined_validators: ValidatorMask,
     pacemaker: Pacemaker,
     placement: Placement,
+    /// Blocks before this time say nothing about their leader's placement.
+    cutoff_delay_end_ms: Timestamp,
     new_views: NewViews,
 }
 
@@ -83,6 +85,7 @@ impl ViewSynchronizer {
             rejoined_validators: ValidatorMask::EMPTY,
             pacemaker: Pacemaker::new(now),
             placement: Placement::default(),
+            cutoff_delay_end_ms: Timestamp(0),
             new_views: NewViews::default(),
         }
     }

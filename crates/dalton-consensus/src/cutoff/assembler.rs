@@ -1,0 +1,165 @@
+//! The leader's work for one close: from reports and missing statements to a certificate.
+
+use std::collections::BTreeMap;
+
+use dalton_types::{
+    BatchId, ChainContext, Citations, CloseStatus, CutoffCertificate, CutoffReport,
+    CutoffReportContent, MissingContent, MissingStatement, MonotonicTime, Timestamp,
+    ValidatorIndex, ValidatorMask,
+};
+
+use super::vote_store::VoteStore;
+use super::{CutoffContext, CutoffMessage};
+use crate::batch_fetcher::get_fetch_timeout;
+use crate::timing::{FETCH_ALLOWANCE, MAX_AWAITED_ROUND_TRIP};
+
+/// Bounds the answers that a Byzantine reporter can make the leader verify per fetch timeout. An
+/// honest one needs two: the votes, and then the ids that they turn out to lack.
+const MAX_REQUESTS_PER_TIMEOUT: u32 = 2;
+
+#[derive(Debug, Default)]
+struct VoteFetch {
+    deadline: MonotonicTime,
+    request_count: u32,
+    is_in_flight: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Assembler {
+    reports: BTreeMap<ValidatorIndex, CutoffReport>,
+    /// By reporter.
+    fetches: BTreeMap<ValidatorIndex, VoteFetch>,
+    /// Its votes are final, so that late votes cannot keep changing what the leader must fetch.
+    certificate: Option<CutoffCertificate>,
+    unfetched_batches: Vec<BatchId>,
+    are_missing_requests_due: bool,
+    /// A holder sends only so many bytes per request, and a link can lose one, so they repeat.
+    missing_retry_at: MonotonicTime,
+    missing_statements: BTreeMap<ValidatorIndex, MissingStatement>,
+}
+
+impl Assembler {
+    pub fn get_certificate(&self) -> Option<&CutoffCertificate> {
+        self.certificate.as_ref()
+    }
+
+    /// Keeps a validator's latest report, because after a restart it can serve only that one.
+    /// Returns `false` if the report is invalid.
+    pub fn insert_report(
+        &mut self,
+        chain: &ChainContext,
+        close_ms: Timestamp,
+        report: CutoffReport,
+    ) -> bool {
+        if self.certificate.is_some() || self.reports.get(&report.validator) == Some(&report) {
+            return true;
+        }
+        let (configuration_number, citations) = (chain.configuration_number, &report.citations);
+        let content = CutoffReportContent { configuration_number, close_ms, citations };
+        let is_valid = citations.is_well_formed()
+            && chain.verify_message(report.validator, &content, report.signature);
+        if is_valid {
+            self.reports.insert(report.validator, report);
+        }
+        is_valid
+    }
+
+    pub fn handle_answer(&mut self, sender: ValidatorIndex) {
+        self.fetches.entry(sender).and_modify(|fetch| fetch.is_in_flight = false);
+    }
+
+    /// Builds the certificate if it can. Otherwise returns the reporters that it asks for votes.
+    pub fn assemble_certificate(
+        &mut self,
+        context: &mut CutoffContext<'_>,
+        close_ms: Timestamp,
+        store: &VoteStore,
+    ) -> ValidatorMask {
+        if self.certificate.is_some() {
+            return ValidatorMask::EMPTY;
+        }
+        let (chain, held) = (&*context.get_chain(), store.create_citations());
+        let is_covered = |citations: &_| store.find_uncovered(&held, citations).0.is_empty();
+        if is_covered(&Citations::cite_everyone(&chain.validators)) {
+            self.certificate = Some(store.create_certificate(chain, Vec::new()));
+            return ValidatorMask::EMPTY;
+        }
+        let (covered, uncovered): (Vec<_>, Vec<_>) =
+            self.reports.values().partition(|report| is_covered(&report.citations));
+        let stake = chain.validators.sum_stake(covered.iter().map(|report| report.validator));
+        if stake >= chain.validators.get_quorum_stake() {
+            let certificate =
+                store.create_certificate(chain, covered.into_iter().cloned().collect());
+            // Until the leader has reported, votes that make the close complete may be in flight.
+            if self.reports.contains_key(&context.env.identity.index)
+                || certificate.get_status(chain) == CloseStatus::Complete
+            {
+                self.certificate = Some(certificate);
+            }
+            return ValidatorMask::EMPTY;
+        }
+        let (now, mut requested) = (context.env.now.monotonic, ValidatorMask::EMPTY);
+        for &CutoffReport { validator, ref citations, .. } in uncovered {
+            let fetch = self.fetches.entry(validator).or_default();
+            if fetch.deadline <= now {
+                let deadline = now + get_fetch_timeout(&context.env.peers, validator);
+                *fetch = VoteFetch { deadline, ..VoteFetch::default() };
+            }
+            if !fetch.is_in_flight && fetch.request_count < MAX_REQUESTS_PER_TIMEOUT {
+                (fetch.is_in_flight, fetch.request_count) = (true, fetch.request_count + 1);
+                let (voters, owners) = store.find_uncovered(&held, citations);
+                let request = CutoffMessage::VoteRequest { voters, owners };
+                context.send_message(validator, close_ms, request);
+                requested |= validator.into();
+            }
+        }
+        requested
+    }
+
+    /// Returns whether requests about `ids` are due. The batches that the leader lacks of one
+    /// certificate only become fewer, so the statements about the first list stay useful.
+    pub fn schedule_missing_requests(&mut self, now: MonotonicTime, ids: Vec<BatchId>) -> bool {
+        if self.unfetched_batches.is_empty() {
+            self.unfetched_batches = ids;
+        }
+        let is_due = now >= self.missing_retry_at;
+        if is_due {
+            self.are_missing_requests_due = true;
+            self.missing_retry_at = now + FETCH_ALLOWANCE + MAX_AWAITED_ROUND_TRIP;
+        }
+        is_due
+    }
+
+    pub fn send_missing_requests(&mut self, context: &mut CutoffContext<'_>, close_ms: Timestamp) {
+        if std::mem::take(&mut self.are_missing_requests_due) {
+            let ids = self.unfetched_batches.clone();
+            if let Some(statement) = context.sign_missing(close_ms, &ids) {
+                self.insert_statement(&context.get_chain(), statement);
+            }
+            let held_indexes = context.list_held_indexes(&ids);
+            context
+                .broadcast_message(close_ms, CutoffMessage::MissingRequest { ids, held_indexes });
+        }
+    }
+
+    pub fn insert_statement(&mut self, chain: &ChainContext, statement: MissingStatement) {
+        let Some(certificate) = &mut self.certificate else { return };
+        let (ids, signer) = (&self.unfetched_batches, statement.validator);
+        if ids.is_empty()
+            || self.missing_statements.contains_key(&signer)
+            || !statement.is_well_formed(ids.len())
+        {
+            return;
+        }
+        let content = MissingContent::new(certificate.close_ms, ids, &statement.held_indexes);
+        if !chain.verify_message(signer, &content, statement.signature) {
+            return;
+        }
+        self.missing_statements.insert(signer, statement);
+        let stake = chain.validators.sum_stake(self.missing_statements.keys().copied());
+        if stake >= chain.validators.get_quorum_stake() {
+            certificate.unfetched_batches = ids.clone();
+            certificate.missing_statements = self.missing_statements.values().cloned().collect();
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! Adding the cutoff certificates that a selected quorum needs.
+
+use dalton_types::{Application, BatchId, BlockHeader, BlockVotes, TimeVoteSet};
+
+use crate::batch_exchange::BatchExchange;
+use crate::block_rule::{Derivation, find_required_close};
+use crate::chain_state::ChainState;
+use crate::cutoff::CutoffCertifier;
+use crate::environment::Environment;
+
+/// Returns the votes and batches of the block that `quorum` leads to, once this validator holds
+/// all of them. `quorum_batches` are those that the quorum alone gives.
+pub(super) fn add_certificates(
+    env: &mut Environment,
+    chain: &ChainState<impl Application>,
+    batches: &mut BatchExchange,
+    cutoffs: &mut CutoffCertifier,
+    parent: &BlockHeader,
+    (quorum, quorum_batches): &(TimeVoteSet, Vec<BatchId>),
+) -> Option<(BlockVotes, Vec<BatchId>)> {
+    let context = &env.identity.context;
+    let (mut votes, find_next_cutoff) =
+        (BlockVotes::from(quorum.clone()), chain.get_cutoff_lookup(parent));
+    while let Some(close_ms) = find_required_close(
+        context,
+        (&votes, votes.cutoff_certificates.len()),
+        parent.time_ms,
+        &find_next_cutoff,
+    ) {
+        votes.cutoff_certificates.push(cutoffs.get_certificate(close_ms)?.clone());
+    }
+    let Some(certificate) = votes.find_deciding_certificate(context) else {
+        return Some((votes, quorum_batches.clone()));
+    };
+    let derivation = Derivation::from_block_votes(context, &votes);
+    let batch_ids = batches.select_batches(env, chain, &derivation, parent);
+    let mut missing = batch_ids.clone();
+    missing.retain(|id| batches.pool.is_missing(id));
+    if missing.is_empty() {
+        return Some((votes, batch_ids));
+    }
+    batches.fetch_batches(env, parent.height.add_blocks(1), &certificate.votes, missing.clone());
+    if missing.iter().any(|id| batches.has_fetch_failed(id)) {
+        // Leaving out one batch can make room for its owner's next, so the request covers all.
+        let mut unfetched = derivation.supported_batches;
+        unfetched.retain(|id| batches.pool.is_missing(id));
+        cutoffs.request_missing(env, certificate.close_ms, unfetched);
+    }
+    None
+}

@@ -1,0 +1,63 @@
+//! Connecting the cutoff certifier to the other components.
+
+use dalton_types::{Application, Timestamp, ValidatorIndex};
+
+use super::Replica;
+use crate::batch_fetcher::MAX_REQUESTED_BATCH_COUNT;
+use crate::cutoff::{CutoffCertifier, CutoffContext, CutoffMessage, CutoffOutput};
+use crate::environment::log_invalid_message;
+use crate::timer::Timer;
+
+impl<A: Application> Replica<A> {
+    pub(super) fn handle_cutoff_message(
+        &mut self,
+        sender: ValidatorIndex,
+        close_ms: Timestamp,
+        message: CutoffMessage,
+    ) {
+        let output = self.call_certifier(|cutoffs, context| {
+            cutoffs.handle_message(context, sender, close_ms, message)
+        });
+        let Self { env, chain, batches, .. } = self;
+        match output {
+            Some(CutoffOutput::SignedIds(ids)) => {
+                for signed in ids {
+                    batches.record_signed_id(env, signed);
+                }
+            }
+            Some(CutoffOutput::RequestedBatches(ids)) => {
+                let height = chain.get_committed_height().add_blocks(1);
+                let ids = &ids[..ids.len().min(MAX_REQUESTED_BATCH_COUNT)];
+                batches.handle_batch_request(env, chain, sender, height, ids);
+            }
+            Some(CutoffOutput::InvalidMessage(cause)) => return log_invalid_message(sender, cause),
+            None => {}
+        }
+        env.timers.schedule(Timer::Cutoff, env.now.monotonic);
+    }
+
+    pub(super) fn advance_cutoffs(&mut self) {
+        self.call_certifier(CutoffCertifier::advance_closes);
+        if self.proposer.is_awaiting_certificates() {
+            self.propose_block();
+        }
+    }
+
+    pub(super) fn call_certifier<T>(
+        &mut self,
+        call: impl FnOnce(&mut CutoffCertifier, &mut CutoffContext<'_>) -> T,
+    ) -> T {
+        let Self { env, chain, batches, cutoffs, time_voter, .. } = self;
+        let committed = &chain.tree.committed_header;
+        let find_next_cutoff = |after_ms| chain.application.find_next_cutoff(after_ms);
+        cutoffs.track_closes(committed.time_ms, env.now.to_timestamp(), find_next_cutoff);
+        let mut context = CutoffContext {
+            env,
+            leader: chain.leader,
+            handled_close_ms: time_voter.get_handled_close(),
+            find_signed_id: &|owner, flush_ms| batches.signatures.find_in_slot(owner, flush_ms),
+            is_batch_missing: &|id| batches.pool.is_missing(id),
+        };
+        call(cutoffs, &mut context)
+    }
+}
