@@ -6,7 +6,7 @@
 
 #[pyo3::pymodule]
 mod _native {
-    use dalton_types::{AuctionId, ChainId, PrivateKey, SealingKey};
+    use dalton_types::{AuctionId, ChainId, PrivateKey, PublicKey, SealingKey};
     use ed25519_zebra::{Signature, VerificationKey};
     use pyo3::exceptions::PyValueError;
     use pyo3::prelude::*;
@@ -38,6 +38,11 @@ mod _native {
         VerificationKey::try_from(public_key)
             .and_then(|key| key.verify(&signature, message))
             .is_ok()
+    }
+
+    #[pyfunction]
+    fn find_key_error(public_key: [u8; 32]) -> Option<String> {
+        PublicKey(public_key).check_usable().err().map(|error| error.to_string())
     }
 
     #[pyclass(frozen)]

@@ -12,6 +12,7 @@ from dalton_ledger import (
     Endpoint,
     FormatError,
     PrivateKey,
+    Roles,
     Transaction,
     format_amount,
     load_endpoints,
@@ -21,7 +22,7 @@ from dalton_ledger import (
     save_key,
 )
 from dalton_ledger.bids import check_bids
-from dalton_ledger.operations import Transfer
+from dalton_ledger.operations import CreditLimit, RegisterAccount, SetCreditLimits, Transfer
 
 from .chain import AUDIT_GENESIS
 from .cluster import create_terms
@@ -126,3 +127,22 @@ def test_endpoints_are_checked(tmp_path: Path) -> None:
     path.write_text(text.replace("1,", "2,"))
     with pytest.raises(FormatError, match="version is 2"):
         load_endpoints(path)
+
+
+def test_a_key_that_is_not_a_curve_point_is_neither_registered_nor_listed() -> None:
+    key, off_curve_key = PrivateKey.generate(), bytes([2] * 32)
+    for operation in (
+        RegisterAccount(off_curve_key, Roles(False, False)),
+        SetCreditLimits(1, (CreditLimit(off_curve_key, 5),)),
+    ):
+        with pytest.raises(FormatError, match="not an Ed25519 curve point"):
+            Transaction.sign(key, bytes(32), operation, 1)
+    Transaction.sign(key, bytes(32), SetCreditLimits(1, (CreditLimit(off_curve_key, 0),)), 1)
+
+
+def test_the_noncompetitive_limit_covers_a_bidders_total_if_the_terms_have_a_total() -> None:
+    bids = [Bid(amount_cents=10_000, rate_ppm=None, bid_id=bid_id) for bid_id in range(2)]
+    check_bids(create_terms(1000, noncompetitive_limit_cents=10_000).clearing, bids)
+    terms = create_terms(1000, noncompetitive_limit_cents=10_000, noncompetitive_total_cents=90_000)
+    with pytest.raises(FormatError, match="noncompetitive bids total 20000 cents"):
+        check_bids(terms.clearing, bids)

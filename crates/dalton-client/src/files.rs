@@ -202,6 +202,7 @@ pub fn load_private_key(path: &Path) -> Result<PrivateKey, FileError> {
 pub fn save_genesis(path: &Path, genesis: &Genesis) -> Result<(), FileError> {
     name_file("genesis", path, || {
         genesis.create_context()?;
+        genesis.check_keys()?;
         save_json(path, PUBLIC_MODE, genesis)
     })
 }

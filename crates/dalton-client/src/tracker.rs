@@ -103,6 +103,11 @@ impl Tracker {
         if let Err(refusal) = transaction.check_format(context.chain_id) {
             return waiter.deliver_result(Ok(Outcome::Refused(refusal)));
         }
+        let new_keys = transaction.get_body().operation.list_new_keys();
+        if let Err(error) = new_keys.iter().try_for_each(|key| key.check_usable()) {
+            let refusal = Refusal::Malformed { detail: error.to_string() };
+            return waiter.deliver_result(Ok(Outcome::Refused(refusal)));
+        }
         self.update_table(|table, now| {
             table.last_request_id += 1;
             let request_id =

@@ -192,6 +192,8 @@ def test_auction_shows_its_cutoff_and_then_its_demand(page: Page, cluster: Clust
         cluster.run_command(f"auction bid {options}")
     page.locator("#auction-list button", has_text="Settled").click()
     expect(page.locator(".demand .level")).to_have_count(6)
+    status = cluster.run_command(f"auction show {auction_id}")["auction"]["summary"]["close_status"]
+    expect(page.locator("#auction")).to_contain_text(f"Cutoff close{status.capitalize()}")
     expect(page.locator(".demand")).to_contain_text("Stop-out 4.20%")
     expect(page.locator(".demand .level").nth(3)).to_have_text(
         "4.20%: 4,000.00 bid, 3,500.00 awarded"

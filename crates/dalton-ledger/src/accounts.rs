@@ -129,6 +129,10 @@ impl Accounts {
         self.holders
     }
 
+    pub fn iter_keys(&self) -> impl Iterator<Item = PublicKey> {
+        self.identities.get_entries().iter().map(|&(key, _)| key)
+    }
+
     pub fn find_index(&self, public_key: &PublicKey) -> Option<u32> {
         self.identities.find_index(public_key)
     }

@@ -20,6 +20,7 @@ use crate::penalties::{BlockPosition, Penalties};
 use crate::positions::ShortId;
 use crate::sealing::SealingExecution;
 use crate::state::{Head, Overlay, State};
+use crate::unusable_keys::UnusableKeys;
 
 pub(crate) struct ExecutedBlock {
     pub results: Vec<Option<TransactionResult>>,
@@ -38,6 +39,8 @@ struct BlockState<'a> {
     epochs: EpochExecution<'a>,
     sealing: SealingExecution,
     market: MarketExecution<'a>,
+    /// `None` under rules version 1, which does not check keys.
+    unusable_keys: Option<&'a UnusableKeys>,
 }
 
 pub(crate) fn execute_block(
@@ -89,6 +92,7 @@ pub(crate) fn execute_block(
         epochs,
         sealing,
         market,
+        unusable_keys: (input.rules_version >= RulesVersion::V2).then_some(&parent.unusable_keys),
     };
     block.penalties.begin_block(parent.time_ms, input);
 
@@ -120,7 +124,8 @@ pub(crate) fn execute_block(
     let mut is_positioned = results.iter().map(Option::is_some);
     ids.retain(|_| is_positioned.next() == Some(true));
 
-    let BlockState { accounts, archives, auctions, mut penalties, epochs, market, sealing } = block;
+    let BlockState { accounts, archives, auctions, mut penalties, epochs, market, sealing, .. } =
+        block;
     let position = BlockPosition { height: input.height, time_ms: input.time_ms };
     let next_context = epochs.end_block(&mut penalties, position);
     let next_epoch = next_context.as_ref().map(|next| (next.epoch, next.configuration_hash));
@@ -142,7 +147,15 @@ pub(crate) fn execute_block(
         BlockEvents::commit_events(Digest::hash_bulk(&changes), events);
     let (auctions, bids) = auctions.into_parts();
     let penalties = Arc::new(penalties);
+    let mut unusable_keys = parent.unusable_keys.clone();
+    if input.rules_version == RulesVersion::V1 {
+        // Loading a snapshot of these rules checks the account table too, and a replay must agree.
+        let genesis_keys = state.accounts.iter_keys().take_while(|_| parent.height.0 == 0);
+        let registered_keys = accounts.registrations.iter().map(|&(key, _)| key);
+        unusable_keys.check_accounts(context, genesis_keys.chain(registered_keys));
+    }
     let head = Head {
+        unusable_keys,
         archives,
         height: input.height,
         time_ms: input.time_ms,
@@ -226,7 +239,22 @@ impl BlockState<'_> {
     ) -> TransactionResult {
         let (id, body) = (transaction.get_id(), transaction.get_body());
         let get_party = || Party { key: body.sender, index: account.index };
+        let names_unusable_key = || {
+            self.unusable_keys
+                .is_some_and(|keys| keys.is_named_by(self.epochs.context, &body.operation))
+        };
         match body.operation {
+            Operation::Transfer { .. } if names_unusable_key() => {
+                TransactionResult::InvalidPublicKey
+            }
+            Operation::RegisterAccount { .. } if account.roles.operator && names_unusable_key() => {
+                TransactionResult::InvalidPublicKey
+            }
+            Operation::UpdateConfiguration { .. }
+                if account.roles.operator && names_unusable_key() =>
+            {
+                TransactionResult::InvalidConfiguration
+            }
             Operation::Transfer { amount_cents, .. } => {
                 self.accounts.transfer_funds(sender, target, amount_cents)
             }

@@ -21,6 +21,7 @@ mod sections;
 mod shared_limit;
 mod snapshot;
 mod state;
+mod unusable_keys;
 
 pub use accounts::{AccountTableError, MAX_ACCOUNT_COUNT};
 pub use auctions::{

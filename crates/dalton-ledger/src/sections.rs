@@ -8,6 +8,7 @@ use dalton_types::{RulesVersion, SealingState};
 use crate::archives::Archives;
 use crate::market::Market;
 use crate::state::Head;
+use crate::unusable_keys::UnusableKeys;
 
 /// What version 2 adds. Its encoding is fixed, because released blocks commit to it.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -41,14 +42,17 @@ impl Sections {
 
 /// The state that only rules version 2 has. The encodings of [`Head`] and [`Sections`] skip it.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct Version3Sections {}
+pub(crate) struct Version3Sections {
+    unusable_keys: UnusableKeys,
+}
 
 impl Version3Sections {
-    pub fn from_head(_head: &Head) -> Self {
-        Self {}
+    pub fn from_head(head: &Head) -> Self {
+        Self { unusable_keys: head.unusable_keys.clone() }
     }
 
     pub fn move_into_head(self, head: &mut Head) {
+        head.unusable_keys = self.unusable_keys;
         head.rules_version = RulesVersion::V2;
     }
 }

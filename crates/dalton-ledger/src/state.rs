@@ -16,6 +16,7 @@ use crate::penalties::Penalties;
 use crate::positions::{Positions, PositionsImage, ShortId};
 use crate::shared_limit::HolderCounts;
 use crate::snapshot::SnapshotError;
+use crate::unusable_keys::UnusableKeys;
 
 /// The part of the state that every overlay holds in full. Cloning it copies only pointers.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -30,6 +31,8 @@ pub(crate) struct Head {
     pub archives: Archives,
     #[borsh(skip)]
     pub market: Market,
+    #[borsh(skip)]
+    pub unusable_keys: UnusableKeys,
     /// Of the block at `height`. A snapshot's version implies it.
     #[borsh(skip)]
     pub rules_version: RulesVersion,
@@ -77,6 +80,9 @@ impl State {
         let image = AccountsImage::from_genesis(genesis, account_table)?;
         let accounts = Accounts::from_image(image, penalties.sum_held_cents())?;
         let auctions = Auctions::default();
+        let mut unusable_keys = UnusableKeys::default();
+        unusable_keys
+            .check_accounts(&context, genesis.accounts.iter().map(|account| account.public_key));
         let head = Head {
             height: Height(0),
             time_ms: genesis.time_ms,
@@ -85,6 +91,7 @@ impl State {
             sealing: Arc::default(),
             archives: Archives::default(),
             market: Market::default(),
+            unusable_keys,
             rules_version: RulesVersion::V1,
         };
         Ok(Self { context, head, accounts, bids: Bids::default(), positions: Positions::default() })
@@ -92,7 +99,7 @@ impl State {
 
     /// `chain` is any context of the chain.
     pub fn from_image(chain: &ChainContext, image: StateImage) -> Result<Self, SnapshotError> {
-        let StateImage { epoch, configuration, head, accounts, bids, positions } = image;
+        let StateImage { epoch, configuration, mut head, accounts, bids, positions } = image;
         let create_error = |detail: &str| SnapshotError::InvalidState(detail.to_owned());
         let context = chain.create_successor(epoch, configuration);
         let context = Arc::new(context.map_err(|error| create_error(&error.to_string()))?);
@@ -102,6 +109,9 @@ impl State {
         let held_cents = head.penalties.sum_held_cents() + head.market.sum_held_cents();
         let accounts = Accounts::from_image(accounts, held_cents)
             .map_err(|error| create_error(&error.to_string()))?;
+        if head.rules_version == RulesVersion::V1 {
+            head.unusable_keys.check_accounts(&context, accounts.iter_keys());
+        }
         let bids = Bids::from_image(bids).ok_or_else(|| create_error("a bid is repeated"))?;
         let positions = Positions::from_image(positions)
             .ok_or_else(|| create_error("a transaction id is repeated"))?;

@@ -7,6 +7,7 @@ use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing;
 use commonware_parallel::Sequential;
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use zeroize::Zeroizing;
 
 use crate::Digest;
@@ -22,7 +23,21 @@ define_byte_array! {
     Signature(64)
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UnusableKey {
+    #[error("public key {0} is not an Ed25519 curve point, so nobody could sign for it")]
+    OffCurve(PublicKey),
+    #[error("public key {0} has small order, so anyone could sign for it")]
+    SmallOrder(PublicKey),
+}
+
 impl PublicKey {
+    /// Checks that the key can belong to one owner. About half of all mistyped keys fail.
+    pub fn check_usable(&self) -> Result<(), UnusableKey> {
+        CompressedEdwardsY(self.0).decompress().ok_or(UnusableKey::OffCurve(*self))?;
+        if self.has_small_order() { Err(UnusableKey::SmallOrder(*self)) } else { Ok(()) }
+    }
+
     /// Returns whether the key is a point of small order, for which anyone can sign.
     pub fn has_small_order(&self) -> bool {
         const ORDER_8_Y: [[u8; 32]; 2] = [
@@ -95,6 +110,10 @@ pub struct SignatureCheck {
 pub trait SignatureScheme: Send + Sync {
     /// Returns whether every signature is valid, and `true` if there is none.
     fn verify_all(&self, checks: &[SignatureCheck]) -> bool;
+
+    fn is_usable_key(&self, key: &PublicKey) -> bool {
+        key.check_usable().is_ok()
+    }
 }
 
 /// Signs with one private key.

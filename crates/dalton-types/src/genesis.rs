@@ -9,7 +9,7 @@ use crate::configuration::check_range;
 use crate::{
     BlockHeader, ChainContext, ChainId, Configuration, ConfigurationError, Digest, Epoch,
     HEADER_VERSION, Height, Parameters, PublicKey, Roles, SnapshotId, Stake, Timestamp,
-    ValidatorEntry,
+    UnusableKey, ValidatorEntry,
 };
 
 pub const GENESIS_VERSION: u8 = 1;
@@ -65,6 +65,8 @@ pub enum GenesisError {
     DuplicateAccount(PublicKey),
     #[error("account public key {0} has small order, so anyone could sign for it")]
     SmallOrderAccount(PublicKey),
+    #[error(transparent)]
+    UnusableKey(#[from] UnusableKey),
     #[error("the balances and bonds add up to more than {} cents", u64::MAX)]
     SupplyOverflow,
 }
@@ -109,6 +111,12 @@ impl Genesis {
             ends_epoch: false,
         };
         Ok(ChainContext::new(chain_id, genesis_header, Epoch(0), configuration)?)
+    }
+
+    /// Checks the keys of a new chain. A chain of an earlier release may have unusable ones.
+    pub fn check_keys(&self) -> Result<(), GenesisError> {
+        self.validators.iter().try_for_each(|validator| validator.public_key.check_usable())?;
+        Ok(self.accounts.iter().try_for_each(|account| account.public_key.check_usable())?)
     }
 
     fn check_accounts(&self) -> Result<(), GenesisError> {

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::macros::define_byte_array;
 use crate::{
-    Approval, AuctionTerms, ClockReport, ConfigurationUpdate, CreditLimit, Evidence,
-    KeyGenerationStep, LoanId, MAX_CHANGES_PER_UPDATE, MAX_CREDIT_LIMITS_PER_TRANSACTION,
+    Approval, AuctionTerms, ClockReport, ConfigurationChange, ConfigurationUpdate, CreditLimit,
+    Evidence, KeyGenerationStep, LoanId, MAX_CHANGES_PER_UPDATE, MAX_CREDIT_LIMITS_PER_TRANSACTION,
     MAX_DEALER_LOG_BYTES, MAX_SHARING_BYTES, MAX_VALIDATOR_COUNT, Nonce, OpeningKey, PublicKey,
     Refusal, Timestamp, TransactionId,
 };
@@ -163,6 +163,28 @@ impl Operation {
         )
     }
 
+    /// Returns the keys that the operation makes an account, a validator, an archive or a bidder.
+    pub fn list_new_keys(&self) -> Vec<PublicKey> {
+        let find_key = |change: &ConfigurationChange| match change {
+            ConfigurationChange::AddValidator { validator, .. } => Some(validator.public_key),
+            ConfigurationChange::RotateKey { public_key, .. }
+            | ConfigurationChange::SetArchive { public_key, .. } => Some(*public_key),
+            _ => None,
+        };
+        match self {
+            Self::RegisterAccount { public_key, .. } => vec![*public_key],
+            Self::UpdateConfiguration { update, .. } => {
+                update.changes.iter().filter_map(find_key).collect()
+            }
+            Self::SetCreditLimits { limits, .. } => limits
+                .iter()
+                .filter(|limit| limit.limit_cents > 0)
+                .map(|limit| limit.bidder)
+                .collect(),
+            _ => Vec::new(),
+        }
+    }
+
     /// Checks the limits on variable-length fields.
     pub(crate) fn check_format(&self) -> Result<(), Refusal> {
         let check_length = |name, unit, length: usize, limit: usize| {
@@ -233,6 +255,7 @@ pub enum TransactionResult {
     UnknownRecipient,
     MissingRole,
     AccountExists,
+    /// The key to register or the recipient is not a curve point, or has small order.
     InvalidPublicKey,
     /// `open_ms` is not before `cutoff_ms`, or the cutoff is too soon or too far ahead.
     InvalidAuctionTimes,

@@ -7,13 +7,14 @@ use crate::{
     BlockVotes, ChainContext, CheckedBatch, ClearingTerms, CommitProof, CommittedBlock,
     ConfigurationUpdate, DEFAULT_OPENING_TIMEOUT_MS, DayCountBasis, Digest, Direction,
     GENESIS_VERSION, Genesis, GenesisAccount, GenesisValidator, LedgerEvent, Operation, OutageRule,
-    Parameters, Phase, Pricing, PrivateKey, Proration, QuorumCertificate, Roles, SignedBatchId,
-    Signer, Stake, TimeReading, TimeVote, TimeVoteSet, Timestamp, Transaction, TransactionResult,
-    ValidatorIndex, View, Vote, VoteContent, VoteTarget, iter_transactions,
+    Parameters, Phase, Pricing, PrivateKey, Proration, PublicKey, QuorumCertificate, Roles,
+    SignedBatchId, Signer, Stake, TimeReading, TimeVote, TimeVoteSet, Timestamp, Transaction,
+    TransactionResult, ValidatorIndex, View, Vote, VoteContent, VoteTarget, iter_transactions,
 };
 
 /// A multiple of the default block interval.
 pub const GENESIS_TIME_MS: Timestamp = Timestamp(1_500_000_000_000);
+pub const OFF_CURVE_KEY: PublicKey = PublicKey([2; 32]);
 pub const INITIAL_BALANCE_CENTS: u64 = 1_000_000;
 
 /// A chain whose private keys are all known. Account 0 has every role.

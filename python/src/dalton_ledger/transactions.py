@@ -4,10 +4,11 @@ import secrets
 from dataclasses import dataclass, field
 from typing import Self
 
+from . import _native
 from .codec import U8, U64, Bytes16, Bytes32, decode, encode
 from .crypto import TRANSACTION_DOMAIN, PrivateKey, compute_hash, verify_signature
 from .errors import FormatError, VerificationError
-from .operations import Operation, SetCreditLimits, SubmitBid, Transfer
+from .operations import Operation, RegisterAccount, SetCreditLimits, SubmitBid, Transfer
 
 SIGNATURE_BYTES = 64
 MAX_MEMO_BYTES = 4096
@@ -43,6 +44,7 @@ class Transaction:
         body = TransactionBody(1, chain_id, key.public_key, nonce, expiry_ms, operation)
         data = encode(body)
         check_limits(operation)
+        check_new_keys(operation)
         return cls(body.compute_id(data), body, data + key.sign_data(TRANSACTION_DOMAIN, data))
 
     @classmethod
@@ -56,6 +58,19 @@ class Transaction:
         if not verify_signature(body.sender, TRANSACTION_DOMAIN, data, signature):
             raise VerificationError(f"the signature of sender {body.sender.hex()} is invalid")
         return cls(body.compute_id(data), body, encoding)
+
+
+def check_new_keys(operation: Operation) -> None:
+    match operation:
+        case RegisterAccount():
+            keys = [operation.public_key]
+        case SetCreditLimits():
+            keys = [limit.bidder for limit in operation.limits if limit.limit_cents]
+        case _:
+            return
+    for key in keys:
+        if message := _native.find_key_error(key):
+            raise FormatError(message)
 
 
 def check_limits(operation: Operation) -> None:

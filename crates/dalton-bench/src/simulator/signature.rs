@@ -25,6 +25,10 @@ impl Signer for SimulatedKey {
 pub struct SimulatedScheme;
 
 impl SignatureScheme for SimulatedScheme {
+    fn is_usable_key(&self, _key: &PublicKey) -> bool {
+        true
+    }
+
     fn verify_all(&self, checks: &[SignatureCheck]) -> bool {
         checks.iter().all(|check| {
             SimulatedKey(check.public_key).sign_digest(check.domain, &check.digest)

@@ -5,6 +5,7 @@ mod auctions;
 mod epochs;
 mod fixture;
 mod genesis;
+mod keys;
 mod market;
 mod model;
 mod penalties;

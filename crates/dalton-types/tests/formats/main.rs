@@ -9,6 +9,7 @@ mod golden;
 mod merkle;
 mod samples;
 mod share_allocation;
+mod shared_tags;
 mod signatures;
 mod stake;
 mod time_votes;

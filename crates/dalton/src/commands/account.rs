@@ -5,7 +5,7 @@ use serde_json::json;
 
 use crate::connection::ConnectionArguments;
 use crate::format::{format_amount, format_roles};
-use crate::input::{parse_public_key, parse_roles};
+use crate::input::{parse_public_key, parse_roles, parse_usable_key};
 use crate::output::{ExitStatus, Output, Report};
 use crate::submission::SubmissionArguments;
 
@@ -14,7 +14,7 @@ pub enum Command {
     /// Register an account with a zero balance; the sender must be an operator
     Register {
         /// The new account: a public key, or a key file
-        #[arg(value_name = "ACCOUNT", value_parser = parse_public_key)]
+        #[arg(value_name = "ACCOUNT", value_parser = parse_usable_key)]
         public_key: PublicKey,
         /// operator, auctioneer, or both with a comma between them
         #[arg(long, value_parser = parse_roles, default_value = "none")]

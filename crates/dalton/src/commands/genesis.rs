@@ -14,7 +14,7 @@ use crate::input::amount::{parse_amount, parse_whole_number};
 use crate::input::columns::{Column, ColumnKind, Substitutes};
 use crate::input::records::parse_records;
 use crate::input::text::read_table_text;
-use crate::input::{parse_public_key, parse_roles};
+use crate::input::{parse_roles, parse_usable_key};
 use crate::output::Report;
 
 const ACCOUNT_COLUMNS: [Column; 3] = [
@@ -178,7 +178,7 @@ fn split_fields<'a, const COUNT: usize>(
 fn parse_validator([public_key, stake, bond, name]: [&str; 4]) -> Result<GenesisValidator> {
     Ok(GenesisValidator {
         name: name.to_owned(),
-        public_key: parse_public_key(public_key)?,
+        public_key: parse_usable_key(public_key)?,
         stake: Stake(parse_whole_number(stake)?),
         bond_cents: if bond.is_empty() { 0 } else { parse_amount(bond)? },
     })
@@ -186,7 +186,7 @@ fn parse_validator([public_key, stake, bond, name]: [&str; 4]) -> Result<Genesis
 
 fn parse_account([public_key, balance, roles]: [&str; 3]) -> Result<GenesisAccount> {
     Ok(GenesisAccount {
-        public_key: parse_public_key(public_key)?,
+        public_key: parse_usable_key(public_key)?,
         balance_cents: parse_amount(balance)?,
         roles: parse_roles(roles)?,
     })

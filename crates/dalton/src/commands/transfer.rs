@@ -2,14 +2,14 @@ use anyhow::Result;
 use dalton_types::{Operation, PublicKey};
 
 use crate::input::amount::parse_amount;
-use crate::input::parse_public_key;
+use crate::input::parse_usable_key;
 use crate::output::{Output, Report};
 use crate::submission::SubmissionArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The recipient: a public key, or a key file
-    #[arg(long, value_name = "KEY", value_parser = parse_public_key)]
+    #[arg(long, value_name = "KEY", value_parser = parse_usable_key)]
     to: PublicKey,
     /// The amount, such as 25000, 25,000.00 or 25.000,00; 25,000 and 25.000 are ambiguous
     #[arg(long, value_parser = parse_amount, allow_negative_numbers = true)]

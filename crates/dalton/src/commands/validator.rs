@@ -15,7 +15,7 @@ use serde_json::json;
 use crate::connection::ConnectionArguments;
 use crate::format::{format_changes, format_path, format_sealing};
 use crate::input::amount::parse_amount;
-use crate::input::parse_public_key;
+use crate::input::{parse_public_key, parse_usable_key};
 use crate::output::{Output, Report, format_field};
 use crate::submission::SubmissionArguments;
 
@@ -163,14 +163,14 @@ impl ChangeArguments {
         let mut changes = Vec::new();
         for [key, peer, client, bond] in self.add.as_chunks().0 {
             let (public_key, addresses) =
-                (parse_public_key(key)?, Some(create_addresses(peer, client)));
+                (parse_usable_key(key)?, Some(create_addresses(peer, client)));
             let validator = ValidatorEntry { public_key, stake: Stake(0), addresses };
             changes.push(AddValidator { validator, bond_cents: parse_amount(bond)? });
         }
         for [index, account] in self.remove.as_chunks().0 {
             changes.push(RemoveValidator {
                 index: parse_index(index)?,
-                bond_recipient: parse_public_key(account)?,
+                bond_recipient: parse_usable_key(account)?,
             });
         }
         for [index, stake] in self.set_stake.as_chunks().0 {
@@ -179,7 +179,7 @@ impl ChangeArguments {
         }
         for [index, key] in self.rotate_key.as_chunks().0 {
             changes
-                .push(RotateKey { index: parse_index(index)?, public_key: parse_public_key(key)? });
+                .push(RotateKey { index: parse_index(index)?, public_key: parse_usable_key(key)? });
         }
         for [index, peer, client] in self.set_addresses.as_chunks().0 {
             changes.push(SetAddresses {
@@ -198,7 +198,7 @@ impl ChangeArguments {
         }
         for [key, address] in self.set_archive.as_chunks().0 {
             changes
-                .push(SetArchive { public_key: parse_public_key(key)?, address: address.clone() });
+                .push(SetArchive { public_key: parse_usable_key(key)?, address: address.clone() });
         }
         Ok(changes)
     }

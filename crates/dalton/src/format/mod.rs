@@ -110,7 +110,9 @@ pub fn format_result(result: TransactionResult) -> String {
             "the sender is not an operator, an auctioneer or the loan's borrower, whichever this operation needs"
         }
         AccountExists => "the account is already registered",
-        InvalidPublicKey => "the public key is not usable as an account",
+        InvalidPublicKey => {
+            "the public key is not a curve point or has small order, so it has no owner"
+        }
         InvalidAuctionTimes => &format!(
             "the cutoff must be after the opening, and from {MIN_CUTOFF_NOTICE_MS} ms to {} days \
              after the block time",

@@ -46,6 +46,13 @@ pub fn parse_public_key(text: &str) -> Result<PublicKey> {
     }
 }
 
+/// As [`parse_public_key`], for a key that is to get money or a role.
+pub fn parse_usable_key(text: &str) -> Result<PublicKey> {
+    let public_key = parse_public_key(text)?;
+    public_key.check_usable()?;
+    Ok(public_key)
+}
+
 /// Accepts role names with any separator.
 pub fn parse_roles(text: &str) -> Result<Roles> {
     let mut roles = Roles::default();

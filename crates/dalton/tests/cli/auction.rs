@@ -114,6 +114,8 @@ fn bad_bids_are_named_and_a_partial_submission_is_reported() {
     workspace.assert_error(2, &create, "--reserve-rate <RATE>|--no-reserve-rate");
     let create = format!("{create} --reserve-rate 5%");
     workspace.assert_error(2, &format!("{create} --no-reserve-rate"), "cannot be used with");
+    let credit = "auction credit --key operator.key --bidder-list 1 --limit";
+    workspace.assert_error(2, &format!("{credit} {}:5", "02".repeat(32)), "curve point");
     let whole_offering = format!("{create} --noncompetitive-limit 10 --noncompetitive-total 60");
     workspace.assert_error(2, &whole_offering, "noncompetitive_total_cents is 6000");
     workspace.assert_error(2, &create.replace("60.00", "65.00"), "multiple of lot_cents");

@@ -54,6 +54,21 @@ fn invalid_arguments_are_json_errors_that_name_the_cause() {
 }
 
 #[test]
+fn a_key_that_is_not_a_curve_point_gets_no_money_and_no_role() {
+    let workspace = Workspace::new();
+    workspace.generate_key("a.key");
+    for arguments in [
+        "transfer --key a.key --amount 1 --to KEY",
+        "account register --key a.key KEY",
+        "genesis create --validator KEY",
+        "genesis create --validator a.key --account KEY:5",
+    ] {
+        let arguments = arguments.replace("KEY", &"02".repeat(32));
+        workspace.assert_error(2, &arguments, "not an Ed25519 curve point");
+    }
+}
+
+#[test]
 fn testnet_start_leaves_foreign_and_failed_directories_unchanged() {
     let workspace = Workspace::new();
     workspace.write_file("notes.txt", "kept");

@@ -6,7 +6,7 @@ use dalton_types::{CreditLimit, MAX_CREDIT_LIMITS_PER_TRANSACTION, Operation};
 
 use crate::input::amount::parse_amount;
 use crate::input::columns::{Column, ColumnKind};
-use crate::input::parse_public_key;
+use crate::input::parse_usable_key;
 use crate::input::records::parse_records;
 use crate::input::text::read_table_text;
 use crate::output::{Output, Report};
@@ -61,5 +61,5 @@ impl Arguments {
 
 fn parse_limit(text: &str) -> Result<CreditLimit> {
     let (bidder, limit) = text.rsplit_once(':').context("expected ACCOUNT:AMOUNT")?;
-    Ok(CreditLimit { bidder: parse_public_key(bidder)?, limit_cents: parse_amount(limit)? })
+    Ok(CreditLimit { bidder: parse_usable_key(bidder)?, limit_cents: parse_amount(limit)? })
 }
