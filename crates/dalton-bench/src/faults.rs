@@ -14,6 +14,7 @@ use crate::scenario::{Direction, FaultKind};
 pub enum LinkFault {
     Partition { validators: ValidatorMask, direction: Direction },
     Delay { from: ValidatorMask, to: ValidatorMask, delay_ns: i64 },
+    PacketLoss { validators: ValidatorMask, loss_ppm: u32 },
 }
 
 /// A fault that only the simulator has.
@@ -58,6 +59,19 @@ impl FaultEvent {
     /// applies it, and any other after, so that a recorded outage lies within the real one.
     pub fn is_repair(&self) -> bool {
         matches!(self, Self::Restart(_) | Self::Resume(_) | Self::RemoveLinkFault(_) | Self::Heal)
+    }
+
+    /// Returns whether the event begins a fault on at least one validator or link. The kill that
+    /// follows a stop counts for it, and the end of a clock step is a step too.
+    pub fn is_effective_fault(&self) -> bool {
+        match *self {
+            Self::Kill(validators) | Self::Pause(validators) | Self::Suspend(validators) => {
+                !validators.is_empty()
+            }
+            Self::Simulated(SimulatedFault::SlowDisk { latency_ns, .. }) => latency_ns > 0,
+            Self::Stop { .. } => false,
+            _ => !self.is_repair(),
+        }
     }
 
     fn get_inverse(self) -> Option<Self> {
@@ -123,7 +137,7 @@ impl FaultState {
                     _ => false,
                 }
             }
-            LinkFault::Delay { .. } => false,
+            LinkFault::Delay { .. } | LinkFault::PacketLoss { .. } => false,
         })
     }
 
@@ -139,6 +153,19 @@ impl FaultState {
         self.link_faults.iter().map(get_delay_ns).sum()
     }
 
+    /// Returns the greatest packet loss that a fault gives either end of a link.
+    pub fn get_loss_percent(&self, sender: ValidatorIndex, recipient: ValidatorIndex) -> f64 {
+        let get_loss_ppm = |fault: &LinkFault| match *fault {
+            LinkFault::PacketLoss { validators, loss_ppm }
+                if validators.contains(sender) || validators.contains(recipient) =>
+            {
+                loss_ppm
+            }
+            _ => 0,
+        };
+        f64::from(self.link_faults.iter().map(get_loss_ppm).max().unwrap_or(0)) / 1e4
+    }
+
     /// Returns the running members of `candidates` that hold a quorum and reach each other in
     /// both directions. No path leaves and re-enters a side of a partition, so no relay can help.
     pub fn find_connected_quorum(
@@ -152,7 +179,7 @@ impl FaultState {
                 connected & validators
             }
             LinkFault::Partition { validators, .. } => connected - validators,
-            LinkFault::Delay { .. } => connected,
+            LinkFault::Delay { .. } | LinkFault::PacketLoss { .. } => connected,
         });
         plan.is_quorum(connected).then_some(connected)
     }
@@ -298,6 +325,11 @@ impl FaultSchedule {
                 to: select(to),
                 delay_ns: convert_ms_to_ns(*delay_ms),
             }),
+            FaultKind::PacketLoss { validators, loss_percent } => {
+                let (validators, loss_ppm) =
+                    (select(validators), (loss_percent * 1e4).round() as u32);
+                FaultEvent::AddLinkFault(LinkFault::PacketLoss { validators, loss_ppm })
+            }
             FaultKind::ClockStep { validators, step_ms } => FaultEvent::StepClock {
                 validators: select(validators),
                 step_ns: convert_ms_to_ns(*step_ms),

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    AuctionId, BatchId, BlockHeader, BlockRecord, CorrectedTime, Digest, Epoch, Height,
-    InclusionProof, NANOSECONDS_PER_MILLISECOND, Phase, SealedAuction, SourceTime, Stake,
+    AuctionId, BatchId, BlockHeader, BlockRecord, CloseStatus, CorrectedTime, Digest, Epoch,
+    Height, InclusionProof, NANOSECONDS_PER_MILLISECOND, Phase, SealedAuction, SourceTime, Stake,
     TimeReading, Timestamp, TransactionId, TransactionResult, ValidatorIndex, ValidatorMask, View,
     VoteTarget,
 };
@@ -19,6 +19,8 @@ pub fn convert_ms_to_ns(duration_ms: f64) -> i64 {
 pub struct ReferenceTime(pub i64);
 
 impl ReferenceTime {
+    pub const MAX: Self = Self(i64::MAX);
+
     pub fn from_timestamp(timestamp: Timestamp) -> Self {
         Self(CorrectedTime::from_timestamp(timestamp).0)
     }
@@ -74,7 +76,7 @@ impl From<&BlockRecord> for CommitObservation {
             height: record.header.height,
             header_hash: record.header.get_hash(),
             time_ms: record.header.time_ms,
-            readings: record.time_votes.quorum.iter_readings().copied().collect(),
+            readings: record.time_votes.iter_all_readings().copied().collect(),
             batches: record.batches.iter().map(|batch| batch.id).collect(),
         }
     }
@@ -139,7 +141,7 @@ pub enum Observation {
     /// The ledger has closed an auction.
     AuctionClosed {
         cutoff_ms: Timestamp,
-        is_cutoff_close_observed: bool,
+        status: CloseStatus,
     },
     /// A proposal, and the corrected clock when it arrived.
     ProposalArrival {
@@ -168,6 +170,7 @@ pub enum Attack {
     Equivocation,
     StaleViewStart,
     WithheldProposal,
+    WithheldVote,
     DelayedProposal,
     SelectiveBatch,
     FloodBatch,
@@ -215,7 +218,28 @@ pub enum Purpose {
     Bid { auction: u32 },
     ProbeBid { auction: u32, lead_ms: i32 },
     SealedAuction { auction: u32 },
-    SealedBid { auction: u32, bid_id: u32 },
+    SealedBid { auction: u32, bid_id: u32, version: u8 },
+    SealedProbeBid { auction: u32, lead_ms: i32 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum AuctionIndex {
+    Unsealed(u32),
+    Sealed(u32),
+}
+
+impl Purpose {
+    pub fn get_auction(self) -> Option<AuctionIndex> {
+        match self {
+            Self::Transfer => None,
+            Self::Announcement { auction }
+            | Self::Bid { auction }
+            | Self::ProbeBid { auction, .. } => Some(AuctionIndex::Unsealed(auction)),
+            Self::SealedAuction { auction }
+            | Self::SealedBid { auction, .. }
+            | Self::SealedProbeBid { auction, .. } => Some(AuctionIndex::Sealed(auction)),
+        }
+    }
 }
 
 /// What a certificate states about a transaction.
@@ -231,6 +255,11 @@ impl Position {
     pub fn new(header: &BlockHeader, inclusion: &InclusionProof) -> Self {
         let (height, time_ms) = (header.height, header.time_ms);
         Self { height, index: inclusion.index, time_ms, result: inclusion.entry.result }
+    }
+
+    /// Returns whether a bid counts without an extension of the cutoff `cutoff_ms`.
+    pub fn is_bid_before(&self, cutoff_ms: Timestamp) -> bool {
+        self.result == TransactionResult::BidInTime && self.time_ms < cutoff_ms
     }
 }
 

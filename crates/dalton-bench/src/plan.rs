@@ -5,11 +5,12 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IteratorRandom, SliceRandom};
 
-use crate::byzantine::Behaviour;
-use crate::scenario::{FaultKind, Scenario, ScenarioError, Selector, check_range};
+use crate::scenario::{ByzantineConfig, FaultKind, Scenario, ScenarioError, Selector, check_range};
 
 /// Bounds the expected work of [`crate::byzantine::find_chain_name`].
 const MAX_CHAIN_NAME_COUNT: f64 = 1e5;
+/// The guard, batching and clock error: 250 ms less the reference topology's longest delay.
+const SAFE_LEAD_MARGIN_MS: f64 = 87.5;
 
 /// Its output is the same on every platform.
 pub type SeededRng = Xoshiro256PlusPlus;
@@ -33,7 +34,7 @@ pub struct ValidatorPlan {
     pub region: usize,
     pub clock: ClockPlan,
     /// In the order of the scenario's tables. Empty for an honest validator.
-    pub behaviours: Vec<Behaviour>,
+    pub behaviours: Vec<ByzantineConfig>,
 }
 
 #[derive(Clone, Debug)]
@@ -79,7 +80,29 @@ impl Plan {
         let entries = plan.get_honest().iter_indexes().chain(plan.byzantine.iter_indexes());
         let client_count = plan.scenario.load.connection_count.unwrap_or(plan.validators.len());
         plan.client_entries = entries.cycle().take(client_count).collect();
+        if plan.list_client_weights().is_some_and(|weights| weights.iter().all(|&it| it == 0.0)) {
+            let message = "load.entry_weights must be positive for a validator that has a client";
+            return Err(ScenarioError::Invalid(message.to_owned()));
+        }
         Ok(plan)
+    }
+
+    /// Divides each validator's `load.entry_weights` among its clients, if the key is set.
+    pub fn list_client_weights(&self) -> Option<Vec<f64>> {
+        let weights = &self.scenario.load.entry_weights;
+        let mut client_counts = vec![0.0; self.validators.len()];
+        self.client_entries.iter().for_each(|entry| client_counts[entry.to_usize()] += 1.0);
+        let get_weight = |index: usize| weights[index % weights.len()] / client_counts[index];
+        let entries = self.client_entries.iter().map(|entry| entry.to_usize());
+        (!weights.is_empty()).then(|| entries.map(get_weight).collect())
+    }
+
+    /// Yields the first client of each region that has one.
+    pub fn iter_probe_clients(&self) -> impl Iterator<Item = u16> {
+        (0..self.regions.len()).filter_map(|region| {
+            let mut entries = self.client_entries.iter();
+            entries.position(|&entry| self.get_region(entry) == region).map(|index| index as u16)
+        })
     }
 
     pub fn get_parameters(&self) -> Parameters {
@@ -117,10 +140,29 @@ impl Plan {
         3 * self.sum_stake(validators).0 > 2 * self.sum_stake(self.get_all()).0
     }
 
+    /// Returns whether `validators` hold more than `f` stake, so that every quorum has one of them.
+    pub fn exceeds_faulty_stake(&self, validators: ValidatorMask) -> bool {
+        !self.is_quorum(self.get_all() - validators)
+    }
+
     /// Returns the delay of a link without jitter, bandwidth limit and faults.
     pub fn get_one_way_delay_ms(&self, from: ValidatorIndex, to: ValidatorIndex) -> f64 {
         let topology = &self.scenario.network.topology;
         topology.get_one_way_delay_ms(self.get_region(from), self.get_region(to))
+    }
+
+    /// Returns the longest one-way delay of the topology, jitter included.
+    pub fn get_max_delay_ms(&self) -> f64 {
+        let validators = self.get_all().iter_indexes();
+        let links =
+            validators.clone().flat_map(|from| validators.clone().map(move |to| (from, to)));
+        let delays_ms = links.map(|(from, to)| self.get_one_way_delay_ms(from, to));
+        delays_ms.fold(0.0, f64::max) + self.scenario.network.jitter_ms
+    }
+
+    /// Returns the lead from which `timely_inclusion` applies.
+    pub fn get_safe_lead_ms(&self) -> f64 {
+        self.get_max_delay_ms() + SAFE_LEAD_MARGIN_MS
     }
 
     /// Resolves `selector`. [`Selector::Leader`] is an error if `leader` is `None`.
@@ -191,7 +233,7 @@ impl Plan {
             self.byzantine |= selected;
             for index in selected.iter_indexes() {
                 let behaviours = &mut self.validators[index.to_usize()].behaviours;
-                behaviours.push(config.behaviour.clone());
+                behaviours.push(config.clone());
             }
         }
         if !self.is_quorum(self.get_honest()) {
@@ -246,6 +288,7 @@ impl Plan {
                 | FaultKind::BackUpDisk { validators }
                 | FaultKind::RestoreDisk { validators }
                 | FaultKind::Partition { validators, .. }
+                | FaultKind::PacketLoss { validators, .. }
                 | FaultKind::ClockStep { validators, .. } => vec![validators],
                 FaultKind::Delay { from, to, .. } => vec![from, to],
                 FaultKind::Heal {} | FaultKind::RollingRestart {} | FaultKind::Restake { .. } => {

@@ -169,11 +169,8 @@ impl<S: ObservationSink> Recorder<S> {
             let Ok(Some(auction)) = ledger.get_auction_at(id, ledger.get_height()) else {
                 return false;
             };
-            let AuctionSummary { cutoff_ms, is_cutoff_close_observed, closing, .. } = auction;
-            closed.extend(
-                closing.map(|_| Observation::AuctionClosed { cutoff_ms, is_cutoff_close_observed }),
-            );
-            closing.is_none()
+            closed.extend(observe_closing(&auction));
+            auction.closing.is_none()
         });
         closed.into_iter().for_each(|observation| self.record_observation(observation));
     }
@@ -193,6 +190,9 @@ impl<S: ObservationSink> Recorder<S> {
             | LedgerEvent::AuctionFinished { auction } = event
             {
                 self.record_observation(Observation::SealedAuction(auction.clone()));
+                if let Some(closing) = observe_closing(&auction.summary) {
+                    self.record_observation(closing);
+                }
             }
         }
     }
@@ -335,6 +335,11 @@ impl<S: ObservationSink> StateMachine for Recorder<S> {
     fn get_validator(&self) -> &Validator {
         self.inner.get_validator()
     }
+}
+
+fn observe_closing(auction: &AuctionSummary) -> Option<Observation> {
+    let status = auction.closing.and(auction.close_status)?;
+    Some(Observation::AuctionClosed { cutoff_ms: auction.cutoff_ms, status })
 }
 
 /// Yields the cutoff and id of each announcement in a block that `validator` has just committed.

@@ -18,7 +18,7 @@ use rand_distr::{Exp1, Zipf};
 use rayon::prelude::*;
 
 use self::sealed_auctions::SealedAuctionFactory;
-use crate::history::{Purpose, ReferenceTime};
+use crate::history::{AuctionIndex, Purpose, ReferenceTime};
 use crate::plan::{Plan, SeededRng, create_rng};
 use crate::scenario::{AuctionConfig, OperationKind, RateSegment};
 
@@ -101,6 +101,8 @@ struct PoissonRequests {
     next_segment: usize,
     accounts: Zipf<f64>,
     mix: WeightedIndex<f64>,
+    /// `None` is uniform.
+    clients: Option<WeightedIndex<f64>>,
     rng: SeededRng,
 }
 
@@ -116,6 +118,9 @@ impl PoissonRequests {
             accounts: Zipf::new(load.account_count as f64, load.zipf_skew)
                 .expect("Plan::new has checked account_count and zipf_skew"),
             mix: WeightedIndex::new(weights).expect("Plan::new has checked the weights"),
+            clients: plan.list_client_weights().map(|weights| {
+                WeightedIndex::new(weights).expect("Plan::new has checked entry_weights")
+            }),
             rng: create_rng(plan.scenario.seed, "load"),
             plan,
         }
@@ -152,7 +157,10 @@ impl Iterator for PoissonRequests {
         };
         Some(Request {
             send_at: self.origin.add_seconds(time_s),
-            client: rng.random_range(0..plan.client_entries.len() as u16),
+            client: match &self.clients {
+                Some(clients) => rng.sample(clients) as u16,
+                None => rng.random_range(0..plan.client_entries.len() as u16),
+            },
             purpose,
             sender: rng.sample(self.accounts) as u32 - 1,
             recipient: rng.sample(self.accounts) as u32 - 1,
@@ -163,16 +171,30 @@ impl Iterator for PoissonRequests {
 }
 
 /// Returns the cutoff of the plan's auction with index `auction`.
-pub fn get_cutoff_ms(plan: &Plan, origin: ReferenceTime, auction: usize) -> Timestamp {
+fn get_cutoff_ms(plan: &Plan, origin: ReferenceTime, auction: usize) -> Timestamp {
     origin.add_seconds(plan.auctions[auction].cutoff_s).to_timestamp()
+}
+
+/// Cutoffs are whole milliseconds.
+fn convert_cutoff(origin: ReferenceTime, cutoff_s: f64) -> ReferenceTime {
+    ReferenceTime::from_timestamp(origin.add_seconds(cutoff_s).to_timestamp())
+}
+
+/// Yields every auction with its cutoff.
+pub fn iter_cutoffs(
+    plan: &Plan,
+    origin: ReferenceTime,
+) -> impl Iterator<Item = (AuctionIndex, ReferenceTime)> {
+    let unsealed =
+        (0..).map(AuctionIndex::Unsealed).zip(plan.auctions.iter().map(|it| it.cutoff_s));
+    let sealed_cutoffs_s = plan.scenario.iter_sealed_auctions().map(|(_, cutoff_s)| cutoff_s);
+    let sealed = (0..).map(AuctionIndex::Sealed).zip(sealed_cutoffs_s);
+    unsealed.chain(sealed).map(move |(index, cutoff_s)| (index, convert_cutoff(origin, cutoff_s)))
 }
 
 /// Returns the announcements, the probe bids and the requests of sealed auctions, in order of send time.
 fn list_auction_requests(plan: &Plan, origin: ReferenceTime) -> Vec<Request> {
     let mut rng = create_rng(plan.scenario.seed, "auctions");
-    let find_first_client =
-        |region| plan.client_entries.iter().position(|&entry| plan.get_region(entry) == region);
-    let probe_clients: Vec<_> = (0..plan.regions.len()).filter_map(find_first_client).collect();
     let mut requests = sealed_auctions::list_requests(plan, origin);
     for (index, auction) in plan.auctions.iter().enumerate() {
         let announcement = Request {
@@ -185,11 +207,11 @@ fn list_auction_requests(plan: &Plan, origin: ReferenceTime) -> Vec<Request> {
             seed: rng.random(),
         };
         requests.push(announcement);
-        let cutoff = ReferenceTime::from_timestamp(get_cutoff_ms(plan, origin, index));
+        let cutoff = convert_cutoff(origin, auction.cutoff_s);
         for &lead_ms in &auction.leads_ms {
-            requests.extend(probe_clients.iter().map(|&client| Request {
+            requests.extend(plan.iter_probe_clients().map(|client| Request {
                 send_at: cutoff.add_ms(-f64::from(lead_ms)),
-                client: client as u16,
+                client,
                 purpose: Purpose::ProbeBid { auction: index as u32, lead_ms },
                 sender: rng.random_range(0..plan.scenario.load.account_count as u32),
                 seed: rng.random(),
@@ -253,8 +275,11 @@ impl<S: Signer> TransactionFactory<S> {
     ) -> Self {
         let auction_ids = vec![AuctionId::ZERO; plan.auctions.len()];
         let requests = list_auction_requests(&plan, origin);
-        let sealed_auctions =
-            plan.scenario.iter_sealed_auctions().map(SealedAuctionFactory::new).collect();
+        let sealed_auctions = plan
+            .scenario
+            .iter_sealed_auctions()
+            .map(|(config, cutoff_s)| SealedAuctionFactory::new(config, cutoff_s))
+            .collect();
         let mut factory = Self { plan, origin, chain_id, accounts, auction_ids, sealed_auctions };
         for request in &requests {
             if let Purpose::Announcement { auction } = request.purpose {
@@ -308,9 +333,14 @@ impl<S: Signer> TransactionFactory<S> {
             Purpose::SealedAuction { auction } => {
                 self.sealed_auctions[auction as usize].create_auction(request, self.origin)
             }
-            Purpose::SealedBid { auction, bid_id } => {
+            Purpose::SealedBid { auction, bid_id, version } => {
+                let (auction, key) =
+                    (&self.sealed_auctions[auction as usize], (bid_id, version.into()));
+                auction.create_bid(&self.plan, self.chain_id, request.sender, key, &mut rng)
+            }
+            Purpose::SealedProbeBid { auction, .. } => {
                 let auction = &self.sealed_auctions[auction as usize];
-                auction.create_bid(&self.plan, self.chain_id, request.sender, bid_id, &mut rng)
+                auction.create_bid(&self.plan, self.chain_id, request.sender, (bid_id, 1), &mut rng)
             }
         };
         let signer = &self.accounts.keys[request.sender as usize];

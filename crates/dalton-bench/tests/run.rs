@@ -1,7 +1,7 @@
 //! `dalton-bench` on real validator processes.
 //!
-//! The scenarios set no bound on latency, and the checker applies a timing guarantee only where
-//! the host kept its assumptions, so the tests hold on a busy machine.
+//! These tests assert safety only: a busy machine can break a guarantee on timing, and the report
+//! then says so. The simulator's tests assert timing.
 
 use std::fs;
 use std::net::TcpListener;
@@ -15,6 +15,8 @@ use tempfile::TempDir;
 
 const BASE_SCENARIO: &str = "warm_up_s = 0\nduration_s = 3\nsnapshot_interval_blocks = 8\n\
                              [load]\ntx_per_s = 300\nexpiry_ms = 100_000\n";
+const TIMING_GUARANTEES: [&str; 5] =
+    ["recovery", "timely_inclusion", "bounded_influence", "fair_capacity", "time_accuracy"];
 
 fn create_command(directory: &Path, arguments: &[&str]) -> Command {
     let mut command = Command::new(std::env::var_os("CARGO_BIN_EXE_dalton-bench").unwrap());
@@ -44,11 +46,16 @@ fn assert_exit_code(output: &Output, expected: i32) {
     assert_eq!(output.status.code(), Some(expected), "{stdout}\n{stderr}");
 }
 
-/// Asserts that the run passed with every transaction certified, and returns the report.
+/// Asserts that the run was safe and certified every transaction, and returns the report.
 #[track_caller]
 fn assert_all_certified(output: &Output) -> Value {
-    assert_exit_code(output, 0);
-    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+    let violations = report["violations"].as_array().cloned().unwrap_or_default();
+    assert_exit_code(output, i32::from(!violations.is_empty()));
+    for violation in violations {
+        assert!(TIMING_GUARANTEES.iter().any(|&name| violation["guarantee"] == name), "{report:#}");
+    }
+    assert_eq!(report["failures"], serde_json::json!([]), "{report:#}");
     assert_eq!(report["uncertified_count"], 0, "{report:#}");
     assert_eq!(report["failed_transfer_count"], 0, "{report:#}");
     assert!(report["certified_count"].as_u64().unwrap() > 700, "{report:#}");
@@ -85,6 +92,15 @@ fn killing_every_validator_loses_no_transaction() {
 fn partition_without_a_quorum_stops_commits_until_it_heals() {
     let report = run_with_fault("kind = 'partition'\nvalidators = [0, 1]\nduration_s = 1.2");
     assert!(report["recovery_max_ms"].is_number(), "{report:#}");
+}
+
+#[test]
+fn packet_loss_and_a_behaviour_with_a_start_time_lose_no_transaction() {
+    let report = run_with_fault(
+        "kind = 'packet_loss'\nvalidators = [0]\nloss_percent = 5\nduration_s = 1\n[[byzantine]]\n\
+         validators = [3]\nbehaviour = 'false_queue_delay'\nstart_s = 1",
+    );
+    assert!(report["false_queue_delay_count"].is_number(), "{report:#}");
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use dalton_bench::faults::{FaultEvent, FaultSchedule};
 use dalton_bench::history::{Purpose, ReferenceTime};
 use dalton_bench::plan::Plan;
+use dalton_bench::report::AttackFigures;
 use dalton_bench::scenario::{Scenario, ScenarioError};
 use dalton_bench::workload::{Accounts, Request, TransactionFactory, Workload};
 use dalton_types::{AuctionId, ChainId, Operation, PrivateKey, ValidatorIndex};
@@ -21,7 +22,7 @@ fn create_factory(plan: &Arc<Plan>) -> TransactionFactory<PrivateKey> {
 }
 
 #[test]
-fn every_shipped_scenario_is_valid() {
+fn every_shipped_scenario_is_valid_and_expects_its_subject() {
     let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
     let entries = ["", "/machines"]
         .iter()
@@ -30,8 +31,24 @@ fn every_shipped_scenario_is_valid() {
         entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file()).collect();
     assert!(!paths.is_empty());
     for path in paths {
-        if let Err(error) = create_plan(&std::fs::read_to_string(&path).unwrap()) {
-            panic!("{}: {error}", path.display());
+        let plan = create_plan(&std::fs::read_to_string(&path).unwrap());
+        let scenario = &plan.unwrap_or_else(|error| panic!("{}: {error}", path.display())).scenario;
+        let is_required =
+            |name: &str| scenario.expect.get(name).is_some_and(|it| it.min > Some(0.0));
+        // The text of a chaos scenario has no [[byzantine]] table, because a seed may draw none.
+        let source = Scenario::parse(&std::fs::read_to_string(&path).unwrap()).unwrap();
+        let attacks = serde_json::to_value(AttackFigures::default()).unwrap();
+        let requirements = [
+            (true, scenario.expect.keys().any(|name| is_required(name))),
+            (!source.faults.is_empty(), is_required("injected_fault_count")),
+            (
+                !source.byzantine.is_empty(),
+                attacks.as_object().unwrap().keys().any(|name| is_required(name))
+                    || is_required("silent_validator_count"),
+            ),
+        ];
+        for (index, (applies, is_met)) in requirements.into_iter().enumerate() {
+            assert!(!applies || is_met, "[expect] in {} lacks minimum {index}", path.display());
         }
     }
 }
@@ -54,6 +71,14 @@ fn invalid_scenario_gets_an_error_that_names_the_cause() {
         ("[[faults]]\nat_s = 1\nkind = 'kill'\nvalidators = [4]", "validators 0 to 3"),
         ("[[faults]]\nat_s = 1\nkind = 'pause'\nvalidators = [0]", "requires duration_s"),
         ("[[faults]]\nat_s = 11\nkind = 'heal'", "faults.at_s is 11; it must be from -2 to 10"),
+        ("[load]\nentry_weights = [0, 1]\nconnection_count = 1", "a validator that has a client"),
+        ("[[sealed_auctions]]\nleads_ms = [4000]", "sealed_auctions.leads_ms is 4000"),
+        ("[[sealed_auctions]]\nlast_second_percent = 101", "last_second_percent is 101"),
+        ("[[byzantine]]\nvalidators = [0]\nbehaviour = 'twins'\nend_s = 1", "takes no start_s"),
+        (
+            "[[byzantine]]\nvalidators = [0]\nbehaviour = 'silent_leader'\nstart_s = 2\nend_s = 1",
+            "byzantine.end_s is 1",
+        ),
         ("[expect]\nlatency = { max = 1 }", "expect.latency is not a report field"),
     ] {
         let message = create_plan(text).unwrap_err().to_string();
@@ -163,4 +188,31 @@ fn requests_have_distinct_send_times_at_a_high_rate() {
     let requests: Vec<_> = Workload::new(plan, ORIGIN).collect();
     assert!(requests.len() > 100_000);
     assert!(requests.is_sorted_by(|earlier, later| earlier.send_at < later.send_at));
+}
+
+#[test]
+fn entry_weights_divide_the_load_among_validators_whatever_their_client_counts() {
+    let text = "[load]\ntx_per_s = 2000\nconnection_count = 5\nentry_weights = [1, 6, 0]";
+    let (plan, mut request_counts) = (create_plan(text).unwrap(), [0_u32; 4]);
+    for request in Workload::new(plan.clone(), ORIGIN) {
+        request_counts[plan.client_entries[usize::from(request.client)].to_usize()] += 1;
+    }
+    assert_eq!(request_counts.map(|count| (count + 500) / 1000), [3, 18, 0, 3]);
+}
+
+#[test]
+fn last_second_percent_sends_or_amends_that_share_of_the_book_by_the_safe_lead() {
+    let text = "[network]\ntopology = 'reference'\n[load]\ntx_per_s = 0\n[[sealed_auctions]]\n\
+                bidder_count = 50\nlast_second_percent = 30\n[validators]\ncount = 6";
+    let requests: Vec<_> = Workload::new(create_plan(text).unwrap(), ORIGIN).collect();
+    let count_bids = |expected_version, period: std::ops::Range<f64>| {
+        let is_counted = |request: &&Request| {
+            matches!(request.purpose, Purpose::SealedBid { version, .. } if version == expected_version)
+                && period.contains(&request.send_at.get_ms_since(ORIGIN))
+        };
+        requests.iter().filter(is_counted).count()
+    };
+    assert_eq!(requests.len(), 1 + 115);
+    assert_eq!(count_bids(1, 6400.0..8600.0), 85);
+    assert_eq!([1, 2].map(|version| count_bids(version, 9000.0..9750.0)), [15, 15]);
 }

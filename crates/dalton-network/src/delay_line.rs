@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use dalton_types::ValidatorIndex;
+use rand::RngExt;
 
 use crate::LinkEmulator;
 
@@ -16,6 +17,29 @@ const MAX_CHUNK_COUNT: usize = 16_384;
 /// Linux's bounds on the retransmission timeout. The lower one is added to the round trip.
 const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(120);
+/// The TCP payload of a packet of 1,500 bytes.
+const SEGMENT_BYTES: usize = 1448;
+
+/// Returns the delay that packet loss adds to `size_bytes` of a stream, until its last packet has
+/// arrived. Every loss costs a retransmission timeout, as on a TCP stream that is too thin for a
+/// fast retransmit. The congestion window is not modelled. `loss_percent` must be below 100.
+pub fn draw_retransmission_delay(
+    size_bytes: usize,
+    loss_percent: f64,
+    one_way_delay: Duration,
+    rng: &mut impl RngExt,
+) -> Duration {
+    let draw_packet_delay = |_| {
+        let (mut delay, mut timeout) =
+            (Duration::ZERO, MIN_RETRANSMISSION_TIMEOUT + 2 * one_way_delay);
+        while rng.random_bool(loss_percent / 100.0) {
+            delay += timeout;
+            timeout = (2 * timeout).min(MAX_RETRANSMISSION_TIMEOUT);
+        }
+        delay
+    };
+    (0..size_bytes.div_ceil(SEGMENT_BYTES)).map(draw_packet_delay).max().unwrap_or_default()
+}
 
 struct Chunk {
     /// Empty for the end of the stream.
@@ -72,11 +96,16 @@ impl DelayLine {
             conditions.bandwidth_mbit_per_s.map_or(0.0, |rate| bytes.len() as f64 * 8e-6 / rate);
         self.busy_until = self.busy_until.max(sent_at) + Duration::from_secs_f64(transmission_s);
         self.byte_count += bytes.len();
-        self.chunks.push_back(Chunk {
-            bytes: bytes.to_vec(),
-            sent_at: self.busy_until,
-            delay: Duration::from_secs_f64(traversal_count * delay_ms / 1e3),
-        });
+        let mut delay = Duration::from_secs_f64(traversal_count * delay_ms / 1e3);
+        if conditions.loss_percent > 0.0 {
+            delay += draw_retransmission_delay(
+                bytes.len(),
+                conditions.loss_percent,
+                delay,
+                &mut rand::rng(),
+            );
+        }
+        self.chunks.push_back(Chunk { bytes: bytes.to_vec(), sent_at: self.busy_until, delay });
     }
 
     pub fn get_next_arrival(&self) -> Option<Instant> {

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::EmulationError;
 
 const MAX_DELAY_MS: f64 = 10_000.0;
+pub const MAX_LOSS_PERCENT: f64 = 50.0;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -35,6 +36,9 @@ pub struct LinkConditions {
     /// Applies to each of the two connections. `None` is unlimited.
     #[serde(default)]
     pub bandwidth_mbit_per_s: Option<f64>,
+    /// See [`crate::draw_retransmission_delay`].
+    #[serde(default)]
+    pub loss_percent: f64,
     /// Whether the link silently drops everything.
     #[serde(default)]
     pub is_cut: bool,
@@ -90,6 +94,7 @@ impl LinkEmulator {
         for (name, value, min, max) in [
             ("delay_ms", Some(conditions.delay_ms), 0.0, MAX_DELAY_MS),
             ("jitter_ms", Some(conditions.jitter_ms), 0.0, MAX_DELAY_MS),
+            ("loss_percent", Some(conditions.loss_percent), 0.0, MAX_LOSS_PERCENT),
             ("bandwidth_mbit_per_s", conditions.bandwidth_mbit_per_s, 1.0, 1e6),
         ] {
             if let Some(value) = value.filter(|value| !(min..=max).contains(value)) {

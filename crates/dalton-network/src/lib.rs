@@ -36,7 +36,8 @@ use std::thread::JoinHandle;
 use dalton_types::{ValidatorIndex, ValidatorSet};
 
 pub use config::*;
-pub use emulation::{EmulationConfig, LinkConditions, LinkEmulator};
+pub use delay_line::draw_retransmission_delay;
+pub use emulation::{EmulationConfig, LinkConditions, LinkEmulator, MAX_LOSS_PERCENT};
 pub use error::{EmulationError, FrameTooLarge, StartError};
 pub use frame::{Frame, InboundPermit, Priority};
 pub use probe::{ProbeError, probe_peer};

@@ -7,6 +7,7 @@ use dalton_validator::{Action, PeerMessage};
 use serde::Deserialize;
 
 use super::{BehaviourConfig, Context, Interceptor};
+use crate::history::Attack;
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,7 +27,10 @@ impl Interceptor for WithheldVotes {
                 if matches!(
                     message,
                     PeerMessage::Consensus(Message::Vote(_) | Message::Certificate(_))
-                ) => {}
+                ) =>
+            {
+                context.record_attack(Attack::WithheldVote)
+            }
             action => context.emit_action(action),
         }
     }

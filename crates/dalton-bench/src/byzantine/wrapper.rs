@@ -7,7 +7,7 @@ use dalton_types::{ClockReading, MonotonicTime, Refusal, Timestamp, Transaction}
 use dalton_validator::{Action, Event, StateMachine, Validator};
 
 use super::{Coalition, Context, Interceptor};
-use crate::history::Observation;
+use crate::history::{Observation, ReferenceTime};
 use crate::plan::{SeededRng, create_rng};
 use crate::recorder::ObservedMachine;
 
@@ -44,6 +44,8 @@ pub(super) struct ByzantineValidator {
     rng: SeededRng,
     queue: StepQueue,
     actions: VecDeque<Action>,
+    /// The scenario's time at the latest event, by the validator's corrected clock.
+    time_s: Option<f64>,
 }
 
 impl ByzantineValidator {
@@ -61,10 +63,27 @@ impl ByzantineValidator {
             coalition,
             queue: StepQueue::default(),
             actions: VecDeque::new(),
+            time_s: None,
         };
+        wrapper.update_time(now);
         wrapper.collect_actions();
         wrapper.run_steps(now);
         wrapper
+    }
+
+    fn update_time(&mut self, now: ClockReading) {
+        let time = ReferenceTime(self.validator.get_clock().read(now).corrected.0);
+        self.time_s = self.coalition.origin.get().map(|&origin| time.get_ms_since(origin) / 1e3);
+    }
+
+    fn is_active(&self, layer: usize) -> bool {
+        let plan = &self.coalition.plan.validators[self.validator.get_identity().index.to_usize()];
+        plan.behaviours[layer].is_active_at(self.time_s)
+    }
+
+    fn iter_active_interceptors(&self) -> impl Iterator<Item = &dyn Interceptor> {
+        let layers = (0..self.interceptors.len()).filter(|&layer| self.is_active(layer));
+        layers.map(|layer| self.interceptors[layer].as_ref())
     }
 
     fn collect_actions(&mut self) {
@@ -85,11 +104,17 @@ impl ByzantineValidator {
                     self.validator.handle_event(now, event);
                     self.collect_actions();
                 }
+                Step::Event { layer, event } if !self.is_active(layer) => {
+                    self.queue.ready.push_back(Step::Event { layer: layer + 1, event });
+                }
                 Step::Event { layer, event } => {
                     let (interceptor, mut context) = self.enter_layer(layer, now);
                     interceptor.handle_event(&mut context, event);
                 }
                 Step::Action { layer: 0, action } => self.actions.push_back(action),
+                Step::Action { layer, action } if !self.is_active(layer - 1) => {
+                    self.queue.ready.push_back(Step::Action { layer: layer - 1, action });
+                }
                 Step::Action { layer, action } => {
                     let (interceptor, mut context) = self.enter_layer(layer - 1, now);
                     interceptor.handle_action(&mut context, action);
@@ -110,6 +135,7 @@ impl ByzantineValidator {
 
 impl StateMachine for ByzantineValidator {
     fn handle_event(&mut self, now: ClockReading, event: Event) {
+        self.update_time(now);
         while let Some(entry) = self.queue.delayed.first_entry()
             && entry.key().0 <= now.monotonic
         {
@@ -124,7 +150,8 @@ impl StateMachine for ByzantineValidator {
         now: ClockReading,
         transaction: Transaction,
     ) -> Result<(), Refusal> {
-        if self.interceptors.iter().any(|interceptor| interceptor.is_censored(&transaction)) {
+        if self.iter_active_interceptors().any(|interceptor| interceptor.is_censored(&transaction))
+        {
             return Ok(());
         }
         let result = self.validator.submit_transaction(now, transaction);
@@ -139,7 +166,7 @@ impl StateMachine for ByzantineValidator {
 
     fn get_timer_deadline(&self) -> MonotonicTime {
         let deadlines =
-            self.interceptors.iter().filter_map(|interceptor| interceptor.get_deadline());
+            self.iter_active_interceptors().filter_map(|interceptor| interceptor.get_deadline());
         let due_at = self.queue.delayed.keys().next().map(|&(due_at, _)| due_at);
         deadlines.chain(due_at).fold(self.validator.get_timer_deadline(), Ord::min)
     }

@@ -24,6 +24,7 @@ impl AttackChecker {
             Attack::Equivocation => increment_count(&mut figures.equivocation_count),
             Attack::StaleViewStart => increment_count(&mut figures.stale_view_start_count),
             Attack::WithheldProposal => increment_count(&mut figures.withheld_proposal_count),
+            Attack::WithheldVote => increment_count(&mut figures.withheld_vote_count),
             Attack::DelayedProposal => increment_count(&mut figures.delayed_proposal_count),
             Attack::SelectiveBatch => increment_count(&mut figures.selective_batch_count),
             Attack::FloodBatch => increment_count(&mut figures.flood_batch_count),
@@ -75,8 +76,9 @@ impl AttackChecker {
                 Attack::BackdatedBid { key, cutoff_ms }
                     if at > ReferenceTime::from_timestamp(cutoff_ms) =>
                 {
-                    let result = transactions.find_result(key);
-                    let is_counted = result == Some(TransactionResult::BidInTime);
+                    let (position, result) =
+                        (transactions.find_position(key), transactions.find_result(key));
+                    let is_counted = position.is_some_and(|it| it.is_bid_before(cutoff_ms));
                     *report.late_bids_counted.get_or_insert(0) += u64::from(is_counted);
                     if is_counted || result == Some(TransactionResult::BidLate) {
                         increment_count(&mut report.attacks.backdating_attempt_count);

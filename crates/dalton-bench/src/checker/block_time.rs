@@ -4,8 +4,11 @@
 //! later vote was not among the leader's choices.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
-use dalton_types::{CUTOFF_GUARD_MS, TimeReading, Timestamp, ValidatorIndex, ValidatorMask};
+use dalton_types::{
+    CUTOFF_GUARD_MS, Height, TimeReading, Timestamp, ValidatorIndex, ValidatorMask,
+};
 
 use super::Context;
 use super::clocks::ClockChecker;
@@ -14,6 +17,8 @@ use crate::report::{Guarantee, Samples, update_maximum};
 
 /// A validator whose timestamp is further past the close is late.
 const MAX_TIMER_LATENESS_MS: u64 = 5;
+/// The lateness is promised at p99.
+const BLOCKS_PER_LATE_BLOCK: u64 = 100;
 const MAX_TIME_ERROR_MS: f64 = 50.0;
 
 #[derive(Clone, Copy)]
@@ -33,6 +38,14 @@ pub(super) struct BlockClose {
     pub(super) first_read_at: ReferenceTime,
 }
 
+/// A block whose time is too far past its close, although the scenario's faults left it timely.
+struct LateBlock {
+    height: Height,
+    lateness_ms: u64,
+    /// From the close to the block's time.
+    period: Range<ReferenceTime>,
+}
+
 pub(super) struct BlockTimeChecker {
     /// Per validator, the votes that no committed block has passed.
     votes: Vec<VecDeque<ObservedVote>>,
@@ -42,6 +55,9 @@ pub(super) struct BlockTimeChecker {
     influence_ms: Samples,
     close_spread_ms: Samples,
     time_span_ms: u64,
+    late_blocks: Vec<LateBlock>,
+    /// Until then the validators are still connecting, each at its own time.
+    first_commit_at: Option<ReferenceTime>,
 }
 
 impl BlockTimeChecker {
@@ -53,6 +69,8 @@ impl BlockTimeChecker {
             influence_ms: Samples::default(),
             close_spread_ms: Samples::default(),
             time_span_ms: 0,
+            late_blocks: Vec::new(),
+            first_commit_at: None,
         }
     }
 
@@ -76,12 +94,18 @@ impl BlockTimeChecker {
         &mut self,
         context: &mut Context,
         clocks: &ClockChecker,
+        at: ReferenceTime,
         parent_time_ms: Timestamp,
         commit: &CommitObservation,
     ) -> Option<BlockClose> {
         let CommitObservation { height, time_ms, .. } = *commit;
         let votes = self.list_eligible_votes(parent_time_ms, commit);
-        let range = find_range(votes.iter().map(|vote| vote.reading.timestamp_ms));
+        // A cutoff certificate can hold a second vote of a validator.
+        let used =
+            self.votes.iter().flatten().filter(|vote| commit.readings.contains(&vote.reading));
+        let signed: Vec<_> = used.chain(&votes).copied().collect();
+        let range = find_range(signed.iter().map(|vote| vote.reading.timestamp_ms));
+        context.report.cases.add_judged(Guarantee::HonestTimeRange);
         if range.is_none_or(|(earliest, latest)| !(earliest..=latest).contains(&time_ms)) {
             let detail = format_args!(
                 "block {height} has time {time_ms}, but its honest timestamps span {range:?}"
@@ -94,23 +118,37 @@ impl BlockTimeChecker {
         let latest_punctual_ms = close_ms.add_ms(MAX_TIMER_LATENESS_MS);
         let punctual =
             for_close.clone().filter(|vote| vote.reading.timestamp_ms <= latest_punctual_ms);
-        let is_timely =
+        let is_punctual =
             context.plan.is_quorum(punctual.clone().map(|vote| vote.reading.validator).collect());
+        let lateness_ms = time_ms.get_ms_since(close_ms);
+        let period = read_at.add_ms(-(lateness_ms as f64))..read_at.add_ms(lateness_ms as f64);
+        let late = context.timeline.find_effects(period.clone()).late;
+        let has_started = *self.first_commit_at.get_or_insert(at) < period.start;
+        let is_timely = is_punctual
+            || has_started
+                && context.plan.is_quorum(context.plan.get_honest() - late)
+                && clocks.are_sources_accurate_since(period.start);
 
         let report = &mut context.report;
-        if is_timely && !(close_ms..=latest_punctual_ms).contains(&time_ms) {
+        report.cases.add_case(Guarantee::BoundedInfluence, is_timely);
+        if is_timely && !is_punctual && lateness_ms > MAX_TIMER_LATENESS_MS {
+            self.late_blocks.push(LateBlock { height, lateness_ms, period });
+        }
+        if is_punctual && !(close_ms..=latest_punctual_ms).contains(&time_ms) {
             let detail = format_args!(
                 "block {height} has time {time_ms}, but a quorum closed at {close_ms}"
             );
             report.add_violation(Guarantee::BoundedInfluence, detail);
         }
-        let (first_read_at, last_read_at) = match is_timely {
+        let (first_read_at, last_read_at) = match is_punctual {
             true => find_median(punctual.map(|vote| vote.read_at)).map(|at| (at, at))?,
-            false => find_range(votes.iter().map(|vote| vote.read_at))?,
+            false => find_range(signed.iter().map(|vote| vote.read_at))?,
         };
         let time = ReferenceTime::from_timestamp(time_ms);
         let error_ms = time.get_ms_since(time.clamp(first_read_at, last_read_at));
-        if error_ms.abs() > MAX_TIME_ERROR_MS && clocks.are_sources_accurate_since(first_read_at) {
+        let are_sources_accurate = clocks.are_sources_accurate_since(first_read_at);
+        report.cases.add_case(Guarantee::TimeAccuracy, are_sources_accurate);
+        if error_ms.abs() > MAX_TIME_ERROR_MS && are_sources_accurate {
             let detail = format_args!(
                 "the time of block {height} is {error_ms:.1} ms from the honest clock readings"
             );
@@ -140,6 +178,18 @@ impl BlockTimeChecker {
 
     pub(super) fn finish(&mut self, context: &mut Context) {
         let report = &mut context.report;
+        let judged_count = report.cases.get_count(Guarantee::BoundedInfluence).judged;
+        let late_count = self.late_blocks.len() as u64;
+        if late_count * BLOCKS_PER_LATE_BLOCK > judged_count
+            && let Some(LateBlock { height, lateness_ms, period }) =
+                self.late_blocks.drain(..).max_by_key(|block| block.lateness_ms)
+        {
+            let detail = format_args!(
+                "{late_count} of {judged_count} timely blocks are dated over \
+                 {MAX_TIMER_LATENESS_MS} ms after their close; block {height} by {lateness_ms} ms"
+            );
+            report.add_timing_violation(Guarantee::BoundedInfluence, period, detail);
+        }
         report.leader_influence_p99_ms = self.influence_ms.find_quantile(0.99);
         report.close_spread_p99_ms = self.close_spread_ms.find_quantile(0.99);
         report.block_interval_mean_ms =

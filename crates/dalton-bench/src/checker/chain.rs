@@ -93,6 +93,7 @@ impl ChainChecker {
         let CommitObservation { height, header_hash, time_ms, .. } = *commit;
         let report = &mut context.report;
         let next_height = Height(self.committed_hashes.len() as u64 + 1);
+        report.cases.add_judged(Guarantee::Agreement);
         if height != next_height {
             let first_hash = self.committed_hashes.get((height.0 as usize).wrapping_sub(1));
             if first_hash != Some(&header_hash) {
@@ -106,12 +107,14 @@ impl ChainChecker {
         }
         self.committed_hashes.push(header_hash);
         let parent_time_ms = std::mem::replace(&mut self.last_time_ms, time_ms);
+        report.cases.add_judged(Guarantee::MonotonicTime);
         if time_ms <= parent_time_ms {
             let detail =
                 format_args!("block {height} has time {time_ms} and its parent {parent_time_ms}");
             report.add_violation(Guarantee::MonotonicTime, detail);
         }
         for id in &commit.batches {
+            report.cases.add_judged(Guarantee::NoBackdating);
             let arrival_ms = self.arrivals.get(&(id.flush_ms, *id));
             // Both readings are whole milliseconds, so equal ones prove nothing.
             if arrival_ms.is_none_or(|&arrival_ms| arrival_ms > time_ms) {

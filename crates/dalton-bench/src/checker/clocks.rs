@@ -22,6 +22,10 @@ pub(super) struct ClockChecker {
     errors_ms: Vec<Option<f64>>,
     /// Per validator, the source's error at its last sample plus the steps since.
     source_errors_ms: Vec<f64>,
+    /// Per validator, the source's offset plus its steps.
+    injected_offsets_ms: Vec<f64>,
+    /// No source drifts before this time.
+    genesis_time: ReferenceTime,
     interval_end: ReferenceTime,
     /// The periods in which an honest source was too far off, settling time included.
     inaccurate_periods: Vec<Range<ReferenceTime>>,
@@ -31,7 +35,7 @@ pub(super) struct ClockChecker {
 }
 
 impl ClockChecker {
-    pub(super) fn new(context: &Context) -> Self {
+    pub(super) fn new(context: &Context, genesis_time: ReferenceTime) -> Self {
         let plan = &context.plan;
         let has_only_drift = plan.get_honest().iter_indexes().all(|index| {
             let ClockPlan { offset_ms, drift_ppm, .. } = plan.validators[index.to_usize()].clock;
@@ -40,6 +44,8 @@ impl ClockChecker {
         Self {
             errors_ms: vec![None; plan.validators.len()],
             source_errors_ms: plan.validators.iter().map(|plan| plan.clock.offset_ms).collect(),
+            injected_offsets_ms: plan.validators.iter().map(|plan| plan.clock.offset_ms).collect(),
+            genesis_time,
             interval_end: context.measured.start,
             inaccurate_periods: Vec::new(),
             has_only_drift,
@@ -67,6 +73,7 @@ impl ClockChecker {
         // A step can be undone before the next sample.
         for validator in (validators - context.plan.byzantine).iter_indexes() {
             self.has_only_drift = false;
+            self.injected_offsets_ms[validator.to_usize()] += step_ns as f64 / 1e6;
             let error_ms = self.source_errors_ms[validator.to_usize()];
             for error_ms in [error_ms, error_ms + step_ns as f64 / 1e6] {
                 self.add_source_error(at, validator, error_ms);
@@ -97,7 +104,12 @@ impl ClockChecker {
         source: SourceTime,
         corrected: Option<CorrectedTime>,
     ) {
-        self.add_source_error(read_at, validator, ReferenceTime(source.0).get_ms_since(read_at));
+        // A stall between the readings of the two clocks must not pass for an inaccurate source.
+        let drift_ppm = context.plan.validators[validator.to_usize()].clock.drift_ppm;
+        let max_drift_ms = (drift_ppm * 1e-6 * read_at.get_ms_since(self.genesis_time)).abs();
+        let limit_ms = self.injected_offsets_ms[validator.to_usize()].abs() + max_drift_ms;
+        let error_ms = ReferenceTime(source.0).get_ms_since(read_at).clamp(-limit_ms, limit_ms);
+        self.add_source_error(read_at, validator, error_ms);
         if read_at >= self.interval_end {
             self.errors_ms.fill(None);
             self.interval_end = read_at.add_ms(SPREAD_INTERVAL_MS);
@@ -113,6 +125,16 @@ impl ClockChecker {
         }
     }
 
+    fn is_penalty_false(&self) -> bool {
+        self.has_only_drift || self.inaccurate_periods.is_empty()
+    }
+
+    pub(super) fn finish(&self, context: &mut Context) {
+        for _ in context.plan.get_honest().iter_indexes() {
+            context.report.cases.add_case(Guarantee::NoFalsePenalty, self.is_penalty_false());
+        }
+    }
+
     pub(super) fn add_penalties(
         &mut self,
         context: &mut Context,
@@ -122,9 +144,7 @@ impl ClockChecker {
         let Context { plan, report, measured, .. } = context;
         let newly_penalized_honest = penalized - self.penalized - plan.byzantine;
         self.penalized |= penalized;
-        if !newly_penalized_honest.is_empty()
-            && (self.has_only_drift || self.inaccurate_periods.is_empty())
-        {
+        if !newly_penalized_honest.is_empty() && self.is_penalty_false() {
             let detail = format_args!("honest validators {newly_penalized_honest:?} are penalized");
             report.add_violation(Guarantee::NoFalsePenalty, detail);
         }

@@ -6,6 +6,7 @@
 //! Pass observations and faults merged in order of reference time. Transaction records and stored
 //! blocks may come at any point before [`Checker::finish`].
 
+mod assumptions;
 mod attacks;
 mod auctions;
 mod block_time;
@@ -14,6 +15,7 @@ mod clocks;
 mod progress;
 mod sealing;
 mod stages;
+mod stalls;
 #[cfg(test)]
 mod tests;
 mod transactions;
@@ -26,6 +28,7 @@ use dalton_types::{
     BlockEntry, BlockHeader, Epoch, Phase, Stake, Timestamp, ValidatorIndex, ValidatorMask,
 };
 
+use self::assumptions::FaultTimeline;
 use self::attacks::AttackChecker;
 use self::auctions::AuctionChecker;
 use self::block_time::BlockTimeChecker;
@@ -34,6 +37,7 @@ use self::clocks::ClockChecker;
 use self::progress::ProgressChecker;
 use self::sealing::SealingChecker;
 use self::stages::{StageBoundary, StageTimer};
+use self::stalls::StallLog;
 use self::transactions::TransactionChecker;
 use self::votes::VoteChecker;
 use crate::faults::{FaultEvent, FaultState, SimulatedFault};
@@ -49,9 +53,17 @@ struct Context {
     faults: FaultState,
     /// Those with a wiped or rolled-back disk, until they vote in a later epoch.
     damaged: ValidatorMask,
+    timeline: FaultTimeline,
     /// The longest one-way delay of the topology, jitter included.
     max_delay_ms: f64,
     report: Report,
+}
+
+impl Context {
+    /// Returns the scenario's time, which counts from the start of the measured period.
+    fn convert_to_seconds(&self, time: ReferenceTime) -> f64 {
+        time.get_ms_since(self.measured.start) / 1e3
+    }
 }
 
 pub struct Checker {
@@ -66,26 +78,26 @@ pub struct Checker {
     transactions: TransactionChecker,
     votes: VoteChecker,
     stages: StageTimer,
+    stalls: StallLog,
     epoch: Epoch,
     /// By validator, the epoch in which it last started.
     start_epochs: Vec<Epoch>,
     start_times: Vec<ReferenceTime>,
     /// Those whose disk is replaced at their next start.
     damaged_at_start: ValidatorMask,
+    /// Those with any observation in the measured period.
+    active: ValidatorMask,
 }
 
 impl Checker {
     /// `origin` is the start of the measured period.
     pub fn new(plan: Arc<Plan>, origin: ReferenceTime, genesis_time_ms: Timestamp) -> Self {
-        let validators = plan.get_all().iter_indexes();
-        let links =
-            validators.clone().flat_map(|from| validators.clone().map(move |to| (from, to)));
-        let delays_ms = links.map(|(from, to)| plan.get_one_way_delay_ms(from, to));
         let context = Context {
             measured: origin..origin.add_seconds(plan.scenario.duration_s),
             faults: FaultState { down: plan.get_all(), ..FaultState::default() },
             damaged: ValidatorMask::EMPTY,
-            max_delay_ms: delays_ms.fold(0.0, f64::max) + plan.scenario.network.jitter_ms,
+            max_delay_ms: plan.get_max_delay_ms(),
+            timeline: FaultTimeline::new(&plan),
             report: Report {
                 seed: plan.scenario.seed,
                 validator_count: plan.validators.len(),
@@ -96,7 +108,7 @@ impl Checker {
         Self {
             chain: ChainChecker::new(&context, genesis_time_ms),
             block_time: BlockTimeChecker::new(&context),
-            clocks: ClockChecker::new(&context),
+            clocks: ClockChecker::new(&context, ReferenceTime::from_timestamp(genesis_time_ms)),
             progress: ProgressChecker::default(),
             attacks: AttackChecker::default(),
             auctions: AuctionChecker::new(&context),
@@ -104,10 +116,12 @@ impl Checker {
             transactions: TransactionChecker::default(),
             votes: VoteChecker::new(&context),
             stages: StageTimer::default(),
+            stalls: StallLog::default(),
             epoch: Epoch(0),
             start_epochs: vec![Epoch(0); context.plan.validators.len()],
             start_times: vec![origin; context.plan.validators.len()],
             damaged_at_start: ValidatorMask::EMPTY,
+            active: ValidatorMask::EMPTY,
             context,
         }
     }
@@ -120,6 +134,9 @@ impl Checker {
         observation: &Observation,
     ) {
         let context = &mut self.context;
+        if context.measured.contains(&at) {
+            self.active |= validator.into();
+        }
         match *observation {
             Observation::Started => {
                 if self.damaged_at_start.contains(validator) {
@@ -155,11 +172,10 @@ impl Checker {
                 if context.damaged.contains(validator)
                     && target.epoch > self.start_epochs[validator.to_usize()]
                 {
-                    self.auctions.end_fault_state(context, at);
                     context.damaged = context.damaged - validator.into();
                     let duration_ms = at.get_ms_since(self.start_times[validator.to_usize()]);
                     update_maximum(&mut context.report.rejoin_max_ms, duration_ms);
-                    self.progress.update_connectivity(context, at);
+                    self.update_assumptions(at);
                 }
             }
             Observation::NewView { epoch, view, highest_target } => {
@@ -171,8 +187,8 @@ impl Checker {
             Observation::ViewEntered { epoch, view, leader } => {
                 self.progress.add_view(context, at, (epoch, view), leader);
             }
-            Observation::AuctionClosed { cutoff_ms, is_cutoff_close_observed } => {
-                self.auctions.add_closing(cutoff_ms, is_cutoff_close_observed);
+            Observation::AuctionClosed { cutoff_ms, status } => {
+                self.auctions.add_closing(cutoff_ms, status);
             }
             Observation::ProposalArrival { height, .. } => {
                 self.stages.add_boundary(at, validator, height, StageBoundary::ProposalReceived);
@@ -194,31 +210,27 @@ impl Checker {
             }
             Observation::Penalized(penalized) => self.clocks.add_penalties(context, at, penalized),
             Observation::SlowSync { since } => {
-                if context.measured.contains(&at) {
-                    context.report.slow_sync_count += 1;
-                    update_maximum(&mut context.report.slow_sync_max_ms, at.get_ms_since(since));
-                }
-                self.progress.add_slow_sync(validator, since..at);
+                self.stalls.add_stall(context, validator, since..at, true)
             }
             Observation::Stall { since } => {
-                if context.measured.contains(&at) {
-                    context.report.stall_count += 1;
-                    update_maximum(&mut context.report.stall_max_ms, at.get_ms_since(since));
-                }
-                self.progress.add_stall(since..at);
-                self.auctions.mark_untimely(since..at, validator.into());
+                self.stalls.add_stall(context, validator, since..at, false)
             }
         }
     }
 
     /// See [`FaultEvent::is_repair`] for the choice of `at`.
     pub fn add_fault(&mut self, at: ReferenceTime, event: FaultEvent) {
+        self.context.report.injected_fault_count += u64::from(event.is_effective_fault());
         match event {
             // A restart takes effect with the validator's own observation of it.
             FaultEvent::Restart(_) => {}
             FaultEvent::StepClock { validators, step_ns } => {
                 let inaccurate = self.clocks.add_step(&self.context, at, validators, step_ns);
                 self.auctions.add_vote_loss(at, inaccurate);
+                self.context.timeline.add_interruption(at, inaccurate);
+            }
+            FaultEvent::Simulated(SimulatedFault::SlowDisk { validators, latency_ns }) => {
+                self.context.timeline.add_sync_latency(at, validators, latency_ns as f64 / 1e6);
             }
             FaultEvent::Kill(validators) => {
                 self.auctions.add_vote_loss(at, validators);
@@ -270,11 +282,14 @@ impl Checker {
         self.chain.finish(context);
         self.block_time.finish(context);
         self.stages.finish(context);
-        self.auctions.finish(context, end, &self.transactions, &self.clocks);
+        self.clocks.finish(context);
+        self.auctions.finish(context, &self.transactions, &self.clocks);
         self.sealing.finish(context, end);
         self.attacks.finish(context, &self.transactions);
         self.transactions.finish(context);
+        self.stalls.finish(context);
         let Context { plan, mut report, .. } = self.context;
+        report.silent_validator_count = (plan.get_all() - self.active).get_count();
         report.resources = resources;
         report.check_expectations(&plan.scenario.expect);
         report
@@ -288,18 +303,23 @@ impl Checker {
         self.context.report.epoch_change_count += 1;
         self.votes.add_epoch(epoch, stakes);
         if !self.context.plan.validators.iter().map(|plan| &plan.stake).eq(stakes) {
-            // The auctions are judged at the end of the run, by the stakes at that time.
-            self.auctions.mark_untimely(ReferenceTime(0)..at, self.context.plan.get_all());
+            self.auctions.add_vote_loss(at, self.context.plan.get_all());
             let validators = &mut Arc::make_mut(&mut self.context.plan).validators;
             validators.iter_mut().zip(stakes).for_each(|(plan, &stake)| plan.stake = stake);
-            self.progress.update_connectivity(&mut self.context, at);
+            self.context.timeline.set_stakes(at, &self.context.plan);
+            self.update_assumptions(at);
         }
     }
 
+    fn update_assumptions(&mut self, at: ReferenceTime) {
+        let context = &mut self.context;
+        context.timeline.set_state(at, &context.faults, context.damaged);
+        self.progress.update_connectivity(context, at);
+    }
+
     fn change_faults(&mut self, at: ReferenceTime, event: FaultEvent) {
-        self.auctions.end_fault_state(&self.context, at);
         self.context.faults.apply_event(event);
-        self.progress.update_connectivity(&mut self.context, at);
+        self.update_assumptions(at);
         if !event.is_repair() {
             self.progress.add_disruption();
         }
@@ -317,7 +337,7 @@ impl Checker {
             return;
         };
         self.votes.add_commit(context, commit);
-        let close = self.block_time.check_block(context, &self.clocks, parent_time_ms, commit);
+        let close = self.block_time.check_block(context, &self.clocks, at, parent_time_ms, commit);
         if let Some(close) = close {
             self.auctions.add_close(close.close_ms, commit.time_ms);
             self.progress.add_block(context, at, commit, &close);

@@ -1,4 +1,4 @@
-//! `quorum_required` and `recovery`, and the figures on commit gaps.
+//! `quorum_required`, `recovery`, the commits of `fair_capacity`, and the figures on commit gaps.
 
 use std::ops::Range;
 
@@ -7,7 +7,7 @@ use dalton_types::{Epoch, ValidatorIndex, ValidatorMask, View};
 use super::Context;
 use super::block_time::BlockClose;
 use crate::faults::LinkFault;
-use crate::history::{CommitObservation, ReferenceTime, STALL_THRESHOLD_MS};
+use crate::history::{CommitObservation, ReferenceTime};
 use crate::report::{Guarantee, Samples, update_maximum};
 
 const RECOVERY_LIMIT_MS: f64 = 2000.0;
@@ -15,7 +15,7 @@ const RECOVERY_LIMIT_MS: f64 = 2000.0;
 const VIEW_TIMEOUT_MS: f64 = 2000.0;
 /// The 2 s limit assumes one-way delays up to those of the reference topology, with some jitter.
 const MAX_ASSUMED_DELAY_MS: f64 = 175.0;
-/// The limit on any wait for a commit with a connected quorum, even on a stalling host.
+/// The limit on any wait for a commit with a connected quorum, whatever the other faults.
 const LIVENESS_LIMIT_MS: f64 = 20_000.0;
 /// A commit gap of more than this many block intervals leaves a backlog.
 const BACKLOG_GAP_INTERVALS: f64 = 3.0;
@@ -28,17 +28,9 @@ struct CommitWait {
     /// Whether time votes went on before the wait, because only the Byzantine validators' votes
     /// were missing. Their blocks commit first, so any commit shows that commits have resumed.
     has_backlog: bool,
-    /// Whether a stall, a long link delay or a further fault has broken the timing assumptions.
+    /// Whether a slow link or a further fault has broken the timing assumptions.
     is_disturbed: bool,
     byzantine_leader_count: u32,
-}
-
-/// A recovery that missed only the strict limit. A sync that was in progress at its end is
-/// reported later.
-struct LateRecovery {
-    period: Range<ReferenceTime>,
-    quorum: ValidatorMask,
-    detail: String,
 }
 
 struct Backlog {
@@ -54,7 +46,6 @@ pub(super) struct ProgressChecker {
     wait: Option<CommitWait>,
     /// The members of the latest connected honest quorum.
     quorum: ValidatorMask,
-    late_recoveries: Vec<LateRecovery>,
     view: (Epoch, View),
     is_leader_byzantine: bool,
     /// The time of the last first commit, and its lag behind its close.
@@ -65,10 +56,13 @@ pub(super) struct ProgressChecker {
 
 impl ProgressChecker {
     pub(super) fn update_connectivity(&mut self, context: &mut Context, at: ReferenceTime) {
-        let Context { plan, faults, damaged, .. } = context;
+        let Context { plan, faults, damaged, report, .. } = context;
         let has_quorum = faults.find_connected_quorum(plan, plan.get_all()).is_some();
         let had_quorum = self.outage_since.is_none();
         self.outage_since = if has_quorum { None } else { self.outage_since.or(Some(at)) };
+        if had_quorum && !has_quorum && self.last_commit.is_some() {
+            report.cases.add_judged(Guarantee::QuorumRequired);
+        }
         let honest_quorum = faults.find_connected_quorum(plan, plan.get_honest() - *damaged);
         self.quorum = honest_quorum.unwrap_or(self.quorum);
         if honest_quorum.is_none() {
@@ -85,24 +79,6 @@ impl ProgressChecker {
     pub(super) fn add_disruption(&mut self) {
         if let Some(wait) = &mut self.wait {
             wait.is_disturbed = true;
-        }
-    }
-
-    pub(super) fn add_stall(&mut self, stall: Range<ReferenceTime>) {
-        if let Some(wait) = &mut self.wait {
-            let overlap_ms = stall.end.get_ms_since(stall.start.max(wait.since));
-            wait.is_disturbed |= overlap_ms >= STALL_THRESHOLD_MS;
-        }
-    }
-
-    /// A validator that is paused or cut off delays no quorum, however long its sync takes.
-    pub(super) fn add_slow_sync(&mut self, validator: ValidatorIndex, sync: Range<ReferenceTime>) {
-        self.late_recoveries.retain(|LateRecovery { period, quorum, .. }| {
-            let overlap_ms = sync.end.min(period.end).get_ms_since(sync.start.max(period.start));
-            !quorum.contains(validator) || overlap_ms < STALL_THRESHOLD_MS
-        });
-        if self.quorum.contains(validator) {
-            self.add_stall(sync);
         }
     }
 
@@ -155,9 +131,6 @@ impl ProgressChecker {
 
     pub(super) fn finish(&mut self, context: &mut Context, end: ReferenceTime) {
         self.end_wait(context, end);
-        for LateRecovery { detail, .. } in self.late_recoveries.drain(..) {
-            context.report.add_violation(Guarantee::Recovery, format_args!("{detail}"));
-        }
         if let Some((last_at, _)) = self.last_commit {
             self.measure_gap(context, last_at..end.max(last_at));
         }
@@ -166,8 +139,11 @@ impl ProgressChecker {
     }
 
     fn begin_wait(&mut self, context: &Context, since: ReferenceTime, is_recovery: bool) {
-        let has_extra_delay =
-            context.faults.link_faults.iter().any(|fault| matches!(fault, LinkFault::Delay { .. }));
+        let has_extra_delay = context
+            .faults
+            .link_faults
+            .iter()
+            .any(|fault| !matches!(fault, LinkFault::Partition { .. }));
         self.wait = Some(CommitWait {
             since,
             is_recovery,
@@ -179,28 +155,32 @@ impl ProgressChecker {
 
     fn end_wait(&mut self, context: &mut Context, at: ReferenceTime) {
         let Some(wait) = self.wait.take() else { return };
-        let is_strict = wait.is_recovery && !wait.is_disturbed;
+        let (period, timeline) = (wait.since..at, &context.timeline);
+        let (guarantee, are_assumptions_kept) = match wait.is_recovery {
+            true => {
+                (Guarantee::Recovery, (timeline.find_slow_disks(&period) & self.quorum).is_empty())
+            }
+            false => (Guarantee::FairCapacity, timeline.find_effects(period.clone()).is_empty()),
+        };
+        let is_strict = are_assumptions_kept && !wait.is_disturbed;
         let allowance_ms = VIEW_TIMEOUT_MS * f64::from(wait.byzantine_leader_count);
         let limit_ms = if is_strict { RECOVERY_LIMIT_MS } else { LIVENESS_LIMIT_MS } + allowance_ms;
-        let waited_ms = at.get_ms_since(wait.since);
-        if is_strict {
+        let (waited_ms, since_s) =
+            (at.get_ms_since(wait.since), context.convert_to_seconds(wait.since));
+        if is_strict && wait.is_recovery {
             let net_ms = (waited_ms - allowance_ms).max(0.0);
-            let time_s = at.get_ms_since(context.measured.start) / 1e3;
-            tracing::info!(time_s, waited_ms, net_ms, "a recovery has ended");
+            tracing::info!(since_s, waited_ms, net_ms, "a recovery has ended");
             update_maximum(&mut context.report.recovery_net_max_ms, net_ms);
         }
+        let is_halt = waited_ms > LIVENESS_LIMIT_MS + allowance_ms;
+        let guarantee = if is_halt { Guarantee::Recovery } else { guarantee };
+        context.report.cases.add_case(guarantee, is_strict || is_halt);
         if waited_ms > limit_ms {
             let detail = format_args!(
-                "a quorum, connected at {:.3} s, committed no new block for {waited_ms:.0} ms; \
-                 the limit is {limit_ms} ms",
-                wait.since.get_ms_since(context.measured.start) / 1e3
+                "from {since_s:.3} s, a connected quorum committed no new block for \
+                 {waited_ms:.0} ms; the limit is {limit_ms} ms"
             );
-            if waited_ms > LIVENESS_LIMIT_MS + allowance_ms {
-                context.report.add_violation(Guarantee::Recovery, detail);
-            } else {
-                let (period, detail) = (wait.since..at, detail.to_string());
-                self.late_recoveries.push(LateRecovery { period, quorum: self.quorum, detail });
-            }
+            context.report.add_timing_violation(guarantee, period, detail);
         }
     }
 

@@ -27,6 +27,7 @@ impl SealingChecker {
     }
 
     pub(super) fn add_release(&self, context: &mut Context, id: AuctionId) {
+        context.report.cases.add_judged(Guarantee::BidSecrecy);
         let phase = self.auctions.get(&id).map(|(auction, _)| auction.phase);
         if phase.is_none_or(|phase| phase == AuctionPhase::Open) {
             let detail = format_args!("a share of auction {id} was released before it closed");

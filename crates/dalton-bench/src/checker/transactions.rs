@@ -1,5 +1,6 @@
 //! `durability` and `at_most_once` of transactions, and the figures on load and latency.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use dalton_types::{BlockEntry, BlockHeader, TransactionResult};
@@ -9,8 +10,32 @@ use super::Context;
 use crate::history::{
     Outcome, Position, Purpose, ReferenceTime, TransactionKey, TransactionRecord,
 };
-use crate::report::{Guarantee, Samples};
+use crate::report::{Guarantee, Samples, find_mean};
 use crate::workload::{INITIAL_BALANCE_CENTS, Workload};
+
+/// The latencies of certified transactions, and the share of the others.
+#[derive(Default)]
+pub(super) struct Latencies {
+    pub certified_ms: Samples,
+    uncertified_count: u64,
+    total_count: u64,
+}
+
+impl Latencies {
+    pub fn add_record(&mut self, record: &TransactionRecord) {
+        self.total_count += 1;
+        match record.outcome {
+            Outcome::Certified(_) => {
+                self.certified_ms.add_value(record.finished_at.get_ms_since(record.scheduled_at));
+            }
+            _ => self.uncertified_count += 1,
+        }
+    }
+
+    pub fn find_uncertified_percent(&self) -> Option<f64> {
+        find_mean(100.0 * self.uncertified_count as f64, self.total_count)
+    }
+}
 
 #[derive(Default)]
 pub(super) struct TransactionChecker {
@@ -33,6 +58,10 @@ impl TransactionChecker {
         &self.records
     }
 
+    pub(super) fn find_position(&self, key: TransactionKey) -> Option<Position> {
+        self.stored_positions.get(&key).copied()
+    }
+
     /// Returns the result in the stored chain, even if the client never learned it.
     pub(super) fn find_result(&self, key: TransactionKey) -> Option<TransactionResult> {
         self.stored_positions.get(&key).map(|position| position.result)
@@ -47,6 +76,7 @@ impl TransactionChecker {
         let BlockHeader { height, time_ms, .. } = *header;
         for (index, &BlockEntry { id, result }) in (0..).zip(entries) {
             let position = Position { height, index, time_ms, result };
+            context.report.cases.add_judged(Guarantee::AtMostOnce);
             let first = *self.stored_positions.entry(id.into()).or_insert(position);
             if first != position {
                 let detail = format_args!("transaction {id} is at {first:?} and at {position:?}");
@@ -63,9 +93,11 @@ impl TransactionChecker {
     /// Checks that each applied transfer had one effect, and each other one none.
     fn check_balances(&self, context: &mut Context) {
         // An unanswered transfer can commit between the reads of the chain and of a balance.
-        if self.balances.is_empty()
-            || self.records.iter().any(|record| record.outcome == Outcome::Unanswered)
-        {
+        let is_judged = self.records.iter().all(|record| record.outcome != Outcome::Unanswered);
+        for _ in &self.balances {
+            context.report.cases.add_case(Guarantee::AtMostOnce, is_judged);
+        }
+        if self.balances.is_empty() || !is_judged {
             return;
         }
         let unapplied: HashSet<_> = (self.records.iter())
@@ -98,19 +130,26 @@ impl TransactionChecker {
         }
     }
 
-    /// Returns the latencies of the certified transactions that were scheduled within `period`,
-    /// and the number of the others.
-    fn collect_latencies(&self, period: &Range<ReferenceTime>) -> (Samples, u64) {
-        let (mut latencies_ms, mut uncertified_count) = (Samples::default(), 0);
-        for record in self.records.iter().filter(|record| period.contains(&record.scheduled_at)) {
-            match record.outcome {
-                Outcome::Certified(_) => {
-                    latencies_ms.add_value(record.finished_at.get_ms_since(record.scheduled_at));
-                }
-                _ => uncertified_count += 1,
-            }
+    fn iter_scheduled(
+        &self,
+        period: &Range<ReferenceTime>,
+    ) -> impl Iterator<Item = &TransactionRecord> {
+        self.records.iter().filter(|record| period.contains(&record.scheduled_at))
+    }
+
+    fn collect_latencies(&self, period: &Range<ReferenceTime>) -> Latencies {
+        let mut latencies = Latencies::default();
+        self.iter_scheduled(period).for_each(|record| latencies.add_record(record));
+        latencies
+    }
+
+    fn find_worst_second_p99_ms(&self, period: &Range<ReferenceTime>) -> Option<f64> {
+        let mut seconds: BTreeMap<u64, Latencies> = BTreeMap::new();
+        for record in self.iter_scheduled(period) {
+            let second = record.scheduled_at.get_ms_since(period.start) as u64 / 1000;
+            seconds.entry(second).or_default().add_record(record);
         }
-        (latencies_ms, uncertified_count)
+        seconds.values_mut().filter_map(|it| it.certified_ms.find_quantile(0.99)).reduce(f64::max)
     }
 
     /// Returns the rate at which certificates were verified within `period`, unless it is empty.
@@ -137,17 +176,17 @@ impl TransactionChecker {
         };
         let Some(peak_index) = (0..segments.len()).max_by(compare_rates) else { return };
         let peak = get_start(peak_index).max(measured.start)..get_start(peak_index + 1);
-        let (mut latencies_ms, _) = self.collect_latencies(&peak);
-        report.peak_latency_p50_ms = latencies_ms.find_quantile(0.5);
-        report.peak_latency_p99_ms = latencies_ms.find_quantile(0.99);
+        let mut latencies = self.collect_latencies(&peak);
+        report.peak_uncertified_percent = latencies.find_uncertified_percent();
+        report.peak_latency_p50_ms = latencies.certified_ms.find_quantile(0.5);
+        report.peak_latency_p99_ms = latencies.certified_ms.find_quantile(0.99);
         // The first certificates in the segment are for the previous segment's transactions.
         let delay_ms = report.peak_latency_p50_ms.unwrap_or(0.0);
         report.peak_committed_tx_per_s =
             self.find_committed_rate(&(peak.start.add_ms(delay_ms)..peak.end));
-        let (mut latencies_ms, uncertified_count) =
-            self.collect_latencies(&(get_start(segments.len() - 1)..measured.end));
-        report.final_latency_p99_ms = latencies_ms.find_quantile(0.99);
-        report.final_uncertified_count = Some(uncertified_count);
+        let mut latencies = self.collect_latencies(&(get_start(segments.len() - 1)..measured.end));
+        report.final_latency_p99_ms = latencies.certified_ms.find_quantile(0.99);
+        report.final_uncertified_count = Some(latencies.uncertified_count);
     }
 
     pub(super) fn finish(&self, context: &mut Context) {
@@ -175,6 +214,7 @@ impl TransactionChecker {
                 }
                 continue;
             };
+            report.cases.add_judged(Guarantee::Durability);
             if stored != Some(&position) {
                 let detail = format_args!(
                     "{key} was certified at {position:?}, but is stored at {stored:?}"
@@ -192,11 +232,15 @@ impl TransactionChecker {
         }
         report.offered_tx_per_s = offered_count as f64 / plan.scenario.duration_s;
         report.committed_tx_per_s = self.find_committed_rate(measured).unwrap_or(0.0);
-        let (mut latencies_ms, _) = self.collect_latencies(measured);
+        let latencies = self.collect_latencies(measured);
+        report.uncertified_percent = latencies.find_uncertified_percent();
+        let mut latencies_ms = latencies.certified_ms;
         report.stages.stage_inclusion_ms = inclusion_ms.find_mean();
         report.latency_mean_ms = latencies_ms.find_mean();
         report.latency_p50_ms = latencies_ms.find_quantile(0.5);
         report.latency_p99_ms = latencies_ms.find_quantile(0.99);
+        report.latency_p999_ms = latencies_ms.find_quantile(0.999);
+        report.worst_second_latency_p99_ms = self.find_worst_second_p99_ms(measured);
         report.latency_max_ms = latencies_ms.find_quantile(1.0);
         report.send_lateness_p99_ms = send_lateness_ms.find_quantile(0.99);
     }

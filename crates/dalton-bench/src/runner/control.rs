@@ -1,4 +1,5 @@
-//! Passes link and clock faults from the runner to the validator processes, through files.
+//! Passes link and clock faults, and the start of the measured period, from the runner to the
+//! validator processes, through files.
 //!
 //! The fault file holds every event so far, so a restarted validator finds the current state in
 //! it. Each validator writes back how many events it has applied.
@@ -12,9 +13,11 @@ use anyhow::Result;
 use dalton_types::{decode, encode};
 
 use crate::faults::FaultEvent;
+use crate::history::ReferenceTime;
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const FAULT_FILE: &str = "faults.bin";
+const ORIGIN_FILE: &str = "origin.bin";
 const APPLIED_COUNT_FILE: &str = "applied-fault-count";
 
 fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
@@ -37,6 +40,14 @@ pub(super) fn write_faults(run_directory: &Path, events: &[FaultEvent]) -> io::R
 
 pub(super) fn read_faults(run_directory: &Path) -> Result<Vec<FaultEvent>> {
     read_value(&run_directory.join(FAULT_FILE))
+}
+
+pub(super) fn write_origin(run_directory: &Path, origin: ReferenceTime) -> io::Result<()> {
+    replace_file(&run_directory.join(ORIGIN_FILE), &encode(&Some(origin)))
+}
+
+pub(super) fn read_origin(run_directory: &Path) -> Result<Option<ReferenceTime>> {
+    read_value(&run_directory.join(ORIGIN_FILE))
 }
 
 pub(super) fn write_applied_count(validator_directory: &Path, count: usize) -> io::Result<()> {

@@ -99,7 +99,7 @@ impl Generator {
         let key_fetcher = tokio::spawn(fetch_sealing_keys(shared.clone(), origin));
         // The last thread seals the bids, whose pairings must not delay the other requests.
         let select_thread = move |request: &Request| match request.purpose {
-            Purpose::SealedBid { .. } => thread_count,
+            Purpose::SealedBid { .. } | Purpose::SealedProbeBid { .. } => thread_count,
             _ => usize::from(request.client) % thread_count,
         };
         for thread_index in 0..=thread_count {
@@ -168,10 +168,10 @@ async fn fetch_sealing_keys(
 ) {
     let (generator, factory) = &*shared;
     let Some(client) = generator.clients.iter().flatten().next() else { return };
-    let fetch_key = |(auction, config): (u32, &SealedAuctionConfig)| {
+    let fetch_key = |(auction, (config, cutoff_s)): (u32, (&SealedAuctionConfig, f64))| {
         let (id, created_at) = (
             factory.get_sealed_auction_id(auction),
-            origin.add_seconds(config.cutoff_s - config.notice_s),
+            origin.add_seconds(cutoff_s - config.notice_s),
         );
         async move {
             tokio::time::sleep(get_duration_until(created_at)).await;

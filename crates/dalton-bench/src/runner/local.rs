@@ -108,6 +108,7 @@ async fn run_testnet(
 
     tracing::info!("sending the load");
     let origin = read_reference_clock().add_ms(START_DELAY_MS).add_seconds(plan.scenario.warm_up_s);
+    super::control::write_origin(testnet.get_layout().get_directory(), origin)?;
     let measured = origin..origin.add_seconds(plan.scenario.duration_s);
     let host_usage = tokio::spawn(async move {
         [read_usage_at(measured.start).await, read_usage_at(measured.end).await]

@@ -1,7 +1,7 @@
 //! `dalton-bench node`: the production node, with recording and fault injection around it.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
@@ -24,7 +24,7 @@ use crate::faults::{FaultEvent, FaultState};
 use crate::history::{Observation, ReferenceTime};
 use crate::plan::Plan;
 use crate::recorder::{ObservationSink, Recorder};
-use crate::scenario::FaultKind;
+use crate::scenario::{ByzantineConfig, FaultKind};
 use crate::workload::derive_account_seed;
 
 /// Real clients have machines of their own. With an equal priority, the generator's few threads
@@ -43,6 +43,9 @@ pub fn run_node(config_file: &Path) -> Result<()> {
     let plan = run_file.source.create_plan()?;
     plan.scenario.validators.cpu_count.map_or(Ok(()), restrict_cpus)?;
     let coalition = Arc::new(load_coalition(&plan, &directory.join(".."))?);
+    if plan.scenario.byzantine.iter().any(ByzantineConfig::has_period) {
+        follow_origin(Arc::clone(&coalition), directory.join(".."));
+    }
     let stem = directory.join(read_reference_clock().0.to_string());
     let log = RecordWriter::create(&stem.with_extension(OBSERVATIONS_EXTENSION))?;
     let mut usage_log = RecordWriter::create(&stem.with_extension(USAGE_EXTENSION))?;
@@ -92,7 +95,19 @@ fn load_coalition(plan: &Arc<Plan>, run_directory: &Path) -> Result<Coalition> {
         plan: Arc::clone(plan),
         validator_keys: plan.byzantine.iter_indexes().map(load_key).collect::<Result<_>>()?,
         client_key: Arc::new(PrivateKey::from_seed(&derive_account_seed(plan, 0))),
+        origin: OnceLock::new(),
     })
+}
+
+fn follow_origin(coalition: Arc<Coalition>, run_directory: PathBuf) {
+    spawn_poller(control::POLL_INTERVAL, move || {
+        if coalition.origin.get().is_none()
+            && let Some(origin) = control::read_origin(&run_directory)?
+        {
+            coalition.origin.get_or_init(|| origin);
+        }
+        Ok(())
+    });
 }
 
 /// A run with a gap in its records or its faults proves nothing.
@@ -179,6 +194,7 @@ impl FaultFollower {
                 delay_ms: self.plan.get_one_way_delay_ms(peer, self.index) + extra_delay_ms,
                 jitter_ms: network.jitter_ms,
                 bandwidth_mbit_per_s: network.bandwidth_mbit_per_s,
+                loss_percent: state.get_loss_percent(peer, self.index),
                 is_cut: state.is_link_blocked(peer, self.index),
             })?;
         }

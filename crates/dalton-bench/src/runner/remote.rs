@@ -36,6 +36,10 @@ pub fn prepare_hosts(
     let plan = source.create_plan()?;
     ensure!(plan.scenario.faults.is_empty(), "only `run` and `simulate` can inject [[faults]]");
     ensure!(
+        !plan.scenario.byzantine.iter().any(|config| config.has_period()),
+        "only `run` and `simulate` have byzantine.start_s and byzantine.end_s"
+    );
+    ensure!(
         plan.scenario.archives.count == 0 || !archive_hosts.is_empty(),
         "the scenario has archives, so --archive-hosts is required"
     );

@@ -98,6 +98,7 @@ impl Generator<'_> {
         validators.regions =
             (0..count).filter_map(|_| topology.get_regions().choose(rng).cloned()).collect();
         validators.fsync_latency_ms = [0.0, 0.0, 10.0][rng.random_range(0..3)];
+        validators.verify_all_signatures = create_rng(scenario.seed, "verification").random();
         scenario.network.topology = topology;
         scenario.network.jitter_ms = rng.random_range(0.0..10.0);
         let offset_ms = rng.random_range(0.0..17.0);
@@ -151,7 +152,8 @@ impl Generator<'_> {
         let behaviour_count = self.rng.random_range(1..=3);
         for behaviour in behaviours.iter().cloned().sample(&mut self.rng, behaviour_count) {
             let validators = Selector::Indexes(byzantine.clone());
-            self.scenario.byzantine.push(ByzantineConfig { validators, behaviour });
+            let config = ByzantineConfig { validators, start_s: None, end_s: None, behaviour };
+            self.scenario.byzantine.push(config);
         }
         self.scenario.validators.byzantine_leader_count = self.rng.random_range(0..=1);
     }

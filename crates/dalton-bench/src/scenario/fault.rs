@@ -44,7 +44,7 @@ pub enum FaultKind {
         #[serde(default)]
         direction: Direction,
     },
-    /// Ends every partition and extra delay.
+    /// Ends every partition, extra delay and packet loss.
     Heal {},
     /// Adds one-way delay to every link from one of `from` to one of `to`.
     Delay {
@@ -52,6 +52,11 @@ pub enum FaultKind {
         #[serde(default)]
         to: Selector,
         delay_ms: f64,
+    },
+    /// Each packet to or from `validators` is lost with this probability, and retransmitted.
+    PacketLoss {
+        validators: Selector,
+        loss_percent: f64,
     },
     ClockStep {
         validators: Selector,

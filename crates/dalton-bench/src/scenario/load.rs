@@ -13,6 +13,9 @@ pub struct LoadConfig {
     pub segments: Vec<RateSegment>,
     /// The number of clients, each with one entry validator. `None` gives one per validator.
     pub connection_count: Option<usize>,
+    /// Each entry validator's share of the load, repeated over the validators. Empty gives every
+    /// client an equal share.
+    pub entry_weights: Vec<f64>,
     /// Further connections to the first validator, which send nothing after the handshake.
     pub idle_connection_count: usize,
     /// Further connections to the first validator, which request a block stream and never read.
@@ -33,6 +36,7 @@ impl Default for LoadConfig {
             tx_per_s: 100.0,
             segments: Vec::new(),
             connection_count: None,
+            entry_weights: Vec::new(),
             idle_connection_count: 0,
             stalled_connection_count: 0,
             overload_timeout_ms: None,

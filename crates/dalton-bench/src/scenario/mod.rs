@@ -118,7 +118,7 @@ impl Default for ValidatorsConfig {
             fsync_latency_ms: 0.0,
             cpu_count: None,
             byzantine_leader_count: 0,
-            verify_all_signatures: false,
+            verify_all_signatures: true,
         }
     }
 }
@@ -169,8 +169,22 @@ impl Spread {
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct ByzantineConfig {
     pub validators: Selector,
+    /// Outside this period the behaviour is off, but the validators still count as Byzantine.
+    pub start_s: Option<f64>,
+    pub end_s: Option<f64>,
     #[serde(flatten)]
     pub behaviour: Behaviour,
+}
+
+impl ByzantineConfig {
+    pub fn has_period(&self) -> bool {
+        self.start_s.is_some() || self.end_s.is_some()
+    }
+
+    /// `time_s` is `None` until the runner has scheduled the measured period.
+    pub fn is_active_at(&self, time_s: Option<f64>) -> bool {
+        time_s >= self.start_s && self.end_s.is_none_or(|end_s| time_s < Some(end_s))
+    }
 }
 
 /// Inclusive bounds.

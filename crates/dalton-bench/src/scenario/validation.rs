@@ -1,11 +1,13 @@
 //! The limits of a scenario's values.
 
+use dalton_network::MAX_LOSS_PERCENT;
 use dalton_types::{
     MAX_BID_PAYLOAD_BYTES, MAX_EXPIRY_MS, MAX_MEMO_BYTES, MAX_VALIDATOR_COUNT, MAX_VALIDATOR_STAKE,
     MIN_CUTOFF_NOTICE_MS,
 };
 
 use super::{FaultKind, OperationKind, Scenario, ScenarioError, Spread};
+use crate::byzantine::Behaviour;
 use crate::report::Report;
 use crate::workload::get_min_size_bytes;
 
@@ -43,7 +45,7 @@ impl Scenario {
         self.validate_auctions()?;
         self.sealed_auctions.iter().try_for_each(|config| config.validate(self))?;
         self.validate_faults()?;
-        self.byzantine.iter().try_for_each(|config| config.behaviour.validate())?;
+        self.validate_behaviours()?;
         Report::check_field_names(self.expect.keys()).map_err(ScenarioError::Invalid)
     }
 
@@ -59,7 +61,7 @@ impl Scenario {
         times.take_while(move |&time_s| time_s == first_s || time_s < self.duration_s)
     }
 
-    fn check_repetition(&self, every_s: Option<f64>, count: Option<usize>) -> Outcome {
+    pub(super) fn check_repetition(&self, every_s: Option<f64>, count: Option<usize>) -> Outcome {
         check_condition(every_s.is_some() || count.is_none(), "count requires every_s")?;
         check_range("count", count.unwrap_or(1) as f64, 1.0, MAX_OCCURRENCE_COUNT as f64)?;
         let min_interval_s = (self.warm_up_s + self.duration_s) / MAX_OCCURRENCE_COUNT as f64;
@@ -100,6 +102,9 @@ impl Scenario {
             previous_s = segment.at_s;
         }
         check_range("load.connection_count", load.connection_count.unwrap_or(1) as f64, 1.0, 6e4)?;
+        for &weight in &load.entry_weights {
+            check_range("load.entry_weights", weight, 0.0, 1e9)?;
+        }
         check_range("load.idle_connection_count", load.idle_connection_count as f64, 0.0, 6e4)?;
         check_range(
             "load.stalled_connection_count",
@@ -144,6 +149,25 @@ impl Scenario {
         Ok(())
     }
 
+    fn validate_behaviours(&self) -> Outcome {
+        for config in &self.byzantine {
+            config.behaviour.validate()?;
+            let start_s = config.start_s.unwrap_or(-self.warm_up_s);
+            check_range("byzantine.start_s", start_s, -self.warm_up_s, self.duration_s)?;
+            check_range(
+                "byzantine.end_s",
+                config.end_s.unwrap_or(start_s),
+                start_s,
+                MAX_DURATION_S,
+            )?;
+            check_condition(
+                !(config.has_period() && matches!(config.behaviour, Behaviour::Twins(_))),
+                "the behaviour \"twins\" takes no start_s or end_s",
+            )?;
+        }
+        Ok(())
+    }
+
     fn validate_faults(&self) -> Outcome {
         for fault in &self.faults {
             check_range("faults.at_s", fault.at_s, -self.warm_up_s, self.duration_s)?;
@@ -177,6 +201,9 @@ impl Scenario {
                 }
                 FaultKind::Delay { delay_ms, .. } => {
                     check_range("faults.delay_ms", delay_ms, 0.0, MAX_DELAY_MS)?;
+                }
+                FaultKind::PacketLoss { loss_percent, .. } => {
+                    check_range("faults.loss_percent", loss_percent, 0.0, MAX_LOSS_PERCENT)?;
                 }
                 FaultKind::ClockStep { step_ms, .. } => {
                     let limit_ms = MAX_CLOCK_ERROR_MS;

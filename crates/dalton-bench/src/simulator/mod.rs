@@ -148,7 +148,7 @@ impl<'a> Simulation<'a> {
         let end = self
             .now
             .add_ms(self.window_ms)
-            .min(self.faults.get_next_time().unwrap_or(ReferenceTime(i64::MAX)));
+            .min(self.faults.get_next_time().unwrap_or(ReferenceTime::MAX));
         let mut inputs = self.links.update_sessions(self.now, &self.world);
         inputs.extend(self.clients.send_transactions(self.now, end));
         inputs.into_iter().for_each(|(at, index, input)| self.send_input(at, index, input));

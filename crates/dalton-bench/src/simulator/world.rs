@@ -76,6 +76,7 @@ impl World {
             plan: Arc::clone(&plan),
             validator_keys: plan.byzantine.iter_indexes().map(get_key).collect(),
             client_key: Arc::new(create_account_key(&derive_account_seed(&plan, 0))),
+            origin: super::ORIGIN.into(),
         };
         let world = Self {
             started_at,

@@ -1,5 +1,6 @@
 //! The requests and operations of `[[sealed_auctions]]`.
 
+use std::collections::BTreeMap;
 use std::sync::{Mutex, OnceLock};
 
 use dalton_sealing::{BidSealer, SEALED_BID_BYTES};
@@ -9,13 +10,11 @@ use dalton_types::{
 };
 use rand::RngExt;
 
-use super::{Request, derive_account_seed};
+use super::{Request, convert_cutoff, derive_account_seed};
 use crate::history::{Purpose, ReferenceTime};
 use crate::plan::{Plan, SeededRng, create_rng};
 use crate::scenario::SealedAuctionConfig;
 
-/// Bids are spread evenly from this long after the creation to this long before the cutoff.
-const BIDDING_MARGIN_S: f64 = 1.4;
 const LOT_CENTS: u64 = 100;
 const LOAN_TERM_MS: u64 = 30 * 86_400_000;
 
@@ -32,16 +31,44 @@ pub(super) fn list_requests(plan: &Plan, origin: ReferenceTime) -> Vec<Request> 
         seed: rng.random(),
     };
     let mut requests = Vec::new();
-    for (auction, config) in (0..).zip(plan.scenario.iter_sealed_auctions()) {
-        let creation_s = config.cutoff_s - config.notice_s;
+    let first_probe_account =
+        plan.scenario.load.account_count as u32 - plan.scenario.count_probe_accounts();
+    // The last bid still reaches its entry validator by the safe lead.
+    let last_second_span_s = (1.0 - (plan.get_safe_lead_ms() + 1.0) / 1e3).max(0.0);
+    for (auction, (config, cutoff_s)) in (0..).zip(plan.scenario.iter_sealed_auctions()) {
+        let (creation_s, margin_s) =
+            (cutoff_s - config.notice_s, SealedAuctionConfig::BIDDING_MARGIN_S);
         requests.push(create_request(creation_s, auctioneer, Purpose::SealedAuction { auction }));
         let bid_count = config.bidder_count * config.bids_per_bidder;
-        let interval_s = (config.notice_s - 2.0 * BIDDING_MARGIN_S) / f64::from(bid_count);
-        requests.extend((0..bid_count).map(|bid_id| {
-            let send_s = creation_s + BIDDING_MARGIN_S + f64::from(bid_id) * interval_s;
+        let count_last_second_bids =
+            |count| (f64::from(count) * config.last_second_percent / 100.0) as u32;
+        for bid_id in 0..bid_count {
+            let fraction = f64::from(bid_id) / f64::from(bid_count);
+            let early_s = creation_s + margin_s + fraction * (config.notice_s - 2.0 * margin_s);
+            let last_second_s = cutoff_s - 1.0 + fraction * last_second_span_s;
+            // The bids of the last second are evenly spread over the book. Every second one amends.
+            let rank = count_last_second_bids(bid_id);
+            let send_times_s = match (count_last_second_bids(bid_id + 1) > rank, rank % 2) {
+                (false, _) => &[early_s][..],
+                (true, 0) => &[last_second_s],
+                (true, _) => &[early_s, last_second_s],
+            };
             let bidder = auctioneer + 1 + bid_id / config.bids_per_bidder;
-            create_request(send_s, bidder, Purpose::SealedBid { auction, bid_id })
-        }));
+            requests.extend(send_times_s.iter().zip(1..).map(|(&send_s, version)| {
+                create_request(send_s, bidder, Purpose::SealedBid { auction, bid_id, version })
+            }));
+        }
+        for &lead_ms in &config.leads_ms {
+            let send_at = convert_cutoff(origin, cutoff_s).add_ms(-f64::from(lead_ms));
+            let purpose = Purpose::SealedProbeBid { auction, lead_ms };
+            for (client, bidder) in plan.iter_probe_clients().zip(first_probe_account..) {
+                requests.push(Request {
+                    send_at,
+                    client,
+                    ..create_request(cutoff_s, bidder, purpose)
+                });
+            }
+        }
     }
     requests
 }
@@ -50,17 +77,17 @@ pub(super) struct SealedAuctionFactory {
     config: SealedAuctionConfig,
     pub id: AuctionId,
     pub sealing_key: OnceLock<SealingKey>,
-    /// A sealer costs a pairing, and a bidder's bids are consecutive.
-    last_sealer: Mutex<Option<(u32, BidSealer)>>,
+    /// By bidder. Each costs a pairing.
+    sealers: Mutex<BTreeMap<u32, BidSealer>>,
 }
 
 impl SealedAuctionFactory {
-    pub fn new(config: &SealedAuctionConfig) -> Self {
+    pub fn new(config: &SealedAuctionConfig, cutoff_s: f64) -> Self {
         Self {
-            config: config.clone(),
+            config: SealedAuctionConfig { cutoff_s, ..config.clone() },
             id: AuctionId::ZERO,
             sealing_key: OnceLock::new(),
-            last_sealer: Mutex::default(),
+            sealers: Mutex::default(),
         }
     }
 
@@ -80,7 +107,7 @@ impl SealedAuctionFactory {
             award_cap_cents: None,
             noncompetitive_limit_cents: None,
             noncompetitive_total_cents: None,
-            max_bids_per_bidder: config.bids_per_bidder,
+            max_bids_per_bidder: config.bids_per_bidder.max(config.leads_ms.len() as u32),
             open_ms: request.send_at.to_timestamp(),
             cutoff_ms,
         };
@@ -104,23 +131,22 @@ impl SealedAuctionFactory {
         plan: &Plan,
         chain_id: ChainId,
         bidder: u32,
-        bid_id: u32,
+        (bid_id, version): (u32, u32),
         rng: &mut SeededRng,
     ) -> Operation {
-        let mut last_sealer = self.last_sealer.lock().expect("no holder of the lock panics");
-        if last_sealer.as_ref().is_none_or(|(last_bidder, _)| *last_bidder != bidder) {
+        let mut sealers = self.sealers.lock().expect("no holder of the lock panics");
+        if !sealers.contains_key(&bidder) {
             let private_key = PrivateKey::from_seed(&derive_account_seed(plan, bidder as usize));
             let create_sealer = |key| BidSealer::new(&private_key, chain_id, self.id, key).ok();
-            *last_sealer =
-                self.sealing_key.get().and_then(create_sealer).map(|sealer| (bidder, sealer));
+            sealers.extend(self.sealing_key.get().and_then(create_sealer).map(|it| (bidder, it)));
         }
         let content = BidContent {
             amount_cents: rng.random_range(1..20) * LOT_CENTS,
             rate_ppm: Some(10 * rng.random_range(4200..4300)),
         };
-        let payload = last_sealer.as_ref().map_or(vec![0; SEALED_BID_BYTES], |(_, sealer)| {
-            sealer.seal_bid_with_nonce(bid_id, 1, &content.to_plaintext(), rng.random())
+        let payload = sealers.get(&bidder).map_or(vec![0; SEALED_BID_BYTES], |sealer| {
+            sealer.seal_bid_with_nonce(bid_id, version, &content.to_plaintext(), rng.random())
         });
-        Operation::Bid { auction_id: self.id, bid_id, version: 1, payload }
+        Operation::Bid { auction_id: self.id, bid_id, version, payload }
     }
 }

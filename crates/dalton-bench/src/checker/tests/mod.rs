@@ -10,7 +10,7 @@ use dalton_types::{
 };
 
 use super::Checker;
-use crate::faults::{FaultEvent, LinkFault};
+use crate::faults::{FaultEvent, LinkFault, SimulatedFault};
 use crate::history::{
     CommitObservation, Observation, Outcome, Position, Purpose, ReferenceTime, TransactionRecord,
 };
@@ -32,6 +32,12 @@ fn get_time(offset_ms: u64) -> ReferenceTime {
 
 fn create_mask(indexes: &[u16]) -> ValidatorMask {
     indexes.iter().copied().map(ValidatorIndex).collect()
+}
+
+/// Returns the numbers of judged and skipped cases.
+fn get_cases(report: &Report, guarantee: Guarantee) -> (u64, u64) {
+    let count = report.cases.get_count(guarantee);
+    (count.judged, count.skipped)
 }
 
 #[derive(Clone)]
@@ -215,11 +221,14 @@ impl History {
         found.sort();
         found.dedup();
         assert_eq!(found, expected, "{report}");
+        assert!(found.iter().all(|&guarantee| get_cases(&report, guarantee).0 > 0), "{report}");
         assert_eq!(report.is_success(), expected.is_empty());
         report
     }
 }
 
+mod inclusion;
+mod latency;
 mod safety;
 mod sealing;
 mod timing;

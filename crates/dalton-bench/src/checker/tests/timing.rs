@@ -11,20 +11,43 @@ fn wrong_time_violates_time_accuracy_only_with_accurate_sources() {
     history.observe_source_error(3200, 20);
     let report = history.assert_violations(&[Guarantee::TimeAccuracy]);
     assert_eq!(report.time_error_max_ms, Some(51.0));
+    // Only an error that the scenario injects voids the assumption.
     history.observe_source_error(3200, 21);
-    history.assert_violations(&[]);
+    history.assert_violations(&[Guarantee::TimeAccuracy]);
+    history.scenario += "\n[[clocks]]\ndrift_ppm = 7000";
+    assert_eq!(get_cases(&history.assert_violations(&[]), Guarantee::TimeAccuracy), (20, 2));
 }
 
 #[test]
-fn late_validator_ends_timeliness_and_widens_the_permitted_time() {
+fn late_time_vote_violates_bounded_influence_unless_a_fault_caused_it() {
     let mut history = History::new();
     let deviation =
         Deviation { time_shift_ms: 80, lateness_ms: [0, 0, 80], ..Deviation::default() };
     history.commit_block(3150, deviation);
+    history.observe(3230, 2, Observation::Stall { since: get_time(3150) });
+    let report = history.assert_violations(&[Guarantee::BoundedInfluence]);
+    assert_eq!((report.untimely_block_count, report.violations[0].stalls.len()), (0, 1));
+
+    history.inject(3140, FaultEvent::Pause(create_mask(&[2])));
+    history.inject(3230, FaultEvent::Resume(create_mask(&[2])));
     let report = history.assert_violations(&[]);
+    assert_eq!(get_cases(&report, Guarantee::BoundedInfluence), (20, 1));
     assert_eq!(report.untimely_block_count, 1);
     assert_eq!(report.leader_influence_p99_ms, Some(80.0));
     assert_eq!(report.close_spread_p99_ms, Some(80.0));
+}
+
+#[test]
+fn bounded_influence_permits_one_late_block_in_a_hundred() {
+    for (block_count, expected) in [(99, &[Guarantee::BoundedInfluence][..]), (100, &[])] {
+        let mut history = History::new();
+        history.commit_block(
+            3150,
+            Deviation { time_shift_ms: 6, lateness_ms: [0, 0, 6], clock_error_ms: 0 },
+        );
+        history.commit_until(block_count * INTERVAL_MS);
+        history.assert_violations(expected);
+    }
 }
 
 #[test]
@@ -55,108 +78,72 @@ fn slow_resumption_violates_recovery() {
 }
 
 #[test]
-fn byzantine_leader_or_stall_extends_the_recovery_limit_but_not_forever() {
-    let view = Observation::ViewEntered {
-        epoch: dalton_types::Epoch(0),
-        view: View(2),
-        leader: BYZANTINE_VALIDATOR,
-    };
-    for observation in [view, Observation::Stall { since: get_time(10_400) }] {
-        for (commit_ms, expected) in [(12_100, &[][..]), (30_100, &[Guarantee::Recovery])] {
-            let mut history = create_recovery(commit_ms);
-            history.observe(10_500, 0, observation.clone());
-            history.assert_violations(expected);
+fn byzantine_leader_extends_the_recovery_limit_by_one_view_timeout() {
+    let (epoch, leader) = (dalton_types::Epoch(0), BYZANTINE_VALIDATOR);
+    for (commit_ms, expected) in [(14_000, &[][..]), (14_001, &[Guarantee::Recovery])] {
+        let mut history = create_recovery(commit_ms);
+        history.observe(10_500, 0, Observation::ViewEntered { epoch, view: View(2), leader });
+        history.assert_violations(expected);
+    }
+}
+
+/// Release 0.2.0 reported no violation for such a run.
+#[test]
+fn stall_or_slow_sync_is_listed_beside_a_late_recovery_and_does_not_excuse_it() {
+    let mut history = create_recovery(12_900);
+    history.observe(2500, 2, Observation::Stall { since: get_time(2400) });
+    history.observe(10_500, 0, Observation::Stall { since: get_time(10_400) });
+    history.observe(13_000, 1, Observation::SlowSync { since: get_time(11_000) });
+    let report = history.assert_violations(&[Guarantee::Recovery]);
+    assert_eq!(
+        (report.recovery_max_ms, get_cases(&report, Guarantee::Recovery)),
+        (Some(2900.0), (1, 0))
+    );
+    let expected = "the limit is 2000 ms\n    slow sync of 2000 ms at 11.000 s on validator 1\n    \
+                    stall of 100 ms at 10.400 s on validator 0\nFAILED";
+    assert!(report.to_string().ends_with(expected), "{report}");
+}
+
+#[test]
+fn injected_slow_disk_excuses_a_recovery_only_within_its_quorum_and_period() {
+    for (validator, end_ms, expected) in [
+        (0, 11_000, &[][..]),
+        (0, 9600, &[]),
+        (0, 9400, &[Guarantee::Recovery]),
+        (BYZANTINE_VALIDATOR.0, 11_000, &[Guarantee::Recovery]),
+    ] {
+        let (mut history, validators) = (create_recovery(12_900), create_mask(&[validator]));
+        for (at_ms, latency_ns) in [(9000, 500_000_000), (end_ms, -500_000_000)] {
+            history.inject(
+                at_ms,
+                FaultEvent::Simulated(SimulatedFault::SlowDisk { validators, latency_ns }),
+            );
         }
+        let report = history.assert_violations(expected);
+        assert_eq!(get_cases(&report, Guarantee::Recovery).1, u64::from(expected.is_empty()));
     }
 }
 
 #[test]
-fn slow_sync_that_ends_after_a_recovery_excuses_it_only_if_they_overlap() {
-    for (since_ms, expected) in [(11_000, &[][..]), (12_100, &[Guarantee::Recovery])] {
-        let mut history = create_recovery(12_100);
-        history.observe(12_500, 0, Observation::SlowSync { since: get_time(since_ms) });
+fn commit_gap_without_an_injected_fault_violates_fair_capacity() {
+    for (close_ms, expected) in [(4950, &[][..]), (5100, &[Guarantee::FairCapacity])] {
+        let mut history = History::new();
+        history.commit_block(close_ms, Deviation::default());
+        history.observe(4900, 0, Observation::Stall { since: get_time(3200) });
         history.assert_violations(expected);
     }
 }
 
 #[test]
-fn slow_sync_of_a_validator_outside_the_quorum_excuses_no_recovery() {
+fn halt_until_the_end_of_the_run_violates_recovery_despite_other_faults() {
     let mut history = History::new();
-    // With these stakes, validators 0 and 1 are a quorum.
-    history.scenario += "\n[validators]\nstakes = [4, 4, 1, 1]";
-    history.inject(3200, FaultEvent::Pause(create_mask(&[2])));
-    history.inject(3200, FaultEvent::Kill(create_mask(&[0, 1, 3])));
-    (0..2).for_each(|validator| history.observe(10_000, validator, Observation::Started));
-    history.commit_block(12_100 - COMMIT_LAG_MS, Deviation::default());
-    history.inject(12_500, FaultEvent::Resume(create_mask(&[2])));
-    history.observe(12_500, 2, Observation::SlowSync { since: get_time(3199) });
-    history.assert_violations(&[Guarantee::Recovery]);
-}
-
-#[test]
-fn halt_until_the_end_of_the_run_violates_recovery() {
-    let mut history = History::new();
+    let loss = LinkFault::PacketLoss { validators: create_mask(&[0]), loss_ppm: 1000 };
+    history.inject(3200, FaultEvent::AddLinkFault(loss));
+    history.observe_source_error(23_000, 0);
+    history.assert_violations(&[]);
     history.observe_source_error(25_000, 0);
     let report = history.assert_violations(&[Guarantee::Recovery]);
     assert_eq!(report.max_commit_gap_ms, Some(21_900.0));
-}
-
-/// Returns a history in which a probe bid with `lead_ms` is late.
-fn create_late_bid(lead_ms: i32) -> History {
-    let mut history = History::new();
-    history.commit_until(4500);
-    history.add_probe(300, TransactionResult::BidInTime);
-    history.add_probe(50, TransactionResult::BidInTime);
-    history.commit_until(4650);
-    history.add_probe(lead_ms, TransactionResult::BidLate);
-    history
-}
-
-#[test]
-fn late_bid_accepted_by_the_safe_lead_violates_timely_inclusion() {
-    let report = create_late_bid(80).assert_violations(&[]);
-    assert_eq!((report.safe_lead_ms, report.late_bids_counted), (Some(300.0), Some(0)));
-    assert_eq!((report.auction_count, report.missed_cutoff_close_count), (1, 0));
-    create_late_bid(90).assert_violations(&[Guarantee::TimelyInclusion]);
-}
-
-#[test]
-fn timely_inclusion_assumes_a_timely_cluster() {
-    let delay =
-        LinkFault::Delay { from: create_mask(&[1]), to: create_mask(&[0, 2]), delay_ns: 1 << 28 };
-    for record in [
-        Record::Observation(ValidatorIndex(1), Observation::Stall { since: get_time(4000) }),
-        Record::Fault(FaultEvent::Kill(create_mask(&[1]))),
-        Record::Fault(FaultEvent::AddLinkFault(delay)),
-    ] {
-        let mut history = create_late_bid(90);
-        history.records.push((4400, record));
-        assert_eq!(history.assert_violations(&[]).untimely_auction_count, 1);
-    }
-}
-
-#[test]
-fn fault_after_the_cutoff_excuses_a_late_bid_only_if_it_ends_timeliness() {
-    let create_step = |step_ns| FaultEvent::StepClock { validators: create_mask(&[1]), step_ns };
-    for (stakes, event, expected) in [
-        ("[1, 1, 1, 1]", FaultEvent::Kill(create_mask(&[0])), &[][..]),
-        ("[1, 4, 4, 1]", FaultEvent::Kill(create_mask(&[0])), &[Guarantee::TimelyInclusion]),
-        ("[1, 1, 1, 1]", create_step(-100_000_000), &[]),
-        ("[1, 1, 1, 1]", create_step(-1_000_000), &[Guarantee::TimelyInclusion]),
-    ] {
-        let mut history = create_late_bid(90);
-        history.scenario += &format!("\n[validators]\nstakes = {stakes}");
-        history.inject(4550, event);
-        history.assert_violations(expected);
-    }
-}
-
-#[test]
-fn bid_created_after_the_cutoff_that_counts_is_reported() {
-    let mut history = History::new();
-    history.commit_until(4500);
-    history.add_probe(-10, TransactionResult::BidInTime);
-    assert_eq!(history.create_report().late_bids_counted, Some(1));
 }
 
 #[test]

@@ -137,7 +137,8 @@ impl ObservationSink for Sink {
 
 impl Machine {
     pub fn new(index: ValidatorIndex, world: &World) -> Self {
-        let mut behaviours = world.plan.validators[index.to_usize()].behaviours.iter();
+        let mut behaviours =
+            world.plan.validators[index.to_usize()].behaviours.iter().map(|it| &it.behaviour);
         let twin = behaviours
             .any(|behaviour| matches!(behaviour, Behaviour::Twins(_)))
             .then(|| Box::new(Self::create_single(index, "twin", world)));

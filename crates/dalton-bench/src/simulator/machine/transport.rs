@@ -1,7 +1,9 @@
 //! One process's ends of its peer links.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use dalton_network::draw_retransmission_delay;
 use dalton_types::{ValidatorIndex, get_encoded_size};
 use dalton_validator::{PeerMessage, Priority};
 use rand::RngExt;
@@ -63,9 +65,15 @@ impl Transport {
             .map_or(0.0, |rate| get_encoded_size(&message) as f64 * 8e-3 / rate);
         connection.sent_until[lane] = connection.sent_until[lane].max(now).add_ms(transfer_ms);
         let jitter_ns = convert_ms_to_ns(network.jitter_ms * rng.random::<f64>());
-        let arrival = ReferenceTime(
-            connection.sent_until[lane].0 + world.get_delay_ns(self.index, recipient) + jitter_ns,
-        );
+        let mut delay_ns = world.get_delay_ns(self.index, recipient) + jitter_ns;
+        let loss_percent = world.faults.get_loss_percent(self.index, recipient);
+        if loss_percent > 0.0 {
+            let (size_bytes, delay) =
+                (get_encoded_size(&message), Duration::from_nanos(delay_ns as u64));
+            delay_ns +=
+                draw_retransmission_delay(size_bytes, loss_percent, delay, rng).as_nanos() as i64;
+        }
+        let arrival = ReferenceTime(connection.sent_until[lane].0 + delay_ns);
         connection.last_arrival[lane] = connection.last_arrival[lane].max(arrival);
         let input = Input::Message { sender: self.index, session: connection.session, message };
         Some((connection.last_arrival[lane], recipient, input))

@@ -1,39 +1,20 @@
 //! The result of a run. docs/scenarios.md defines the fields.
 
+mod guarantee;
+
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
 use serde::Serialize;
 use serde_json::{Map, Value};
 
+pub use self::guarantee::{CaseCount, CaseCounts, Guarantee, Stall, Violation};
+use crate::history::ReferenceTime;
 use crate::scenario::Bounds;
 
 /// A broken guarantee is listed in detail this many times, and counted after that.
 const MAX_DETAILS_PER_GUARANTEE: usize = 10;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Guarantee {
-    Durability,
-    Agreement,
-    MonotonicTime,
-    HonestTimeRange,
-    TimeAccuracy,
-    QuorumRequired,
-    AtMostOnce,
-    Recovery,
-    NoBackdating,
-    TimelyInclusion,
-    BoundedInfluence,
-    BidSecrecy,
-    NoFalsePenalty,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct Violation {
-    pub guarantee: Guarantee,
-    pub detail: String,
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Report {
@@ -46,12 +27,19 @@ pub struct Report {
     pub refused_count: u64,
     pub expired_count: u64,
     pub failed_transfer_count: u64,
+    /// The share of the measured period's transactions that the latency figures leave out.
+    pub uncertified_percent: Option<f64>,
     pub latency_mean_ms: Option<f64>,
     pub latency_p50_ms: Option<f64>,
     pub latency_p99_ms: Option<f64>,
+    pub latency_p999_ms: Option<f64>,
     pub latency_max_ms: Option<f64>,
+    pub worst_second_latency_p99_ms: Option<f64>,
+    pub bid_uncertified_percent: Option<f64>,
+    pub bid_latency_p99_ms: Option<f64>,
     pub send_lateness_p99_ms: Option<f64>,
     pub peak_committed_tx_per_s: Option<f64>,
+    pub peak_uncertified_percent: Option<f64>,
     pub peak_latency_p50_ms: Option<f64>,
     pub peak_latency_p99_ms: Option<f64>,
     pub final_latency_p99_ms: Option<f64>,
@@ -73,6 +61,8 @@ pub struct Report {
     pub leader_influence_p99_ms: Option<f64>,
     pub clock_spread_max_ms: Option<f64>,
     pub close_spread_p99_ms: Option<f64>,
+    pub injected_fault_count: u64,
+    pub silent_validator_count: usize,
     pub untimely_block_count: u64,
     pub stall_count: u64,
     pub stall_max_ms: Option<f64>,
@@ -82,6 +72,7 @@ pub struct Report {
     pub untimely_auction_count: u64,
     pub missed_cutoff_close_count: u64,
     pub flagged_auction_count: u64,
+    pub degraded_auction_count: u64,
     pub safe_lead_ms: Option<f64>,
     pub missed_bid_count: Option<u64>,
     pub late_bids_counted: Option<u64>,
@@ -96,6 +87,8 @@ pub struct Report {
     pub attacks: AttackFigures,
     #[serde(flatten)]
     pub resources: Resources,
+    #[serde(flatten)]
+    pub cases: CaseCounts,
     pub violation_count: u64,
     pub violations: Vec<Violation>,
     /// Missed `[expect]` bounds, and failures of the run such as a validator that exited.
@@ -137,6 +130,7 @@ pub struct AttackFigures {
     pub equivocation_count: Option<u64>,
     pub stale_view_start_count: Option<u64>,
     pub withheld_proposal_count: Option<u64>,
+    pub withheld_vote_count: Option<u64>,
     pub delayed_proposal_count: Option<u64>,
     pub selective_batch_count: Option<u64>,
     pub flood_batch_count: Option<u64>,
@@ -183,10 +177,30 @@ impl Report {
     }
 
     pub(crate) fn add_violation(&mut self, guarantee: Guarantee, detail: fmt::Arguments<'_>) {
+        self.insert_violation(guarantee, None, detail);
+    }
+
+    /// The report lists the stalls of `period` beside the violation.
+    pub(crate) fn add_timing_violation(
+        &mut self,
+        guarantee: Guarantee,
+        period: Range<ReferenceTime>,
+        detail: fmt::Arguments<'_>,
+    ) {
+        self.insert_violation(guarantee, Some(period), detail);
+    }
+
+    fn insert_violation(
+        &mut self,
+        guarantee: Guarantee,
+        period: Option<Range<ReferenceTime>>,
+        detail: fmt::Arguments<'_>,
+    ) {
         self.violation_count += 1;
         let listed = self.violations.iter().filter(|violation| violation.guarantee == guarantee);
         if listed.count() < MAX_DETAILS_PER_GUARANTEE {
-            self.violations.push(Violation { guarantee, detail: detail.to_string() });
+            let detail = detail.to_string();
+            self.violations.push(Violation { guarantee, detail, stalls: Vec::new(), period });
         }
     }
 
@@ -203,6 +217,28 @@ impl Report {
                 let limits = limits.collect::<Vec<_>>().join(" and ");
                 self.failures
                     .push(format!("{name} is {}; expected {limits}", format_figure(value)));
+            }
+        }
+        // Refusing the slowest transactions would otherwise meet any bound on latency.
+        let has_maximum = |prefix| {
+            expectations
+                .iter()
+                .any(|(name, bounds)| name.starts_with(prefix) && bounds.max.is_some())
+        };
+        for (latency_prefix, share_prefix, percent) in [
+            ("latency_", "uncertified_", self.uncertified_percent),
+            ("worst_second_latency_", "uncertified_", self.uncertified_percent),
+            ("bid_latency_", "bid_uncertified_", self.bid_uncertified_percent),
+            ("peak_latency_", "peak_uncertified_", self.peak_uncertified_percent),
+        ] {
+            if let Some(percent) = percent.filter(|&percent| percent > 0.0)
+                && has_maximum(latency_prefix)
+                && !has_maximum(share_prefix)
+            {
+                self.failures.push(format!(
+                    "{share_prefix}percent is {percent:.4}, so a maximum on {latency_prefix}* \
+                     requires one on that share too"
+                ));
             }
         }
     }
@@ -229,6 +265,8 @@ impl Report {
 
 fn format_figure(value: &Value) -> String {
     match value.as_f64() {
+        // A small share must not print as zero.
+        Some(number) if number > 0.0 && number < 0.005 => format!("{number:.1e}"),
         Some(number) if value.is_f64() => format!("{number:.2}"),
         _ => value.to_string(),
     }
@@ -239,9 +277,15 @@ impl fmt::Display for Report {
         for (name, value) in self.list_figures().iter().filter(|(_, value)| !value.is_null()) {
             writeln!(formatter, "{name:<32}{:>12}", format_figure(value))?;
         }
-        for Violation { guarantee, detail } in &self.violations {
-            let name = serde_json::to_value(guarantee).map_err(|_| fmt::Error)?;
-            writeln!(formatter, "violation of {name}: {detail}")?;
+        for Violation { guarantee, detail, stalls, .. } in &self.violations {
+            writeln!(formatter, "violation of {:?}: {detail}", guarantee.get_name())?;
+            for Stall { validator, is_slow_sync, start_s, duration_ms } in stalls {
+                let kind = if *is_slow_sync { "slow sync" } else { "stall" };
+                writeln!(
+                    formatter,
+                    "    {kind} of {duration_ms:.0} ms at {start_s:.3} s on validator {validator}"
+                )?;
+            }
         }
         for failure in &self.failures {
             writeln!(formatter, "failure: {failure}")?;

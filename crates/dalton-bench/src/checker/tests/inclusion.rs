@@ -1,0 +1,129 @@
+//! `timely_inclusion`, and the figures on bids.
+
+use dalton_types::CloseStatus;
+
+use super::*;
+
+const VIOLATED: &[Guarantee] = &[Guarantee::TimelyInclusion];
+
+/// Returns a history in which a probe bid with `lead_ms` is late.
+fn create_late_bid(lead_ms: i32) -> History {
+    let mut history = History::new();
+    history.commit_until(4500);
+    history.add_probe(300, TransactionResult::BidInTime);
+    history.add_probe(50, TransactionResult::BidInTime);
+    history.commit_until(4650);
+    history.add_probe(lead_ms, TransactionResult::BidLate);
+    history
+}
+
+#[test]
+fn late_bid_accepted_by_the_safe_lead_violates_timely_inclusion() {
+    let report = create_late_bid(80).assert_violations(&[]);
+    assert_eq!((report.safe_lead_ms, report.late_bids_counted), (Some(300.0), Some(0)));
+    assert_eq!((report.auction_count, report.missed_cutoff_close_count), (1, 0));
+    create_late_bid(90).assert_violations(&[Guarantee::TimelyInclusion]);
+}
+
+/// Release 0.2.0 reported no violation for such a run.
+#[test]
+fn stalls_of_an_overloaded_cluster_excuse_no_missed_bid() {
+    let mut history = History::new();
+    history.commit_until(4650);
+    for index in 0..2073 {
+        let bid = history.certify(Purpose::Bid { auction: 0 }, 4000, TransactionResult::BidLate);
+        // Every second bid waits in the entry validator's queue until after the cutoff.
+        let accepted_ms = [4000, 4600][index % 2];
+        history.observe(accepted_ms, 0, Observation::BidAccepted(history.transactions[bid].key));
+    }
+    for validator in 0..3 {
+        history.observe(4600, validator, Observation::Stall { since: get_time(4000) });
+    }
+    let report = history.assert_violations(VIOLATED);
+    assert_eq!((report.violation_count, report.missed_bid_count), (2073, Some(2073)));
+    assert_eq!(get_cases(&report, Guarantee::TimelyInclusion), (2073, 0));
+    assert_eq!((report.untimely_auction_count, report.violations[0].stalls.len()), (0, 3));
+}
+
+#[test]
+fn late_certificate_of_the_announcement_excuses_a_bid_only_with_a_fault() {
+    let mut history = create_late_bid(90);
+    let announcement = &mut history.transactions[0];
+    (announcement.sent_at, announcement.finished_at) = (get_time(2100), get_time(4000));
+    history.assert_violations(VIOLATED);
+    let fault = SimulatedFault::SlowDisk { validators: create_mask(&[1]), latency_ns: 1 << 30 };
+    history.inject(2200, FaultEvent::Simulated(fault));
+    history.assert_violations(&[]);
+}
+
+#[test]
+fn sealed_bid_must_count_whatever_its_lead_and_the_status_of_the_close() {
+    for (sent_ms, result, expected) in [
+        (4400, TransactionResult::BidInTime, &[][..]),
+        (4400, TransactionResult::BidLate, VIOLATED),
+        (4400, TransactionResult::LimitExceeded, VIOLATED),
+        (2200, TransactionResult::BidLate, VIOLATED),
+    ] {
+        let mut history = History::new();
+        history.scenario += "\n[[sealed_auctions]]\ncutoff_s = 4.825";
+        history.certify(Purpose::SealedAuction { auction: 0 }, 2100, TransactionResult::Applied);
+        history.certify(Purpose::SealedBid { auction: 0, bid_id: 0, version: 1 }, sent_ms, result);
+        let (cutoff_ms, status) = (GENESIS_TIME_MS.add_ms(4825), CloseStatus::Degraded);
+        history.observe(5000, 0, Observation::AuctionClosed { cutoff_ms, status });
+        let report = history.assert_violations(expected);
+        assert_eq!(get_cases(&report, Guarantee::TimelyInclusion), (1, 0));
+        assert_eq!((report.degraded_auction_count, report.flagged_auction_count), (1, 0));
+    }
+}
+
+#[test]
+fn timely_inclusion_holds_with_f_byzantine_and_f_late_stake() {
+    let list_faults = |validators| {
+        let delay = LinkFault::Delay {
+            from: validators,
+            to: create_mask(&[0, 1, 2, 3]),
+            delay_ns: 1 << 28,
+        };
+        let loss = LinkFault::PacketLoss { validators, loss_ppm: 10_000 };
+        [
+            FaultEvent::Pause(validators),
+            FaultEvent::AddLinkFault(delay),
+            FaultEvent::AddLinkFault(loss),
+        ]
+    };
+    // Validator 3 is Byzantine, and validator 0 accepts the bids.
+    for (late, expected) in [(&[1][..], VIOLATED), (&[1, 2], &[]), (&[0], &[])] {
+        for fault in list_faults(create_mask(late)) {
+            let mut history = create_late_bid(90);
+            history.inject(4400, fault);
+            history.inject(4450, FaultEvent::Resume(create_mask(late)));
+            let report = history.assert_violations(expected);
+            let expected_cases = if expected.is_empty() { (0, 2) } else { (2, 0) };
+            assert_eq!(get_cases(&report, Guarantee::TimelyInclusion), expected_cases);
+        }
+    }
+}
+
+#[test]
+fn fault_after_the_cutoff_excuses_a_late_bid_only_if_it_ends_timeliness() {
+    let create_step = |step_ns| FaultEvent::StepClock { validators: create_mask(&[1]), step_ns };
+    for (stakes, event, expected) in [
+        ("[1, 1, 1, 1]", FaultEvent::Kill(create_mask(&[0])), VIOLATED),
+        ("[1, 1, 1, 1]", FaultEvent::Kill(create_mask(&[0, 1])), &[Guarantee::QuorumRequired]),
+        ("[1, 1, 1, 1]", create_step(-100_000_000), &[]),
+        ("[1, 1, 1, 1]", create_step(-1_000_000), VIOLATED),
+    ] {
+        let mut history = create_late_bid(90);
+        history.scenario += &format!("\n[validators]\nstakes = {stakes}");
+        history.inject(4550, event);
+        history.assert_violations(expected);
+    }
+}
+
+#[test]
+fn bid_created_after_the_cutoff_that_counts_is_reported() {
+    let mut history = History::new();
+    history.commit_until(4500);
+    history.add_probe(-10, TransactionResult::BidInTime);
+    assert_eq!(history.create_report().late_bids_counted, Some(1));
+}
