@@ -121,6 +121,19 @@ def test_submission_commits_despite_a_byzantine_validator(cluster: Cluster, name
         assert client.verifier.verify_transaction(certificate, transaction.id).result == "applied"
 
 
+def test_validator_that_discards_a_transaction_is_asked_last(cluster: Cluster) -> None:
+    requests = []
+
+    def discard_submission(request: Request) -> Reply:
+        requests.append(request)
+        return answer_submission({"status": "pending"})
+
+    with connect_to_byzantine_validator(cluster, "/v1/submissions", discard_submission) as client:
+        for _ in range(2):
+            client.execute_transaction(sign_transfer(cluster, client))
+    assert len(requests) == 1
+
+
 def test_certificate_of_another_transaction_is_refused(cluster: Cluster, client: Client) -> None:
     other, transaction = sign_transfer(cluster, client), sign_transfer(cluster, client)
 

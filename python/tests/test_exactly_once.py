@@ -124,7 +124,7 @@ def connect_after_pruning(
 ) -> Iterator[Client]:
     def deny_history(request: Request) -> Reply:
         if request.body:
-            refusal = {"status": "failed", "error": {"code": "expired", "message": ""}}
+            refusal = {"status": "failed", "error": {"code": "unavailable", "message": ""}}
             outcomes = [refusal] * len(json.loads(request.body)["transactions"])
             return Reply({"configurations": [], "blocks": [], "outcomes": outcomes})
         is_history = request.path.startswith(("/v1/transactions", "/v1/blocks", "/v1/stream"))

@@ -1,6 +1,7 @@
 """Resends the same bytes until each transaction has a definite outcome."""
 
 import asyncio
+import time
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
@@ -16,11 +17,12 @@ from .replies import (
     FailedReply,
     Failure,
     IncludedReply,
+    PendingReply,
     SubmissionsReply,
 )
 from .transactions import Transaction
 from .transport import NodeError
-from .verifier import hash_value, require, verify_inclusion
+from .verifier import get_expiry_ms, hash_value, require, verify_inclusion
 
 # It keeps the body below the 1 MiB that aiohttp sends in one piece.
 MAX_BATCH_BYTES = 400_000
@@ -100,11 +102,19 @@ class Batch:
                     self._record_refusal(endpoint, transaction_id, code)
                 case FailedReply(error):
                     failure = error
+                    # A validator that has pruned the lifetime refuses as `unavailable`. The local
+                    # time is not trusted: it only starts the lookup earlier or later.
+                    if get_expiry_ms(transaction_id) <= time.time() * 1000:
+                        expired_ids.append(transaction_id)
         await self._look_up_expired(endpoint, expired_ids)
-        if failure and self._undecided:
+        if all(lookup and lookup.is_pruned() for lookup in map(self._lookups.get, self._undecided)):
+            return True
+        if failure:
             raise NodeError(failure)
-        lookups = map(self._lookups.get, self._undecided)
-        return all(lookup and lookup.is_pruned() for lookup in lookups) or None
+        if PendingReply() in reply.outcomes:
+            # An honest validator answers so only after `WAIT_MS`, which also demotes it.
+            self._cluster.demote(endpoint, "it returned no certificate")
+        return None
 
     def _verify_blocks(self, reply: SubmissionsReply) -> list[int]:
         """Returns the configuration number of each block."""
