@@ -18,6 +18,10 @@ pub fn parse_amount(text: &str) -> Result<u64> {
         is_decimal && digits.len() + fraction.len() > 0
     });
     let Some(digits) = digits else {
+        ensure!(
+            !text.contains("E+"),
+            "{text:?} has an exponent, so the spreadsheet may have rounded it; format it as a number"
+        );
         bail!("{text:?} is not an amount; write it like 25000, 25000.50 or 25,000.50");
     };
     if fraction.len() == 3 && (1..=3).contains(&whole.len()) && !whole.starts_with('0') {
@@ -131,6 +135,7 @@ mod tests {
             ("5 MIO", "not an amount"),
             ("5 k€", "not an amount"),
             ("$5 €", "not an amount"),
+            ("1.23E+11", "has an exponent"),
             ("1e3", "not an amount"),
             (".", "not an amount"),
             ("", "not an amount"),

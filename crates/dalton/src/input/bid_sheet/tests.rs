@@ -30,7 +30,7 @@ fn spreadsheet_spellings_give_the_same_bids() {
         "amount,rate,Notes\n\"25,000,000.00\",4.215%,for a client\n1000,noncompetitive\n",
         "Bids for 31 January\r\n;;\r\nRate (%);Amount\r\n4,215;25.000.000,00\r\nNC;1000\r\n;\r\n",
         "Bid ID\tVersion\tAmount ($)\tRate\n1\t3\t$25,000,000\t421.5bp\n2.0\t3\t1000\tNon-competitive",
-        "Amount;Rate in % p.a.\n25.000.000,00\u{a0}€;4,215\n1.000 €;NC\n",
+        "Amount;Rate （in % p.a.）\n25.000.000,00\u{a0}€;4,215\n1.000 €;NC\n",
         "Bid amount [CHF],Rate (bp)\nCHF 25'000'000,421.5\n1000 chf,NC\n",
         "Bid ID,Desk,Trader ID,Amount,rate_bps\n1,A,7,\"25,000,000\",421.5\n2,B,8,\"1,000\",NC\n",
         ",Tenor,Amount,Rate,Status\n0,1W,£25000000,4.215%,approved\n1,1w,£1000,NC,\n",
