@@ -11,7 +11,7 @@ pub(crate) fn saturate_to_i64(value: Nanoseconds) -> i64 {
 }
 
 /// Inclusive bounds on an offset. Clock drift can put `lower` slightly above `upper`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Interval {
     pub lower: Nanoseconds,
     pub upper: Nanoseconds,

@@ -4,13 +4,17 @@
 //! describes the guarantees, and [`Clock`] the rules that provide them.
 
 mod calibration;
+mod cap;
 mod clock;
 mod correction;
 mod interval;
 mod link;
+mod minimum_delays;
 mod probe;
+mod source_record;
+mod source_slew;
 mod survey;
 
 pub use calibration::Calibration;
 pub use clock::{Clock, ClockUpdate};
-pub use probe::{Echo, Probe};
+pub use probe::{Dispute, Echo, Probe};

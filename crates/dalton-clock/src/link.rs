@@ -11,7 +11,7 @@
 use dalton_types::MonotonicTime;
 
 use crate::interval::{Interval, MILLISECOND, Nanoseconds, SECOND, saturate_to_i64};
-use crate::probe::{Echo, Probe};
+use crate::probe::{Dispute, Echo, Probe};
 
 /// The filter keeps the bounds of this many one-second buckets.
 const BUCKET_COUNT: usize = 4;
@@ -27,6 +27,7 @@ const DRIFT_MARGIN: Nanoseconds = 2 * MILLISECOND;
 pub(crate) struct ClockOffsets {
     pub source: Nanoseconds,
     pub corrected: Nanoseconds,
+    pub source_error_bound: Nanoseconds,
 }
 
 /// A peer's clocks minus this validator's.
@@ -38,7 +39,36 @@ pub(crate) struct Measurement {
     pub round_trip: Nanoseconds,
     pub round_trip_floor: Nanoseconds,
     pub is_synchronized: bool,
-    pub is_source_disputed: bool,
+    pub dispute: Dispute,
+    /// What this validator's source and the peer's state.
+    pub error_bounds: [Nanoseconds; 2],
+    /// How far the estimate has just moved because a one-way delay fell below its earlier minimum.
+    pub estimate_jump: Nanoseconds,
+}
+
+#[cfg(test)]
+impl Measurement {
+    pub fn from_delays(
+        offset_ms: i128,
+        [outbound_ms, inbound_ms]: [i128; 2],
+        error_bound_ms: i128,
+    ) -> Self {
+        let bounds = Interval {
+            lower: (offset_ms - inbound_ms) * MILLISECOND,
+            upper: (offset_ms + outbound_ms) * MILLISECOND,
+        };
+        Self {
+            corrected_estimate: bounds.get_midpoint(),
+            corrected_bounds: bounds,
+            source_bounds: bounds,
+            round_trip: bounds.get_width(),
+            round_trip_floor: bounds.get_width(),
+            is_synchronized: true,
+            dispute: Dispute::None,
+            error_bounds: [error_bound_ms * MILLISECOND; 2],
+            estimate_jump: 0,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -56,7 +86,7 @@ pub(crate) struct Link {
     peer_session: u64,
     peer_offsets: ClockOffsets,
     is_peer_synchronized: bool,
-    is_peer_source_disputed: bool,
+    peer_dispute: Dispute,
     /// Bounds on the monotonic offset, newest first.
     buckets: [Option<Interval>; BUCKET_COUNT],
     /// The shortest round trip that lasted a whole window. Unlike the minimum over all samples, it
@@ -66,6 +96,9 @@ pub(crate) struct Link {
     previous_bounds: Option<Interval>,
     /// The estimate minus the midpoint of the bounds.
     asymmetry: Nanoseconds,
+    /// The filter has run without a reset since the round trip was last at its floor.
+    is_asymmetry_known: bool,
+    estimate_jump: Nanoseconds,
 }
 
 fn is_within_freshness(time: Option<MonotonicTime>, now: MonotonicTime) -> bool {
@@ -112,10 +145,11 @@ impl Link {
         }
         self.insert_sample(sample, received_at);
         self.is_peer_synchronized = probe.is_synchronized;
-        self.is_peer_source_disputed = probe.is_source_disputed;
+        self.peer_dispute = probe.source_dispute;
         self.peer_offsets = ClockOffsets {
             source: Nanoseconds::from(probe.source.0) - sent_at,
             corrected: Nanoseconds::from(probe.corrected.0) - sent_at,
+            source_error_bound: probe.source_error_bound_ns.into(),
         };
     }
 
@@ -129,6 +163,7 @@ impl Link {
         if !is_consistent || !self.is_fresh(now) {
             self.buckets = Default::default();
             self.previous_bounds = None;
+            self.is_asymmetry_known = false;
         } else if self.sampled_at.map(get_second) < Some(get_second(now)) {
             self.buckets.rotate_right(1);
             self.buckets[0] = None;
@@ -162,6 +197,9 @@ impl Link {
             self.asymmetry += common_change - (bounds.get_midpoint() - previous.get_midpoint());
         }
         let limit = (bounds.get_width() - floor).max(0) / 2;
+        let jump = self.asymmetry.abs() - limit;
+        self.estimate_jump = if self.is_asymmetry_known && jump > DRIFT_MARGIN { jump } else { 0 };
+        self.is_asymmetry_known |= limit <= DRIFT_MARGIN;
         self.asymmetry = self.asymmetry.clamp(-limit, limit);
     }
 
@@ -178,7 +216,9 @@ impl Link {
             round_trip: bounds.get_width(),
             round_trip_floor: self.round_trip_floor.unwrap_or(bounds.get_width()),
             is_synchronized: self.is_peer_synchronized,
-            is_source_disputed: self.is_peer_source_disputed,
+            dispute: self.peer_dispute,
+            error_bounds: [own.source_error_bound, self.peer_offsets.source_error_bound],
+            estimate_jump: self.estimate_jump,
         })
     }
 }

@@ -10,14 +10,24 @@ pub struct Probe {
     pub session: u64,
     pub sent_at: MonotonicTime,
     pub source: SourceTime,
+    /// As in [`dalton_types::ClockReading`].
+    pub source_error_bound_ns: u64,
     pub corrected: CorrectedTime,
     /// If false, `corrected` is provisional and the sender signs nothing.
     pub is_synchronized: bool,
-    /// More than `f` stake of sources disagrees with the sender's source.
-    pub is_source_disputed: bool,
+    pub source_dispute: Dispute,
     /// The sender has no fresh measurement of the recipient, and asks for a probe at once.
     pub needs_reply: bool,
     pub echo: Option<Echo>,
+}
+
+/// The strongest proof that more than `f` stake of sources disagrees with a validator's source.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Dispute {
+    #[default]
+    None,
+    ByCalibratedIntervals,
+    ByHardIntervals,
 }
 
 /// The last probe that the sender received from the recipient.

@@ -59,18 +59,26 @@ impl Survey<'_> {
             .map_or(0, Interval::get_midpoint)
     }
 
-    /// Returns the highest lower bound and the lowest upper bound that `stake` supports.
     fn find_quantiles(
         &self,
         stake: Stake,
         get_bounds: impl Fn(&PeerOffset) -> Interval,
     ) -> Option<Interval> {
         let bounds = self.offsets.iter().map(|offset| (offset.validator, get_bounds(offset)));
-        let lowers = bounds.clone().map(|(validator, bounds)| (validator, Reverse(bounds.lower)));
-        let uppers = bounds.map(|(validator, bounds)| (validator, bounds.upper));
-        Some(Interval {
-            lower: self.validators.find_weighted_quantile(lowers, stake)?.0,
-            upper: self.validators.find_weighted_quantile(uppers, stake)?,
-        })
+        find_supported_bounds(self.validators, bounds, stake)
     }
+}
+
+/// Returns the highest lower bound and the lowest upper bound that `stake` supports.
+pub(crate) fn find_supported_bounds(
+    validators: &ValidatorSet,
+    bounds: impl Iterator<Item = (ValidatorIndex, Interval)> + Clone,
+    stake: Stake,
+) -> Option<Interval> {
+    let lowers = bounds.clone().map(|(validator, bounds)| (validator, Reverse(bounds.lower)));
+    let uppers = bounds.map(|(validator, bounds)| (validator, bounds.upper));
+    Some(Interval {
+        lower: validators.find_weighted_quantile(lowers, stake)?.0,
+        upper: validators.find_weighted_quantile(uppers, stake)?,
+    })
 }

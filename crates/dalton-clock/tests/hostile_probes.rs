@@ -1,6 +1,6 @@
 //! One peer's probes, however forged, affect only the measurement of that peer.
 
-use dalton_clock::{Calibration, Clock, Echo, Probe};
+use dalton_clock::{Calibration, Clock, Dispute, Echo, Probe};
 use dalton_types::testing::TestChain;
 use dalton_types::{
     Anchor, ClockReading, CorrectedTime, MonotonicTime, SourceTime, Timestamp, ValidatorIndex,
@@ -76,7 +76,7 @@ fn calibration_of_another_version_or_validator_set_is_ignored() {
     assert_eq!(load_correction(&chain, &bytes), 7);
     assert_eq!(load_correction(&TestChain::new(&[2], 1), &bytes), 0);
     bytes[0] += 1;
-    assert_eq!(load_correction(&chain, &bytes), 0);
+    assert!(decode::<Calibration>(&bytes).is_err());
 }
 
 proptest! {
@@ -98,7 +98,8 @@ proptest! {
                 source: SourceTime(source.cast_signed()),
                 corrected: CorrectedTime(corrected.cast_signed()),
                 is_synchronized: true,
-                is_source_disputed: true,
+                source_error_bound_ns: hold_ns,
+source_dispute: Dispute::ByHardIntervals,
                 needs_reply: false,
                 echo: Some(Echo { session: own.session, sent_at: own.sent_at, received_at }),
             };

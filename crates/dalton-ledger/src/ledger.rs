@@ -135,7 +135,8 @@ impl Ledger {
 
     /// Returns `None` unless the clock reports of the last 10 s form a quorum.
     pub fn find_anchor(&self) -> Option<Anchor> {
-        self.state.head.penalties.find_anchor(&self.state.context.validators, self.get_time_ms())
+        let (head, validators) = (&self.state.head, &self.state.context.validators);
+        head.penalties.find_anchor(validators, self.get_time_ms(), head.rules_version)
     }
 
     /// Returns one element per validator index, vacant ones included.

@@ -1,5 +1,6 @@
 //! The rules that steer the corrected clock.
 
+mod alignment;
 mod reporting;
 
 use std::sync::Arc;
@@ -10,15 +11,16 @@ use dalton_types::{
     ValidatorIndex,
 };
 
-use crate::calibration::{CALIBRATION_VERSION, Calibration, SourceRecord};
+use crate::calibration::{Calibration, CalibrationState};
+use crate::cap::{BASE_CAP, Cap, is_disciplined};
 use crate::correction::{Correction, SLEW_DURATION};
 use crate::interval::{Interval, MILLISECOND, Nanoseconds, saturate_to_i64};
-use crate::link::{ClockOffsets, Link};
-use crate::probe::Probe;
+use crate::link::{ClockOffsets, Link, Measurement};
+use crate::probe::{Dispute, Probe};
+use crate::source_record::SourceRecord;
+use crate::source_slew::SourceSlew;
 use crate::survey::{PeerOffset, Survey};
 
-/// The furthest that the corrected clock may be from the source, unless the cap is lifted.
-const CAP: Nanoseconds = 25 * MILLISECOND;
 /// A smaller error against the other validators is slewed, not stepped.
 const STEP_THRESHOLD: Nanoseconds = 25 * MILLISECOND;
 /// A slew removes the error against the peers divided by this.
@@ -32,10 +34,8 @@ const MAX_ANCHOR_SLEW: Nanoseconds = 2 * MILLISECOND;
 /// A larger move to enforce the cap is a step. With the cap and a source that is 20 ms off, this
 /// keeps the error under 50 ms.
 const MAX_SLEW: Nanoseconds = 4 * MILLISECOND;
-/// An alignment is immediate if the missing validators cannot move the median by more than this.
-const MAX_MEDIAN_UNCERTAINTY: Nanoseconds = 50 * MILLISECOND;
-/// Otherwise it waits for them, at most this long. It covers a redial interval and a handshake of
-/// 2.5 round trips on the longest link.
+/// An uncertain alignment waits for the missing validators, at most this long. It covers a redial
+/// interval and a handshake of 2.5 round trips on the longest link.
 const ALIGNMENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A connected peer answers a probe within this time: a long round trip.
 const PROBE_REPLY_TIMEOUT: Duration = Duration::from_millis(400);
@@ -84,10 +84,10 @@ enum State {
 /// - **Anchor term.** It also slews by the committed median of source minus corrected time, which
 ///   is the same for everyone and ties the cluster to the honest sources. Without a live anchor the
 ///   peer term is off too, because Byzantine validators could drag the cluster through it without limit.
-/// - **Cap.** No rule moves it more than 25 ms from the source, unless more than `f` stake either
-///   disagrees with that source or says that its own is disputed. Either way two honest sources
-///   disagree. A validator that stays capped has more than `f` stake of honest, undisputed sources
-///   near its own, and the ledger keeps the anchor among those.
+/// - **Cap.** No rule moves it more than 25 ms beyond its own source and those that more than `f`
+///   stake is proven to have, unless two honest sources are proven to be over 40 ms apart.
+/// - **Holdover.** Without a quorum it runs on the monotonic clock, and signs for at most 10 s
+///   unless its source is known to be accurate.
 #[derive(Debug)]
 pub struct Clock {
     context: Arc<ChainContext>,
@@ -98,8 +98,11 @@ pub struct Clock {
     /// One element per validator. This validator's own is never fresh.
     links: Vec<Link>,
     sources: Vec<SourceRecord>,
-    /// More than `f` stake of sources disagreed with this validator's at the last evaluation.
-    is_source_disputed: bool,
+    /// As of the last evaluation.
+    cap: Cap,
+    source_slew: SourceSlew,
+    /// The last evaluation at which a quorum had fresh links.
+    last_quorum_at: MonotonicTime,
     anchor: Option<Anchor>,
     /// Per validator, the furthest that a timestamp was ahead of its arrival since the last report.
     timestamp_leads_ms: Vec<i16>,
@@ -110,7 +113,7 @@ pub struct Clock {
     session_deadline: MonotonicTime,
     /// Set while an alignment has a quorum and waits for more validators.
     max_alignment_deadline: Option<MonotonicTime>,
-    stored_calibration: Option<Calibration>,
+    stored_calibration: Option<CalibrationState>,
     next_calibration: MonotonicTime,
 }
 
@@ -122,12 +125,11 @@ impl Clock {
         now: ClockReading,
     ) -> Self {
         let validator_count = context.validators.get_count();
-        let calibration = calibration.filter(|calibration| {
-            let is_usable = calibration.version == CALIBRATION_VERSION
-                && calibration.validators_hash == context.validators.get_hash()
+        let calibration = calibration.map(Calibration::into_state).filter(|calibration| {
+            let is_usable = calibration.validators_hash == context.validators.get_hash()
                 && calibration.sources.len() == validator_count;
             if !is_usable {
-                tracing::warn!("ignoring a clock calibration of another version or validator set");
+                tracing::warn!("ignoring a clock calibration of another validator set");
             }
             is_usable
         });
@@ -145,7 +147,9 @@ impl Clock {
             correction: Correction::from_offset(offset),
             links: vec![Link::default(); validator_count],
             sources,
-            is_source_disputed: false,
+            cap: Cap::default(),
+            source_slew: SourceSlew::new(now),
+            last_quorum_at: now.monotonic,
             anchor: None,
             timestamp_leads_ms: vec![0; validator_count],
             next_report: now.monotonic,
@@ -192,9 +196,9 @@ impl Clock {
         matches!(self.state, State::Holdover | State::Tracking)
     }
 
-    /// Returns whether the corrected clock may leave the source by more than 25 ms.
+    /// Returns whether the corrected clock may be at any distance from the source.
     pub fn is_cap_lifted(&self) -> bool {
-        self.has_witness(|source| source.is_disagreeing || source.is_disputed)
+        self.cap.is_lifted
     }
 
     /// Returns the shortest delays of the last few seconds in which `peer` was reachable, summed
@@ -211,9 +215,15 @@ impl Clock {
             session: self.session,
             sent_at: now.monotonic,
             source: now.source,
+            source_error_bound_ns: now.source_error_bound_ns,
             corrected: CorrectedTime(saturate_to_i64(corrected)),
             is_synchronized: self.is_synchronized(),
-            is_source_disputed: self.is_source_disputed,
+            // Before the first alignment, a dispute rests on what was stored.
+            source_dispute: if self.state == State::Starting {
+                Dispute::None
+            } else {
+                self.cap.dispute
+            },
             needs_reply: link.is_some_and(|link| !link.is_fresh(now.monotonic)),
             echo: link.and_then(|link| link.echo),
         }
@@ -253,10 +263,10 @@ impl Clock {
     /// Must be called before every event, and at least every 200 ms.
     pub fn update(&mut self, now: ClockReading) -> ClockUpdate {
         let previous = std::mem::replace(&mut self.last_update, now);
-        let source_jump = get_source_offset(now) - get_source_offset(previous);
+        let source_jump = self.source_slew.measure_jump(previous, now);
         let gap = now.monotonic.get_duration_since(previous.monotonic);
         let own = self.get_own_offsets(now);
-        let cap_excess = own.source - own.corrected - CAP - MAX_SLEW;
+        let cap_excess = own.source - own.corrected - BASE_CAP - MAX_SLEW;
         let has_broken_cap = source_jump > MILLISECOND && (1..=source_jump).contains(&cap_excess);
         let has_paused = gap > MAX_UPDATE_GAP || source_jump > MAX_SOURCE_JUMP || has_broken_cap;
         let needs_probes = has_paused || source_jump > MAX_SAMPLED_SOURCE_JUMP;
@@ -301,21 +311,12 @@ impl Clock {
         if is_stored {
             return None;
         }
-        self.stored_calibration = Some(Calibration {
-            version: CALIBRATION_VERSION,
+        self.stored_calibration = Some(CalibrationState {
             validators_hash: self.context.validators.get_hash(),
             correction_ns: saturate_to_i64(correction),
             sources: self.sources.clone(),
         });
-        self.stored_calibration.clone()
-    }
-
-    /// Returns whether more than `f` stake of peers, and so an honest one, meets `predicate`.
-    fn has_witness(&self, predicate: impl Fn(&SourceRecord) -> bool) -> bool {
-        let validators = &self.context.validators;
-        let peers =
-            validators.iter_indexes().filter(|peer| predicate(&self.sources[peer.to_usize()]));
-        validators.sum_stake(peers) >= validators.get_witness_stake()
+        self.stored_calibration.clone().map(Calibration::from_state)
     }
 
     /// Discards all samples, and invalidates those in flight.
@@ -329,7 +330,7 @@ impl Clock {
     /// A jump that only brings a lagging source back to the corrected clock is not time lost in a
     /// stop, so this validator never claims a time beyond the cap ahead of its source.
     fn record_pause(&mut self, source_jump: Nanoseconds, own: ClockOffsets) {
-        let max_jump = own.source + CAP - own.corrected - self.get_source_jump();
+        let max_jump = own.source + BASE_CAP - own.corrected - self.get_source_jump();
         let source_jump = source_jump.min(max_jump).max(0);
         self.state = match self.state {
             State::Starting => {
@@ -346,26 +347,30 @@ impl Clock {
 
     fn get_own_offsets(&self, now: ClockReading) -> ClockOffsets {
         let corrected = self.correction.get_offset(now.monotonic);
-        ClockOffsets { source: get_source_offset(now), corrected }
+        ClockOffsets {
+            source: get_source_offset(now),
+            corrected,
+            source_error_bound: now.source_error_bound_ns.into(),
+        }
     }
 
     /// Returns whether the clock stepped.
     fn evaluate_rules(&mut self, now: ClockReading) -> bool {
         self.next_evaluation = now.monotonic.add_ns(SLEW_DURATION as i64);
         let context = Arc::clone(&self.context);
+        let measurements = self.measure_peers(now);
         let mut survey =
-            Survey { validators: &context.validators, offsets: self.measure_peers(now) };
+            Survey { validators: &context.validators, offsets: self.list_offsets(&measurements) };
+        self.update_cap(&measurements, survey.has_quorum(), now);
         let own = self.get_own_offsets(now);
-        let allowed_moves = match self.is_cap_lifted() {
-            true => Interval { lower: Nanoseconds::MIN, upper: Nanoseconds::MAX },
-            false => Interval::from_point(own.source - own.corrected).widen_by(CAP),
-        };
+        let allowed_moves = self.cap.get_allowed_moves(own.source - own.corrected);
 
         if !survey.has_quorum() {
             self.max_alignment_deadline = None;
             self.run_holdover(allowed_moves.clamp_value(0), now);
             return false;
         }
+        self.last_quorum_at = now.monotonic;
         if self.state != State::Tracking {
             return self.align_clock(&survey, allowed_moves, now);
         }
@@ -383,97 +388,55 @@ impl Clock {
         needs_step
     }
 
-    fn measure_peers(&mut self, now: ClockReading) -> Vec<PeerOffset> {
+    /// Returns the measurements of the fresh links.
+    fn measure_peers(&mut self, now: ClockReading) -> Vec<(ValidatorIndex, Measurement)> {
         let own = self.get_own_offsets(now);
-        let mut offsets = Vec::with_capacity(self.links.len());
-        offsets.push(PeerOffset {
+        let measure_peer = |peer: ValidatorIndex| {
+            let link = &mut self.links[peer.to_usize()];
+            link.track_asymmetry();
+            Some((peer, link.measure_offsets(own, now.monotonic)?))
+        };
+        self.context.validators.iter_indexes().filter_map(measure_peer).collect()
+    }
+
+    fn list_offsets(&self, measurements: &[(ValidatorIndex, Measurement)]) -> Vec<PeerOffset> {
+        let own = PeerOffset {
             validator: self.index,
             estimate: self.get_source_jump(),
             bounds: Interval::from_point(0),
             is_synchronized: true,
+        };
+        let peers = measurements.iter().map(|&(validator, measurement)| PeerOffset {
+            validator,
+            estimate: measurement.corrected_estimate,
+            bounds: measurement.corrected_bounds,
+            is_synchronized: measurement.is_synchronized,
         });
-        for validator in self.context.validators.iter_indexes() {
-            let link = &mut self.links[validator.to_usize()];
-            link.track_asymmetry();
-            let Some(measurement) = link.measure_offsets(own, now.monotonic) else { continue };
-            self.sources[validator.to_usize()].record_measurement(&measurement, now.source);
-            offsets.push(PeerOffset {
-                validator,
-                estimate: measurement.corrected_estimate,
-                bounds: measurement.corrected_bounds,
-                is_synchronized: measurement.is_synchronized,
-            });
+        std::iter::once(own).chain(peers).collect()
+    }
+
+    fn update_cap(
+        &mut self,
+        measurements: &[(ValidatorIndex, Measurement)],
+        has_quorum: bool,
+        now: ClockReading,
+    ) {
+        for (peer, measurement) in measurements {
+            self.sources[peer.to_usize()].record_measurement(measurement, now.source);
         }
-        let is_disputed = self.has_witness(|source| source.is_disagreeing);
-        if !std::mem::replace(&mut self.is_source_disputed, is_disputed) && is_disputed {
+        if has_quorum && is_disciplined(now) {
+            // The discipline may have ended a disagreement that an unreachable peer cannot retract.
+            let peers = self.sources.iter_mut().zip(&self.links);
+            for (source, _) in peers.filter(|(_, link)| !link.is_fresh(now.monotonic)) {
+                (source.is_disagreeing, source.is_disputed) = (false, false);
+            }
+        }
+        let validators = &self.context.validators;
+        let cap = Cap::compute_from(validators, &self.sources, measurements, is_disciplined(now));
+        if self.cap.dispute == Dispute::None && cap.dispute != Dispute::None {
             tracing::warn!("more than a third of the stake disagrees with the source clock");
         }
-        offsets
-    }
-
-    /// Enforces the cap without a quorum. If the source has jumped, only peers can tell which of
-    /// the two clocks is right, so the validator stops signing until they do.
-    fn run_holdover(&mut self, cap_move: Nanoseconds, now: ClockReading) {
-        if !self.is_synchronized() {
-            return;
-        }
-        if cap_move.abs() > MAX_SLEW {
-            self.state = State::Paused { source_jump: 0 };
-        } else {
-            self.state = State::Holdover;
-            self.correction.start_slew(cap_move, now.monotonic);
-        }
-    }
-
-    /// Returns whether the clock stepped.
-    ///
-    /// In a bare quorum, the Byzantine validators and one wrong source, such as this validator's,
-    /// are a majority. So a median that the missing validators could overturn, or that the cap
-    /// forbids, is used only after a timeout.
-    fn align_clock(&mut self, survey: &Survey, allowed_moves: Interval, now: ClockReading) -> bool {
-        let median = survey.find_median();
-        let adjustment = allowed_moves.clamp_value(median);
-        let is_certain = (median - adjustment).abs() <= STEP_THRESHOLD
-            && survey
-                .bound_median()
-                .is_some_and(|range| range.get_width() <= MAX_MEDIAN_UNCERTAINTY);
-        let is_complete = survey.sum_stake() == survey.validators.get_total_stake();
-        let is_alone =
-            survey.validators.get_stake(self.index) >= survey.validators.get_quorum_stake();
-        // The monotonic clock, the source and the median confirm each other.
-        let own = self.get_own_offsets(now);
-        let is_unmoved = self.state != State::Starting
-            && median.abs() <= STEP_THRESHOLD
-            && (own.source - own.corrected).abs() <= CAP + MAX_SLEW;
-        let max_deadline =
-            *self.max_alignment_deadline.get_or_insert(now.monotonic + ALIGNMENT_TIMEOUT);
-        let deadline = self.find_reply_deadline(now.monotonic).min(max_deadline);
-        if !(is_certain || is_unmoved || is_complete || is_alone) && now.monotonic < deadline {
-            self.next_evaluation = deadline;
-            return false;
-        }
-        let needs_step = self.state == State::Starting
-            || adjustment.abs() > STEP_THRESHOLD
-            || allowed_moves.clamp_value(0).abs() > MAX_SLEW;
-        if needs_step {
-            self.step_clock(adjustment, now);
-        }
-        self.state = State::Tracking;
-        self.max_alignment_deadline = None;
-        needs_step
-    }
-
-    /// Returns when every peer that is running and reachable will have answered a probe.
-    ///
-    /// The missing peers began to dial when the others did, so the timeout runs from then and not
-    /// from the quorum. Each term is a maximum over the peers, which Byzantine validators can
-    /// therefore only raise.
-    fn find_reply_deadline(&self, now: MonotonicTime) -> MonotonicTime {
-        let deadlines = self.links.iter().filter_map(|link| match link.is_fresh(now) {
-            true => Some(link.reachable_since + ALIGNMENT_TIMEOUT),
-            false => link.connected_at.map(|connected_at| connected_at + PROBE_REPLY_TIMEOUT),
-        });
-        deadlines.fold(self.session_deadline, MonotonicTime::max)
+        self.cap = cap;
     }
 
     /// Returns the sum of the peer and anchor terms.

@@ -8,6 +8,7 @@ use dalton_types::{
 
 use super::{Clock, State};
 use crate::interval::{MILLISECOND, Nanoseconds, SECOND, saturate_to_i64};
+use crate::probe::Dispute;
 
 /// Over a shorter time, measurement noise dominates the drift rate.
 const MIN_DRIFT_DURATION: Nanoseconds = 10 * SECOND;
@@ -59,7 +60,8 @@ impl Clock {
         let source_offset_ns = saturate_to_i64(own.source - own.corrected);
         Some(ClockReport {
             source_offset_ns,
-            is_source_disputed: self.is_source_disputed,
+            // The ledger takes a disputed source for one whose validator can follow any anchor.
+            is_source_disputed: self.cap.is_lifted && self.cap.dispute != Dispute::None,
             skews: skews.collect(),
         })
     }

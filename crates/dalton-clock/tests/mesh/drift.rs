@@ -1,6 +1,6 @@
 //! Sources that drift, with and without commits.
 
-use crate::machine::{Behavior, HOUR, SECOND};
+use crate::machine::{Behavior, HOUR, MILLISECOND, SECOND};
 use crate::simulation::{BYZANTINE_VALIDATORS, Mesh, to_validator};
 
 #[test]
@@ -42,13 +42,15 @@ fn clocks_converge_without_a_false_penalty_after_a_commit_gap() {
             // alone.
             let drift_ms = 2.0 + 50e-12 * (mesh.now_ns + gap_ns) as f64;
             mesh.run_for(gap_ns).assert_within(2.0 * drift_ms, drift_ms + 2.0);
-            assert!(
-                mesh.are_honest_synchronized(),
-                "voting after a reconnection waits for nothing"
-            );
+            for machine in &mesh.machines[..5] {
+                assert!(machine.read_error_ns(mesh.now_ns).abs() as f64 <= (drift_ms + 2.0) * 1e6);
+                assert_eq!(machine.get_error_ns(mesh.now_ns).is_none(), is_partitioned);
+            }
             mesh.is_committing = true;
             mesh.network.change_paths(|_, _, path| path.is_connected = true);
-            mesh.run_for(30 * SECOND + gap_ns / 10);
+            mesh.run_for(SECOND);
+            assert!(mesh.are_honest_synchronized());
+            mesh.run_for(29 * SECOND + gap_ns / 10);
             mesh.run_for(30 * SECOND).assert_within(10.0, drift_ms + 30.0);
             assert_eq!(mesh.count_penalized_honest(), 0);
         }
@@ -63,7 +65,8 @@ fn validator_that_drifted_in_isolation_steps_back_and_is_not_penalized() {
     mesh.run_for(10 * SECOND);
     mesh.network
         .change_paths(|sender, recipient, path| path.is_connected = sender.min(recipient) > 0);
-    assert!(mesh.run_for(2 * HOUR).spread_ms > 350.0);
+    mesh.run_for(2 * HOUR).assert_within(5.0, 5.0);
+    assert!(mesh.machines[0].read_error_ns(mesh.now_ns) > 350 * MILLISECOND);
     mesh.network.change_paths(|_, _, path| path.is_connected = true);
     mesh.run_for(SECOND);
     mesh.run_for(30 * SECOND).assert_within(5.0, 5.0);

@@ -1,7 +1,7 @@
 //! Asymmetric paths, pauses and source steps.
 
 use crate::machine::{Behavior, HOUR, MILLISECOND, SECOND};
-use crate::simulation::{BYZANTINE_VALIDATORS, Mesh};
+use crate::simulation::{BYZANTINE_VALIDATORS, Mesh, to_validator};
 
 /// Delays every path from an even validator to an odd one.
 pub fn add_one_way_delay(mesh: &mut Mesh, delay_ns: i64) {
@@ -169,4 +169,24 @@ fn leap_second_on_half_of_the_sources_steps_no_clock() {
     assert_eq!(count_steps(&mesh), step_count);
     assert!((0..64).all(|index| mesh.get_clock(index).is_cap_lifted()));
     assert_eq!(mesh.list_penalized(), [0; 0]);
+}
+
+#[test]
+fn validator_keeps_signing_accurate_time_while_a_time_daemon_slews_its_source() {
+    // 83,333 ppm, the default limit of chrony.
+    const SLEW_PER_MS: i64 = MILLISECOND / 12;
+    for sign in [-1, 1] {
+        let mut mesh = Mesh::new(&[1; 4], 11).start_all();
+        mesh.run_for(5 * SECOND);
+        mesh.machines[0].source_error_ns = -sign * SECOND;
+        mesh.run_for(10 * SECOND);
+        for elapsed_ms in 0..15_000 {
+            let is_slewing = elapsed_ms < 12_000;
+            mesh.machines[0].source_error_ns += sign * SLEW_PER_MS * i64::from(is_slewing);
+            assert!(mesh.run_for(MILLISECOND).error_ms <= 5.0, "after {elapsed_ms} ms");
+            assert!(elapsed_ms < 1000 || mesh.are_honest_synchronized(), "after {elapsed_ms} ms");
+            let has_samples = mesh.get_clock(0).get_peer_clock(to_validator(3)).is_some();
+            assert!(elapsed_ms < 1000 || has_samples, "after {elapsed_ms} ms");
+        }
+    }
 }

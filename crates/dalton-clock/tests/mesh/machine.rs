@@ -1,6 +1,6 @@
 //! A validator's hardware clocks, and the lies that it tells.
 
-use dalton_clock::{Calibration, Clock, Probe};
+use dalton_clock::{Calibration, Clock, Dispute, Probe};
 use dalton_types::testing::GENESIS_TIME_MS;
 use dalton_types::{ClockReading, ClockReport, CorrectedTime, MonotonicTime, Skew, SourceTime};
 
@@ -34,8 +34,8 @@ pub struct Machine {
     pub calibration: Option<Calibration>,
     pub behavior: Behavior,
     pub source_error_ns: i64,
-    /// The error bound at a discipline. It does not follow a change of `source_error_ns`.
-    pub initial_error_bound_ns: i64,
+    /// Replaces the magnitude of `source_error_ns` in the error bound that the source states.
+    pub stated_error_ns: Option<i64>,
     /// At each multiple, the source's accumulated drift and the growth of its bound return to zero.
     pub discipline_interval_ns: i64,
     /// Affects the source and the monotonic clock.
@@ -53,10 +53,11 @@ impl Machine {
         let local_ns = now_ns + now_ns / 1000 * self.drift_ppm / 1000;
         let undisciplined_ns = now_ns % self.discipline_interval_ns;
         let drift_ns = undisciplined_ns / 1000 * self.drift_ppm / 1000;
+        let stated_error_ns = self.stated_error_ns.unwrap_or(self.source_error_ns.abs());
         ClockReading {
             monotonic: MonotonicTime((self.monotonic_origin_ns + local_ns) as u64),
             source: SourceTime(START_NS + now_ns + drift_ns + self.source_error_ns),
-            source_error_bound_ns: (self.initial_error_bound_ns + undisciplined_ns / 2000) as u64,
+            source_error_bound_ns: (stated_error_ns + undisciplined_ns / 2000) as u64,
         }
     }
 
@@ -66,9 +67,14 @@ impl Machine {
 
     /// Returns corrected minus reference time, if the validator is honest and may sign.
     pub fn get_error_ns(&self, now_ns: i64) -> Option<i64> {
-        let clock = self.clock.as_ref().filter(|clock| clock.is_synchronized())?;
-        (self.behavior == Behavior::Honest && !self.is_paused)
-            .then(|| clock.read(self.read_clocks(now_ns)).corrected.0 - START_NS - now_ns)
+        let may_sign = self.clock.as_ref().is_some_and(Clock::is_synchronized) && !self.is_paused;
+        (self.behavior == Behavior::Honest && may_sign).then(|| self.read_error_ns(now_ns))
+    }
+
+    /// Returns corrected minus reference time, also of a clock that is not synchronized.
+    pub fn read_error_ns(&self, now_ns: i64) -> i64 {
+        let clock = self.clock.as_ref().expect("the process is up");
+        clock.read(self.read_clocks(now_ns)).corrected.0 - START_NS - now_ns
     }
 }
 
@@ -90,7 +96,7 @@ impl Behavior {
             Self::ShiftedAndDrifting(shift_ns) => {
                 probe.corrected.0 += shift_ns;
                 probe.source.0 += (probe.source.0 - START_NS) / 100;
-                probe.is_source_disputed = true;
+                probe.source_dispute = Dispute::ByHardIntervals;
             }
             Self::SelectivelyEquivocating(first_index) if recipient >= first_index => {
                 probe.corrected.0 += sign * 2 * SECOND;
@@ -99,7 +105,7 @@ impl Behavior {
             Self::Equivocating | Self::SelectivelyEquivocating(_) => {
                 probe.corrected.0 += sign * 2 * SECOND;
                 probe.source = recipient_source;
-                probe.is_source_disputed = false;
+                probe.source_dispute = Dispute::None;
             }
             Self::Extreme => {
                 probe.corrected.0 = if is_recipient_fast { i64::MAX } else { i64::MIN };

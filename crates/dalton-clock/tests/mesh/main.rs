@@ -2,8 +2,10 @@
 
 mod alignment;
 mod attacks;
+mod cap;
 mod drift;
 mod faults;
+mod holdover;
 mod machine;
 mod measurements;
 mod network;

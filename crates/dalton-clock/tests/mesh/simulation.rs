@@ -52,7 +52,7 @@ impl Mesh {
             calibration: None,
             behavior: Behavior::Honest,
             source_error_ns: 0,
-            initial_error_bound_ns: 0,
+            stated_error_ns: None,
             discipline_interval_ns: i64::MAX,
             drift_ppm: 0,
             monotonic_origin_ns: rng.random_range(100 * HOUR..200 * HOUR),
@@ -78,7 +78,6 @@ impl Mesh {
         let max_error_ns = max_error_ms * MILLISECOND;
         for machine in &mut self.machines {
             machine.source_error_ns = self.rng.random_range(-max_error_ns..=max_error_ns);
-            machine.initial_error_bound_ns = machine.source_error_ns.abs();
             machine.drift_ppm = self.rng.random_range(-max_drift_ppm..=max_drift_ppm);
         }
         self

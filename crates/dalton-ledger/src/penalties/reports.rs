@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    Anchor, CLOCK_REPORT_INTERVAL_MS, ClockReport, Offence, Skew, SkewWitness, Timestamp,
-    TransactionResult, ValidatorIndex, ValidatorSet,
+    Anchor, CLOCK_REPORT_INTERVAL_MS, ClockReport, NANOSECONDS_PER_MILLISECOND, Offence,
+    RulesVersion, Skew, SkewWitness, Timestamp, TransactionResult, ValidatorIndex, ValidatorSet,
 };
 
 use super::{BlockPosition, MAX_SKEW_MS, Penalties};
@@ -16,6 +16,11 @@ const REPORT_LIFETIME_MS: u64 = 10_000;
 const MIN_REPORT_SPACING_MS: u64 = CLOCK_REPORT_INTERVAL_MS / 2;
 /// How long validators apply an anchor after its block. They cannot see its effect without commits.
 const ANCHOR_LIFETIME_MS: u64 = 3000;
+/// How far from its source a capped validator can follow the anchor: the cap of 25 ms, less the
+/// uncertainty of a calibrated interval.
+const ANCHOR_REACH_NS: i64 = 15 * NANOSECONDS_PER_MILLISECOND;
+/// Half of the range of accurate sources. It bounds the effect of one wrong, undisputed source.
+const MAX_CENTERING_NS: i64 = 20 * NANOSECONDS_PER_MILLISECOND;
 const SUSPICION_THRESHOLD_MS: i16 = 25;
 /// The number of consecutive reports in which a reporter must prove a skew.
 const MIN_STREAK: u8 = 3;
@@ -87,7 +92,12 @@ impl Penalties {
     /// A validator with an undisputed source may be capped to it, and so unable to follow. If such
     /// sources hold more than `f` stake, the anchor is kept among them. Either way it lies between
     /// two honest reports.
-    pub fn find_anchor(&self, validators: &ValidatorSet, time_ms: Timestamp) -> Option<Anchor> {
+    pub fn find_anchor(
+        &self,
+        validators: &ValidatorSet,
+        time_ms: Timestamp,
+        rules_version: RulesVersion,
+    ) -> Option<Anchor> {
         let reports: Vec<_> = self.iter_reports(time_ms).collect();
         let stake = validators.sum_stake(reports.iter().map(|&(reporter, _)| reporter));
         if stake < validators.get_quorum_stake() {
@@ -106,6 +116,9 @@ impl Penalties {
                 validators.find_weighted_quantile(descending, witness_stake)
         {
             offset_ns = offset_ns.clamp(first_ns.min(second_ns), first_ns.max(second_ns));
+            if rules_version >= RulesVersion::V2 && first_ns < second_ns {
+                offset_ns = center_anchor(offset_ns, first_ns, second_ns);
+            }
         }
         Some(Anchor { offset_ns, expiry_ms: time_ms.add_ms(ANCHOR_LIFETIME_MS) })
     }
@@ -177,4 +190,15 @@ impl Penalties {
             Some((reporter, report.entries.get(subject.to_usize())?))
         })
     }
+}
+
+/// Moves `offset_ns` toward the midpoint of `lower_ns..=upper_ns`, until it is within
+/// [`ANCHOR_REACH_NS`] of both ends. Byzantine reports can put the median at one end of the honest
+/// sources, where the validators at the other end could not follow it.
+fn center_anchor(offset_ns: i64, lower_ns: i64, upper_ns: i64) -> i64 {
+    let midpoint_ns = lower_ns.midpoint(upper_ns);
+    let min_ns = upper_ns.saturating_sub(ANCHOR_REACH_NS).min(midpoint_ns);
+    let max_ns = lower_ns.saturating_add(ANCHOR_REACH_NS).max(midpoint_ns);
+    let shift_ns = offset_ns.clamp(min_ns, max_ns).saturating_sub(offset_ns);
+    offset_ns + shift_ns.clamp(-MAX_CENTERING_NS, MAX_CENTERING_NS)
 }

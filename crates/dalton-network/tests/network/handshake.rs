@@ -111,11 +111,11 @@ fn garbage_is_refused_with_its_cause_and_leaves_the_session_intact() {
     };
     for (bytes, cause) in [
         (b"GET / HTTP/1.1\r\n".repeat(4), "does not speak the Dalton peer protocol"),
-        (encode_preamble(1, 0), "protocol version 1, and this release needs at least 2"),
-        (encode_preamble(99, 0), "needs at least protocol version 99, and this release has 2"),
-        (encode_preamble(2, 1), "claims to be validator 1"),
-        (encode_preamble(2, u16::MAX), "claims to be validator 65535"),
-        ([encode_preamble(2, 0), vec![0xab; 1000]].concat(), "TLS failed"),
+        (encode_preamble(1, 0), "protocol version 1, and this release needs at least 3"),
+        (encode_preamble(99, 0), "needs at least protocol version 99, and this release has 3"),
+        (encode_preamble(3, 1), "claims to be validator 1"),
+        (encode_preamble(3, u16::MAX), "claims to be validator 65535"),
+        ([encode_preamble(3, 0), vec![0xab; 1000]].concat(), "TLS failed"),
     ] {
         let cluster = create_logged_cluster();
         let (dialer, acceptor) = cluster.start_pair();

@@ -128,3 +128,19 @@ fn anchor_stays_among_undisputed_sources_if_they_include_an_honest_one() {
         assert_eq!(fixture.ledger.find_anchor().unwrap().offset_ns, expected_ns, "{undisputed:?}");
     }
 }
+
+#[test]
+fn anchor_moves_up_to_20_ms_toward_the_center_of_the_undisputed_sources_under_rules_v2() {
+    use dalton_types::RulesVersion::{V1, V2};
+    for (rules_version, source_ms, expected_ms) in
+        [(V1, 28, 28), (V2, 10, 10), (V2, 28, 15), (V2, -28, -15), (V2, 40, 20), (V2, 1000, 980)]
+    {
+        let mut fixture = Fixture::with_stakes(&[1; 7]);
+        fixture.rules_version = rules_version;
+        let offsets_ms = [0, 0, 0, source_ms, source_ms, 100 * source_ms, 100 * source_ms];
+        fixture.commit_reports(0..7, |reporter, report| {
+            report.source_offset_ns = offsets_ms[reporter] * 1_000_000;
+        });
+        assert_eq!(fixture.ledger.find_anchor().unwrap().offset_ns, expected_ms * 1_000_000);
+    }
+}

@@ -1,0 +1,92 @@
+//! Every honest clock stays within 45 ms of the reference while the honest sources are within 20 ms.
+
+use crate::faults::add_one_way_delay;
+use crate::machine::{Behavior, MILLISECOND, SECOND};
+use crate::simulation::Mesh;
+
+/// The Byzantine validators claim every disagreement, so one honest witness would lift a cap.
+fn create_mesh(max_error_ms: i64, max_drift_ppm: i64, seed: u64) -> Mesh {
+    Mesh::new(&[1; 7], seed)
+        .with_sources(max_error_ms, max_drift_ppm)
+        .with_byzantine_validators(5..7, Behavior::ShiftedAndDrifting(2 * SECOND))
+}
+
+/// Delays the paths that [`add_one_way_delay`] leaves, from an odd validator to an even one.
+fn add_reverse_delay(mesh: &mut Mesh, delay_ns: i64) {
+    mesh.network.change_paths(|sender, recipient, path| {
+        path.delay_ns += delay_ns * i64::from(sender % 2 > recipient % 2);
+    });
+}
+
+#[track_caller]
+fn assert_capped_for(mesh: &mut Mesh, duration_ns: i64) {
+    mesh.run_for(duration_ns).assert_within(90.1, 45.1);
+    assert!((0..5).all(|index| !mesh.get_clock(index).is_cap_lifted()));
+}
+
+#[test]
+fn drift_within_20_ms_lifts_no_cap_under_asymmetry_with_or_without_error_bounds() {
+    for (seed, delay_ms) in (0..).zip([70, 200, 300]) {
+        for stated_error_ns in [None, Some(16 * SECOND)] {
+            let mut mesh = create_mesh(2, 60, seed);
+            mesh.machines.iter_mut().for_each(|machine| machine.stated_error_ns = stated_error_ns);
+            add_one_way_delay(&mut mesh, delay_ms * MILLISECOND);
+            assert_capped_for(&mut mesh.start_all(), 300 * SECOND);
+        }
+    }
+}
+
+#[test]
+fn delay_that_changes_direction_abruptly_lifts_no_cap() {
+    for overlap_ns in [0, 60 * SECOND] {
+        let mut mesh = create_mesh(1, 0, 3);
+        add_one_way_delay(&mut mesh, 200 * MILLISECOND);
+        let mut mesh = mesh.start_all();
+        mesh.run_for(60 * SECOND);
+        add_reverse_delay(&mut mesh, 200 * MILLISECOND);
+        mesh.run_for(overlap_ns);
+        add_one_way_delay(&mut mesh, -200 * MILLISECOND);
+        assert_capped_for(&mut mesh, 200 * SECOND);
+    }
+}
+
+/// Without discipline, every measurement equals that of sources which drift apart by 200 ppm.
+#[test]
+fn delay_that_changes_direction_slowly_lifts_only_the_caps_of_undisciplined_sources() {
+    for (discipline_interval_ns, is_capped) in [(16 * SECOND, true), (i64::MAX, false)] {
+        let mut mesh = create_mesh(1, 0, 4);
+        for machine in &mut mesh.machines {
+            machine.discipline_interval_ns = discipline_interval_ns;
+        }
+        add_one_way_delay(&mut mesh, 100 * MILLISECOND);
+        add_reverse_delay(&mut mesh, 100 * MILLISECOND);
+        let mut mesh = mesh.start_all();
+        let shift_delay = |_| {
+            add_one_way_delay(&mut mesh, MILLISECOND / 5);
+            add_reverse_delay(&mut mesh, -MILLISECOND / 5);
+            mesh.run_for(SECOND).error_ms
+        };
+        let error_ms = (0..500).map(shift_delay).fold(0.0, f64::max);
+        println!("discipline interval {discipline_interval_ns} ns: error {error_ms:.1} ms");
+        assert_eq!(mesh.get_clock(0).is_cap_lifted(), !is_capped);
+        // A lifted cap allows half of the 200 ms of asymmetry beyond a source error of 20 ms.
+        assert!(error_ms <= if is_capped { 45.1 } else { 120.0 });
+    }
+}
+
+#[test]
+fn unreachable_peer_does_not_keep_the_cap_of_a_repaired_source_lifted() {
+    let mut mesh = create_mesh(1, 0, 5);
+    mesh.machines[0].source_error_ns = SECOND;
+    let mut mesh = mesh.start_all();
+    mesh.run_for(60 * SECOND);
+    mesh.machines[1].clock = None;
+    mesh.run_for(5 * SECOND);
+    assert!(mesh.get_clock(0).is_cap_lifted());
+    mesh.machines[0].source_error_ns = 0;
+    mesh.machines[0].discipline_interval_ns = 64 * SECOND;
+    for _ in 0..20 {
+        mesh.run_for(5 * SECOND);
+        assert!(!mesh.get_clock(0).is_cap_lifted());
+    }
+}

@@ -1,0 +1,38 @@
+//! How long a validator without a quorum signs timestamps.
+
+use crate::machine::{Behavior, MILLISECOND, SECOND};
+use crate::simulation::Mesh;
+
+#[test]
+fn only_a_disciplined_source_signs_after_10_s_without_a_quorum() {
+    let mut mesh = Mesh::new(&[1; 4], 1).with_sources(1, 50);
+    mesh.machines[0].discipline_interval_ns = 16 * SECOND;
+    let mut mesh = mesh.start_all();
+    mesh.run_for(60 * SECOND);
+    mesh.network.change_paths(|_, _, path| path.is_connected = false);
+    mesh.run_for(9 * SECOND);
+    assert!(mesh.are_honest_synchronized());
+    mesh.run_for(3 * SECOND);
+    assert!((1..4).all(|index| !mesh.get_clock(index).is_synchronized()));
+    assert!(mesh.run_for(1800 * SECOND).error_ms <= 30.0);
+    assert!(mesh.get_clock(0).is_synchronized());
+}
+
+/// The two honest validators that still measure validator 0 are a majority with the Byzantine ones.
+#[test]
+fn steering_the_cluster_away_from_a_validator_without_a_quorum_does_not_convict_it() {
+    let mut mesh = Mesh::new(&[1; 7], 2);
+    for (machine, error_ms) in mesh.machines.iter_mut().zip([0, -400, -200, 200, 400]) {
+        machine.source_error_ns = error_ms * MILLISECOND;
+    }
+    let mut mesh = mesh.with_byzantine_validators(5..7, Behavior::Shifted(5 * SECOND)).start_all();
+    mesh.run_for(60 * SECOND);
+    mesh.network.change_paths(|sender, recipient, path| {
+        path.is_connected = sender.min(recipient) > 0 || sender.max(recipient) <= 2;
+    });
+    let mut mesh = mesh.with_byzantine_validators(5..7, Behavior::Shifted(-5 * SECOND));
+    mesh.run_for(300 * SECOND);
+    let [own_ns, peer_ns] = [0, 1].map(|index| mesh.machines[index].read_error_ns(mesh.now_ns));
+    assert!(own_ns - peer_ns > 300 * MILLISECOND);
+    assert_eq!(mesh.count_penalized_honest(), 0);
+}
