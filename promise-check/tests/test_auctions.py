@@ -157,10 +157,7 @@ def test_default_of_solvent_borrower(recording: Evidence) -> None:
 
 
 def test_uncollected_loan(recording: Evidence) -> None:
-    # A hold or a repayment can excuse one missing collection, so several are removed.
-    tampered = recording
-    for _ in range(20):
-        tampered = replace_event(tampered, find_collection(tampered))
+    tampered = replace_event(recording, find_collection(recording))
     assert_detected(auctions.check_loan_events, recording, tampered, "did not collect")
 
 

@@ -33,6 +33,11 @@ impl Accrual {
         self.remainder = (fraction % divisor) as u64;
     }
 
+    /// Negative `cents` record a payment of interest.
+    pub fn add_cents(&mut self, cents: i128) {
+        self.whole_cents = self.whole_cents.saturating_add(cents);
+    }
+
     /// Rounds half away from zero.
     pub fn round_to_cents(&self, basis: DayCountBasis) -> i128 {
         let (doubled, divisor) = (2 * i128::from(self.remainder), get_divisor(basis));

@@ -117,8 +117,22 @@ pub(crate) fn execute_block(
         let account = block.accounts.get_account(sender)?;
         // Duplicates are dropped last, so that a copy dropped for another reason does not count.
         let is_first = duplicates.claim_position(index);
-        is_first
-            .then(|| block.execute_operation(transaction, account, sender, target, input.time_ms))
+        is_first.then(|| {
+            // Taking the reserved funds out for the operation covers every way to spend them.
+            let operation = &transaction.get_body().operation;
+            let withheld_cents = block
+                .market
+                .get_withheld_cents(account.index, operation)
+                .min(account.balance_cents);
+            let is_withheld =
+                withheld_cents > 0 && block.accounts.withdraw_funds(sender, withheld_cents);
+            let result =
+                block.execute_operation(transaction, account, sender, target, input.time_ms);
+            if is_withheld {
+                block.accounts.deposit_funds(sender, withheld_cents);
+            }
+            result
+        })
     };
     let results: Vec<_> = (0..transactions.len()).map(execute_transaction).collect();
     let mut is_positioned = results.iter().map(Option::is_some);
@@ -130,11 +144,12 @@ pub(crate) fn execute_block(
     let next_context = epochs.end_block(&mut penalties, position);
     let next_epoch = next_context.as_ref().map(|next| (next.epoch, next.configuration_hash));
     let holders = market.holders;
-    let (market, events) = market.end_block();
+    let (mut market, events) = market.end_block();
     let is_key_needed = |key: &_| market.is_sealing_key_needed(key);
     let (sealing, sealing_hash) =
         sealing.end_block(next_context.as_ref().unwrap_or(context), is_key_needed);
     let mut accounts = accounts.into_changes();
+    market.collection.record_balances(accounts.balances_cents.iter().copied());
     accounts.merge_earlier(market_changes);
     let changes =
         (&accounts, auctions.list_changes(), penalties.list_changes(&parent.penalties), next_epoch);

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{RulesVersion, SealingState};
 
 use crate::archives::Archives;
-use crate::market::Market;
+use crate::market::{Collection, Market};
 use crate::state::Head;
 use crate::unusable_keys::UnusableKeys;
 
@@ -44,15 +44,20 @@ impl Sections {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Version3Sections {
     unusable_keys: UnusableKeys,
+    collection: Collection,
 }
 
 impl Version3Sections {
     pub fn from_head(head: &Head) -> Self {
-        Self { unusable_keys: head.unusable_keys.clone() }
+        Self {
+            unusable_keys: head.unusable_keys.clone(),
+            collection: head.market.collection.clone(),
+        }
     }
 
     pub fn move_into_head(self, head: &mut Head) {
         head.unusable_keys = self.unusable_keys;
         head.rules_version = RulesVersion::V2;
+        head.market.collection = self.collection;
     }
 }

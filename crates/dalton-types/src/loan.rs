@@ -111,7 +111,8 @@ impl From<LoanId> for String {
 pub enum LoanStatus {
     Active,
     Repaid,
-    /// The borrower could not pay at maturity. Interest still accrues, and the loan can be repaid.
+    /// The borrower could not pay in full at maturity. The outstanding principal still accrues
+    /// interest. Under rules version 2, the ledger collects the rest from the borrower's receipts.
     Defaulted,
 }
 
@@ -134,7 +135,17 @@ pub struct Loan {
     /// The outstanding principal.
     pub principal_cents: u64,
     /// All interest from `start_ms` to `accrued_until_ms`, rounded once and saturated to 64 bits.
-    /// It is paid with the last of the principal.
+    /// It is paid after the principal. While the loan is in default, any paid part is subtracted.
     pub interest_cents: i64,
     pub accrued_until_ms: Timestamp,
+}
+
+impl Loan {
+    /// Returns what repays the loan at `accrued_until_ms`.
+    pub fn get_owed_cents(&self) -> u64 {
+        match self.status {
+            LoanStatus::Repaid => 0,
+            _ => self.principal_cents.saturating_add_signed(self.interest_cents),
+        }
+    }
 }

@@ -305,6 +305,8 @@ pub enum TransactionResult {
     /// The sender has placed no bid with this `bid_id`, so nothing is withdrawn. Unlike other
     /// failures it has an effect: a bid with that id and no greater `version` will be stale.
     WithdrawalBeforeBid,
+    /// The ledger is collecting the loan in a round that spans blocks.
+    LoanInCollection,
 }
 
 impl TransactionResult {

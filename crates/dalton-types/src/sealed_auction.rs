@@ -88,6 +88,8 @@ pub enum VoidReason {
     MissedCutoffClose,
     /// The opening key did not commit within `opening_timeout_ms`.
     OpeningTimeout,
+    /// The auctioneer would borrow, and had a defaulted loan in the closing block.
+    AuctioneerInArrears,
 }
 
 #[derive(

@@ -34,6 +34,7 @@ from ..formats.responses import Block
 from ..formats.signatures import hash_sha256
 from ..formats.transactions import Bid, Result, Transaction
 from .clearing import clear_auction, get_max_award_cents, get_status
+from .collection_model import CollectionModel
 from .loan_model import CreditKey, LoanModel
 from .verdict import Verdict
 
@@ -117,6 +118,8 @@ class Auction:
     limits: dict[bytes, tuple[int | None, int | None]] = field(default_factory=dict)
     # The bidders with funds or credit below one lot at the cutoff.
     unopened_bidders: set[bytes] = field(default_factory=set)
+    # The most that the auction needs held of each lending bidder.
+    exposures: Counter[bytes] = field(default_factory=Counter)
     escrow_cents: int = 0
     result: AuctionResult | None = None
 
@@ -131,22 +134,27 @@ class AuctionModel:
         self.balances = balances
         self.plaintexts = plaintexts
         self.held: Counter[bytes] = Counter()
-        self.loans = LoanModel(balances, self.held)
+        self.loans = LoanModel(balances)
         self.credit_limits: dict[CreditKey, int] = {}
         self.auctions: dict[bytes, Auction] = {}
         self.open_auctions: list[Auction] = []
         self.queue: list[Auction] = []
+        self.collection = CollectionModel(self.loans, self.expects_funds, self.queue.__len__)
         self.timed_out_ids: list[bytes] = []
         self.lifecycle, self.awards = Verdict(), Verdict()
         self.lifecycle_counts: Counter[str] = Counter()
         self.status_counts: Counter[str] = Counter()
 
     def sum_reserved_cents(self) -> int:
-        return self.held.total() + sum(
-            item.escrow_cents for item in self.open_auctions + self.queue
-        )
+        escrow_cents = sum(item.escrow_cents for item in self.open_auctions + self.queue)
+        return self.held.total() + escrow_cents + self.collection.held_cents
 
-    def create_auction(self, transaction: Transaction, terms: Terms) -> Result:
+    def expects_funds(self, account: bytes, maturity_ms: int) -> bool:
+        auctions = (item for item in self.queue if item.terms.cutoff_ms <= maturity_ms)
+        is_party = any(account == item.auctioneer or account in item.limits for item in auctions)
+        return is_party or self.held[account] > 0
+
+    def create_auction(self, transaction: Transaction, terms: Terms, time_ms: int) -> Result:
         if terms.reserve_rate_ppm is None and not terms.accepts_any_rate:
             return Result.MISSING_RESERVE_RATE
         if (
@@ -155,7 +163,7 @@ class AuctionModel:
         ):
             terms = replace(terms, noncompetitive_total_cents=terms.offering_cents // 2)
         escrow_cents = get_max_award_cents(terms) if terms.is_auctioneer_lending else 0
-        if escrow_cents > self.balances[transaction.sender]:
+        if escrow_cents > self.collection.get_spendable_cents(transaction.sender, time_ms):
             return Result.INSUFFICIENT_FUNDS
         self.balances[transaction.sender] -= escrow_cents
         auction_id = transaction.id[8:]
@@ -178,11 +186,7 @@ class AuctionModel:
 
     def update_hold(self, bidder: bytes, available_cents: int) -> None:
         """Hold what the bidder's closed auctions can award it, up to `available_cents`."""
-        required_cents = sum(
-            get_max_award_cents(item.terms)
-            for item in self.queue
-            if bidder in item.limits and not item.terms.is_auctioneer_lending
-        )
+        required_cents = sum(item.exposures[bidder] for item in self.queue)
         hold_cents = min(available_cents, required_cents)
         self.balances[bidder] += self.held[bidder] - hold_cents
         self.held[bidder] = hold_cents
@@ -198,11 +202,19 @@ class AuctionModel:
             if auction.terms.is_auctioneer_lending:
                 key = auction.get_credit_key(bidder)
                 credit_cents = self.credit_limits[key] - self.loans.outstanding[key]
-                auction.limits[bidder] = (None, max(0, credit_cents))
+                is_eligible = not self.loans.list_arrears(bidder)
+                auction.limits[bidder] = (None, max(0, credit_cents) if is_eligible else 0)
             else:
-                funds_cents = self.balances[bidder] + self.held[bidder]
+                reserved_cents = self.collection.get_reserved_cents(
+                    bidder, auction.terms.cutoff_ms - 1
+                )
+                funds_cents = max(0, self.balances[bidder] + self.held[bidder] - reserved_cents)
+                max_cents = get_max_award_cents(auction.terms)
+                auction.exposures[bidder] = (
+                    min(max_cents, funds_cents) if reserved_cents else max_cents
+                )
                 auction.limits[bidder] = (funds_cents, None)
-                self.update_hold(bidder, funds_cents)
+                self.update_hold(bidder, max(funds_cents, self.held[bidder]))
             if any(
                 cents is not None and cents < auction.terms.lot_cents
                 for cents in auction.limits[bidder]
@@ -211,7 +223,7 @@ class AuctionModel:
 
     def finish_auction(self, auction: Auction) -> None:
         self.queue.remove(auction)
-        auction.book.is_finished = True
+        auction.book.is_finished = self.collection.needs_retry = True
         self.balances[auction.auctioneer] += auction.escrow_cents
         for bidder in auction.limits:
             self.update_hold(bidder, self.held[bidder])
@@ -239,7 +251,13 @@ class AuctionModel:
                 if auction.book.close_status is not None
                 else OutageRule(terms.outage_rule)
             )
-            self.lifecycle_counts[rule.name.lower()] += 1
+            reason = VoidReason.MISSED_CUTOFF_CLOSE if rule == OutageRule.VOID else None
+            is_borrowing = rule == OutageRule.CLOSE and not terms.is_auctioneer_lending
+            if is_borrowing and self.loans.list_arrears(auction.auctioneer):
+                rule, reason = OutageRule.VOID, VoidReason.AUCTIONEER_IN_ARREARS
+                self.lifecycle_counts["auctioneer in arrears"] += 1
+            else:
+                self.lifecycle_counts[rule.name.lower()] += 1
             changes = [
                 item
                 for item in events
@@ -263,9 +281,7 @@ class AuctionModel:
                 self.finish_auction(auction)
             else:
                 self.close_auction(auction, header)
-            self.compare_auction(
-                actual, auction, VoidReason.MISSED_CUTOFF_CLOSE if rule == OutageRule.VOID else None
-            )
+            self.compare_auction(actual, auction, reason)
 
     def open_bids(self, auction: Auction) -> tuple[AuctionResult, list[Settlement]]:
         """Return the result and the settlements that the recorder's own plaintexts give."""

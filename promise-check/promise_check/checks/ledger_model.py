@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from functools import lru_cache
+from itertools import zip_longest
 
 from ..evidence import Evidence, Position
 from ..formats.auctions import AuctionResult, AuctionSummary, Loan, LoanId, Phase, Settlement, Terms
@@ -44,7 +45,9 @@ class LedgerModel:
         self.summaries: dict[tuple[bytes, int], AuctionSummary | None] = {}
         self.states: dict[StateQuery, AuctionState | Loan | None] = {}
 
-    def execute_transfer(self, sender: bytes, transfer: Transfer, certified_result: int) -> int:
+    def execute_transfer(
+        self, sender: bytes, transfer: Transfer, certified_result: int, time_ms: int
+    ) -> int:
         if sender not in self.balances:
             if certified_result == Result.APPLIED and transfer.recipient in self.balances:
                 self.balances[transfer.recipient] += transfer.amount_cents
@@ -52,7 +55,7 @@ class LedgerModel:
             return certified_result
         if transfer.recipient not in self.balances:
             return Result.UNKNOWN_RECIPIENT
-        if transfer.amount_cents > self.balances[sender]:
+        if transfer.amount_cents > self.sealed.collection.get_spendable_cents(sender, time_ms):
             return Result.INSUFFICIENT_FUNDS
         self.balances[sender] -= transfer.amount_cents
         self.balances[transfer.recipient] += transfer.amount_cents
@@ -65,7 +68,7 @@ class LedgerModel:
         result, time_ms, loans = position.entry.result, position.header.time_ms, self.sealed.loans
         match transaction.operation:
             case Transfer() as transfer:
-                return self.execute_transfer(transaction.sender, transfer, result)
+                return self.execute_transfer(transaction.sender, transfer, result, time_ms)
             case Bid(auction_id) as bid if auction_id in self.books:
                 return self.books[auction_id].execute_bid(transaction, bid, time_ms, True)
             case Bid(auction_id) as bid if auction_id in self.sealed.auctions:
@@ -73,7 +76,9 @@ class LedgerModel:
             case Bid():
                 return Result.UNKNOWN_AUCTION
             case Repayment() as repayment:
-                expected = loans.execute_repayment(transaction.sender, repayment, time_ms)
+                sender = transaction.sender
+                reserved_cents = self.sealed.collection.get_reserved_cents(sender, time_ms)
+                expected = loans.execute_repayment(sender, repayment, time_ms, reserved_cents)
                 if isinstance(expected, Result):
                     return expected
                 loans.compare_event(
@@ -85,7 +90,7 @@ class LedgerModel:
                 Result.INSUFFICIENT_FUNDS,
                 Result.MISSING_RESERVE_RATE,
             ):
-                return self.sealed.create_auction(transaction, terms)
+                return self.sealed.create_auction(transaction, terms, time_ms)
             case CreditLimits(bidder_list, limits) if result == Result.APPLIED:
                 for bidder, limit_cents in limits:
                     self.sealed.credit_limits[transaction.sender, bidder_list, bidder] = limit_cents
@@ -113,7 +118,6 @@ class LedgerModel:
         return events
 
     def execute_events(self, events: list[Event], header: Header) -> None:
-        loans = self.sealed.loans
         for event in events:
             match event:
                 case Settlement():
@@ -123,11 +127,12 @@ class LedgerModel:
                 case AuctionChange(auction):
                     message = f"block {header.height} closes or extends {auction.id.hex()} early"
                     self.sealed.lifecycle.add_case(False, message)
-                case LoanPayment(loan) | LoanDefault(loan):
-                    loans.compare_event(
-                        event, loans.collect_loan(loan.id, header.time_ms), header.height
-                    )
-        loans.check_deadlines(header.height, header.time_ms)
+        self.sealed.collection.record_changes(self.balances_by_height.get(header.height - 1, {}))
+        collected = [event for event in events if isinstance(event, LoanPayment | LoanDefault)]
+        for actual, expected in zip_longest(
+            collected, self.sealed.collection.collect_debts(header)
+        ):
+            self.sealed.loans.compare_event(actual, expected, header.height)
 
     def execute_block(self, block: Block) -> None:
         header, transactions = block.certified.header, self.evidence.transactions
@@ -149,10 +154,11 @@ class LedgerModel:
             for position, transaction in own
         )
         self.execute_events(events[:first_payment], header)
-        payments = events[first_payment:]
+        payments, previous_balances = events[first_payment:], dict(self.balances)
         for position, transaction in own:
             result = self.execute_transaction(transaction, position, payments)
             self.expected_results.append((position, transaction, result))
+        self.sealed.collection.record_changes(previous_balances)
         self.balances_by_height[header.height] = dict(self.balances)
         self.free_cents_by_height[header.height] = (
             self.funded_cents - self.sealed.sum_reserved_cents()

@@ -1,17 +1,15 @@
-"""The loan rules of docs/auction-rules.md."""
+"""The interest and repayments of docs/loans.md."""
 
+import math
 from collections import Counter
 from dataclasses import dataclass, replace
 from fractions import Fraction
 
 from ..formats.auctions import Loan, LoanId, LoanStatus
-from ..formats.events import LoanDefault, LoanPayment
+from ..formats.events import LoanPayment
 from ..formats.transactions import Repayment, Result
 from .clearing import compute_interest, round_cents
 from .verdict import Verdict
-
-RETRY_INTERVAL_MS = 1000
-MAX_POSTPONEMENT_MS = 600_000
 
 # The auctioneer, its bidder list and the bidder.
 CreditKey = tuple[bytes, int | None, bytes]
@@ -24,6 +22,7 @@ class Debt:
     loan: Loan
     credit_key: CreditKey
     interest: Fraction = Fraction(0)
+    paid_interest_cents: int = 0
 
     def accrue_interest(self, time_ms: int) -> "Debt":
         loan = self.loan
@@ -35,43 +34,66 @@ class Debt:
         interest = self.interest + compute_interest(
             loan.principal_cents, loan.rate_ppm, elapsed_ms, loan.is_basis_365
         )
-        loan = replace(loan, interest_cents=round_cents(interest), accrued_until_ms=time_ms)
-        return Debt(loan, self.credit_key, interest)
+        unpaid_cents = round_cents(interest) - self.paid_interest_cents
+        loan = replace(loan, interest_cents=unpaid_cents, accrued_until_ms=time_ms)
+        return replace(self, loan=loan, interest=interest)
 
     def get_due_cents(self) -> int:
         return max(0, self.loan.principal_cents + self.loan.interest_cents)
 
 
 class LoanModel:
-    def __init__(self, balances: dict[bytes, int], held: Counter[bytes]) -> None:
+    def __init__(self, balances: dict[bytes, int]) -> None:
         self.balances = balances
-        self.held = held
         self.debts: dict[LoanId, Debt] = {}
+        self.unpaid_ids: set[LoanId] = set()
+        # The loans that a round has loaded and not yet paid.
+        self.round_ids: set[LoanId] = set()
         self.outstanding: Counter[CreditKey] = Counter()
-        # When each active loan must have been collected or have defaulted.
-        self.deadlines_ms: dict[LoanId, int] = {}
         self.verdict = Verdict()
         self.counts: Counter[str] = Counter()
 
     def open_loan(self, loan: Loan, credit_key: CreditKey) -> None:
         self.debts[loan.id] = Debt(loan, credit_key)
         self.outstanding[credit_key] += loan.principal_cents
-        self.deadlines_ms[loan.id] = loan.maturity_ms
+        self.unpaid_ids.add(loan.id)
 
-    def pay_loan(self, debt: Debt, principal_cents: int, paid_cents: int) -> LoanPayment:
-        loan = replace(debt.loan, principal_cents=debt.loan.principal_cents - principal_cents)
-        if loan.principal_cents == 0:
-            loan = replace(loan, status=LoanStatus.REPAID)
-            self.deadlines_ms.pop(loan.id, None)
-            self.counts["with nonzero interest"] += loan.interest_cents != 0
-        self.debts[loan.id] = replace(debt, loan=loan)
+    def list_debts(self, status: LoanStatus, last_maturity_ms: float) -> list[Debt]:
+        debts = map(self.debts.__getitem__, self.unpaid_ids)
+        return [
+            debt
+            for debt in debts
+            if debt.loan.status == status and debt.loan.maturity_ms <= last_maturity_ms
+        ]
+
+    def list_arrears(self, borrower: bytes) -> list[Debt]:
+        debts = self.list_debts(LoanStatus.DEFAULTED, math.inf)
+        return [debt for debt in debts if debt.loan.borrower == borrower]
+
+    def pay_loan(self, debt: Debt, paid_cents: int) -> LoanPayment:
+        loan, paid_interest_cents = debt.loan, 0
+        if paid_cents == debt.get_due_cents():
+            interest_cents = round_cents(debt.interest)
+            loan = replace(
+                loan, status=LoanStatus.REPAID, principal_cents=0, interest_cents=interest_cents
+            )
+            self.unpaid_ids.remove(loan.id)
+            self.counts["with nonzero interest"] += interest_cents != 0
+        else:
+            excess_cents = max(0, paid_cents - loan.principal_cents)
+            paid_interest_cents = debt.paid_interest_cents + excess_cents
+            loan = replace(
+                loan,
+                principal_cents=loan.principal_cents - paid_cents + excess_cents,
+                interest_cents=loan.interest_cents - excess_cents,
+            )
+        principal_cents = debt.loan.principal_cents - loan.principal_cents
+        self.debts[loan.id] = replace(debt, loan=loan, paid_interest_cents=paid_interest_cents)
         self.outstanding[debt.credit_key] -= principal_cents
-        self.balances[loan.borrower] -= paid_cents
-        self.balances[loan.lender] += paid_cents
         return LoanPayment(loan, principal_cents, paid_cents)
 
     def execute_repayment(
-        self, sender: bytes, repayment: Repayment, time_ms: int
+        self, sender: bytes, repayment: Repayment, time_ms: int, reserved_cents: int
     ) -> Result | LoanPayment:
         if repayment.loan_id not in self.debts:
             return Result.UNKNOWN_LOAN
@@ -79,46 +101,23 @@ class LoanModel:
         loan, due_cents = debt.loan, debt.get_due_cents()
         if sender != loan.borrower:
             return Result.MISSING_ROLE
+        if loan.id in self.round_ids:
+            return Result.LOAN_IN_COLLECTION
         if loan.status == LoanStatus.REPAID:
             return Result.LOAN_ALREADY_REPAID
-        principal_cents = paid_cents = repayment.principal_cents or 0
+        paid_cents = repayment.principal_cents or 0
         if repayment.principal_cents in (None, loan.principal_cents):
-            principal_cents, paid_cents = loan.principal_cents, due_cents
-        elif not 0 < principal_cents <= min(loan.principal_cents, due_cents):
+            paid_cents = due_cents
+        elif not 0 < paid_cents <= min(loan.principal_cents, due_cents):
             return Result.INVALID_REPAYMENT
-        if paid_cents > self.balances[sender]:
+        required_cents = reserved_cents + (paid_cents if time_ms < loan.maturity_ms else 0)
+        if paid_cents and required_cents > self.balances[sender]:
             return Result.INSUFFICIENT_FUNDS
         self.counts["repayments"] += 1
-        return self.pay_loan(debt, principal_cents, paid_cents)
-
-    def collect_loan(self, loan_id: LoanId, time_ms: int) -> LoanPayment | LoanDefault | None:
-        """Return the event of a visit at `time_ms`, or None if it is early or is postponed."""
-        if loan_id not in self.deadlines_ms or time_ms < self.debts[loan_id].loan.maturity_ms:
-            return None
-        debt = self.debts[loan_id].accrue_interest(time_ms)
-        loan, due_cents = debt.loan, debt.get_due_cents()
-        if due_cents <= self.balances[loan.borrower]:
-            self.counts["collections"] += 1
-            return self.pay_loan(debt, loan.principal_cents, due_cents)
-        is_covered = due_cents <= self.balances[loan.borrower] + self.held[loan.borrower]
-        if is_covered and time_ms < loan.maturity_ms + MAX_POSTPONEMENT_MS:
-            return None
-        del self.deadlines_ms[loan_id]
-        self.counts["defaults"] += 1
-        self.debts[loan_id] = replace(debt, loan=replace(loan, status=LoanStatus.DEFAULTED))
-        return LoanDefault(self.debts[loan_id].loan)
+        self.balances[sender] -= paid_cents
+        self.balances[loan.lender] += paid_cents
+        return self.pay_loan(debt, paid_cents)
 
     def compare_event(self, actual: object, expected: object, height: int) -> None:
-        self.verdict.add_case(
-            actual == expected, f"block {height} has {actual}, expected {expected}"
-        )
-
-    def check_deadlines(self, height: int, time_ms: int) -> None:
-        """Only a hold on the borrower's funds may postpone a collection."""
-        for loan_id, deadline_ms in list(self.deadlines_ms.items()):
-            loan = self.debts[loan_id].loan
-            if time_ms >= loan.maturity_ms and self.held[loan.borrower]:
-                self.deadlines_ms[loan_id] = time_ms + RETRY_INTERVAL_MS
-            elif time_ms >= deadline_ms:
-                self.verdict.add_case(False, f"block {height} did not collect {loan}")
-                self.collect_loan(loan_id, time_ms)
+        difference = f"has {actual}, expected" if actual else "did not collect"
+        self.verdict.add_case(actual == expected, f"block {height} {difference} {expected}")

@@ -38,6 +38,7 @@ class CloseStatus(IntEnum):
 class VoidReason(IntEnum):
     MISSED_CUTOFF_CLOSE = 0
     OPENING_TIMEOUT = 1
+    AUCTIONEER_IN_ARREARS = 2
 
 
 class BidStatus(IntEnum):

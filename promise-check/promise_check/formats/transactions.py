@@ -43,6 +43,7 @@ class Result(IntEnum):
     INVALID_REPAYMENT = 30
     MISSING_RESERVE_RATE = 33
     WITHDRAWAL_BEFORE_BID = 34
+    LOAN_IN_COLLECTION = 35
 
 
 class Refusal(IntEnum):

@@ -43,6 +43,7 @@ TransactionResult = Literal[
     "sealing_shares_in_use",
     "missing_reserve_rate",
     "withdrawal_before_bid",
+    "loan_in_collection",
 ]
 
 

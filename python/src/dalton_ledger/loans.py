@@ -39,3 +39,7 @@ class Loan:
     principal_cents: U64
     interest_cents: I64
     accrued_until_ms: U64
+
+    def get_owed_cents(self) -> int:
+        """Returns what repays the loan at `accrued_until_ms`."""
+        return 0 if self.status == "repaid" else max(0, self.principal_cents + self.interest_cents)

@@ -3,11 +3,13 @@
 
 mod cow_vec;
 mod hash_index;
+mod index_set;
 mod interner;
 mod persistent_map;
 mod table;
 
 pub(crate) use cow_vec::CowVec;
+pub(crate) use index_set::IndexSet;
 pub(crate) use interner::{InternedKey, Interner};
 pub(crate) use persistent_map::PersistentMap;
 pub(crate) use table::Table;

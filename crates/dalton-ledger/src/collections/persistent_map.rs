@@ -16,6 +16,13 @@ impl<K, V> Default for PersistentMap<K, V> {
     }
 }
 
+impl<K: Ord + Copy, V: Clone> PersistentMap<K, V> {
+    pub fn pop_first(&mut self) -> Option<(K, V)> {
+        let key = self.get_min()?.0;
+        self.remove_with_key(&key)
+    }
+}
+
 impl<K, V> Deref for PersistentMap<K, V> {
     type Target = OrdMap<K, V>;
 

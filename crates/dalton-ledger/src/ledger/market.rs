@@ -60,7 +60,7 @@ impl Ledger {
         Ok(index.into_iter().flat_map(iter_loans).take(limit).collect())
     }
 
-    /// Returns the money that is in no balance because auctions hold it.
+    /// Returns the money that is in no balance because auctions or a round of collection hold it.
     pub fn sum_auction_held_cents(&self) -> u128 {
         self.state.head.market.sum_held_cents()
     }

@@ -14,7 +14,7 @@ use super::holds::FundsClaim;
 use super::opening::OpeningCache;
 use super::settlement::Settlement;
 use super::settlement_order::SETTLED_BIDDERS_PER_BLOCK;
-use super::{MarketExecution, Party};
+use super::{Market, MarketExecution, Party};
 use crate::auctions::{Auctions, find_conflicting_cutoff, record_closing, record_cutoff_close};
 use crate::balances::Balances;
 use crate::collections::CowVec;
@@ -68,6 +68,16 @@ implement_borsh! {
     Participant { account_index, bidder, funds, credit_ceiling_cents | is_unfunded }
 }
 
+impl Market {
+    /// Returns whether arrears exclude `account`, which borrows if the auction has `direction`.
+    fn is_ineligible_borrower(&self, id: AuctionId, account: u32, direction: Direction) -> bool {
+        self.collection.debts.is_in_arrears(account)
+            && self.get_auction(&id).is_some_and(|auction| {
+                auction.has_rules_version_2 && auction.terms.clearing.direction == direction
+            })
+    }
+}
+
 impl MarketExecution<'_> {
     pub(super) fn apply_cutoffs(
         &mut self,
@@ -89,10 +99,19 @@ impl MarketExecution<'_> {
                 continue;
             }
             let book = self.market.open_books.remove(&(cutoff_ms, id)).expect("the key was listed");
+            let is_ineligible = self.market.is_ineligible_borrower(
+                id,
+                book.auctioneer.index,
+                Direction::LowestRateFirst,
+            );
             let auction = self.edit_auction(id);
             let closed_summary = record_closing(&auction.summary, input, parent_time_ms);
             let is_observed = auction.summary.is_cutoff_close_observed;
             match if is_observed { OutageRule::Close } else { auction.terms.outage_rule } {
+                OutageRule::Close if is_ineligible => {
+                    auction.summary = closed_summary;
+                    self.record_voiding(id, VoidReason::AuctioneerInArrears);
+                }
                 OutageRule::Close => {
                     (auction.summary, auction.phase) = (closed_summary, AuctionPhase::Closed);
                     let auction = Box::new(*auction);
@@ -184,9 +203,15 @@ impl MarketExecution<'_> {
             let unused_cents = line.map_or(u64::MAX, |line| line.get_unused_cents());
             // Only public values decide the hold, so it reveals nothing about the bids.
             let exposure_cents = terms.get_max_awarded_cents().min(unused_cents);
-            let funds = (terms.clearing.direction == Direction::LowestRateFirst)
-                .then(|| market.holds.add_claim(account_index, exposure_cents, balances));
-            let credit_ceiling_cents = line.map(|line| line.get_ceiling_cents());
+            let funds = (terms.clearing.direction == Direction::LowestRateFirst).then(|| {
+                let reserved_cents = market
+                    .get_reserved_cents(account_index, terms.clearing.cutoff_ms.subtract_ms(1));
+                market.holds.add_claim(account_index, exposure_cents, reserved_cents, balances)
+            });
+            let is_ineligible =
+                market.is_ineligible_borrower(id, account_index, Direction::HighestRateFirst);
+            let credit_ceiling_cents =
+                line.map(|line| if is_ineligible { 0 } else { line.get_ceiling_cents() });
             let bidder = Arc::clone(bidder);
             let participant = Participant {
                 account_index,

@@ -44,19 +44,25 @@ impl Holds {
         self.0.values().map(|hold| u128::from(hold.held_cents)).sum()
     }
 
+    /// The claim cannot use `reserved_cents` of the funds, which overdue loans need.
     pub fn add_claim(
         &mut self,
         account: u32,
-        exposure_cents: u64,
+        mut exposure_cents: u64,
+        reserved_cents: u64,
         balances: &mut Balances<'_>,
     ) -> FundsClaim {
         let (hold, balance_cents) =
             (self.0.entry(account).or_default(), balances.get_balance_mut(account));
-        let funds_cents = hold.held_cents + *balance_cents;
+        let total_cents = hold.held_cents + *balance_cents;
+        let funds_cents = total_cents.saturating_sub(reserved_cents);
+        if reserved_cents > 0 {
+            exposure_cents = exposure_cents.min(funds_cents);
+        }
         hold.claim_count += 1;
         hold.exposure_cents += u128::from(exposure_cents);
-        hold.held_cents = hold.exposure_cents.min(funds_cents.into()) as u64;
-        *balance_cents = funds_cents - hold.held_cents;
+        hold.held_cents = hold.held_cents.max(hold.exposure_cents.min(funds_cents.into()) as u64);
+        *balance_cents = total_cents - hold.held_cents;
         FundsClaim { exposure_cents, ceiling_cents: hold.paid_cents + u128::from(funds_cents) }
     }
 

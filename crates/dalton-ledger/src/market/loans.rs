@@ -54,7 +54,7 @@ pub(super) struct LoanRecord {
     start_ms: Timestamp,
     pub principal_cents: u64,
     accrual: Accrual,
-    accrued_until_ms: Timestamp,
+    pub accrued_until_ms: Timestamp,
 }
 
 /// A copy of one loan, with its interest accrued.
@@ -67,13 +67,22 @@ pub(super) struct AccruedLoan {
 
 #[derive(Clone, Copy)]
 pub(super) struct Payment {
-    principal_cents: u64,
+    pub principal_cents: u64,
     pub paid_cents: u64,
+    /// Whether nothing is owed after it.
+    pub is_final: bool,
 }
 
 impl LoanBook {
+    fn accrue_loan(&self, id: LoanId, record: LoanRecord, time_ms: Timestamp) -> AccruedLoan {
+        AccruedLoan { id, terms: self.terms, record }.accrue_interest(time_ms)
+    }
+}
+
+impl AccruedLoan {
     /// An active loan accrues only until maturity, so a late collection costs its borrower nothing.
-    fn accrue_loan(&self, id: LoanId, mut record: LoanRecord, time_ms: Timestamp) -> AccruedLoan {
+    fn accrue_interest(mut self, time_ms: Timestamp) -> Self {
+        let record = &mut self.record;
         let end_ms = record.accrued_until_ms.max(match record.status {
             LoanStatus::Active => time_ms.min(self.terms.maturity_ms),
             LoanStatus::Defaulted => time_ms,
@@ -82,11 +91,29 @@ impl LoanBook {
         let (basis, elapsed_ms) = (self.terms.basis, end_ms.get_ms_since(record.accrued_until_ms));
         record.accrual.add_period(basis, record.principal_cents, record.award.rate_ppm, elapsed_ms);
         record.accrued_until_ms = end_ms;
-        AccruedLoan { id, terms: self.terms, record }
+        self
     }
-}
 
-impl AccruedLoan {
+    /// Returns the principal plus the unpaid interest, limited to the range of an amount.
+    pub fn get_due_cents(&self) -> u64 {
+        let interest_cents = self.record.accrual.round_to_cents(self.terms.basis);
+        (i128::from(self.record.principal_cents) + interest_cents).clamp(0, u64::MAX.into()) as u64
+    }
+
+    /// Returns what an active loan will be due at its maturity.
+    pub fn get_maturity_cents(&self) -> u64 {
+        self.accrue_interest(self.terms.maturity_ms).get_due_cents()
+    }
+
+    /// Applies `paid_cents`, which is at most [`Self::get_due_cents`], to the principal first.
+    pub fn split_payment(&self, paid_cents: u64) -> Payment {
+        let (is_final, outstanding_cents) =
+            (paid_cents == self.get_due_cents(), self.record.principal_cents);
+        let principal_cents =
+            if is_final { outstanding_cents } else { outstanding_cents.min(paid_cents) };
+        Payment { principal_cents, paid_cents, is_final }
+    }
+
     /// Returns the lender and the borrower.
     pub fn get_parties(&self) -> (Party, Party) {
         match self.terms.direction {
@@ -128,11 +155,11 @@ impl AccruedLoan {
         } else if principal_cents == outstanding_cents {
             let paid_cents = u64::try_from(owed_cents.max(0));
             let paid_cents = paid_cents.map_err(|_| TransactionResult::InsufficientFunds)?;
-            Ok(Payment { principal_cents, paid_cents })
+            Ok(Payment { principal_cents, paid_cents, is_final: true })
         } else if (1..outstanding_cents).contains(&principal_cents)
             && i128::from(principal_cents) <= owed_cents
         {
-            Ok(Payment { principal_cents, paid_cents: principal_cents })
+            Ok(Payment { principal_cents, paid_cents: principal_cents, is_final: false })
         } else {
             Err(TransactionResult::InvalidRepayment)
         }
@@ -219,11 +246,9 @@ impl Loans {
         self.count += count;
     }
 
-    /// Must be called once the auction has all its loans.
-    pub(super) fn schedule_maturity(&mut self, auction_id: AuctionId) {
-        if let Some(book) = self.books.get(&auction_id) {
-            self.schedule.insert((book.terms.maturity_ms, auction_id), Pass::default());
-        }
+    /// Returns `None` if the auction has no retained loan.
+    pub(super) fn get_terms(&self, auction_id: AuctionId) -> Option<LoanTerms> {
+        self.books.get(&auction_id).map(|book| book.terms)
     }
 
     pub(super) fn store_loan(&mut self, loan: &AccruedLoan) {
@@ -265,22 +290,38 @@ impl MarketExecution<'_> {
         if loan.get_parties().1.index != sender_index {
             return Err(TransactionResult::MissingRole);
         }
-        let payment = loan.compute_payment(principal_cents)?;
+        if self.market.collection.is_in_round(id) {
+            return Err(TransactionResult::LoanInCollection);
+        }
+        let (previous, payment) = (loan, loan.compute_payment(principal_cents)?);
         match pay_lender(payment.paid_cents) {
             TransactionResult::Applied => self.record_payment(&mut loan, payment),
             failure => return Err(failure),
         }
+        self.market.collection.debts.update_active_loan(&previous, &loan);
         Ok(())
+    }
+
+    pub(super) fn record_default(&mut self, loan: &mut AccruedLoan) {
+        loan.record.status = LoanStatus::Defaulted;
+        self.market.loans.store_loan(loan);
+        self.events.push(LedgerEvent::LoanDefaulted { loan: Box::new(loan.to_view()) });
     }
 
     /// The caller has moved the money.
     pub(super) fn record_payment(&mut self, loan: &mut AccruedLoan, payment: Payment) {
-        let Payment { principal_cents, paid_cents } = payment;
+        let Payment { principal_cents, paid_cents, is_final } = payment;
         loan.record.principal_cents -= principal_cents;
-        if loan.record.principal_cents == 0 {
+        // An unpaid loan states the interest that is still owed, and a repaid one all of it.
+        if is_final {
             loan.record.status = LoanStatus::Repaid;
+            let earlier_cents = self.market.collection.debts.remove_defaulted_loan(loan);
+            loan.record.accrual.add_cents(earlier_cents as i128);
+        } else {
+            loan.record.accrual.add_cents(i128::from(principal_cents) - i128::from(paid_cents));
         }
-        if let Some(list) = loan.terms.list {
+        // A line without outstanding principal may have been removed.
+        if let Some(list) = loan.terms.list.filter(|_| principal_cents > 0) {
             let line = self.market.credit_lines.edit_line(list, loan.record.bidder.key);
             line.outstanding_cents -= principal_cents;
         }

@@ -1,22 +1,24 @@
-//! Collects loans at maturity, declares defaults, and drops old loans.
+//! Drops old loans, and collects those of rules version 1. [`super::collection`] collects the others.
 //!
 //! The schedule has one entry per auction. A block that reaches no entry reads only the first.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{LedgerEvent, LoanId, LoanStatus, MAX_OPENING_TIMEOUT_MS, Timestamp};
+use dalton_types::{
+    AuctionId, LedgerEvent, LoanId, LoanStatus, MAX_OPENING_TIMEOUT_MS, RulesVersion, Timestamp,
+};
 
-use super::MarketExecution;
 use super::loans::AccruedLoan;
+use super::{Market, MarketExecution};
 use crate::balances::Balances;
 
 /// The most due loans that one block visits.
 pub const LOANS_PER_BLOCK: usize = 512;
 /// How long after its maturity a repaid loan stays in the state: one day.
 pub const REPAID_LOAN_RETENTION_MS: u64 = 86_400_000;
-/// How long after its maturity a loan in default can be repaid: 90 days.
+/// How long after its maturity a defaulted loan of rules version 1 can be repaid: 90 days.
 pub const DEFAULTED_LOAN_RETENTION_MS: u64 = 90 * 86_400_000;
 /// How long after maturity a collection may wait for funds that auctions hold.
-const MAX_POSTPONEMENT_MS: u64 = MAX_OPENING_TIMEOUT_MS;
+const VERSION_1_POSTPONEMENT_MS: u64 = MAX_OPENING_TIMEOUT_MS;
 const COLLECTION_RETRY_MS: u64 = 1000;
 
 /// The progress of one pass over an auction's loans.
@@ -27,11 +29,49 @@ pub(super) struct Pass {
     next_due_ms: Option<Timestamp>,
 }
 
+impl Market {
+    /// Must be called once the auction has all its loans.
+    pub(super) fn schedule_first_visit(&mut self, id: AuctionId) {
+        if let Some(terms) = self.loans.get_terms(id) {
+            let is_version_2 = self.get_loan_rules(id) >= RulesVersion::V2;
+            let delay_ms = if is_version_2 { REPAID_LOAN_RETENTION_MS } else { 0 };
+            self.loans.schedule.insert((terms.maturity_ms.add_ms(delay_ms), id), Pass::default());
+        }
+    }
+
+    fn drop_loan(&mut self, loan: &AccruedLoan) {
+        self.loans.remove_loan(loan);
+        self.release_slots(loan.terms.auctioneer.key, 1);
+        if self.loans.get_terms(loan.id.auction_id).is_none() {
+            self.collection.auction_ids.remove(&loan.id.auction_id);
+        }
+    }
+}
+
 impl MarketExecution<'_> {
-    pub(super) fn visit_due_loans(&mut self, balances: &mut Balances<'_>) {
-        for _ in 0..LOANS_PER_BLOCK {
+    /// The payments of rules version 1 are receipts for those of version 2, and a loan of version 2 is
+    /// collected before the visit that can drop it.
+    pub(super) fn process_due_loans(&mut self, balances: &mut Balances<'_>) {
+        let mut visit_count = 0;
+        self.visit_due_loans(RulesVersion::V1, &mut visit_count, balances);
+        self.collect_debts(balances);
+        self.visit_due_loans(RulesVersion::V2, &mut visit_count, balances);
+    }
+
+    /// Stops at the first auction whose rules are later than `max_version`.
+    fn visit_due_loans(
+        &mut self,
+        max_version: RulesVersion,
+        visit_count: &mut usize,
+        balances: &mut Balances<'_>,
+    ) {
+        while *visit_count < LOANS_PER_BLOCK {
             let first = self.market.loans.schedule.get_min().copied();
             let Some((key, pass)) = first.filter(|(key, _)| key.0 <= self.time_ms) else { return };
+            if self.market.get_loan_rules(key.1) > max_version {
+                return;
+            }
+            *visit_count += 1;
             let next = LoanId { auction_id: key.1, index: pass.next_index };
             if let Some(loan) = self.market.loans.find_next_loan(next, self.time_ms) {
                 let due_ms = self.visit_loan(loan, balances);
@@ -52,7 +92,13 @@ impl MarketExecution<'_> {
         mut loan: AccruedLoan,
         balances: &mut Balances<'_>,
     ) -> Option<Timestamp> {
-        if loan.record.status == LoanStatus::Active {
+        if self.market.get_loan_rules(loan.id.auction_id) >= RulesVersion::V2 {
+            // An unpaid loan stays. A repaid loan has accrued until its maturity or its last payment.
+            let end_ms = loan.record.accrued_until_ms.add_ms(REPAID_LOAN_RETENTION_MS);
+            if loan.record.status != LoanStatus::Repaid || self.time_ms < end_ms {
+                return Some(self.time_ms.add_ms(REPAID_LOAN_RETENTION_MS));
+            }
+        } else if loan.record.status == LoanStatus::Active {
             self.collect_loan(&mut loan, balances);
         }
         let end_ms = loan.terms.maturity_ms.add_ms(match loan.record.status {
@@ -72,8 +118,7 @@ impl MarketExecution<'_> {
             }
             self.events.push(LedgerEvent::LoanWrittenOff { loan: Box::new(loan.to_view()) });
         }
-        self.market.loans.remove_loan(&loan);
-        self.market.release_slots(loan.terms.auctioneer.key, 1);
+        self.market.drop_loan(&loan);
         None
     }
 
@@ -82,7 +127,7 @@ impl MarketExecution<'_> {
         let (lender, borrower) = loan.get_parties();
         let balance_cents = *balances.get_balance_mut(borrower.index);
         let funds_cents = balance_cents + self.market.holds.get_held_cents(borrower.index);
-        let can_wait = self.time_ms < loan.terms.maturity_ms.add_ms(MAX_POSTPONEMENT_MS);
+        let can_wait = self.time_ms < loan.terms.maturity_ms.add_ms(VERSION_1_POSTPONEMENT_MS);
         match loan.compute_payment(None) {
             Ok(payment) if payment.paid_cents <= balance_cents => {
                 *balances.get_balance_mut(borrower.index) -= payment.paid_cents;
@@ -90,11 +135,7 @@ impl MarketExecution<'_> {
                 self.record_payment(loan, payment);
             }
             Ok(payment) if payment.paid_cents <= funds_cents && can_wait => {}
-            _ => {
-                loan.record.status = LoanStatus::Defaulted;
-                self.market.loans.store_loan(loan);
-                self.events.push(LedgerEvent::LoanDefaulted { loan: Box::new(loan.to_view()) });
-            }
+            _ => self.record_default(loan),
         }
     }
 }

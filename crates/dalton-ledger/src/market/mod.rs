@@ -13,6 +13,7 @@
 mod bidding;
 mod book;
 mod closing;
+mod collection;
 mod credit;
 mod holds;
 mod loans;
@@ -36,6 +37,8 @@ pub use self::bidding::{EVENTS_PER_BID_ID, MAX_UNBACKED_EVENTS, SPARE_BID_IDS};
 use self::book::OpenBook;
 use self::closing::ClosedAuction;
 pub use self::closing::{MAX_EXTENSION_COUNT, MIN_OPENING_TIMEOUT_BLOCKS};
+pub(crate) use self::collection::Collection;
+pub use self::collection::{COLLECTION_STEPS_PER_BLOCK, MAX_POSTPONEMENT_MS, MAX_SUMMED_DEBTS};
 use self::credit::CreditLines;
 pub use self::credit::{MAX_CREDIT_LINES, MAX_CREDIT_LINES_PER_AUCTIONEER};
 use self::holds::Holds;
@@ -78,6 +81,9 @@ pub(crate) struct Market {
     holds: Holds,
     credit_lines: CreditLines,
     pub loans: Loans,
+    /// In [`crate::sections::Version3Sections`].
+    #[borsh(skip)]
+    pub collection: Collection,
 }
 
 impl Market {
@@ -111,11 +117,12 @@ impl Market {
         auctions.any(|auction| auction.sealing_key == *key && auction.opening_key.is_none())
     }
 
-    /// Returns the money that is in no balance because auctions hold it.
+    /// Returns the money that is in no balance because auctions or a round of collection hold it.
     pub fn sum_held_cents(&self) -> u128 {
         let open_escrows = self.open_books.values().map(|book| book.escrow_cents);
         let escrows = open_escrows.chain(self.queue.iter().map(|closed| closed.escrow_cents));
-        escrows.map(u128::from).sum::<u128>() + self.holds.sum_held_cents()
+        let amounts = escrows.chain([self.collection.get_held_cents()]);
+        amounts.map(u128::from).sum::<u128>() + self.holds.sum_held_cents()
     }
 
     fn release_slots(&mut self, auctioneer: PublicKey, released_count: u32) {
@@ -167,7 +174,7 @@ impl<'a> MarketExecution<'a> {
         execution.void_timed_out_auctions(balances);
         execution.open_queued_bids();
         execution.settle_queued_auctions(balances);
-        execution.visit_due_loans(balances);
+        execution.process_due_loans(balances);
         execution
     }
 
@@ -200,6 +207,7 @@ impl<'a> MarketExecution<'a> {
             .release_slots(auction.summary.auctioneer, auction.summary.bid_count - loan_count);
         self.market.usage.record_finish(&auction);
         self.events.push(LedgerEvent::AuctionFinished { auction });
+        self.market.collection.needs_retry = true;
         Arc::make_mut(&mut self.market.finished_ids).push_back(id);
         self.market.evict_finished_auction(self.rules_version);
     }

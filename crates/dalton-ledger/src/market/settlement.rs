@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_auction::{FinalBid, clear_bids};
 use dalton_types::{
     AuctionPhase, AuctionResult, AuctionTerms, BidAward, BidOutcome, BidderLimits,
-    BidderSettlement, EventStatus, LedgerEvent,
+    BidderSettlement, EventStatus, LedgerEvent, LoanId,
 };
 
 use super::closing::{ClosedAuction, Participant};
@@ -116,7 +116,7 @@ impl MarketExecution<'_> {
             ));
         }
         *balances.get_balance_mut(closed.auctioneer.index) += closed.escrow_cents;
-        self.market.loans.schedule_maturity(closed.id);
+        self.market.schedule_first_visit(closed.id);
         let (height, time_ms, result) = (self.height, self.time_ms, settlement.result);
         self.finish_auction(closed.id, AuctionPhase::Settled { height, time_ms, result });
     }
@@ -163,6 +163,10 @@ impl MarketExecution<'_> {
                 &awards,
                 self.time_ms,
             );
+            if market.auctions[&closed.id].has_rules_version_2 {
+                let first = LoanId { auction_id: closed.id, index: progress.loan_count };
+                market.register_loans(first, awards.len() as u32);
+            }
         }
 
         let (bid_count, first_loan_index) = (bids.len(), progress.loan_count);

@@ -143,6 +143,7 @@ fn result_codes_are_fixed() {
         SealingSharesInUse,
         MissingReserveRate,
         WithdrawalBeforeBid,
+        LoanInCollection,
     ];
     assert_eq!(encode(&results), (0..results.len() as u8).collect::<Vec<_>>());
 }

@@ -91,10 +91,12 @@ async fn list_loans(client: &Client, account: PublicKey) -> Result<Report> {
             break;
         }
     }
-    let format_row = |[id, role, status, principal, rate, interest]: [&str; 6]| {
-        format!("{id:<70}  {role:<8}  {status:<9}  {principal:>20}  {rate:>8}  {interest:>16}\n")
+    let format_row = |[id, role, status, principal, rate, interest, owed]: [&str; 7]| {
+        format!(
+            "{id:<70}  {role:<8}  {status:<9}  {principal:>20}  {rate:>8}  {interest:>16}  {owed:>20}\n"
+        )
     };
-    let mut text = format_row(["Loan", "Role", "Status", "Principal", "Rate", "Interest"]);
+    let mut text = format_row(["Loan", "Role", "Status", "Principal", "Rate", "Interest", "Owed"]);
     for loan in &loans {
         text += &format_row([
             &loan.id.to_string(),
@@ -103,6 +105,7 @@ async fn list_loans(client: &Client, account: PublicKey) -> Result<Report> {
             &format_amount(loan.principal_cents),
             &format_rate(loan.rate_ppm),
             &format_signed_amount(loan.interest_cents),
+            &format_amount(loan.get_owed_cents()),
         ]);
     }
     Ok(Report::new(text, json!({ "loans": loans })))

@@ -3,7 +3,8 @@ use std::fmt::Display;
 use anyhow::{Result, ensure};
 use dalton_client::protocol::{StatementCursor, StatementEntry};
 use dalton_types::{
-    ConfigurationChange, Direction, LedgerEvent, Operation, PublicKey, Timestamp, TransactionBody,
+    ConfigurationChange, Direction, LedgerEvent, Loan, Operation, PublicKey, Timestamp,
+    TransactionBody,
 };
 use serde_json::{Value, json};
 
@@ -138,6 +139,10 @@ fn sum_bond_cents(operation: &Operation) -> i128 {
 fn summarize_event(account: PublicKey, event: &LedgerEvent) -> (i128, String) {
     let apply_sign = |is_paid: bool, cents: i128| if is_paid { -cents } else { cents };
     let kind = format_kind(event);
+    let describe_loan = |loan: &Loan| match loan.get_owed_cents() {
+        0 => format!("{kind}, loan {}", loan.id),
+        cents => format!("{kind}, loan {}, {} unpaid", loan.id, format_amount(cents)),
+    };
     match event {
         LedgerEvent::BidderSettled { settlement } => {
             let awards = settlement.bids.iter().filter_map(|bid| bid.award);
@@ -153,10 +158,10 @@ fn summarize_event(account: PublicKey, event: &LedgerEvent) -> (i128, String) {
         }
         LedgerEvent::LoanPayment { loan, paid_cents, .. } => {
             let cents = apply_sign(loan.borrower == account, (*paid_cents).into());
-            (cents, format!("{kind}, loan {}", loan.id))
+            (cents, describe_loan(loan))
         }
         LedgerEvent::LoanDefaulted { loan } | LedgerEvent::LoanWrittenOff { loan } => {
-            (0, format!("{kind}, loan {}", loan.id))
+            (0, describe_loan(loan))
         }
         _ => (0, event.get_auction_id().map_or(kind.clone(), |id| format!("{kind}, auction {id}"))),
     }

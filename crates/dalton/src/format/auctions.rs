@@ -218,6 +218,7 @@ pub fn format_loan(loan: &Loan) -> String {
         format_field("Start", format_time(loan.start_ms)),
         format_field("Maturity", format_time(loan.maturity_ms)),
         format_field("Interest", format!("{interest} up to {until}")),
+        format_field("Owed", format_amount(loan.get_owed_cents())),
     ]
     .concat()
 }

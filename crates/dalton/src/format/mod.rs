@@ -125,6 +125,7 @@ pub fn format_result(result: TransactionResult) -> String {
         WithdrawalBeforeBid => {
             "the sender has no bid with this id, so nothing is withdrawn; a later bid needs a higher version"
         }
+        LoanInCollection => "the ledger is collecting the loan now; see `loan show`",
         MissingReserveRate => "the auction needs --reserve-rate or --no-reserve-rate",
         InvalidAuctionAmounts => "the offering is not a positive multiple of the lot",
         AuctionTermOutOfRange => "a term of the auction is outside its documented range",

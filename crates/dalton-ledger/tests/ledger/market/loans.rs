@@ -1,4 +1,4 @@
-//! Interest, repayment, maturity and default.
+//! Interest, repayment and maturity, and defaults under rules version 1.
 
 use std::ops::Range;
 
@@ -10,7 +10,7 @@ use super::harness::*;
 use crate::fixture::*;
 
 /// Lends account 1 360,000 cents. At 10% they earn 100 cents a day.
-fn open_loan(harness: &mut Harness, rate_ppm: i32) -> Loan {
+pub fn open_loan(harness: &mut Harness, rate_ppm: i32) -> Loan {
     harness.set_credit_limit(1, 360_000);
     let auction_id = harness.create_auction(harness.create_lending_terms());
     harness.queue_bid(auction_id, 1, 0, 360_000, rate_ppm);
@@ -74,21 +74,23 @@ fn late_block_collects_the_interest_until_maturity_and_the_loan_is_dropped_later
     assert_eq!(get_status(&harness, &loan), None);
 }
 
-fn default_on_loan(harness: &mut Harness) -> Loan {
-    let loan = open_loan(harness, 100_000);
+/// The loan is from before rules version 2, and matures after the upgrade.
+fn default_on_version_1_loan() -> (Harness, Loan) {
+    let mut harness = Harness::with_rules(RulesVersion::V1);
+    let loan = open_loan(&mut harness, 100_000);
     harness.commit_operation(1, create_transfer(2, 1_000_000));
     assert_eq!(harness.commit_operation(1, create_repayment(&loan, None)), Applied);
-    let loan = open_loan(harness, 100_000);
+    let loan = open_loan(&mut harness, 100_000);
+    harness.fixture.rules_version = RulesVersion::V2;
     harness.commit_at(loan.maturity_ms);
     assert!(matches!(harness.iter_events().last(), Some((_, LedgerEvent::LoanDefaulted { .. }))));
     assert_eq!(harness.commit_operation(1, create_repayment(&loan, None)), InsufficientFunds);
-    loan
+    (harness, loan)
 }
 
 #[test]
-fn loan_in_default_accrues_and_can_be_repaid() {
-    let mut harness = Harness::new();
-    let loan = default_on_loan(&mut harness);
+fn version_1_loan_in_default_accrues_and_can_be_repaid() {
+    let (mut harness, loan) = default_on_version_1_loan();
     harness.queue_operation(2, create_transfer(1, 1500));
     harness.queue_operation(1, create_repayment(&loan, None));
     assert_eq!(harness.commit_after(5 * DAY_MS), [Applied; 2]);
@@ -96,9 +98,8 @@ fn loan_in_default_accrues_and_can_be_repaid() {
 }
 
 #[test]
-fn write_off_records_the_claim_and_frees_no_credit() {
-    let mut harness = Harness::new();
-    let loan = default_on_loan(&mut harness);
+fn version_1_write_off_records_the_claim_and_frees_no_credit() {
+    let (mut harness, loan) = default_on_version_1_loan();
     harness.commit_after(DEFAULTED_LOAN_RETENTION_MS);
     let Some((_, LedgerEvent::LoanWrittenOff { loan: claim })) = harness.iter_events().last()
     else {
@@ -112,7 +113,11 @@ fn write_off_records_the_claim_and_frees_no_credit() {
 
 #[test]
 fn hold_postpones_the_collection_instead_of_causing_a_default() {
-    let mut harness = Harness::new();
+    [RulesVersion::V1, RulesVersion::V2].into_iter().for_each(check_postponement_by_hold);
+}
+
+fn check_postponement_by_hold(rules_version: RulesVersion) {
+    let mut harness = Harness::with_rules(rules_version);
     let loan = open_loan(&mut harness, 100_000);
     harness.commit_at(loan.maturity_ms.subtract_ms(5000));
     let mut terms = harness.create_terms();
@@ -129,7 +134,13 @@ fn hold_postpones_the_collection_instead_of_causing_a_default() {
 
 #[test]
 fn many_loans_are_listed_in_pages_and_collected_over_several_blocks() {
-    let mut harness = Harness::new();
+    check_many_loans(RulesVersion::V1, LOANS_PER_BLOCK);
+    // Loading takes one step per loan, and a payment eight.
+    check_many_loans(RulesVersion::V2, (COLLECTION_STEPS_PER_BLOCK - 600) / 8);
+}
+
+fn check_many_loans(rules_version: RulesVersion, first_block_count: usize) {
+    let mut harness = Harness::with_rules(rules_version);
     let mut terms = harness.create_terms();
     terms.clearing.max_bids_per_bidder = 100;
     for id in [(); 2].map(|()| harness.create_auction(terms)) {
@@ -161,7 +172,7 @@ fn many_loans_are_listed_in_pages_and_collected_over_several_blocks() {
     harness.commit_at(terms.maturity_ms);
     let loans = list_loans(&harness, AUCTIONEER);
     let repaid_count = loans.iter().filter(|loan| loan.status == LoanStatus::Repaid).count();
-    assert!((LOANS_PER_BLOCK - 1..=LOANS_PER_BLOCK).contains(&repaid_count));
+    assert!((first_block_count - 1..=first_block_count).contains(&repaid_count));
     harness.commit_after(1);
     assert_eq!(harness.list_balances(), [1_000_000; 4]);
     (0..2).for_each(|_| drop(harness.commit_after(DAY_MS)));

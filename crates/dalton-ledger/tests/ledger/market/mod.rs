@@ -1,6 +1,7 @@
 //! Sealed auctions and loans.
 
 mod bidding;
+mod collection;
 mod funds;
 mod harness;
 mod limits;

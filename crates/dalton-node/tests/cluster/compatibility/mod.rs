@@ -1,6 +1,7 @@
 //! Files that earlier releases wrote. The scripts in `tests/fixtures` show their content.
 
 mod continuation;
+mod loans;
 
 use std::fs;
 use std::path::PathBuf;

@@ -1,0 +1,214 @@
+//! Collects the loans of rules version 2: at maturity, and from later receipts after a default.
+//!
+//! A *round* settles one set of loans as if all payments were simultaneous: those of one maturity,
+//! or none, plus the defaulted loans of every account that the payments can reach. A *pass* is one
+//! round for the defaulters that have received funds, then one per due maturity, in ascending order.
+//! A block advances the current round by a bounded number of steps.
+//!
+//! From a loan's maturity until it is paid, its amount is *reserved*: no transaction or bid of the
+//! borrower can use that part of the balance. So the block in which a step runs changes no payment,
+//! except that a receipt from outside the round can arrive in time to prevent a default.
+
+mod debts;
+mod network;
+mod round;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use dalton_types::{
+    AuctionId, Height, LoanId, MAX_OPENING_TIMEOUT_MS, Operation, RulesVersion, Timestamp,
+};
+
+use self::debts::Debts;
+use self::round::Round;
+use super::{LOANS_PER_BLOCK, MIN_OPENING_TIMEOUT_BLOCKS, Market, MarketExecution};
+use crate::balances::Balances;
+use crate::collections::PersistentMap;
+
+/// A block takes no further step of collection once it has taken this many.
+pub const COLLECTION_STEPS_PER_BLOCK: usize = 4096;
+/// A maturity waits for auctions until both this time and [`MIN_OPENING_TIMEOUT_BLOCKS`] have passed
+/// since its first round. It covers the longest opening timeout and the settlement after it.
+pub const MAX_POSTPONEMENT_MS: u64 = MAX_OPENING_TIMEOUT_MS + 300_000;
+/// An account with more overdue maturities and defaulted loans has its whole balance reserved, which
+/// bounds the cost of its transactions.
+pub const MAX_SUMMED_DEBTS: usize = 16;
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Collection {
+    /// The auctions of rules version 2 that have a retained loan.
+    pub(super) auction_ids: PersistentMap<AuctionId, ()>,
+    pub(super) debts: Debts,
+    /// The defaulters with funds that no round has taken yet.
+    funded_defaulters: PersistentMap<u32, ()>,
+    round: Option<Round>,
+    /// The loans that are still active at an earlier maturity are postponed.
+    next_maturity_ms: Timestamp,
+    /// The time of the block in which the current pass began.
+    pass_start_ms: Timestamp,
+    /// Whether the next pass repeats the postponed maturities, because an auction has finished.
+    pub(super) needs_retry: bool,
+}
+
+/// When a maturity stops waiting for auctions. The height keeps a stall from using up the time.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Deadline {
+    time_ms: Timestamp,
+    height: Height,
+}
+
+impl Collection {
+    /// Returns the money that the current round has taken from balances and not yet paid out.
+    pub fn get_held_cents(&self) -> u64 {
+        self.round.as_ref().map_or(0, |round| round.held_cents)
+    }
+
+    /// Returns whether the current round has fixed the loan's amount and not yet paid it.
+    pub fn is_in_round(&self, id: LoanId) -> bool {
+        self.round.as_ref().is_some_and(|round| round.loan_ids.contains_key(&id))
+    }
+
+    /// Schedules a round for the defaulters in `balances_cents` whose balance is positive.
+    pub fn record_balances(&mut self, balances_cents: impl Iterator<Item = (u32, u64)>) {
+        if self.debts.has_defaults() {
+            let is_funded =
+                |&(account, cents): &(u32, u64)| self.debts.is_in_arrears(account) && cents > 0;
+            let funded = balances_cents.filter(is_funded);
+            self.funded_defaulters.extend(funded.map(|(account, _)| (account, ())));
+        }
+    }
+}
+
+impl Market {
+    /// The auction must have a retained loan.
+    pub(super) fn get_loan_rules(&self, id: AuctionId) -> RulesVersion {
+        if self.collection.auction_ids.contains_key(&id) {
+            RulesVersion::V2
+        } else {
+            RulesVersion::V1
+        }
+    }
+
+    /// Returns the part of the account's balance that its arrears at `time_ms` and its loans with a
+    /// maturity up to `time_ms` need. It can exceed the balance.
+    #[inline]
+    pub(super) fn get_reserved_cents(&self, account: u32, time_ms: Timestamp) -> u64 {
+        match self.collection.debts.may_be_overdue(account, time_ms) {
+            true => self.sum_overdue_cents(account, time_ms),
+            false => 0,
+        }
+    }
+
+    #[cold]
+    fn sum_overdue_cents(&self, account: u32, time_ms: Timestamp) -> u64 {
+        let Collection { debts, round, .. } = &self.collection;
+        // A round that has taken the account's funds knows its arrears.
+        let node = round.as_ref().and_then(|round| round.find_funded_node(account));
+        let defaulted_ids = debts.iter_defaulted_ids(account, None).take_while(|_| node.is_none());
+        let arrears = defaulted_ids.filter_map(|id| self.loans.find_loan(id, time_ms));
+        let mut amounts = debts
+            .iter_payable_cents(account, time_ms)
+            .chain(arrears.map(|loan| loan.get_due_cents().into()));
+        let mut total_cents: u128 = amounts.by_ref().take(MAX_SUMMED_DEBTS).sum();
+        if amounts.next().is_some() {
+            return u64::MAX;
+        }
+        if let Some(node) = node {
+            let covered_cents = node.maturing_cents + u128::from(node.cash_cents);
+            total_cents = (total_cents + node.owed_cents).saturating_sub(covered_cents);
+        }
+        total_cents.try_into().unwrap_or(u64::MAX)
+    }
+
+    /// Puts `loan_count` new loans, from `first` on, under the rules of this module.
+    pub(super) fn register_loans(&mut self, first: LoanId, loan_count: u32) {
+        self.collection.auction_ids.insert(first.auction_id, ());
+        for index in first.index..first.index + loan_count {
+            let loan = self.loans.find_loan(LoanId { index, ..first }, Timestamp(0));
+            self.collection.debts.add_active_loan(&loan.expect("the caller added the loan"));
+        }
+    }
+}
+
+impl MarketExecution<'_> {
+    /// Returns the part of the sender's balance that `operation` must leave. An overdue loan can be
+    /// repaid only if the balance covers all overdue loans, so that no lender is preferred.
+    #[inline]
+    pub fn get_withheld_cents(&self, sender_index: u32, operation: &Operation) -> u64 {
+        let reserved_cents = self.market.get_reserved_cents(sender_index, self.time_ms);
+        if reserved_cents > 0
+            && let Operation::RepayLoan { loan_id, principal_cents } = *operation
+            && self.market.get_loan_rules(loan_id.auction_id) >= RulesVersion::V2
+            && let Some(loan) = self.market.loans.find_loan(loan_id, self.time_ms)
+            && loan.terms.maturity_ms <= self.time_ms
+            && let Ok(payment) = loan.compute_payment(principal_cents)
+        {
+            return reserved_cents.saturating_sub(payment.paid_cents);
+        }
+        reserved_cents
+    }
+
+    pub(super) fn collect_debts(&mut self, balances: &mut Balances<'_>) {
+        self.market.collection.record_balances(balances.iter_changes());
+        let blocking_ms = self.find_pending_version_1_visit();
+        let mut step_count = 0;
+        while step_count < COLLECTION_STEPS_PER_BLOCK
+            && let Some(mut round) =
+                self.market.collection.round.take().or_else(|| self.start_round(blocking_ms))
+        {
+            while step_count < COLLECTION_STEPS_PER_BLOCK && !round.is_finished() {
+                step_count += self.advance_round(&mut round, balances);
+            }
+            if !round.is_finished() {
+                self.market.collection.round = Some(round);
+            } else if let Some(maturity_ms) = round.maturity_ms {
+                let deadline = Deadline {
+                    time_ms: self.time_ms.add_ms(MAX_POSTPONEMENT_MS),
+                    height: self.height.add_blocks(MIN_OPENING_TIMEOUT_BLOCKS),
+                };
+                self.market.collection.debts.postpone_active_loans(maturity_ms, deadline);
+            }
+        }
+    }
+
+    /// Returns the time of the first due visit to loans of rules version 1. Later maturities wait for
+    /// it, because it may pay their borrowers.
+    fn find_pending_version_1_visit(&self) -> Option<Timestamp> {
+        let loans = &self.market.loans;
+        let mut due_keys = loans.schedule.keys().take_while(|key| key.0 <= self.time_ms).zip(0..);
+        let (key, _) = due_keys.find(|(key, index)| {
+            *index == LOANS_PER_BLOCK || self.market.get_loan_rules(key.1) == RulesVersion::V1
+        })?;
+        Some(key.0)
+    }
+
+    /// At most one pass begins in a block. No maturity from `blocking_ms` on gets a round.
+    fn start_round(&mut self, blocking_ms: Option<Timestamp>) -> Option<Round> {
+        let (collection, time_ms) = (&mut self.market.collection, self.time_ms);
+        let has_passed =
+            |deadline: &Deadline| time_ms >= deadline.time_ms && self.height >= deadline.height;
+        loop {
+            let deadlines = &collection.debts.deadlines;
+            let next_ms = collection.debts.find_maturity(collection.next_maturity_ms);
+            if let Some(maturity_ms) = next_ms.filter(|&next| next <= collection.pass_start_ms) {
+                if blocking_ms.is_some_and(|blocking_ms| blocking_ms <= maturity_ms) {
+                    return None;
+                }
+                collection.next_maturity_ms = maturity_ms.add_ms(1);
+                let awaits_auctions = !deadlines.get(&maturity_ms).is_some_and(has_passed);
+                return Some(Round::for_maturity(maturity_ms, awaits_auctions, time_ms));
+            }
+            if std::mem::replace(&mut collection.pass_start_ms, time_ms) == time_ms {
+                return None;
+            }
+            if std::mem::take(&mut collection.needs_retry)
+                || deadlines.values().next().is_some_and(has_passed)
+            {
+                collection.next_maturity_ms = Timestamp(0);
+            }
+            if !collection.funded_defaulters.is_empty() {
+                let accounts = std::mem::take(&mut collection.funded_defaulters);
+                return Some(Round::for_arrears(accounts, time_ms));
+            }
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! One round of collection, as steps of bounded cost that any block can resume.
+//!
+//! The round takes each borrower's cash out of its balance, and pays out only each account's net
+//! result. So no balance is ever negative, and no transaction between two steps can leave a payment
+//! unfunded.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use dalton_types::{LoanId, LoanStatus, Timestamp};
+
+use super::network::{Network, Node};
+use crate::balances::Balances;
+use crate::collections::PersistentMap;
+use crate::market::loans::AccruedLoan;
+use crate::market::{Market, MarketExecution};
+
+/// A loan that is paid or defaults counts as this many steps, which bounds a block's events.
+const STEPS_PER_PAYMENT: usize = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Phase {
+    LoadLoans {
+        after: Option<LoanId>,
+    },
+    /// `arrears` is the account in progress and the last of its defaulted loans that was loaded.
+    LoadAccounts {
+        arrears: Option<(u32, LoanId)>,
+    },
+    Solve,
+    PayLoans,
+    ReleaseAccounts,
+    Finished,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct Round {
+    /// `None` if the round collects only arrears.
+    pub maturity_ms: Option<Timestamp>,
+    /// Whether the maturity's deadline has not passed.
+    awaits_auctions: bool,
+    /// Defaulted loans are collected with their interest up to this time.
+    start_ms: Timestamp,
+    phase: Phase,
+    /// The loans that are loaded and not yet paid.
+    pub loan_ids: PersistentMap<LoanId, ()>,
+    unfunded_accounts: PersistentMap<u32, ()>,
+    network: Network,
+    pub held_cents: u64,
+}
+
+impl Round {
+    pub fn for_arrears(accounts: PersistentMap<u32, ()>, start_ms: Timestamp) -> Self {
+        Self {
+            maturity_ms: None,
+            awaits_auctions: false,
+            start_ms,
+            phase: Phase::LoadLoans { after: None },
+            loan_ids: PersistentMap::default(),
+            unfunded_accounts: accounts,
+            network: Network::default(),
+            held_cents: 0,
+        }
+    }
+
+    pub fn for_maturity(
+        maturity_ms: Timestamp,
+        awaits_auctions: bool,
+        start_ms: Timestamp,
+    ) -> Self {
+        let empty = Self::for_arrears(PersistentMap::default(), start_ms);
+        Self { maturity_ms: Some(maturity_ms), awaits_auctions, ..empty }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.phase == Phase::Finished
+    }
+
+    /// Returns the account's node from when its cash is taken until it is released.
+    pub fn find_funded_node(&self, account: u32) -> Option<&Node> {
+        self.network.nodes.get(&account).filter(|_| !self.unfunded_accounts.contains_key(&account))
+    }
+
+    fn read_loan(&self, market: &Market, id: LoanId) -> AccruedLoan {
+        market.loans.find_loan(id, self.start_ms).expect("an unpaid loan is retained")
+    }
+
+    fn load_loan(&mut self, market: &Market, id: LoanId) {
+        let loan = self.read_loan(market, id);
+        let (lender, borrower) = loan.get_parties();
+        for account in [lender.index, borrower.index] {
+            if !self.network.nodes.contains_key(&account) {
+                self.unfunded_accounts.insert(account, ());
+            }
+        }
+        let is_maturing = loan.record.status == LoanStatus::Active;
+        self.network.add_debt(borrower.index, lender.index, loan.get_due_cents(), is_maturing);
+        self.loan_ids.insert(id, ());
+    }
+}
+
+impl Market {
+    /// Returns whether the account may get funds from a hold, or from a closed auction whose cutoff
+    /// is at or before `maturity_ms`.
+    fn expects_auction_funds(&self, account: u32, maturity_ms: Timestamp) -> bool {
+        self.holds.get_held_cents(account) > 0
+            || self.queue.iter().any(|closed| {
+                let participants = &closed.book.participants;
+                let is_party = closed.auctioneer.index == account
+                    || participants.binary_search_by_key(&account, |own| own.account_index).is_ok();
+                is_party && self.auctions[&closed.id].summary.cutoff_ms <= maturity_ms
+            })
+    }
+}
+
+impl MarketExecution<'_> {
+    /// Returns the number of steps that it took, which is positive.
+    pub(super) fn advance_round(
+        &mut self,
+        round: &mut Round,
+        balances: &mut Balances<'_>,
+    ) -> usize {
+        let debts = &self.market.collection.debts;
+        round.phase = match round.phase {
+            Phase::LoadLoans { after } => {
+                match round.maturity_ms.and_then(|time_ms| debts.find_active_id(time_ms, after)) {
+                    Some(id) => {
+                        round.load_loan(&self.market, id);
+                        Phase::LoadLoans { after: Some(id) }
+                    }
+                    None => Phase::LoadAccounts { arrears: None },
+                }
+            }
+            Phase::LoadAccounts { arrears } => {
+                let (account, after) = arrears.unzip();
+                match account.or_else(|| round.unfunded_accounts.get_min().map(|entry| entry.0)) {
+                    Some(account) => return self.load_account(round, account, after, balances),
+                    None => Phase::Solve,
+                }
+            }
+            Phase::Solve if round.network.advance_solution() => Phase::Solve,
+            Phase::Solve | Phase::PayLoans => match round.loan_ids.pop_first() {
+                Some((id, ())) => {
+                    round.phase = Phase::PayLoans;
+                    return self.pay_loan(round, id);
+                }
+                None => Phase::ReleaseAccounts,
+            },
+            Phase::ReleaseAccounts | Phase::Finished => match round.network.nodes.pop_first() {
+                Some((account, node)) => {
+                    self.release_account(round, account, &node, balances);
+                    Phase::ReleaseAccounts
+                }
+                None => Phase::Finished,
+            },
+        };
+        1
+    }
+
+    /// Loads the account's next defaulted loan, or takes its cash if none is left.
+    fn load_account(
+        &self,
+        round: &mut Round,
+        account: u32,
+        after: Option<LoanId>,
+        balances: &mut Balances<'_>,
+    ) -> usize {
+        let (market, debts) = (&self.market, &self.market.collection.debts);
+        if let Some(id) = debts.iter_defaulted_ids(account, after).next() {
+            round.load_loan(market, id);
+            round.phase = Phase::LoadAccounts { arrears: Some((account, id)) };
+            return 1;
+        }
+        round.phase = Phase::LoadAccounts { arrears: None };
+        round.unfunded_accounts.remove(&account);
+        let owed_cents = round.network.nodes.get(&account).map_or(0, |node| node.owed_cents);
+        if owed_cents == 0 {
+            return 1;
+        }
+        // The loans of other rounds that were due first keep their part of the balance.
+        let earlier_ms = round.maturity_ms.map_or(self.time_ms, |time_ms| time_ms.subtract_ms(1));
+        let (mut step_count, balance_cents) = (1, balances.get_balance_mut(account));
+        let earlier_cents: u128 =
+            debts.iter_payable_cents(account, earlier_ms).inspect(|_| step_count += 1).sum();
+        let cash_cents = u128::from(*balance_cents).saturating_sub(earlier_cents).min(owed_cents);
+        let can_wait =
+            round.maturity_ms.filter(|_| cash_cents < owed_cents).is_some_and(|time_ms| {
+                step_count += market.queue.len() / 8;
+                debts.has_active_loan(account, earlier_ms)
+                    || (round.awaits_auctions && market.expects_auction_funds(account, time_ms))
+            });
+        *balance_cents -= cash_cents as u64;
+        round.held_cents += cash_cents as u64;
+        round.network.fund_account(account, cash_cents as u64, can_wait);
+        step_count
+    }
+
+    fn pay_loan(&mut self, round: &mut Round, id: LoanId) -> usize {
+        let mut loan = round.read_loan(&self.market, id);
+        let ((lender, borrower), due_cents) = (loan.get_parties(), loan.get_due_cents());
+        let paid_cents = round.network.allocate_payment(borrower.index, lender.index, due_cents);
+        let Some(payment) = paid_cents.map(|cents| loan.split_payment(cents)) else { return 1 };
+        let (is_maturing, has_payment) =
+            (loan.record.status == LoanStatus::Active, payment.paid_cents > 0 || payment.is_final);
+        let debts = &mut self.market.collection.debts;
+        if is_maturing {
+            debts.remove_active_loan(&loan);
+        }
+        if !payment.is_final {
+            debts.record_arrears(&loan, payment.paid_cents - payment.principal_cents);
+        }
+        if has_payment {
+            self.record_payment(&mut loan, payment);
+        }
+        if is_maturing && !payment.is_final {
+            self.record_default(&mut loan);
+        }
+        if is_maturing || has_payment { STEPS_PER_PAYMENT } else { 1 }
+    }
+
+    fn release_account(
+        &mut self,
+        round: &mut Round,
+        account: u32,
+        node: &Node,
+        balances: &mut Balances<'_>,
+    ) {
+        let (collection, payout_cents) = (&mut self.market.collection, node.get_payout_cents());
+        let balance_cents = balances.get_balance_mut(account);
+        *balance_cents += payout_cents;
+        round.held_cents -= payout_cents;
+        if let Some(maturity_ms) = round.maturity_ms
+            && node.maturing_cents > 0
+            && !node.is_postponed
+        {
+            collection.debts.add_payable(account, maturity_ms, -(node.maturing_cents as i128));
+        }
+        // A round of arrears that has moved nothing of the account must not schedule another.
+        if round.maturity_ms.is_some() || payout_cents > 0 {
+            collection.record_balances([(account, *balance_cents)].into_iter());
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Roll-overs, and the collections that wait for them.
+
+use dalton_ledger::{MAX_POSTPONEMENT_MS, MIN_OPENING_TIMEOUT_BLOCKS};
+use dalton_types::Direction::*;
+use dalton_types::LoanStatus::*;
+
+use super::*;
+
+#[test]
+fn loan_rolls_over_by_an_auction_with_a_cutoff_up_to_the_maturity() {
+    let [a, b, ..] = MEMBERS;
+    for direction in [LowestRateFirst, HighestRateFirst] {
+        for lead_ms in [0, 30_000] {
+            let mut scenario = Scenario::new(&[create_debt(a, b, 500)], [100, 0, 0, 0, 0]);
+            let cutoff_ms = scenario.maturity_ms.subtract_ms(lead_ms);
+            let id = scenario.create_financing(a, 450, direction, cutoff_ms);
+            scenario.harness.close_auction(id);
+            scenario.harness.queue_operation(a, create_transfer(TREASURY, 1));
+            assert_eq!(scenario.harness.commit_after(60_000), [InsufficientFunds]);
+            assert_eq!(scenario.list_statuses(), [Active]);
+            scenario.harness.settle_auction(id);
+            assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid], 0));
+            assert_eq!(scenario.list_balances(), [50, 500, 0, 0, 0]);
+        }
+    }
+}
+
+#[test]
+fn auction_with_a_cutoff_after_the_maturity_postpones_nothing() {
+    let [a, b, ..] = MEMBERS;
+    let mut scenario = Scenario::new(&[create_debt(a, b, 500)], [0; 5]);
+    let cutoff_ms = scenario.maturity_ms.add_ms(1);
+    scenario.create_financing(a, 500, LowestRateFirst, cutoff_ms);
+    scenario.harness.commit_at(cutoff_ms);
+    assert_eq!(scenario.list_statuses(), [Defaulted]);
+}
+
+#[test]
+fn lenders_wait_for_postponed_receipts_and_other_borrowers_do_not() {
+    let [a, b, c, d, e] = MEMBERS;
+    let later = Debt { delay_ms: 1000, ..create_debt(c, d, 300) };
+    let debts = [
+        create_debt(a, b, 500),
+        create_debt(b, c, 400),
+        later,
+        create_debt(d, a, 20),
+        create_debt(e, d, 7),
+    ];
+    let mut scenario = Scenario::new(&debts, [0, 0, 0, 20, 0]);
+    let id = scenario.create_financing(a, 480, LowestRateFirst, scenario.maturity_ms);
+    scenario.harness.close_auction(id);
+    scenario.commit_blocks(20);
+    assert_eq!(scenario.list_statuses(), [Active, Active, Active, Repaid, Defaulted]);
+    scenario.harness.settle_auction(id);
+    assert_eq!(scenario.list_statuses(), [Repaid, Repaid, Repaid, Repaid, Defaulted]);
+    assert_eq!((scenario.list_balances(), scenario.count_defaults()), ([0, 100, 100, 300, 0], 1));
+    scenario.check_replay();
+}
+
+#[test]
+fn stall_across_the_cutoff_and_the_maturity_causes_no_default() {
+    let [a, b, ..] = MEMBERS;
+    let mut scenario = Scenario::new(&[create_debt(a, b, 500)], [0; 5]);
+    let id = scenario.create_financing(a, 500, LowestRateFirst, scenario.maturity_ms);
+    scenario.harness.commit_at(scenario.maturity_ms.add_ms(2 * MAX_POSTPONEMENT_MS));
+    scenario.harness.commit_after(2 * MAX_POSTPONEMENT_MS);
+    scenario.harness.settle_auction(id);
+    assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid], 0));
+}
+
+#[test]
+fn voiding_of_the_auction_ends_the_postponement() {
+    let [a, b, ..] = MEMBERS;
+    let mut scenario = Scenario::new(&[create_debt(a, b, 500)], [100, 0, 0, 0, 0]);
+    let id = scenario.create_financing(a, 500, LowestRateFirst, scenario.maturity_ms);
+    scenario.harness.close_auction(id);
+    scenario.commit_blocks(MIN_OPENING_TIMEOUT_BLOCKS - 1);
+    assert_eq!(scenario.list_statuses(), [Active]);
+    scenario.commit_blocks(1);
+    assert_eq!(
+        (scenario.list_statuses(), scenario.list_owed_cents()),
+        (vec![Defaulted], vec![400])
+    );
+}
+
+/// Overlapping auctions without an opening key keep the borrower's funds held.
+#[test]
+fn postponement_ends_at_its_deadline_and_later_bids_cannot_use_the_owed_funds() {
+    let [a, b, c, ..] = MEMBERS;
+    let mut scenario = Scenario::new(&[create_debt(a, b, 500)], [1000, 0, 0, 0, 0]);
+    let ids = [0, 400_000, 400_000].map(|delay_ms| {
+        let terms = scenario.create_terms(LowestRateFirst, scenario.maturity_ms.add_ms(delay_ms));
+        let id = scenario.create_auction(
+            c,
+            AuctionTerms { opening_timeout_ms: MAX_OPENING_TIMEOUT_MS, ..terms },
+        );
+        scenario.harness.queue_bid(id, a, 0, 501, 0);
+        id
+    });
+    ids[..2].iter().for_each(|&id| scenario.harness.close_auction(id));
+    scenario.commit_blocks(MIN_OPENING_TIMEOUT_BLOCKS);
+    scenario.harness.commit_at(scenario.maturity_ms.add_ms(MAX_POSTPONEMENT_MS - 1));
+    assert_eq!(scenario.list_statuses(), [Active]);
+    scenario.harness.commit_after(1);
+    assert_eq!(scenario.list_statuses(), [Defaulted]);
+
+    scenario.harness.queue_opening_key(ids[1]);
+    scenario.harness.settle_auction(ids[2]);
+    assert_eq!(scenario.harness.list_outcomes(ids[2]), [(EventStatus::InsufficientFunds, 0)]);
+    assert_eq!(
+        (scenario.list_statuses(), scenario.list_balances()),
+        (vec![Repaid], [500, 500, 0, 0, 0])
+    );
+}
+
+#[test]
+fn collection_waits_for_the_unawarded_escrow() {
+    let [a, b, ..] = MEMBERS;
+    let mut scenario = Scenario::new(&[create_debt(a, b, 500)], [600_000, 0, 0, 0, 0]);
+    let limits = vec![CreditLimit { bidder: get_key(b), limit_cents: 1 }];
+    scenario.harness.queue_operation(a, Operation::SetCreditLimits { bidder_list: 0, limits });
+    let id =
+        scenario.create_auction(a, scenario.create_terms(HighestRateFirst, scenario.maturity_ms));
+    scenario.harness.close_auction(id);
+    scenario.harness.settle_auction(id);
+    assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid], 0));
+}
+
+/// The last of the 600 older loans is collected in the second block of the maturity.
+#[test]
+fn receipts_from_version_1_loans_count_at_their_maturity() {
+    let mut harness = Harness::with_rules(RulesVersion::V1);
+    harness.set_credit_limit(TREASURY, 600_000);
+    let mut terms = harness.create_lending_terms();
+    (terms.clearing.offering_cents, terms.clearing.max_bids_per_bidder) = (100_000, 100);
+    let ids = [(); 6].map(|()| harness.create_auction(terms));
+    for id in ids {
+        (0..100).for_each(|bid_id| harness.queue_bid(id, TREASURY, bid_id, 1000, 0));
+    }
+    harness.close_auction(ids[0]);
+    ids.into_iter().for_each(|id| harness.queue_opening_key(id));
+    harness.settle_auction(ids[0]);
+    harness.fixture.rules_version = RulesVersion::V2;
+
+    let debts = [create_debt(AUCTIONEER, MEMBERS[0], 600_000)];
+    let mut scenario = Scenario::from_harness(harness, terms.maturity_ms, &debts, [0; 5]);
+    assert_eq!(
+        scenario.harness.commit_operation(AUCTIONEER, create_transfer(TREASURY, 1_000_000)),
+        Applied
+    );
+    scenario.commit_maturity();
+    assert_eq!(scenario.list_statuses(), [Active]);
+    scenario.commit_blocks(1);
+    assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid], 0));
+    scenario.check_replay();
+}
