@@ -10,6 +10,9 @@ use serde::Serialize;
 use crate::json::encode_json;
 use crate::routes::create_json_response;
 
+/// A message can quote the request.
+const MAX_MESSAGE_BYTES: usize = 1024;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
@@ -48,7 +51,11 @@ pub struct ErrorBody {
 
 impl ErrorCode {
     pub fn with_message(self, message: impl ToString) -> ApiError {
-        ApiError { code: self, message: message.to_string() }
+        let message = message.to_string();
+        ApiError {
+            code: self,
+            message: message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)].into(),
+        }
     }
 
     fn get_status(self) -> StatusCode {

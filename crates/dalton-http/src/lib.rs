@@ -2,6 +2,9 @@
 //!
 //! The gateway holds no query logic. It translates each HTTP request into the binary client
 //! protocol, on an in-memory stream that its host serves like any other client's connection.
+//!
+//! The listener's thread serves sockets and small submissions, such as bids. Queries, streams and
+//! large bodies can take milliseconds of JSON work each, and go to a worker.
 
 mod endpoints;
 mod error;
@@ -16,10 +19,12 @@ mod session;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use dalton_admission::{Origin, Origins};
 use dalton_client::SharedConfigurations;
 use dalton_client::tls::TlsAcceptor;
 use dalton_types::{Genesis, ValidatorIndex};
 use tokio::io::DuplexStream;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 use crate::memory::MemoryBudget;
@@ -33,23 +38,33 @@ pub struct GatewayConfig {
     /// The validators of each region, as labels.
     pub regions: BTreeMap<String, Vec<ValidatorIndex>>,
     pub max_connections: usize,
+    /// Shared with the host's other ports, so that a penalty applies on all of them.
+    pub origins: Origins,
     pub tls: Option<TlsAcceptor>,
 }
 
 /// The gateway's connections to its host, which must serve the client protocol on each.
-pub type GatewayStreams = mpsc::Receiver<DuplexStream>;
+pub type GatewayStreams = mpsc::Receiver<(DuplexStream, Origin)>;
 
-pub struct Gateway {
-    config: GatewayConfig,
-    streams: mpsc::Sender<DuplexStream>,
-    memory: MemoryBudget,
+pub struct GatewayServer {
+    config: Arc<GatewayConfig>,
+    streams: mpsc::Sender<(DuplexStream, Origin)>,
 }
 
-impl Gateway {
-    pub fn new(config: GatewayConfig) -> (Arc<Self>, GatewayStreams) {
-        let (streams, receiver) = mpsc::channel(config.max_connections);
-        (Arc::new(Self { config, streams, memory: MemoryBudget::default() }), receiver)
+impl GatewayServer {
+    pub fn new(config: GatewayConfig) -> (Self, GatewayStreams) {
+        let (streams, receiver) = mpsc::channel(config.max_connections.max(1));
+        (Self { config: Arc::new(config), streams }, receiver)
     }
+}
+
+/// The gateway as one HTTP connection uses it.
+struct Gateway {
+    config: Arc<GatewayConfig>,
+    streams: mpsc::Sender<(DuplexStream, Origin)>,
+    origin: Origin,
+    memory: MemoryBudget,
+    worker: Handle,
 }
 
 /// Returns the OpenAPI description that `GET /v1/openapi.json` serves.

@@ -4,24 +4,26 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
-use axum::http::{HeaderValue, header};
-use axum::middleware::map_response;
+use axum::extract::Request;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::{Next, from_fn};
 use axum::response::Response;
+use axum::{Extension, Router};
+use dalton_admission::{Listener, Resource, SharedBudget};
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
 
 use crate::error::ErrorCode;
-use crate::{Gateway, endpoints};
+use crate::memory::{BUDGET_BYTES, MemoryBudget};
+use crate::{Gateway, GatewayServer, endpoints};
 
-const LISTEN_BACKLOG: i32 = 4096;
 const TLS_TIMEOUT: Duration = Duration::from_secs(10);
 /// For the request line and headers, from the end of the previous response. So it also ends an
 /// idle connection.
@@ -30,52 +32,48 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(60);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Bounds the request line and headers, and a connection's read buffer.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-/// The connections beyond the limit that can be told so at one time. Others are just closed.
-const MAX_REFUSING_CONNECTIONS: usize = 64;
-const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; \
     frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
 
-impl Gateway {
-    /// Serves `listener` on the current runtime. It returns only if the listener is unusable.
-    pub async fn serve_http(self: Arc<Self>, listener: std::net::TcpListener) -> io::Result<()> {
-        SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
-        listener.set_nonblocking(true)?;
-        let listener = TcpListener::from_std(listener)?;
-        let max_connections = self.config.max_connections;
-        let router = endpoints::create_routes().create_router(self.clone());
-        let router = router.layer(map_response(add_common_headers));
+impl GatewayServer {
+    /// Serves `listener` on the current runtime, and expensive requests on `worker`. It returns only
+    /// if the listener is unusable.
+    pub async fn serve_http(
+        self,
+        listener: std::net::TcpListener,
+        worker: Handle,
+    ) -> io::Result<()> {
+        let (max_connections, budget) =
+            (self.config.max_connections, SharedBudget::new(BUDGET_BYTES));
+        let listener = Listener::new(listener, self.config.origins.clone(), max_connections)?;
+        let router = endpoints::create_routes().create_router().layer(from_fn(serve_request));
+        // This builds each route once, instead of for every request.
+        let router = router.with_state(());
         let refusing_router = Router::new().fallback(move || async move {
             let message = format!("the limit of {max_connections} HTTP connections is reached");
             ([(header::CONNECTION, "close")], ErrorCode::Overloaded.with_message(message))
         });
-        let slots = Arc::new(Semaphore::new(max_connections));
-        let refusal_slots = Arc::new(Semaphore::new(MAX_REFUSING_CONNECTIONS));
         loop {
-            let Ok((stream, _)) = listener.accept().await else {
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            };
-            let (slot, router, lifetime) = match slots.clone().try_acquire_owned() {
-                Ok(slot) => (Ok(slot), &router, Duration::MAX),
-                Err(_) => {
-                    (refusal_slots.clone().try_acquire_owned(), &refusing_router, REFUSAL_TIMEOUT)
+            let (stream, permit) = listener.accept_connection().await;
+            let gateway = Arc::new(Gateway {
+                config: self.config.clone(),
+                streams: self.streams.clone(),
+                origin: permit.origin.clone(),
+                memory: MemoryBudget { shared: budget.clone(), origin: permit.origin.clone() },
+                worker: worker.clone(),
+            });
+            let router = if permit.is_refused { &refusing_router } else { &router }.clone();
+            tokio::spawn(permit.run_connection(Box::pin(async move {
+                if let Err(error) = gateway.serve_connection(stream, router).await {
+                    tracing::debug!(%error, "an HTTP connection failed");
                 }
-            };
-            if let Ok(slot) = slot {
-                let connection = self.clone().serve_connection(stream, router.clone());
-                tokio::spawn(async move {
-                    if let Ok(Err(error)) = timeout(lifetime, connection).await {
-                        tracing::debug!(%error, "an HTTP connection failed");
-                    }
-                    drop(slot);
-                });
-            }
+            })));
         }
     }
+}
 
+impl Gateway {
     async fn serve_connection(
         self: Arc<Self>,
         stream: TcpStream,
@@ -87,9 +85,14 @@ impl Gateway {
         let stream = Box::pin(stream);
         match &self.config.tls {
             Some(tls) => {
-                serve_requests(timeout(TLS_TIMEOUT, tls.accept(stream)).await??, router).await
+                serve_requests(
+                    timeout(TLS_TIMEOUT, tls.accept(stream)).await??,
+                    router,
+                    self.clone(),
+                )
+                .await
             }
-            None => serve_requests(stream, router).await,
+            None => serve_requests(stream, router, self).await,
         }
     }
 }
@@ -97,19 +100,38 @@ impl Gateway {
 async fn serve_requests(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     router: Router,
+    gateway: Arc<Gateway>,
 ) -> io::Result<()> {
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
+        request.extensions_mut().insert(gateway.clone());
+        router.call(request)
+    });
     http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
         .max_buf_size(MAX_BUFFER_BYTES)
         // Queues a body instead of copying it, so that it stays in the memory budget.
         .writev(true)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .serve_connection(TokioIo::new(stream), service)
         .await
         .map_err(io::Error::other)
 }
 
-async fn add_common_headers(mut response: Response) -> Response {
+async fn serve_request(
+    Extension(gateway): Extension<Arc<Gateway>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let origin = &gateway.origin;
+    origin.record_activity();
+    origin.yield_thread(Resource::HttpThread).await;
+    let mut response = next.run(request).await;
+    if response.status() == StatusCode::BAD_REQUEST {
+        gateway.penalize_request(0);
+    }
+    // The connection's next request is not read before this response.
+    origin.wait_until_resumed().await;
     let headers = [
         (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),

@@ -1,22 +1,24 @@
 //! One limit on the large request and response bodies of all connections.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use dalton_admission::{Origin, Reservation, SharedBudget};
 
 use crate::error::{ApiError, ErrorCode};
 
-const BUDGET_BYTES: usize = 256 << 20;
+pub const BUDGET_BYTES: usize = 256 << 20;
 /// A body up to this size is not counted, so that large bodies cannot crowd out small ones. The
 /// limit on connections bounds their total.
 const UNCOUNTED_BYTES: usize = 64 << 10;
 
-pub struct MemoryBudget(Arc<Semaphore>);
+/// One connection's access to the budget.
+pub struct MemoryBudget {
+    pub shared: SharedBudget,
+    pub origin: Origin,
+}
 
 struct CountedBytes {
     bytes: Vec<u8>,
-    _permit: OwnedSemaphorePermit,
+    _permit: Option<Reservation>,
 }
 
 impl AsRef<[u8]> for CountedBytes {
@@ -25,19 +27,15 @@ impl AsRef<[u8]> for CountedBytes {
     }
 }
 
-impl Default for MemoryBudget {
-    fn default() -> Self {
-        Self(Arc::new(Semaphore::new(BUDGET_BYTES)))
-    }
-}
-
 impl MemoryBudget {
-    pub fn reserve_bytes(&self, size_bytes: usize) -> Result<OwnedSemaphorePermit, ApiError> {
-        let counted_bytes = size_bytes.saturating_sub(UNCOUNTED_BYTES).min(BUDGET_BYTES);
-        self.0.clone().try_acquire_many_owned(counted_bytes as u32).map_err(|_| {
+    pub fn reserve_bytes(&self, size_bytes: usize) -> Result<Option<Reservation>, ApiError> {
+        if size_bytes <= UNCOUNTED_BYTES {
+            return Ok(None);
+        }
+        self.shared.reserve_amount(&self.origin, size_bytes).map(Some).ok_or_else(|| {
             ErrorCode::Overloaded.with_message(format!(
-                "a body of {size_bytes} bytes does not fit in the {BUDGET_BYTES} bytes that all \
-                 connections share"
+                "a body of {size_bytes} bytes exceeds this address's part of the {BUDGET_BYTES} \
+                 bytes that all connections share"
             ))
         })
     }
@@ -55,10 +53,11 @@ mod tests {
 
     #[test]
     fn full_budget_refuses_only_large_bodies_until_bytes_are_dropped() {
-        let budget = MemoryBudget::default();
-        let _request = budget.reserve_bytes(BUDGET_BYTES).unwrap();
+        let origins = dalton_admission::Origins::default();
+        let origin = origins.create_origin([127, 0, 0, 1].into(), std::time::Instant::now());
+        let budget = MemoryBudget { shared: SharedBudget::new(4 * UNCOUNTED_BYTES), origin };
         let response = budget.count_bytes(vec![0; 2 * UNCOUNTED_BYTES]).unwrap();
-        let error = budget.reserve_bytes(UNCOUNTED_BYTES + 1).unwrap_err();
+        let error = budget.reserve_bytes(UNCOUNTED_BYTES + 1).err().unwrap();
         assert_eq!(error.code, ErrorCode::Overloaded);
         assert!(budget.reserve_bytes(UNCOUNTED_BYTES).is_ok());
         drop(response);

@@ -1,22 +1,24 @@
 //! Registers each handler with the router and the OpenAPI description in one call, so that neither
 //! can have an endpoint, a parameter or a field that the other lacks.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::body::{Body, HttpBody};
 use axum::extract::rejection::PathRejection;
-use axum::extract::{Path, RawQuery, State};
+use axum::extract::{Path, RawQuery};
 use axum::http::{HeaderMap, Method, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use axum::{Extension, Router};
 use bytes::Bytes;
+use dalton_admission::{Penalty, Reservation, Resource};
 use futures_util::StreamExt;
 use schemars::JsonSchema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Gateway;
@@ -25,6 +27,8 @@ use crate::json::encode_json;
 use crate::openapi::{Description, Operation};
 
 const MAX_BODY_BYTES: usize = 8 << 20;
+/// A larger submission goes to the worker. 100 sealed bids take 75 KB.
+const MAX_SMALL_BODY_BYTES: usize = 128 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -32,7 +36,7 @@ type PathParameters = Result<Path<Vec<(String, String)>>, PathRejection>;
 
 #[derive(Default)]
 pub struct Routes {
-    pub router: Router<Arc<Gateway>>,
+    pub router: Router,
     pub description: Description,
 }
 
@@ -45,17 +49,15 @@ impl Routes {
     ) -> Self
     where
         Input: DeserializeOwned + JsonSchema + Send + 'static,
-        Output: Serialize + JsonSchema,
+        Output: Serialize + JsonSchema + Send,
         F: Future<Output = Result<Output, ApiError>> + Send + 'static,
     {
         self.description.add_get::<Input, Output>(operation, "application/json");
-        let handler = move |State(gateway): State<Arc<Gateway>>, path, query| async move {
-            let answer =
-                timeout(QUERY_TIMEOUT, handle(gateway.clone(), parse_parameters(path, query)?));
-            let output = answer.await.map_err(|_| {
+        let handler = move |Extension(gateway): Extension<Arc<Gateway>>, path, query| async move {
+            let answer = handle(gateway.clone(), parse_parameters(path, query)?);
+            timeout(QUERY_TIMEOUT, gateway.answer_on_worker(answer)).await.map_err(|_| {
                 ErrorCode::Overloaded.with_message(format!("no answer within {QUERY_TIMEOUT:?}"))
-            })??;
-            gateway.encode_response(&output)
+            })?
         };
         self.router = self.router.route(operation.path, get(handler));
         self
@@ -69,19 +71,31 @@ impl Routes {
     ) -> Self
     where
         Input: DeserializeOwned + JsonSchema + Send + 'static,
-        Output: Serialize + JsonSchema,
+        Output: Serialize + JsonSchema + Send,
         F: Future<Output = Result<Output, ApiError>> + Send + 'static,
     {
         self.description.add_post::<Input, Output>(operation);
-        let handler = move |State(gateway): State<Arc<Gateway>>, RawQuery(query), body| async move {
-            let (bytes, _permit) = gateway.read_body(body).await?;
+        let handler = move |Extension(gateway): Extension<Arc<Gateway>>, RawQuery(query), body| async move {
+            let (bytes, _reservation) = gateway.read_body(body).await?;
+            let _request = gateway.origin.start_request();
             if query.is_some() {
                 let message = "a POST has no query parameters; its options are fields of the body";
                 return Err(ErrorCode::InvalidRequest.with_message(message));
             }
-            let input = parse_body(&bytes)?;
-            drop(bytes);
-            gateway.encode_response(&handle(gateway.clone(), input).await?)
+            if bytes.len() <= MAX_SMALL_BODY_BYTES {
+                let input = gateway.parse_or_penalize(bytes)?;
+                return gateway.encode_response(&handle(gateway.clone(), input).await?);
+            }
+            gateway
+                .clone()
+                .answer_on_worker(async move {
+                    let turn = gateway.origin.acquire_turn(Resource::LargeBodyParser).await;
+                    gateway.origin.wait_for_address_debt().await;
+                    let input = gateway.parse_or_penalize(bytes)?;
+                    drop(turn);
+                    handle(gateway.clone(), input).await
+                })
+                .await
         };
         self.router = self.router.route(operation.path, post(handler));
         self
@@ -100,7 +114,7 @@ impl Routes {
     {
         const MEDIA_TYPE: &str = "text/event-stream";
         self.description.add_get::<Input, Item>(operation, MEDIA_TYPE);
-        let handler = move |State(gateway), path, query, headers| async move {
+        let handler = move |Extension(gateway), path, query, headers| async move {
             let body = handle(gateway, parse_parameters(path, query)?, headers).await?;
             Ok::<_, ApiError>(([(header::CONTENT_TYPE, MEDIA_TYPE)], body))
         };
@@ -108,7 +122,7 @@ impl Routes {
         self
     }
 
-    pub fn create_router(self, gateway: Arc<Gateway>) -> Router {
+    pub fn create_router(self) -> Router {
         let document = Bytes::from(self.description.create_document().to_string());
         let refuse_path = |uri: Uri| async move {
             let message = format!("no endpoint has the path {}; see /v1/openapi.json", uri.path());
@@ -123,25 +137,65 @@ impl Routes {
             .merge(crate::page::create_page_router())
             .fallback(refuse_path)
             .method_not_allowed_fallback(refuse_method)
-            .with_state(gateway)
     }
 }
 
 impl Gateway {
+    /// Dropping the result cancels `work`.
+    pub(crate) async fn run_on_worker<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T, ApiError>> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let (mut tasks, _request) = (JoinSet::new(), self.origin.start_request());
+        tasks.spawn_on(work, &self.worker);
+        let result = tasks.join_next().await.expect("the set has one task");
+        result.map_err(|error| ErrorCode::Unavailable.with_message(error))?
+    }
+
+    async fn answer_on_worker<Output: Serialize + Send>(
+        self: Arc<Self>,
+        answer: impl Future<Output = Result<Output, ApiError>> + Send + 'static,
+    ) -> Result<Response, ApiError> {
+        let gateway = self.clone();
+        self.run_on_worker(async move {
+            let output = answer.await?;
+            gateway.origin.yield_thread(Resource::HttpWorker).await;
+            gateway.encode_response(&output)
+        })
+        .await
+    }
+
+    fn parse_or_penalize<Input: DeserializeOwned>(&self, body: Vec<u8>) -> Result<Input, ApiError> {
+        parse_body(&body).inspect_err(|_| self.penalize_request(body.len()))
+    }
+
+    pub(crate) fn penalize_request(&self, size_bytes: usize) {
+        self.origin
+            .add_penalty(Penalty::MalformedRequest { size_bytes }, Instant::now().into_std());
+    }
+
     fn encode_response(&self, output: &impl Serialize) -> Result<Response, ApiError> {
         self.memory.count_bytes(encode_json(output)).map(create_json_response)
     }
 
     /// Counts the bytes as they arrive, so that an announced length reserves nothing.
-    async fn read_body(&self, body: Body) -> Result<(Vec<u8>, OwnedSemaphorePermit), ApiError> {
+    async fn read_body(&self, body: Body) -> Result<(Vec<u8>, Option<Reservation>), ApiError> {
         let check_size = |size_bytes: usize| {
             (size_bytes <= MAX_BODY_BYTES).then_some(()).ok_or_else(|| {
+                self.penalize_request(MAX_BODY_BYTES);
                 ErrorCode::BodyTooLarge.with_message(format!(
                     "the body has at least {size_bytes} bytes; the limit is {MAX_BODY_BYTES}"
                 ))
             })
         };
-        let (announced_bytes, mut chunks) = (body.size_hint().lower(), body.into_data_stream());
+        let announced_bytes = body.size_hint().lower();
+        let mut chunks =
+            pin!(body.into_data_stream().enumerate().then(|(index, chunk)| async move {
+                if index > 0 {
+                    self.origin.yield_thread(Resource::HttpThread).await;
+                }
+                chunk
+            }));
         let read_chunks = async {
             check_size(announced_bytes as usize)?;
             let (mut bytes, mut permit) = (Vec::new(), self.memory.reserve_bytes(0)?);

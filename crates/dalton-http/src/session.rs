@@ -34,7 +34,10 @@ impl Gateway {
         let (hello, mut writer) =
             (Hello::new(chain_id, self.config.validator), SessionWriter(writer));
         writer.write_frames(&encode_frame(&hello)).await?;
-        self.streams.send(host_stream).await.map_err(|_| ProtocolError::Closed)?;
+        self.streams
+            .send((host_stream, self.origin.clone()))
+            .await
+            .map_err(|_| ProtocolError::Closed)?;
         let frames = FrameReader::new(reader, MAX_RESPONSE_BYTES);
         Ok(Session { reader: SessionReader { frames, expected_hello: Some(hello) }, writer })
     }

@@ -12,6 +12,9 @@ pub const DEFAULT_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// After the silence timeout divided by this, a session is stalled and a replacement is dialed.
 pub const STALL_TIMEOUT_DIVISOR: u32 = 3;
 
+/// Twice what 127 peers open at once.
+pub const DEFAULT_MAX_HANDSHAKE_COUNT: usize = 512;
+
 #[derive(Clone)]
 pub struct NetworkConfig {
     pub context: Arc<ChainContext>,
@@ -22,6 +25,8 @@ pub struct NetworkConfig {
     /// A session ends when either of its connections receives nothing for this long, or for a third
     /// of it while new connections to the peer succeed.
     pub silence_timeout: Duration,
+    /// The limit on accepted connections outside sessions. Each peer opens two at once.
+    pub max_handshake_count: usize,
     /// Delays and drops inbound traffic. It hands frames over up to 1 ms after their arrival, so
     /// set it only in test clusters; see `journal/peer-transport.md`.
     pub emulator: Option<LinkEmulator>,
@@ -35,6 +40,13 @@ impl NetworkConfig {
         addresses: Vec<String>,
     ) -> Self {
         let silence_timeout = DEFAULT_SILENCE_TIMEOUT;
-        Self { context, private_key, addresses, silence_timeout, emulator: None }
+        Self {
+            context,
+            private_key,
+            addresses,
+            silence_timeout,
+            max_handshake_count: DEFAULT_MAX_HANDSHAKE_COUNT,
+            emulator: None,
+        }
     }
 }

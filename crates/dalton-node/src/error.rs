@@ -50,6 +50,10 @@ pub enum NodeError {
     Replay(#[from] ReplayError),
     #[error("cannot {operation}: {cause}")]
     System { operation: &'static str, cause: io::Error },
+    #[error(
+        "the hard limit on open files (RLIMIT_NOFILE) is {descriptor_limit}; this node needs more than {required_count}"
+    )]
+    DescriptorLimit { descriptor_limit: usize, required_count: usize },
     #[error("the validator halted: {reason}")]
     Halted { reason: String },
     #[error("the {0} thread panicked")]

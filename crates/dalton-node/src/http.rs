@@ -1,9 +1,10 @@
-//! The thread of the HTTP gateway. It is one thread of low priority, so that no HTTP load takes
-//! more than a core, or delays a vote.
+//! The threads of the HTTP gateway. They are two of low priority, so that no HTTP load takes more
+//! than two cores, or delays a vote.
 
 use std::net::TcpListener;
 
-use dalton_http::{Gateway, GatewayConfig, GatewayStreams};
+use dalton_http::{GatewayConfig, GatewayServer, GatewayStreams};
+use tokio::runtime::Builder;
 
 use crate::error::describe_system_error;
 use crate::node::bind_listener;
@@ -18,20 +19,25 @@ pub fn start_gateway(
     listen_address: Option<std::net::SocketAddr>,
     config: GatewayConfig,
 ) -> Result<GatewayStreams, NodeError> {
-    let (gateway, streams) = Gateway::new(config);
+    let (gateway, streams) = GatewayServer::new(config);
     if let Some(address) = listen_address {
         let listener = bind_listener(listener, "http_listen_address", address)?;
         let stop_signal = threads.stop_signal.clone();
         threads.spawn_thread("http", ThreadPriority::Low, move || {
-            let serve_until_stopped = async {
-                tokio::select! {
-                    result = gateway.serve_http(listener) => result,
-                    () = stop_signal.wait_for_stop() => Ok(()),
-                }
+            let serve_until_stopped = || {
+                let worker = Builder::new_multi_thread()
+                    .worker_threads(1)
+                    .thread_name("http-worker")
+                    .enable_time()
+                    .build()?;
+                Builder::new_current_thread().enable_all().build()?.block_on(async {
+                    tokio::select! {
+                        result = gateway.serve_http(listener, worker.handle().clone()) => result,
+                        () = stop_signal.wait_for_stop() => Ok(()),
+                    }
+                })
             };
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-            let result = runtime.and_then(|runtime| runtime.block_on(serve_until_stopped));
-            result.map_err(describe_system_error("start the HTTP server"))
+            serve_until_stopped().map_err(describe_system_error("start the HTTP server"))
         })?;
     }
     Ok(streams)

@@ -8,7 +8,7 @@ use dalton_network::InboundPermit;
 use dalton_types::{ValidatorIndex, ValidatorStatus};
 use dalton_validator::{Event, Validator};
 
-use crate::admission::Submission;
+use crate::admission::{Submission, VerifiedQueue};
 use crate::mailbox::{Mailbox, Poll};
 use crate::threads::ThreadGroup;
 
@@ -32,7 +32,7 @@ pub struct Queues {
     /// One queue for all consensus events, so that a batch that arrived before a close is handled
     /// before it. The network's inbound windows bound it, through the permits.
     pub events: VecDeque<QueuedEvent>,
-    /// Bounded by the admission budget.
+    /// Only a round has any; the others wait in a [`VerifiedQueue`].
     pub submissions: VecDeque<Submission>,
     pub inspections: VecDeque<Inspection>,
 }
@@ -48,6 +48,7 @@ struct PeerBacklog {
 #[derive(Default)]
 struct State {
     queues: Queues,
+    submissions: VerifiedQueue,
     backlogs: BTreeMap<ValidatorIndex, PeerBacklog>,
 }
 
@@ -98,8 +99,14 @@ impl Inbox {
         self.0.update_state(|state| state.push_event((event, permit)));
     }
 
-    pub fn push_submissions(&self, submissions: impl IntoIterator<Item = Submission>) {
-        self.0.update_state(|state| state.queues.submissions.extend(submissions));
+    pub fn push_submissions(&self, submissions: Vec<Submission>) {
+        if !submissions.is_empty() {
+            self.0.update_state(|state| state.submissions.add_submissions(submissions));
+        }
+    }
+
+    pub fn get_submission_bytes(&self) -> [usize; 2] {
+        self.0.read_state(|state| state.submissions.get_size_bytes())
     }
 
     /// Drops `inspection` if the queue is full.
@@ -130,11 +137,7 @@ impl Inbox {
             let event_count = state.move_events(&mut round.events);
             let queues = &mut state.queues;
             let item_count = event_count
-                + move_items(
-                    &mut queues.submissions,
-                    &mut round.submissions,
-                    MAX_ROUND_SUBMISSIONS,
-                )
+                + state.submissions.move_submissions(&mut round.submissions, MAX_ROUND_SUBMISSIONS)
                 + move_items(
                     &mut queues.inspections,
                     &mut round.inspections,
@@ -148,11 +151,7 @@ impl Inbox {
 }
 
 /// Returns the number of items moved.
-pub fn move_items<T>(
-    source: &mut VecDeque<T>,
-    target: &mut VecDeque<T>,
-    max_count: usize,
-) -> usize {
+fn move_items<T>(source: &mut VecDeque<T>, target: &mut VecDeque<T>, max_count: usize) -> usize {
     let item_count = source.len().min(max_count);
     target.extend(source.drain(..item_count));
     item_count

@@ -11,6 +11,7 @@ mod clock_emulation;
 mod clock_error_bound;
 mod config;
 mod config_template;
+mod descriptors;
 mod doctor;
 mod driver;
 mod error;

@@ -15,6 +15,7 @@ use crate::account_limits::AccountLimits;
 use crate::admission::{Admission, Allowance, FlushDeadline};
 use crate::catch_up::CatchUpServer;
 use crate::clock::CloseTimer;
+use crate::descriptors::ConnectionLimits;
 use crate::driver::Driver;
 
 use crate::health::HealthMonitor;
@@ -168,7 +169,13 @@ impl Node {
             "client_listen_address",
             config.client_listen_address,
         )?;
+        let validator_count = membership.linked_context.validators.get_count();
+        let has_http = config.http_listen_address.is_some();
+        let connection_limits =
+            ConnectionLimits::for_validator(&config.limits, has_http, validator_count)
+                .fit_to_process()?;
         let network_config = NetworkConfig {
+            max_handshake_count: connection_limits.peer_handshake_count,
             emulator: link_emulator,
             ..NetworkConfig::new(
                 membership.linked_context.clone(),
@@ -199,6 +206,8 @@ impl Node {
             identity: identity.clone(),
             configurations: membership.configurations.clone(),
             limits: config.limits.clone(),
+            max_connections: connection_limits.client_count,
+            origins: Default::default(),
             tls: tls.clone(),
             admission: Admission::start(
                 &mut threads,
@@ -219,7 +228,8 @@ impl Node {
             validator: identity.index,
             regions: config.regions.clone(),
             tls: tls.clone(),
-            max_connections: config.limits.max_http_connections as usize,
+            max_connections: connection_limits.http_count,
+            origins: backend.origins.clone(),
         };
         let gateway_streams = start_gateway(
             &mut threads,

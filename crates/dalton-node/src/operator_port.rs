@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dalton_admission::{Listener, Origins};
 use dalton_types::ValidatorStatus;
 use dalton_validator::Validator;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
@@ -13,9 +14,8 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
-use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use crate::error::describe_system_error;
 use crate::health::diagnose_stall;
@@ -25,13 +25,11 @@ use crate::node::bind_listener;
 use crate::threads::{ThreadGroup, ThreadPriority};
 use crate::{NodeConfig, NodeError};
 
-/// Further connections wait in the listen backlog.
-const MAX_CONNECTION_COUNT: usize = 32;
+pub const MAX_CONNECTION_COUNT: usize = 32;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// A protocol thread that does not answer in this time is not live.
 pub const INSPECTION_TIMEOUT: Duration = Duration::from_secs(5);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const PLAIN_TEXT: &str = "text/plain; charset=utf-8";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -54,9 +52,9 @@ pub fn start_operator_port(
     let address = listener.local_addr().map_err(describe_error())?;
     let stop_signal = threads.stop_signal.clone();
     let serve_port = async move {
-        listener.set_nonblocking(true)?;
+        let listener = Listener::new(listener, Origins::default(), MAX_CONNECTION_COUNT)?;
         tokio::select! {
-            () = accept_connections(node, TcpListener::from_std(listener)?) => {}
+            () = accept_connections(node, listener) => {}
             () = stop_signal.wait_for_stop() => {}
         }
         Ok(())
@@ -68,16 +66,11 @@ pub fn start_operator_port(
     Ok(address)
 }
 
-async fn accept_connections(node: Arc<impl MonitoredNode>, listener: TcpListener) {
-    let mut connections = JoinSet::new();
+/// No connection is marked as having a request, so a new one always displaces an old one.
+async fn accept_connections(node: Arc<impl MonitoredNode>, listener: Listener) {
     loop {
-        if connections.len() == MAX_CONNECTION_COUNT {
-            connections.join_next().await;
-        }
-        match listener.accept().await {
-            Ok((stream, _)) => drop(connections.spawn(serve_connection(node.clone(), stream))),
-            Err(_) => sleep(ACCEPT_RETRY_DELAY).await,
-        }
+        let (stream, permit) = listener.accept_connection().await;
+        tokio::spawn(permit.run_connection(serve_connection(node.clone(), stream)));
     }
 }
 

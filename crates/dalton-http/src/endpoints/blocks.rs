@@ -8,6 +8,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::http::HeaderMap;
 use bytes::Bytes;
+use dalton_admission::Resource;
 use dalton_client::protocol::{Block, Query, Reply, Request, encode_frame};
 use dalton_types::{
     BlockContent, BlockEntry, BlockVotes, CertifiedHeader, EventProof, Height, ProvenTransaction,
@@ -97,17 +98,23 @@ impl Gateway {
         Ok(BlockAnswer { configuration_number, block, time_votes, entries, events })
     }
 
+    /// Returns the next event and the session.
     async fn read_block_event(
-        &self,
-        session: &mut Session,
+        self: &Arc<Self>,
+        mut session: Session,
         include_events: bool,
-    ) -> Result<Bytes, ApiError> {
-        let Ok(reply) = timeout(KEEPALIVE_INTERVAL, session.reader.read_reply()).await else {
-            return Ok(Bytes::from_static(b":\n\n"));
-        };
-        let answer = self.describe_block(reply?, include_events).await?;
-        let fields = format!("event: block\nid: {}", answer.block.header.height);
-        self.memory.count_bytes(encode_event(&fields, &answer))
+    ) -> Result<(Bytes, Session), ApiError> {
+        let gateway = self.clone();
+        self.run_on_worker(async move {
+            let Ok(reply) = timeout(KEEPALIVE_INTERVAL, session.reader.read_reply()).await else {
+                return Ok((Bytes::from_static(b":\n\n"), session));
+            };
+            let answer = gateway.describe_block(reply?, include_events).await?;
+            gateway.origin.yield_thread(Resource::HttpWorker).await;
+            let fields = format!("event: block\nid: {}", answer.block.header.height);
+            Ok((gateway.memory.count_bytes(encode_event(&fields, &answer))?, session))
+        })
+        .await
     }
 }
 
@@ -166,11 +173,11 @@ pub async fn stream_blocks(
     let request = Request::StreamBlocks { request_id: 0, first_height, include_entries };
     session.writer.write_frames(&encode_frame(&request)).await?;
     // A stream that cannot start fails with an HTTP status.
-    let first_event = gateway.read_block_event(&mut session, include_events).await?;
+    let (first_event, session) = gateway.read_block_event(session, include_events).await?;
     let later_events = stream::unfold(Some((gateway, session)), move |state| async move {
-        let (gateway, mut session) = state?;
-        Some(match gateway.read_block_event(&mut session, include_events).await {
-            Ok(event) => (event, Some((gateway, session))),
+        let (gateway, session) = state?;
+        Some(match gateway.read_block_event(session, include_events).await {
+            Ok((event, session)) => (event, Some((gateway, session))),
             Err(error) => (encode_event("event: failure", &ErrorBody { error }).into(), None),
         })
     });

@@ -10,7 +10,8 @@ use dalton_types::{
 };
 use foldhash::HashMap;
 use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use serde::de::{Error as _, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::Gateway;
 use crate::error::{ApiError, ErrorCode};
@@ -40,10 +41,41 @@ pub struct SubmitOne {
 #[serde(deny_unknown_fields)]
 pub struct SubmitMany {
     #[schemars(length(max = MAX_TRANSACTION_COUNT))]
+    #[serde(deserialize_with = "deserialize_transactions")]
     transactions: Vec<HexBytes>,
     #[serde(default = "get_default_wait_ms")]
     #[schemars(range(max = MAX_WAIT_MS))]
     wait_ms: u32,
+}
+
+/// Stops at the first element beyond the limit, so that a long list costs no more than a valid one.
+fn deserialize_transactions<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<HexBytes>, D::Error> {
+    struct ListVisitor;
+
+    impl<'de> Visitor<'de> for ListVisitor {
+        type Value = Vec<HexBytes>;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+            formatter.write_str("a list of transactions")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Self::Value, A::Error> {
+            let mut transactions = Vec::new();
+            while let Some(transaction) = elements.next_element()? {
+                if transactions.len() == MAX_TRANSACTION_COUNT {
+                    let message =
+                        format!("the list is too long; the limit is {MAX_TRANSACTION_COUNT}");
+                    return Err(A::Error::custom(message));
+                }
+                transactions.push(transaction);
+            }
+            Ok(transactions)
+        }
+    }
+
+    deserializer.deserialize_seq(ListVisitor)
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -95,7 +127,7 @@ struct Progress {
 
 impl Progress {
     /// Returns the frames that submit the transactions that decode.
-    fn encode_requests(&mut self, transactions: Vec<HexBytes>) -> Vec<u8> {
+    fn encode_requests(&mut self, gateway: &Gateway, transactions: Vec<HexBytes>) -> Vec<u8> {
         let mut frames = Vec::new();
         for (index, HexBytes(bytes)) in transactions.into_iter().enumerate() {
             let id = decode_submission(&bytes).map(|transaction| transaction.get_id());
@@ -104,6 +136,8 @@ impl Progress {
                 append_frame(&mut frames, &Request::SubmitAcknowledged { request_id, transaction });
                 self.indexes.entry(id).or_default().push(index);
                 self.unanswered_count += 1;
+            } else {
+                gateway.penalize_request(bytes.len());
             }
             self.ids.push(*id.as_ref().unwrap_or(&TransactionId::ZERO));
             self.outcomes.push(id.err().map(|refusal| Outcome::Failed { error: refusal.into() }));
@@ -170,10 +204,13 @@ pub async fn submit_transactions(
     gateway: Arc<Gateway>,
     SubmitMany { transactions, wait_ms }: SubmitMany,
 ) -> Result<SubmitManyAnswer, ApiError> {
-    check_limit("the length of transactions", transactions.len(), MAX_TRANSACTION_COUNT)?;
-    check_limit("wait_ms", wait_ms as usize, MAX_WAIT_MS as usize)?;
+    if wait_ms > MAX_WAIT_MS {
+        gateway.penalize_request(transactions.iter().map(|bytes| 2 * bytes.0.len()).sum());
+        let message = format!("wait_ms is {wait_ms}; the limit is {MAX_WAIT_MS}");
+        return Err(ErrorCode::InvalidRequest.with_message(message));
+    }
     let mut progress = Progress::default();
-    let frames = progress.encode_requests(transactions);
+    let frames = progress.encode_requests(&gateway, transactions);
     let Session { mut reader, mut writer } = gateway.open_session().await?;
     let wait = Duration::from_millis(wait_ms.into());
     // The node stops reading requests while its responses are unread.
@@ -215,10 +252,4 @@ pub async fn submit_transaction(
         Outcome::Pending { id } => Ok(SubmitOneAnswer::Pending { id }),
         Outcome::Failed { error } => Err(error),
     }
-}
-
-fn check_limit(name: &str, value: usize, limit: usize) -> Result<(), ApiError> {
-    (value <= limit).then_some(()).ok_or_else(|| {
-        ErrorCode::InvalidRequest.with_message(format!("{name} is {value}; the limit is {limit}"))
-    })
 }

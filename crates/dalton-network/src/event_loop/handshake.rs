@@ -25,8 +25,6 @@ use crate::preamble::{decode_preamble, encode_preamble};
 /// After this, a TCP handshake is abandoned and a TLS handshake no longer holds back new attempts.
 const STALL_TICK_COUNT: u32 = 10;
 const HANDSHAKE_TICK_LIMIT: u32 = 50;
-/// Twice what 127 peers open at once.
-const MAX_ACCEPTED_COUNT: usize = 512;
 const MAX_ACCEPTS_PER_POLL: usize = 16;
 /// Each session makes the protocol resend its state. An honest dialer starts one per tick at most.
 const MAX_SESSIONS_PER_TICK: u32 = 2;
@@ -96,7 +94,7 @@ impl EventLoop {
         if let Err(error) = self.entries[key].connection.write_preamble(&preamble) {
             self.close_attempt(key, &error.into());
         }
-        if self.accepted_keys.len() > MAX_ACCEPTED_COUNT {
+        if self.accepted_keys.len() > self.max_handshake_count {
             self.evict_accepted_connection();
         }
         Ok(())

@@ -89,6 +89,7 @@ pub(crate) struct EventLoop {
     chain_id: ChainId,
     local_index: ValidatorIndex,
     silence_tick_limit: u32,
+    max_handshake_count: usize,
     emulator: Option<LinkEmulator>,
     handle_event: Box<dyn FnMut(NetworkEvent) + Send>,
     sender: NetworkSender,
@@ -128,6 +129,7 @@ impl EventLoop {
         Ok(Self {
             chain_id: config.context.chain_id,
             local_index,
+            max_handshake_count: config.max_handshake_count,
             silence_tick_limit: config.silence_timeout.div_duration_f64(TICK_INTERVAL).ceil()
                 as u32,
             emulator: config.emulator,

@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use dalton_admission::{Listener, Origins, Resource, Slots};
 use dalton_archive::{
     ArchiveError, TransactionLookup, is_account_event, select_account_transactions,
 };
@@ -30,17 +31,18 @@ use tokio::task::{LocalSet, spawn_local};
 use tokio::time::timeout;
 
 use super::Context;
+use crate::NodeError;
+use crate::descriptors::ConnectionLimits;
 use crate::error::describe_system_error;
 use crate::http::start_gateway;
 use crate::server::{
     Connection, Connections, DataSender, Service, certify_header, create_committed_transaction,
-    list_configurations, prepare_listener, raise_descriptor_limit,
+    list_configurations,
 };
 use crate::threads::{ThreadGroup, ThreadPriority};
-use crate::{Limits, NodeError};
 
 /// For each of the two ports.
-const MAX_CONNECTIONS: u32 = 2048;
+const MAX_CONNECTIONS: usize = 2048;
 /// Each reads whole blocks from the store.
 const MAX_CONCURRENT_LOOKUPS: usize = 16;
 const MAX_STREAMS: usize = 32;
@@ -55,7 +57,7 @@ struct ArchiveServer {
     tls: Option<TlsAcceptor>,
     connections: Connections,
     lookup_slots: Semaphore,
-    stream_slots: Semaphore,
+    stream_slots: Slots,
     /// A snapshot is held in memory while it is sent, so one is sent at a time.
     snapshot_slot: Semaphore,
 }
@@ -67,24 +69,23 @@ pub fn start_server(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
 ) -> Result<(), NodeError> {
-    let limits = Limits {
-        max_client_connections: MAX_CONNECTIONS,
-        max_http_connections: MAX_CONNECTIONS,
-        ..Limits::default()
-    };
     let configurations = context.client.share_configurations();
     // A proof that is invalid here fails the read-back too.
     let _ = configurations.append_proofs(context.archive.get_configurations().get_proofs());
+    let (origins, has_http) = (Origins::default(), context.config.http_listen_address.is_some());
+    let validator_count = configurations.get_latest().validators.get_count();
+    let limits = ConnectionLimits::for_archive(MAX_CONNECTIONS, has_http, validator_count)
+        .fit_to_process()?;
     let gateway_config = GatewayConfig {
         genesis,
         configurations,
         validator: ARCHIVE_INDEX,
         regions: Default::default(),
         tls: tls.clone(),
-        max_connections: limits.max_http_connections as usize,
+        max_connections: limits.http_count,
+        origins: origins.clone(),
     };
     let streams = start_gateway(threads, None, context.config.http_listen_address, gateway_config)?;
-    let max_connections = raise_descriptor_limit(&limits, 0, !streams.is_closed());
     let stop_signal = threads.stop_signal.clone();
     threads.spawn_thread("clients", ThreadPriority::Normal, move || {
         let server = Rc::new(ArchiveServer {
@@ -92,13 +93,12 @@ pub fn start_server(
             tls,
             connections: Connections::default(),
             lookup_slots: Semaphore::new(MAX_CONCURRENT_LOOKUPS),
-            stream_slots: Semaphore::new(MAX_STREAMS),
+            stream_slots: Slots::for_streams(MAX_STREAMS),
             snapshot_slot: Semaphore::new(1),
         });
         let serve_clients = async {
-            spawn_local(
-                server.clone().accept_connections(prepare_listener(listener)?, max_connections),
-            );
+            let listener = Listener::new(listener, origins, limits.client_count)?;
+            spawn_local(server.clone().accept_connections(listener, limits.client_count));
             spawn_local(server.clone().accept_gateway_streams(streams));
             stop_signal.wait_for_stop().await;
             Ok(())
@@ -145,7 +145,7 @@ impl Service for ArchiveServer {
                             let reply = Reply::Block(describe_block(block, include_entries));
                             client.send_reply(request_id, reply);
                         };
-                        server.stream_blocks(first_height, send_block).await
+                        server.stream_blocks(client, first_height, send_block).await
                     });
                 }
                 Request::StreamData { request_id, signed } => {
@@ -175,8 +175,12 @@ impl ArchiveServer {
             _ => {}
         }
         let _turn = connection.acquire_load_turn().await;
-        let slot = timeout(QUEUE_TIMEOUT, self.lookup_slots.acquire()).await;
-        let _slot = slot.map_err(|_| QueryError::Overloaded)?;
+        let acquire_slot = async {
+            let _turn = connection.origin.acquire_turn(Resource::ArchiveStore).await;
+            self.lookup_slots.acquire().await
+        };
+        let _slot =
+            timeout(QUEUE_TIMEOUT, acquire_slot).await.map_err(|_| QueryError::Overloaded)?;
         let archive = &self.context.archive;
         Ok(match query {
             Query::Configurations { after_number } => {
@@ -297,7 +301,7 @@ impl ArchiveServer {
         let send_block = async |block: &CommittedBlock| {
             sender.send_block(block.record.clone(), &block.batches).await
         };
-        self.stream_blocks(first_height, send_block).await
+        self.stream_blocks(connection, first_height, send_block).await
     }
 
     async fn send_snapshot(
@@ -318,16 +322,20 @@ impl ArchiveServer {
     /// Ends at the last block that was archived at its start.
     async fn stream_blocks(
         &self,
+        connection: &Connection,
         first_height: Height,
         mut send_block: impl AsyncFnMut(&CommittedBlock),
     ) -> Result<Infallible, QueryError> {
-        let _slot = self.stream_slots.try_acquire().map_err(|_| QueryError::Overloaded)?;
-        let mut blocks = self.map_error(self.context.archive.stream_blocks(first_height).await)?;
-        while let Some(block) = blocks.next().await {
-            send_block(&*self.map_error(block)?).await;
-            self.evict_stalled_readers();
-        }
-        Err(QueryError::NotRetained)
+        let send_blocks = async {
+            let mut blocks =
+                self.map_error(self.context.archive.stream_blocks(first_height).await)?;
+            while let Some(block) = blocks.next().await {
+                send_block(&*self.map_error(block)?).await;
+                self.evict_stalled_readers();
+            }
+            Err(QueryError::NotRetained)
+        };
+        connection.run_stream(&self.stream_slots, send_blocks).await
     }
 
     /// Damage is never reported as absence, and starts a repair.

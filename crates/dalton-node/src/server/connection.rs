@@ -5,16 +5,18 @@ use std::io;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use dalton_admission::{Origin, Slots};
 use dalton_client::protocol::{
-    MAX_PENDING_QUERIES, Reply, RequestId, Response, append_frame, encode_frame,
+    MAX_PENDING_QUERIES, QueryError, Reply, RequestId, Response, append_frame, encode_frame,
 };
 use dalton_types::{CertifiedHeader, CommittedBlock, Height, Refusal};
 use foldhash::HashMap;
+use futures_util::FutureExt;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Mutex, MutexGuard, Notify};
 use tokio::task::JoinSet;
 
-use crate::admission::{ConnectionId, PriorityQuota};
+use crate::admission::ConnectionId;
 use crate::throttle::LogThrottle;
 
 /// While a connection has more unsent bytes, its requests are not read and its blocks not loaded.
@@ -26,11 +28,11 @@ const MAX_TOTAL_OUTPUT_BYTES: usize = 128 << 20;
 /// A connection closes when it accepts no byte for this long.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 
-#[derive(Default)]
 pub struct Connection {
     pub id: ConnectionId,
     pub awaited_count: Cell<usize>,
-    pub priority_quota: PriorityQuota,
+    /// For a stream of the HTTP gateway, that of its HTTP connection.
+    pub origin: Origin,
     pub has_stream: Cell<bool>,
     /// It is plaintext on a port with TLS. It may still fetch configuration proofs, because other
     /// validators do so without knowing this one's certificate authority.
@@ -70,8 +72,25 @@ pub fn certify_header(block: &CommittedBlock) -> CertifiedHeader {
 }
 
 impl Connection {
-    pub fn new(id: ConnectionId, total_output_bytes: Rc<Cell<usize>>) -> Self {
-        Self { id, total_output_bytes, ..Self::default() }
+    fn new(id: ConnectionId, origin: Origin, total_output_bytes: Rc<Cell<usize>>) -> Self {
+        Self {
+            id,
+            origin,
+            total_output_bytes,
+            awaited_count: Default::default(),
+            has_stream: Default::default(),
+            lacks_tls: Default::default(),
+            queued_output: Default::default(),
+            unsent_bytes: Default::default(),
+            write_started_at: Default::default(),
+            header_height: Default::default(),
+            is_closed: Default::default(),
+            output_queued: Default::default(),
+            output_sent: Default::default(),
+            aborted: Default::default(),
+            load_turn: Default::default(),
+            queries: Default::default(),
+        }
     }
 
     pub fn is_closed(&self) -> bool {
@@ -83,6 +102,7 @@ impl Connection {
     }
 
     pub fn send_reply(&self, request_id: RequestId, reply: Reply) {
+        self.origin.record_activity();
         self.send_response(&Response::Reply { request_id, reply });
     }
 
@@ -121,9 +141,20 @@ impl Connection {
         while queries.try_join_next().is_some() {}
         let has_capacity = queries.len() < MAX_PENDING_QUERIES + usize::from(self.has_stream.get());
         if has_capacity && !self.is_closed() {
-            queries.spawn_local(query);
+            let request = self.origin.start_request();
+            queries.spawn_local(query.map(|()| drop(request)));
         }
         has_capacity
+    }
+
+    /// Runs `stream` in one of `slots`. It fails as overloaded if it gets none or loses it.
+    pub async fn run_stream<T>(
+        &self,
+        slots: &Slots,
+        stream: impl Future<Output = Result<T, QueryError>>,
+    ) -> Result<T, QueryError> {
+        let slot = slots.acquire_slot(&self.origin).ok_or(QueryError::Overloaded)?;
+        slot.run_until_evicted(stream).await.ok_or(QueryError::Overloaded)?
     }
 
     pub async fn wait_for_output_space(&self) {
@@ -207,12 +238,25 @@ pub struct Connections {
     eviction_throttle: RefCell<LogThrottle>,
 }
 
+/// Dropping it closes the connection, also if its task is cancelled.
+pub struct Registration<'a> {
+    pub connection: Rc<Connection>,
+    connections: &'a Connections,
+}
+
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        self.connection.abort_connection();
+        self.connections.by_id.borrow_mut().remove(&self.connection.id);
+    }
+}
+
 impl Connections {
-    pub fn add_connection(&self) -> Rc<Connection> {
+    pub fn add_connection(&self, origin: Origin) -> Registration<'_> {
         let id = self.next_id.replace(self.next_id.get() + 1);
-        let connection = Rc::new(Connection::new(id, self.output_bytes.clone()));
+        let connection = Rc::new(Connection::new(id, origin, self.output_bytes.clone()));
         self.by_id.borrow_mut().insert(id, connection.clone());
-        connection
+        Registration { connection, connections: self }
     }
 
     /// Above the limit on unsent bytes, closes the connections whose writes have been blocked for
@@ -255,7 +299,8 @@ mod tests {
     fn eviction_closes_the_longest_blocked_connections_and_not_the_largest() {
         let (total_bytes, start) = (Rc::new(Cell::new(0)), Instant::now());
         let create_connection = |(size_bytes, start_delay_s): (usize, Option<u64>)| {
-            let connection = Connection::new(0, total_bytes.clone());
+            let origin = dalton_admission::Origins::default().create_origin([0; 4].into(), start);
+            let connection = Connection::new(0, origin, total_bytes.clone());
             connection.append_output(|output| output.resize(size_bytes, 0));
             connection.write_started_at.set(start_delay_s.map(|s| start + Duration::from_secs(s)));
             Rc::new(connection)

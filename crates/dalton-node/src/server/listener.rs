@@ -3,73 +3,35 @@
 use std::convert::Infallible;
 use std::io;
 use std::rc::Rc;
-use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use dalton_admission::{Listener, Origin, Penalty, Resource};
 use dalton_client::protocol::{
     FrameReader, Hello, MAX_REQUEST_BYTES, ProtocolError, Query, QueryError, Reply, Request,
     RequestId, append_frame,
 };
 use dalton_client::tls::TlsAcceptor;
 use dalton_http::GatewayStreams;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
-use tokio::task::{spawn_local, yield_now};
+use tokio::net::TcpStream;
+use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
 use super::Server;
 use super::connection::{Connection, Connections};
-use crate::Limits;
 use crate::throttle::LogThrottle;
 
-const LISTEN_BACKLOG: i32 = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The first byte of a TLS connection. That of a plaintext one is 44, the length of a `Hello`.
 const TLS_HANDSHAKE_RECORD: u8 = 22;
 /// How long a closing connection has to receive the reason.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(60);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-/// The connections beyond the limit that can be told so at one time. Others are just closed.
-const MAX_REFUSING_CONNECTIONS: usize = 64;
 /// The requests that one connection has handled before others get a turn.
 const MAX_REQUESTS_PER_TURN: usize = 256;
-/// File descriptors that clients cannot use: storage fails without one, and stops the node.
-const RESERVED_DESCRIPTORS: u64 = 384;
-/// Redialing an unreachable peer holds this many sockets.
-const RESERVED_DESCRIPTORS_PER_PEER: u64 = 24;
-
-/// Raises the process's limit on open files as far as it may, and returns the number of client
-/// connections that fit.
-pub fn raise_descriptor_limit(limits: &Limits, validator_count: u64, has_gateway: bool) -> usize {
-    let http_connection_count = u64::from(limits.max_http_connections) * u64::from(has_gateway);
-    let reserved = RESERVED_DESCRIPTORS
-        + RESERVED_DESCRIPTORS_PER_PEER * validator_count
-        + http_connection_count;
-    let configured = u64::from(limits.max_client_connections);
-    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
-    let raised = maximum.unwrap_or(configured + reserved);
-    let is_raised = setrlimit(Resource::Nofile, Rlimit { current: Some(raised), maximum }).is_ok();
-    let descriptor_limit = if is_raised { raised } else { current.unwrap_or(u64::MAX) };
-    let max_connections = descriptor_limit.saturating_sub(reserved).clamp(1, configured);
-    if max_connections < configured {
-        tracing::warn!(
-            "the limit of {descriptor_limit} open files allows {max_connections} client \
-             connections; max_client_connections = {configured} needs a limit of {}",
-            configured + reserved
-        );
-    }
-    max_connections as usize
-}
-
-pub fn prepare_listener(listener: std::net::TcpListener) -> io::Result<TcpListener> {
-    SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
-    listener.set_nonblocking(true)?;
-    TcpListener::from_std(listener)
-}
+/// A read counts as at least this many, because few requests can be large.
+const MIN_REQUESTS_PER_READ: usize = 64;
 
 fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     let socket = SockRef::from(stream);
@@ -135,56 +97,37 @@ pub trait Service: 'static {
         }
     }
 
-    async fn accept_connections(self: Rc<Self>, listener: TcpListener, max_connections: usize) {
-        let slots = Arc::new(Semaphore::new(max_connections));
-        let refusal_slots = Arc::new(Semaphore::new(MAX_REFUSING_CONNECTIONS));
+    async fn accept_connections(self: Rc<Self>, listener: Listener, max_connections: usize) {
         let mut throttle = LogThrottle::default();
-        let mut log_refusal = |cause: &dyn std::fmt::Display| {
-            if let Some(connection_count) = throttle.record_occurrence() {
-                tracing::warn!(connection_count, "refused client connections: {cause}");
-            }
-        };
         loop {
-            let stream = match listener.accept().await {
-                Ok((stream, _)) => stream,
-                Err(error) => {
-                    log_refusal(&error);
-                    sleep(ACCEPT_RETRY_DELAY).await;
-                    continue;
-                }
-            };
-            let (slot, refusal) = match slots.clone().try_acquire_owned() {
-                Ok(slot) => (Ok(slot), None),
-                Err(_) => {
-                    let reason = format!("the limit of {max_connections} connections is reached");
-                    log_refusal(&reason);
-                    (refusal_slots.clone().try_acquire_owned(), Some(reason))
-                }
-            };
-            if let Ok(slot) = slot
-                && configure_socket(&stream).is_ok()
+            let (stream, permit) = listener.accept_connection().await;
+            let refusal = permit
+                .is_refused
+                .then(|| format!("the limit of {max_connections} connections is reached"));
+            if let Some(reason) = &refusal
+                && let Some(connection_count) = throttle.record_occurrence()
             {
-                let server = self.clone();
-                spawn_local(async move {
-                    let _ = server.serve_socket(stream, refusal).await;
-                    drop(slot);
-                });
+                tracing::warn!(connection_count, "refused client connections: {reason}");
             }
+            let connection = self.clone().serve_socket(stream, permit.origin.clone(), refusal);
+            spawn_local(permit.run_connection(Box::pin(connection)));
         }
     }
 
     /// The HTTP gateway has at most one stream per connection of its own, which it limits.
     async fn accept_gateway_streams(self: Rc<Self>, mut streams: GatewayStreams) {
-        while let Some(stream) = streams.recv().await {
-            spawn_local(self.clone().serve_connection(stream, None, false));
+        while let Some((stream, origin)) = streams.recv().await {
+            spawn_local(self.clone().serve_connection(stream, origin, None, false));
         }
     }
 
     async fn serve_socket(
         self: Rc<Self>,
         socket: TcpStream,
+        origin: Origin,
         refusal: Option<String>,
     ) -> io::Result<()> {
+        configure_socket(&socket)?;
         let tls = self.get_tls().cloned();
         let mut first_byte = [0];
         if tls.is_some() {
@@ -193,9 +136,9 @@ pub trait Service: 'static {
         match tls {
             Some(tls) if first_byte == [TLS_HANDSHAKE_RECORD] => {
                 let stream = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
-                self.serve_connection(stream, refusal, false).await;
+                self.serve_connection(stream, origin, refusal, false).await;
             }
-            _ => self.serve_connection(socket, refusal, tls.is_some()).await,
+            _ => self.serve_connection(socket, origin, refusal, tls.is_some()).await,
         }
         Ok(())
     }
@@ -203,10 +146,12 @@ pub trait Service: 'static {
     async fn serve_connection(
         self: Rc<Self>,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        origin: Origin,
         refusal: Option<String>,
         lacks_tls: bool,
     ) {
-        let (connection, hello) = (self.get_connections().add_connection(), self.get_hello());
+        let registration = self.get_connections().add_connection(origin);
+        let (connection, hello) = (registration.connection.clone(), self.get_hello());
         connection.lacks_tls.set(lacks_tls);
         connection.append_output(|output| append_frame(output, &hello));
 
@@ -216,7 +161,13 @@ pub trait Service: 'static {
                 Some(reason) => reason,
                 None => match self.read_requests(&connection, &mut reader, &hello).await {
                     Err(ProtocolError::Closed | ProtocolError::Io(_)) => return,
-                    Err(error) => error.to_string(),
+                    Err(error) => {
+                        connection.origin.add_penalty(
+                            Penalty::MalformedRequest { size_bytes: 0 },
+                            Instant::now(),
+                        );
+                        error.to_string()
+                    }
                     Ok(()) => format!("no handshake arrived within {HANDSHAKE_TIMEOUT:?}"),
                 },
             };
@@ -230,8 +181,7 @@ pub trait Service: 'static {
             result = connection.write_output(writer) => result.is_ok(),
             () = read_input => false,
         };
-        connection.abort_connection();
-        self.get_connections().by_id.borrow_mut().remove(&connection.id);
+        drop(registration);
         if is_flushed {
             // Closing a socket with unread input resets it, which could discard the last frame.
             let _ =
@@ -251,9 +201,11 @@ pub trait Service: 'static {
             return Ok(());
         };
         handshake?;
+        let mut turn_request_count = 0;
         loop {
             connection.wait_for_output_space().await;
             let first_request = frames.read_frame().await?;
+            connection.origin.wait_until_resumed().await;
             let buffered = std::iter::from_fn(|| frames.take_buffered_frame().transpose());
             let requests = std::iter::once(Ok(first_request)).chain(buffered);
             let requests = requests.map(|request| match request? {
@@ -264,8 +216,10 @@ pub trait Service: 'static {
             });
             let request_count =
                 self.handle_requests(connection, requests.take(MAX_REQUESTS_PER_TURN))?;
-            if request_count == MAX_REQUESTS_PER_TURN {
-                yield_now().await;
+            turn_request_count += request_count.max(MIN_REQUESTS_PER_READ);
+            if turn_request_count >= MAX_REQUESTS_PER_TURN {
+                turn_request_count = 0;
+                connection.origin.yield_thread(Resource::ClientThread).await;
             }
         }
     }
@@ -326,7 +280,7 @@ impl Service for Server {
             }
             Ok(request_count + 1)
         });
-        self.backend.admission.queue_submissions(submissions);
+        self.queue_submissions(submissions);
         self.evict_stalled_readers();
         result
     }

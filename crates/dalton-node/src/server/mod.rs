@@ -14,6 +14,7 @@ mod submissions;
 use std::net::TcpListener;
 use std::rc::Rc;
 
+use dalton_admission::{Listener, Origins, Slots};
 use dalton_client::SharedConfigurations;
 use dalton_client::tls::TlsAcceptor;
 use dalton_http::GatewayStreams;
@@ -26,7 +27,7 @@ use tokio::task::{LocalSet, spawn_local};
 use self::blocks::Blocks;
 pub use self::connection::{Connection, Connections, certify_header};
 pub use self::data::DataSender;
-pub use self::listener::{Service, prepare_listener, raise_descriptor_limit};
+pub use self::listener::Service;
 pub use self::queries::{create_committed_transaction, list_configurations};
 use self::submissions::Submissions;
 use crate::admission::{Admission, AdmissionResult, ConnectionId, SubmissionContext};
@@ -42,6 +43,8 @@ pub struct Backend {
     pub identity: Identity,
     pub configurations: SharedConfigurations,
     pub limits: Limits,
+    pub max_connections: usize,
+    pub origins: Origins,
     pub tls: Option<TlsAcceptor>,
     pub admission: Admission,
     pub inbox: Inbox,
@@ -55,7 +58,7 @@ struct Server {
     blocks: Blocks,
     submissions: Submissions,
     connections: Connections,
-    stream_slots: Semaphore,
+    stream_slots: Slots,
     data_slots: Semaphore,
 }
 
@@ -67,9 +70,6 @@ pub fn start_server(
     admission_results: mpsc::UnboundedReceiver<(SubmissionContext, AdmissionResult)>,
 ) -> Result<(), NodeError> {
     let stop_signal = threads.stop_signal.clone();
-    let validator_count = backend.identity.context.validators.get_count() as u64;
-    let max_connections =
-        raise_descriptor_limit(&backend.limits, validator_count, !gateway_streams.is_closed());
     threads.spawn_thread("clients", ThreadPriority::Normal, move || {
         let server = Rc::new(Server {
             blocks: Blocks::new(
@@ -80,11 +80,13 @@ pub fn start_server(
             submissions: Submissions::default(),
             connections: Connections::default(),
             data_slots: Semaphore::new(data::MAX_DATA_STREAMS),
-            stream_slots: Semaphore::new(queries::MAX_BLOCK_STREAMS),
+            stream_slots: Slots::for_streams(queries::MAX_BLOCK_STREAMS),
             backend,
         });
         let serve_clients = async {
-            let listener = listener::prepare_listener(listener)?;
+            let max_connections = server.backend.max_connections;
+            let listener =
+                Listener::new(listener, server.backend.origins.clone(), max_connections)?;
             spawn_local(server.clone().accept_connections(listener, max_connections));
             spawn_local(server.clone().accept_gateway_streams(gateway_streams));
             spawn_local(server.clone().certify_new_blocks());

@@ -33,16 +33,18 @@ impl Server {
         mut height: Height,
         include_entries: bool,
     ) -> Result<std::convert::Infallible, QueryError> {
-        let _slot = self.stream_slots.try_acquire().map_err(|_| QueryError::Overloaded)?;
-        loop {
-            self.wait_for_block(height).await?;
-            connection.wait_for_stream_space().await;
-            let _turn = connection.acquire_load_turn().await;
-            let block = self.blocks.load_block_reply(height, include_entries).await?;
-            connection.send_reply(request_id, Reply::Block(block));
-            self.evict_stalled_readers();
-            height = height.add_blocks(1);
-        }
+        let send_blocks = async {
+            loop {
+                self.wait_for_block(height).await?;
+                connection.wait_for_stream_space().await;
+                let _turn = connection.acquire_load_turn().await;
+                let block = self.blocks.load_block_reply(height, include_entries).await?;
+                connection.send_reply(request_id, Reply::Block(block));
+                self.evict_stalled_readers();
+                height = height.add_blocks(1);
+            }
+        };
+        connection.run_stream(&self.stream_slots, send_blocks).await
     }
 
     pub(super) async fn answer_query(

@@ -8,12 +8,14 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
+use std::time::Instant;
 
+use dalton_admission::{Penalty, RequestGuard, Reservation, SharedBudget};
 use dalton_client::protocol::{MAX_AWAITED_TRANSACTIONS, RequestId, Response, decode_submission};
 use dalton_types::{CommittedBlock, Height, Refusal, Timestamp, TransactionId};
 use foldhash::HashMap;
 use tokio::sync::{Notify, mpsc};
-use tokio::task::yield_now;
+use tokio::task::{unconstrained, yield_now};
 
 use super::blocks::DiskLane;
 use super::connection::{Connection, ProofSource};
@@ -23,15 +25,16 @@ use crate::admission::{AdmissionResult, Submission, SubmissionContext};
 /// The block time between scans for waiters that have expired or whose connection has closed.
 const SWEEP_INTERVAL_MS: u64 = 1000;
 /// The limit on resubmitted transactions whose block is yet to be loaded.
-const MAX_RESUBMISSIONS: usize = 1 << 17;
+const MAX_RESUBMISSIONS: usize = 1 << 18;
 
-#[derive(Default)]
+type Resubmission = (SubmissionContext, u32, Reservation);
+
 pub struct Submissions {
     waiters: RefCell<HashMap<TransactionId, Vec<Waiter>>>,
     waiter_count: Cell<usize>,
     /// The index of each resubmitted transaction, grouped so that a block is loaded once.
-    resubmissions: RefCell<BTreeMap<Height, Vec<(SubmissionContext, u32)>>>,
-    resubmission_count: Cell<usize>,
+    resubmissions: RefCell<BTreeMap<Height, Vec<Resubmission>>>,
+    resubmission_budget: SharedBudget,
     resubmission_queued: Notify,
 }
 
@@ -39,6 +42,15 @@ struct Waiter {
     connection: Rc<Connection>,
     /// The connection's unanswered submissions of the id. Refusing one must not cancel the others.
     request_count: u64,
+    _request: RequestGuard,
+}
+
+impl Default for Submissions {
+    fn default() -> Self {
+        let (waiters, waiter_count, resubmissions, resubmission_queued) = Default::default();
+        let resubmission_budget = SharedBudget::new(MAX_RESUBMISSIONS);
+        Self { waiters, waiter_count, resubmissions, resubmission_budget, resubmission_queued }
+    }
 }
 
 impl Submissions {
@@ -48,7 +60,8 @@ impl Submissions {
         match waiters.iter_mut().find(|waiter| Rc::ptr_eq(&waiter.connection, connection)) {
             Some(waiter) => waiter.request_count += 1,
             None => {
-                waiters.push(Waiter { connection: connection.clone(), request_count: 1 });
+                let _request = connection.origin.start_request();
+                waiters.push(Waiter { connection: connection.clone(), request_count: 1, _request });
                 connection.awaited_count.update(|count| count + 1);
                 self.waiter_count.update(|count| count + 1);
             }
@@ -113,11 +126,16 @@ impl Server {
         bytes: &[u8],
         is_acknowledged: bool,
     ) -> Result<Submission, Refusal> {
-        let transaction = decode_submission(bytes)?;
-        transaction.check_format(self.backend.identity.context.chain_id)?;
+        let (origin, received_at) = (connection.origin.clone(), Instant::now());
+        let chain_id = self.backend.identity.context.chain_id;
+        let transaction = decode_submission(bytes)
+            .and_then(|transaction| transaction.check_format(chain_id).map(|()| transaction))
+            .inspect_err(|_| {
+                origin
+                    .add_penalty(Penalty::MalformedRequest { size_bytes: bytes.len() }, received_at)
+            })?;
         // Bids have twice the limit, so that other transactions cannot crowd them out.
-        let priority = connection.priority_quota.acquire_priority(&transaction);
-        let limit_factor = if priority.is_some() { 2 } else { 1 };
+        let limit_factor = if transaction.get_body().operation.is_bid() { 2 } else { 1 };
         let max_waiter_count = limit_factor * self.backend.limits.max_pending_submissions as usize;
         if self.submissions.waiter_count.get() >= max_waiter_count
             || connection.awaited_count.get() >= MAX_AWAITED_TRANSACTIONS
@@ -131,10 +149,19 @@ impl Server {
             transaction_id,
             is_acknowledged,
         };
-        let submission =
-            self.backend.admission.create_submission(submission_context, transaction, priority)?;
         self.submissions.add_waiter(connection, transaction_id);
-        Ok(submission)
+        Ok(Submission { submission_context, transaction, origin, received_at })
+    }
+
+    pub fn queue_submissions(&self, submissions: Vec<Submission>) {
+        for Submission { submission_context: evicted, .. } in
+            self.backend.admission.queue_submissions(submissions)
+        {
+            self.submissions.cancel_request(&evicted);
+            if let Some(connection) = self.find_connection(evicted.connection_id) {
+                connection.send_refusal(evicted.request_id, Refusal::Overloaded);
+            }
+        }
     }
 
     /// Sends the proofs of awaited transactions, block by block.
@@ -179,7 +206,10 @@ impl Server {
         self: Rc<Self>,
         mut admission_results: mpsc::UnboundedReceiver<(SubmissionContext, AdmissionResult)>,
     ) {
-        while let Some((submission_context, admission_result)) = admission_results.recv().await {
+        // Tokio's budget of 128 items per poll would let the connections outpace this task.
+        while let Some((submission_context, admission_result)) =
+            unconstrained(admission_results.recv()).await
+        {
             if !matches!(admission_result, AdmissionResult::Accepted) {
                 self.submissions.cancel_request(&submission_context);
             }
@@ -200,13 +230,13 @@ impl Server {
                 }
                 AdmissionResult::Refused(refusal) => {
                     // Anyone can produce these, with no account and at any rate.
-                    if matches!(refusal, Refusal::InvalidSignature | Refusal::UnknownSender) {
-                        connection.priority_quota.revoke_priority();
+                    if refusal == Refusal::UnknownSender {
+                        connection.origin.add_penalty(Penalty::WastedVerification, Instant::now());
                     }
                     Err(refusal)
                 }
                 AdmissionResult::AlreadyCommitted { height, index } => {
-                    self.queue_resubmission(submission_context, height, index)
+                    self.queue_resubmission(&connection, submission_context, height, index)
                 }
                 AdmissionResult::PastExpiry(refusal) => {
                     let search = self.clone().certify_expired(
@@ -225,21 +255,21 @@ impl Server {
 
     fn queue_resubmission(
         &self,
+        connection: &Connection,
         submission_context: SubmissionContext,
         height: Height,
         index: u32,
     ) -> Result<(), Refusal> {
         let submissions = &self.submissions;
-        if submissions.resubmission_count.get() >= MAX_RESUBMISSIONS {
-            return Err(Refusal::Overloaded);
-        }
-        submissions.resubmission_count.update(|count| count + 1);
-        submissions
-            .resubmissions
-            .borrow_mut()
-            .entry(height)
-            .or_default()
-            .push((submission_context, index));
+        let reservation = submissions
+            .resubmission_budget
+            .reserve_amount(&connection.origin, 1)
+            .ok_or(Refusal::Overloaded)?;
+        submissions.resubmissions.borrow_mut().entry(height).or_default().push((
+            submission_context,
+            index,
+            reservation,
+        ));
         submissions.resubmission_queued.notify_one();
         Ok(())
     }
@@ -265,8 +295,7 @@ impl Server {
             let source = block.as_deref().map(ProofSource::new);
             let submission_contexts =
                 submissions.resubmissions.borrow_mut().remove(&height).unwrap_or_default();
-            submissions.resubmission_count.update(|count| count - submission_contexts.len());
-            for (submission_context, index) in submission_contexts {
+            for (submission_context, index, _) in submission_contexts {
                 match (self.find_connection(submission_context.connection_id), &source) {
                     (Some(connection), Ok(source)) => connection.send_proof(source, index),
                     (Some(connection), Err(_)) => {

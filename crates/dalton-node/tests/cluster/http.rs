@@ -34,7 +34,7 @@ impl Cluster {
         cluster
     }
 
-    fn get_http_address(&self, index: usize) -> SocketAddr {
+    pub fn get_http_address(&self, index: usize) -> SocketAddr {
         self.http_listeners[index].local_addr().unwrap()
     }
 
@@ -230,10 +230,14 @@ async fn bad_requests_get_errors_that_name_the_cause() {
     ] {
         assert_error(client.exchange_json("POST", path, body.to_owned()).await, invalid, cause);
     }
-    let mut excess = HttpClient::connect(cluster.get_http_address(0), None).await;
-    assert_error(excess.get_json("/v1/status").await, (503, "overloaded"), "limit of 1 HTTP");
     let answer = client.exchange_json("POST", "/v1/submissions", " ".repeat((8 << 20) + 1)).await;
     assert_error(answer, (413, "body_too_large"), "the limit is 8388608");
+
+    // A connection with a request in progress keeps its slot.
+    let request = hyper::Request::get("/v1/stream").body(Default::default()).unwrap();
+    let _stream = client.send_request(request).await;
+    let mut excess = HttpClient::connect(cluster.get_http_address(0), None).await;
+    assert_error(excess.get_json("/v1/status").await, (503, "overloaded"), "limit of 1 HTTP");
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ mod bad_input;
 mod certification;
 mod clocks;
 mod compatibility;
+mod fairness;
 mod harness;
 mod http;
 mod http_client;

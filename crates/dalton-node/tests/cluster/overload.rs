@@ -88,7 +88,7 @@ async fn a_connection_beyond_the_limit_is_told_so_until_another_closes() {
     cluster.start_node(0, None);
     let mut connections = Vec::new();
     for _ in 0..100 {
-        connections.push(cluster.open_connection(0).await);
+        connections.push(cluster.open_idle_stream().await);
     }
     let response = cluster.open_connection(0).await.read_response().await;
     assert_eq!(

@@ -1,0 +1,17 @@
+//! Fair sharing of a node's sockets, queues and memory between its clients.
+//!
+//! Clients are not authenticated, so each resource is shared first between source addresses, which
+//! are scarce, and then between the connections of one address, which are not. One client may use
+//! what is idle, and loses it first when another needs it.
+
+mod budget;
+mod fair_queue;
+mod listener;
+mod origin;
+mod slots;
+
+pub use budget::{Reservation, SharedBudget};
+pub use fair_queue::{FairQueue, QueueItem};
+pub use listener::{ConnectionPermit, EXTRA_DESCRIPTOR_COUNT, Listener};
+pub use origin::{Origin, Origins, Penalty, RequestGuard, Resource};
+pub use slots::{Slot, Slots};

@@ -1,0 +1,167 @@
+//! Verification of client signatures, between the client server and the protocol thread.
+
+mod queue;
+mod verifier;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use dalton_admission::{Origin, QueueItem};
+use dalton_client::protocol::RequestId;
+use dalton_types::{ChainContext, Height, Refusal, Transaction, TransactionId};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use self::queue::Queue;
+pub use self::queue::VerifiedQueue;
+use self::verifier::Verifier;
+use crate::NodeError;
+use crate::inbox::Inbox;
+use crate::mailbox::Mailbox;
+use crate::threads::{ThreadGroup, ThreadPriority};
+
+/// The bounds on the time between groups, unless one is full or holds a bid. Larger groups need
+/// fewer wake-ups and less time per signature; see `journal/cpu-per-transaction.md`.
+const MIN_GROUP_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_GROUP_INTERVAL: Duration = Duration::from_millis(40);
+
+pub type ConnectionId = u64;
+
+/// Identifies a submission.
+#[derive(Clone, Copy)]
+pub struct SubmissionContext {
+    pub connection_id: ConnectionId,
+    pub request_id: RequestId,
+    pub transaction_id: TransactionId,
+    pub is_acknowledged: bool,
+}
+
+pub struct Submission {
+    pub submission_context: SubmissionContext,
+    pub transaction: Transaction,
+    pub origin: Origin,
+    pub received_at: Instant,
+}
+
+impl QueueItem for Submission {
+    fn get_origin(&self) -> &Origin {
+        &self.origin
+    }
+
+    fn get_size_bytes(&self) -> usize {
+        self.transaction.get_size_bytes()
+    }
+}
+
+/// The bytes that the validator's rate limit would admit now. The protocol thread publishes it, so
+/// that the excess is refused before its signatures are verified.
+#[derive(Clone)]
+pub struct Allowance(Arc<AtomicUsize>);
+
+impl Default for Allowance {
+    fn default() -> Self {
+        Self(Arc::new(AtomicUsize::new(usize::MAX)))
+    }
+}
+
+impl Allowance {
+    pub fn is_limited(&self) -> bool {
+        self.0.load(Ordering::Relaxed) != usize::MAX
+    }
+
+    pub fn publish_bytes(&self, allowance_bytes: Option<u64>) {
+        self.0.store(allowance_bytes.map_or(usize::MAX, |bytes| bytes as usize), Ordering::Relaxed);
+    }
+}
+
+/// When the validator next flushes a batch. The protocol thread publishes it.
+#[derive(Clone, Default)]
+pub struct FlushDeadline(Arc<Mutex<Option<Instant>>>);
+
+impl FlushDeadline {
+    pub fn publish_deadline(&self, deadline: Option<Instant>) {
+        *self.0.lock() = deadline;
+    }
+
+    /// The last third of the remaining time is a margin for verifying the group.
+    fn get_group_interval(&self, now: Instant) -> Duration {
+        let remaining = self.0.lock().unwrap_or(now).saturating_duration_since(now);
+        (remaining * 2 / 3).clamp(MIN_GROUP_INTERVAL, MAX_GROUP_INTERVAL)
+    }
+}
+
+/// Whether the validator adds a submission to a batch, or why not.
+pub enum AdmissionResult {
+    /// Reported only for a submission context with `is_acknowledged`.
+    Accepted,
+    Refused(Refusal),
+    AlreadyCommitted {
+        height: Height,
+        index: u32,
+    },
+    /// The ledger has passed the expiry, so only the stored blocks show whether it was committed.
+    PastExpiry(Refusal),
+}
+
+/// Carries at most one item per queued submission.
+pub type AdmissionResultSender = mpsc::UnboundedSender<(SubmissionContext, AdmissionResult)>;
+
+pub struct Admission {
+    mailbox: Arc<Mailbox<Queue>>,
+    pub allowance: Allowance,
+}
+
+impl Admission {
+    pub fn start(
+        threads: &mut ThreadGroup,
+        context: Arc<ChainContext>,
+        inbox: Inbox,
+        admission_results: AdmissionResultSender,
+        allowance: Allowance,
+        flush_deadline: FlushDeadline,
+    ) -> Result<Self, NodeError> {
+        let mailbox = threads.create_mailbox::<Queue>();
+        let admission = Self { mailbox: mailbox.clone(), allowance };
+        threads.spawn_thread("admission", ThreadPriority::Low, move || {
+            let mut verifier = Verifier::new(context.scheme.clone());
+            while let Some(group) = mailbox.wait_for_work(|queue| {
+                let now = Instant::now();
+                queue.take_group(
+                    inbox.get_submission_bytes(),
+                    flush_deadline.get_group_interval(now),
+                    now,
+                )
+            }) {
+                inbox.push_submissions(verifier.verify_group(
+                    group,
+                    Instant::now(),
+                    |refused, refusal| {
+                        // The receiver is gone only while the node stops.
+                        let _ = admission_results
+                            .send((refused.submission_context, AdmissionResult::Refused(refusal)));
+                    },
+                ));
+            }
+            Ok(())
+        })?;
+        Ok(admission)
+    }
+
+    /// The format of `submissions` must have been checked. Returns those that do not fit, which can
+    /// be earlier ones of any connection.
+    #[must_use]
+    pub fn queue_submissions(&self, submissions: Vec<Submission>) -> Vec<Submission> {
+        let (mut evicted, allowance_bytes) = (Vec::new(), self.allowance.0.load(Ordering::Relaxed));
+        if !submissions.is_empty() {
+            self.mailbox.update_and_wake_if(|queue| {
+                evicted = queue.add_submissions(submissions, allowance_bytes);
+                !queue.is_paused()
+            });
+        }
+        evicted
+    }
+}
+
+#[cfg(test)]
+mod tests;

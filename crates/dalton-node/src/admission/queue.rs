@@ -1,0 +1,160 @@
+//! The queues before and after verification. Bids and other transactions have one each, so that
+//! neither can displace the other.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use dalton_admission::{FairQueue, QueueItem};
+
+use super::{MIN_GROUP_INTERVAL, Submission};
+use crate::mailbox::Poll;
+
+const BIDS: usize = 0;
+const ORDINARY: usize = 1;
+/// Of each queue before verification. At 250 bytes per transaction it takes about 150 ms to verify.
+const MAX_QUEUE_BYTES: usize = 8 << 20;
+/// Of each queue after verification, in which connections no longer take turns.
+pub const MAX_VERIFIED_BYTES: usize = 1 << 20;
+/// While ordinary submissions wait longer and exceed one group, their queue does not grow.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// In signatures of a batch. It takes about 2 ms to verify.
+pub const MAX_GROUP_COST: usize = 512;
+/// Of one connection's turn, and of one signature that is verified alone.
+const TURN_COST: usize = 8;
+
+fn get_queue_index(submission: &Submission) -> usize {
+    if submission.transaction.get_body().operation.is_bid() { BIDS } else { ORDINARY }
+}
+
+/// Returns each queue's index with the total up to which it is served. Bids come first, but leave
+/// a quarter to other transactions that wait.
+fn list_service_steps(total: usize) -> [(usize, usize); 3] {
+    [(BIDS, total / 4 * 3), (ORDINARY, total), (BIDS, total)]
+}
+
+#[derive(Default)]
+pub struct Queue {
+    queues: [FairQueue<Submission>; 2],
+    /// Of the ordinary submissions in the last group.
+    longest_delay: Duration,
+    /// While this is set, the thread sleeps until then, and a submission does not wake it.
+    paused_until: Option<Instant>,
+}
+
+impl Queue {
+    pub fn is_paused(&self) -> bool {
+        self.paused_until.is_some()
+    }
+
+    /// Returns the evicted submissions. `allowance_bytes` limits the ordinary queue.
+    pub fn add_submissions(
+        &mut self,
+        submissions: Vec<Submission>,
+        allowance_bytes: usize,
+    ) -> Vec<Submission> {
+        let (ordinary, mut limit_bytes) =
+            (&self.queues[ORDINARY], MAX_QUEUE_BYTES.min(allowance_bytes));
+        if self.longest_delay > MAX_QUEUE_DELAY && ordinary.get_item_count() > MAX_GROUP_COST {
+            limit_bytes = limit_bytes.min(ordinary.get_size_bytes());
+        }
+        for submission in submissions {
+            self.queues[get_queue_index(&submission)].push_item(submission);
+        }
+        let mut evicted = Vec::new();
+        for (index, limit_bytes) in [(BIDS, MAX_QUEUE_BYTES), (ORDINARY, limit_bytes)] {
+            while self.queues[index].get_size_bytes() > limit_bytes {
+                evicted.extend(self.queues[index].evict_item());
+            }
+        }
+        if self.queues[BIDS].get_item_count() > 0
+            || self.queues[ORDINARY].get_item_count() >= MAX_GROUP_COST
+        {
+            self.paused_until = None;
+        }
+        evicted
+    }
+
+    /// `verified_bytes` is from [`VerifiedQueue::get_size_bytes`]. A group that empties the queues
+    /// is followed by a pause of `group_interval`.
+    pub fn take_group(
+        &mut self,
+        verified_bytes: [usize; 2],
+        group_interval: Duration,
+        now: Instant,
+    ) -> Poll<Vec<Submission>> {
+        self.paused_until.take_if(|paused_until| *paused_until <= now);
+        if self.is_paused() || self.is_empty() {
+            return Poll::Pending(self.paused_until);
+        }
+        let (mut group, mut group_cost) = (Vec::new(), 0);
+        for (index, max_cost) in list_service_steps(MAX_GROUP_COST) {
+            let queue = &mut self.queues[index];
+            while group_cost < max_cost
+                && queue.get_item_count() > 0
+                && verified_bytes[index] < MAX_VERIFIED_BYTES
+            {
+                let mut item_cost = 1;
+                let item_count = queue.take_turn(&mut group, |origin| {
+                    // The submissions of a paused connection are refused without verification.
+                    if !origin.is_trusted(now) && !origin.is_paused(now) {
+                        item_cost = TURN_COST;
+                    }
+                    TURN_COST / item_cost
+                });
+                group_cost += item_count * item_cost;
+            }
+        }
+        let ordinary = group.iter().filter(|submission| get_queue_index(submission) == ORDINARY);
+        if let Some(received_at) = ordinary.map(|submission| submission.received_at).min() {
+            self.longest_delay = now.saturating_duration_since(received_at);
+        }
+        self.paused_until = self.is_empty().then(|| now + group_interval);
+        if group.is_empty() {
+            Poll::Pending(Some(now + MIN_GROUP_INTERVAL))
+        } else {
+            Poll::Ready(group)
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.queues.iter().all(|queue| queue.get_item_count() == 0)
+    }
+}
+
+/// Verified submissions that wait for the protocol thread.
+#[derive(Default)]
+pub struct VerifiedQueue {
+    queues: [VecDeque<Submission>; 2],
+    size_bytes: [usize; 2],
+}
+
+impl VerifiedQueue {
+    pub fn get_size_bytes(&self) -> [usize; 2] {
+        self.size_bytes
+    }
+
+    pub fn add_submissions(&mut self, submissions: Vec<Submission>) {
+        for submission in submissions {
+            let index = get_queue_index(&submission);
+            self.size_bytes[index] += submission.get_size_bytes();
+            self.queues[index].push_back(submission);
+        }
+    }
+
+    /// Returns the number of submissions moved to `round`, which must be empty.
+    pub fn move_submissions(
+        &mut self,
+        round: &mut VecDeque<Submission>,
+        max_count: usize,
+    ) -> usize {
+        for (index, max_count) in list_service_steps(max_count) {
+            while round.len() < max_count
+                && let Some(submission) = self.queues[index].pop_front()
+            {
+                self.size_bytes[index] -= submission.get_size_bytes();
+                round.push_back(submission);
+            }
+        }
+        round.len()
+    }
+}

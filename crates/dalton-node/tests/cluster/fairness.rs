@@ -1,0 +1,118 @@
+//! One client cannot take what another needs, even from the same address.
+
+use dalton_client::protocol::{QueryError, Reply, Request, encode_frame};
+use dalton_types::{AuctionId, Height, Operation, Refusal, Signature, Transaction};
+use serde_json::json;
+use tokio::net::TcpStream;
+
+use crate::harness::{Cluster, RawConnection, encode_submission, get_unix_time_ms, wait_until};
+use crate::http_client::{HttpClient, encode_hex};
+
+fn encode_stream_request(first_height: Height) -> Vec<u8> {
+    encode_frame(&Request::StreamBlocks { request_id: 1, first_height, include_entries: false })
+}
+
+impl Cluster {
+    /// Returns a connection to validator 0 whose stream waits for a distant height.
+    pub async fn open_idle_stream(&self) -> RawConnection {
+        let mut connection = self.open_connection(0).await;
+        wait_until(async || connection.get_status().await.is_current).await;
+        connection.send_bytes(&encode_stream_request(Height(u64::MAX))).await;
+        connection.get_status().await;
+        connection
+    }
+
+    /// Commits each through validator 0. Only a stall of the host may make it refuse one.
+    async fn assert_admitted(&self, transactions: &[Transaction]) {
+        let mut connection = self.open_connection(0).await;
+        for transaction in transactions {
+            wait_until(async || {
+                let result = connection.submit_transaction(transaction).await;
+                assert!(matches!(result, Ok(_) | Err(Refusal::Unavailable)), "{result:?}");
+                result.is_ok()
+            })
+            .await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_resent_bid_and_invalid_signatures_displace_no_other_submission() {
+    let cluster = Cluster::start(1).await;
+    let sign_bid = |sender| {
+        let bid = Operation::Bid {
+            auction_id: AuctionId::ZERO,
+            bid_id: 0,
+            version: 1,
+            payload: vec![0; 200],
+        };
+        cluster.chain.sign_operation(sender, get_unix_time_ms().add_ms(100_000), bid)
+    };
+    let encode_forgery = |_| {
+        encode_submission(
+            0,
+            &Transaction::from_parts(sign_bid(2).get_body().clone(), Signature([1; 64])),
+        )
+    };
+    let resends = encode_submission(0, &sign_bid(2)).repeat(10_000);
+    let forgeries: Vec<_> = (0..2000).flat_map(encode_forgery).collect();
+    for _ in 0..3 {
+        let send_frames = async |frames| {
+            let mut connection = cluster.open_connection(0).await;
+            connection.send_bytes(frames).await;
+            connection
+        };
+        let transactions = [sign_bid(1), cluster.sign_transfer(1)];
+        let floods = [&resends, &resends, &resends, &forgeries].map(|frames| send_frames(frames));
+        tokio::join!(
+            futures_util::future::join_all(floods),
+            cluster.assert_admitted(&transactions)
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_new_stream_displaces_the_one_that_has_been_idle_longest() {
+    let cluster = Cluster::start(1).await;
+    let mut idle_streams = Vec::new();
+    for _ in 0..256 {
+        idle_streams.push(cluster.open_idle_stream().await);
+    }
+    let mut connection = cluster.open_connection(0).await;
+    connection.send_bytes(&encode_stream_request(Height(1))).await;
+    assert!(matches!(connection.read_reply().await, Reply::Block(_)));
+    assert_eq!(idle_streams[0].read_reply().await, Reply::Failed(QueryError::Overloaded));
+}
+
+#[tokio::test]
+async fn idle_connections_keep_no_client_out_of_either_port() {
+    let cluster = Cluster::start_with_http(1, |config| {
+        (config.limits.max_client_connections, config.limits.max_http_connections) = (8, 8);
+    })
+    .await;
+    let mut idle_sockets = Vec::new();
+    for address in
+        [cluster.configs[0].client_listen_address, cluster.get_http_address(0)].repeat(100)
+    {
+        idle_sockets.push(TcpStream::connect(address).await.unwrap());
+    }
+    HttpClient::connect(cluster.get_http_address(0), None).await.get_answer("/v1/status").await;
+    cluster.assert_admitted(&[cluster.sign_transfer(1)]).await;
+}
+
+#[tokio::test]
+async fn a_malformed_body_is_parsed_only_to_its_first_error_and_is_not_quoted_in_full() {
+    let cluster = Cluster::start_with_http(1, |_| {}).await;
+    let mut client = cluster.connect_http(0, None).await;
+    for (body, cause) in [
+        (format!(r#"{{"transactions": [{}"#, r#""","#.repeat(100_000)), "the limit is 10000"),
+        (json!({ "a".repeat(1 << 20): 1 }).to_string(), "invalid JSON body"),
+    ] {
+        let (status, answer) = client.exchange_json("POST", "/v1/submissions", body).await;
+        let message = answer["error"]["message"].as_str().unwrap();
+        assert!(status == 400 && message.len() <= 1024 && message.contains(cause), "{message}");
+    }
+    let answer =
+        client.submit_many(vec![encode_hex(&cluster.sign_transfer(1)); 1000], 50_000).await;
+    assert_eq!(answer["outcomes"][999]["status"], "committed");
+}
