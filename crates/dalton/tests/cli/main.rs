@@ -8,6 +8,7 @@ mod bare_cutoff;
 mod bid_sheet;
 mod ceremony;
 mod demo;
+mod descriptors;
 mod files;
 mod node;
 mod store_proxy;
