@@ -1,0 +1,136 @@
+//! An exhaustive search of one cutoff close, with view changes, a restart and a new configuration.
+//!
+//! Production code decides which blocks are valid and what they hold. The properties must hold for
+//! every valid block that any leader can assemble in any state, and so for the one that commits.
+//! `journal/cutoff-certificate.md` lists the bounds and what is not covered.
+
+mod proposals;
+mod validators;
+
+use std::collections::BTreeSet;
+
+use dalton_types::CloseStatus;
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use crate::proposals::{Block, Proposals};
+use crate::validators::{Action, State};
+
+const TIMELY_INCLUSION: &str = "a timely bid counts with one honest validator late";
+const TRUE_STATUS: &str = "a complete close has a bid that every honest vote lists";
+const NO_BACKDATING: &str = "a batch that only the Byzantine validator lists is in no block";
+const HONEST_TIME: &str = "block time is within the honest timestamps";
+const PROGRESS: &str = "an honest leader can build the block once the validators are idle";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Defect {
+    CertificateIsOptional,
+    CitationsAreIgnored,
+    ReportsNeedNoQuorum,
+    StatusIsAlwaysComplete,
+    OneListingSuffices,
+    TimeIgnoresMedian,
+    HolderSignsMissing,
+    MissingIsSignedBeforeClose,
+    MissingIsNeverSigned,
+    NoReportAfterRestart,
+    NoReportAfterViewChange,
+    NoReportInNewConfiguration,
+}
+
+struct Cluster {
+    defect: Option<Defect>,
+    proposals: Proposals,
+}
+
+impl Cluster {
+    fn new(defect: Option<Defect>) -> Self {
+        Self { defect, proposals: Proposals::new(defect) }
+    }
+
+    fn has_valid_block(&self, state: &State, is_match: impl Fn(&Block) -> bool) -> bool {
+        self.proposals.list_valid_blocks(state).iter().any(is_match)
+    }
+}
+
+impl Model for Cluster {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        actions.extend(state.list_protocol_actions(self.defect));
+        actions.extend(state.list_environment_actions());
+        // A resend signs nothing and commutes with every other step, so one order suffices.
+        if let Some(&resend) = actions.iter().find(|it| matches!(it, Action::ResendReport(_))) {
+            *actions = vec![resend];
+        }
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        Some(state.apply_action(action, self.defect))
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always(TIMELY_INCLUSION, |model, state| {
+                !state.is_bid_timely() || !model.has_valid_block(state, |block| !block.counts_bid)
+            }),
+            Property::<Self>::always(TRUE_STATUS, |model, state| {
+                let is_wrong = |it: &Block| it.status == CloseStatus::Complete && !it.counts_bid;
+                !state.do_all_votes_list_bid() || !model.has_valid_block(state, is_wrong)
+            }),
+            Property::<Self>::always(NO_BACKDATING, |model, state| {
+                !model.has_valid_block(state, |block| block.has_backdated_batch)
+            }),
+            Property::<Self>::always(HONEST_TIME, |model, state| {
+                !model.has_valid_block(state, |block| !block.is_time_honest)
+            }),
+            Property::<Self>::always(PROGRESS, |model, state| {
+                !state.list_protocol_actions(model.defect).is_empty()
+                    || model.proposals.can_honest_leader_propose(state)
+            }),
+            Property::<Self>::sometimes("a bid counts after every fault", |model, state| {
+                state.has_every_fault()
+                    && state.is_bid_timely()
+                    && model.has_valid_block(state, |block| block.counts_bid)
+            }),
+            Property::<Self>::sometimes("a close is missed", |model, state| {
+                model.has_valid_block(state, |block| block.status == CloseStatus::Missed)
+            }),
+        ]
+    }
+}
+
+#[test]
+fn the_cutoff_rule_holds() {
+    let checker = Cluster::new(None).checker().finish_when(HasDiscoveries::AnyFailures);
+    let checker = checker.spawn_dfs().join();
+    println!("{} states, {} transitions", checker.unique_state_count(), checker.state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn every_planted_defect_is_found() {
+    for (defect, property) in [
+        (Defect::CertificateIsOptional, TIMELY_INCLUSION),
+        (Defect::CitationsAreIgnored, TIMELY_INCLUSION),
+        (Defect::ReportsNeedNoQuorum, TIMELY_INCLUSION),
+        (Defect::HolderSignsMissing, TIMELY_INCLUSION),
+        (Defect::MissingIsSignedBeforeClose, TIMELY_INCLUSION),
+        (Defect::StatusIsAlwaysComplete, TRUE_STATUS),
+        (Defect::OneListingSuffices, NO_BACKDATING),
+        (Defect::TimeIgnoresMedian, HONEST_TIME),
+        (Defect::MissingIsNeverSigned, PROGRESS),
+        (Defect::NoReportAfterRestart, PROGRESS),
+        (Defect::NoReportAfterViewChange, PROGRESS),
+        (Defect::NoReportInNewConfiguration, PROGRESS),
+    ] {
+        let is_found = HasDiscoveries::AllOf(BTreeSet::from([property]));
+        let checker = Cluster::new(Some(defect)).checker().finish_when(is_found).spawn_dfs().join();
+        let path = checker.discovery(property).unwrap_or_else(|| panic!("{defect:?} is not found"));
+        println!("{defect:?} violates \"{property}\": {:?}", path.into_actions());
+    }
+}
