@@ -193,5 +193,14 @@ fn main() {
     print_stage("opening", opening);
     print_stage("settlement", settlement);
     print_stage("idle", (0..100).map(|_| runner.commit_block(150, &[])).collect());
-    print_stage("maturity", vec![runner.commit_block(86_400_000, &[])]);
+    let mut maturity = vec![runner.commit_block(86_400_000, &[])];
+    let is_collecting = |ledger: &Ledger| {
+        let loans =
+            ledger.list_loans_at(&auctioneer.get_public_key(), None, 1, ledger.get_height());
+        loans.unwrap()[0].status == LoanStatus::Active || ledger.sum_auction_held_cents() > 0
+    };
+    while is_collecting(&runner.ledger) {
+        maturity.push(runner.commit_block(150, &[]));
+    }
+    print_stage("maturity", maturity);
 }

@@ -151,7 +151,10 @@ class AuctionModel:
 
     def expects_funds(self, account: bytes, maturity_ms: int) -> bool:
         auctions = (item for item in self.queue if item.terms.cutoff_ms <= maturity_ms)
-        is_party = any(account == item.auctioneer or account in item.limits for item in auctions)
+        is_party = any(
+            account == item.auctioneer or account in item.limits.keys() - item.unopened_bidders
+            for item in auctions
+        )
         return is_party or self.held[account] > 0
 
     def create_auction(self, transaction: Transaction, terms: Terms, time_ms: int) -> Result:

@@ -110,6 +110,7 @@ impl MarketExecution<'_> {
             match if is_observed { OutageRule::Close } else { auction.terms.outage_rule } {
                 OutageRule::Close if is_ineligible => {
                     auction.summary = closed_summary;
+                    self.market.usage.release_book(&book, false);
                     self.record_voiding(id, VoidReason::AuctioneerInArrears);
                 }
                 OutageRule::Close => {

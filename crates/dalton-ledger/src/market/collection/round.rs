@@ -105,7 +105,9 @@ impl Market {
             || self.queue.iter().any(|closed| {
                 let participants = &closed.book.participants;
                 let is_party = closed.auctioneer.index == account
-                    || participants.binary_search_by_key(&account, |own| own.account_index).is_ok();
+                    || participants
+                        .binary_search_by_key(&account, |own| own.account_index)
+                        .is_ok_and(|index| !participants[index].is_unfunded);
                 is_party && self.auctions[&closed.id].summary.cutoff_ms <= maturity_ms
             })
     }

@@ -163,6 +163,7 @@ fn arrears_in_the_closing_block_exclude_a_borrower() {
             harness.queue_opening_key(id);
             scenario.commit_blocks(2);
             assert_eq!(scenario.list_balances()[0], if is_paid_before_closing { 5000 } else { 0 });
+            scenario.check_replay();
             match (direction, scenario.harness.get_auction(id).phase) {
                 _ if is_paid_before_closing => {}
                 (LowestRateFirst, AuctionPhase::Voided { reason, .. }) => {
