@@ -189,6 +189,7 @@ def test_ledger_reads_every_term_as_sent(
         reserve_rate_ppm=-10,
         award_cap_cents=10_000,
         noncompetitive_limit_cents=20_000,
+        noncompetitive_total_cents=15_000,
     )
     terms = replace(
         terms,

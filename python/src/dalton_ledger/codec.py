@@ -263,7 +263,12 @@ class Structure(Codec):
         return self.structure(**arguments)
 
     def to_json(self, value: object) -> Any:
-        return {name: codec.to_json(getattr(value, name)) for name, codec in self.fields}
+        return {
+            name: codec.to_json(item)
+            for index, (name, codec) in enumerate(self.fields)
+            if ((item := getattr(value, name)) is not None and item is not False)
+            or index not in self.shared_tag_indexes
+        }
 
 
 class TextStructure(Structure):
