@@ -209,6 +209,15 @@ def test_auction_shows_its_cutoff_and_then_its_demand(page: Page, cluster: Clust
     loans = loans["statement"]["state"]["answer"]["loans"]
     assert sum(int(loan["principal_cents"]) for loan in loans) == 500_000
 
+    loan_id, principal_cents = loans[0]["id"], int(loans[0]["principal_cents"])
+    cluster.run_command(f"loan repay {loan_id} --key testnet/operator.key --amount 100")
+    look_up_transaction(page, loan_id)
+    expect(page.locator("#lookup dt:text-is('Owed') + dd")).to_have_text(
+        f"{principal_cents // 100 - 100:,}.00"
+    )
+    look_up_transaction(page, f"{auction_id}-99")
+    expect(page.locator("#lookup")).to_contain_text("no loan with this id")
+
 
 def test_page_fits_a_phone_and_reports_an_unreachable_node(page: Page) -> None:
     page.set_viewport_size({"width": 390, "height": 800})

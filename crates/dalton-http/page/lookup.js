@@ -1,11 +1,12 @@
-// Transaction lookup. The id is in the URL's fragment, so a result can be linked to.
+// The lookup of a transaction or a loan. The id is in the URL's fragment, so a result can be linked to.
 
 import {
   createBadge, createElement, createFields, createNote, fetchJson, formatCents, formatCount, formatName, formatTime,
-  getElement,
+  formatRate, getElement,
 } from "./support.js";
 
 const SUCCESSFUL_RESULTS = ["applied", "bid_in_time", "withdrawal_applied"];
+const LOAN_CLASSES = { active: "accent", repaid: "good", defaulted: "bad" };
 const MAX_VALUE_LENGTH = 400;
 
 const createCode = (text) =>
@@ -51,12 +52,29 @@ async function describeTransaction(id) {
   ]];
 }
 
-async function showTransaction() {
+async function describeLoan(id) {
+  const { statement } = await fetchJson(`loans/${id}`);
+  const [loan] = statement.state.answer.loans;
+  if (!loan) return ["Not found", [createNote("The ledger holds no loan with this id. It drops a repaid loan a day after its maturity.")]];
+  const owedCents = loan.status === "repaid" ? 0n : BigInt(loan.principal_cents) + BigInt(loan.interest_cents);
+  const fields = {
+    "Status": createBadge(formatName(loan.status), LOAN_CLASSES[loan.status]),
+    "Owed": formatCents(owedCents > 0n ? owedCents : 0n),
+    "Borrowed": formatCents(loan.original_principal_cents),
+    "Rate": formatRate(loan.rate_ppm),
+    "Maturity": formatTime(loan.maturity_ms),
+    "Lender": createCode(loan.lender),
+    "Borrower": createCode(loan.borrower),
+  };
+  return ["Loan", [createElement("dl", { class: "fields" }, ...createFields(fields))]];
+}
+
+async function showLookup() {
   const id = location.hash.slice(1);
   const section = getElement("lookup");
   section.hidden ||= !id;
   if (!id) return;
-  const [status, details] = await describeTransaction(id)
+  const [status, details] = await (/^[0-9a-f]{64}-\d+$/i.test(id) ? describeLoan(id) : describeTransaction(id))
     .catch((error) => ["Lookup failed", [createNote(formatName(error.message))]]);
   if (id !== location.hash.slice(1)) return;
   section.replaceChildren(createElement("h2", {}, status), createCode(id), ...details);
@@ -67,8 +85,8 @@ export function enableLookup() {
   getElement("lookup-form").addEventListener("submit", (event) => {
     event.preventDefault();
     history.pushState(null, "", `#${getElement("lookup-id").value.trim()}`);
-    showTransaction();
+    showLookup();
   });
-  addEventListener("hashchange", showTransaction);
-  showTransaction();
+  addEventListener("hashchange", showLookup);
+  showLookup();
 }
