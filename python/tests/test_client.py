@@ -152,12 +152,13 @@ def test_auction_with_amendment_withdrawal_and_repayment(
     last_height = client.repay_loan(cluster.operator, loan_ids[0], principal_cents=None).height
     loan = client.get_loan(loan_ids[0])
     assert loan
-    assert loan.status == "repaid"
+    assert (loan.status, loan.get_owed_cents()) == ("repaid", 0)
     blocks = zip(
         range(first_height, last_height + 1), client.stream_blocks(first_height), strict=False
     )
     events = [client.verifier.verify_event(e.certificate) for _, b in blocks for e in b.events]
     assert [e.principal_cents for e in events if isinstance(e, LoanPayment)] == [4_000, 6_000]
+    assert [e.loan.get_owed_cents() for e in events if isinstance(e, LoanPayment)] == [6_000, 0]
 
 
 def test_auctions_are_listed_beyond_one_page(cluster: Cluster, client: Client) -> None:
