@@ -45,6 +45,7 @@ fn verify_message(message: Message) {
             assert_eq!(dalton_types::TimeVoteSet::pack(&unpacked), *votes);
         }
         Message::Proposal { proposal, .. } if proposal.time_votes.verify(context).is_ok() => {
+            proposal.time_votes.find_cutoff_close(context);
             dalton_consensus::block_rule::Derivation::from_block_votes(
                 context,
                 &proposal.time_votes,

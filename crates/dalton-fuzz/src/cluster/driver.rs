@@ -36,6 +36,7 @@ pub struct Cluster {
     /// Applies to each message of this kind that the Byzantine validator sends.
     pub(super) tampering: Option<(u8, Mutation)>,
     tampered_count: usize,
+    pub(super) cutoff_close_ms: Option<Timestamp>,
     pub(super) last_calibration: Option<Calibration>,
     /// Those of validator 0.
     pub(crate) snapshots: Vec<Snapshot>,
@@ -85,6 +86,7 @@ impl Cluster {
             observed_messages: VecDeque::new(),
             tampering: None,
             tampered_count: 0,
+            cutoff_close_ms: None,
             last_calibration: None,
             snapshots: Vec::new(),
             sealing_secrets: Vec::new(),
@@ -98,6 +100,10 @@ impl Cluster {
         for (index, node) in (0..).zip(&mut self.nodes) {
             node.validator.enable_sealing(Default::default(), &[index; 32]);
         }
+    }
+
+    pub(super) fn get_time_ms(&self) -> Timestamp {
+        GENESIS_TIME_MS.add_ms(self.elapsed_ms)
     }
 
     pub fn get_validator(&self, index: usize) -> &Validator {

@@ -8,7 +8,10 @@ mod mutation;
 
 use arbitrary::{Arbitrary, Unstructured};
 use dalton_consensus::{Message, StoredBlock};
-use dalton_types::{CommitProof, Nonce, Operation, Transaction, decode, encode};
+use dalton_types::{
+    CUTOFF_GUARD_MS, CommitProof, MIN_CUTOFF_NOTICE_MS, Nonce, Operation, Transaction, decode,
+    encode,
+};
 use dalton_validator::PeerMessage;
 
 pub use self::driver::{BYZANTINE, Cluster};
@@ -48,6 +51,10 @@ enum Step {
         mutation: Mutation,
     },
     EndEpoch,
+    /// Announces an auction, and runs until just before its close.
+    ApproachCutoff,
+    /// Sends any cutoff message about that close to every honest validator.
+    SendCutoffMessage(Vec<u8>),
     SetConnected {
         index: u8,
         is_connected: bool,
@@ -77,6 +84,18 @@ impl Cluster {
         let (nonce, incarnation) = (self.get_chain().len() as u8, Nonce::ZERO);
         let transaction = sign_operation(sender, nonce, Operation::Rejoin { incarnation });
         self.submit_transaction(BYZANTINE, transaction);
+    }
+
+    fn approach_cutoff(&mut self) {
+        const NOTICE_MS: u64 = MIN_CUTOFF_NOTICE_MS + 1000;
+        if self.cutoff_close_ms.is_none() {
+            let (open_ms, sender) = (self.get_time_ms(), CHAIN.genesis.accounts[0].public_key);
+            let cutoff_ms = open_ms.add_ms(NOTICE_MS);
+            let announcement = Operation::AnnounceAuction { open_ms, cutoff_ms };
+            self.submit_transaction(1, sign_operation(sender, 1, announcement));
+            self.cutoff_close_ms = Some(cutoff_ms.subtract_ms(CUTOFF_GUARD_MS));
+            self.run_for(NOTICE_MS - 4 * CUTOFF_GUARD_MS);
+        }
     }
 
     /// Sends the committed block at `block_index` with the proof of the one at `proven_index`.
@@ -128,6 +147,16 @@ impl Cluster {
                     self.submit_transaction(recipient, transaction);
                 }
             }
+            Step::ApproachCutoff => self.approach_cutoff(),
+            Step::SendCutoffMessage(bytes) => {
+                let Some((close_ms, content)) = self.cutoff_close_ms.zip(decode(&bytes).ok())
+                else {
+                    return;
+                };
+                let message = PeerMessage::Consensus(Message::Cutoff { close_ms, content });
+                (0..BYZANTINE)
+                    .for_each(|recipient| self.inject_message(recipient, message.clone()));
+            }
             Step::EndEpoch => self.request_epoch_end(),
             Step::SetConnected { index, is_connected } => {
                 self.set_connected(usize::from(index) % (BYZANTINE + 1), is_connected)
@@ -136,17 +165,23 @@ impl Cluster {
     }
 }
 
-/// Returns the last message of each kind in a run with a transaction and a catch-up.
+/// Returns the last message of each kind in a run with a transaction, a cutoff and a catch-up.
 pub(crate) fn list_sample_messages() -> Vec<PeerMessage> {
     let mut cluster = Cluster::start();
     cluster.set_connected(0, false);
     cluster.submit_transaction(1, create_transactions().remove(0));
-    cluster.run_for(3000);
+    cluster.approach_cutoff();
+    cluster.run_for(500);
     cluster.set_connected(0, true);
     cluster.run_until_honest_commit();
+    let has_certificate = |sent: &&PeerMessage| {
+        matches!(sent, PeerMessage::Consensus(Message::Proposal { proposal, .. })
+            if !proposal.time_votes.cutoff_certificates.is_empty())
+    };
     let messages = || cluster.observed_messages.iter().rev();
     (0..KIND_COUNT)
         .filter_map(|kind| messages().find(|sent| get_kind(sent) == kind))
+        .chain([messages().find(has_certificate).expect("the cutoff has a block")])
         .cloned()
         .collect()
 }

@@ -7,12 +7,14 @@ use dalton_consensus::Message;
 use dalton_types::{Digest, decode, encode};
 use dalton_validator::PeerMessage;
 
-pub const KIND_COUNT: u8 = 18;
+const CUTOFF_KIND_COUNT: u8 = 8;
+pub const KIND_COUNT: u8 = CUTOFF_KIND_COUNT + 19;
 
 /// Returns a number below [`KIND_COUNT`] for the variant of `message`.
 pub fn get_kind(message: &PeerMessage) -> u8 {
     match message {
-        PeerMessage::Consensus(message) => encode(message)[0] % KIND_COUNT,
+        PeerMessage::Consensus(Message::Cutoff { content, .. }) => encode(content)[0],
+        PeerMessage::Consensus(message) => (CUTOFF_KIND_COUNT + encode(message)[0]) % KIND_COUNT,
         _ => KIND_COUNT - 1,
     }
 }
