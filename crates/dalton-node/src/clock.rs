@@ -60,7 +60,7 @@ impl NodeClock {
     /// Returns when a thread that waits for `deadline` must wake and read the clock again.
     ///
     /// The kernel has no timers on the raw clock, so the result is early by the largest slew.
-    pub(crate) fn convert_to_instant(&self, deadline: MonotonicTime) -> Instant {
+    pub(crate) fn get_wake_time(&self, deadline: MonotonicTime) -> Instant {
         Instant::now() + limit_sleep(self.convert_to_raw(deadline) - RawInstant::now())
     }
 
@@ -137,9 +137,7 @@ impl CloseTimer {
                 let reading = clock.read_clocks();
                 match deadline.take_if(|deadline| *deadline <= reading.monotonic) {
                     Some(_) => Poll::Ready(reading),
-                    None => {
-                        Poll::Pending(deadline.map(|deadline| clock.convert_to_instant(deadline)))
-                    }
+                    None => Poll::Pending(deadline.map(|deadline| clock.get_wake_time(deadline))),
                 }
             };
             while let Some(reading) = mailbox.wait_for_work(poll_deadline) {
@@ -175,7 +173,7 @@ mod tests {
                 let reached_ns = clock.create_reading(instant, SystemTime::now()).monotonic.0;
                 assert!((deadline_ns..deadline_ns + 5).contains(&reached_ns), "{drift_ppm} ppm");
             }
-            assert!(clock.convert_to_instant(MonotonicTime(u64::MAX)) > Instant::now());
+            assert!(clock.get_wake_time(MonotonicTime(u64::MAX)) > Instant::now());
         }
     }
 

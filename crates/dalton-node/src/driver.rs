@@ -86,8 +86,7 @@ impl Driver {
             let validator = self.machine.get_validator();
             self.allowance.publish_bytes(validator.get_admission_allowance_bytes());
             let deadline = validator.find_flush_deadline();
-            self.flush_deadline
-                .publish_deadline(deadline.map(|at| self.clock.convert_to_instant(at)));
+            self.flush_deadline.publish_deadline(deadline.map(|at| self.clock.get_wake_time(at)));
         }
         Ok(())
     }
@@ -98,7 +97,7 @@ impl Driver {
     }
 
     fn get_deadline(&self) -> Instant {
-        let timer_deadline = self.clock.convert_to_instant(self.machine.get_timer_deadline());
+        let timer_deadline = self.clock.get_wake_time(self.machine.get_timer_deadline());
         timer_deadline.min(self.health.next_check_at)
     }
 

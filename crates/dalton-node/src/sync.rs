@@ -86,7 +86,7 @@ impl SyncInbox {
                     );
                 }
                 let next = synchronizer.make_progress(clock.read_clocks().monotonic, &mut host);
-                deadline = next.map(|next| clock.convert_to_instant(next));
+                deadline = next.map(|next| clock.get_wake_time(next));
             }
             Ok(())
         })

@@ -89,3 +89,18 @@ fn clocks_stay_together_when_the_honest_sources_drift_in_two_groups() {
         assert_eq!(mesh.count_penalized_honest(), 0);
     }
 }
+
+/// Calibrated intervals are then up to 84 ms wide, so the caps hold the clocks apart for longer.
+/// These seeds have the largest spreads of the first 40.
+#[test]
+fn drift_convicts_nobody_when_the_sources_are_known_only_to_20_ms() {
+    for seed in [22, 24, 32] {
+        for stated_error_ns in [None, Some(16 * SECOND)] {
+            let mut mesh = Mesh::new(&[1; 7], seed).with_sources(20, 50);
+            mesh.machines.iter_mut().for_each(|machine| machine.stated_error_ns = stated_error_ns);
+            let mut mesh = mesh.with_byzantine_validators(5..7, Behavior::Equivocating).start_all();
+            mesh.run_for(HOUR).assert_within(130.0, 200.0);
+            assert_eq!(mesh.count_penalized_honest(), 0);
+        }
+    }
+}
