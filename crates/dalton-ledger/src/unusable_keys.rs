@@ -1,7 +1,7 @@
 //! The accounts whose keys are not curve points. Nobody can sign for them, so they receive no money.
 //!
 //! Only a genesis file or a block of rules version 1 can create one. Decompressing the recipient's
-//! key would cost a transfer ten times its execution, so the state lists them.
+//! key would cost more than the rest of a transfer, so the state lists them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
