@@ -197,6 +197,11 @@ pub enum Attack {
     FalseEvidence(TransactionKey),
     /// A block from the votes that it chose for a cutoff's close has committed.
     LedCutoff,
+    WithheldCutoffVote,
+    CutoffEquivocation,
+    FalseCutoffReport,
+    FalseMissing,
+    ConflictingBatch,
     /// All honest votes together would have put the bid into that block, and its choice did not.
     OmittedBid(TransactionKey),
     /// It has created a bid, and lists it in the accomplices' votes for the cutoff's close.

@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_consensus::Message;
+use dalton_consensus::cutoff::{CompactVote, CutoffMessage};
 use dalton_types::{
-    Batch, BatchId, ChainContext, ClockReading, CorrectedReading, MonotonicTime, Nonce, Operation,
+    Batch, BatchId, ChainContext, Citations, ClockReading, CorrectedReading, CutoffReport,
+    CutoffReportContent, MissingContent, MissingStatement, MonotonicTime, Nonce, Operation,
     PublicKey, Signer, SlotKind, TRANSACTION_VERSION, TimeReading, TimeVote, Timestamp,
     Transaction, TransactionBody, ValidatorIndex, Vote, VoteContent,
 };
@@ -89,6 +91,15 @@ impl<'a> Context<'a> {
         self.emit_action(Action::Send { recipient, message: PeerMessage::Consensus(message) });
     }
 
+    pub fn send_cutoff_message(
+        &mut self,
+        recipient: ValidatorIndex,
+        close_ms: Timestamp,
+        content: CutoffMessage,
+    ) {
+        self.send_message(recipient, Message::Cutoff { close_ms, content: Box::new(content) });
+    }
+
     pub fn send_to_accomplices(&mut self, message: &Message) {
         for recipient in (self.coalition.plan.byzantine - self.get_index().into()).iter_indexes() {
             self.send_message(recipient, message.clone());
@@ -116,6 +127,34 @@ impl<'a> Context<'a> {
 
     pub fn sign_time_vote(&self, reading: TimeReading, batches: Vec<BatchId>) -> TimeVote {
         TimeVote::sign(self.get_chain(), self.get_key(reading.validator), reading, batches)
+    }
+
+    pub fn sign_cutoff_vote(&self, reading: TimeReading, batches: &[BatchId]) -> CompactVote {
+        CompactVote::sign(self.get_chain(), self.get_key(reading.validator), reading, batches)
+    }
+
+    pub fn sign_cutoff_report(
+        &self,
+        validator: ValidatorIndex,
+        close_ms: Timestamp,
+        citations: Citations,
+    ) -> CutoffReport {
+        let configuration_number = self.get_chain().configuration_number;
+        let content = CutoffReportContent { configuration_number, close_ms, citations: &citations };
+        let signature = self.get_chain().sign_message(self.get_key(validator), &content);
+        CutoffReport { validator, citations, signature }
+    }
+
+    /// Calls every one of `ids` missing.
+    pub fn sign_missing(
+        &self,
+        validator: ValidatorIndex,
+        close_ms: Timestamp,
+        ids: &[BatchId],
+    ) -> MissingStatement {
+        let content = MissingContent::new(close_ms, ids, &[]);
+        let signature = self.get_chain().sign_message(self.get_key(validator), &content);
+        MissingStatement { validator, held_indexes: Vec::new(), signature }
     }
 
     pub fn sign_transaction(

@@ -27,7 +27,7 @@ use dalton_types::{
 use self::assembler::Assembler;
 pub use self::message::{CompactList, CompactVote, CutoffAnswer, CutoffMessage};
 use self::reporter::Reporter;
-use self::vote_store::{FindSignedId, VoteStore};
+pub use self::vote_store::{FindSignedId, VoteStore};
 use crate::block_rule::iter_cutoff_closes;
 use crate::environment::Environment;
 use crate::time_voter::MAX_REGULAR_VOTE_COUNT;

@@ -1,51 +1,53 @@
-//! A leader that picks the worst time votes for every block, and attacks each cutoff.
+//! A leader that picks the worst votes and reports for every block, and attacks each cutoff.
 //!
-//! It withholds all time votes from its validator, and releases exactly one quorum per block: the
-//! worst honest votes, and votes that it signs with its accomplices' keys and that list no honest
-//! batch. It holds a cutoff's block back, creates a bid after the cutoff, and lists that in the
-//! accomplices' votes.
+//! Each quorum has the worst honest time votes, and votes that it signs with its accomplices' keys
+//! and that list no honest batch. It holds a cutoff's block back, asks everyone at the close to call
+//! the pending bids missing, creates a bid after the cutoff, and lists that in the accomplices' votes.
 //!
 //! It must stay the leader to be a test. So the forged timestamps equal an honest one, which no
 //! rule penalizes. The coalition claims to be as well placed as the best honest validator, proposes
 //! ordinary blocks soon enough for that claim, and never asks to replace a leader of its own.
 
+mod batch_index;
+mod certificate;
+mod proposer;
 mod selection;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use dalton_consensus::block_rule::Derivation;
+use dalton_consensus::cutoff::CutoffMessage;
 use dalton_consensus::{Message, Status, get_leader};
+use dalton_sealing::SEALED_BID_BYTES;
 use dalton_types::{
-    AuctionId, BatchId, CUTOFF_GUARD_MS, CheckedBatch, CommittedBlock, DEFAULT_EXPIRY_MS, Height,
-    MonotonicTime, Operation, TimeReading, TimeVote, TimeVoteSet, Timestamp, Transaction,
-    TransactionId, ValidatorIndex,
+    AuctionId, BatchId, CUTOFF_GUARD_MS, CommittedBlock, DEFAULT_EXPIRY_MS, LedgerEvent,
+    MonotonicTime, Operation, Timestamp, Transaction, ValidatorIndex,
 };
 use dalton_validator::{Action, Event, PeerMessage};
 use serde::Deserialize;
 
-use self::selection::{Selection, select_votes};
+use self::certificate::CutoffRound;
+use self::proposer::Proposer;
+use super::actions::{get_message, get_status};
 use super::{BehaviourConfig, Context, Interceptor};
 use crate::history::Attack;
 use crate::recorder::iter_announcements;
-
 use crate::scenario::{ScenarioError, check_range};
 
 /// More than the error of the cluster's clock, so that the bid is late by the reference clock.
 const LATE_BID_DELAY_MS: u64 = 25;
-/// A leader whose proposals are mostly late is replaced. So it waits for every honest vote at each
-/// cutoff, but for only one in this many other blocks.
-const WAITING_BLOCK_PERIOD: u64 = 6;
-/// If a quorum yields no proposal for this long, all votes are released.
-const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(300);
+/// How long before the close the leader chooses the batches to be called missing. Any earlier it
+/// would hold none of those that are still in flight at the close.
+const MISSING_REQUEST_LEAD_MS: u64 = 30;
+/// A validator ignores the request until its own close, so it is timed to arrive this much later.
+const CLOCK_SPREAD_MS: u64 = 10;
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct CutoffAttack {
     /// Used in turn, each until a cutoff.
     tactics: Vec<Tactic>,
-    /// From a cutoff's close to its proposal. Some other blocks wait up to half of this for votes.
+    /// From a cutoff's close to its proposal. The last reports arrive after about 420 ms.
     hold_ms: u64,
 }
 
@@ -60,7 +62,7 @@ enum Tactic {
 
 impl Default for CutoffAttack {
     fn default() -> Self {
-        Self { tactics: vec![Tactic::Delay, Tactic::Backdate], hold_ms: 400 }
+        Self { tactics: vec![Tactic::Delay, Tactic::Backdate], hold_ms: 450 }
     }
 }
 
@@ -75,30 +77,21 @@ impl BehaviourConfig for CutoffAttack {
     }
 }
 
-/// The block that the leader is about to propose.
-struct NextBlock {
-    height: Height,
-    parent_time_ms: Timestamp,
-    /// The batch with the bid that was created after the cutoff.
-    late_batch: Option<BatchId>,
-    is_released: bool,
-    deadline: Option<MonotonicTime>,
+/// What the leader does at a fixed time around a cutoff.
+#[derive(Clone, Copy)]
+enum Step {
+    RequestMissing,
+    PublishLateBid(AuctionId),
 }
 
 #[derive(Default)]
 struct LeaderInterceptor {
     config: CutoffAttack,
-    /// By close and validator.
-    votes: BTreeMap<(Timestamp, ValidatorIndex), TimeVote>,
-    /// `None` while all votes pass, until the validator's next proposal.
-    next_block: Option<NextBlock>,
-    /// The open auctions, by cutoff.
-    auctions: BTreeMap<Timestamp, AuctionId>,
-    /// The bids in each unexpired batch that has any.
-    bids: BTreeMap<BatchId, Vec<TransactionId>>,
-    /// By height: the votes released for a cutoff's close, and the bids that they omit.
-    attacked_blocks: BTreeMap<Height, (TimeVoteSet, Vec<TransactionId>)>,
-    attacked_count: usize,
+    proposer: Proposer,
+    is_leader: bool,
+    /// By due time and close.
+    steps: BTreeMap<(Timestamp, Timestamp), Step>,
+    deadline: Option<MonotonicTime>,
     /// Each honest validator's latest claim of its round trip to a quorum.
     claims_ms: BTreeMap<ValidatorIndex, u16>,
 }
@@ -109,50 +102,51 @@ impl Interceptor for LeaderInterceptor {
             Event::Message { message: PeerMessage::Consensus(Message::TimeVotes(set)), .. }
                 if set.check_structure(context.get_chain()).is_ok() =>
             {
-                for vote in set.votes.iter().map(|vote| set.unpack_vote(vote)) {
-                    self.votes.insert((vote.reading.close_ms, vote.reading.validator), vote);
-                }
-                if self.next_block.is_some() {
-                    return self.advance_block(context);
+                self.deadline = Some(context.now.monotonic);
+                if self.proposer.insert_votes(set) {
+                    return;
                 }
             }
-
-            Event::Message { sender, message: PeerMessage::Heartbeat { status, .. }, .. }
-                if !context.is_accomplice(*sender) =>
-            {
-                self.claims_ms.insert(*sender, status.quorum_round_trip_ms);
+            Event::Message { sender, message, .. } if !context.is_accomplice(*sender) => {
+                self.handle_honest_message(context, *sender, message);
             }
-            Event::Timer => self.advance_block(context),
+            Event::Timer => self.handle_timer(context),
             _ => {}
         }
         context.deliver_event(event);
     }
 
     fn handle_action(&mut self, context: &mut Context<'_>, mut action: Action) {
-        match &mut action {
-            Action::Broadcast(PeerMessage::Consensus(Message::Proposal { proposal, .. })) => {
-                let parent_time_ms = proposal.time_votes.find_time_ms(context.get_chain());
-                self.next_block = parent_time_ms.map(|parent_time_ms| NextBlock {
-                    height: proposal.height.add_blocks(1),
-                    parent_time_ms,
-                    late_batch: None,
-                    is_released: false,
-                    deadline: Some(context.now.monotonic),
-                });
+        if let Some(status) = get_status(&mut action) {
+            conceal_view_request(context, status);
+            status.quorum_round_trip_ms = self.claims_ms.values().copied().min().unwrap_or(0);
+        }
+        match get_message(&mut action) {
+            Some(Message::Proposal { epoch, view, proposal }) => {
+                self.proposer.set_parent(context, (*epoch, *view), proposal);
             }
-            Action::Broadcast(PeerMessage::Consensus(Message::StartView(_))) => {
-                self.release_all_votes(context);
+            Some(Message::Vote(vote)) if self.is_leader => {
+                self.proposer.handle_vote(&vote.target);
+                self.deadline = Some(context.now.monotonic);
             }
-            Action::Broadcast(PeerMessage::Consensus(Message::Status(status)))
-            | Action::Send { message: PeerMessage::Consensus(Message::Status(status)), .. }
-            | Action::Send { message: PeerMessage::Heartbeat { status, .. }, .. } => {
-                conceal_view_request(context, status);
-                status.quorum_round_trip_ms = self.claims_ms.values().copied().min().unwrap_or(0);
-            }
-            Action::StoreBatch(batch)
-                if self.next_block.is_some() && batch.id.owner != context.get_index() =>
+            // Its true vote lists the bids, and the answers to its own request would not match.
+            Some(Message::Cutoff { content, .. })
+                if self.is_leader
+                    && matches!(
+                        **content,
+                        CutoffMessage::Vote(_) | CutoffMessage::MissingRequest { .. }
+                    ) =>
             {
-                self.index_bids(&batch.decode(context.get_chain().chain_id));
+                return;
+            }
+            _ => {}
+        }
+        match &action {
+            Action::StoreBatch(batch) => {
+                self.proposer.batches.insert_id(batch.id);
+                if self.is_leader && !context.is_accomplice(batch.id.owner) {
+                    self.proposer.batches.insert_bids(context.get_chain(), batch);
+                }
             }
             Action::Commit(block) => self.handle_commit(context, block),
             _ => {}
@@ -165,138 +159,84 @@ impl Interceptor for LeaderInterceptor {
     }
 
     fn get_deadline(&self) -> Option<MonotonicTime> {
-        self.next_block.as_ref()?.deadline
+        self.deadline
     }
 }
 
 impl LeaderInterceptor {
-    /// Takes the next step that is due for the next block.
-    fn advance_block(&mut self, context: &mut Context<'_>) {
-        let Some(block) = &mut self.next_block else { return };
-        let now = context.read_clock();
-        if block.is_released {
-            if block.deadline <= Some(now.monotonic) {
-                self.release_all_votes(context);
+    fn handle_honest_message(
+        &mut self,
+        context: &Context<'_>,
+        sender: ValidatorIndex,
+        message: &PeerMessage,
+    ) {
+        match message {
+            PeerMessage::Heartbeat { status, .. } => {
+                self.claims_ms.insert(sender, status.quorum_round_trip_ms);
             }
-            return;
+            PeerMessage::Consensus(Message::Cutoff { close_ms, content }) if self.is_leader => {
+                if let Some(round) = self.proposer.rounds.get_mut(close_ms) {
+                    round.add_message(context, &self.proposer.batches, (**content).clone());
+                }
+            }
+            _ => {}
         }
-        block.deadline = None;
-        let mut honest = context.coalition.plan.get_honest();
-        let mut candidates = Vec::new();
-        for vote in
-            self.votes.values().filter(|vote| vote.reading.is_eligible(block.parent_time_ms))
+    }
+
+    fn handle_timer(&mut self, context: &mut Context<'_>) {
+        let (status, now) = (context.validator.get_status(context.now), context.read_clock());
+        self.is_leader = status.leader == Some(context.get_index());
+        self.proposer.handle_view(context, (status.epoch, status.view));
+        while let Some(entry) = self.steps.first_entry()
+            && entry.key().0 <= now.to_timestamp()
         {
-            if honest.contains(vote.reading.validator) {
-                honest = honest - vote.reading.validator.into();
-                candidates.push(vote);
+            let ((_, close_ms), step) = entry.remove_entry();
+            if self.is_leader {
+                self.run_step(context, close_ms, step);
             }
         }
-        let Some(close_ms) = candidates.first().map(|vote| vote.reading.close_ms) else { return };
-        let cutoff_ms = close_ms.add_ms(CUTOFF_GUARD_MS);
-        let auction_id = self.auctions.get(&cutoff_ms);
-        let due_ms = match (auction_id, block.late_batch) {
-            (Some(_), None) => cutoff_ms.add_ms(LATE_BID_DELAY_MS),
-            (Some(_), Some(_)) => close_ms.add_ms(self.config.hold_ms),
-            (None, _)
-                if honest.is_empty() || !block.height.0.is_multiple_of(WAITING_BLOCK_PERIOD) =>
-            {
-                close_ms
-            }
-            (None, _) => close_ms.add_ms(self.config.hold_ms / 2),
-        };
-        if now.to_timestamp() < due_ms {
-            block.deadline = Some(now.get_monotonic_time_at(due_ms).add_ns(1000));
-            return;
-        }
-        if let (Some(&auction_id), None) = (auction_id, block.late_batch) {
-            block.late_batch = Some(publish_late_bid(context, auction_id, cutoff_ms));
-            block.deadline = Some(now.monotonic);
-            return;
-        }
+        let proposal_ms = self.proposer.propose_block(context, &self.config);
+        let step_ms = self.steps.keys().next().map(|&(due_ms, _)| due_ms);
+        let due_ms = proposal_ms.into_iter().chain(step_ms).min();
+        self.deadline = due_ms.map(|due_ms| now.get_monotonic_time_at(due_ms).add_ns(1000));
+    }
 
+    fn run_step(&mut self, context: &mut Context<'_>, close_ms: Timestamp, step: Step) {
+        let Some(round) = self.proposer.rounds.get_mut(&close_ms) else { return };
+        if let Step::PublishLateBid(auction_id) = step {
+            let cutoff_ms = close_ms.add_ms(CUTOFF_GUARD_MS);
+            round.late_batch = Some(publish_late_bid(context, auction_id, cutoff_ms));
+            return;
+        }
+        let content =
+            Box::new(round.create_missing_request(self.proposer.batches.list_bid_batches()));
+        let message = PeerMessage::Consensus(Message::Cutoff { close_ms, content });
         let plan = &context.coalition.plan;
-        let tactic = self.config.tactics[self.attacked_count % self.config.tactics.len()];
-        let validators = &context.get_chain().validators;
-        let count_bids = |id: &BatchId| self.bids.get(id).map_or(0, Vec::len);
-        let Some(selection) =
-            select_votes(validators, plan.byzantine, tactic, candidates.clone(), count_bids)
-        else {
-            return;
-        };
-        let quorum = complete_quorum(context, block, close_ms, selection);
-        if auction_id.is_some() {
-            let (chosen, all) = (TimeVoteSet::pack(&quorum), TimeVoteSet::pack(candidates));
-            let list_bids = |votes| {
-                let batches = Derivation::new(context.get_chain(), votes).supported_batches;
-                let bids = batches.iter().filter_map(|id| self.bids.get(id)).flatten().copied();
-                bids.collect::<BTreeSet<_>>()
-            };
-            let omitted = list_bids(&all).difference(&list_bids(&chosen)).copied().collect();
-            self.attacked_blocks.insert(block.height, (chosen, omitted));
-            self.attacked_count += 1;
-        }
-        (block.is_released, block.deadline) = (true, Some(now.monotonic + PROPOSAL_TIMEOUT));
-        // The validator holds its own true vote, which must be replaced before a quorum is there.
-        let (own, others): (Vec<_>, Vec<_>) =
-            quorum.iter().partition(|vote| vote.reading.validator == context.get_index());
-        own.into_iter().chain(others).for_each(|vote| release_vote(context, vote));
-    }
-
-    fn release_all_votes(&mut self, context: &mut Context<'_>) {
-        if self.next_block.take().is_some() {
-            self.votes.values().for_each(|vote| release_vote(context, vote));
-        }
-    }
-
-    fn index_bids(&mut self, batch: &CheckedBatch) {
-        let transactions = batch.transactions.iter().flat_map(|transactions| transactions.iter());
-        for bid in transactions.filter(|transaction| transaction.get_body().operation.is_bid()) {
-            self.bids.entry(batch.id).or_default().push(bid.get_id());
+        for recipient in plan.get_honest().iter_indexes() {
+            let delay_ms = (MISSING_REQUEST_LEAD_MS + CLOCK_SPREAD_MS)
+                .saturating_sub(plan.get_one_way_delay_ms(context.get_index(), recipient) as u64);
+            let action = Action::Send { recipient, message: message.clone() };
+            context.emit_action_after(Duration::from_millis(delay_ms), action);
         }
     }
 
     fn handle_commit(&mut self, context: &mut Context<'_>, block: &CommittedBlock) {
-        let header = &block.record.header;
-        if let Some((votes, omitted)) = self.attacked_blocks.remove(&header.height)
-            && block
-                .record
-                .time_votes
-                .quorum
-                .iter_readings()
-                .all(|used| votes.iter_readings().any(|released| released == used))
-        {
-            context.record_attack(Attack::LedCutoff);
-            omitted.into_iter().for_each(|id| context.record_attack(Attack::OmittedBid(id.into())));
+        self.proposer.handle_commit(context, block);
+        let sealed = block.record.get_events().iter().filter_map(|event| match event {
+            LedgerEvent::AuctionCreated { auction } | LedgerEvent::AuctionExtended { auction } => {
+                Some((auction.summary.cutoff_ms, auction.summary.id))
+            }
+            _ => None,
+        });
+        for (cutoff_ms, auction_id) in iter_announcements(block, context.validator).chain(sealed) {
+            let close_ms = cutoff_ms.subtract_ms(CUTOFF_GUARD_MS);
+            self.proposer.rounds.entry(close_ms).or_insert_with(|| CutoffRound::new(close_ms));
+            self.steps.extend([
+                ((close_ms.subtract_ms(MISSING_REQUEST_LEAD_MS), close_ms), Step::RequestMissing),
+                ((cutoff_ms.add_ms(LATE_BID_DELAY_MS), close_ms), Step::PublishLateBid(auction_id)),
+            ]);
         }
-        self.auctions.extend(iter_announcements(block, context.validator));
-        self.auctions.retain(|&cutoff_ms, _| cutoff_ms > header.time_ms);
-        self.votes.retain(|&(close_ms, _), _| close_ms > header.time_ms);
-        self.bids
-            .retain(|id, _| !id.is_expired_at(header.time_ms, &context.get_chain().parameters));
     }
-}
-
-/// Adds the accomplices' votes, and returns all in order of validator.
-fn complete_quorum(
-    context: &Context<'_>,
-    block: &NextBlock,
-    close_ms: Timestamp,
-    Selection { honest_votes, timestamp_ms }: Selection<'_>,
-) -> Vec<TimeVote> {
-    let forge_vote = |validator| {
-        let previous_close_ms = block.parent_time_ms;
-        let reading = TimeReading { validator, previous_close_ms, close_ms, timestamp_ms };
-        context.sign_time_vote(reading, block.late_batch.into_iter().collect())
-    };
-    let forged = context.coalition.plan.byzantine.iter_indexes().map(forge_vote);
-    let mut quorum: Vec<_> = forged.chain(honest_votes.into_iter().cloned()).collect();
-    quorum.sort_by_key(|vote| vote.reading.validator);
-    quorum
-}
-
-fn release_vote(context: &mut Context<'_>, vote: &TimeVote) {
-    let message = Message::TimeVotes(Arc::new(TimeVoteSet::pack([vote])));
-    context.deliver_message(vote.reading.validator, message);
 }
 
 /// Creates a bid now, and publishes it in a batch that is dated well before the cutoff.
@@ -305,7 +245,8 @@ fn publish_late_bid(
     auction_id: AuctionId,
     cutoff_ms: Timestamp,
 ) -> BatchId {
-    let operation = Operation::Bid { auction_id, bid_id: 0, version: 1, payload: vec![0; 32] };
+    let operation =
+        Operation::Bid { auction_id, bid_id: 0, version: 1, payload: vec![0; SEALED_BID_BYTES] };
     let key = context.coalition.client_key.as_ref();
     let bid = context.sign_transaction(key, cutoff_ms.add_ms(DEFAULT_EXPIRY_MS), operation);
     context.record_attack(Attack::BackdatedBid { key: bid.get_id().into(), cutoff_ms });
