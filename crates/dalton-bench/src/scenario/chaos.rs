@@ -31,6 +31,8 @@ pub struct ChaosConfig {
     /// The end of the measured period, which has no faults.
     healed_s: f64,
     behaviours: Vec<Behaviour>,
+    /// A larger cluster has no sealed auctions, whose key generation dominates its CPU time.
+    max_sealing_validator_count: Option<u8>,
 }
 
 #[derive(Clone, Copy)]
@@ -41,17 +43,19 @@ enum Kind {
     Suspend,
     Partition,
     Delay,
+    PacketLoss,
     SlowDisk,
     ClockStep,
 }
 
-const KINDS: [Kind; 8] = [
+const KINDS: [Kind; 9] = [
     Kind::PowerLoss,
     Kind::PowerLossAfterVote,
     Kind::Pause,
     Kind::Suspend,
     Kind::Partition,
     Kind::Delay,
+    Kind::PacketLoss,
     Kind::SlowDisk,
     Kind::ClockStep,
 ];
@@ -75,6 +79,9 @@ impl ChaosConfig {
             (create_rng(scenario.seed, "chaos"), scenario.duration_s - self.healed_s);
         let mut generator = Generator { scenario, rng, end_s };
         let count = generator.rng.random_range(min_count..=max_count);
+        if self.max_sealing_validator_count.is_some_and(|max_count| count > max_count) {
+            generator.scenario.sealed_auctions.clear();
+        }
         generator.draw_cluster(count.into());
         let stake_sets = generator.draw_restakes();
         generator.draw_faulty_validators(&stake_sets, &self.behaviours);
@@ -208,6 +215,9 @@ impl Generator<'_> {
             Kind::Delay => {
                 let (to, delay_ms) = (self.draw_targets(), self.draw_logarithmic(20.0..1500.0));
                 FaultKind::Delay { from: validators, to, delay_ms }
+            }
+            Kind::PacketLoss => {
+                FaultKind::PacketLoss { validators, loss_percent: self.draw_logarithmic(0.5..10.0) }
             }
             Kind::SlowDisk => {
                 FaultKind::SlowDisk { validators, latency_ms: self.draw_logarithmic(20.0..2000.0) }
