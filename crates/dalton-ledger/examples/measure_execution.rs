@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use dalton_ledger::{Ledger, Overlay};
-use dalton_types::testing::TestChain;
+use dalton_sealing::BidSealer;
+use dalton_sealing::testing::TestSealingKey;
+use dalton_types::testing::{TestChain, create_auction_terms, derive_key};
 use dalton_types::*;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -34,6 +36,9 @@ struct Arguments {
     /// Send bids instead of transfers.
     #[arg(long)]
     bids: bool,
+    /// Put one account in arrears, so that every sender and changed balance is checked.
+    #[arg(long)]
+    arrears: bool,
     /// Do not evict the caches before each measured call.
     #[arg(long)]
     warm: bool,
@@ -91,6 +96,59 @@ fn wrap_transactions(transactions: Arc<[Transaction]>) -> CheckedBatch {
     CheckedBatch { id, transactions: Some(transactions) }
 }
 
+/// Registers an account that borrows from account 0, transfers the funds back and defaults.
+fn create_defaulter(chain: &TestChain, ledger: &mut Ledger) {
+    let (chain_id, start_ms) = (chain.context.chain_id, ledger.get_time_ms());
+    let mut commit_operation = |interval_ms, sender: &PrivateKey, operation| {
+        let (height, time_ms) =
+            (ledger.get_height().add_blocks(1), ledger.get_time_ms().add_ms(interval_ms));
+        let body = chain.sign_operation(0, time_ms.add_ms(1), operation).get_body().clone();
+        let body = TransactionBody { sender: sender.get_public_key(), ..body };
+        let transaction = Transaction::from_parts(body, Signature::ZERO);
+        let (id, batches) = (transaction.get_id(), [wrap_transactions([transaction].into())]);
+        let (_, overlay) = ledger.execute_block(
+            &[],
+            &BlockInput::new(height, time_ms, &TimeVoteSet::default(), &batches),
+        );
+        ledger.commit_block(overlay);
+        id
+    };
+    let (lender, borrower) = (&chain.account_keys[0], &derive_key("borrower", 0));
+    let (validators, sealing_key) = (&chain.validator_keys, TestSealingKey::new(1));
+    for (index, operation) in sealing_key.list_operations(4) {
+        commit_operation(1, &validators[index], operation);
+    }
+    let roles = Roles { auctioneer: true, operator: false };
+    commit_operation(
+        1,
+        lender,
+        Operation::RegisterAccount { public_key: borrower.get_public_key(), roles },
+    );
+    let terms = AuctionTerms {
+        maturity_ms: start_ms.add_ms(9000),
+        ..create_auction_terms(start_ms.add_ms(5000))
+    };
+    let auction_id =
+        commit_operation(1, borrower, Operation::CreateAuction { terms: Box::new(terms) }).into();
+    let amount_cents = terms.clearing.lot_cents;
+    let sealer = BidSealer::new(lender, chain_id, auction_id, &sealing_key.key).unwrap();
+    let payload =
+        sealer.seal_bid(0, 0, &BidContent { amount_cents, rate_ppm: Some(0) }.to_plaintext());
+    commit_operation(1, lender, Operation::Bid { auction_id, bid_id: 0, version: 0, payload });
+    let opening_key = Box::new(sealing_key.create_opening_key(chain_id, auction_id));
+    commit_operation(5000, &validators[0], Operation::SubmitOpeningKey { auction_id, opening_key });
+    for interval_ms in [1, 5000] {
+        let recipient = lender.get_public_key();
+        commit_operation(
+            interval_ms,
+            borrower,
+            Operation::Transfer { recipient, amount_cents, memo: Vec::new() },
+        );
+    }
+    let loan = ledger.get_loan_at(LoanId { auction_id, index: 0 }, ledger.get_height());
+    assert_eq!(loan.unwrap().unwrap().status, LoanStatus::Defaulted);
+}
+
 fn measure_call<T>(call: impl FnOnce() -> T) -> (T, Duration) {
     let start = Instant::now();
     (call(), start.elapsed())
@@ -122,7 +180,10 @@ fn main() {
     println!("from_genesis: {duration:.2?}");
     drop(table);
 
-    let mut time_ms = chain.genesis.time_ms;
+    if arguments.arrears {
+        create_defaulter(&chain, &mut ledger);
+    }
+    let (first_height, mut time_ms) = (ledger.get_height().add_blocks(1), ledger.get_time_ms());
     let cutoff_ms = time_ms.add_ms(MAX_CUTOFF_NOTICE_MS);
     let announce = Operation::AnnounceAuction { open_ms: time_ms, cutoff_ms };
     let announcement = chain.sign_operation(0, time_ms.add_ms(DEFAULT_EXPIRY_MS), announce);
@@ -136,7 +197,7 @@ fn main() {
     let mut eviction_buffer = vec![0_u8; EVICTION_BYTES];
     let mut overlays = VecDeque::<Overlay>::new();
     let (mut execute_durations, mut commit_durations) = (Vec::new(), Vec::new());
-    for height in (1..=blocks).map(Height) {
+    for height in (first_height.0..=blocks).map(Height) {
         let is_measured = height.0 > blocks / 2;
         let mut evict_caches = || {
             if is_measured && !warm {
@@ -145,7 +206,7 @@ fn main() {
         };
         time_ms = time_ms.add_ms(chain.context.parameters.block_interval_ms);
         let mut batches = workload.create_batches(time_ms);
-        if height == Height(1) {
+        if height == first_height {
             batches.push(wrap_transactions([announcement.clone()].into()));
         }
         let time_votes = &TimeVoteSet::default();

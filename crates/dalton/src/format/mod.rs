@@ -104,7 +104,7 @@ pub fn format_result(result: TransactionResult) -> String {
              bid, or raise --bid-version to replace that one"
         }
         UnknownAuction => "the ledger holds no auction with this id",
-        InsufficientFunds => "the sender's balance is below the amount",
+        InsufficientFunds => "the sender's balance, less any overdue loans, is below the amount",
         UnknownRecipient => "the recipient is not a registered account",
         MissingRole => {
             "the sender is not an operator, an auctioneer or the loan's borrower, whichever this operation needs"
