@@ -134,17 +134,25 @@ impl MarketExecution<'_> {
     /// repaid only if the balance covers all overdue loans, so that no lender is preferred.
     #[inline]
     pub fn get_withheld_cents(&self, sender_index: u32, operation: &Operation) -> u64 {
-        let reserved_cents = self.market.get_reserved_cents(sender_index, self.time_ms);
-        if reserved_cents > 0
-            && let Operation::RepayLoan { loan_id, principal_cents } = *operation
+        match self.market.get_reserved_cents(sender_index, self.time_ms) {
+            0 => 0,
+            reserved_cents => {
+                reserved_cents.saturating_sub(self.get_overdue_payment_cents(operation))
+            }
+        }
+    }
+
+    #[cold]
+    fn get_overdue_payment_cents(&self, operation: &Operation) -> u64 {
+        if let Operation::RepayLoan { loan_id, principal_cents } = *operation
             && self.market.get_loan_rules(loan_id.auction_id) >= RulesVersion::V2
             && let Some(loan) = self.market.loans.find_loan(loan_id, self.time_ms)
             && loan.terms.maturity_ms <= self.time_ms
             && let Ok(payment) = loan.compute_payment(principal_cents)
         {
-            return reserved_cents.saturating_sub(payment.paid_cents);
+            return payment.paid_cents;
         }
-        reserved_cents
+        0
     }
 
     pub(super) fn collect_debts(&mut self, balances: &mut Balances<'_>) {

@@ -212,3 +212,38 @@ impl Network {
         (!self.nodes[&borrower].is_postponed).then(|| due_cents - loss_cents)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn debts_beyond_64_bits_are_paid_pro_rata() {
+        let (mut network, lenders) = (Network::default(), [1, 1, 1, 2]);
+        lenders.into_iter().for_each(|lender| network.add_debt(0, lender, u64::MAX, true));
+        network.fund_account(0, 400, false);
+        while network.advance_solution() {}
+        assert_eq!(
+            lenders.map(|lender| network.allocate_payment(0, lender, u64::MAX)),
+            [Some(100); 4]
+        );
+        assert_eq!(
+            Vec::from_iter(network.nodes.values().map(Node::get_payout_cents)),
+            [0, 300, 100]
+        );
+    }
+
+    #[test]
+    fn cycle_in_a_large_network_stops_at_the_revision_limit_and_conserves_its_cash() {
+        let mut network = Network::default();
+        (3..2000).for_each(|lender| network.add_debt(2, lender, 0, true));
+        for (borrower, lender, cents) in [(0, 1, 1 << 40), (1, 0, 1 << 40), (0, 2, 9)] {
+            network.add_debt(borrower, lender, cents, true);
+        }
+        network.fund_account(0, 5, false);
+        network.fund_account(1, 0, false);
+        let step_count = (0..).take_while(|_| network.advance_solution()).count();
+        assert!(step_count <= 5 * (MIN_EXACT_REVISIONS + 2), "{step_count} steps");
+        assert_eq!(network.nodes.values().map(Node::get_payout_cents).sum::<u64>(), 5);
+    }
+}
