@@ -1,0 +1,58 @@
+# Collection of loans
+
+## Problem
+
+Release 0.2.0 collected each loan in full or not at all, in the order of its auction's id, which is a hash. An account that had lent what it
+had borrowed defaulted whenever its debt came first. A loan defaulted while the auction that refinanced it was being opened. A borrower
+that was 8 cents short paid nothing and could spend the rest.
+
+## Options
+
+Only the last two were built. The others failed on paper, on the case given.
+
+| Option | Fails when |
+| --- | --- |
+| Retry unpaid loans until none can be paid | A cycle without cash pays nothing, and a short borrower pays whichever loan is first |
+| Pay pro rata from the cash, and repeat with the receipts | One cent settles a cycle of 10,000,000.00 in a billion passes |
+| Net each account's position | A default further up makes the net positions wrong |
+| Solve the linear system of the defaulting accounts | It is cubic, and cannot be divided among blocks |
+| Start from full payment and lower it; past a limit an account pays only its cash | A and B owe each other 5,000.00, and A owes C 0.04 and has 0.02. After 100 blocks the 2 cents were still circling, and C had nothing. |
+| The same, with one account at a time overestimating its shortfall before that limit | Chosen. C has its 2 cents within those 100 blocks. |
+
+The wrong guess was that arrears would finish whatever the limit left. They repeat the same round with the same cash. A slow cycle with
+about a thousand pairs of borrower and lender still has no room for overestimates, and then repeats rounds within the step budget.
+
+## Smaller decisions
+
+- **A loss never decreases.** Rounding each share afresh is not monotonic: a smaller payment can give one lender a cent more, after that
+  lender was already found short. Rounding every share down leaves a short borrower with cents.
+- **The round takes the cash and pays out net amounts.** A cycle's payments cannot be applied one by one without a negative balance, and a
+  transfer between two blocks of a round must not leave it unfunded.
+- **Reserving is a subtraction, not a move of funds.** Moving them would take one step per borrower in the maturity's block. Two bitmaps by
+  account index keep other senders away from the maps of debts.
+- **Receipts are collected by a round, not by the transfer.** One transfer to a borrower with 3,200 loans would emit 3,200 events.
+- **The wait has a block count as well as a time,** or an outage across the cutoff would use it up before the opening key could commit.
+- **No write-off.** It would let a borrower leave its account empty for 90 days and keep every later receipt. An unpaid loan keeps its slot instead.
+- **Principal first,** as in a repayment. `Loan` keeps its encoding, so earlier certificates and archive indexes need no second format.
+
+## Cost
+
+The host was busy, with a load average above 30 on 32 cores. `measure_execution` ran seven times per row, alternately, and once under Callgrind
+with `--accounts 100000 --blocks 100 --warm`. "After" includes the release's other changes to execution; this one was not measured alone.
+
+| Build | Median block, best to worst run | Instructions per transfer |
+| --- | --- | --- |
+| Before | 1.96 to 3.37 ms | 1,364 |
+| After | 2.16 to 4.71 ms | 1,432, and 1,424 with the check of repayments moved out of line |
+| After, `--arrears` | 2.07 to 3.74 ms | |
+
+In `measure_auctions`, an idle block takes 4 µs with 800 or 8,000 lenders. Their maturity takes 4 and 40 blocks, with a median of 1.4 and 1.7 ms.
+
+## Checks
+
+A property test compares random networks of five accounts with an iteration in floating point. It repeats each in another order and among up to
+4,095 unrelated loans, which move the block boundaries, and requires the same payments to the cent, also after restarts from snapshots. It passed 100
+cases. Three deliberate faults failed the tests: giving the whole loss to the first lenders, not passing a postponement on, and reserving a round's cash twice.
+
+The promise check predicts each collection's block and amount. A run with faults had 133 collections at maturity, 29 of arrears, 19 defaults and 10
+postponements, and no difference.
