@@ -116,6 +116,7 @@ impl Plan {
                 .scenario
                 .batch_quota_bytes
                 .unwrap_or(defaults.batch_quota_bytes),
+            capacity: self.scenario.capacity,
         }
     }
 

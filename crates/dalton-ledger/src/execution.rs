@@ -169,7 +169,16 @@ pub(crate) fn execute_block(
         let registered_keys = accounts.registrations.iter().map(|&(key, _)| key);
         unusable_keys.check_accounts(context, genesis_keys.chain(registered_keys));
     }
+    let batch_ids = input.batches.iter().map(|batch| &batch.id);
+    let elapsed_ms = input.time_ms.get_ms_since(parent.time_ms);
+    let owner_budgets = match input.rules_version {
+        RulesVersion::V1 => Arc::default(),
+        RulesVersion::V2 => {
+            Arc::new(parent.owner_budgets.apply_block(context, elapsed_ms, batch_ids))
+        }
+    };
     let head = Head {
+        owner_budgets,
         unusable_keys,
         archives,
         height: input.height,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{RulesVersion, SealingState};
+use dalton_types::{OwnerBudgets, RulesVersion, SealingState};
 
 use crate::archives::Archives;
 use crate::market::{Collection, Market};
@@ -45,6 +45,7 @@ impl Sections {
 pub(crate) struct Version3Sections {
     unusable_keys: UnusableKeys,
     collection: Collection,
+    owner_budgets: Arc<OwnerBudgets>,
 }
 
 impl Version3Sections {
@@ -52,6 +53,7 @@ impl Version3Sections {
         Self {
             unusable_keys: head.unusable_keys.clone(),
             collection: head.market.collection.clone(),
+            owner_budgets: Arc::clone(&head.owner_budgets),
         }
     }
 
@@ -59,5 +61,6 @@ impl Version3Sections {
         head.unusable_keys = self.unusable_keys;
         head.rules_version = RulesVersion::V2;
         head.market.collection = self.collection;
+        head.owner_budgets = self.owner_budgets;
     }
 }

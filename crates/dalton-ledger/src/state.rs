@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    ChainContext, Configuration, Epoch, Genesis, Height, RulesVersion, SealingState, Timestamp,
+    ChainContext, Configuration, Epoch, Genesis, Height, OwnerBudgets, RulesVersion, SealingState,
+    Timestamp,
 };
 
 use crate::accounts::{AccountChanges, AccountTableError, Accounts, AccountsImage};
@@ -31,6 +32,8 @@ pub(crate) struct Head {
     pub archives: Archives,
     #[borsh(skip)]
     pub market: Market,
+    #[borsh(skip)]
+    pub owner_budgets: Arc<OwnerBudgets>,
     #[borsh(skip)]
     pub unusable_keys: UnusableKeys,
     /// Of the block at `height`. A snapshot's version implies it.
@@ -91,6 +94,7 @@ impl State {
             sealing: Arc::default(),
             archives: Archives::default(),
             market: Market::default(),
+            owner_budgets: Arc::default(),
             unusable_keys,
             rules_version: RulesVersion::V1,
         };

@@ -1,12 +1,14 @@
 //! The validator set and parameters, and their changes.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::validator_set::is_valid_address;
 use crate::{
-    ChainContext, Digest, Domain, MAX_TRANSACTION_BYTES, PublicKey, QuorumError, Signable,
-    Signature, Stake, ValidatorAddresses, ValidatorEntry, ValidatorIndex, ValidatorSet,
+    Capacity, ChainContext, Digest, Domain, MAX_TRANSACTION_BYTES, PublicKey, QuorumError,
+    Signable, Signature, Stake, ValidatorAddresses, ValidatorEntry, ValidatorIndex, ValidatorSet,
     ValidatorSetError,
 };
 
@@ -15,16 +17,48 @@ pub const MAX_CHANGES_PER_UPDATE: usize = 16;
 const MAX_CHANGEABLE_INTERVAL_MS: u64 = 500;
 
 /// The settings on which all validators of a chain must agree.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
     /// The distance between regular closes.
     pub block_interval_ms: u64,
-    /// The transaction bytes that one validator may flush per block interval.
+    /// One owner's bytes per block interval under rules version 1. Later rules ignore it.
     pub batch_quota_bytes: u32,
     /// The distance between state snapshots.
     pub snapshot_interval_blocks: u64,
+    /// `None` for the default.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub capacity: Option<Capacity>,
+}
+
+/// Precedes a capacity. Parameters without one start with `block_interval_ms`, as released.
+const CAPACITY_TAG: u64 = u64::MAX;
+
+impl BorshSerialize for Parameters {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { block_interval_ms, batch_quota_bytes, snapshot_interval_blocks, capacity } =
+            self;
+        if let Some(capacity) = capacity {
+            BorshSerialize::serialize(&(CAPACITY_TAG, capacity), writer)?;
+        }
+        let released_fields = (block_interval_ms, batch_quota_bytes, snapshot_interval_blocks);
+        BorshSerialize::serialize(&released_fields, writer)
+    }
+}
+
+impl BorshDeserialize for Parameters {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (capacity, block_interval_ms) = match u64::deserialize_reader(reader)? {
+            CAPACITY_TAG => {
+                (Some(Capacity::deserialize_reader(reader)?), u64::deserialize_reader(reader)?)
+            }
+            block_interval_ms => (None, block_interval_ms),
+        };
+        let (batch_quota_bytes, snapshot_interval_blocks) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { block_interval_ms, batch_quota_bytes, snapshot_interval_blocks, capacity })
+    }
 }
 
 impl Parameters {
@@ -35,7 +69,12 @@ impl Parameters {
             block_interval_ms: 150,
             batch_quota_bytes: share_bytes.clamp(256 << 10, 4 << 20),
             snapshot_interval_blocks: 1024,
+            capacity: None,
         }
+    }
+
+    pub fn get_capacity(&self) -> Capacity {
+        self.capacity.unwrap_or_default()
     }
 
     /// Returns how long after its flush time a batch can enter a block. It is constant for a chain.
@@ -52,6 +91,9 @@ impl Parameters {
         let min_quota_bytes = 2 * MAX_TRANSACTION_BYTES as u64;
         check_range("block_interval_ms", self.block_interval_ms, 50, 2000)?;
         check_range("batch_quota_bytes", self.batch_quota_bytes.into(), min_quota_bytes, 8 << 20)?;
+        let Capacity { sustained_bytes_per_s, burst_bytes_per_s } = self.get_capacity();
+        check_range("burst_bytes_per_s", burst_bytes_per_s, 100_000, 500_000_000)?;
+        check_range("sustained_bytes_per_s", sustained_bytes_per_s, 100_000, burst_bytes_per_s)?;
         check_range("snapshot_interval_blocks", self.snapshot_interval_blocks, 8, 1 << 20)
     }
 }
@@ -154,6 +196,9 @@ pub enum ConfigurationChange {
     RemoveArchive {
         public_key: PublicKey,
     },
+    SetCapacity {
+        capacity: Capacity,
+    },
 }
 
 /// Changes that apply together. It is what a quorum of stake must sign to approve them.
@@ -241,6 +286,9 @@ impl Configuration {
                 }
                 ConfigurationChange::SetBatchQuota { batch_quota_bytes } => {
                     next.parameters.batch_quota_bytes = batch_quota_bytes
+                }
+                ConfigurationChange::SetCapacity { capacity } => {
+                    next.parameters.capacity = Some(capacity)
                 }
                 ConfigurationChange::SetArchive { address, .. } if !is_valid_address(&address) => {
                     Err(ValidatorSetError::InvalidAddress(address))?

@@ -45,6 +45,7 @@ pub struct Scenario {
     /// `None` selects the default of the genesis parameters.
     pub snapshot_interval_blocks: Option<u64>,
     pub batch_quota_bytes: Option<u32>,
+    pub capacity: Option<dalton_types::Capacity>,
     pub validators: ValidatorsConfig,
     pub archives: ArchivesConfig,
     pub network: NetworkConfig,
@@ -69,6 +70,7 @@ impl Default for Scenario {
             block_interval_ms: 150,
             snapshot_interval_blocks: None,
             batch_quota_bytes: None,
+            capacity: None,
             validators: ValidatorsConfig::default(),
             archives: ArchivesConfig::default(),
             network: NetworkConfig::default(),

@@ -13,6 +13,7 @@ pub fn create_chain() -> TestChain {
             block_interval_ms: 150,
             batch_quota_bytes: 1 << 20,
             snapshot_interval_blocks: 1024,
+            capacity: None,
         };
     })
 }

@@ -251,6 +251,10 @@ pub fn format_changes(changes: &[ConfigurationChange]) -> String {
         SetBlockInterval { block_interval_ms } => {
             format!("set the block interval to {block_interval_ms} ms")
         }
+        SetCapacity { capacity } => format!(
+            "set the capacity to {} bytes/s sustained and {} bytes/s in a burst",
+            capacity.sustained_bytes_per_s, capacity.burst_bytes_per_s
+        ),
         SetBatchQuota { batch_quota_bytes } => {
             format!("set the batch quota to {batch_quota_bytes} bytes")
         }

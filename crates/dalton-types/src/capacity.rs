@@ -1,0 +1,213 @@
+//! The chain's capacity, and each owner's committed share of it.
+//!
+//! Every owner has a token bucket that refills by block time and pays for its committed batches. Its
+//! rate is the larger of its stake share of the burst capacity and its max-min fair share of the
+//! sustained capacity. The latter is at most twice its recent use. Otherwise every idle owner would
+//! be granted all spare capacity, and `f` of them could claim it at the same moment.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{BatchId, ChainContext, MAX_TRANSACTION_BYTES, ValidatorIndex};
+
+pub const MAX_BATCH_BYTES: u64 = 4 << 20;
+/// A bucket holds the refill of one block interval and this time.
+const BUCKET_SLACK_MS: u64 = 350;
+/// Bid slots may overdraw it by the stake share of one block interval and this time.
+const BID_OVERDRAFT_SLACK_MS: u64 = 450;
+/// The time constant of an owner's recent use.
+const USE_AVERAGING_MS: u64 = 300;
+const MAX_GROWTH_FACTOR: u64 = 2;
+/// Lets a validator with little or no stake send its own transactions, of any size.
+const MIN_BYTES_PER_S: u64 = 5 * MAX_TRANSACTION_BYTES as u64;
+
+/// The batch bytes of all owners together.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+#[serde(deny_unknown_fields)]
+pub struct Capacity {
+    /// Shared by use, so that one owner can have most of it.
+    pub sustained_bytes_per_s: u64,
+    /// Divided by stake. No other owner can reduce such a share.
+    pub burst_bytes_per_s: u64,
+}
+
+/// Twice and five times 40,000 transactions of 250 bytes per second.
+impl Default for Capacity {
+    fn default() -> Self {
+        Self { sustained_bytes_per_s: 20_000_000, burst_bytes_per_s: 50_000_000 }
+    }
+}
+
+/// What one owner may send, as of one block.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct OwnerRate {
+    /// The refill rate of its bucket.
+    pub bytes_per_s: u64,
+    /// The same without the burst capacity.
+    pub sustained_bytes_per_s: u64,
+    pub bucket_bytes: u64,
+    /// It depends only on stake, so no flood can strand a bid that was accepted against it.
+    pub bid_overdraft_bytes: u64,
+}
+
+/// Negative after a bid slot's overdraft.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TokenBucket {
+    pub balance_bytes: i64,
+}
+
+impl TokenBucket {
+    /// The next refill limits it to its size.
+    pub const FULL: Self = Self { balance_bytes: i64::MAX };
+
+    pub fn refill(&mut self, bytes_per_s: u64, elapsed_ms: u64, size_bytes: u64) {
+        let added_bytes = bytes_per_s.saturating_mul(elapsed_ms) / 1000;
+        self.balance_bytes =
+            self.balance_bytes.saturating_add_unsigned(added_bytes).min(size_bytes as i64);
+    }
+
+    pub fn charge_batch(&mut self, id: &BatchId) {
+        self.balance_bytes = self.balance_bytes.saturating_sub(id.size_bytes.into());
+    }
+
+    /// Charges the batch if the balance covers it, with `bid_overdraft_bytes` in a bid slot.
+    pub fn try_charge_batch(&mut self, id: &BatchId, bid_overdraft_bytes: u64) -> bool {
+        let overdraft_bytes = if id.is_in_bid_slot() { bid_overdraft_bytes } else { 0 };
+        let available_bytes = self.balance_bytes.saturating_add_unsigned(overdraft_bytes);
+        let is_covered = i64::from(id.size_bytes) <= available_bytes.min(MAX_BATCH_BYTES as i64);
+        if is_covered {
+            self.charge_batch(id);
+        }
+        is_covered
+    }
+
+    pub fn get_credit_bytes(self) -> u64 {
+        self.balance_bytes.max(0).unsigned_abs()
+    }
+
+    pub fn get_debt_bytes(self) -> u64 {
+        self.balance_bytes.min(0).unsigned_abs()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct OwnerBudget {
+    bucket: TokenBucket,
+    used_bytes_per_s: u32,
+}
+
+/// The committed buckets after one block. The default is that of idle owners.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OwnerBudgets(Vec<OwnerBudget>);
+
+impl OwnerBudgets {
+    /// Returns one element per validator index.
+    pub fn list_rates(&self, context: &ChainContext) -> Vec<OwnerRate> {
+        let (validators, capacity) = (&context.validators, context.parameters.get_capacity());
+        let get_share = |owner, bytes_per_s: u64| {
+            let product = u128::from(bytes_per_s) * u128::from(validators.get_stake(owner).0);
+            MIN_BYTES_PER_S.max((product / u128::from(validators.get_total_stake().0)) as u64)
+        };
+        let get_use = |owner| u64::from(self.get_budget(owner).used_bytes_per_s);
+        // Room to grow counts against the others, unless the owner's stake share provides it.
+        let demands = validators.iter_indexes().map(|owner| {
+            let grown = MAX_GROWTH_FACTOR * get_use(owner);
+            if grown > get_share(owner, capacity.burst_bytes_per_s) {
+                grown
+            } else {
+                get_use(owner)
+            }
+        });
+        let fair_level = find_fair_level(demands.collect(), capacity.sustained_bytes_per_s);
+        let interval_ms = context.parameters.block_interval_ms;
+        let create_rate = |owner| {
+            let fair_share = fair_level.min(MAX_GROWTH_FACTOR * get_use(owner));
+            let stake_share = get_share(owner, capacity.burst_bytes_per_s);
+            let bytes_per_s = stake_share.max(fair_share);
+            OwnerRate {
+                bytes_per_s,
+                sustained_bytes_per_s: get_share(owner, capacity.sustained_bytes_per_s)
+                    .max(fair_share),
+                bucket_bytes: bytes_per_s * (interval_ms + BUCKET_SLACK_MS) / 1000,
+                bid_overdraft_bytes: stake_share * (interval_ms + BID_OVERDRAFT_SLACK_MS) / 1000,
+            }
+        };
+        validators.iter_indexes().map(create_rate).collect()
+    }
+
+    /// Returns the bucket of `owner`, whose rate is `rate`, `elapsed_ms` after the block.
+    pub fn get_bucket(
+        &self,
+        owner: ValidatorIndex,
+        rate: &OwnerRate,
+        elapsed_ms: u64,
+    ) -> TokenBucket {
+        let mut bucket = self.get_budget(owner).bucket;
+        bucket.refill(rate.bytes_per_s, elapsed_ms, rate.bucket_bytes);
+        bucket
+    }
+
+    /// Returns the budgets after a block with `batches`, `elapsed_ms` after its parent.
+    pub fn apply_block<'a>(
+        &self,
+        context: &ChainContext,
+        elapsed_ms: u64,
+        batches: impl IntoIterator<Item = &'a BatchId>,
+    ) -> Self {
+        let rates = context.validators.iter_indexes().zip(self.list_rates(context));
+        let mut owners: Vec<_> =
+            rates.map(|(owner, rate)| (self.get_bucket(owner, &rate, elapsed_ms), 0_u64)).collect();
+        for id in batches {
+            if let Some((bucket, size_bytes)) = owners.get_mut(id.owner.to_usize()) {
+                bucket.charge_batch(id);
+                *size_bytes += u64::from(id.size_bytes);
+            }
+        }
+        let create_budget = |(owner, (bucket, size_bytes)): (_, (_, u64))| {
+            let earlier = u64::from(self.get_budget(owner).used_bytes_per_s) * USE_AVERAGING_MS;
+            let average =
+                (earlier + 1000 * size_bytes) / USE_AVERAGING_MS.saturating_add(elapsed_ms);
+            OwnerBudget { bucket, used_bytes_per_s: average.try_into().unwrap_or(u32::MAX) }
+        };
+        Self(context.validators.iter_indexes().zip(owners).map(create_budget).collect())
+    }
+
+    fn get_budget(&self, owner: ValidatorIndex) -> OwnerBudget {
+        let idle = OwnerBudget { bucket: TokenBucket::FULL, used_bytes_per_s: 0 };
+        self.0.get(owner.to_usize()).copied().unwrap_or(idle)
+    }
+}
+
+/// Returns the highest level at which the demands, each cut to that level, fit `capacity`.
+fn find_fair_level(mut demands: Vec<u64>, mut capacity: u64) -> u64 {
+    demands.sort_unstable();
+    for (&demand, remaining_count) in demands.iter().zip((1..=demands.len() as u64).rev()) {
+        if demand > capacity / remaining_count {
+            return capacity / remaining_count;
+        }
+        capacity -= demand;
+    }
+    u64::MAX
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn the_fair_level_is_the_highest_that_fits(
+            demands in prop::collection::vec(0_u64..50, 1..8),
+            capacity in 0_u64..200,
+        ) {
+            let fits = |level: u64| demands.iter().map(|&it| it.min(level)).sum::<u64>() <= capacity;
+            let level = find_fair_level(demands.clone(), capacity);
+            prop_assert!(fits(level) && (level == u64::MAX || !fits(level + 1)));
+        }
+    }
+}
