@@ -5,7 +5,9 @@ use std::fmt::Write;
 use std::ops::Range;
 use std::sync::Arc;
 
+use dalton_bench::history::{Observation, ReferenceTime};
 use dalton_bench::plan::Plan;
+use dalton_bench::report::Guarantee;
 use dalton_bench::scenario::Scenario;
 use dalton_bench::simulator::simulate;
 use rand::rngs::SmallRng;
@@ -91,24 +93,38 @@ delay_ms = {added_delay_ms}
     text
 }
 
+/// Returns the largest error of a block's time or of an honest time vote, and the failure if any.
+fn run_seed(seed: u64) -> (f64, Option<String>) {
+    let text = generate_scenario(seed);
+    let plan = Arc::new(Plan::new(Scenario::parse(&text).unwrap()).unwrap());
+    let mut vote_error_ms = 0.0_f64;
+    let report = simulate(plan.clone(), &mut |_, validator, observation| {
+        if let Observation::TimeVote { reading, read_at } = observation
+            && !plan.byzantine.contains(validator)
+        {
+            let signed_at = ReferenceTime::from_timestamp(reading.timestamp_ms);
+            vote_error_ms = vote_error_ms.max(signed_at.get_ms_since(*read_at).abs());
+        }
+    });
+    let block_error_ms = report.time_error_max_ms.expect("the run commits blocks");
+    // After an outage a validator reads its clock late, and a block can take that correct reading.
+    // `time_error_max_ms` counts the lateness as error; the `time_accuracy` check does not.
+    let has_outage = plan.scenario.faults.len() > 1;
+    let error_ms = if has_outage { vote_error_ms } else { vote_error_ms.max(block_error_ms) };
+    let has_violation = report.violations.iter().any(|violation| {
+        matches!(violation.guarantee, Guarantee::TimeAccuracy | Guarantee::HonestTimeRange)
+    });
+    let has_failed =
+        error_ms > MAX_TIME_ERROR_MS || has_violation || report.penalized_honest_count > 0;
+    (error_ms, has_failed.then(|| format!("error {error_ms:.1} ms\n{report}\n{text}")))
+}
+
 fn check_seeds(seeds: Range<u64>) {
-    let run_seed = |seed| {
-        let plan = Plan::new(Scenario::parse(&generate_scenario(seed)).unwrap()).unwrap();
-        let report = simulate(Arc::new(plan), &mut |_, _, _| {});
-        // A run without a block fails.
-        (seed, report.time_error_max_ms.unwrap_or(f64::INFINITY), report.penalized_honest_count)
-    };
-    let mut results: Vec<_> = seeds.clone().into_par_iter().map(run_seed).collect();
-    let max_error_ms = results.iter().map(|result| result.1).fold(0.0, f64::max);
-    println!("seeds {seeds:?}: time_error_max_ms is {max_error_ms:.1}");
-    results.retain(|&(_, error_ms, penalized)| error_ms > MAX_TIME_ERROR_MS || penalized > 0);
-    if let Some(&(seed, ..)) = results.first() {
-        panic!(
-            "{} failures (seed, time_error_max_ms, penalized_honest_count): {results:.1?}\n\n{}",
-            results.len(),
-            generate_scenario(seed)
-        );
-    }
+    let results: Vec<_> = seeds.clone().into_par_iter().map(run_seed).collect();
+    let max_error_ms = results.iter().map(|result| result.0).fold(0.0, f64::max);
+    println!("seeds {seeds:?}: the largest error is {max_error_ms:.1} ms");
+    let failures: Vec<_> = results.into_iter().filter_map(|result| result.1).collect();
+    assert!(failures.is_empty(), "{} seeds fail; the first:\n{}", failures.len(), failures[0]);
 }
 
 #[test]
@@ -117,7 +133,7 @@ fn block_time_is_within_50_ms_on_the_first_seeds() {
 }
 
 #[test]
-#[ignore = "takes about a CPU hour"]
+#[ignore = "takes about 15 CPU minutes in a release build"]
 fn block_time_is_within_50_ms_on_1000_seeds() {
-    check_seeds(1_000_000..1_001_000);
+    check_seeds(2_000_000..2_001_000);
 }

@@ -268,7 +268,18 @@ impl Clock {
         let own = self.get_own_offsets(now);
         let cap_excess = own.source - own.corrected - BASE_CAP - MAX_SLEW;
         let has_broken_cap = source_jump > MILLISECOND && (1..=source_jump).contains(&cap_excess);
-        let has_paused = gap > MAX_UPDATE_GAP || source_jump > MAX_SOURCE_JUMP || has_broken_cap;
+        let has_stopped = gap > MAX_UPDATE_GAP || source_jump > MAX_SOURCE_JUMP;
+        // The cap of a disciplined source is accurate whatever caused the jump. Waiting for peers
+        // instead would make the next vote late.
+        let follows_cap = has_broken_cap
+            && !has_stopped
+            && self.is_synchronized()
+            && is_disciplined(now)
+            && !self.cap.is_lifted;
+        if follows_cap {
+            self.step_clock(cap_excess + MAX_SLEW, now);
+        }
+        let has_paused = has_stopped || (has_broken_cap && !follows_cap);
         let needs_probes = has_paused || source_jump > MAX_SAMPLED_SOURCE_JUMP;
         if needs_probes {
             tracing::warn!(
@@ -290,7 +301,7 @@ impl Clock {
             self.next_evaluation = MonotonicTime(0);
         }
         let has_stepped = now.monotonic >= self.next_evaluation && self.evaluate_rules(now);
-        ClockUpdate { has_stepped, needs_probes }
+        ClockUpdate { has_stepped: has_stepped || follows_cap, needs_probes }
     }
 
     /// Returns the calibration if it has changed enough to be persisted, at most once per second.

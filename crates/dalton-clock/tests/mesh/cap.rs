@@ -90,3 +90,22 @@ fn unreachable_peer_does_not_keep_the_cap_of_a_repaired_source_lifted() {
         assert!(!mesh.get_clock(0).is_cap_lifted());
     }
 }
+
+#[test]
+fn discipline_step_does_not_stop_a_validator_at_its_cap_from_signing() {
+    let mut mesh = Mesh::new(&[1; 4], 6);
+    for machine in &mut mesh.machines {
+        (machine.drift_ppm, machine.discipline_interval_ns) = (-100, 64 * SECOND);
+    }
+    // Validator 0 sees the others 100 ms behind, and so stays 25 ms behind its source.
+    mesh.network.change_paths(|_, recipient, path| {
+        path.delay_ns += 200 * MILLISECOND * i64::from(recipient == 0);
+    });
+    let mut mesh = mesh.start_all();
+    mesh.run_for(60 * SECOND);
+    assert!(mesh.machines[0].read_error_ns(mesh.now_ns) < -30 * MILLISECOND);
+    for _ in 0..200 {
+        mesh.run_for(50 * MILLISECOND).assert_within(35.0, 35.0);
+        assert!(mesh.are_honest_synchronized());
+    }
+}
