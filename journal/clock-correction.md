@@ -72,6 +72,8 @@ which is what rule 1 needs.
 
 ## The cap against drift
 
+[Proven offsets](clock-cap.md) have since replaced the rule that this section chose.
+
 Spread / error in ms, worst of three seeds over an hour, 21 liars.
 
 | Case | No cap | Cap, lifted by hard intervals only | Cap, also lifted by drift (chosen) |
