@@ -10,7 +10,8 @@ use dalton_types::{
     TransactionId, ValidatorIndex, check_batches,
 };
 use dalton_validator::{
-    Action, Event, HANDOVER_TIMEOUT, Identity, PeerMessage, StateMachine, Task, Validator,
+    Action, DictionaryCodec, Event, HANDOVER_TIMEOUT, Identity, PeerMessage, StateMachine, Task,
+    Validator,
 };
 use foldhash::HashMap;
 use rand::RngExt;
@@ -36,6 +37,7 @@ pub struct Process {
     started_at: ReferenceTime,
     state_machine: Recorder<Sink>,
     transport: Transport,
+    codec: DictionaryCodec,
     sync_task: SyncTask,
     /// The earliest queued wake-up of each kind.
     timer_at: Option<ReferenceTime>,
@@ -90,6 +92,7 @@ impl Process {
                 reading,
             ),
             transport: Transport::new(hardware.index, world),
+            codec: DictionaryCodec::default(),
             sync_task,
             timer_at: None,
             close_at: None,
@@ -205,7 +208,10 @@ impl Process {
             },
             _ => return,
         };
-        event.into_iter().for_each(|event| self.state_machine.handle_event(reading, event));
+        if let Some(mut event) = event {
+            self.codec.decode_event(&mut event);
+            self.state_machine.handle_event(reading, event);
+        }
         self.perform_actions(now, hardware, world, scheduled);
         if let Some((deadline, duration_ns)) = self.handover
             && (now >= deadline || self.state_machine.get_validator().is_ready_to_stop())
@@ -317,16 +323,19 @@ impl Process {
         let mut send = |recipient, message| {
             scheduled.extend(self.transport.send_message(now, recipient, message, world, rng))
         };
-        match action {
-            Action::Send { recipient, message } => send(recipient, Arc::new(message)),
-            Action::Broadcast(message) => {
+        let mut send_encoded = |recipient: Option<ValidatorIndex>, message| {
+            let groups = self.codec.encode_message(recipient, &message).unwrap_or_else(|| {
+                let recipients = recipient.map_or(world.plan.get_all(), Into::into);
+                vec![(message, recipients.iter_indexes().collect())]
+            });
+            for (message, recipients) in groups {
                 let message = Arc::new(message);
-                world
-                    .plan
-                    .get_all()
-                    .iter_indexes()
-                    .for_each(|recipient| send(recipient, Arc::clone(&message)));
+                recipients.into_iter().for_each(|recipient| send(recipient, Arc::clone(&message)));
             }
+        };
+        match action {
+            Action::Send { recipient, message } => send_encoded(Some(recipient), message),
+            Action::Broadcast(message) => send_encoded(None, message),
             Action::ServeBlocks { recipient, first_height, block_count } => {
                 let heights = (first_height.0..).take(block_count as usize).map(Height);
                 for block in heights.map_while(|height| disk.get_block(height, world)) {
