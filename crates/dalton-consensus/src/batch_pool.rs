@@ -114,19 +114,6 @@ impl BatchPool {
         self.committed.get(id).copied()
     }
 
-    /// Returns a test of whether this validator has seen a batch. Of an owner that floods the pool
-    /// only the oldest count, or its accomplices could list all of them without suspicion.
-    pub fn create_known_filter(&self) -> impl Fn(&BatchId) -> bool {
-        const MAX_COUNT: usize = 2 * MAX_LISTED_BATCHES_PER_OWNER;
-        let bounds: Vec<_> = (self.uncommitted.iter())
-            .map(|owned| (owned.len() > MAX_COUNT).then(|| owned.keys().nth(MAX_COUNT)).flatten())
-            .collect();
-        move |id| match self.get_batch(id) {
-            Some(_) => bounds[id.owner.to_usize()].is_none_or(|bound| id < bound),
-            None => self.committed.contains_key(id),
-        }
-    }
-
     /// Returns whether a future block could hold the batch and the pool does not.
     pub fn is_missing(&self, id: &BatchId) -> bool {
         self.uncommitted.get(id.owner.to_usize()).is_some_and(|owned| !owned.contains_key(id))

@@ -36,7 +36,6 @@ pub mod safety;
 pub mod schedule;
 mod slot_reservation;
 mod tally;
-mod time_vote_collector;
 mod time_voter;
 mod timer;
 mod timing;

@@ -57,8 +57,8 @@ pub const ATTESTATION_TIMEOUT: Duration = Duration::from_millis(30);
 /// If the median is further than this after the earliest close, the leader waits for more votes.
 pub const MAX_MEDIAN_LATENESS_MS: u64 = 25;
 pub const MIN_LATE_MEDIAN_WAIT: Duration = Duration::from_millis(100);
-/// How long after a close the leader waits for a quorum without junk or a late median: a long
-/// one-way delay.
+/// How long after a close the leader waits for a quorum within the budget of unknown ids and
+/// without a late median: a long one-way delay.
 pub const VOTE_WAIT_MS: u64 = 250;
 
 // Cutoff reports

@@ -8,7 +8,9 @@ use crate::{MAX_VALIDATOR_COUNT, ValidatorIndex};
 
 const _: () = assert!(MAX_VALIDATOR_COUNT <= u128::BITS as usize);
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(with = "Vec<u16>"))]
 pub struct ValidatorMask(u128);
 

@@ -15,12 +15,15 @@ use crate::Message;
 use crate::batch_pool::MAX_UNCOMMITTED_BATCH_COUNT;
 use crate::chain_state::ChainState;
 use crate::environment::{Environment, log_invalid_message};
-use crate::timing::{EQUIVOCATOR_EXCLUSION, INVALID_SIGNATURE_BACKOFF};
+use crate::timing::{EQUIVOCATOR_EXCLUSION, INVALID_SIGNATURE_BACKOFF, VOTE_WAIT_MS};
 
 /// The most ids in a signature request or its answer.
 pub const MAX_REQUESTED_SIGNATURE_COUNT: usize = MAX_VALIDATOR_COUNT;
 /// Nothing expires during a stall, so beyond this count an owner's oldest signature is dropped.
 const MAX_SIGNATURES_PER_OWNER: usize = 2 * MAX_UNCOMMITTED_BATCH_COUNT;
+
+/// How many signatures of unknown ids a leader requests per set of votes, besides those of conflicts.
+const SAMPLED_SIGNATURE_COUNT: usize = 16;
 
 /// The first verified id of each slot, until the committed time expires it.
 #[derive(Debug, Default)]
@@ -130,6 +133,41 @@ impl BatchExchange {
             return false;
         }
         self.record_signed_id(env, signed).is_none()
+    }
+
+    /// Returns whether this validator has proof that the owner created the batch.
+    pub fn is_known_batch(&self, id: &BatchId) -> bool {
+        self.pool.get_batch(id).is_some()
+            || self.pool.get_committed_height(id).is_some()
+            || self.signatures.get_signed_id(id).is_some()
+    }
+
+    /// Asks `voter` for the signatures of some unknown ids that it lists: one per owner whose slot
+    /// holds another id, and a sample of the overdue ones. An owner that gives validators different
+    /// batches is thus exposed, and one that hides batches uses little of a selection's budget.
+    pub fn request_signatures(
+        &self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        voter: ValidatorIndex,
+        listed_ids: &[BatchId],
+    ) {
+        let unknown = listed_ids
+            .iter()
+            .filter(|id| !self.is_known_batch(id) && !self.is_owner_excluded(env, chain, id.owner));
+        let (mut ids, mut overdue): (Vec<BatchId>, Vec<_>) =
+            unknown.partition(|id| self.signatures.find_in_slot(id.owner, id.flush_ms).is_some());
+        ids.dedup_by_key(|id| id.owner);
+        let now_ms = env.now.to_timestamp();
+        overdue.retain(|id| id.flush_ms.add_ms(VOTE_WAIT_MS) <= now_ms);
+        // Voters with equal lists get different samples.
+        let step = overdue.len().div_ceil(SAMPLED_SIGNATURE_COUNT).max(1);
+        let offset = (now_ms.0 as usize + voter.to_usize()) % step;
+        ids.extend(overdue.iter().skip(offset).step_by(step));
+        ids.truncate(MAX_REQUESTED_SIGNATURE_COUNT);
+        if !ids.is_empty() {
+            env.outbox.send_message(voter, Message::SignatureRequest(ids));
+        }
     }
 
     pub fn handle_signature_request(

@@ -3,6 +3,7 @@
 //! Proposals are neither signed nor synced before they are sent. A leader that restarts never
 //! proposes again in the view in its log, so it cannot contradict itself.
 
+mod collector;
 mod cutoffs;
 mod selection;
 
@@ -13,11 +14,12 @@ use dalton_types::{
     TimeVoteSet, Timestamp, ValidatorIndex,
 };
 
+use self::collector::TimeVoteCollector;
+use self::selection::Selection;
 use crate::batch_exchange::BatchExchange;
 use crate::chain_state::{ChainState, MAX_PIPELINE_BYTES, MAX_PIPELINE_DEPTH};
 use crate::cutoff::CutoffCertifier;
 use crate::environment::{Environment, log_invalid_message};
-use crate::time_vote_collector::TimeVoteCollector;
 use crate::time_voter::VOTES_PER_SET;
 use crate::timer::Timer;
 use crate::{Message, StartView};
@@ -25,14 +27,14 @@ use crate::{Message, StartView};
 #[derive(Debug)]
 struct Leadership {
     start_view: Arc<StartView>,
-    /// The next block's parent hash, quorum and batches, while it waits for cutoff certificates.
-    cutoff_quorum: Option<(Digest, (TimeVoteSet, Vec<BatchId>))>,
+    /// The parent of the block that the fields below are for.
+    parent_hash: Digest,
     /// When the leader stops waiting for votes that could lower the next block's median.
     late_median_deadline: Option<MonotonicTime>,
-    /// The batches that the next block needed and the leader lacked when it last tried.
-    missing_batches: Vec<BatchId>,
-    /// Whether the leader has requested the next block's batches while it waits for resent votes.
-    has_prefetched: bool,
+    /// The first verified selection for the next block, and the latest replacement for it.
+    selections: Vec<Selection>,
+    /// The batches of those and of earlier replacements whose fetch has timed out.
+    failed_batches: Vec<BatchId>,
     /// The height and time of the last future block whose batches the leader has requested.
     prefetched_block: (Height, Timestamp),
 }
@@ -41,11 +43,21 @@ impl Leadership {
     fn new(start_view: Arc<StartView>) -> Self {
         Self {
             start_view,
-            cutoff_quorum: None,
+            parent_hash: Digest::ZERO,
             late_median_deadline: None,
-            missing_batches: Vec::new(),
-            has_prefetched: false,
+            selections: Vec::new(),
+            failed_batches: Vec::new(),
             prefetched_block: Default::default(),
+        }
+    }
+
+    fn set_parent(&mut self, parent_hash: Digest) {
+        if self.parent_hash != parent_hash {
+            *self = Self {
+                parent_hash,
+                prefetched_block: self.prefetched_block,
+                ..Self::new(Arc::clone(&self.start_view))
+            };
         }
     }
 }
@@ -77,7 +89,7 @@ impl Proposer {
     }
 
     pub fn is_awaiting_certificates(&self) -> bool {
-        self.leadership.as_ref().is_some_and(|leadership| leadership.cutoff_quorum.is_some())
+        self.leadership.as_ref().is_some_and(|leadership| !leadership.selections.is_empty())
     }
 
     /// Returns the start of the current view, if this validator leads it.
@@ -93,6 +105,7 @@ impl Proposer {
     pub fn handle_time_votes(
         &mut self,
         env: &mut Environment,
+        chain: &ChainState<impl Application>,
         batches: &BatchExchange,
         sender: ValidatorIndex,
         votes: &Arc<TimeVoteSet>,
@@ -103,10 +116,16 @@ impl Proposer {
         if votes.iter_readings().any(|reading| reading.validator != sender) {
             return log_invalid_message(sender, "a time vote of another validator");
         }
-        if let Err(error) = votes.check_structure(&env.identity.context) {
+        let context = &env.identity.context;
+        if let Err(error) =
+            votes.check_structure(context).and_then(|()| votes.check_slots(&context.parameters))
+        {
             return log_invalid_message(sender, error);
         }
-        self.collector.insert_votes(sender, votes, batches.pool.create_known_filter());
+        self.collector.insert_votes(sender, votes, |id| batches.is_known_batch(id));
+        if self.is_leading() {
+            batches.request_signatures(env, chain, sender, &votes.dictionary);
+        }
         // An attempt costs milliseconds with long lists, so votes that are queued together share one.
         env.timers.schedule(Timer::Propose, env.now.monotonic);
     }
@@ -130,26 +149,15 @@ impl Proposer {
         if is_pipeline_full || chain.ends_current_epoch(&parent) || !env.can_vote() {
             return None;
         }
-        let kept = self.leadership.as_mut()?.cutoff_quorum.take();
-        let quorum = match kept.filter(|(parent_hash, _)| *parent_hash == parent.get_hash()) {
-            Some((_, quorum)) => quorum,
-            None => self.select_time_votes(env, chain, batches, &parent)?,
-        };
-        let Some((time_votes, batch_ids)) =
-            cutoffs::add_certificates(env, chain, batches, cutoffs, &parent, &quorum)
-        else {
-            self.leadership.as_mut()?.cutoff_quorum = Some((parent.get_hash(), quorum));
-            return None;
-        };
+        self.leadership.as_mut()?.set_parent(parent.get_hash());
+        let quorum = self.select_time_votes(env, chain, batches, &parent)?;
+        let (time_votes, batch_ids) =
+            cutoffs::add_certificates(env, chain, batches, cutoffs, &parent, &quorum)?;
         let proposal = Proposal {
             height: parent.height.add_blocks(1),
             parent_hash: parent.get_hash(),
             time_votes: Arc::new(time_votes),
         };
-        self.leadership = self.leadership.take().map(|leadership| Leadership {
-            prefetched_block: leadership.prefetched_block,
-            ..Leadership::new(leadership.start_view)
-        });
         let (epoch, view) = (env.identity.context.epoch, chain.rules.get_view());
         tracing::debug!(%view, height = %proposal.height, "proposing a block");
         env.outbox.broadcast_message(Message::Proposal { epoch, view, proposal: proposal.clone() });

@@ -1,28 +1,52 @@
 //! Which quorum of time votes the leader proposes, and when.
+//!
+//! The leader proposes only blocks that it holds in full. It keeps its first selection and fetches
+//! that one's batches whatever votes arrive later, so a vote that is signed again cannot restart the
+//! fetch. Later votes can only shorten the wait, by giving a selection that needs no fetch. A
+//! validator that listed a batch may have lost it in a crash, so after each fetch timeout the leader
+//! also keeps a selection without the votes that list the failed batches.
 
 use dalton_types::{
-    Application, BatchId, BlockHeader, Height, Stake, TimeVoteSet, Timestamp, ValidatorMask,
+    Application, BatchId, BlockHeader, Height, MonotonicTime, Stake, TimeVoteSet, Timestamp,
+    ValidatorMask,
 };
 
 use super::Proposer;
+use super::collector::Preferences;
 use crate::batch_exchange::BatchExchange;
 use crate::block_rule::Derivation;
 use crate::chain_state::ChainState;
 use crate::environment::Environment;
-use crate::time_vote_collector::Preferences;
 use crate::timer::Timer;
 use crate::timing::{MAX_MEDIAN_LATENESS_MS, MIN_LATE_MEDIAN_WAIT, VOTE_WAIT_MS};
 
-/// A vote with this many unknown batches, 6 KB of ids, is not worth a wait for resent votes.
-const MAX_HARMLESS_UNKNOWN_BATCH_COUNT: usize = 128;
 const MAX_PREFETCH_BLOCK_COUNT: u64 = 16;
+
+#[derive(Clone, Debug)]
+pub(super) struct Selection {
+    time_votes: TimeVoteSet,
+    time_ms: Timestamp,
+    batch_ids: Vec<BatchId>,
+}
+
+impl Selection {
+    fn list_missing_batches(&self, batches: &BatchExchange) -> Vec<BatchId> {
+        self.batch_ids.iter().filter(|id| batches.pool.is_missing(id)).copied().collect()
+    }
+
+    fn is_complete(&self, batches: &BatchExchange) -> bool {
+        !self.batch_ids.iter().any(|id| batches.pool.is_missing(id))
+    }
+}
 
 impl Proposer {
     /// Returns whether this validator leads and holds the batches for which its proposal waited.
     pub fn has_awaited_batches(&self, batches: &BatchExchange) -> bool {
-        self.leadership.as_ref().is_some_and(|leadership| {
-            !leadership.missing_batches.iter().any(|id| batches.pool.is_missing(id))
-        })
+        self.find_complete_selection(batches).is_some()
+    }
+
+    fn find_complete_selection(&self, batches: &BatchExchange) -> Option<&Selection> {
+        self.leadership.as_ref()?.selections.iter().find(|selection| selection.is_complete(batches))
     }
 
     /// Returns votes whose block this validator holds in full, and its batches. Fetches what it lacks.
@@ -33,66 +57,117 @@ impl Proposer {
         batches: &mut BatchExchange,
         parent: &BlockHeader,
     ) -> Option<(TimeVoteSet, Vec<BatchId>)> {
-        let now_ms = env.now.to_timestamp();
-        let quorum_close_ms = self.collector.find_quorum_close(parent.time_ms, &[], usize::MAX)?;
-        if quorum_close_ms > now_ms {
-            env.timers.schedule(Timer::Propose, env.now.get_monotonic_time_at(quorum_close_ms));
-            return None;
+        let height = parent.height.add_blocks(1);
+        for selection in &self.leadership.as_ref()?.selections {
+            batches.fetch_batches(
+                env,
+                height,
+                &selection.time_votes,
+                selection.list_missing_batches(batches),
+            );
         }
-        let mut preferences = Preferences {
-            max_unknown_batch_close_ms: now_ms.subtract_ms(VOTE_WAIT_MS),
-            ..Preferences::default()
-        };
-        // The closes of a backlog are long past, but its resent votes may still be in flight.
-        let resend_deadline = env.recovery.get_resend_deadline();
-        let is_resend_pending = env.now.monotonic < resend_deadline;
-        preferences.max_unknown_batch_count =
-            is_resend_pending.then_some(MAX_HARMLESS_UNKNOWN_BATCH_COUNT);
-        if is_resend_pending && self.collector.find_quorum_close(parent.time_ms, &[], 0).is_none() {
-            env.timers.schedule(Timer::Propose, resend_deadline);
-            // To a leader that has missed batches, honest votes look like junk. It fetches those
-            // batches during the wait, not after it.
-            if !std::mem::replace(&mut self.leadership.as_mut()?.has_prefetched, true) {
-                self.prefetch_next_batches(env, batches, parent);
-            }
-        }
-        loop {
-            let time_votes = self.collector.select_votes(parent.time_ms, now_ms, &preferences)?;
-            let derivation = Derivation::new(&env.identity.context, &time_votes);
-            let batch_ids = batches.select_batches(env, chain, &derivation, parent);
-            let mut missing = batch_ids.clone();
-            missing.retain(|id| batches.pool.is_missing(id));
-            if missing.is_empty() {
-                let is_waiting =
-                    self.defer_late_median(env, chain, &time_votes, derivation.time_ms, parent);
-                return (!is_waiting).then_some((time_votes, batch_ids));
-            }
-            let previous =
-                std::mem::replace(&mut self.leadership.as_mut()?.missing_batches, missing.clone());
-            let height = parent.height.add_blocks(1);
-            batches.fetch_batches(env, height, &time_votes, missing.clone());
-            if previous.is_empty() {
+        while !self.has_awaited_batches(batches) {
+            let selection = self.find_new_selection(env, chain, batches, parent)?;
+            if !selection.is_complete(batches) {
+                batches.fetch_batches(
+                    env,
+                    height,
+                    &selection.time_votes,
+                    selection.list_missing_batches(batches),
+                );
                 self.fetch_backlog_batches(
                     env,
                     batches,
                     height,
-                    derivation.time_ms,
+                    selection.time_ms,
                     MAX_PREFETCH_BLOCK_COUNT,
-                    &preferences,
                 );
             }
-            // A batch that was sent selectively may have no support in another quorum.
-            if preferences.avoided_batches.is_empty() {
-                preferences.avoided_batches = missing;
-                continue;
-            }
-            // A validator that listed a batch may have lost it in a crash. Try without such votes.
-            missing.retain(|id| batches.has_fetch_failed(id));
-            if missing.is_empty() {
+            if self.defer_late_median(env, chain, &selection.time_votes, selection.time_ms, parent)
+            {
                 return None;
             }
-            preferences.excluded_batches.append(&mut missing);
+            if self.collector.verify_selection(&selection.time_votes) {
+                let selections = &mut self.leadership.as_mut()?.selections;
+                selections.truncate(1);
+                selections.push(selection);
+            }
         }
+        let Selection { time_votes, batch_ids, .. } =
+            self.find_complete_selection(batches)?.clone();
+        Some((time_votes, batch_ids))
+    }
+
+    /// Returns a selection that is worth keeping: one that is complete, the first one, or a
+    /// replacement after a fetch timeout.
+    fn find_new_selection(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        batches: &mut BatchExchange,
+        parent: &BlockHeader,
+    ) -> Option<Selection> {
+        let now_ms = env.now.to_timestamp();
+        let quorum_close_ms = self.collector.find_quorum_close(parent.time_ms)?;
+        if quorum_close_ms > now_ms {
+            env.timers.schedule(Timer::Propose, env.now.get_monotonic_time_at(quorum_close_ms));
+            return None;
+        }
+        let vote_deadline = get_vote_deadline(env, quorum_close_ms);
+        let may_exceed_budget =
+            env.now.monotonic >= vote_deadline || !self.expects_more_votes(env, parent);
+        let preferences = Preferences { may_exceed_budget, ..Preferences::default() };
+        let create_selection = |preferences: Preferences<'_>| {
+            let time_votes =
+                self.collector.select_votes(parent.time_ms, now_ms, preferences, |id| {
+                    batches.is_known_batch(id)
+                })?;
+            let derivation = Derivation::new(&env.identity.context, &time_votes);
+            let batch_ids = batches.select_batches(env, chain, &derivation, parent);
+            Some(Selection { time_votes, time_ms: derivation.time_ms, batch_ids })
+        };
+        let Some(selection) = create_selection(preferences) else {
+            if !may_exceed_budget {
+                env.timers.schedule(Timer::Propose, vote_deadline);
+                // A leader that has missed batches fetches them during the wait, not after it.
+                if env.recovery.is_recovering(env.now.monotonic) {
+                    self.prefetch_next_batches(env, batches, parent);
+                }
+            }
+            return None;
+        };
+        let missing = selection.list_missing_batches(batches);
+        if missing.is_empty() {
+            return Some(selection);
+        }
+        // A batch that was sent selectively may have no support in a smaller quorum.
+        let max_time_ms = selection.time_ms.add_ms(MAX_MEDIAN_LATENESS_MS);
+        let reduced = create_selection(Preferences { avoided_batches: &missing, ..preferences })
+            .filter(|reduced| reduced.is_complete(batches) && reduced.time_ms <= max_time_ms);
+        let leadership = self.leadership.as_mut()?;
+        let Some(latest) = leadership.selections.last() else { return reduced.or(Some(selection)) };
+        reduced.or_else(|| {
+            let mut failed =
+                latest.batch_ids.iter().filter(|id| batches.has_fetch_failed(id)).peekable();
+            failed.peek()?;
+            let excluded_batches = &mut leadership.failed_batches;
+            excluded_batches.extend(failed);
+            excluded_batches.sort_unstable();
+            excluded_batches.dedup();
+            create_selection(Preferences { excluded_batches, ..preferences })
+        })
+    }
+
+    /// Returns whether a ready validator's vote is outstanding. One that is not ready will be late.
+    fn expects_more_votes(&self, env: &Environment, parent: &BlockHeader) -> bool {
+        let voters: ValidatorMask =
+            self.collector.iter_readings(parent.time_ms).map(|vote| vote.validator).collect();
+        let validators = &env.identity.context.validators;
+        env.peers.iter_reachable().any(|index| {
+            env.is_known_ready(index)
+                && !voters.contains(index)
+                && validators.get_stake(index) > Stake(0)
+        })
     }
 
     /// Fetches what the child of `parent` will probably need, while its proposal waits.
@@ -102,9 +177,7 @@ impl Proposer {
         batches: &mut BatchExchange,
         parent: &BlockHeader,
     ) {
-        let max_unknown_batch_close_ms = env.now.to_timestamp();
-        let any_votes = Preferences { max_unknown_batch_close_ms, ..Preferences::default() };
-        self.fetch_backlog_batches(env, batches, parent.height, parent.time_ms, 1, &any_votes);
+        self.fetch_backlog_batches(env, batches, parent.height, parent.time_ms, 1);
     }
 
     /// Fetches what the blocks after the one at `height` will probably need, so that a backlog does
@@ -116,13 +189,15 @@ impl Proposer {
         height: Height,
         time_ms: Timestamp,
         block_count: u64,
-        preferences: &Preferences,
     ) -> Option<()> {
         let (now_ms, last_height) = (env.now.to_timestamp(), height.add_blocks(block_count));
         let (mut height, mut time_ms) =
             self.leadership.as_ref()?.prefetched_block.max((height, time_ms));
         while height < last_height && batches.fetcher.is_half_idle(env.now.monotonic) {
-            let time_votes = self.collector.select_votes(time_ms, now_ms, preferences)?;
+            let preferences = Preferences { may_exceed_budget: true, ..Preferences::default() };
+            let time_votes = self
+                .collector
+                .select_votes(time_ms, now_ms, preferences, |id| batches.is_known_batch(id))?;
             let mut derivation = Derivation::new(&env.identity.context, &time_votes);
             derivation.supported_batches.retain(|id| batches.pool.is_missing(id));
             (height, time_ms) = (height.add_blocks(1), derivation.time_ms);
@@ -146,31 +221,23 @@ impl Proposer {
         parent: &BlockHeader,
     ) -> bool {
         let validators = &env.identity.context.validators;
-        // A vote that has arrived and was not selected is not worth waiting for, nor is that of a
-        // validator that is not ready, which will be late.
-        let readings: Vec<_> = self.collector.iter_readings(parent.time_ms).collect();
-        let voters: ValidatorMask = readings.iter().map(|vote| vote.validator).collect();
-        let lacks_votes = env
-            .peers
-            .iter_reachable()
-            .filter(|&index| env.is_known_ready(index))
-            .any(|index| !voters.contains(index) && validators.get_stake(index) > Stake(0));
+        let readings = self.collector.iter_readings(parent.time_ms);
         // A Byzantine validator can name a close that precedes the schedule's.
         let scheduled_ms = chain.get_schedule().find_next_close(parent.time_ms);
         let earliest_ms = time_votes.iter_readings().map(|vote| vote.close_ms).min();
         let close_ms = earliest_ms.unwrap_or(scheduled_ms).max(scheduled_ms);
         let limit_ms = close_ms.add_ms(MAX_MEDIAN_LATENESS_MS);
         // After an outage most of the stake is late, and no further vote can lower the median.
-        let late_votes = readings.iter().filter(|vote| vote.timestamp_ms > limit_ms);
+        let late_votes = readings.filter(|vote| vote.timestamp_ms > limit_ms);
         let late_stake = validators.sum_stake(late_votes.map(|vote| vote.validator));
-        if !lacks_votes || median_ms <= limit_ms || late_stake >= validators.get_majority_stake() {
+        if median_ms <= limit_ms
+            || late_stake >= validators.get_majority_stake()
+            || !self.expects_more_votes(env, parent)
+        {
             return false;
         }
-        let arrival_deadline = env
-            .now
-            .get_monotonic_time_at(close_ms.add_ms(VOTE_WAIT_MS))
-            .max(env.recovery.get_resend_deadline())
-            .max(env.now.monotonic + MIN_LATE_MEDIAN_WAIT);
+        let arrival_deadline =
+            get_vote_deadline(env, close_ms).max(env.now.monotonic + MIN_LATE_MEDIAN_WAIT);
         let Some(leadership) = &mut self.leadership else { return true };
         let deadline = *leadership.late_median_deadline.get_or_insert(arrival_deadline);
         if deadline > env.now.monotonic {
@@ -178,4 +245,12 @@ impl Proposer {
         }
         deadline > env.now.monotonic
     }
+}
+
+/// Returns when the votes for `close_ms` should all have arrived. The closes of a backlog are long
+/// past, but its resent votes may still be in flight.
+fn get_vote_deadline(env: &Environment, close_ms: Timestamp) -> MonotonicTime {
+    env.now
+        .get_monotonic_time_at(close_ms.add_ms(VOTE_WAIT_MS))
+        .max(env.recovery.get_resend_deadline())
 }

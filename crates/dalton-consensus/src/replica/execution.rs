@@ -47,7 +47,10 @@ impl<A: Application> Replica<A> {
                 ViewChangeReason::OutdatedRules,
             );
         }
-        if let Err(error) = proposal.time_votes.verify(&self.env.identity.context) {
+        let (context, votes) = (&self.env.identity.context, &proposal.time_votes);
+        if let Err(error) =
+            votes.verify(context).and_then(|()| votes.quorum.check_slots(&context.parameters))
+        {
             log_invalid_message(sender, error);
             return self.views.request_next_view(
                 &mut self.env,

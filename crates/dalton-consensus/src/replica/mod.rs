@@ -150,13 +150,17 @@ impl<A: Application> Replica<A> {
             Message::Attestation(ids) => {
                 self.batches.handle_attestation(&mut self.env, &self.chain, sender, &ids)
             }
-            Message::TimeVotes(votes) => {
-                self.proposer.handle_time_votes(&mut self.env, &self.batches, sender, &votes)
-            }
             Message::Cutoff { .. } if stake.is_none() => {}
             Message::Cutoff { close_ms, content } => {
                 self.handle_cutoff_message(sender, close_ms, *content)
             }
+            Message::TimeVotes(votes) => self.proposer.handle_time_votes(
+                &mut self.env,
+                &self.chain,
+                &self.batches,
+                sender,
+                &votes,
+            ),
             Message::Proposal { epoch, .. } if epoch != self.env.identity.context.epoch => {}
             Message::Proposal { view, proposal, .. } => {
                 self.handle_proposal(sender, view, proposal)

@@ -1,0 +1,320 @@
+//! The time votes that a leader has received, and its choice among them.
+//!
+//! A signature covers a vote's whole list, so a false id can be left out only with its vote. No vote
+//! is judged by itself: a selection has one budget for the distinct ids that the leader cannot
+//! authenticate. The budget holds every regular slot of a third of the owners, so hidden batches do
+//! not make honest votes exceed it unless their owners sign two for a slot.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::sync::Arc;
+
+use dalton_types::{
+    BatchId, ChainContext, PackedTimeVote, SlotKind, TimeReading, TimeVoteSet, Timestamp,
+    ValidatorIndex, ValidatorMask, get_encoded_size,
+};
+
+use crate::time_voter::MAX_REGULAR_VOTE_COUNT;
+use crate::timing::MAX_OBSERVED_SLOT_LEAD_MS;
+
+/// Per validator. Beyond either limit, the votes for the latest closes are dropped.
+const MAX_VOTE_COUNT: usize = 3 * MAX_REGULAR_VOTE_COUNT;
+const MAX_VOTE_BYTES: usize = 16 << 20;
+/// Leaves room for the rest of a proposal in a control frame of 8 MiB.
+const MAX_SELECTION_BYTES: usize = (8 << 20) - 1024;
+
+/// In a small validator set, this many ids are 6 KB, which is not worth a wait.
+const MIN_UNKNOWN_ID_BUDGET: usize = 128;
+
+/// Returns how many distinct ids that the leader does not know a selection may list.
+pub fn get_unknown_id_budget(context: &ChainContext) -> usize {
+    let listed_span_ms = context.parameters.get_batch_lifetime_ms() + MAX_OBSERVED_SLOT_LEAD_MS;
+    let slot_count = listed_span_ms.div_ceil(SlotKind::Regular.get_spacing_ms()) as usize;
+    (context.validators.get_count() / 3 * slot_count).max(MIN_UNKNOWN_ID_BUDGET)
+}
+
+/// A vote whose signature is checked only if it is selected.
+#[derive(Debug)]
+struct CollectedVote {
+    set: Arc<TimeVoteSet>,
+    index: usize,
+    set_bytes: usize,
+    /// The listed batches that were unknown on arrival.
+    unknown_batch_count: usize,
+}
+
+impl CollectedVote {
+    fn get_vote(&self) -> &PackedTimeVote {
+        &self.set.votes[self.index]
+    }
+
+    fn lists_batch(&self, id: &BatchId) -> bool {
+        self.set.dictionary.binary_search(id).is_ok_and(|index| self.get_vote().lists_index(index))
+    }
+
+    fn iter_ids(&self) -> impl Iterator<Item = &BatchId> {
+        self.get_vote().iter_indexes().map(|index| &self.set.dictionary[index])
+    }
+
+    fn get_voter(&self) -> ValidatorIndex {
+        self.get_vote().reading.validator
+    }
+}
+
+/// Sets of voters, each with the number of distinct ids that exactly those voters list.
+struct Listings(Vec<(ValidatorMask, usize)>);
+
+impl Listings {
+    fn new(votes: &[&CollectedVote], is_counted: impl Fn(&BatchId) -> bool) -> Self {
+        let mut voters_by_id: foldhash::HashMap<_, ValidatorMask> = Default::default();
+        for vote in votes {
+            for id in vote.iter_ids().filter(|id| is_counted(id)) {
+                *voters_by_id.entry(id).or_default() |= vote.get_voter().into();
+            }
+        }
+        // The order of a hash map is random, and a simulation must replay exactly.
+        let mut masks: Vec<_> = voters_by_id.into_values().collect();
+        masks.sort_unstable();
+        Self(masks.chunk_by(PartialEq::eq).map(|equal| (equal[0], equal.len())).collect())
+    }
+
+    fn count_ids(&self) -> usize {
+        self.0.iter().map(|(_, id_count)| id_count).sum()
+    }
+
+    fn remove_voter(&mut self, voter: ValidatorIndex) {
+        self.0.retain_mut(|(voters, _)| {
+            *voters = *voters - voter.into();
+            !voters.is_empty()
+        });
+    }
+}
+
+/// What a selection should leave out.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Preferences<'a> {
+    /// No selected vote lists one of these.
+    pub excluded_batches: &'a [BatchId],
+    /// Votes are left out, as far as a quorum remains, until at most `f` stake lists each of these.
+    pub avoided_batches: &'a [BatchId],
+    /// Whether to select the smallest quorum if none is within the budget.
+    pub may_exceed_budget: bool,
+}
+
+#[derive(Debug)]
+pub struct TimeVoteCollector {
+    context: Arc<ChainContext>,
+    /// By validator and close.
+    votes: Vec<BTreeMap<Timestamp, CollectedVote>>,
+}
+
+impl TimeVoteCollector {
+    pub fn new(context: Arc<ChainContext>) -> Self {
+        Self {
+            votes: context.validators.iter_indexes().map(|_| BTreeMap::new()).collect(),
+            context,
+        }
+    }
+
+    pub fn set_context(&mut self, context: Arc<ChainContext>) {
+        self.votes.resize_with(context.validators.get_count(), BTreeMap::new);
+        self.context = context;
+    }
+
+    /// Adds the votes of a set that has passed `check_structure` and holds only `sender`'s.
+    pub fn insert_votes(
+        &mut self,
+        sender: ValidatorIndex,
+        set: &Arc<TimeVoteSet>,
+        is_known: impl Fn(&BatchId) -> bool,
+    ) {
+        let unknown: Vec<_> =
+            (0..set.dictionary.len()).filter(|&index| !is_known(&set.dictionary[index])).collect();
+        let votes = &mut self.votes[sender.to_usize()];
+        let set_bytes = get_encoded_size(set);
+        for (index, vote) in set.votes.iter().enumerate() {
+            let unknown_batch_count =
+                unknown.iter().filter(|&&index| vote.lists_index(index)).count();
+            votes.insert(
+                vote.reading.close_ms,
+                CollectedVote { set: Arc::clone(set), index, set_bytes, unknown_batch_count },
+            );
+        }
+        // Any one vote keeps its whole set in memory.
+        let (mut kept_sets, mut vote_count, mut total_bytes) = (BTreeSet::new(), 0, 0);
+        votes.retain(|_, vote| {
+            if kept_sets.insert(Arc::as_ptr(&vote.set)) {
+                total_bytes += vote.set_bytes;
+            }
+            vote_count += 1;
+            vote_count <= MAX_VOTE_COUNT && total_bytes <= MAX_VOTE_BYTES
+        });
+    }
+
+    pub fn handle_commit(&mut self, time_ms: Timestamp) {
+        for votes in &mut self.votes {
+            votes.retain(|&close_ms, _| close_ms > time_ms);
+        }
+    }
+
+    /// Returns the earliest close at which a quorum of eligible votes exists, if any does.
+    pub fn find_quorum_close(&self, parent_time_ms: Timestamp) -> Option<Timestamp> {
+        self.find_close_among(self.iter_eligible(parent_time_ms, &[]))
+    }
+
+    /// Yields the reading of each validator's eligible vote, which may be unverified.
+    pub fn iter_readings(&self, parent_time_ms: Timestamp) -> impl Iterator<Item = TimeReading> {
+        self.iter_eligible(parent_time_ms, &[]).map(|collected| collected.get_vote().reading)
+    }
+
+    /// Returns a quorum of eligible votes that meets `preferences`: by default all those up to the
+    /// earliest close that has a quorum, if that close is at or before `now_ms`. Its links have
+    /// authenticated the votes, but a proposal also needs [`Self::verify_selection`].
+    pub fn select_votes(
+        &self,
+        parent_time_ms: Timestamp,
+        now_ms: Timestamp,
+        preferences: Preferences<'_>,
+        is_known: impl Fn(&BatchId) -> bool,
+    ) -> Option<TimeVoteSet> {
+        let budget = get_unknown_id_budget(&self.context);
+        let select_within = |max_unknown_count| {
+            let eligible = self.iter_eligible(parent_time_ms, preferences.excluded_batches);
+            let mut selected: Vec<_> =
+                eligible.filter(|vote| vote.unknown_batch_count <= max_unknown_count).collect();
+            let close_ms = self
+                .find_close_among(selected.iter().copied())
+                .filter(|&close_ms| close_ms <= now_ms)?;
+            selected.retain(|vote| vote.get_vote().reading.close_ms <= close_ms);
+            (self.reduce_unknown_ids(&mut selected, budget, &is_known) <= max_unknown_count)
+                .then_some(selected)
+        };
+        let mut selected = select_within(budget)
+            .or_else(|| preferences.may_exceed_budget.then(|| select_within(usize::MAX))?)?;
+        self.reduce_support(&mut selected, preferences.avoided_batches);
+        let unpacked: Vec<_> =
+            selected.iter().map(|vote| vote.set.unpack_vote(vote.get_vote())).collect();
+        Some(TimeVoteSet::pack(&unpacked))
+            .filter(|votes| get_encoded_size(votes) <= MAX_SELECTION_BYTES)
+    }
+
+    /// Returns whether every signature of a selection is valid, and drops all votes of a forger.
+    pub fn verify_selection(&mut self, selection: &TimeVoteSet) -> bool {
+        if selection.verify_quorum(&self.context).is_ok() {
+            return true;
+        }
+        let is_forged = |vote: &&PackedTimeVote| {
+            !self.context.verify_message(
+                vote.reading.validator,
+                &selection.get_content(vote),
+                vote.signature,
+            )
+        };
+        let forgers: Vec<_> =
+            selection.votes.iter().filter(is_forged).map(|vote| vote.reading.validator).collect();
+        assert!(!forgers.is_empty(), "a quorum of authentic, well-formed votes verifies");
+        for forger in forgers {
+            tracing::warn!(%forger, "dropping the time votes of a validator with an invalid signature");
+            self.votes[forger.to_usize()].clear();
+        }
+        false
+    }
+
+    fn find_close_among<'a>(
+        &self,
+        votes: impl Iterator<Item = &'a CollectedVote>,
+    ) -> Option<Timestamp> {
+        let closes = votes.map(|vote| (vote.get_voter(), vote.get_vote().reading.close_ms));
+        let validators = &self.context.validators;
+        validators.find_weighted_quantile(closes, validators.get_quorum_stake())
+    }
+
+    /// Drops votes until at most `budget` distinct ids are unknown, and returns a bound on how many
+    /// are. The votes that list an id share its cost, so a vote with ids of its own goes first.
+    fn reduce_unknown_ids(
+        &self,
+        selected: &mut Vec<&CollectedVote>,
+        budget: usize,
+        is_known: impl Fn(&BatchId) -> bool,
+    ) -> usize {
+        let listing_count = selected.iter().map(|vote| vote.unknown_batch_count).sum();
+        if listing_count <= budget {
+            return listing_count;
+        }
+        let mut listings = Listings::new(selected, |id| !is_known(id));
+        while listings.count_ids() > budget
+            && self.drop_costliest_vote(selected, &mut listings, |voters| {
+                1.0 / voters.get_count() as f64
+            })
+        {}
+        listings.count_ids()
+    }
+
+    /// Drops votes until at most `f` stake lists each of `ids`.
+    fn reduce_support(&self, selected: &mut Vec<&CollectedVote>, ids: &[BatchId]) {
+        if ids.is_empty() {
+            return;
+        }
+        let ids: foldhash::HashSet<_> = ids.iter().collect();
+        let mut listings = Listings::new(selected, |id| ids.contains(id));
+        let validators = &self.context.validators;
+        let is_supported = |voters: ValidatorMask| {
+            validators.sum_stake(voters.iter_indexes()) >= validators.get_witness_stake()
+        };
+        while self
+            .drop_costliest_vote(selected, &mut listings, |voters| is_supported(voters).into())
+        {
+        }
+    }
+
+    /// Drops the vote with the highest cost per stake that the quorum does not need, and returns
+    /// whether there was one. `get_cost` gives what an id costs each of the voters that list it.
+    fn drop_costliest_vote(
+        &self,
+        selected: &mut Vec<&CollectedVote>,
+        listings: &mut Listings,
+        get_cost: impl Fn(ValidatorMask) -> f64,
+    ) -> bool {
+        let validators = &self.context.validators;
+        let mut costs = vec![0.0; validators.get_count()];
+        for &(voters, id_count) in &listings.0 {
+            let cost = get_cost(voters) * id_count as f64;
+            voters.iter_indexes().for_each(|voter| costs[voter.to_usize()] += cost);
+        }
+        let get_stake_cost = |voter: ValidatorIndex| {
+            costs[voter.to_usize()] / validators.get_stake(voter).0.max(1) as f64
+        };
+        let voters = selected.iter().map(|vote| vote.get_voter());
+        let selected_stake = validators.sum_stake(voters.clone());
+        let is_dispensable = |&voter: &_| {
+            selected_stake >= validators.get_quorum_stake() + validators.get_stake(voter)
+        };
+        let costliest = voters
+            .filter(is_dispensable)
+            .filter(|&voter| get_stake_cost(voter) > 0.0)
+            .max_by(|&left, &right| get_stake_cost(left).total_cmp(&get_stake_cost(right)));
+        let Some(voter) = costliest else { return false };
+        selected.retain(|vote| vote.get_voter() != voter);
+        listings.remove_voter(voter);
+        true
+    }
+
+    /// Yields each validator's eligible vote with the earliest close. It can have several after a
+    /// restart or a clock step.
+    fn iter_eligible(
+        &self,
+        parent_time_ms: Timestamp,
+        excluded_batches: &[BatchId],
+    ) -> impl Iterator<Item = &CollectedVote> {
+        self.votes.iter().filter_map(move |votes| {
+            let later_votes = votes.range((Bound::Excluded(parent_time_ms), Bound::Unbounded));
+            later_votes.map(|(_, collected)| collected).find(|collected| {
+                collected.get_vote().reading.is_eligible(parent_time_ms)
+                    && !excluded_batches.iter().any(|id| collected.lists_batch(id))
+            })
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests;

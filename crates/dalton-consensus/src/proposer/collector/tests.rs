@@ -1,0 +1,140 @@
+use dalton_types::testing::TestChain;
+use dalton_types::{Digest, MAX_LISTED_BATCHES_PER_OWNER, TimeVote};
+
+use super::*;
+use crate::batch_pool::get_listing_limit;
+
+const CLOSE_MS: Timestamp = Timestamp(150);
+
+/// The vote lists `batch_count` batches of each of `owners` that no other vote lists.
+fn sign_vote(
+    chain: &TestChain,
+    voter: u16,
+    owners: std::ops::Range<u16>,
+    batch_count: usize,
+) -> TimeVote {
+    let list_batches = |owner| {
+        (0..batch_count as u32).map(move |size_bytes| BatchId {
+            owner: ValidatorIndex(owner),
+            flush_ms: Timestamp(voter.into()),
+            size_bytes,
+            digest: Digest::ZERO,
+        })
+    };
+    let reading = TimeReading {
+        validator: ValidatorIndex(voter),
+        previous_close_ms: Timestamp(0),
+        close_ms: CLOSE_MS,
+        timestamp_ms: CLOSE_MS.add_ms(voter.into()),
+    };
+    let key = &chain.validator_keys[usize::from(voter)];
+    TimeVote::sign(&chain.context, key, reading, owners.flat_map(list_batches).collect())
+}
+
+/// No id is known.
+fn select_votes(
+    chain: &TestChain,
+    votes: &[TimeVote],
+    may_exceed_budget: bool,
+) -> Option<TimeVoteSet> {
+    let mut collector = TimeVoteCollector::new(Arc::clone(&chain.context));
+    for vote in votes {
+        collector.insert_votes(
+            vote.reading.validator,
+            &Arc::new(TimeVoteSet::pack([vote])),
+            |_| false,
+        );
+    }
+    let preferences = Preferences { may_exceed_budget, ..Preferences::default() };
+    loop {
+        let selection = collector.select_votes(Timestamp(0), CLOSE_MS, preferences, |_| false)?;
+        if collector.verify_selection(&selection) {
+            return Some(selection);
+        }
+    }
+}
+
+#[test]
+fn vote_that_does_not_count_does_not_move_the_median() {
+    let chain = TestChain::new(&[1; 4], 1);
+    let mut votes: Vec<_> = (0..4).map(|voter| sign_vote(&chain, voter, 0..0, 0)).collect();
+    let find_median =
+        |votes: &[TimeVote]| select_votes(&chain, votes, true)?.find_median_ms(&chain.context);
+    let expected = find_median(&votes[..3]);
+    assert_ne!(find_median(&votes), expected);
+    votes[3].reading.timestamp_ms = Timestamp(u64::MAX);
+    assert_eq!(find_median(&votes), expected);
+    assert!(TimeVoteSet::pack(&votes).verify_quorum(&chain.context).is_err());
+}
+
+#[test]
+fn the_budget_is_exceeded_only_on_request_and_only_as_far_as_the_quorum_needs_it() {
+    let chain = TestChain::new(&[1; 7], 1);
+    let sign = |voter| sign_vote(&chain, voter, 0..7, if voter < 2 { 100 } else { 0 });
+    let votes: Vec<_> = (0..7).map(sign).collect();
+    assert_eq!(select_votes(&chain, &votes, false).unwrap().dictionary.len(), 0);
+    assert!(select_votes(&chain, &votes[..6], false).is_none());
+    assert_eq!(select_votes(&chain, &votes[..6], true).unwrap().dictionary.len(), 700);
+}
+
+#[test]
+fn the_votes_of_a_selection_share_one_budget() {
+    let chain = TestChain::new(&[1; 4], 1);
+    let budget = get_unknown_id_budget(&chain.context);
+    for (id_count, has_quorum) in [(budget, true), (budget + 1, false)] {
+        let votes = [(0, 0), (1, 50), (2, id_count - 50)]
+            .map(|(voter, batch_count)| sign_vote(&chain, voter, 0..1, batch_count));
+        assert_eq!(select_votes(&chain, &votes, false).is_some(), has_quorum);
+    }
+}
+
+#[test]
+fn short_lists_of_false_ids_are_dropped_before_long_lists_of_shared_hidden_batches() {
+    let chain = TestChain::new(&[1; 64], 1);
+    // Every regular slot of 21 owners.
+    let hidden = sign_vote(&chain, 0, 43..64, 60).batches;
+    let sign = |voter: u16| {
+        let vote = sign_vote(&chain, voter, 0..1, 100);
+        let key = &chain.validator_keys[usize::from(voter)];
+        if voter < 43 {
+            TimeVote::sign(&chain.context, key, vote.reading, hidden.clone())
+        } else {
+            vote
+        }
+    };
+    let votes: Vec<_> = (0..64).map(sign).collect();
+    assert_eq!(select_votes(&chain, &votes, false), Some(TimeVoteSet::pack(&votes[..43])));
+}
+
+#[test]
+fn proposal_fits_a_frame_when_byzantine_validators_fill_their_own_and_the_honest_votes() {
+    for count in [64, 128] {
+        let chain = TestChain::new(&vec![1; count.into()], 1);
+        let (byzantine_count, limit) = ((count - 1) / 3, get_listing_limit(&chain.context));
+        let sign = |voter| match voter < byzantine_count {
+            true => sign_vote(&chain, voter, 0..count, MAX_LISTED_BATCHES_PER_OWNER),
+            false => sign_vote(&chain, voter, 0..byzantine_count, limit),
+        };
+        let votes: Vec<_> = (0..count).map(sign).collect();
+        let selected = select_votes(&chain, &votes, true).unwrap();
+        assert!(get_encoded_size(&selected) < 7 << 20);
+    }
+}
+
+#[test]
+fn a_set_counts_in_full_while_any_of_its_votes_is_kept() {
+    let chain = TestChain::new(&[1; 4], 1);
+    let mut collector = TimeVoteCollector::new(Arc::clone(&chain.context));
+    let mut set = TimeVoteSet::pack([&sign_vote(&chain, 3, 0..4, 128)]);
+    // The votes have one close, so only the last is kept.
+    set.votes = vec![set.votes[0].clone(); 32];
+    let mut sets = Vec::new();
+    for close_ms in (1..=MAX_VOTE_COUNT as u64).map(Timestamp) {
+        set.votes.iter_mut().for_each(|vote| vote.reading.close_ms = close_ms);
+        let sent = Arc::new(set.clone());
+        collector.insert_votes(ValidatorIndex(3), &sent, |_| true);
+        sets.push(Arc::downgrade(&sent));
+    }
+    let kept_count = sets.iter().filter(|set| set.strong_count() > 0).count();
+    assert_eq!(kept_count, MAX_VOTE_BYTES / get_encoded_size(&set));
+}
