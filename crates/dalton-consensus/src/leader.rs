@@ -3,11 +3,14 @@
 use dalton_types::{ChainContext, Digest, Stake, ValidatorIndex, View};
 
 /// Returns the leader of `view`, drawn pseudo-randomly in proportion to stake. View 0 has none.
+///
+/// The order depends on the configuration and not on the epoch, which any validator can end.
 pub fn get_leader(context: &ChainContext, view: View) -> Option<ValidatorIndex> {
     if view == View(0) {
         return None;
     }
-    let digest = Digest::hash_value(&("leader", context.chain_id, context.epoch, view));
+    let digest =
+        Digest::hash_value(&("leader", context.chain_id, context.configuration_number, view));
     let draw = u128::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"));
     let validators = &context.validators;
     let threshold = Stake((draw % u128::from(validators.get_total_stake().0)) as u64 + 1);

@@ -26,7 +26,7 @@ const MAX_GROWTH_STEP_COUNT: u32 = 6;
 
 #[derive(Debug)]
 pub struct Pacemaker {
-    view_entered_at: MonotonicTime,
+    term_started_at: MonotonicTime,
     backlog_origin: MonotonicTime,
     /// Views entered since the last commit that met the base timeout.
     view_count: u32,
@@ -41,7 +41,7 @@ pub struct Pacemaker {
 impl Pacemaker {
     pub fn new(now: MonotonicTime) -> Self {
         Self {
-            view_entered_at: now,
+            term_started_at: now,
             backlog_origin: now,
             view_count: 0,
             reports_due_at: now,
@@ -86,8 +86,11 @@ impl Pacemaker {
         now > next_close_at + self.get_base_timeout()
     }
 
+    pub fn start_term(&mut self, now: MonotonicTime) {
+        self.term_started_at = now;
+    }
+
     pub fn handle_view_entered(&mut self, now: MonotonicTime) {
-        self.view_entered_at = now;
         self.backlog_origin = now;
         self.view_count = self.view_count.saturating_add(1);
     }
@@ -141,7 +144,7 @@ impl Pacemaker {
     }
 
     pub fn has_term_ended(&self, now: MonotonicTime) -> bool {
-        now >= self.view_entered_at + LEADER_TERM
+        now >= self.term_started_at + LEADER_TERM
     }
 
     fn get_base_timeout(&self) -> Duration {

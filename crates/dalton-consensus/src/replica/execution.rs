@@ -218,7 +218,9 @@ impl<A: Application> Replica<A> {
         if pending.certified_hash.is_none() && self.chain.is_beyond_term(&header) {
             return;
         }
-        if let Some(next_context) = &output.next_context {
+        if let Some(next_context) = &output.next_context
+            && header.next_configuration_hash != header.configuration_hash
+        {
             self.send_time_votes_to_next_epoch(next_context, &pending.proposal.time_votes.quorum);
         }
         let block = ExecutedBlock {

@@ -61,7 +61,16 @@ impl std::fmt::Display for ViewChangeReason {
     }
 }
 
+/// The views at the end of an epoch that changed no configuration. The next epoch continues from
+/// them, so a `Rejoin` neither deposes a leader nor saves one.
+#[derive(Clone, Copy, Debug)]
+struct ContinuedViews {
+    view: View,
+    requested_view: View,
+}
+
 pub struct ViewSynchronizer {
+    continued: Option<ContinuedViews>,
     /// The lowest view to request in this epoch. It is needed only until a block of the epoch commits.
     first_view: View,
     requested_view: View,
@@ -79,6 +88,7 @@ pub struct ViewSynchronizer {
 impl ViewSynchronizer {
     pub fn new(now: MonotonicTime) -> Self {
         Self {
+            continued: None,
             first_view: View(1),
             requested_view: View(0),
             recovered_view: View(0),
@@ -116,21 +126,41 @@ impl ViewSynchronizer {
         // A restarted leader never proposes in its view again. Its first status says so.
         let has_led = chain.leader == Some(env.identity.index);
         self.requested_view = View(view.0 + u64::from(has_led));
+        if view == View(0)
+            && let Some(continued) = self.continued
+        {
+            self.requested_view = continued.requested_view;
+        }
         self.recovered_view = view;
         self.new_views = NewViews::default();
     }
 
+    /// Call this before the voting rules of the previous epoch are replaced.
     pub fn update_first_view(
         &mut self,
         env: &Environment,
         chain: &ChainState<impl Application>,
         last_record: &BlockRecord,
     ) {
-        self.first_view = match last_record.header.ends_epoch {
-            true => {
+        let header = &last_record.header;
+        let is_continued =
+            header.ends_epoch && header.next_configuration_hash == header.configuration_hash;
+        self.continued = is_continued.then(|| {
+            // After a restart or a state sync, only the certificate shows a view of that epoch.
+            let certified_view = last_record.proof.votes.target.view;
+            let is_same_epoch = chain.rules.get_state().epoch == header.epoch;
+            let [view, requested_view] =
+                [chain.rules.get_view(), self.requested_view].map(|own_view| {
+                    if is_same_epoch { own_view.max(certified_view) } else { certified_view }
+                });
+            ContinuedViews { view, requested_view }
+        });
+        self.first_view = match self.continued {
+            Some(continued) => continued.view,
+            None if header.ends_epoch => {
                 self.find_first_view(chain, &env.identity.context, &last_record.time_votes.quorum)
             }
-            false => View(1),
+            None => View(1),
         };
     }
 
@@ -271,8 +301,9 @@ impl ViewSynchronizer {
         }
         // Every honest validator leaves view 0 of a later epoch as soon as it commits the block
         // that starts it, so the quorum of requests for its first view or later need not be awaited.
-        let is_implied =
-            self.requested_view == self.first_view && env.identity.context.epoch > Epoch(0);
+        let is_implied = (self.requested_view == self.first_view || self.continued.is_some())
+            && chain.rules.get_view() < self.first_view
+            && env.identity.context.epoch > Epoch(0);
         let view = match is_implied {
             true => self.first_view,
             false => env.peers.find_requested_view(self.requested_view, quorum_stake),
@@ -289,7 +320,10 @@ impl ViewSynchronizer {
         let view = chain.rules.get_view();
         self.pacemaker.handle_view_entered(env.now.monotonic);
         env.recovery.handle_view_entered(env.now.monotonic);
-        self.placement.handle_disruption(env.now.monotonic);
+        if self.continued.is_none_or(|continued| continued.view != view) {
+            self.pacemaker.start_term(env.now.monotonic);
+            self.placement.handle_disruption(env.now.monotonic);
+        }
         tracing::info!(%view, leader = chain.leader.map(|leader| leader.0), "entering a view");
         self.raise_request(env, chain, view);
     }
