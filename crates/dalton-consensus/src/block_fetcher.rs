@@ -269,3 +269,6 @@ impl<A: Application> ChainState<A> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -36,6 +36,8 @@ pub mod safety;
 pub mod schedule;
 mod slot_reservation;
 mod tally;
+#[cfg(test)]
+mod testing;
 mod time_voter;
 mod timer;
 mod timing;

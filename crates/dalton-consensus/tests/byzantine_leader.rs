@@ -3,58 +3,15 @@
 use std::sync::Arc;
 
 use dalton_consensus::*;
-use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
+use dalton_types::testing::{GENESIS_TIME_MS, StubApplication, TestChain};
 use dalton_types::*;
 
 const NOW: MonotonicTime = MonotonicTime(1);
 const REPLICA: ValidatorIndex = ValidatorIndex(0);
 
-/// Each overlay is a reference to `overlay`, so that the executed blocks can be counted.
-struct CountingApplication {
-    context: Arc<ChainContext>,
-    overlay: Arc<()>,
-}
-
-impl Application for CountingApplication {
-    type Overlay = Arc<()>;
-
-    fn execute_block(&self, _: &[&Arc<()>], _: &BlockInput<'_>) -> (BlockOutput, Arc<()>) {
-        let output = BlockOutput {
-            results: Vec::new(),
-            state_changes_hash: Digest::ZERO,
-            events: None,
-            snapshot: self.context.genesis_header.snapshot,
-            next_context: None,
-        };
-        (output, Arc::clone(&self.overlay))
-    }
-
-    fn commit_block(&mut self, _: Arc<()>) {}
-
-    fn get_context(&self) -> &Arc<ChainContext> {
-        &self.context
-    }
-
-    fn find_next_cutoff(&self, _: Timestamp) -> Option<Timestamp> {
-        None
-    }
-
-    fn find_next_cutoff_in(_: &Arc<()>, _: Timestamp) -> Option<Timestamp> {
-        None
-    }
-
-    fn is_penalized(&self, _: ValidatorIndex) -> bool {
-        false
-    }
-
-    fn is_batch_equivocator(&self, _: ValidatorIndex) -> bool {
-        false
-    }
-}
-
 struct Fixture {
     chain: TestChain,
-    replica: Replica<CountingApplication>,
+    replica: Replica<StubApplication>,
 }
 
 impl Fixture {
@@ -69,7 +26,7 @@ impl Fixture {
         };
         let corrected = CorrectedTime::from_timestamp(GENESIS_TIME_MS.add_ms(60_000));
         let now = CorrectedReading { monotonic: NOW, corrected };
-        let application = CountingApplication { context, overlay: Arc::default() };
+        let application = StubApplication::new(context);
         let mut replica = Replica::new(identity, application, RecoveredState::default(), now);
         replica.set_time(now, true);
         for peer in chain.context.validators.iter_indexes().skip(1) {
@@ -133,8 +90,8 @@ fn proposals_with_junk_are_kept_only_up_to_a_size() {
     for (byzantine_validator, vote) in votes.iter_mut().enumerate().skip(43) {
         let create_id = |index: u32| BatchId {
             owner: ValidatorIndex((index / 128) as u16),
-            flush_ms: GENESIS_TIME_MS.add_ms(byzantine_validator as u64),
-            size_bytes: index,
+            flush_ms: GENESIS_TIME_MS.subtract_ms(1000).add_ms(u64::from(index % 128) * 10),
+            size_bytes: byzantine_validator as u32,
             digest: Digest::ZERO,
         };
         let junk = (0..64 * 128).map(create_id).collect();

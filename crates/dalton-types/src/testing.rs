@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use crate::{
-    Approval, AuctionTerms, Batch, BatchId, BlockBody, BlockEvents, BlockHeader, BlockRecord,
-    BlockVotes, ChainContext, CheckedBatch, ClearingTerms, CommitProof, CommittedBlock,
-    ConfigurationUpdate, DEFAULT_OPENING_TIMEOUT_MS, DayCountBasis, Digest, Direction,
-    GENESIS_VERSION, Genesis, GenesisAccount, GenesisValidator, LedgerEvent, Operation, OutageRule,
-    Parameters, Phase, Pricing, PrivateKey, Proration, PublicKey, QuorumCertificate, Roles,
-    SignedBatchId, Signer, Stake, TimeReading, TimeVote, TimeVoteSet, Timestamp, Transaction,
-    TransactionResult, ValidatorIndex, View, Vote, VoteContent, VoteTarget, iter_transactions,
+    Application, Approval, AuctionTerms, Batch, BatchId, BlockBody, BlockEvents, BlockHeader,
+    BlockInput, BlockOutput, BlockRecord, BlockVotes, ChainContext, CheckedBatch, ClearingTerms,
+    CommitProof, CommittedBlock, ConfigurationUpdate, DEFAULT_OPENING_TIMEOUT_MS, DayCountBasis,
+    Digest, Direction, GENESIS_VERSION, Genesis, GenesisAccount, GenesisValidator, LedgerEvent,
+    Operation, OutageRule, Parameters, Phase, Pricing, PrivateKey, Proration, PublicKey,
+    QuorumCertificate, Roles, SignedBatchId, Signer, Stake, TimeReading, TimeVote, TimeVoteSet,
+    Timestamp, Transaction, TransactionResult, ValidatorIndex, View, Vote, VoteContent, VoteTarget,
+    iter_transactions,
 };
 
 /// A multiple of the default block interval.
@@ -226,5 +227,57 @@ pub fn create_auction_terms(cutoff_ms: Timestamp) -> AuctionTerms {
         outage_rule: OutageRule::Close,
         opening_timeout_ms: DEFAULT_OPENING_TIMEOUT_MS,
         overallotment_limit_cents: 0,
+    }
+}
+
+/// An application without state, for tests of consensus.
+pub struct StubApplication {
+    pub context: Arc<ChainContext>,
+    /// Each overlay is a reference to this, so that the executed blocks can be counted.
+    pub overlay: Arc<()>,
+    pub cutoff_ms: Option<Timestamp>,
+    pub batch_equivocator: Option<ValidatorIndex>,
+}
+
+impl StubApplication {
+    pub fn new(context: Arc<ChainContext>) -> Self {
+        Self { context, overlay: Arc::default(), cutoff_ms: None, batch_equivocator: None }
+    }
+}
+
+impl Application for StubApplication {
+    type Overlay = Arc<()>;
+
+    fn execute_block(&self, _: &[&Arc<()>], _: &BlockInput<'_>) -> (BlockOutput, Arc<()>) {
+        let output = BlockOutput {
+            results: Vec::new(),
+            state_changes_hash: Digest::ZERO,
+            events: None,
+            snapshot: self.context.genesis_header.snapshot,
+            next_context: None,
+        };
+        (output, Arc::clone(&self.overlay))
+    }
+
+    fn commit_block(&mut self, _: Arc<()>) {}
+
+    fn get_context(&self) -> &Arc<ChainContext> {
+        &self.context
+    }
+
+    fn find_next_cutoff(&self, after_ms: Timestamp) -> Option<Timestamp> {
+        self.cutoff_ms.filter(|&cutoff_ms| cutoff_ms > after_ms)
+    }
+
+    fn find_next_cutoff_in(_: &Arc<()>, _: Timestamp) -> Option<Timestamp> {
+        None
+    }
+
+    fn is_penalized(&self, _: ValidatorIndex) -> bool {
+        false
+    }
+
+    fn is_batch_equivocator(&self, validator: ValidatorIndex) -> bool {
+        self.batch_equivocator == Some(validator)
     }
 }

@@ -6,6 +6,8 @@ mod forwarding;
 mod receiving;
 mod signatures;
 mod slots;
+#[cfg(test)]
+mod tests;
 mod verification;
 
 use std::sync::Arc;

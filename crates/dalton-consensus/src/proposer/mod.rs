@@ -6,6 +6,8 @@
 mod collector;
 mod cutoffs;
 mod selection;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

@@ -7,6 +7,8 @@
 //! cannot vote.
 
 mod leader_choice;
+#[cfg(test)]
+mod tests;
 mod view_start;
 
 use std::time::Duration;

@@ -85,6 +85,7 @@ fn check_continuation(fixture: &Fixture, mut session: Session) {
     let session = fixture.open_session();
     check_blocks(&session.reader, &BLOCKS[..=height]).unwrap();
     assert_eq!(session.recovered.voting_state.view.0, height as u64 + 1);
+    assert_eq!(session.recovered.voting_state.reserved_slot_ms.0, height as u64 + 1);
 }
 
 proptest! {

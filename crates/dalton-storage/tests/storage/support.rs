@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 use dalton_storage::{BlockReader, Storage, StorageConfig, StorageError, StorageEvent};
 use dalton_types::testing::TestChain;
 use dalton_types::{
-    CommittedBlock, DEFAULT_EXPIRY_MS, Height, LogEntry, Proposal, RecoveredState, ValidatorIndex,
-    View, VotingState,
+    CommittedBlock, DEFAULT_EXPIRY_MS, Height, LogEntry, Proposal, RecoveredState, Timestamp,
+    ValidatorIndex, View, VotingState,
 };
 use tempfile::TempDir;
 
@@ -55,7 +55,14 @@ pub fn create_proposal(block: &CommittedBlock) -> Proposal {
 }
 
 pub fn create_entry(view: u64, proposals: Vec<Proposal>) -> LogEntry {
-    LogEntry { voting_state: VotingState { view: View(view), ..VotingState::default() }, proposals }
+    LogEntry {
+        voting_state: VotingState {
+            view: View(view),
+            reserved_slot_ms: Timestamp(view),
+            ..VotingState::default()
+        },
+        proposals,
+    }
 }
 
 /// The content of a directory, by relative path.

@@ -30,6 +30,12 @@ impl Fixture {
         Vote::sign(&self.chain.context, key, index, content)
     }
 
+    /// Returns a batch id for the slot at the last committed time.
+    fn sign_batch(&self, owner: u16, size_bytes: u32) -> SignedBatchId {
+        let (owner, flush_ms) = (ValidatorIndex(owner), self.ledger.get_time_ms());
+        self.chain.sign_batch_id(BatchId { owner, flush_ms, size_bytes, digest: Digest::ZERO })
+    }
+
     /// Returns commit votes from validator 0 on, one per element of `offsets_ms`.
     fn sign_certificate(
         &self,
@@ -225,6 +231,40 @@ fn legal_or_forged_pairs_of_votes_frame_nobody() {
             fixture.submit_evidence(0, Evidence::ConflictingVotes(Box::new([first, second]))),
             expected
         );
+    }
+    assert_eq!(fixture.list_penalized(), [0; 0]);
+}
+
+#[test]
+fn conflicting_batches_are_penalized_once_even_during_another_penalty() {
+    let (mut fixture, owner) = (Fixture::new(), ValidatorIndex(3));
+    let votes = Box::new([fixture.sign_vote(3, 0, |_| {}), fixture.sign_vote(3, 0, change_hash)]);
+    assert_eq!(fixture.submit_evidence(0, Evidence::ConflictingVotes(votes)), Applied);
+    assert!(!fixture.ledger.is_batch_equivocator(owner));
+    let batches = Box::new([fixture.sign_batch(3, 1), fixture.sign_batch(3, 2)]);
+    let evidence = Evidence::ConflictingBatches(batches.clone());
+    assert_eq!(fixture.submit_evidence(0, evidence.clone()), Applied);
+    assert_eq!(fixture.get_offence(3), Offence::ConflictingBatches { batches });
+    for is_equivocator in [true, false] {
+        assert_eq!(fixture.submit_evidence(1, evidence.clone()), NoNewOffence);
+        assert_eq!(fixture.ledger.is_batch_equivocator(owner), is_equivocator);
+        fixture.advance_time(PENALTY_DURATION_MS);
+    }
+}
+
+#[test]
+fn legal_or_forged_pairs_of_batches_frame_nobody() {
+    let mut fixture = Fixture::new();
+    let first = fixture.sign_batch(3, 1);
+    let next_slot = BatchId { flush_ms: first.id.flush_ms.add_ms(10), ..first.id };
+    for (second, expected) in [
+        (first, NoNewOffence),
+        (fixture.sign_batch(4, 2), NoNewOffence),
+        (fixture.chain.sign_batch_id(next_slot), NoNewOffence),
+        (SignedBatchId { id: fixture.sign_batch(3, 2).id, ..first }, InvalidEvidence),
+    ] {
+        let evidence = Evidence::ConflictingBatches(Box::new([first, second]));
+        assert_eq!(fixture.submit_evidence(0, evidence), expected);
     }
     assert_eq!(fixture.list_penalized(), [0; 0]);
 }

@@ -1,0 +1,127 @@
+use std::sync::Arc;
+
+use dalton_types::*;
+
+use super::*;
+use crate::safety::VotingRules;
+use crate::testing::Harness;
+use crate::{NewView, NewViewContent, get_leader};
+
+struct Fixture {
+    harness: Harness,
+    views: ViewSynchronizer,
+}
+
+impl Fixture {
+    /// Starts in `view`, with seven validators.
+    fn new(view: View) -> Self {
+        let harness = Harness::new(7);
+        let mut fixture = Self { views: ViewSynchronizer::new(harness.env.now.monotonic), harness };
+        fixture.enter_view(view);
+        fixture
+    }
+
+    fn enter_view(&mut self, view: View) {
+        let Harness { env, chain, .. } = &mut self.harness;
+        chain.rules.enter_view(view);
+        chain.leader = get_leader(&env.identity.context, view);
+        self.views.handle_view_entered(env, chain);
+    }
+
+    /// Ends the epoch without a configuration change, and enters the view that follows from it.
+    fn commit_rejoin(&mut self) {
+        let Harness { keys, env, chain } = &mut self.harness;
+        let mut record = keys.commit_block(&keys.context.genesis_header, Vec::new()).record;
+        record.header.ends_epoch = true;
+        env.set_context(Arc::new(ChainContext { epoch: Epoch(1), ..(*keys.context).clone() }));
+        self.views.update_first_view(env, chain, &record);
+        chain.rules = VotingRules::new(VotingState { epoch: Epoch(1), ..VotingState::default() });
+        chain.leader = None;
+        self.views.resume_from_log(env, chain);
+        let view = self.views.echo_requests(env, chain).unwrap();
+        self.enter_view(view);
+    }
+
+    fn find_reason(&mut self) -> Option<ViewChangeReason> {
+        self.views.find_reason_to_leave(&self.harness.env, &self.harness.chain)
+    }
+}
+
+/// Returns the first view after view 1 that validator 0 leads, or that it does not.
+fn find_view(is_own: bool) -> View {
+    let context = Harness::new(7).keys.context;
+    (2..)
+        .map(View)
+        .find(|&view| (get_leader(&context, view) == Some(ValidatorIndex(0))) == is_own)
+        .unwrap()
+}
+
+#[test]
+fn more_than_f_requests_are_echoed_and_a_quorum_enters_the_view() {
+    let Fixture { mut harness, mut views } = Fixture::new(View(1));
+    for (peer, requested_view, entered_view) in
+        [(1, 1, None), (2, 1, None), (3, 9, None), (4, 9, Some(View(9)))]
+    {
+        harness.change_status(peer, |status| status.requested_view = View(9));
+        assert_eq!(views.echo_requests(&mut harness.env, &harness.chain), entered_view);
+        assert_eq!(views.requested_view, View(requested_view));
+    }
+}
+
+#[test]
+fn the_status_of_the_leader_and_the_commit_deadline_give_the_reason_to_leave() {
+    let find_reason = |elapsed_ms, change_status: fn(&mut Status)| {
+        let mut fixture = Fixture::new(find_view(false));
+        fixture.harness.set_time(elapsed_ms);
+        fixture.harness.change_status(fixture.harness.chain.leader.unwrap().0, change_status);
+        fixture.find_reason()
+    };
+    use ViewChangeReason::*;
+    assert_eq!(find_reason(400, |_| {}), None);
+    assert_eq!(find_reason(401, |_| {}), Some(CommitOverdue));
+    assert_eq!(find_reason(0, |status| status.is_voter = false), Some(LeaderNotVoting));
+    assert_eq!(find_reason(0, |status| status.is_stopping = true), Some(LeaderStopping));
+    assert_eq!(find_reason(0, |status| status.requested_view = View(99)), Some(LeaderRequest));
+}
+
+#[test]
+fn a_view_starts_on_a_quorum_of_new_views_that_includes_the_leader() {
+    let view = find_view(true);
+    let Fixture { harness: Harness { keys, mut env, chain }, mut views } = Fixture::new(view);
+    let content = NewViewContent { epoch: Epoch(0), view, highest_target: None };
+    for sender in [1, 2, 3, 4, 5, 0].map(ValidatorIndex) {
+        let signature =
+            keys.context.sign_message(&keys.validator_keys[sender.to_usize()], &content);
+        let new_view = NewView { view, highest_certificate: None, signature };
+        let start_view = views.handle_new_view(&mut env, &chain, sender, new_view, false);
+        assert_eq!(
+            start_view.map(|start| start.is_justified(&keys.context)),
+            (sender.0 == 0).then_some(true)
+        );
+    }
+}
+
+#[test]
+fn a_rejoin_keeps_the_leader_and_a_request_to_replace_it() {
+    for view in (1..20).map(View) {
+        let mut fixture = Fixture::new(view);
+        fixture.views.request_next_view(
+            &mut fixture.harness.env,
+            &fixture.harness.chain,
+            ViewChangeReason::CommitOverdue,
+        );
+        let expected = (fixture.harness.chain.leader, fixture.views.requested_view);
+        fixture.commit_rejoin();
+        assert_eq!((fixture.harness.chain.leader, fixture.views.requested_view), expected);
+    }
+}
+
+#[test]
+fn a_rejoin_does_not_extend_the_term() {
+    let mut fixture = Fixture::new(find_view(false));
+    fixture.harness.set_time(599_999);
+    fixture.commit_rejoin();
+    assert_eq!(fixture.find_reason(), None);
+    fixture.harness.set_time(600_000);
+    assert_eq!(fixture.find_reason(), Some(ViewChangeReason::TermEnded));
+}
