@@ -7,9 +7,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use dalton_types::{CorrectedReading, MonotonicTime, Timestamp};
+use dalton_types::{CorrectedReading, MonotonicTime, SlotKind, Timestamp};
 
-use crate::timing::{MAX_RESERVATION_EXTENSION_MS, RESERVATION_RENEWAL_MS, SLOT_RESERVATION_MS};
+use crate::timing::{
+    BID_SLOT_RESERVATION_MS, MAX_RESERVATION_EXTENSION_MS, RESERVATION_RENEWAL_MS,
+    SLOT_RESERVATION_MS,
+};
 
 /// A stalled disk gets no further entries for the reservation alone.
 const MAX_PENDING_RENEWAL_COUNT: usize = 16;
@@ -36,8 +39,12 @@ impl SlotReservation {
         Self { target_ms: logged_ms, durable_ms: logged_ms, ..Self::default() }
     }
 
-    pub fn get_durable_ms(&self) -> Timestamp {
-        self.durable_ms
+    /// Returns the last slot of `kind` that the log allows.
+    pub fn get_durable_ms(&self, kind: SlotKind) -> Timestamp {
+        match kind {
+            SlotKind::Regular => self.durable_ms,
+            SlotKind::Bid => self.durable_ms.add_ms(BID_SLOT_RESERVATION_MS),
+        }
     }
 
     /// Advances the reservation of later entries, and returns whether one must be written now.

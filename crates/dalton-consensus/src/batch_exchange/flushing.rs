@@ -54,18 +54,28 @@ impl BatchExchange {
         Ok(())
     }
 
-    /// Returns whether a slot will be usable soon, which for a bid is at its next flush.
+    /// Returns whether a slot will be usable soon, which for a bid is before the next cutoff.
     fn can_sign_in_time(
         &self,
         env: &Environment,
         chain: &ChainState<impl Application>,
         is_bid: bool,
     ) -> bool {
-        let max_lead_ms = if is_bid { MAX_SLOT_LEAD_MS } else { MAX_SLOT_WAIT_MS };
-        let reserved_ms = env.outbox.slot_reservation.get_durable_ms();
-        self.slots.get_used_lead_ms(env, SlotKind::Regular) <= max_lead_ms
-            && (!is_bid || reserved_ms >= env.now.to_timestamp().add_ms(MIN_BID_RESERVATION_MS))
-            && !self.is_owner_excluded(env, chain, env.identity.index)
+        let (now_ms, reservation) = (env.now.to_timestamp(), &env.outbox.slot_reservation);
+        let is_reserved = |kind, until_ms| {
+            self.slots.get_used_lead_ms(env, kind) <= MAX_SLOT_LEAD_MS
+                && reservation.get_durable_ms(kind) >= until_ms
+        };
+        let has_slot = if is_bid {
+            is_reserved(SlotKind::Regular, now_ms.add_ms(MIN_BID_RESERVATION_MS))
+                || chain
+                    .application
+                    .find_next_cutoff(now_ms)
+                    .is_some_and(|cutoff_ms| is_reserved(SlotKind::Bid, cutoff_ms))
+        } else {
+            self.slots.get_used_lead_ms(env, SlotKind::Regular) <= MAX_SLOT_WAIT_MS
+        };
+        has_slot && !self.is_owner_excluded(env, chain, env.identity.index)
     }
 
     pub fn holds_transaction(&self, id: &TransactionId) -> bool {

@@ -18,7 +18,8 @@ pub(super) struct SlotAllocator {
 impl SlotAllocator {
     pub fn new(env: &Environment) -> Self {
         Self {
-            last_slots_ms: [env.outbox.slot_reservation.get_durable_ms(); 2],
+            last_slots_ms: [SlotKind::Regular, SlotKind::Bid]
+                .map(|kind| env.outbox.slot_reservation.get_durable_ms(kind)),
             started_at: env.now.monotonic,
         }
     }
@@ -29,7 +30,7 @@ impl SlotAllocator {
         let after_ms =
             self.get_last_used_ms(env, kind).max(now_ms.subtract_ms(kind.get_spacing_ms()));
         let last_ms =
-            now_ms.add_ms(MAX_SLOT_LEAD_MS).min(env.outbox.slot_reservation.get_durable_ms());
+            now_ms.add_ms(MAX_SLOT_LEAD_MS).min(env.outbox.slot_reservation.get_durable_ms(kind));
         kind.iter_slots(after_ms, last_ms).next()
     }
 

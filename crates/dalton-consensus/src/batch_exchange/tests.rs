@@ -190,7 +190,11 @@ fn an_owner_without_a_log_skips_the_slots_up_to_shortly_after_its_start() {
 fn a_bid_is_refused_while_a_stalled_disk_could_keep_it_from_being_flushed() {
     let mut fixture = Fixture::new();
     fixture.sync_reservation();
-    for (now_ms, expected) in [(1700, Ok(())), (1701, Err(Refusal::Unavailable))] {
+    let refusal = Err(Refusal::Unavailable);
+    for (now_ms, cutoff_ms, expected) in
+        [(1700, 31_901, Ok(())), (1701, 31_901, refusal), (9000, 31_900, Ok(()))]
+    {
+        fixture.harness.chain.application.cutoff_ms = Some(get_time(cutoff_ms));
         fixture.harness.set_time(now_ms);
         let auction_id = fixture.harness.keys.sign_transfer(0, get_time(0)).get_id().into();
         let operation = Operation::Bid { auction_id, bid_id: 0, version: 1, payload: vec![0; 32] };
