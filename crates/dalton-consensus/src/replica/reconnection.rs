@@ -23,27 +23,32 @@ impl<A: Application> Replica<A> {
 
     /// A peer also needs this on reaching the current epoch, whose messages it ignored until then.
     pub(super) fn resend_current_messages(&mut self, peer: ValidatorIndex) {
-        let (epoch, view) = (self.env.identity.context.epoch, self.chain.rules.get_view());
-        let mut messages = Vec::new();
         let certificates = [
             &self.chain.last_commit_certificate,
             &self.chain.rules.get_state().highest_certificate,
         ];
-        messages.extend(certificates.into_iter().flatten().cloned().map(Message::Certificate));
-        if let Some(start_view) = self.proposer.get_start_view() {
-            messages.push(Message::StartView(Arc::clone(start_view)));
-            messages.extend(self.chain.view_proposals.values().filter_map(|id| {
-                let proposal = self.chain.tree.get_proposal(id)?;
-                Some(Message::Proposal { epoch, view, proposal: proposal.clone() })
-            }));
+        for certificate in certificates.into_iter().flatten() {
+            self.env.outbox.send_message(peer, Message::Certificate(Arc::clone(certificate)));
         }
-        messages.extend(self.sent_votes.iter().copied().map(Message::Vote));
-        messages.extend(self.batches.iter_own_messages(&self.env));
+        self.resend_proposals(peer);
+        let votes = self.sent_votes.iter().copied().map(Message::Vote);
+        let messages: Vec<_> = votes.chain(self.batches.iter_own_messages(&self.env)).collect();
         messages.into_iter().for_each(|message| self.env.outbox.send_message(peer, message));
 
         if self.chain.leader == Some(peer) {
             self.views.send_new_view(&mut self.env, &self.chain);
             self.send_retained_time_votes();
+        }
+    }
+
+    /// Sends `peer` the start and the uncommitted proposals of the view, if this validator leads it.
+    pub(super) fn resend_proposals(&mut self, peer: ValidatorIndex) {
+        let Some(start_view) = self.proposer.get_start_view() else { return };
+        self.env.outbox.send_message(peer, Message::StartView(Arc::clone(start_view)));
+        let (epoch, view) = (self.env.identity.context.epoch, self.chain.rules.get_view());
+        let ids = self.chain.view_proposals.values();
+        for proposal in ids.filter_map(|id| self.chain.tree.get_proposal(id)).cloned() {
+            self.env.outbox.send_message(peer, Message::Proposal { epoch, view, proposal });
         }
     }
 

@@ -59,6 +59,12 @@ impl<A: Application> Replica<A> {
 
     pub(super) fn handle_new_view(&mut self, sender: ValidatorIndex, new_view: NewView) {
         let is_leading = self.proposer.is_leading();
+        if is_leading
+            && sender != self.env.identity.index
+            && self.views.begin_resend(sender, new_view.view)
+        {
+            self.resend_proposals(sender);
+        }
         if let Some(start_view) =
             self.views.handle_new_view(&mut self.env, &self.chain, sender, new_view, is_leading)
         {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dalton_types::{Application, LogEntry, QuorumCertificate, ValidatorIndex, View};
+use dalton_types::{Application, LogEntry, QuorumCertificate, ValidatorIndex, ValidatorMask, View};
 
 use super::ViewSynchronizer;
 use crate::chain_state::ChainState;
@@ -17,6 +17,8 @@ pub(super) struct NewViews {
     /// Each sender's latest.
     signatures: BTreeMap<ValidatorIndex, (View, NewViewSignature)>,
     certificates: BTreeMap<ValidatorIndex, Arc<QuorumCertificate>>,
+    /// The senders to which the start of a continued view has been repeated.
+    answered: ValidatorMask,
 }
 
 impl ViewSynchronizer {
@@ -90,6 +92,17 @@ impl ViewSynchronizer {
         self.create_start_view(env, chain).filter(|_| !is_leading)
     }
 
+    /// Returns whether the leader must repeat its messages to `sender`, which has entered `view`.
+    /// The start of a continued view has no quorum, so a validator in an earlier view ignores it.
+    pub fn begin_resend(&mut self, sender: ValidatorIndex, view: View) -> bool {
+        let is_due = self.continued.is_some_and(|continued| continued.view == view)
+            && !self.new_views.answered.contains(sender);
+        if is_due {
+            self.new_views.answered |= sender.into();
+        }
+        is_due
+    }
+
     /// A view starts on a quorum of `NewView` messages. The leader's own must be among them,
     /// because that one proves that its log holds the view. It suffices for an epoch's first view.
     fn create_start_view(
@@ -148,7 +161,13 @@ impl ViewSynchronizer {
             log_invalid_message(sender, "a StartView for another leader's view");
             return false;
         }
-        if !self.is_epoch_start(chain, start_view)
+        // The leader may have continued a later view of the previous epoch than this validator did.
+        let is_continued_start = self.continued.is_some()
+            && start_view.view == view
+            && start_view.certificate.is_none()
+            && chain.rules.can_start_without_quorum();
+        if !is_continued_start
+            && !self.is_epoch_start(chain, start_view)
             && !start_view.is_justified(&env.identity.context)
         {
             log_invalid_message(sender, "an unjustified StartView");
