@@ -5,14 +5,10 @@
 //! durable, and its next process skips all of those, whatever its clock reads.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use dalton_types::{CorrectedReading, MonotonicTime, SlotKind, Timestamp};
+use dalton_types::{SlotKind, Timestamp};
 
-use crate::timing::{
-    BID_SLOT_RESERVATION_MS, MAX_RESERVATION_EXTENSION_MS, RESERVATION_RENEWAL_MS,
-    SLOT_RESERVATION_MS,
-};
+use crate::timing::{BID_SLOT_RESERVATION_MS, RESERVATION_RENEWAL_MS, SLOT_RESERVATION_MS};
 
 /// A stalled disk gets no further entries for the reservation alone.
 const MAX_PENDING_RENEWAL_COUNT: usize = 16;
@@ -21,17 +17,14 @@ const MAX_PENDING_RENEWAL_COUNT: usize = 16;
 struct PendingEntry {
     sequence: u64,
     reserved_ms: Timestamp,
-    written_at: MonotonicTime,
 }
 
 #[derive(Debug, Default)]
 pub struct SlotReservation {
     /// What the next log entry reserves. It never decreases.
     target_ms: Timestamp,
-    updated_at: MonotonicTime,
     pending: VecDeque<PendingEntry>,
     durable_ms: Timestamp,
-    sync_latency: Duration,
 }
 
 impl SlotReservation {
@@ -48,12 +41,8 @@ impl SlotReservation {
     }
 
     /// Advances the reservation of later entries, and returns whether one must be written now.
-    pub fn update_target(&mut self, now: CorrectedReading) -> bool {
-        let extension_ms =
-            (3 * self.sync_latency.as_millis() as u64).min(MAX_RESERVATION_EXTENSION_MS);
-        self.target_ms =
-            self.target_ms.max(now.to_timestamp().add_ms(SLOT_RESERVATION_MS + extension_ms));
-        self.updated_at = now.monotonic;
+    pub fn update_target(&mut self, now_ms: Timestamp) -> bool {
+        self.target_ms = self.target_ms.max(now_ms.add_ms(SLOT_RESERVATION_MS));
         self.target_ms >= self.get_written_ms().add_ms(RESERVATION_RENEWAL_MS)
             && self.pending.len() < MAX_PENDING_RENEWAL_COUNT
     }
@@ -61,19 +50,14 @@ impl SlotReservation {
     /// Returns what the log entry with `sequence` must reserve.
     pub fn record_entry(&mut self, sequence: u64) -> Timestamp {
         if self.target_ms > self.get_written_ms() {
-            self.pending.push_back(PendingEntry {
-                sequence,
-                reserved_ms: self.target_ms,
-                written_at: self.updated_at,
-            });
+            self.pending.push_back(PendingEntry { sequence, reserved_ms: self.target_ms });
         }
         self.target_ms
     }
 
-    pub fn handle_persisted(&mut self, now: MonotonicTime, sequence: u64) {
+    pub fn handle_persisted(&mut self, sequence: u64) {
         while let Some(entry) = self.pending.pop_front_if(|entry| entry.sequence <= sequence) {
             self.durable_ms = entry.reserved_ms;
-            self.sync_latency = now.get_duration_since(entry.written_at);
         }
     }
 

@@ -29,8 +29,6 @@ pub const SLOT_RESERVATION_MS: u64 = 1000;
 /// Bid slots are reserved this much further, so that a stalled disk delays no bid. A restarted owner
 /// flushes its bids in regular slots for as long.
 pub const BID_SLOT_RESERVATION_MS: u64 = 30_000;
-/// A slow disk extends the reservation by three times its sync latency, up to this.
-pub const MAX_RESERVATION_EXTENSION_MS: u64 = 4000;
 /// If no vote has renewed the reservation for this long, a log entry is written only for it.
 pub const RESERVATION_RENEWAL_MS: u64 = 350;
 /// A bid relies on a regular slot only while the durable reservation lasts this much longer.

@@ -6,7 +6,7 @@
 use dalton_types::{MonotonicTime, SlotKind, Timestamp};
 
 use crate::environment::Environment;
-use crate::timing::{MAX_OBSERVED_SLOT_LEAD_MS, MAX_SLOT_LEAD_MS};
+use crate::timing::{MAX_OBSERVED_SLOT_LEAD_MS, MAX_SLOT_LEAD_MS, RESERVATION_RENEWAL_MS};
 
 #[derive(Debug)]
 pub(super) struct SlotAllocator {
@@ -27,10 +27,15 @@ impl SlotAllocator {
     /// Returns the slot for a batch that is flushed now, if one may be signed.
     pub fn find_free_slot(&self, env: &Environment, kind: SlotKind) -> Option<Timestamp> {
         let now_ms = env.now.to_timestamp();
-        let after_ms =
-            self.get_last_used_ms(env, kind).max(now_ms.subtract_ms(kind.get_spacing_ms()));
-        let last_ms =
-            now_ms.add_ms(MAX_SLOT_LEAD_MS).min(env.outbox.slot_reservation.get_durable_ms(kind));
+        let reserved_ms = env.outbox.slot_reservation.get_durable_ms(kind);
+        // On a slow disk the reservation trails the clock, and its last slots are still unexpired.
+        let max_age_ms = env.identity.context.parameters.get_batch_lifetime_ms() / 2;
+        let after_ms = now_ms
+            .subtract_ms(kind.get_spacing_ms())
+            .min(reserved_ms.subtract_ms(RESERVATION_RENEWAL_MS))
+            .max(now_ms.subtract_ms(max_age_ms))
+            .max(self.get_last_used_ms(env, kind));
+        let last_ms = now_ms.add_ms(MAX_SLOT_LEAD_MS).min(reserved_ms);
         kind.iter_slots(after_ms, last_ms).next()
     }
 

@@ -50,14 +50,14 @@ impl Fixture {
     /// Writes a log entry, and returns its sequence number.
     fn write_reservation(&mut self) -> u64 {
         let env = &mut self.harness.env;
-        env.outbox.slot_reservation.update_target(env.now);
+        env.outbox.slot_reservation.update_target(env.now.to_timestamp());
         env.outbox
             .persist_entry(LogEntry { voting_state: VotingState::default(), proposals: Vec::new() })
     }
 
     fn sync_reservation(&mut self) {
         let (sequence, env) = (self.write_reservation(), &mut self.harness.env);
-        env.outbox.slot_reservation.handle_persisted(env.now.monotonic, sequence);
+        env.outbox.slot_reservation.handle_persisted(sequence);
     }
 
     fn admit_transaction(&mut self, transaction: Transaction) -> Result<(), Refusal> {

@@ -45,7 +45,9 @@ impl<A: Application> Replica<A> {
 
     /// Keeps the slots of the next batches reserved in the log.
     pub(super) fn reserve_slots(&mut self) {
-        if self.env.can_close() && self.env.outbox.slot_reservation.update_target(self.env.now) {
+        if self.env.can_close()
+            && self.env.outbox.slot_reservation.update_target(self.env.now.to_timestamp())
+        {
             self.persist_voting_state();
         }
     }

@@ -196,7 +196,7 @@ impl<A: Application> Replica<A> {
 
     /// Handles the completion of every [`Action::Persist`] up to `sequence`.
     pub fn handle_persisted(&mut self, sequence: u64) {
-        self.env.outbox.slot_reservation.handle_persisted(self.env.now.monotonic, sequence);
+        self.env.outbox.slot_reservation.handle_persisted(sequence);
         if self.env.epoch_barrier.take_if(|barrier| *barrier <= sequence).is_some() {
             self.resume_work();
         }
