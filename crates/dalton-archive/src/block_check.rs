@@ -54,7 +54,7 @@ pub(crate) fn verify_votes(
     if !are_all_eligible(&record.time_votes.quorum, parent_time_ms) {
         return Err(BlockError::IneligibleTimeVote(parent_time_ms));
     }
-    let Derivation { time_ms, supported_batches } =
+    let Derivation { time_ms, supported_batches, .. } =
         Derivation::from_block_votes(context, &record.time_votes);
     if time_ms != record.header.time_ms {
         return Err(BlockError::WrongMedian { found: record.header.time_ms, expected: time_ms });

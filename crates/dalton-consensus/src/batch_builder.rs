@@ -1,44 +1,104 @@
 //! This validator's own transactions, from admission until their batch commits.
+//!
+//! A bid must be in its cutoff's block even if the leader has left out every earlier batch of this
+//! validator, and its transfers have emptied its bucket. So when a cutoff's bid slots open, each
+//! uncommitted bid for it is flushed again in one of them. Those may overdraw the bucket, and a bid
+//! is admitted only while the overdraft covers all that are uncommitted.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_types::{
-    Batch, BatchId, BlockRecord, ChainContext, CheckedBatch, MonotonicTime, Refusal, Timestamp,
+    BID_SLOT_WINDOW_MS, Batch, BatchId, BlockRecord, ChainContext, CheckedBatch, CorrectedReading,
+    MAX_BATCH_BYTES, MAX_TRANSACTION_BYTES, MonotonicTime, Refusal, SlotKind, Timestamp,
     Transaction, TransactionId,
 };
 
 use crate::Identity;
 use crate::account_shares::{AccountShares, Headroom};
-use crate::batch_pool::{
-    MAX_UNCOMMITTED_BATCH_COUNT, MAX_UNCOMMITTED_QUOTA_COUNT, get_listing_limit,
-};
+use crate::allowance::{Allowance, LocalBucket};
+use crate::batch_pool::{MAX_UNCOMMITTED_BATCH_COUNT, get_listing_limit};
 use crate::late_flush::LateFlushPolicy;
 use crate::rate_limiter::RateLimiter;
 
-/// The admission bucket holds this many quotas, and refills by one per block interval.
-const BURST_QUOTA_COUNT: u64 = 2;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AdmissionClass {
-    /// Subject to the rate limit, and may use three quarters of each fixed limit.
+    /// Subject to the bucket and the rate limit.
     Ordinary,
-    /// Bids and the validator's own reports, which may use all of each fixed limit.
+    /// Urgent bids and the validator's own transactions, which overtake the ordinary ones.
     Reserved,
+}
+
+/// In order of priority.
+#[derive(Clone, Copy)]
+enum Lane {
+    /// Bids whose cutoff's bid slots are open.
+    DueBids,
+    Reserved,
+    Ordinary,
+}
+
+#[derive(Default)]
+struct Queue {
+    transactions: VecDeque<Transaction>,
+    size_bytes: u64,
+}
+
+fn get_size_bytes(transaction: &Transaction) -> u64 {
+    transaction.get_size_bytes() as u64
+}
+
+/// The uncommitted bids, flushed or not, that are not due yet.
+#[derive(Default)]
+struct EarlyBids {
+    /// By cutoff, and then in order of admission.
+    bids: BTreeMap<(Timestamp, u64), Transaction>,
+    keys: HashMap<TransactionId, (Timestamp, u64)>,
+    admitted_count: u64,
+    size_bytes: u64,
+}
+
+impl EarlyBids {
+    fn insert_bid(&mut self, cutoff_ms: Timestamp, bid: Transaction) {
+        self.admitted_count += 1;
+        self.size_bytes += get_size_bytes(&bid);
+        self.keys.insert(bid.get_id(), (cutoff_ms, self.admitted_count));
+        self.bids.insert((cutoff_ms, self.admitted_count), bid);
+    }
+
+    fn remove_bid(&mut self, id: &TransactionId) -> Option<Transaction> {
+        let bid = self.bids.remove(&self.keys.remove(id)?)?;
+        self.size_bytes -= get_size_bytes(&bid);
+        Some(bid)
+    }
+
+    fn pop_due_bid(&mut self, now_ms: Timestamp) -> Option<Transaction> {
+        let (&(cutoff_ms, _), bid) = self.bids.first_key_value()?;
+        self.remove_bid(&is_due(cutoff_ms, now_ms).then(|| bid.get_id())?)
+    }
+}
+
+fn is_due(cutoff_ms: Timestamp, now_ms: Timestamp) -> bool {
+    cutoff_ms.get_ms_since(now_ms) + SlotKind::Bid.get_spacing_ms() <= BID_SLOT_WINDOW_MS
 }
 
 pub struct BatchBuilder {
     identity: Identity,
-    unflushed: VecDeque<Transaction>,
-    unflushed_bytes: u64,
+    /// By [`Lane`].
+    unflushed: [Queue; 3],
     flushed: BTreeMap<BatchId, Arc<[Transaction]>>,
-    flushed_bytes: u64,
-    /// Of `unflushed` and `flushed`.
+    /// By whether the slot is a bid slot.
+    flushed_bytes: [u64; 2],
+    /// Of the uncommitted transactions in `unflushed` and `flushed`.
     ids: HashSet<TransactionId>,
-    /// How much of the admission bucket was in use at `refilled_at`.
-    bucket_used_bytes: u64,
-    refilled_at: MonotonicTime,
+    early_bids: EarlyBids,
+    allowance: Allowance,
+    /// Pays for each flush. It is smaller than the committed bucket, and so runs out first.
+    bucket: LocalBucket,
     /// By [`AdmissionClass`], so that an account's transfers do not count against its bids.
     account_shares: [AccountShares; 2],
     pub rate_limiter: RateLimiter,
@@ -47,18 +107,19 @@ pub struct BatchBuilder {
 }
 
 impl BatchBuilder {
-    pub fn new(identity: Identity, now: MonotonicTime) -> Self {
+    /// It admits nothing until the first [`Self::set_allowance`].
+    pub fn new(identity: Identity) -> Self {
         let mut rate_limiter = RateLimiter::default();
         rate_limiter.set_context(&identity.context);
         Self {
             identity,
-            unflushed: VecDeque::new(),
-            unflushed_bytes: 0,
+            unflushed: Default::default(),
             flushed: BTreeMap::new(),
-            flushed_bytes: 0,
+            flushed_bytes: [0; 2],
             ids: HashSet::new(),
-            bucket_used_bytes: 0,
-            refilled_at: now,
+            early_bids: EarlyBids::default(),
+            allowance: Allowance::default(),
+            bucket: LocalBucket::default(),
             account_shares: Default::default(),
             rate_limiter,
             late_flush: LateFlushPolicy::default(),
@@ -69,6 +130,21 @@ impl BatchBuilder {
     pub fn set_context(&mut self, context: Arc<ChainContext>) {
         self.rate_limiter.set_context(&context);
         self.identity.context = context;
+    }
+
+    /// Shortly before a cutoff, transfers get no burst capacity. The machines may not have it, and
+    /// the rate limit would react only after queues had delayed the bids.
+    pub fn set_allowance(
+        &mut self,
+        now: MonotonicTime,
+        allowance: Allowance,
+        is_cutoff_near: bool,
+    ) {
+        let rate = allowance.rate;
+        let bytes_per_s =
+            if is_cutoff_near { rate.sustained_bytes_per_s } else { rate.bytes_per_s };
+        self.bucket.set_rate(now, bytes_per_s, rate.bucket_bytes / 5 * 4);
+        self.allowance = allowance;
     }
 
     /// Returns the age of the oldest own batch at the last committed block's time, less the block
@@ -82,76 +158,140 @@ impl BatchBuilder {
     }
 
     pub fn has_unflushed(&self) -> bool {
-        !self.unflushed.is_empty()
+        self.sum_unflushed_bytes() > 0
+    }
+
+    pub fn has_due_bids(&self) -> bool {
+        self.unflushed[Lane::DueBids as usize].size_bytes > 0
     }
 
     pub fn has_flushed(&self) -> bool {
         !self.flushed.is_empty()
     }
 
+    /// `cutoff_ms` is given for a bid or withdrawal in an auction whose cutoff has not passed.
     pub fn admit_transaction(
         &mut self,
-        now: MonotonicTime,
+        now: CorrectedReading,
         transaction: Transaction,
         class: AdmissionClass,
+        cutoff_ms: Option<Timestamp>,
     ) -> Result<(), Refusal> {
-        self.refill_bucket(now);
-        let size_bytes = transaction.get_size_bytes() as u64;
-        let scale_limit = |limit: u64| match class {
-            AdmissionClass::Ordinary => limit / 4 * 3,
-            AdmissionClass::Reserved => limit,
-        };
-        let fixed_limits = [
-            (self.bucket_used_bytes, BURST_QUOTA_COUNT),
-            (self.flushed_bytes + self.unflushed_bytes, MAX_UNCOMMITTED_QUOTA_COUNT / 2),
-        ]
-        .map(|(used_bytes, quota_count)| {
-            Headroom::from_used_bytes(used_bytes, scale_limit(quota_count * self.get_quota_bytes()))
-        });
-        let rate_limit =
-            self.rate_limiter.get_headroom().filter(|_| class == AdmissionClass::Ordinary);
-        let (sender, shares) =
-            (transaction.get_body().sender, &mut self.account_shares[class as usize]);
-        if !shares.can_admit(now, &sender, size_bytes, fixed_limits.into_iter().chain(rate_limit))
-            || self.flushed.len() as u64 > scale_limit(MAX_UNCOMMITTED_BATCH_COUNT as u64 / 2)
+        let (size_bytes, sender) = (get_size_bytes(&transaction), transaction.get_body().sender);
+        let is_ordinary = class == AdmissionClass::Ordinary;
+        let limits = self.list_limits(now.monotonic, is_ordinary, cutoff_ms.is_some());
+        let max_batch_count = MAX_UNCOMMITTED_BATCH_COUNT / 8 * if is_ordinary { 3 } else { 4 };
+        let shares = &mut self.account_shares[class as usize];
+        if !shares.can_admit(now.monotonic, &sender, size_bytes, limits.into_iter().flatten())
+            || self.flushed.len() > max_batch_count
         {
             return Err(Refusal::Overloaded);
         }
         shares.record_admission(sender, size_bytes);
         self.rate_limiter.record_admission(size_bytes);
-        self.bucket_used_bytes += size_bytes;
-        self.unflushed_bytes += size_bytes;
         self.ids.insert(transaction.get_id());
-        self.unflushed.push_back(transaction);
+        let mut lane = if is_ordinary { Lane::Ordinary } else { Lane::Reserved };
+        match cutoff_ms {
+            Some(cutoff_ms) if is_due(cutoff_ms, now.to_timestamp()) => {
+                // An amendment must not overtake its bid.
+                self.queue_due_bids(now.to_timestamp());
+                lane = Lane::DueBids;
+            }
+            Some(cutoff_ms) => self.early_bids.insert_bid(cutoff_ms, transaction.clone()),
+            None => {}
+        }
+        self.queue_transaction(lane, transaction);
         Ok(())
+    }
+
+    fn list_limits(
+        &mut self,
+        now: MonotonicTime,
+        is_ordinary: bool,
+        is_bid: bool,
+    ) -> [Option<Headroom>; 4] {
+        let (bucket, allowance) = (*self.bucket.refill(now), &self.allowance);
+        let (unflushed_bytes, overdraft_bytes) =
+            (self.sum_unflushed_bytes(), allowance.rate.bid_overdraft_bytes);
+        let [regular_bytes, bid_slot_bytes] = self.flushed_bytes;
+        let uncommitted_bytes = unflushed_bytes + regular_bytes + bid_slot_bytes;
+        let bid_bytes = self.early_bids.size_bytes
+            + self.unflushed[Lane::DueBids as usize].size_bytes
+            + bucket.get_debt_bytes().max(allowance.committed_debt_bytes + bid_slot_bytes);
+        // Bids that are not urgent leave half of the overdraft for those that are.
+        let bid_limit_bytes = if is_ordinary { overdraft_bytes / 2 } else { overdraft_bytes };
+        let bid_limit = is_bid.then(|| Headroom::from_used_bytes(bid_bytes, bid_limit_bytes));
+        if !is_ordinary {
+            let limit_bytes = allowance.get_max_backlog_bytes() + overdraft_bytes;
+            let limit =
+                bid_limit.unwrap_or(Headroom::from_used_bytes(uncommitted_bytes, limit_bytes));
+            return [Some(limit), None, None, None];
+        }
+        let free_bytes = bucket.get_credit_bytes().saturating_sub(unflushed_bytes);
+        [
+            bid_limit,
+            Some(Headroom { free_bytes, capacity_bytes: self.bucket.get_size_bytes() }),
+            Some(Headroom::from_used_bytes(uncommitted_bytes, allowance.committable_bytes)),
+            self.rate_limiter.get_headroom(),
+        ]
+    }
+
+    /// Queues each uncommitted bid whose cutoff's bid slots have opened, even if it was flushed.
+    pub fn queue_due_bids(&mut self, now_ms: Timestamp) {
+        while let Some(bid) = self.early_bids.pop_due_bid(now_ms) {
+            self.queue_transaction(Lane::DueBids, bid);
+        }
     }
 
     /// Returns whether enough is waiting that sending it now spreads the network and CPU load.
     pub fn is_batch_full(&self) -> bool {
-        self.unflushed_bytes >= self.get_quota_bytes() / 4
+        self.sum_unflushed_bytes() >= self.get_max_batch_bytes() / 3
     }
 
     /// Returns whether a batch ahead of the deadline leaves room in time votes for the regular ones.
     pub fn can_flush_early(&self, now_ms: Timestamp) -> bool {
-        let parameters = &self.identity.context.parameters;
-        let unexpired =
-            self.flushed.keys().rev().take_while(|id| !id.is_expired_at(now_ms, parameters));
-        unexpired.count() < get_listing_limit(&self.identity.context) / 2
+        self.count_unexpired_batches(now_ms) < get_listing_limit(&self.identity.context) / 2
     }
 
-    /// Flushes up to one quota of the oldest transactions. Returns `None` if there is none.
-    pub fn flush_batch(&mut self, now_ms: Timestamp) -> Option<(Arc<Batch>, CheckedBatch)> {
-        let mut total_bytes = 0;
-        let fitting = self.unflushed.iter().take_while(|transaction| {
-            total_bytes += transaction.get_size_bytes() as u64;
-            total_bytes <= self.get_quota_bytes()
-        });
-        let count = Some(fitting.count()).filter(|&count| count > 0)?;
-        let transactions: Arc<[Transaction]> = self.unflushed.drain(..count).collect();
+    /// Returns whether a time vote could list one more batch with bids.
+    pub fn can_use_bid_slot(&self, now_ms: Timestamp) -> bool {
+        self.count_unexpired_batches(now_ms) < get_listing_limit(&self.identity.context) / 4 * 3
+    }
 
-        let batch = Batch::new(self.identity.index, now_ms, &transactions);
-        self.unflushed_bytes -= u64::from(batch.id.size_bytes);
-        self.flushed_bytes += u64::from(batch.id.size_bytes);
+    fn count_unexpired_batches(&self, now_ms: Timestamp) -> usize {
+        let parameters = &self.identity.context.parameters;
+        self.flushed.keys().rev().take_while(|id| !id.is_expired_at(now_ms, parameters)).count()
+    }
+
+    /// Flushes the most urgent transactions that the slot and the bucket allow, if there is one.
+    pub fn flush_batch(
+        &mut self,
+        now: MonotonicTime,
+        slot_ms: Timestamp,
+    ) -> Option<(Arc<Batch>, CheckedBatch)> {
+        let (lane_count, limit_bytes) = match SlotKind::from_slot(slot_ms)? {
+            SlotKind::Bid => (1, u64::MAX),
+            SlotKind::Regular => (self.unflushed.len(), self.bucket.refill(now).get_credit_bytes()),
+        };
+        let mut free_bytes = limit_bytes.min(self.get_max_batch_bytes());
+        let mut transactions = Vec::new();
+        for queue in &mut self.unflushed[..lane_count] {
+            while let Some(next) =
+                queue.transactions.pop_front_if(|it| get_size_bytes(it) <= free_bytes)
+            {
+                free_bytes -= get_size_bytes(&next);
+                queue.size_bytes -= get_size_bytes(&next);
+                transactions.push(next);
+            }
+            if queue.size_bytes > 0 {
+                break;
+            }
+        }
+        let transactions: Arc<[_]> = Some(transactions).filter(|all| !all.is_empty())?.into();
+        let batch = Batch::new(self.identity.index, slot_ms, &transactions);
+        self.bucket.refill(now).charge_batch(&batch.id);
+        self.flushed_bytes[usize::from(batch.id.is_in_bid_slot())] +=
+            u64::from(batch.id.size_bytes);
         self.flushed.insert(batch.id, Arc::clone(&transactions));
         let checked = CheckedBatch { id: batch.id, transactions: Some(transactions) };
         Some((Arc::new(batch), checked))
@@ -168,121 +308,49 @@ impl BatchBuilder {
         for listed in record.batches.iter().filter(|listed| listed.id.owner == own_index) {
             self.rate_limiter.record_commit(listed.id.size_bytes.into());
             for transaction in self.remove_batch(&listed.id).iter().flat_map(|batch| batch.iter()) {
-                self.ids.remove(&transaction.get_id());
+                self.forget_transaction(transaction);
             }
         }
         while let Some(&id) = self.flushed.keys().next()
             && id.is_expired_at(time_ms, &self.identity.context.parameters)
         {
             for transaction in self.remove_batch(&id).iter().flat_map(|batch| batch.iter()) {
+                let operation = &transaction.get_body().operation;
+                let is_reserved = operation.is_bid() || operation.is_for_validators();
                 if transaction.get_id().is_expired_at(time_ms) {
-                    self.ids.remove(&transaction.get_id());
-                } else {
-                    self.unflushed_bytes += transaction.get_size_bytes() as u64;
-                    self.unflushed.push_back(transaction.clone());
+                    self.forget_transaction(transaction);
+                } else if self.ids.contains(&transaction.get_id()) {
+                    let lane = if is_reserved { Lane::Reserved } else { Lane::Ordinary };
+                    self.queue_transaction(lane, transaction.clone());
                 }
             }
         }
     }
 
+    fn queue_transaction(&mut self, lane: Lane, transaction: Transaction) {
+        let queue = &mut self.unflushed[lane as usize];
+        queue.size_bytes += get_size_bytes(&transaction);
+        queue.transactions.push_back(transaction);
+    }
+
+    fn forget_transaction(&mut self, transaction: &Transaction) {
+        self.ids.remove(&transaction.get_id());
+        if transaction.get_body().operation.is_bid() {
+            self.early_bids.remove_bid(&transaction.get_id());
+        }
+    }
+
     fn remove_batch(&mut self, id: &BatchId) -> Option<Arc<[Transaction]>> {
-        self.flushed.remove(id).inspect(|_| self.flushed_bytes -= u64::from(id.size_bytes))
+        let size_bytes = &mut self.flushed_bytes[usize::from(id.is_in_bid_slot())];
+        self.flushed.remove(id).inspect(|_| *size_bytes -= u64::from(id.size_bytes))
     }
 
-    fn refill_bucket(&mut self, now: MonotonicTime) {
-        let elapsed_ms = now.get_duration_since(self.refilled_at).as_millis() as u64;
-        let interval_ms = self.identity.context.parameters.block_interval_ms;
-        let refill_bytes = elapsed_ms.saturating_mul(self.get_quota_bytes()) / interval_ms;
-        self.bucket_used_bytes = self.bucket_used_bytes.saturating_sub(refill_bytes);
-        self.refilled_at = self.refilled_at + Duration::from_millis(elapsed_ms);
+    fn sum_unflushed_bytes(&self) -> u64 {
+        self.unflushed.iter().map(|queue| queue.size_bytes).sum()
     }
 
-    fn get_quota_bytes(&self) -> u64 {
-        self.identity.context.parameters.batch_quota_bytes.into()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
-    use dalton_types::{MAX_TRANSACTION_BYTES, ValidatorIndex};
-
-    use super::*;
-
-    fn create_batch_builder() -> (TestChain, BatchBuilder) {
-        let chain = TestChain::with_genesis_change(&[1], 1000, |genesis| {
-            genesis.parameters.batch_quota_bytes = 2 * MAX_TRANSACTION_BYTES as u32;
-        });
-        let signer = Arc::new(chain.validator_keys[0].clone());
-        let identity = Identity {
-            context: Arc::clone(&chain.context),
-            index: ValidatorIndex(0),
-            signer,
-            incarnation: dalton_types::Nonce::ZERO,
-        };
-        (chain, BatchBuilder::new(identity, MonotonicTime(0)))
-    }
-
-    #[test]
-    fn overload_is_refused_with_capacity_reserved_for_bids() {
-        let (chain, mut batch_builder) = create_batch_builder();
-        let size_bytes = chain.sign_transfer(0, GENESIS_TIME_MS).get_size_bytes();
-        let mut senders = 0..;
-        let mut count_admitted = |now_ms: u64, class| {
-            let now = MonotonicTime(now_ms * 1_000_000);
-            let results = std::iter::repeat_with(|| {
-                batch_builder.admit_transaction(
-                    now,
-                    chain.sign_transfer(senders.next().unwrap(), GENESIS_TIME_MS),
-                    class,
-                )
-            });
-            results.take_while(Result::is_ok).count()
-        };
-        let quota_count = 2 * MAX_TRANSACTION_BYTES / size_bytes;
-        assert!(count_admitted(0, AdmissionClass::Ordinary).abs_diff(quota_count * 3 / 2) <= 1);
-        assert!(count_admitted(0, AdmissionClass::Reserved).abs_diff(quota_count / 2) <= 1);
-        assert!(count_admitted(150, AdmissionClass::Reserved).abs_diff(quota_count) <= 1);
-    }
-
-    #[test]
-    fn an_account_that_is_refused_leaves_room_for_another_in_each_class() {
-        for class in [AdmissionClass::Ordinary, AdmissionClass::Reserved] {
-            let (chain, mut batch_builder) = create_batch_builder();
-            let mut admit_transfer = |sender| {
-                let transfer = chain.sign_transfer(sender, GENESIS_TIME_MS);
-                batch_builder.admit_transaction(MonotonicTime(0), transfer, class)
-            };
-            while admit_transfer(0).is_ok() {}
-            (0..10).for_each(|_| assert_eq!(admit_transfer(1), Ok(())));
-        }
-    }
-
-    #[test]
-    fn unexpired_transactions_of_an_expired_batch_are_flushed_again() {
-        let (chain, mut batch_builder) = create_batch_builder();
-        let [expiring, lasting] = [1000, 30_000]
-            .map(|expiry_ms| chain.sign_transfer(0, GENESIS_TIME_MS.add_ms(expiry_ms)));
-        for transaction in [&expiring, &lasting] {
-            batch_builder
-                .admit_transaction(MonotonicTime(0), transaction.clone(), AdmissionClass::Ordinary)
-                .unwrap();
-        }
-        batch_builder.flush_batch(GENESIS_TIME_MS).unwrap();
-        let mut header = chain.context.genesis_header.clone();
-        while !batch_builder.has_unflushed() {
-            let record = chain.commit_block(&header, Vec::new()).record;
-            batch_builder.handle_commit(&record);
-            header = record.header;
-        }
-        assert_eq!(header.time_ms, GENESIS_TIME_MS.add_ms(2100));
-        let (batch, checked) = batch_builder.flush_batch(header.time_ms).unwrap();
-        assert_eq!(checked.transactions.unwrap()[..], *std::slice::from_ref(&lasting));
-
-        batch_builder.handle_commit(&chain.commit_block(&header, vec![batch]).record);
-        assert!(
-            !batch_builder.contains_transaction(&lasting.get_id())
-                && !batch_builder.contains_transaction(&expiring.get_id())
-        );
+    /// A batch stays well below the bucket's size, which shrinks when other owners compete.
+    fn get_max_batch_bytes(&self) -> u64 {
+        (self.bucket.get_size_bytes() / 2).clamp(MAX_TRANSACTION_BYTES as u64, MAX_BATCH_BYTES)
     }
 }

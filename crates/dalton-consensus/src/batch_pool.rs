@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use dalton_types::{
     Batch, BatchId, BlockRecord, ChainContext, CheckedBatch, Height, MAX_LISTED_BATCHES_PER_OWNER,
     MonotonicTime, Timestamp, ValidatorIndex, ValidatorMask,
 };
 
+use crate::allowance::{Allowance, LocalBucket};
 use crate::attestations::EarlyAttestations;
 
 /// What the honest validators' votes may take of a proposal, which must fit a control frame.
@@ -26,14 +26,11 @@ pub fn get_listing_limit(context: &ChainContext) -> usize {
     (MAX_HONEST_PROPOSAL_BYTES / bytes_per_listing).min(MAX_LISTED_BATCHES_PER_OWNER)
 }
 
-/// The uncommitted bytes that one owner may push, in quotas. An honest owner stays below half,
-/// which leaves room for a peer whose commits lag.
-pub const MAX_UNCOMMITTED_QUOTA_COUNT: u64 = 32;
+/// A peer accepts this multiple of an owner's committed bucket, overdraft and backlog, because
+/// batches arrive in bursts and its own commits may lag. The rate has no such slack.
+const RECEIVE_SLACK_FACTOR: u64 = 2;
 /// The uncommitted batches that one owner may push. An honest owner stays below half.
 pub const MAX_UNCOMMITTED_BATCH_COUNT: usize = 2048;
-/// The quotas that one owner may push per block interval, after a burst of the uncommitted limit.
-/// Without a rate, batches that are about to expire could refill the pool after every commit.
-const MAX_QUOTAS_PER_INTERVAL: u32 = 2;
 
 /// The progress of the local verification of a batch's client signatures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,8 +63,8 @@ pub struct BatchPool {
     context: Arc<ChainContext>,
     /// By owner.
     uncommitted: Vec<BTreeMap<BatchId, PooledBatch>>,
-    /// By owner, when its token bucket will be full again.
-    buckets_full_at: BTreeMap<ValidatorIndex, MonotonicTime>,
+    /// By owner. The bucket pays for the batches that arrive without a request.
+    receive_limits: Vec<(Allowance, LocalBucket)>,
     /// Committed batches until they expire, because time votes may still list them.
     committed: foldhash::HashMap<BatchId, Height>,
     committed_time_ms: Timestamp,
@@ -78,7 +75,7 @@ impl BatchPool {
     pub fn new(context: Arc<ChainContext>) -> Self {
         Self {
             uncommitted: context.validators.iter_indexes().map(|_| BTreeMap::new()).collect(),
-            buckets_full_at: BTreeMap::new(),
+            receive_limits: Vec::new(),
             committed: foldhash::HashMap::default(),
             early_attestations: EarlyAttestations::default(),
             committed_time_ms: context.genesis_header.time_ms,
@@ -121,35 +118,38 @@ impl BatchPool {
             && !id.is_expired_at(self.committed_time_ms, &self.context.parameters)
     }
 
+    pub fn set_allowances(&mut self, now: MonotonicTime, allowances: Vec<Allowance>) {
+        self.receive_limits.resize_with(allowances.len(), Default::default);
+        for ((current, bucket), allowance) in self.receive_limits.iter_mut().zip(allowances) {
+            let rate = allowance.rate;
+            bucket.set_rate(now, rate.bytes_per_s, RECEIVE_SLACK_FACTOR * rate.bucket_bytes);
+            *current = allowance;
+        }
+    }
+
     /// Returns whether the batch is missing and fits its owner's limits, and counts it toward the rate.
     pub fn reserve_capacity(&mut self, now: MonotonicTime, id: &BatchId) -> bool {
-        self.is_missing(id) && self.take_tokens(now, id) && self.has_capacity(id)
-    }
-
-    /// A small batch counts as its share of the uncommitted limit, which bounds the batch rate too.
-    fn take_tokens(&mut self, now: MonotonicTime, id: &BatchId) -> bool {
-        let parameters = &self.context.parameters;
-        let quota_duration =
-            Duration::from_millis(parameters.block_interval_ms) / MAX_QUOTAS_PER_INTERVAL;
-        let burst = quota_duration * MAX_UNCOMMITTED_QUOTA_COUNT as u32;
-        let cost = (quota_duration * id.size_bytes / parameters.batch_quota_bytes)
-            .max(burst / MAX_UNCOMMITTED_BATCH_COUNT as u32);
-        let full_at = self.buckets_full_at.entry(id.owner).or_default();
-        let next_full_at = now.max(*full_at) + cost;
-        let has_tokens = next_full_at <= now + burst;
-        if has_tokens {
-            *full_at = next_full_at;
+        if !self.is_missing(id) {
+            return false;
         }
-        has_tokens
+        // Each kind of slot has its own backlog, so that transfers cannot displace bids.
+        let owned = self.uncommitted[id.owner.to_usize()].keys().chain([id]);
+        let backlog_bytes =
+            sum_bytes(owned.filter(|it| it.is_in_bid_slot() == id.is_in_bid_slot()));
+        self.receive_limits.get_mut(id.owner.to_usize()).is_some_and(|(allowance, bucket)| {
+            let overdraft_bytes = RECEIVE_SLACK_FACTOR * allowance.rate.bid_overdraft_bytes;
+            backlog_bytes <= RECEIVE_SLACK_FACTOR * allowance.get_max_backlog_bytes()
+                && bucket.refill(now).try_charge_batch(id, overdraft_bytes)
+        })
     }
 
-    fn has_capacity(&self, id: &BatchId) -> bool {
-        let quota_bytes = self.context.parameters.batch_quota_bytes;
-        let owned = &self.uncommitted[id.owner.to_usize()];
-        let total_bytes: u64 = owned.keys().chain([id]).map(|id| u64::from(id.size_bytes)).sum();
-        id.size_bytes <= quota_bytes
-            && owned.len() < MAX_UNCOMMITTED_BATCH_COUNT
-            && total_bytes <= MAX_UNCOMMITTED_QUOTA_COUNT * u64::from(quota_bytes)
+    /// Returns whether the blocks up to the present could hold the batch and its owner's earlier ones.
+    pub fn is_committable(&self, id: &BatchId) -> bool {
+        let owner = id.owner.to_usize();
+        self.receive_limits.get(owner).is_some_and(|(allowance, _)| {
+            sum_bytes(self.uncommitted[owner].range(..=id).map(|(id, _)| id))
+                <= allowance.committable_bytes + allowance.rate.bid_overdraft_bytes
+        })
     }
 
     /// Adds an authentic batch.
@@ -235,27 +235,36 @@ impl BatchPool {
     }
 }
 
+fn sum_bytes<'a>(ids: impl Iterator<Item = &'a BatchId>) -> u64 {
+    ids.map(|id| u64::from(id.size_bytes)).sum()
+}
+
 #[cfg(test)]
 mod tests {
-    use dalton_types::Digest;
     use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
+    use dalton_types::{Digest, SlotKind};
 
     use super::*;
 
     #[test]
     fn an_owner_is_limited_to_its_rate_even_if_the_pool_stays_empty() {
-        let context = TestChain::new(&[1; 4], 1).context;
-        let quota_bytes = context.parameters.batch_quota_bytes;
-        let mut pool = BatchPool::new(context);
-        let mut count_accepted = |owner, now_ms: u64, size_bytes| {
+        // Each owner's share is 1 MB/s, and the batches have 10 KB.
+        let context = TestChain::new(&[1; 50], 1).context;
+        let mut pool = BatchPool::new(Arc::clone(&context));
+        pool.set_allowances(
+            MonotonicTime(0),
+            Allowance::list_all(&context, &Default::default(), 0),
+        );
+        let mut count_accepted = |owner, now_ms: u64, kind: SlotKind| {
             let (owner, now) = (ValidatorIndex(owner), MonotonicTime(now_ms * 1_000_000));
-            let id = BatchId { owner, flush_ms: GENESIS_TIME_MS, size_bytes, digest: Digest::ZERO };
+            let flush_ms = kind.iter_slots(GENESIS_TIME_MS, Timestamp(u64::MAX)).next().unwrap();
+            let id = BatchId { owner, flush_ms, size_bytes: 10_000, digest: Digest::ZERO };
             (0..10_000).filter(|_| pool.reserve_capacity(now, &id)).count()
         };
-        assert_eq!(count_accepted(0, 0, u32::MAX), 0);
-        assert_eq!(count_accepted(0, 0, quota_bytes), 32);
-        assert_eq!(count_accepted(0, 150, quota_bytes), 2);
-        assert_eq!(count_accepted(0, 300, 0), 128);
-        assert_eq!(count_accepted(1, 300, 0), MAX_UNCOMMITTED_BATCH_COUNT);
+        assert_eq!(count_accepted(0, 0, SlotKind::Regular), 100);
+        assert_eq!(count_accepted(0, 150, SlotKind::Regular), 15);
+        assert_eq!(count_accepted(0, 150, SlotKind::Bid), 120);
+        assert_eq!(count_accepted(0, 1350, SlotKind::Regular), 0);
+        assert_eq!(count_accepted(1, 1350, SlotKind::Regular), 100);
     }
 }

@@ -28,15 +28,17 @@
 
 use dalton_types::{
     BatchId, BlockVotes, CUTOFF_GUARD_MS, ChainContext, Height, MAX_CUTOFF_CERTIFICATES_PER_BLOCK,
-    RulesVersion, Stake, TimeVoteSet, Timestamp,
+    OwnerBudgets, OwnerRate, Parameters, RulesVersion, Stake, TimeVoteSet, Timestamp, TokenBucket,
 };
 
-/// An owner's limit in one block is this many quotas plus one per elapsed block interval.
+/// Under rules version 1, an owner's limit in one block is this many quotas plus one per elapsed
+/// block interval.
 const BASE_QUOTA_COUNT: u64 = 4;
 
 /// What a set of time votes determines without regard to the parent.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Derivation {
+    pub rules_version: RulesVersion,
     pub time_ms: Timestamp,
     /// The unexpired batches that more than `f` stake lists, in ascending order.
     pub supported_batches: Vec<BatchId>,
@@ -102,7 +104,7 @@ impl Derivation {
             let missing = certificate.list_missing(context);
             derivation.supported_batches.retain(|id| missing.binary_search(id).is_err());
         }
-        derivation
+        Self { rules_version: votes.rules_version, ..derivation }
     }
 
     /// `time_votes` must be a well-formed quorum.
@@ -123,6 +125,7 @@ impl Derivation {
         };
         let listed = time_votes.dictionary.iter().zip(support);
         Self {
+            rules_version: RulesVersion::CURRENT,
             time_ms,
             supported_batches: listed.filter(is_supported).map(|(id, _)| *id).collect(),
         }
@@ -135,25 +138,62 @@ impl Derivation {
         context: &ChainContext,
         height: Height,
         parent_time_ms: Timestamp,
+        parent_budgets: &OwnerBudgets,
         is_in_ancestor: impl Fn(&BatchId) -> bool,
     ) -> Vec<BatchId> {
-        let parameters = &context.parameters;
-        let elapsed_ms =
-            self.time_ms.get_ms_since(parent_time_ms).min(parameters.get_batch_lifetime_ms());
-        let quota_count = BASE_QUOTA_COUNT + elapsed_ms / parameters.block_interval_ms;
-        let limit_bytes = quota_count * u64::from(parameters.batch_quota_bytes);
-
-        let mut batches = Vec::new();
+        let elapsed_ms = self.time_ms.get_ms_since(parent_time_ms);
+        let (rates, mut batches) = (parent_budgets.list_rates(context), Vec::new());
         for owned in self.supported_batches.chunk_by(|left, right| left.owner == right.owner) {
-            let mut total_bytes = 0;
-            batches.extend(owned.iter().filter(|id| !is_in_ancestor(id)).take_while(|id| {
-                total_bytes += u64::from(id.size_bytes);
-                total_bytes <= limit_bytes
-            }));
+            let (owner, candidates) =
+                (owned[0].owner, owned.iter().filter(|id| !is_in_ancestor(id)));
+            batches.extend(match self.rules_version {
+                RulesVersion::V1 => {
+                    select_within_quota(&context.parameters, elapsed_ms, candidates)
+                }
+                RulesVersion::V2 => {
+                    let rate = &rates[owner.to_usize()];
+                    select_within_bucket(
+                        parent_budgets.get_bucket(owner, rate, elapsed_ms),
+                        rate,
+                        candidates,
+                    )
+                }
+            });
         }
         let first_owner = height.0 % context.validators.get_count() as u64;
         let rotation = batches.partition_point(|id: &BatchId| u64::from(id.owner.0) < first_owner);
         batches.rotate_left(rotation);
         batches
     }
+}
+
+/// Bid slots are charged last, so that the whole overdraft is left for them. A batch that is larger
+/// than the bucket, which shrinks when owners compete, does not block those behind it.
+fn select_within_bucket<'a>(
+    mut bucket: TokenBucket,
+    rate: &OwnerRate,
+    candidates: impl Iterator<Item = &'a BatchId>,
+) -> Vec<BatchId> {
+    let (bids, regular): (Vec<BatchId>, Vec<_>) = candidates.partition(|id| id.is_in_bid_slot());
+    let mut is_covered = |id: &BatchId| bucket.try_charge_batch(id, rate.bid_overdraft_bytes);
+    let regular = regular.into_iter().filter(|id| u64::from(id.size_bytes) <= rate.bucket_bytes);
+    let mut selected: Vec<_> = regular.take_while(&mut is_covered).collect();
+    selected.extend(bids.into_iter().filter(is_covered));
+    selected.sort_unstable();
+    selected
+}
+
+fn select_within_quota<'a>(
+    parameters: &Parameters,
+    elapsed_ms: u64,
+    candidates: impl Iterator<Item = &'a BatchId>,
+) -> Vec<BatchId> {
+    let elapsed_ms = elapsed_ms.min(parameters.get_batch_lifetime_ms());
+    let quota_count = BASE_QUOTA_COUNT + elapsed_ms / parameters.block_interval_ms;
+    let (limit_bytes, mut total_bytes) = (quota_count * u64::from(parameters.batch_quota_bytes), 0);
+    let is_within_limit = |id: &BatchId| {
+        total_bytes += u64::from(id.size_bytes);
+        total_bytes <= limit_bytes
+    };
+    candidates.copied().take_while(is_within_limit).collect()
 }

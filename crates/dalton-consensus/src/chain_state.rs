@@ -109,12 +109,17 @@ impl<A: Application> ChainState<A> {
         &self,
         header: &BlockHeader,
     ) -> impl Fn(Timestamp) -> Option<Timestamp> + use<'_, A> {
-        let id = self.tree.find_executed_id(header.height, header.get_hash());
-        let overlay = id.map(|id| &self.tree.executed[&id].overlay);
+        let overlay = self.find_overlay(header);
         move |after_ms| match overlay {
             Some(overlay) => A::find_next_cutoff_in(overlay, after_ms),
             None => self.application.find_next_cutoff(after_ms),
         }
+    }
+
+    /// Returns `None` unless the block is executed and uncommitted.
+    pub fn find_overlay(&self, header: &BlockHeader) -> Option<&A::Overlay> {
+        let id = self.tree.find_executed_id(header.height, header.get_hash())?;
+        Some(&self.tree.executed[&id].overlay)
     }
 
     /// Returns the size of the current leader's uncommitted proposals.

@@ -8,6 +8,7 @@
 
 mod account_shares;
 mod action;
+mod allowance;
 mod attestations;
 mod batch_builder;
 mod batch_exchange;

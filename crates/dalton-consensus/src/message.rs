@@ -73,6 +73,8 @@ pub enum Priority {
 impl Message {
     pub fn get_priority(&self) -> Priority {
         match self {
+            // Bids overtake their owner's transfers on the link too.
+            Self::Batch { batch, .. } if batch.id.is_in_bid_slot() => Priority::Control,
             Self::Batch { .. } | Self::FetchedBatch(_) | Self::Block(_) => Priority::Bulk,
             _ => Priority::Control,
         }
@@ -106,6 +108,8 @@ pub struct Status {
     pub history_start: Height,
     /// How long work waits in the sender's queues.
     pub queue_delay_ms: u16,
+    /// The validators from which the sender receives nothing.
+    pub silent_peers: ValidatorMask,
     /// The sender's claim of its round trip to a quorum.
     pub quorum_round_trip_ms: u16,
 }

@@ -181,15 +181,34 @@ impl Peers {
         self.find_highest_claim(threshold, |_, status| status.committed_height)
     }
 
-    /// Returns the queue delay that a reachable quorum does not exceed, with this validator's as
-    /// zero. While the honest validators form a quorum, Byzantine validators cannot raise it above
-    /// theirs.
-    pub fn find_quorum_queue_delay(&self) -> Duration {
+    pub fn is_silent(&self, index: ValidatorIndex, now: MonotonicTime) -> bool {
+        !self.is_reachable(index) && !self.is_connecting(index, now)
+    }
+
+    pub fn list_silent_peers(&self, now: MonotonicTime) -> ValidatorMask {
+        self.context.validators.iter_indexes().filter(|&index| self.is_silent(index, now)).collect()
+    }
+
+    /// Returns whether more than `f` stake says that it receives this validator's messages.
+    pub fn reaches_witness_stake(&self) -> bool {
         let validators = &self.context.validators;
-        let claims =
-            self.iter_reachable().map(|index| (index, self.get_status(index).queue_delay_ms));
-        let delay_ms = validators.find_weighted_quantile(claims, validators.get_quorum_stake());
-        Duration::from_millis(delay_ms.unwrap_or(0).into())
+        let is_receiver =
+            |&index: &_| !self.get_status(index).silent_peers.contains(self.own_index);
+        validators.sum_stake(self.iter_reachable().filter(is_receiver))
+            >= validators.get_witness_stake()
+    }
+
+    /// Returns the longest queue delay that a majority of all stake claims. With a lower threshold,
+    /// the Byzantine validators and one slow honest one could throttle every other.
+    pub fn find_majority_queue_delay(&self, own_delay: Duration) -> Duration {
+        let validators = &self.context.validators;
+        let get_claim = |index| match index == self.own_index {
+            true => own_delay,
+            false => Duration::from_millis(self.get_status(index).queue_delay_ms.into()),
+        };
+        let claims = self.iter_reachable().map(|index| (index, Reverse(get_claim(index))));
+        let delay = validators.find_weighted_quantile(claims, validators.get_majority_stake());
+        delay.unwrap_or_default().0
     }
 
     pub fn get_measured_round_trip(&self, index: ValidatorIndex) -> Option<Duration> {
@@ -297,16 +316,34 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_queue_delay_counts_only_if_every_reachable_quorum_includes_it() {
-        let mut peers = Peers::new(TestChain::new(&[1; 4], 1).context, ValidatorIndex(0));
-        for (index, queue_delay_ms) in [(1, 10), (2, 300), (3, u16::MAX)] {
-            let status = Status { queue_delay_ms, ..Status::default() };
-            peers.record_status(ValidatorIndex(index), status, MonotonicTime(0));
+    fn create_peers(get_status: impl Fn(u16) -> Status) -> Peers {
+        let mut peers = Peers::new(TestChain::new(&[1; 7], 1).context, ValidatorIndex(0));
+        for index in 1..7 {
+            peers.record_status(ValidatorIndex(index), get_status(index), MonotonicTime(0));
         }
-        assert_eq!(peers.find_quorum_queue_delay().as_millis(), 300);
-        peers.record_disconnection(ValidatorIndex(1));
-        assert_eq!(peers.find_quorum_queue_delay().as_millis(), u16::MAX.into());
+        peers
+    }
+
+    #[test]
+    fn only_a_majority_can_claim_a_queue_delay_and_a_minority_cannot_hide_it() {
+        for (slow_count, expected_ms) in [(3, 0), (4, 900), (6, 900)] {
+            let peers = create_peers(|index| Status {
+                queue_delay_ms: if index <= slow_count { 900 } else { 0 },
+                ..Status::default()
+            });
+            assert_eq!(peers.find_majority_queue_delay(Duration::ZERO).as_millis(), expected_ms);
+        }
+    }
+
+    #[test]
+    fn a_validator_knows_when_at_most_f_stake_receives_its_messages() {
+        for (receiver_count, expected) in [(1, false), (2, true)] {
+            let peers = create_peers(|index| {
+                let silent_peers = ValidatorMask::from_count(usize::from(index > receiver_count));
+                Status { silent_peers, ..Status::default() }
+            });
+            assert_eq!(peers.reaches_witness_stake(), expected);
+        }
     }
 
     #[test]

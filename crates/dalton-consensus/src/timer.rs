@@ -7,6 +7,7 @@ pub enum Timer {
     /// Periodic checks of silence, commit deadlines and fetch timeouts.
     Tick,
     Flush,
+    FlushBids,
     /// A group of batches has waited long enough for more.
     Verify,
     /// A cutoff report is due, or cutoff messages have arrived.
@@ -19,8 +20,9 @@ pub enum Timer {
 }
 
 impl Timer {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Tick,
+        Self::FlushBids,
         Self::Flush,
         Self::Verify,
         Self::Cutoff,

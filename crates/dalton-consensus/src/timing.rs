@@ -41,6 +41,8 @@ pub const EQUIVOCATOR_EXCLUSION: Duration = Duration::from_secs(10);
 pub const INVALID_SIGNATURE_BACKOFF: Duration = Duration::from_millis(150);
 /// An honest validator whose clock is ahead closes earlier. Half of a short round trip does not cover that.
 pub const CLOCK_SPREAD_MARGIN: Duration = Duration::from_millis(60);
+/// For this long before a cutoff, transfers get no burst capacity, so that queues can drain.
+pub const CUTOFF_QUIET_PERIOD_MS: u64 = 2000;
 
 // Verifying batches
 

@@ -4,8 +4,8 @@
 use dalton_consensus::block_rule::{Derivation, are_all_eligible};
 use dalton_types::testing::TestChain;
 use dalton_types::{
-    BatchId, Digest, Height, Signature, TimeReading, TimeVote, TimeVoteSet, Timestamp,
-    ValidatorIndex,
+    BatchId, BlockVotes, Digest, Height, OwnerBudgets, RulesVersion, Signature, TimeReading,
+    TimeVote, TimeVoteSet, Timestamp, ValidatorIndex,
 };
 use proptest::prelude::*;
 
@@ -90,7 +90,7 @@ proptest! {
         }
         let set = TimeVoteSet::pack(&votes);
         prop_assert!(are_all_eligible(&set, Timestamp(PARENT_MS)));
-        let Derivation { time_ms, supported_batches } = Derivation::new(&chain.context, &set);
+        let Derivation { time_ms, supported_batches, .. } = Derivation::new(&chain.context, &set);
 
         prop_assert!(honest.iter().any(|(_, timestamp_ms)| *timestamp_ms <= time_ms.0));
         prop_assert!(honest.iter().any(|(_, timestamp_ms)| *timestamp_ms >= time_ms.0));
@@ -122,7 +122,7 @@ fn votes_that_skip_a_close_or_predate_it_are_ineligible() {
 }
 
 #[test]
-fn batches_are_limited_per_owner_and_owners_rotate() {
+fn version_1_limits_each_owner_to_its_quota_and_owners_rotate() {
     let chain = TestChain::new(&[1; 3], 1);
     let quota_bytes = chain.context.parameters.batch_quota_bytes;
     let expired = create_batch_id(0, CLOSE_MS - 2000, 1);
@@ -134,12 +134,17 @@ fn batches_are_limited_per_owner_and_owners_rotate() {
     let listed = [&[expired, in_ancestor], &flood[..], &[other, future]].concat();
     let votes: Vec<_> =
         (0..3).map(|index| create_vote(index, CLOSE_MS, CLOSE_MS, listed.clone())).collect();
-    let derivation = Derivation::new(&chain.context, &TimeVoteSet::pack(&votes));
+    let votes = BlockVotes { rules_version: RulesVersion::V1, ..TimeVoteSet::pack(&votes).into() };
+    let derivation = Derivation::from_block_votes(&chain.context, &votes);
 
     let select = |height| {
-        derivation.select_batches(&chain.context, Height(height), Timestamp(PARENT_MS), |id| {
-            *id == in_ancestor
-        })
+        derivation.select_batches(
+            &chain.context,
+            Height(height),
+            Timestamp(PARENT_MS),
+            &OwnerBudgets::IDLE,
+            |id| *id == in_ancestor,
+        )
     };
     assert_eq!(select(3), [&flood[..5], &[other]].concat());
     assert_eq!(select(4), [&[other], &flood[..5]].concat());

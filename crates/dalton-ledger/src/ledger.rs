@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use dalton_types::{
     Account, Anchor, Application, AuctionId, AuctionSummary, BlockInput, BlockOutput, ChainContext,
-    CommittedBlock, Evidence, Genesis, Height, PublicKey, Refusal, SealingState, Standing,
-    Timestamp, Transaction, TransactionId, ValidatorIndex,
+    CommittedBlock, Evidence, Genesis, Height, OwnerBudgets, PublicKey, Refusal, SealingState,
+    Standing, Timestamp, Transaction, TransactionId, ValidatorIndex,
 };
 
 use crate::accounts::AccountTableError;
@@ -219,6 +219,10 @@ impl Application for Ledger {
 
     fn find_next_cutoff_in(overlay: &Overlay, after_ms: Timestamp) -> Option<Timestamp> {
         find_next_cutoff(&overlay.head.auctions, &overlay.head.market, after_ms)
+    }
+
+    fn get_owner_budgets<'a>(&'a self, overlay: Option<&'a Overlay>) -> &'a OwnerBudgets {
+        &overlay.map_or(&self.state.head, |overlay| &overlay.head).owner_budgets
     }
 
     fn is_penalized(&self, validator: ValidatorIndex) -> bool {

@@ -11,7 +11,7 @@ const PERIOD_NS: u64 = 1_000_000_000;
 pub struct AccountLimits {
     per_second: u32,
     period_index: u64,
-    /// Bounded by the batch quota, because only admitted transactions are recorded.
+    /// Bounded by the validator's budget, because only admitted transactions are recorded.
     admitted_counts: HashMap<PublicKey, u32>,
 }
 

@@ -18,7 +18,7 @@ use crate::threads::{ThreadGroup, ThreadPriority};
 const MAX_DEFAULT_THREAD_COUNT: usize = 4;
 
 pub struct Verification {
-    /// Bounded by the peers' quotas, because expired batches are removed.
+    /// Bounded by the peers' budgets, because expired batches are removed.
     groups: Arc<Mailbox<VecDeque<Vec<CheckedBatch>>>>,
 }
 

@@ -104,6 +104,8 @@ struct OwnerBudget {
 pub struct OwnerBudgets(Vec<OwnerBudget>);
 
 impl OwnerBudgets {
+    pub const IDLE: Self = Self(Vec::new());
+
     /// Returns one element per validator index.
     pub fn list_rates(&self, context: &ChainContext) -> Vec<OwnerRate> {
         let (validators, capacity) = (&context.validators, context.parameters.get_capacity());

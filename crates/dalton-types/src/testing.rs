@@ -7,10 +7,10 @@ use crate::{
     BlockInput, BlockOutput, BlockRecord, BlockVotes, ChainContext, CheckedBatch, ClearingTerms,
     CommitProof, CommittedBlock, ConfigurationUpdate, DEFAULT_OPENING_TIMEOUT_MS, DayCountBasis,
     Digest, Direction, GENESIS_VERSION, Genesis, GenesisAccount, GenesisValidator, LedgerEvent,
-    Operation, OutageRule, Parameters, Phase, Pricing, PrivateKey, Proration, PublicKey,
-    QuorumCertificate, Roles, SignedBatchId, Signer, Stake, TimeReading, TimeVote, TimeVoteSet,
-    Timestamp, Transaction, TransactionResult, ValidatorIndex, View, Vote, VoteContent, VoteTarget,
-    iter_transactions,
+    Operation, OutageRule, OwnerBudgets, Parameters, Phase, Pricing, PrivateKey, Proration,
+    PublicKey, QuorumCertificate, Roles, SignedBatchId, Signer, Stake, TimeReading, TimeVote,
+    TimeVoteSet, Timestamp, Transaction, TransactionResult, ValidatorIndex, View, Vote,
+    VoteContent, VoteTarget, iter_transactions,
 };
 
 /// A multiple of the default block interval.
@@ -271,6 +271,11 @@ impl Application for StubApplication {
 
     fn find_next_cutoff_in(_: &Arc<()>, _: Timestamp) -> Option<Timestamp> {
         None
+    }
+
+    fn get_owner_budgets<'a>(&'a self, _: Option<&'a Self::Overlay>) -> &'a OwnerBudgets {
+        static IDLE: OwnerBudgets = OwnerBudgets::IDLE;
+        &IDLE
     }
 
     fn is_penalized(&self, _: ValidatorIndex) -> bool {

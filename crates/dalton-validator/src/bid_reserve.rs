@@ -14,7 +14,7 @@ const MAX_BYTES_PER_ACCOUNT: usize = 128 << 10;
 #[derive(Debug, Default)]
 pub struct BidReserve {
     period_index: u64,
-    /// Bounded by the batch quota, because only admitted bids are recorded.
+    /// Bounded by the validator's budget, because only admitted bids are recorded.
     used_bytes: BTreeMap<PublicKey, usize>,
 }
 

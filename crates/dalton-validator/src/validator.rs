@@ -268,7 +268,7 @@ impl Validator {
         }
         for transaction in self.auditor.take_transactions(&self.replica, &mut self.clock) {
             if let Err(refusal) =
-                self.replica.submit_transaction(transaction, AdmissionClass::Reserved)
+                self.replica.submit_transaction(transaction, AdmissionClass::Reserved, None)
             {
                 tracing::warn!(%refusal, "dropping a clock report, evidence or a Rejoin");
             }
@@ -330,17 +330,22 @@ impl Validator {
             .check_sender(&transaction)
             .map_err(|refusal| if self.is_current(now) { refusal } else { Refusal::Unavailable })?;
         let (sender, size_bytes) = (transaction.get_body().sender, transaction.get_size_bytes());
-        if let Operation::Bid { auction_id, .. } | Operation::WithdrawBid { auction_id, .. } =
-            &transaction.get_body().operation
-            && let Ok(Some(auction)) = ledger.get_auction_at(auction_id, ledger.get_height())
-            && self.bid_reserve.is_eligible(time_ms, auction.cutoff_ms, &sender)
+        let cutoff_ms = match &transaction.get_body().operation {
+            Operation::Bid { auction_id, .. } | Operation::WithdrawBid { auction_id, .. } => {
+                let auction = ledger.get_auction_at(auction_id, ledger.get_height()).ok().flatten();
+                auction.map(|auction| auction.cutoff_ms).filter(|&cutoff_ms| cutoff_ms > time_ms)
+            }
+            _ => None,
+        };
+        if cutoff_ms
+            .is_some_and(|cutoff_ms| self.bid_reserve.is_eligible(time_ms, cutoff_ms, &sender))
             && !self.replica.holds_transaction(&id)
         {
-            self.replica.submit_transaction(transaction, AdmissionClass::Reserved)?;
+            self.replica.submit_transaction(transaction, AdmissionClass::Reserved, cutoff_ms)?;
             self.bid_reserve.record_admission(time_ms, sender, size_bytes);
             return Ok(());
         }
-        self.replica.submit_transaction(transaction, AdmissionClass::Ordinary)
+        self.replica.submit_transaction(transaction, AdmissionClass::Ordinary, cutoff_ms)
     }
 }
 

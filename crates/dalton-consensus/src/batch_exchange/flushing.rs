@@ -27,13 +27,14 @@ impl BatchExchange {
         chain: &ChainState<impl Application>,
         transaction: Transaction,
         class: AdmissionClass,
+        cutoff_ms: Option<Timestamp>,
     ) -> Result<(), Refusal> {
         let is_bid = transaction.get_body().operation.is_bid();
         if !self.can_sign_in_time(env, chain, is_bid) {
             return Err(Refusal::Unavailable);
         }
         let is_first = !self.builder.has_unflushed();
-        self.builder.admit_transaction(env.now.monotonic, transaction, class)?;
+        self.builder.admit_transaction(env.now, transaction, class, cutoff_ms)?;
         if is_first {
             self.schedule_flush(env, chain);
         }
@@ -46,9 +47,10 @@ impl BatchExchange {
         };
         if self.builder.is_batch_full() && self.builder.can_flush_early(now_ms) && has_spare_slot()
         {
+            self.flush_bids(env, chain);
             self.flush_batch(env, chain, SlotKind::Regular);
         }
-        if is_bid && self.builder.has_unflushed() {
+        if is_bid {
             self.schedule_bid_flush(env, chain);
         }
         Ok(())
@@ -89,7 +91,16 @@ impl BatchExchange {
     /// Flushes often while the delay to some validator decides whether a bid makes the cutoff's
     /// close. No one-way delay exceeds its round trip, and a Byzantine validator's round trip can
     /// only widen the window.
-    fn schedule_bid_flush(&mut self, env: &mut Environment, chain: &ChainState<impl Application>) {
+    pub(super) fn schedule_bid_flush(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+    ) {
+        if !self.builder.has_due_bids() {
+            return;
+        }
+        // Without a free bid slot, the bids take a regular one.
+        self.schedule_flush(env, chain);
         let last_lead_ms = CUTOFF_GUARD_MS + self.flush_leads[1].as_millis() as u64 / 2;
         let next_cutoff =
             chain.application.find_next_cutoff(env.now.to_timestamp().add_ms(last_lead_ms));
@@ -101,8 +112,7 @@ impl BatchExchange {
         let window_start = env.now.get_monotonic_time_at(cutoff_ms.subtract_ms(window_ms));
         let flush_count = get_listing_limit(&env.identity.context) as u64 / 2;
         let delay = Duration::from_millis(BID_SLOT_WINDOW_MS.div_ceil(flush_count));
-        self.is_bid_waiting = true;
-        env.timers.schedule(Timer::Flush, window_start.max(env.now.monotonic + delay));
+        env.timers.schedule(Timer::FlushBids, window_start.max(env.now.monotonic + delay));
     }
 
     pub fn find_flush_deadline(
@@ -132,15 +142,30 @@ impl BatchExchange {
     }
 
     pub fn flush_batches(&mut self, env: &mut Environment, chain: &ChainState<impl Application>) {
-        if self.is_bid_waiting && self.builder.can_flush_early(env.now.to_timestamp()) {
-            self.flush_batch(env, chain, SlotKind::Bid);
-        }
+        self.flush_bids(env, chain);
         while self.flush_batch(env, chain, SlotKind::Regular).is_some() {}
-        self.is_bid_waiting &= self.builder.has_unflushed();
         if self.builder.has_unflushed() && env.can_close() {
             let delay = Duration::from_millis(SlotKind::Bid.get_spacing_ms());
             env.timers.schedule(Timer::Flush, env.now.monotonic + delay);
         }
+    }
+
+    pub fn handle_bid_timer(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+    ) {
+        self.flush_bids(env, chain);
+        if self.builder.has_due_bids() {
+            self.flush_batches(env, chain);
+        }
+    }
+
+    fn flush_bids(&mut self, env: &mut Environment, chain: &ChainState<impl Application>) {
+        while self.builder.has_due_bids()
+            && self.builder.can_use_bid_slot(env.now.to_timestamp())
+            && self.flush_batch(env, chain, SlotKind::Bid).is_some()
+        {}
     }
 
     /// Signs and sends one batch, if a transaction waits and a slot of `kind` is free.
@@ -154,7 +179,7 @@ impl BatchExchange {
             .slots
             .find_free_slot(env, kind)
             .filter(|&slot_ms| env.can_close() && chain.is_slot_open(slot_ms))?;
-        let (batch, checked) = self.builder.flush_batch(slot_ms)?;
+        let (batch, checked) = self.builder.flush_batch(env.now.monotonic, slot_ms)?;
         let id = batch.id;
         self.slots.record_slot(kind, slot_ms);
         let signature = env.identity.context.sign_message(env.identity.signer.as_ref(), &id);

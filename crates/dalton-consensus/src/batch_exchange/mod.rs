@@ -3,6 +3,7 @@
 
 mod flushing;
 mod forwarding;
+mod limits;
 mod receiving;
 mod signatures;
 mod slots;
@@ -41,8 +42,8 @@ pub struct BatchExchange {
     pub fetcher: BatchFetcher,
     pub signatures: SignatureRegistry,
     slots: SlotAllocator,
-    /// Whether a bid waits for a bid slot.
-    is_bid_waiting: bool,
+    /// The unverified batches that exceed their owner's budget for now.
+    deferred_batches: Vec<BatchId>,
     is_verifying_all: bool,
     /// How long after its block time the latest proposal arrived.
     proposal_lag_ms: u64,
@@ -55,13 +56,13 @@ pub struct BatchExchange {
 impl BatchExchange {
     pub fn new(env: &Environment) -> Self {
         Self {
-            builder: BatchBuilder::new(env.identity.clone(), env.now.monotonic),
+            builder: BatchBuilder::new(env.identity.clone()),
             flush_leads: [Duration::ZERO; 2],
             pool: BatchPool::new(Arc::clone(&env.identity.context)),
             fetcher: BatchFetcher::default(),
             signatures: SignatureRegistry::default(),
             slots: SlotAllocator::new(env),
-            is_bid_waiting: false,
+            deferred_batches: Vec::new(),
             is_verifying_all: false,
             proposal_lag_ms: 0,
             last_voters: ValidatorMask::EMPTY,
@@ -79,6 +80,7 @@ impl BatchExchange {
         stored_batches: Vec<Arc<Batch>>,
     ) {
         recent_blocks.iter().for_each(|record| self.pool.handle_commit(record));
+        self.update_allowances(env, chain);
         for batch in stored_batches {
             if self.pool.is_missing(&batch.id) {
                 self.insert_batch(env, chain, batch, ValidatorMask::EMPTY, env.now.monotonic);
@@ -159,6 +161,7 @@ impl BatchExchange {
             &env.identity.context,
             parent.height.add_blocks(1),
             parent.time_ms,
+            chain.application.get_owner_budgets(chain.find_overlay(parent)),
             is_in_ancestor,
         )
     }

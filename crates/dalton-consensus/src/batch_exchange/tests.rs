@@ -62,7 +62,7 @@ impl Fixture {
 
     fn admit_transaction(&mut self, transaction: Transaction) -> Result<(), Refusal> {
         let Harness { env, chain, .. } = &mut self.harness;
-        self.batches.admit_transaction(env, chain, transaction, AdmissionClass::Ordinary)
+        self.batches.admit_transaction(env, chain, transaction, AdmissionClass::Ordinary, None)
     }
 
     /// Admits a transfer, and returns the slots, since genesis, that a flush then signs.

@@ -112,7 +112,7 @@ impl BatchExchange {
         if verifiers.contains(env.identity.index)
             || !(is_fetched || self.has_witness_stake(env, verifiers))
         {
-            self.queue_verification(env, chain, id);
+            self.queue_or_defer_verification(env, chain, id);
         }
     }
 
@@ -229,7 +229,7 @@ impl BatchExchange {
         env.now.get_monotonic_time_at(deadline_ms).clamp(earliest, latest)
     }
 
-    fn queue_verification(
+    pub(super) fn queue_verification(
         &mut self,
         env: &mut Environment,
         chain: &ChainState<impl Application>,

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use dalton_types::{
-    Application, Batch, CheckedBatch, MonotonicTime, Refusal, Transaction, TransactionId,
-    ValidatorIndex,
+    Application, Batch, CheckedBatch, MonotonicTime, Refusal, Timestamp, Transaction,
+    TransactionId, ValidatorIndex,
 };
 
 use super::Replica;
@@ -14,23 +14,25 @@ use crate::timer::Timer;
 
 impl<A: Application> Replica<A> {
     /// Queues a transaction whose format and signature are valid. It is flushed again as often as
-    /// needed, until it is in a committed batch or has expired.
+    /// needed, until it is in a committed batch or has expired. `cutoff_ms` is given for a bid or
+    /// withdrawal in an auction whose cutoff has not passed.
     pub fn submit_transaction(
         &mut self,
         transaction: Transaction,
         class: AdmissionClass,
+        cutoff_ms: Option<Timestamp>,
     ) -> Result<(), Refusal> {
         if self.holds_transaction(&transaction.get_id()) {
             return Ok(());
         }
         // A standby flushes too, so that its `Rejoin` commits before a quorum depends on it.
-        if !self.is_available() || !self.env.is_member {
+        if !self.is_available() || !self.env.is_member || !self.env.peers.reaches_witness_stake() {
             return Err(Refusal::Unavailable);
         }
         if self.time_voter.is_backlog_full() && class == AdmissionClass::Ordinary {
             return Err(Refusal::Overloaded);
         }
-        self.batches.admit_transaction(&mut self.env, &self.chain, transaction, class)
+        self.batches.admit_transaction(&mut self.env, &self.chain, transaction, class, cutoff_ms)
     }
 
     /// Returns whether this validator has admitted the transaction and awaits its commit.

@@ -203,7 +203,7 @@ impl<A: Application> Replica<A> {
             time_votes_hash: id.time_votes_hash,
             batches_hash: Digest::hash_value(&body.list_batches()),
             transaction_count: u32::try_from(body.entries.len())
-                .expect("quotas bound a block's size"),
+                .expect("the capacity bounds a block's size"),
             transactions_root: body.tree.get_root(),
             state_changes_hash: output.state_changes_hash,
             snapshot: output.snapshot,
@@ -269,6 +269,7 @@ impl<A: Application> Replica<A> {
         }
         if self.chain.get_committed_height() > first_height {
             self.batches.cancel_obsolete_requests();
+            self.batches.update_allowances(&mut self.env, &self.chain);
             self.update_close_deadline();
             self.batches.schedule_flush(&mut self.env, &self.chain);
             self.block_fetcher.request_blocks(&mut self.env, &mut self.chain);

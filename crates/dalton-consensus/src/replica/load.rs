@@ -35,8 +35,8 @@ impl<A: Application> Replica<A> {
         let check_delay = get_age(self.batches.pool.find_oldest_verification_start());
         self.env.queue_delay = check_delay.max(sync_delay).max(self.backlog.execution_delay);
 
-        let quorum_delay = self.env.peers.find_quorum_queue_delay();
-        let queue_delay = self.env.queue_delay.max(quorum_delay);
+        let majority_delay = self.env.peers.find_majority_queue_delay(self.env.queue_delay);
+        let queue_delay = self.env.queue_delay.max(majority_delay);
         // A batch that is late for its close has waited for the network.
         let network_delay =
             self.batches.builder.get_inclusion_delay().saturating_sub(self.batches.flush_leads[0]);
@@ -48,7 +48,7 @@ impl<A: Application> Replica<A> {
                 check_ms = check_delay.as_millis(),
                 execution_ms = self.backlog.execution_delay.as_millis(),
                 sync_ms = sync_delay.as_millis(),
-                quorum_ms = quorum_delay.as_millis(),
+                majority_ms = majority_delay.as_millis(),
                 network_ms = network_delay.as_millis(),
                 "limiting admission because of a backlog"
             ),

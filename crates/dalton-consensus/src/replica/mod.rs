@@ -217,6 +217,7 @@ impl<A: Application> Replica<A> {
                 match timer {
                     Timer::Tick => self.handle_tick(),
                     Timer::Flush => self.batches.flush_batches(&mut self.env, &self.chain),
+                    Timer::FlushBids => self.batches.handle_bid_timer(&mut self.env, &self.chain),
                     Timer::Verify => self.batches.handle_verification_timer(&mut self.env),
                     Timer::Cutoff => self.advance_cutoffs(),
                     Timer::Propose => self.propose_block(),
@@ -285,6 +286,7 @@ impl<A: Application> Replica<A> {
     fn handle_tick(&mut self) {
         self.env.timers.schedule(Timer::Tick, self.env.now.monotonic + TICK_INTERVAL);
         self.env.peers.expire_silent_peers(self.env.now.monotonic);
+        self.batches.update_allowances(&mut self.env, &self.chain);
         self.update_admission_limit();
         self.views.update_placement(&self.env, &self.chain);
         self.handle_peer_change();

@@ -6,7 +6,7 @@ use dalton_types::{Application, ValidatorIndex, View};
 
 use super::Replica;
 use crate::timer::Timer;
-use crate::{NewView, StartView, Status, get_leader};
+use crate::{Message, NewView, StartView, Status, get_leader};
 
 impl<A: Application> Replica<A> {
     pub(super) fn handle_status(&mut self, sender: ValidatorIndex, status: Status) {
@@ -21,8 +21,13 @@ impl<A: Application> Replica<A> {
         if !self.env.peers.is_reachable(sender) {
             self.views.handle_peer_reachable(&self.env);
         }
+        let was_silent = self.env.peers.is_silent(sender, self.env.now.monotonic);
         if self.env.peers.record_status(sender, status, self.env.now.monotonic) {
             self.handle_peer_change();
+        }
+        // The peer refuses its clients while too many say that it is silent.
+        if was_silent {
+            self.env.outbox.send_message(sender, Message::Status(self.get_status()));
         }
     }
 

@@ -113,6 +113,7 @@ impl ViewSynchronizer {
             is_voter: env.is_voter(),
             is_ready: env.is_ready(),
             is_stopping: env.is_stopping,
+            silent_peers: env.peers.list_silent_peers(env.now.monotonic),
             view: chain.rules.get_view(),
             requested_view: self.requested_view,
             committed_height: chain.get_committed_height(),

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use dalton_client::protocol::{
     MAX_PENDING_QUERIES, Query, QueryError, Reply, Request, Response, encode_frame,
 };
-use dalton_types::{AuctionId, Height, MAX_TRANSACTION_BYTES, Operation, Refusal, Transaction};
+use dalton_types::{AuctionId, Capacity, Height, Operation, Refusal, Transaction};
 use tokio::io::AsyncWriteExt;
 
 use crate::harness::{
@@ -54,11 +54,14 @@ async fn check_burst(cluster: &Cluster, transfer_count: usize, junk_bid_count: u
     cluster.commit_transfers(1).await;
 }
 
+const MIN_CAPACITY: Capacity =
+    Capacity { sustained_bytes_per_s: 100_000, burst_bytes_per_s: 100_000 };
+
 #[tokio::test]
-async fn submissions_beyond_the_batch_quota_are_refused() {
+async fn submissions_beyond_the_capacity_are_refused() {
     let mut cluster = Cluster::create(1, |genesis| {
         genesis.parameters.block_interval_ms = 300;
-        genesis.parameters.batch_quota_bytes = 2 * MAX_TRANSACTION_BYTES as u32;
+        genesis.parameters.capacity = Some(MIN_CAPACITY);
     });
     cluster.start_nodes(0..1).await;
     check_burst(&cluster, 3000, 1000).await;
@@ -73,9 +76,9 @@ async fn submissions_beyond_max_pending_submissions_are_refused() {
 }
 
 #[tokio::test]
-async fn the_client_completes_a_burst_beyond_the_quota() {
+async fn the_client_completes_a_burst_beyond_the_capacity() {
     let mut cluster = Cluster::create(4, |genesis| {
-        genesis.parameters.batch_quota_bytes = 2 * MAX_TRANSACTION_BYTES as u32;
+        genesis.parameters.capacity = Some(MIN_CAPACITY);
     });
     cluster.start_nodes(0..4).await;
     assert_eq!(cluster.commit_transfers(1500).await.len(), 1500);

@@ -76,7 +76,7 @@ impl Validator {
         sealing.handle_outcome(&outcome, committed_ms, now_ms, |operation| {
             let transaction = sign_operation(replica.get_identity(), now_ms, operation.clone());
             replica.is_available()
-                && replica.submit_transaction(transaction, AdmissionClass::Reserved).is_ok()
+                && replica.submit_transaction(transaction, AdmissionClass::Reserved, None).is_ok()
         });
         for &(auction_id, opening_key) in &outcome.opening_keys {
             replica.get_application().cache_opening_key(auction_id, opening_key);

@@ -1,0 +1,164 @@
+use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
+use dalton_types::{Capacity, CorrectedTime, Nonce, OwnerBudgets, TokenBucket, ValidatorIndex};
+
+use super::AdmissionClass::{Ordinary, Reserved};
+use super::*;
+
+const CUTOFF_MS: Timestamp = GENESIS_TIME_MS.add_ms(4000);
+/// What 100,000 bytes per second give.
+const LOCAL_BUCKET_BYTES: u64 = 40_000;
+const OVERDRAFT_BYTES: u64 = 60_000;
+
+struct Fixture {
+    chain: TestChain,
+    builder: BatchBuilder,
+    sender_count: usize,
+}
+
+fn get_time(elapsed_ms: u64) -> CorrectedReading {
+    let corrected = CorrectedTime::from_timestamp(GENESIS_TIME_MS.add_ms(elapsed_ms));
+    CorrectedReading { monotonic: MonotonicTime(elapsed_ms * 1_000_000), corrected }
+}
+
+fn assert_nearly_equal(admitted: &[Transaction], expected_bytes: u64) {
+    let size_bytes: u64 = admitted.iter().map(get_size_bytes).sum();
+    assert!(size_bytes.abs_diff(expected_bytes) < 250, "{size_bytes}, expected {expected_bytes}");
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let chain = TestChain::with_genesis_change(&[1], 1000, |genesis| {
+            let capacity = Capacity { sustained_bytes_per_s: 100_000, burst_bytes_per_s: 100_000 };
+            genesis.parameters.capacity = Some(capacity);
+        });
+        let mut builder = BatchBuilder::new(Identity {
+            context: Arc::clone(&chain.context),
+            index: ValidatorIndex(0),
+            signer: Arc::new(chain.validator_keys[0].clone()),
+            incarnation: Nonce::ZERO,
+        });
+        let allowance = Allowance::list_all(&chain.context, &OwnerBudgets::default(), 500)[0];
+        builder.set_allowance(MonotonicTime(0), allowance, false);
+        Self { chain, builder, sender_count: 0 }
+    }
+
+    /// Admits transactions of distinct accounts until one is refused.
+    fn fill_limit(
+        &mut self,
+        elapsed_ms: u64,
+        class: AdmissionClass,
+        cutoff_ms: Option<Timestamp>,
+    ) -> Vec<Transaction> {
+        let admit_next = || {
+            self.sender_count += 1;
+            let next = self.chain.sign_transfer(self.sender_count, CUTOFF_MS.add_ms(1000));
+            let result = self.builder.admit_transaction(
+                get_time(elapsed_ms),
+                next.clone(),
+                class,
+                cutoff_ms,
+            );
+            result.is_ok().then_some(next)
+        };
+        std::iter::from_fn(admit_next).collect()
+    }
+
+    fn flush_all(
+        &mut self,
+        elapsed_ms: u64,
+        kind: SlotKind,
+    ) -> (Vec<Arc<Batch>>, Vec<Transaction>) {
+        let now = get_time(elapsed_ms);
+        let slots = kind.iter_slots(now.to_timestamp(), now.to_timestamp().add_ms(1000));
+        let (batches, checked): (_, Vec<_>) =
+            slots.map_while(|slot_ms| self.builder.flush_batch(now.monotonic, slot_ms)).unzip();
+        (batches, dalton_types::iter_transactions(&checked).cloned().collect())
+    }
+}
+
+#[test]
+fn transfers_are_limited_to_the_bucket_and_bids_to_the_overdraft() {
+    let mut fixture = Fixture::new();
+    assert_nearly_equal(&fixture.fill_limit(0, Ordinary, None), LOCAL_BUCKET_BYTES);
+    fixture.flush_all(0, SlotKind::Regular);
+    assert_nearly_equal(&fixture.fill_limit(150, Ordinary, None), 15_000);
+    assert_nearly_equal(&fixture.fill_limit(150, Reserved, Some(CUTOFF_MS)), OVERDRAFT_BYTES);
+}
+
+#[test]
+fn bids_that_are_not_urgent_and_committed_debt_reduce_the_room_for_bids() {
+    let mut fixture = Fixture::new();
+    assert_nearly_equal(&fixture.fill_limit(0, Ordinary, Some(CUTOFF_MS)), OVERDRAFT_BYTES / 2);
+    fixture.builder.allowance.committed_debt_bytes = 20_000;
+    assert_nearly_equal(&fixture.fill_limit(0, Reserved, Some(CUTOFF_MS)), 10_000);
+}
+
+#[test]
+fn near_a_cutoff_transfers_get_only_the_sustained_rate() {
+    let mut fixture = Fixture::new();
+    fixture.fill_limit(0, Ordinary, None);
+    fixture.flush_all(0, SlotKind::Regular);
+    let mut allowance = fixture.builder.allowance;
+    allowance.rate.sustained_bytes_per_s = 40_000;
+    fixture.builder.set_allowance(MonotonicTime(0), allowance, true);
+    assert_nearly_equal(&fixture.fill_limit(150, Ordinary, None), 6000);
+}
+
+#[test]
+fn bids_overtake_transfers_and_are_flushed_again_so_that_an_empty_bucket_covers_them() {
+    let mut fixture = Fixture::new();
+    fixture.fill_limit(0, Ordinary, None);
+    let bids = fixture.fill_limit(0, Reserved, Some(CUTOFF_MS));
+    let (_, first) = fixture.flush_all(0, SlotKind::Regular);
+    assert!(!first.is_empty() && bids.starts_with(&first));
+
+    fixture.builder.queue_due_bids(CUTOFF_MS.subtract_ms(BID_SLOT_WINDOW_MS));
+    assert!(!fixture.builder.has_due_bids());
+    fixture.builder.queue_due_bids(get_time(3450).to_timestamp());
+    let (batches, flushed_again) = fixture.flush_all(3450, SlotKind::Bid);
+    assert_eq!(flushed_again, bids);
+    let mut bucket = TokenBucket { balance_bytes: 0 };
+    assert!(batches.iter().all(|batch| bucket.try_charge_batch(&batch.id, OVERDRAFT_BYTES)));
+    assert_eq!(fixture.fill_limit(3500, Reserved, Some(CUTOFF_MS)), []);
+}
+
+#[test]
+fn an_account_that_is_refused_leaves_room_for_another_in_each_class() {
+    for (class, cutoff_ms) in [(Ordinary, None), (Reserved, Some(CUTOFF_MS))] {
+        let Fixture { chain, mut builder, .. } = Fixture::new();
+        let mut admit_transfer = |sender| {
+            let transfer = chain.sign_transfer(sender, GENESIS_TIME_MS);
+            builder.admit_transaction(get_time(0), transfer, class, cutoff_ms)
+        };
+        while admit_transfer(0).is_ok() {}
+        (0..10).for_each(|_| assert_eq!(admit_transfer(1), Ok(())));
+    }
+}
+
+#[test]
+fn unexpired_transactions_of_an_expired_batch_are_flushed_again() {
+    let mut fixture = Fixture::new();
+    let [expiring, lasting] = [1000, 30_000]
+        .map(|expiry_ms| fixture.chain.sign_transfer(0, GENESIS_TIME_MS.add_ms(expiry_ms)));
+    for transaction in [&expiring, &lasting] {
+        fixture
+            .builder
+            .admit_transaction(get_time(0), transaction.clone(), Ordinary, None)
+            .unwrap();
+    }
+    fixture.flush_all(0, SlotKind::Regular);
+    let mut header = fixture.chain.context.genesis_header.clone();
+    while !fixture.builder.has_unflushed() {
+        let record = fixture.chain.commit_block(&header, Vec::new()).record;
+        fixture.builder.handle_commit(&record);
+        header = record.header;
+    }
+    assert_eq!(header.time_ms, GENESIS_TIME_MS.add_ms(2100));
+    let (batches, transactions) = fixture.flush_all(2100, SlotKind::Regular);
+    assert_eq!(transactions, std::slice::from_ref(&lasting));
+
+    fixture.builder.handle_commit(&fixture.chain.commit_block(&header, batches).record);
+    assert!(
+        ![lasting, expiring].iter().any(|it| fixture.builder.contains_transaction(&it.get_id()))
+    );
+}
