@@ -15,8 +15,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_types::{
-    Application, Batch, BatchId, BlockHeader, BlockRecord, ChainContext, MonotonicTime, Timestamp,
-    ValidatorMask,
+    Application, Batch, BatchId, BlockHeader, BlockRecord, ChainContext, MonotonicTime,
+    OwnerBudgets, Timestamp, ValidatorMask,
 };
 
 use self::forwarding::ForwardedBytes;
@@ -25,6 +25,7 @@ use self::signatures::SignatureRegistry;
 use self::slots::SlotAllocator;
 use self::verification::VerificationGroup;
 use crate::Message;
+use crate::allowance::Allowance;
 use crate::batch_builder::BatchBuilder;
 use crate::batch_fetcher::BatchFetcher;
 use crate::batch_pool::BatchPool;
@@ -55,7 +56,7 @@ pub struct BatchExchange {
 
 impl BatchExchange {
     pub fn new(env: &Environment) -> Self {
-        Self {
+        let mut exchange = Self {
             builder: BatchBuilder::new(env.identity.clone()),
             flush_leads: [Duration::ZERO; 2],
             pool: BatchPool::new(Arc::clone(&env.identity.context)),
@@ -68,7 +69,10 @@ impl BatchExchange {
             last_voters: ValidatorMask::EMPTY,
             verification_group: VerificationGroup::default(),
             forwarded_bytes: ForwardedBytes::default(),
-        }
+        };
+        let allowances = Allowance::list_all(&env.identity.context, &OwnerBudgets::IDLE, 0);
+        exchange.set_allowances(env, allowances, false);
+        exchange
     }
 
     /// Loads what the store held at the start of the process.
@@ -80,7 +84,6 @@ impl BatchExchange {
         stored_batches: Vec<Arc<Batch>>,
     ) {
         recent_blocks.iter().for_each(|record| self.pool.handle_commit(record));
-        self.update_allowances(env, chain);
         for batch in stored_batches {
             if self.pool.is_missing(&batch.id) {
                 self.insert_batch(env, chain, batch, ValidatorMask::EMPTY, env.now.monotonic);
