@@ -17,7 +17,7 @@ from dalton_ledger import (
     Verifier,
 )
 from dalton_ledger.certificates import TransactionResult
-from dalton_ledger.chain import BlockHeader
+from dalton_ledger.chain import BlockHeader, Capacity, Parameters
 from dalton_ledger.codec import decode, encode, from_json, to_json
 from dalton_ledger.crypto import TRANSACTION_DOMAIN
 from dalton_ledger.verifier import hash_value
@@ -35,6 +35,13 @@ def assert_every_byte_matters(encoding: bytes, verify: Callable[[bytes], object]
     for resized in (encoding[:-1], encoding + b"\0"):
         with pytest.raises(DaltonError):
             verify(resized)
+
+
+def test_parameters_with_a_capacity() -> None:
+    encoding = FORMAT_VECTORS["parameters_with_capacity"]
+    parameters = decode(Parameters, encoding)
+    assert parameters == Parameters(150, 1 << 20, 1024, Capacity(1_000_000, 2_000_000))
+    assert encode(from_json(Parameters, to_json(parameters))) == encoding
 
 
 def test_hashes_match() -> None:

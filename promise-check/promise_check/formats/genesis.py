@@ -52,6 +52,9 @@ def load_genesis(path: Path) -> Genesis:
         + encode_integer(document["parameters"]["snapshot_interval_blocks"], 8)
         + encode_integer(len(validators), 4)
     )
+    if capacity := document["parameters"].get("capacity"):
+        rates = (capacity["sustained_bytes_per_s"], capacity["burst_bytes_per_s"])
+        parameters = b"\xff" * 8 + b"".join(encode_integer(rate, 8) for rate in rates) + parameters
     encoding = bytearray([document["version"]]) + encode_bytes(document["chain_name"].encode())
     encoding += encode_integer(document["time_ms"], 8) + parameters
     configuration = parameters

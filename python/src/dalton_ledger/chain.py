@@ -1,7 +1,7 @@
 """The genesis, configurations, headers and commit proofs of docs/formats.md."""
 
 from dataclasses import dataclass
-from typing import Literal
+from typing import ClassVar, Literal
 
 from .codec import U8, U16, U32, U64, Bytes32, Bytes64
 
@@ -19,10 +19,18 @@ class Account:
 
 
 @dataclass(frozen=True)
+class Capacity:
+    sustained_bytes_per_s: U64
+    burst_bytes_per_s: U64
+
+
+@dataclass(frozen=True)
 class Parameters:
+    PREFIX_TAG: ClassVar[bytes] = b"\xff" * 8
     block_interval_ms: U64
     batch_quota_bytes: U32
     snapshot_interval_blocks: U64
+    capacity: Capacity | None = None
 
 
 @dataclass(frozen=True)

@@ -281,6 +281,38 @@ class TextStructure(Structure):
         return str(value)
 
 
+class PrefixedStructure(Structure):
+    """A structure whose last field is optional. If set, it comes first, after `PREFIX_TAG`."""
+
+    def __init__(self, structure: Any) -> None:
+        super().__init__(structure)
+        self.name, option = self.fields.pop()
+        assert isinstance(option, Option)
+        self.tag: bytes = structure.PREFIX_TAG
+        self.option = option
+
+    def encode(self, value: object) -> bytes:
+        others, item = super().encode(value), getattr(value, self.name)
+        return others if item is None else self.tag + self.option.inner.encode(item) + others
+
+    def decode(self, reader: BytesIO) -> object:
+        if read_exactly(reader, len(self.tag)) != self.tag:
+            reader.seek(reader.tell() - len(self.tag))
+            return super().decode(reader)
+        item = self.option.inner.decode(reader)
+        return self.add_item(super().decode(reader), item)
+
+    def from_json(self, value: Any) -> object:
+        return self.add_item(super().from_json(value), self.option.from_json(value.get(self.name)))
+
+    def to_json(self, value: object) -> Any:
+        item = self.option.to_json(getattr(value, self.name))
+        return super().to_json(value) | ({} if item is None else {self.name: item})
+
+    def add_item(self, value: Any, item: object) -> object:
+        return dataclasses.replace(value, **{self.name: item})
+
+
 class Variants(Codec):
     """In JSON the variant's `KIND` is under the key `KIND_FIELD`, which defaults to `kind`."""
 
@@ -324,6 +356,8 @@ def get_codec(annotation: Any) -> Codec:
     if origin in (Union, types.UnionType):
         is_option = arguments[-1] is types.NoneType
         return Option(get_codec(arguments[0])) if is_option else Variants(arguments)
+    if hasattr(annotation, "PREFIX_TAG"):
+        return PrefixedStructure(annotation)
     if dataclasses.is_dataclass(annotation):
         return (TextStructure if hasattr(annotation, "from_text") else Structure)(annotation)
     return {bool: BOOLEAN, bytes: Bytes(), str: String()}[annotation]

@@ -48,6 +48,10 @@ fn encodings_match_the_vectors() {
     let auction_id = AuctionId([9; 32]);
     let limits = vec![CreditLimit { bidder: public_key, limit_cents: 1000 }];
     let (loan_id, opening_key) = (LoanId { auction_id, index: 3 }, Box::new(OpeningKey([6; 96])));
+    let capacity =
+        Some(Capacity { sustained_bytes_per_s: 1_000_000, burst_bytes_per_s: 2_000_000 });
+    let parameters = Parameters { capacity, ..chain.genesis.parameters };
+    assert_eq!(decode(&encode(&parameters)), Ok(parameters.clone()));
     let vectors = [
         (
             "create_auction",
@@ -79,6 +83,7 @@ fn encodings_match_the_vectors() {
             "update_configuration",
             sign_as_validator(Operation::UpdateConfiguration { update, approvals }),
         ),
+        ("parameters_with_capacity", encode(&parameters)),
         ("genesis", encode(&chain.genesis)),
         ("chain_id", encode(&chain.context.chain_id)),
         ("genesis_header", encode(&chain.context.genesis_header)),

@@ -6,14 +6,14 @@ use anyhow::{Context, Result, ensure};
 use dalton_client::LookupError;
 use dalton_client::files::{self, PROPOSAL_FILE_VERSION, ProposalFile};
 use dalton_types::{
-    Approval, ChainContext, ConfigurationChain, ConfigurationChange, ConfigurationUpdate,
+    Approval, Capacity, ChainContext, ConfigurationChain, ConfigurationChange, ConfigurationUpdate,
     Operation, ShareAllocation, Signer, Stake, ValidatorAddresses, ValidatorEntry, ValidatorIndex,
     ValidatorStatus,
 };
 use serde_json::json;
 
 use crate::connection::ConnectionArguments;
-use crate::format::{format_changes, format_path, format_sealing};
+use crate::format::{format_capacity, format_changes, format_path, format_sealing};
 use crate::input::amount::parse_amount;
 use crate::input::{parse_public_key, parse_usable_key};
 use crate::output::{Output, Report, format_field};
@@ -81,9 +81,9 @@ pub struct ChangeArguments {
     /// Set the distance between regular closes, from 50 to 500
     #[arg(long, value_name = "MILLISECONDS")]
     block_interval_ms: Option<u64>,
-    /// Set the transaction bytes that one validator may seal per block interval
-    #[arg(long, value_name = "BYTES")]
-    batch_quota_bytes: Option<u32>,
+    /// Set the transaction bytes per second of all validators together
+    #[arg(long, num_args = 2, value_names = ["SUSTAINED", "BURST"])]
+    capacity: Vec<u64>,
     /// Register an archive node, or change the HOST:PORT at which clients reach it
     #[arg(long, num_args = 2, value_names = ["KEY", "CLIENT_ADDRESS"])]
     set_archive: Vec<String>,
@@ -190,9 +190,11 @@ impl ChangeArguments {
         changes.extend(
             self.block_interval_ms.map(|block_interval_ms| SetBlockInterval { block_interval_ms }),
         );
-        changes.extend(
-            self.batch_quota_bytes.map(|batch_quota_bytes| SetBatchQuota { batch_quota_bytes }),
-        );
+        for &[sustained_bytes_per_s, burst_bytes_per_s] in self.capacity.as_chunks().0 {
+            changes.push(SetCapacity {
+                capacity: Capacity { sustained_bytes_per_s, burst_bytes_per_s },
+            });
+        }
         for key in &self.remove_archive {
             changes.push(RemoveArchive { public_key: parse_public_key(key)? });
         }
@@ -305,7 +307,7 @@ fn format_configuration(
     let mut text = [
         format_field("Configuration", context.configuration_number),
         format_field("Interval", format!("{} ms", parameters.block_interval_ms)),
-        format_field("Batch quota", format!("{} bytes", parameters.batch_quota_bytes)),
+        format_field("Capacity", format_capacity(parameters.get_capacity())),
         format_field("Quorum", format!("stake {}", format_quorum(context))),
         format_field("Sealing", format_sealing(&context.validators)),
     ]

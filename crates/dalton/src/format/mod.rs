@@ -5,15 +5,19 @@ mod auctions;
 use std::path::Path;
 
 use dalton_types::{
-    CertifiedHeader, ChainContext, ConfigurationChange, ConfigurationProof, EventCertificate,
-    MAX_CUTOFF_NOTICE_MS, MIN_CUTOFF_NOTICE_MS, MIN_CUTOFF_SPACING_MS, Operation, Roles,
-    ShareAllocation, Timestamp, Transaction, TransactionCertificate, TransactionResult,
+    Capacity, CertifiedHeader, ChainContext, ConfigurationChange, ConfigurationProof,
+    EventCertificate, MAX_CUTOFF_NOTICE_MS, MIN_CUTOFF_NOTICE_MS, MIN_CUTOFF_SPACING_MS, Operation,
+    Roles, ShareAllocation, Timestamp, Transaction, TransactionCertificate, TransactionResult,
     ValidatorAddresses, ValidatorSet,
 };
 use serde_json::json;
 
 pub use self::auctions::*;
 use crate::output::{Report, format_field};
+
+pub fn format_capacity(Capacity { sustained_bytes_per_s, burst_bytes_per_s }: Capacity) -> String {
+    format!("{sustained_bytes_per_s} bytes/s sustained, {burst_bytes_per_s} in a burst")
+}
 
 pub fn format_amount(amount_cents: impl Into<u128>) -> String {
     let amount_cents = amount_cents.into();
@@ -251,10 +255,7 @@ pub fn format_changes(changes: &[ConfigurationChange]) -> String {
         SetBlockInterval { block_interval_ms } => {
             format!("set the block interval to {block_interval_ms} ms")
         }
-        SetCapacity { capacity } => format!(
-            "set the capacity to {} bytes/s sustained and {} bytes/s in a burst",
-            capacity.sustained_bytes_per_s, capacity.burst_bytes_per_s
-        ),
+        SetCapacity { capacity } => format!("set the capacity to {}", format_capacity(*capacity)),
         SetBatchQuota { batch_quota_bytes } => {
             format!("set the batch quota to {batch_quota_bytes} bytes")
         }
