@@ -45,6 +45,8 @@ pub struct Proposer {
     /// `None` until the validator has made the first proposal of a view.
     parent: Option<Parent>,
     next_request_ms: Timestamp,
+    /// It stays listed after its cutoff, so that the chain shows the bid's result.
+    late_batch: Option<BatchId>,
     /// By height: the votes proposed for a cutoff's close, and the bids that they omit.
     attacked_blocks: BTreeMap<Height, (Arc<BlockVotes>, Vec<TransactionId>)>,
     attacked_count: usize,
@@ -133,7 +135,11 @@ impl Proposer {
         let byzantine = context.coalition.plan.byzantine;
         let selection = select_votes(&chain.validators, byzantine, tactic, candidates, count_bids)?;
         let late_batch = self.rounds.get(&close_ms).and_then(|round| round.late_batch);
-        let mut votes = complete_quorum(context, parent.time_ms..close_ms, selection, late_batch);
+        self.late_batch = late_batch
+            .or(self.late_batch)
+            .filter(|id| id.fits_block_time(close_ms, &chain.parameters));
+        let mut votes =
+            complete_quorum(context, parent.time_ms..close_ms, selection, self.late_batch);
         while let Some(close_ms) = find_required_close(
             chain,
             (&votes, votes.cutoff_certificates.len()),
