@@ -14,7 +14,8 @@ class Fault:
     """The fault is fully in effect from `start_ms` to `end_ms`.
 
     Each of `groups` lists running validators that reach each other. The others are down.
-    `lost_disks` lists the validators that return with an empty or old data directory.
+    `lost_disks` lists the validators that return with an empty or old data directory, and
+    `paused` those that resume without a restart.
     """
 
     name: str
@@ -22,6 +23,7 @@ class Fault:
     end_ms: float
     groups: list[list[int]]
     lost_disks: list[int] = field(default_factory=list)
+    paused: list[int] = field(default_factory=list)
 
     def get_quorum(self, genesis: Genesis) -> set[int]:
         """Return the connected group that is a quorum, or an empty set."""

@@ -78,8 +78,11 @@ def print_verdict(name: str, verdict: Verdict, is_enforced: bool, is_required: b
     elif verdict.case_count:
         status = "pass"
     else:
-        status = "FAIL" if is_required else "none"
-    counts = f"{verdict.case_count:7} cases {len(verdict.violations):5} violations"
+        status = "FAIL" if is_required or verdict.skipped_count else "none"
+    counts = (
+        f"{verdict.case_count:7} cases {verdict.skipped_count:5} skipped "
+        f"{len(verdict.violations):5} violations"
+    )
     print(f"{status}  {name:18} {counts}  {verdict.note}".rstrip())
     for violation in verdict.violations[:MAX_PRINTED_VIOLATIONS]:
         print(f"        {violation}")

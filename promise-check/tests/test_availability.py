@@ -9,7 +9,8 @@ from promise_check.evidence import Evidence, Submission
 from promise_check.faults import Fault
 from promise_check.formats.requests import BlockQuery, StatusQuery, TransactionQuery
 from promise_check.formats.responses import Pending, Status
-from promise_check.formats.transactions import Bid, Registration, Result
+from promise_check.formats.transactions import Bid, Refusal, Registration, Result
+from promise_check.report import print_verdict
 
 
 def get_end_ms(recording: Evidence) -> float:
@@ -30,6 +31,13 @@ def test_slow_recovery(recording: Evidence) -> None:
         assert len(availability.check_recovery(tampered).violations) == expected_count
 
 
+def test_slow_resumption_or_restart_excuses_no_recovery(recording: Evidence) -> None:
+    first_ms = recording.sightings[0].received_ms
+    for paused, delay_ms in ((recording.validators, 2001), ([], 4501)):
+        fault = Fault("stop", 0, first_ms - delay_ms, [], paused=paused)
+        assert len(availability.check_recovery(replace(recording, faults=[fault])).violations) == 1
+
+
 def test_no_recovery(recording: Evidence) -> None:
     end_ms = get_end_ms(recording) + 1000
     tampered = replace(recording, faults=[Fault("crash", end_ms, end_ms, [])])
@@ -41,9 +49,18 @@ def test_late_bid_that_was_sent_by_the_safe_lead(recording: Evidence) -> None:
     assert isinstance(transaction.operation, Bid)
     auction_id = transaction.operation.auction_id
     times = availability.list_auction_times(recording)[auction_id]
-    submission = Submission(0, times.cutoff_ms - 250, transaction)
-    tampered = replace(recording, faults=[], submissions=[submission, *recording.submissions])
-    assert_detected(availability.check_timely_inclusion, recording, tampered, transaction.id.hex())
+    for refusal in (None, Refusal.OVERLOADED, Refusal.UNAVAILABLE):
+        submission = Submission(0, times.cutoff_ms - 250, transaction, refusal=refusal)
+        tampered = replace(recording, faults=[], submissions=[submission, *recording.submissions])
+        assert_detected(
+            availability.check_timely_inclusion, recording, tampered, transaction.id.hex()
+        )
+
+
+def test_promise_whose_cases_were_all_skipped_fails(recording: Evidence) -> None:
+    tampered = replace(recording, faults=[Fault("crash", 0, get_end_ms(recording), [])])
+    verdict = availability.check_timely_inclusion(tampered)
+    assert not print_verdict("timely_inclusion", verdict, is_enforced=False, is_required=False)
 
 
 def test_stale_answers(recording: Evidence) -> None:

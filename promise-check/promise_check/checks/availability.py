@@ -5,10 +5,12 @@ import math
 from ..evidence import Evidence, Submission
 from ..faults import Fault
 from ..formats.auctions import Terms
-from ..formats.transactions import Announcement, Bid, Creation, Result, Transaction
+from ..formats.transactions import Announcement, Bid, Creation, Refusal, Result, Transaction
 from .verdict import Verdict
 
 RECOVERY_MS = 2000
+# From the command that restarts a validator until it counts toward a quorum, at the latest.
+MAX_RESTART_MS = 2500
 SAFE_LEAD_MS = 250
 # A fault can affect timeliness from before its interval until its validators have caught up.
 FAULT_MARGIN_MS = 3000
@@ -42,15 +44,17 @@ def find_quorum_time_ms(evidence: Evidence, fault: Fault) -> float:
     """Return when a quorum existed: a restarted validator counts from its first answer."""
     if fault.get_quorum(evidence.genesis):
         return fault.start_ms
-    running = {validator for group in fault.groups for validator in group}
+    running = {validator for group in fault.groups for validator in group} | set(fault.paused)
     running |= set(range(len(evidence.genesis.stakes))) - set(evidence.validators)
-    if not evidence.genesis.is_quorum(running):
-        for answer in evidence.answers:
-            if answer.received_ms > fault.end_ms and answer.validator >= 0:
-                running.add(answer.validator)
-                if evidence.genesis.is_quorum(running):
-                    return answer.received_ms
-    return fault.end_ms
+    if evidence.genesis.is_quorum(running):
+        return fault.end_ms
+    latest_ms = fault.end_ms + MAX_RESTART_MS
+    for answer in evidence.answers:
+        if fault.end_ms < answer.received_ms < latest_ms and answer.validator >= 0:
+            running.add(answer.validator)
+            if evidence.genesis.is_quorum(running):
+                return answer.received_ms
+    return latest_ms
 
 
 def check_recovery(evidence: Evidence) -> Verdict:
@@ -71,19 +75,26 @@ def check_recovery(evidence: Evidence) -> Verdict:
     return verdict
 
 
-def is_accepted_in_time(evidence: Evidence, submission: Submission, times: Announcement) -> bool:
-    """Return whether a healthy validator of a timely cluster accepted the bid by the safe lead."""
-    healthy = set(range(len(evidence.genesis.stakes)))
+def is_sent_in_time(evidence: Evidence, submission: Submission, times: Announcement) -> bool:
+    """Return whether a valid bid was sent by the safe lead. A validator's state is no excuse."""
+    return (
+        submission.refusal in (None, Refusal.OVERLOADED, Refusal.UNAVAILABLE)
+        and submission.sent_ms > times.open_ms + evidence.tolerance_ms
+        and submission.sent_ms <= times.cutoff_ms - SAFE_LEAD_MS - evidence.clock_error_ms
+    )
+
+
+def is_covered(evidence: Evidence, submission: Submission, times: Announcement) -> bool:
+    """Return whether the faults left a quorum, and spared the recipient and more than `f` stake."""
+    genesis = evidence.genesis
+    healthy = set(range(len(genesis.stakes)))
     for fault in evidence.faults or []:
         is_before_cutoff = fault.start_ms - FAULT_MARGIN_MS < times.cutoff_ms
         if is_before_cutoff and fault.end_ms + FAULT_MARGIN_MS > submission.sent_ms:
-            healthy &= fault.get_quorum(evidence.genesis)
+            healthy &= fault.get_quorum(genesis)
     return (
-        submission.refusal is None
-        and submission.sent_ms > times.open_ms + evidence.tolerance_ms
-        and submission.sent_ms <= times.cutoff_ms - SAFE_LEAD_MS - evidence.clock_error_ms
-        and submission.validator in healthy
-        and evidence.genesis.is_quorum(healthy)
+        submission.validator in healthy
+        and genesis.sum_stake(healthy) > genesis.get_max_faulty_stake()
     )
 
 
@@ -102,17 +113,21 @@ def list_auction_times(evidence: Evidence) -> dict[bytes, Announcement]:
 
 
 def check_timely_inclusion(evidence: Evidence) -> Verdict:
-    """In a timely cluster, a bid that is accepted 250 ms before the cutoff counts."""
+    """A valid bid that a healthy validator gets 250 ms before the cutoff counts."""
     verdict = Verdict()
     if evidence.faults is None:
         return verdict
     auctions = list_auction_times(evidence)
-    cutoffs_ms = {}
+    cutoffs_ms, timely_ids = {}, set()
     for submission in evidence.submissions:
         match submission.content:
             case Transaction(transaction_id, _, Bid(auction_id)) if auction_id in auctions:
-                if is_accepted_in_time(evidence, submission, auctions[auction_id]):
-                    cutoffs_ms[transaction_id] = auctions[auction_id].cutoff_ms
+                times = auctions[auction_id]
+                if is_sent_in_time(evidence, submission, times):
+                    timely_ids.add(transaction_id)
+                    if is_covered(evidence, submission, times):
+                        cutoffs_ms[transaction_id] = times.cutoff_ms
+    verdict.skipped_count = len(timely_ids) - len(cutoffs_ms)
     for transaction_id, cutoff_ms in cutoffs_ms.items():
         position = evidence.positions_by_id.get(transaction_id)
         verdict.add_case(

@@ -93,11 +93,17 @@ class Injector:
         return [item for item in self.cluster.validators if item not in validators]
 
     async def hold_fault(
-        self, name: str, groups: list[list[int]], lost_disks: Sequence[int] = ()
+        self,
+        name: str,
+        groups: list[list[int]],
+        lost_disks: Sequence[int] = (),
+        paused: Sequence[int] = (),
     ) -> None:
         start_ms = get_time_ms()
         await self.wait_for_interval()
-        self.faults.append(Fault(name, start_ms, get_time_ms(), groups, list(lost_disks)))
+        self.faults.append(
+            Fault(name, start_ms, get_time_ms(), groups, list(lost_disks), list(paused))
+        )
 
     @contextlib.asynccontextmanager
     async def keep_killed(
@@ -117,7 +123,7 @@ class Injector:
         self.cluster.signal_validators(validators, signal.SIGSTOP)
         # Signal delivery is asynchronous, and the fault's interval must not start before it.
         await asyncio.sleep(POLL_INTERVAL_S)
-        await self.hold_fault(name, [self.list_others(validators)])
+        await self.hold_fault(name, [self.list_others(validators)], paused=validators)
         self.cluster.signal_validators(validators, signal.SIGCONT)
 
     async def mute_validators(self, name: str, validators: list[int]) -> None:
