@@ -35,7 +35,7 @@ fn list_service_steps(total: usize) -> [(usize, usize); 3] {
 #[derive(Default)]
 pub struct Queue {
     queues: [FairQueue<Submission>; 2],
-    /// Of the ordinary submissions in the last group.
+    /// Of the ordinary submissions in the last group, or zero if that emptied their queue.
     longest_delay: Duration,
     /// While this is set, the thread sleeps until then, and a submission does not wake it.
     paused_until: Option<Instant>,
@@ -105,7 +105,9 @@ impl Queue {
             }
         }
         let ordinary = group.iter().filter(|submission| get_queue_index(submission) == ORDINARY);
-        if let Some(received_at) = ordinary.map(|submission| submission.received_at).min() {
+        if self.queues[ORDINARY].get_item_count() == 0 {
+            self.longest_delay = Duration::ZERO;
+        } else if let Some(received_at) = ordinary.map(|submission| submission.received_at).min() {
             self.longest_delay = now.saturating_duration_since(received_at);
         }
         self.paused_until = self.is_empty().then(|| now + group_interval);

@@ -169,6 +169,10 @@ fn the_allowance_and_a_long_delay_limit_only_ordinary_transactions() {
     fixture.now += Duration::from_millis(101);
     fixture.take_group([0; 2]);
     assert_eq!(list_ids(fixture.queue_transactions(&origin, &mixed)), [mixed[0].get_id()]);
+
+    // The delay of one burst does not limit the next.
+    fixture.verify_queue();
+    (0..2).for_each(|_| assert!(fixture.queue_transactions(&origin, &transfers).is_empty()));
 }
 
 #[test]
