@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use dalton_types::{
     Batch, BatchId, CheckedBatch, CommittedBlock, Height, LogEntry, ValidatorIndex,
@@ -42,6 +43,8 @@ pub enum Action<M = Message, T = Infallible> {
         height: Height,
         ids: Vec<BatchId>,
     },
+    /// Stop reading the connection that delivered the last message, for this long.
+    PauseReads(Duration),
     /// Work outside of consensus.
     RunTask(T),
     /// Continuing would be unsafe: exit with this error.
@@ -68,6 +71,7 @@ impl Action {
             Self::ServeBatches { recipient, height, ids } => {
                 Action::ServeBatches { recipient, height, ids }
             }
+            Self::PauseReads(duration) => Action::PauseReads(duration),
             Self::Halt { reason } => Action::Halt { reason },
         }
     }

@@ -127,6 +127,10 @@ impl BatchPool {
         }
     }
 
+    pub fn get_allowance(&self, owner: ValidatorIndex) -> Option<&Allowance> {
+        self.receive_limits.get(owner.to_usize()).map(|(allowance, _)| allowance)
+    }
+
     /// Returns whether the batch is missing and fits its owner's limits, and counts it toward the rate.
     pub fn reserve_capacity(&mut self, now: MonotonicTime, id: &BatchId) -> bool {
         if !self.is_missing(id) {

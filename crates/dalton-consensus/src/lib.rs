@@ -19,6 +19,7 @@ pub mod block_rule;
 mod block_tree;
 mod chain_state;
 pub mod cutoff;
+mod discard_limit;
 mod environment;
 mod identity;
 mod late_flush;

@@ -1,5 +1,7 @@
 //! Frames, their priorities and their limits.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use dalton_types::ValidatorIndex;
 
@@ -77,6 +79,18 @@ pub struct InboundPermit {
     pub(crate) peer: ValidatorIndex,
     pub(crate) priority: Priority,
     pub(crate) byte_count: usize,
+}
+
+impl InboundPermit {
+    pub fn get_sender(&self) -> ValidatorIndex {
+        self.peer
+    }
+
+    /// Stops reading the frame's connection for `duration` and up to 100 ms more, so that TCP's
+    /// flow control stops the sender. No frame is lost, and a new session does not end the pause.
+    pub fn pause_reads(&self, duration: Duration) {
+        self.network.pause_reads(self.peer, self.priority, duration);
+    }
 }
 
 impl Drop for InboundPermit {

@@ -41,6 +41,8 @@ struct Shared {
     queue_shrunk: Condvar,
     request_added: Condvar,
     inbound_bytes: Vec<[AtomicUsize; 2]>,
+    /// Per peer and priority, the end of the pause in reading.
+    paused_until: Vec<[Mutex<Option<Instant>>; 2]>,
     is_stop_requested: AtomicBool,
     waker: mio::Waker,
 }
@@ -144,6 +146,7 @@ impl NetworkSender {
             queue_shrunk: Condvar::new(),
             request_added: Condvar::new(),
             inbound_bytes: (0..validator_count).map(|_| Default::default()).collect(),
+            paused_until: (0..validator_count).map(|_| Default::default()).collect(),
             is_stop_requested: AtomicBool::new(false),
             waker,
         }))
@@ -201,6 +204,25 @@ impl NetworkSender {
     pub(crate) fn is_inbound_window_open(&self, peer: ValidatorIndex, priority: Priority) -> bool {
         let byte_count = self.get_inbound_bytes(peer, priority).load(Ordering::Relaxed);
         byte_count < priority.get_inbound_window_bytes()
+            && self.lock_pause(peer, priority).is_none()
+    }
+
+    pub(crate) fn pause_reads(&self, peer: ValidatorIndex, priority: Priority, duration: Duration) {
+        let mut paused_until = self.lock_pause(peer, priority);
+        *paused_until = paused_until.max(Some(Instant::now() + duration));
+    }
+
+    /// Ends a pause that is over, and returns whether it did.
+    pub(crate) fn resume_reads_if_due(&self, peer: ValidatorIndex, priority: Priority) -> bool {
+        self.lock_pause(peer, priority).take_if(|until| *until <= Instant::now()).is_some()
+    }
+
+    fn lock_pause(
+        &self,
+        peer: ValidatorIndex,
+        priority: Priority,
+    ) -> MutexGuard<'_, Option<Instant>> {
+        self.0.paused_until[peer.to_usize()][priority as usize].lock()
     }
 
     pub(crate) fn create_permit(

@@ -2,8 +2,7 @@
 
 use std::time::Instant;
 
-use dalton_network::Network;
-use dalton_network::NetworkSender;
+use dalton_network::{InboundPermit, Network, NetworkSender};
 use dalton_storage::Storage;
 use dalton_types::{ClockReading, Height, Refusal, Transaction, ValidatorStatus};
 use dalton_validator::{Action, DictionaryCodec, Event, StateMachine, Task};
@@ -23,6 +22,7 @@ use crate::recent_blocks::RecentBlocks;
 use crate::sealing::SealingWorkers;
 use crate::state_writer::StateWriter;
 use crate::sync::SyncInbox;
+use crate::throttle::LogThrottle;
 use crate::verification::Verification;
 use crate::{NodeClock, NodeError};
 
@@ -50,6 +50,7 @@ pub struct Driver {
     pub network: Network,
     pub storage: Storage,
     pub sync_inbox: SyncInbox,
+    pub pause_log: LogThrottle,
 }
 
 impl Driver {
@@ -58,7 +59,7 @@ impl Driver {
         self.report_configurations()?;
         while self.inbox.take_round(&mut round, self.get_deadline()) {
             // Events precede timers, so that a timeout does not fire while its vote is queued.
-            for (mut event, _permit) in round.events.drain(..) {
+            for (mut event, permit) in round.events.drain(..) {
                 self.codec.decode_event(&mut event);
                 let context = &self.machine.get_validator().get_identity().context;
                 if let Event::Message { message, .. } = &mut event
@@ -75,7 +76,7 @@ impl Driver {
                 }
                 let is_restore = matches!(event, Event::Restore(_));
                 self.machine.handle_event(self.clock.read_clocks(), event);
-                self.execute_actions()?;
+                self.execute_frame_actions(permit.as_ref())?;
                 if is_restore {
                     self.recent_blocks
                         .skip_to_height(self.machine.get_validator().get_ledger().get_height());
@@ -192,6 +193,11 @@ impl Driver {
     }
 
     fn execute_actions(&mut self) -> Result<(), NodeError> {
+        self.execute_frame_actions(None)
+    }
+
+    /// `permit` is that of the frame that caused the actions.
+    fn execute_frame_actions(&mut self, permit: Option<&InboundPermit>) -> Result<(), NodeError> {
         while let Some(action) = self.machine.poll_action() {
             match action {
                 Action::Send { recipient, message } => {
@@ -223,6 +229,14 @@ impl Driver {
                 }
                 Action::ServeBatches { recipient, height, ids } => {
                     self.catch_up.queue_request(recipient, CatchUpRequest::Batches { height, ids });
+                }
+                Action::PauseReads(duration) => {
+                    let Some(permit) = permit else { continue };
+                    permit.pause_reads(duration);
+                    if let Some(pause_count) = self.pause_log.record_occurrence() {
+                        let peer = permit.get_sender();
+                        tracing::warn!(%peer, pause_count, "throttling a peer that sends excess batches");
+                    }
                 }
                 Action::RunTask(Task::StoreSnapshot(snapshot)) => {
                     self.state_writer.store_snapshot(snapshot)

@@ -283,6 +283,7 @@ impl Node {
             flush_deadline,
             storage,
             sync_inbox,
+            pause_log: Default::default(),
         };
         threads.spawn_thread("protocol", ThreadPriority::Normal, || driver.run_until_stopped())?;
         Ok(Self { threads, inbox, operator_address })

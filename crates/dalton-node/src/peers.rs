@@ -1,5 +1,7 @@
 //! Encoding and decoding of peer messages.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use dalton_network::{NetworkEvent, NetworkSender, Priority};
 use dalton_types::{MAX_VALIDATOR_COUNT, ValidatorIndex};
@@ -9,6 +11,9 @@ use crate::NodeClock;
 use crate::inbox::Inbox;
 use crate::sync::SyncInbox;
 use crate::throttle::LogThrottle;
+
+/// The pause after a malformed frame, per byte. It holds such frames to 100 KB/s.
+const MALFORMED_BYTE_PAUSE: Duration = Duration::from_micros(10);
 
 /// Sends to `recipient`, or to all other validators if it is `None`.
 pub fn send_message(
@@ -73,6 +78,7 @@ pub fn create_event_handler(
                 inbox.push_event(event, Some(frame.permit));
             }
             Err(error) => {
+                frame.permit.pause_reads(MALFORMED_BYTE_PAUSE * frame.payload.len() as u32);
                 if let Some(frame_count) = throttles[frame.sender.to_usize()].record_occurrence() {
                     let peer = frame.sender;
                     tracing::warn!(%peer, frame_count, %error, "dropped malformed peer frames");

@@ -177,10 +177,20 @@ impl<'a> Context<'a> {
     /// Returns copies of a transfer with a valid signature and an unknown sender. Each costs the full
     /// check and gets no position.
     pub fn create_filler_transactions(&mut self, count: usize) -> Vec<Transaction> {
+        vec![self.sign_filler_transaction(self.get_key(self.get_index())); count]
+    }
+
+    /// Returns a transfer of the smallest size. Its recipient is unknown, so it changes no balance.
+    pub fn sign_filler_transaction(&mut self, signer: &dyn Signer) -> Transaction {
         let operation =
             Operation::Transfer { recipient: PublicKey::ZERO, amount_cents: 1, memo: vec![] };
         let expiry_ms = self.read_clock().to_timestamp().add_ms(5000);
-        vec![self.sign_transaction(self.get_key(self.get_index()), expiry_ms, operation); count]
+        self.sign_transaction(signer, expiry_ms, operation)
+    }
+
+    /// Marks `slot_ms` as used, and returns whether it was unused.
+    pub fn reserve_slot(&mut self, slot_ms: Timestamp) -> bool {
+        self.queue.used_slots.insert(slot_ms)
     }
 
     /// Takes the latest unused regular slot at or before `latest_ms` that the validator has passed.
@@ -218,8 +228,13 @@ impl<'a> Context<'a> {
         latest_ms: Timestamp,
         transactions: &[Transaction],
     ) -> Arc<Batch> {
-        let owner = self.get_index();
-        let batch = Arc::new(Batch::new(owner, self.take_slot(latest_ms), transactions));
+        let slot_ms = self.take_slot(latest_ms);
+        self.broadcast_batch(Batch::new(self.get_index(), slot_ms, transactions))
+    }
+
+    /// Gives an own `batch` to the validator and all peers.
+    pub fn broadcast_batch(&mut self, batch: Batch) -> Arc<Batch> {
+        let (owner, batch) = (self.get_index(), Arc::new(batch));
         let message = self.create_batch_message(Arc::clone(&batch));
         self.emit_action(Action::Broadcast(PeerMessage::Consensus(message.clone())));
         self.deliver_message(owner, message);

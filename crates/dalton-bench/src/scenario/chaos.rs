@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use dalton_testnet::Topology;
+use dalton_types::Capacity;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use serde::Deserialize;
@@ -59,6 +60,10 @@ const KINDS: [Kind; 9] = [
     Kind::SlowDisk,
     Kind::ClockStep,
 ];
+
+/// A hundredth of the default, so that a flood that fills it is cheap to simulate.
+const FLOODED_CAPACITY: Capacity =
+    Capacity { sustained_bytes_per_s: 200_000, burst_bytes_per_s: 500_000 };
 
 struct Generator<'a> {
     scenario: &'a mut Scenario,
@@ -158,6 +163,9 @@ impl Generator<'_> {
         }
         let behaviour_count = self.rng.random_range(1..=3);
         for behaviour in behaviours.iter().cloned().sample(&mut self.rng, behaviour_count) {
+            if matches!(behaviour, Behaviour::FloodingBatches(_)) {
+                self.scenario.capacity.get_or_insert(FLOODED_CAPACITY);
+            }
             let validators = Selector::Indexes(byzantine.clone());
             let config = ByzantineConfig { validators, start_s: None, end_s: None, behaviour };
             self.scenario.byzantine.push(config);

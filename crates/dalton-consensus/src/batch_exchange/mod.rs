@@ -11,12 +11,13 @@ mod slots;
 mod tests;
 mod verification;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_types::{
     Application, Batch, BatchId, BlockHeader, BlockRecord, ChainContext, MonotonicTime,
-    OwnerBudgets, Timestamp, ValidatorMask,
+    OwnerBudgets, Timestamp, ValidatorIndex, ValidatorMask,
 };
 
 use self::forwarding::ForwardedBytes;
@@ -31,6 +32,7 @@ use crate::batch_fetcher::BatchFetcher;
 use crate::batch_pool::BatchPool;
 use crate::block_rule::Derivation;
 use crate::chain_state::ChainState;
+use crate::discard_limit::DiscardLimit;
 use crate::environment::Environment;
 use crate::timing::MAX_OBSERVED_SLOT_LEAD_MS;
 
@@ -52,6 +54,7 @@ pub struct BatchExchange {
     last_voters: ValidatorMask,
     verification_group: VerificationGroup,
     forwarded_bytes: ForwardedBytes,
+    discard_limits: BTreeMap<ValidatorIndex, DiscardLimit>,
 }
 
 impl BatchExchange {
@@ -69,6 +72,7 @@ impl BatchExchange {
             last_voters: ValidatorMask::EMPTY,
             verification_group: VerificationGroup::default(),
             forwarded_bytes: ForwardedBytes::default(),
+            discard_limits: BTreeMap::new(),
         };
         let allowances = Allowance::list_all(&env.identity.context, &OwnerBudgets::IDLE, 0);
         exchange.set_allowances(env, allowances, false);

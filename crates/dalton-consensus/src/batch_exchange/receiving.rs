@@ -42,7 +42,7 @@ impl BatchExchange {
         let id = batch.id;
         if id.owner != sender {
             log_invalid_message(sender, "a batch from another owner");
-            return BatchArrival::NotAwaited;
+            return self.discard_batch(env, chain, sender, &batch);
         }
         // Far behind the chain, new batches would only compete with catch-up for memory and CPU.
         let is_timely = chain.is_slot_current(env.now.to_timestamp(), &id)
@@ -55,7 +55,7 @@ impl BatchExchange {
         {
             return self.accept_batch(env, chain, sender, batch, verifiers, received_at);
         }
-        BatchArrival::NotAwaited
+        self.discard_batch(env, chain, sender, &batch)
     }
 
     pub fn handle_fetched_batch(
@@ -67,9 +67,28 @@ impl BatchExchange {
         received_at: MonotonicTime,
     ) -> BatchArrival {
         if !self.fetcher.is_requested(&batch.id) {
-            return BatchArrival::NotAwaited;
+            return self.discard_batch(env, chain, sender, &batch);
         }
         self.accept_batch(env, chain, sender, batch, ValidatorMask::EMPTY, received_at)
+    }
+
+    fn discard_batch(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        sender: ValidatorIndex,
+        batch: &Batch,
+    ) -> BatchArrival {
+        // Far behind the chain, every new batch is discarded and the allowances are outdated.
+        if chain.get_lag_blocks() <= MAX_EXECUTION_DEPTH
+            && let Some(allowance) = self.pool.get_allowance(sender)
+            && let limit = self.discard_limits.entry(sender).or_default()
+            && let Some(pause) =
+                limit.charge_bytes(env.now.monotonic, allowance, batch.payload.len())
+        {
+            env.outbox.push_action(Action::PauseReads(pause));
+        }
+        BatchArrival::NotAwaited
     }
 
     fn accept_batch(
@@ -83,11 +102,11 @@ impl BatchExchange {
     ) -> BatchArrival {
         let id = batch.id;
         if !self.pool.is_missing(&id) {
-            return BatchArrival::NotAwaited;
+            return self.discard_batch(env, chain, sender, &batch);
         }
         if !batch.matches_id() {
             log_invalid_message(sender, "a batch that does not match its id");
-            return BatchArrival::NotAwaited;
+            return self.discard_batch(env, chain, sender, &batch);
         }
 
         env.outbox.push_action(Action::StoreBatch(Arc::clone(&batch)));

@@ -255,6 +255,7 @@ impl Cluster {
                     });
                     self.events.push_back((index, Event::SealingJobDone(Box::new(outcome))));
                 }
+                Action::PauseReads(_) => {}
                 Action::Halt { reason } => assert_eq!(index, BYZANTINE, "halted: {reason}"),
                 _ => {}
             }

@@ -87,6 +87,9 @@ impl EventLoop {
             return Err(CloseReason::Closed);
         }
         for (key, priority) in session.keys.into_iter().zip(Priority::ALL) {
+            if self.sender.resume_reads_if_due(peer, priority) {
+                self.schedule_connection(key);
+            }
             let connection = &mut self.entries[key].connection;
             // Silence that local backpressure causes is not the peer's failure.
             if self.sender.is_inbound_window_open(peer, priority) {

@@ -104,6 +104,29 @@ fn full_inbound_window_blocks_only_its_peer_and_priority() {
 }
 
 #[test]
+fn a_pause_delays_only_its_connection_and_outlives_the_session() {
+    const PAUSE: Duration = Duration::from_secs(2);
+    let (dialer, acceptor) = Cluster::new(2).start_pair();
+    let send_frame = |priority, payload: &'static str| {
+        dialer.sender.send_frame(ValidatorIndex(1), priority, payload.into()).unwrap();
+    };
+    send_frame(Priority::Bulk, "discarded");
+    let paused_at = std::time::Instant::now();
+    acceptor.expect_frame().permit.pause_reads(PAUSE);
+    dialer.sender.disconnect_peer(ValidatorIndex(1));
+    for endpoint in [&dialer, &acceptor] {
+        endpoint.expect_disconnected();
+        endpoint.expect_connected();
+    }
+
+    send_frame(Priority::Bulk, "batch");
+    send_frame(Priority::Control, "vote");
+    assert_eq!(acceptor.expect_frame().payload, "vote");
+    assert_eq!(acceptor.expect_frame().payload, "batch");
+    assert!(paused_at.elapsed() >= PAUSE);
+}
+
+#[test]
 fn sender_that_waits_for_queue_space_never_overflows() {
     let (dialer, acceptor) = Cluster::new(2).start_pair();
     let payload = create_payload(0, 1 << 20);

@@ -418,6 +418,8 @@ impl Process {
                 }));
                 scheduled.push(self.create_local_input(at, hardware, LocalInput::SealingJob(job)));
             }
+            // Reading takes no simulated time, and each link has its own bandwidth.
+            Action::PauseReads(_) => {}
             Action::Halt { reason } => hardware.failure = Some(reason),
         }
     }
