@@ -78,7 +78,11 @@ impl ViewSynchronizer {
         chain: &ChainState<impl Application>,
         first_view: View,
     ) -> View {
-        self.find_view(env, first_view, |leader| self.is_usable_leader(env, chain, leader))
+        let is_usable = |leader| self.is_usable_leader(env, chain, leader);
+        // A leader that has committed nothing on time would probably fail a second view too.
+        let failed_leader = chain.leader.filter(|_| !self.pacemaker.is_view_healthy());
+        self.find_view(env, first_view, |leader| Some(leader) != failed_leader && is_usable(leader))
+            .or_else(|| self.find_view(env, first_view, is_usable))
             .unwrap_or(first_view)
     }
 

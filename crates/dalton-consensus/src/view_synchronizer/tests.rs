@@ -125,3 +125,12 @@ fn a_rejoin_does_not_extend_the_term() {
     fixture.harness.set_time(600_000);
     assert_eq!(fixture.find_reason(), Some(ViewChangeReason::TermEnded));
 }
+
+#[test]
+fn the_leader_of_a_failed_view_is_not_requested_for_the_next_one() {
+    for view in (1..50).map(View) {
+        let Fixture { harness: Harness { keys, mut env, chain }, mut views } = Fixture::new(view);
+        views.request_next_view(&mut env, &chain, ViewChangeReason::CommitOverdue);
+        assert_ne!(get_leader(&keys.context, views.requested_view), chain.leader, "view {view}");
+    }
+}
