@@ -31,7 +31,7 @@ pub const SLOT_RESERVATION_MS: u64 = 1000;
 pub const BID_SLOT_RESERVATION_MS: u64 = 30_000;
 /// If no vote has renewed the reservation for this long, a log entry is written only for it.
 pub const RESERVATION_RENEWAL_MS: u64 = 350;
-/// A bid relies on a regular slot only while the durable reservation lasts this much longer.
+/// A bid relies on a regular slot only if one is still usable this much later, without another sync.
 pub const MIN_BID_RESERVATION_MS: u64 = 200;
 /// Nothing is admitted while the first usable slot is further ahead than this.
 pub const MAX_SLOT_WAIT_MS: u64 = 2000;

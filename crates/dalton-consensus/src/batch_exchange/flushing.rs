@@ -69,7 +69,10 @@ impl BatchExchange {
                 && reservation.get_durable_ms(kind) >= until_ms
         };
         let has_slot = if is_bid {
-            is_reserved(SlotKind::Regular, now_ms.add_ms(MIN_BID_RESERVATION_MS))
+            let flush_ms = now_ms.add_ms(MIN_BID_RESERVATION_MS);
+            self.slots
+                .find_slot_at(env, SlotKind::Regular, flush_ms)
+                .is_some_and(|slot_ms| is_reserved(SlotKind::Regular, slot_ms))
                 || chain
                     .application
                     .find_next_cutoff(now_ms)

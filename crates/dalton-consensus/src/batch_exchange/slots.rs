@@ -26,7 +26,16 @@ impl SlotAllocator {
 
     /// Returns the slot for a batch that is flushed now, if one may be signed.
     pub fn find_free_slot(&self, env: &Environment, kind: SlotKind) -> Option<Timestamp> {
-        let now_ms = env.now.to_timestamp();
+        self.find_slot_at(env, kind, env.now.to_timestamp())
+    }
+
+    /// Returns the slot for a flush at `now_ms`, if no other is used or reserved until then.
+    pub fn find_slot_at(
+        &self,
+        env: &Environment,
+        kind: SlotKind,
+        now_ms: Timestamp,
+    ) -> Option<Timestamp> {
         let reserved_ms = env.outbox.slot_reservation.get_durable_ms(kind);
         // On a slow disk the reservation trails the clock, and its last slots are still unexpired.
         let max_age_ms = env.identity.context.parameters.get_batch_lifetime_ms() / 2;

@@ -192,7 +192,7 @@ fn a_bid_is_refused_while_a_stalled_disk_could_keep_it_from_being_flushed() {
     fixture.sync_reservation();
     let refusal = Err(Refusal::Unavailable);
     for (now_ms, cutoff_ms, expected) in
-        [(1700, 31_901, Ok(())), (1701, 31_901, refusal), (9000, 31_900, Ok(()))]
+        [(2663, 31_901, Ok(())), (2700, 31_901, refusal), (9000, 31_900, Ok(()))]
     {
         fixture.harness.chain.application.cutoff_ms = Some(get_time(cutoff_ms));
         fixture.harness.set_time(now_ms);
