@@ -31,7 +31,9 @@ about a thousand pairs of borrower and lender still has no room for overestimate
 - **Reserving is a subtraction, not a move of funds.** Moving them would take one step per borrower in the maturity's block. Two bitmaps by
   account index keep other senders away from the maps of debts.
 - **Receipts are collected by a round, not by the transfer.** One transfer to a borrower with 3,200 loans would emit 3,200 events.
-- **The wait has a block count as well as a time,** or an outage across the cutoff would use it up before the opening key could commit.
+- **The wait has no deadline.** The first version ended it after 15 minutes and 320 blocks. Another auctioneer's books, filled by accounts with 1 cent and
+  sharing one bidder with a roll-over, could outlast any such deadline. The deadline also defaulted a borrower with twice the funds that it owed, because
+  two later auctions kept its whole hold. A round now releases the part that no auction can use.
 - **No write-off.** It would let a borrower leave its account empty for 90 days and keep every later receipt. An unpaid loan keeps its slot instead.
 - **Principal first,** as in a repayment. `Loan` keeps its encoding, so earlier certificates and archive indexes need no second format.
 

@@ -139,7 +139,9 @@ class AuctionModel:
         self.auctions: dict[bytes, Auction] = {}
         self.open_auctions: list[Auction] = []
         self.queue: list[Auction] = []
-        self.collection = CollectionModel(self.loans, self.expects_funds, self.queue.__len__)
+        self.collection = CollectionModel(
+            self.loans, self.expects_funds, self.queue.__len__, self.release_unusable_hold
+        )
         self.timed_out_ids: list[bytes] = []
         self.lifecycle, self.awards = Verdict(), Verdict()
         self.lifecycle_counts: Counter[str] = Counter()
@@ -193,6 +195,14 @@ class AuctionModel:
         hold_cents = min(available_cents, required_cents)
         self.balances[bidder] += self.held[bidder] - hold_cents
         self.held[bidder] = hold_cents
+
+    def release_unusable_hold(self, bidder: bytes) -> int:
+        """Reduce the hold to the bidder's greatest funds, and return the number of steps."""
+        if not self.held[bidder]:
+            return 0
+        funds_cents = (item.limits[bidder][0] or 0 for item in self.queue if bidder in item.limits)
+        self.update_hold(bidder, min(self.held[bidder], max(funds_cents, default=0)))
+        return len(self.queue) // 8
 
     def close_auction(self, auction: Auction, header: Header) -> None:
         auction.book.closing_height, auction.closing_ms = header.height, header.time_ms

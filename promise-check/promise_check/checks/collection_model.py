@@ -12,8 +12,6 @@ from .loan_model import Debt, LoanModel
 
 STEPS_PER_BLOCK = 4096
 STEPS_PER_PAYMENT = 8
-MAX_POSTPONEMENT_MS = 900_000
-MIN_POSTPONEMENT_BLOCKS = 320
 MAX_SUMMED_DEBTS = 16
 MAX_CENTS = 2**64 - 1
 
@@ -26,15 +24,15 @@ class CollectionModel:
         loans: LoanModel,
         expects_auction_funds: Callable[[bytes, int], bool],
         count_closed_auctions: Callable[[], int],
+        release_unusable_hold: Callable[[bytes], int],
     ) -> None:
         self.loans, self.balances = loans, loans.balances
         self.expects_auction_funds = expects_auction_funds
         self.count_closed_auctions = count_closed_auctions
-        self.height = self.time_ms = self.pass_start_ms = self.last_maturity_ms = 0
+        self.release_unusable_hold = release_unusable_hold
+        self.time_ms = self.pass_start_ms = self.last_maturity_ms = 0
         self.needs_retry = False
         self.funded_defaulters: set[bytes] = set()
-        # The time and height at which each postponed maturity stops waiting for auctions.
-        self.deadlines: dict[int, tuple[int, int]] = {}
         self.steps: Iterator[int] = iter(())
         self.round_maturity_ms: int | None = None
         self.held_cents = 0
@@ -71,7 +69,7 @@ class CollectionModel:
             self.record_balance(account)
 
     def collect_debts(self, header: Header) -> list[Event]:
-        self.height, self.time_ms, step_count = header.height, header.time_ms, 0
+        self.time_ms, step_count = header.time_ms, 0
         self.events: list[Event] = []
         while step_count < STEPS_PER_BLOCK:
             if added_count := next(self.steps, 0):
@@ -87,12 +85,8 @@ class CollectionModel:
         debts = self.loans.list_debts(LoanStatus.ACTIVE, self.pass_start_ms)
         return sorted({debt.loan.maturity_ms for debt in debts})
 
-    def is_past_deadline(self, maturity_ms: int) -> bool:
-        deadline = self.deadlines.get(maturity_ms)
-        return deadline is not None and self.time_ms >= deadline[0] and self.height >= deadline[1]
-
     def run_pass(self) -> Iterator[int]:
-        if self.needs_retry or any(map(self.is_past_deadline, self.list_maturities()[:1])):
+        if self.needs_retry:
             self.needs_retry, self.last_maturity_ms = False, 0
         if self.funded_defaulters:
             accounts, self.funded_defaulters = self.funded_defaulters, set()
@@ -100,8 +94,6 @@ class CollectionModel:
         while later := [item for item in self.list_maturities() if item > self.last_maturity_ms]:
             self.last_maturity_ms = later[0]
             yield from Round(self, later[0], set()).run_steps()
-            deadline = (self.time_ms + MAX_POSTPONEMENT_MS, self.height + MIN_POSTPONEMENT_BLOCKS)
-            self.deadlines.setdefault(later[0], deadline)
 
 
 class Round:
@@ -110,7 +102,6 @@ class Round:
     ) -> None:
         self.model, self.loans, self.balances = model, model.loans, model.balances
         self.maturity_ms, self.start_ms, self.accounts = maturity_ms, model.time_ms, accounts
-        self.awaits_auctions = maturity_ms is not None and not model.is_past_deadline(maturity_ms)
         # The balances are in order of registration.
         self.indexes = {account: index for index, account in enumerate(model.balances)}
         self.network = DebtNetwork()
@@ -133,6 +124,7 @@ class Round:
     def take_cash(self, account: bytes) -> int:
         model, index = self.model, self.indexes[account]
         owed_cents = self.network.claims[index].total()
+        step_count = model.release_unusable_hold(account) if owed_cents else 0
         earlier_ms = self.maturity_ms - 1 if self.maturity_ms else model.time_ms
         payables = model.sum_payables(account, earlier_ms)
         cash_cents = min(owed_cents, max(0, self.balances[account] - payables.total()))
@@ -140,12 +132,12 @@ class Round:
         model.held_cents += cash_cents
         model.uncovered_cents[account] = owed_cents - cash_cents
         self.network.cash[index] = cash_cents
-        step_count = 1 + (len(payables) if owed_cents else 0)
+        step_count += 1 + (len(payables) if owed_cents else 0)
         if self.maturity_ms and cash_cents < owed_cents:
             step_count += model.count_closed_auctions() // 8
             earlier = self.loans.list_debts(LoanStatus.ACTIVE, earlier_ms)
             if any(account in (debt.loan.borrower, debt.loan.lender) for debt in earlier) or (
-                self.awaits_auctions and model.expects_auction_funds(account, self.maturity_ms)
+                model.expects_auction_funds(account, self.maturity_ms)
             ):
                 self.network.waiting.add(index)
         return step_count

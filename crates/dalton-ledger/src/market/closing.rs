@@ -68,6 +68,14 @@ implement_borsh! {
     Participant { account_index, bidder, funds, credit_ceiling_cents | is_unfunded }
 }
 
+impl ClosedAuction {
+    pub fn find_participant(&self, account: u32) -> Option<&Participant> {
+        let participants = &self.book.participants;
+        let index = participants.binary_search_by_key(&account, |own| own.account_index).ok()?;
+        Some(&participants[index])
+    }
+}
+
 impl Market {
     /// Returns whether arrears exclude `account`, which borrows if the auction has `direction`.
     fn is_ineligible_borrower(&self, id: AuctionId, account: u32, direction: Direction) -> bool {

@@ -71,6 +71,21 @@ impl Holds {
         claim.ceiling_cents.saturating_sub(self.0[&account].paid_cents) as u64
     }
 
+    /// Reduces the hold to the greatest funds of `claims`, which must be all of the account's.
+    pub fn release_excess(
+        &mut self,
+        account: u32,
+        claims: impl Iterator<Item = FundsClaim>,
+        balances: &mut Balances<'_>,
+    ) {
+        let usable_cents = claims.map(|claim| self.get_funds_cents(account, claim)).max();
+        let excess_cents = self.get_held_cents(account).saturating_sub(usable_cents.unwrap_or(0));
+        if excess_cents > 0 {
+            self.0[&account].held_cents -= excess_cents;
+            *balances.get_balance_mut(account) += excess_cents;
+        }
+    }
+
     /// Takes `awarded_cents` out of the hold, and returns what no other claim needs to the balance.
     pub fn release_claim(
         &mut self,

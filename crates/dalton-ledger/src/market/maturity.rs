@@ -58,7 +58,8 @@ impl MarketExecution<'_> {
         self.visit_due_loans(RulesVersion::V2, &mut visit_count, balances);
     }
 
-    /// Stops at the first auction whose rules are later than `max_version`.
+    /// Stops at the first auction whose rules are later than `max_version`. A visit under rules
+    /// version 1 waits for the rounds of earlier maturities, which may pay its borrowers.
     fn visit_due_loans(
         &mut self,
         max_version: RulesVersion,
@@ -68,7 +69,11 @@ impl MarketExecution<'_> {
         while *visit_count < LOANS_PER_BLOCK {
             let first = self.market.loans.schedule.get_min().copied();
             let Some((key, pass)) = first.filter(|(key, _)| key.0 <= self.time_ms) else { return };
-            if self.market.get_loan_rules(key.1) > max_version {
+            let rules_version = self.market.get_loan_rules(key.1);
+            if rules_version > max_version
+                || (rules_version == RulesVersion::V1
+                    && self.market.collection.has_round_before(key.0))
+            {
                 return;
             }
             *visit_count += 1;

@@ -38,7 +38,7 @@ use self::book::OpenBook;
 use self::closing::ClosedAuction;
 pub use self::closing::{MAX_EXTENSION_COUNT, MIN_OPENING_TIMEOUT_BLOCKS};
 pub(crate) use self::collection::Collection;
-pub use self::collection::{COLLECTION_STEPS_PER_BLOCK, MAX_POSTPONEMENT_MS, MAX_SUMMED_DEBTS};
+pub use self::collection::{COLLECTION_STEPS_PER_BLOCK, MAX_SUMMED_DEBTS};
 use self::credit::CreditLines;
 pub use self::credit::{MAX_CREDIT_LINES, MAX_CREDIT_LINES_PER_AUCTIONEER};
 use self::holds::Holds;

@@ -5,7 +5,6 @@ use std::ops::Bound;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{AuctionId, LoanId, LoanStatus, Timestamp};
 
-use super::Deadline;
 use crate::collections::{IndexSet, PersistentMap};
 use crate::market::loans::AccruedLoan;
 
@@ -35,8 +34,6 @@ pub(in crate::market) struct Debts {
     active_ids: PersistentMap<(Timestamp, LoanId), ()>,
     /// The first key of `active_ids`, for the transfer path.
     first_maturity_ms: Option<Timestamp>,
-    /// One entry per maturity that has had a round and still has an active loan.
-    pub(super) deadlines: PersistentMap<Timestamp, Deadline>,
     /// What borrowers owe at maturity. A round reduces it only when it releases the account.
     payable_cents: Totals,
     /// The numbers of lenders' active loans.
@@ -135,11 +132,6 @@ impl Debts {
         self.active_ids.remove(&(maturity_ms, loan.id));
         self.first_maturity_ms = self.active_ids.get_min().map(|(key, _)| key.0);
         self.receivable_counts.add_amount(loan.get_parties().0.index, maturity_ms, -1);
-        if self.deadlines.contains_key(&maturity_ms)
-            && self.find_active_id(maturity_ms, None).is_none()
-        {
-            self.deadlines.remove(&maturity_ms);
-        }
     }
 
     pub fn add_payable(&mut self, borrower: u32, maturity_ms: Timestamp, cents: i128) {
@@ -147,13 +139,6 @@ impl Debts {
         let is_borrower =
             cents > 0 || self.iter_payable_cents(borrower, Timestamp(u64::MAX)).next().is_some();
         self.borrowers.set_membership(borrower, is_borrower);
-    }
-
-    /// A maturity keeps its first deadline.
-    pub(super) fn postpone_active_loans(&mut self, maturity_ms: Timestamp, deadline: Deadline) {
-        if self.find_active_id(maturity_ms, None).is_some() {
-            self.deadlines.entry(maturity_ms).or_insert(deadline);
-        }
     }
 
     /// Adds the loan to its borrower's arrears, if it is not there, and records a payment of interest.

@@ -8,27 +8,25 @@
 //! From a loan's maturity until it is paid, its amount is *reserved*: no transaction or bid of the
 //! borrower can use that part of the balance. So the block in which a step runs changes no payment,
 //! except that a receipt from outside the round can arrive in time to prevent a default.
+//!
+//! A postponement has no deadline, because other parties could delay an auction beyond it. It ends
+//! because every closed auction times out or gets a part of each block's budgets.
 
 mod debts;
 mod network;
 mod round;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{
-    AuctionId, Height, LoanId, MAX_OPENING_TIMEOUT_MS, Operation, RulesVersion, Timestamp,
-};
+use dalton_types::{AuctionId, LoanId, Operation, RulesVersion, Timestamp};
 
 use self::debts::Debts;
 use self::round::Round;
-use super::{LOANS_PER_BLOCK, MIN_OPENING_TIMEOUT_BLOCKS, Market, MarketExecution};
+use super::{LOANS_PER_BLOCK, Market, MarketExecution};
 use crate::balances::Balances;
 use crate::collections::PersistentMap;
 
 /// A block takes no further step of collection once it has taken this many.
 pub const COLLECTION_STEPS_PER_BLOCK: usize = 4096;
-/// A maturity waits for auctions until both this time and [`MIN_OPENING_TIMEOUT_BLOCKS`] have passed
-/// since its first round. It covers the longest opening timeout and the settlement after it.
-pub const MAX_POSTPONEMENT_MS: u64 = MAX_OPENING_TIMEOUT_MS + 300_000;
 /// An account with more overdue maturities and defaulted loans has its whole balance reserved, which
 /// bounds the cost of its transactions.
 pub const MAX_SUMMED_DEBTS: usize = 16;
@@ -49,13 +47,6 @@ pub(crate) struct Collection {
     pub(super) needs_retry: bool,
 }
 
-/// When a maturity stops waiting for auctions. The height keeps a stall from using up the time.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Deadline {
-    time_ms: Timestamp,
-    height: Height,
-}
-
 impl Collection {
     /// Returns the money that the current round has taken from balances and not yet paid out.
     pub fn get_held_cents(&self) -> u64 {
@@ -65,6 +56,13 @@ impl Collection {
     /// Returns whether the current round has fixed the loan's amount and not yet paid it.
     pub fn is_in_round(&self, id: LoanId) -> bool {
         self.round.as_ref().is_some_and(|round| round.loan_ids.contains_key(&id))
+    }
+
+    /// Returns whether the round of a maturity before `time_ms` is in progress or has not begun.
+    pub(super) fn has_round_before(&self, time_ms: Timestamp) -> bool {
+        let current_ms = self.round.as_ref().and_then(|round| round.maturity_ms);
+        let first_ms = current_ms.or_else(|| self.debts.find_maturity(self.next_maturity_ms));
+        first_ms.is_some_and(|maturity_ms| maturity_ms < time_ms)
     }
 
     /// Schedules a round for the defaulters in `balances_cents` whose balance is positive.
@@ -168,12 +166,6 @@ impl MarketExecution<'_> {
             }
             if !round.is_finished() {
                 self.market.collection.round = Some(round);
-            } else if let Some(maturity_ms) = round.maturity_ms {
-                let deadline = Deadline {
-                    time_ms: self.time_ms.add_ms(MAX_POSTPONEMENT_MS),
-                    height: self.height.add_blocks(MIN_OPENING_TIMEOUT_BLOCKS),
-                };
-                self.market.collection.debts.postpone_active_loans(maturity_ms, deadline);
             }
         }
     }
@@ -192,25 +184,19 @@ impl MarketExecution<'_> {
     /// At most one pass begins in a block. No maturity from `blocking_ms` on gets a round.
     fn start_round(&mut self, blocking_ms: Option<Timestamp>) -> Option<Round> {
         let (collection, time_ms) = (&mut self.market.collection, self.time_ms);
-        let has_passed =
-            |deadline: &Deadline| time_ms >= deadline.time_ms && self.height >= deadline.height;
         loop {
-            let deadlines = &collection.debts.deadlines;
             let next_ms = collection.debts.find_maturity(collection.next_maturity_ms);
             if let Some(maturity_ms) = next_ms.filter(|&next| next <= collection.pass_start_ms) {
                 if blocking_ms.is_some_and(|blocking_ms| blocking_ms <= maturity_ms) {
                     return None;
                 }
                 collection.next_maturity_ms = maturity_ms.add_ms(1);
-                let awaits_auctions = !deadlines.get(&maturity_ms).is_some_and(has_passed);
-                return Some(Round::for_maturity(maturity_ms, awaits_auctions, time_ms));
+                return Some(Round::for_maturity(maturity_ms, time_ms));
             }
             if std::mem::replace(&mut collection.pass_start_ms, time_ms) == time_ms {
                 return None;
             }
-            if std::mem::take(&mut collection.needs_retry)
-                || deadlines.values().next().is_some_and(has_passed)
-            {
+            if std::mem::take(&mut collection.needs_retry) {
                 collection.next_maturity_ms = Timestamp(0);
             }
             if !collection.funded_defaulters.is_empty() {

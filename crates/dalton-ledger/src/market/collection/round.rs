@@ -35,8 +35,6 @@ enum Phase {
 pub(super) struct Round {
     /// `None` if the round collects only arrears.
     pub maturity_ms: Option<Timestamp>,
-    /// Whether the maturity's deadline has not passed.
-    awaits_auctions: bool,
     /// Defaulted loans are collected with their interest up to this time.
     start_ms: Timestamp,
     phase: Phase,
@@ -51,7 +49,6 @@ impl Round {
     pub fn for_arrears(accounts: PersistentMap<u32, ()>, start_ms: Timestamp) -> Self {
         Self {
             maturity_ms: None,
-            awaits_auctions: false,
             start_ms,
             phase: Phase::LoadLoans { after: None },
             loan_ids: PersistentMap::default(),
@@ -61,13 +58,9 @@ impl Round {
         }
     }
 
-    pub fn for_maturity(
-        maturity_ms: Timestamp,
-        awaits_auctions: bool,
-        start_ms: Timestamp,
-    ) -> Self {
+    pub fn for_maturity(maturity_ms: Timestamp, start_ms: Timestamp) -> Self {
         let empty = Self::for_arrears(PersistentMap::default(), start_ms);
-        Self { maturity_ms: Some(maturity_ms), awaits_auctions, ..empty }
+        Self { maturity_ms: Some(maturity_ms), ..empty }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -98,16 +91,20 @@ impl Round {
 }
 
 impl Market {
+    /// Returns to the balance what no queued auction can use of the account's hold. Claims that each
+    /// leave the reserved funds can together keep them in a hold that an earlier claim took.
+    fn release_unusable_hold(&mut self, account: u32, balances: &mut Balances<'_>) {
+        let claims = self.queue.iter().filter_map(|closed| closed.find_participant(account)?.funds);
+        self.holds.release_excess(account, claims, balances);
+    }
+
     /// Returns whether the account may get funds from a hold, or from a closed auction whose cutoff
     /// is at or before `maturity_ms`.
     fn expects_auction_funds(&self, account: u32, maturity_ms: Timestamp) -> bool {
         self.holds.get_held_cents(account) > 0
             || self.queue.iter().any(|closed| {
-                let participants = &closed.book.participants;
                 let is_party = closed.auctioneer.index == account
-                    || participants
-                        .binary_search_by_key(&account, |own| own.account_index)
-                        .is_ok_and(|index| !participants[index].is_unfunded);
+                    || closed.find_participant(account).is_some_and(|own| !own.is_unfunded);
                 is_party && self.auctions[&closed.id].summary.cutoff_ms <= maturity_ms
             })
     }
@@ -159,7 +156,7 @@ impl MarketExecution<'_> {
 
     /// Loads the account's next defaulted loan, or takes its cash if none is left.
     fn load_account(
-        &self,
+        &mut self,
         round: &mut Round,
         account: u32,
         after: Option<LoanId>,
@@ -177,9 +174,15 @@ impl MarketExecution<'_> {
         if owed_cents == 0 {
             return 1;
         }
+        let mut step_count = 1;
+        if self.market.holds.get_held_cents(account) > 0 {
+            step_count += self.market.queue.len() / 8;
+            self.market.release_unusable_hold(account, balances);
+        }
+        let (market, debts) = (&self.market, &self.market.collection.debts);
         // The loans of other rounds that were due first keep their part of the balance.
         let earlier_ms = round.maturity_ms.map_or(self.time_ms, |time_ms| time_ms.subtract_ms(1));
-        let (mut step_count, balance_cents) = (1, balances.get_balance_mut(account));
+        let balance_cents = balances.get_balance_mut(account);
         let earlier_cents: u128 =
             debts.iter_payable_cents(account, earlier_ms).inspect(|_| step_count += 1).sum();
         let cash_cents = u128::from(*balance_cents).saturating_sub(earlier_cents).min(owed_cents);
@@ -187,7 +190,7 @@ impl MarketExecution<'_> {
             round.maturity_ms.filter(|_| cash_cents < owed_cents).is_some_and(|time_ms| {
                 step_count += market.queue.len() / 8;
                 debts.has_active_loan(account, earlier_ms)
-                    || (round.awaits_auctions && market.expects_auction_funds(account, time_ms))
+                    || market.expects_auction_funds(account, time_ms)
             });
         *balance_cents -= cash_cents as u64;
         round.held_cents += cash_cents as u64;

@@ -1,6 +1,6 @@
 //! Roll-overs, and the collections that wait for them.
 
-use dalton_ledger::{MAX_POSTPONEMENT_MS, MIN_OPENING_TIMEOUT_BLOCKS};
+use dalton_ledger::MIN_OPENING_TIMEOUT_BLOCKS;
 use dalton_types::Direction::*;
 use dalton_types::LoanStatus::*;
 
@@ -62,8 +62,8 @@ fn stall_across_the_cutoff_and_the_maturity_causes_no_default() {
     let [a, b, ..] = MEMBERS;
     let mut scenario = Scenario::new(&[create_debt(a, b, 500)], [0; 5]);
     let id = scenario.create_financing(a, 500, LowestRateFirst, scenario.maturity_ms);
-    scenario.harness.commit_at(scenario.maturity_ms.add_ms(2 * MAX_POSTPONEMENT_MS));
-    scenario.harness.commit_after(2 * MAX_POSTPONEMENT_MS);
+    scenario.harness.commit_at(scenario.maturity_ms.add_ms(DAY_MS));
+    scenario.harness.commit_after(DAY_MS);
     scenario.harness.settle_auction(id);
     assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid], 0));
 }
@@ -83,9 +83,9 @@ fn voiding_of_the_auction_ends_the_postponement() {
     );
 }
 
-/// Overlapping auctions without an opening key keep the borrower's funds held.
+/// The first auction holds the whole balance until it is voided, and two later ones overlap it.
 #[test]
-fn postponement_ends_at_its_deadline_and_later_bids_cannot_use_the_owed_funds() {
+fn auctions_with_a_later_cutoff_neither_hold_nor_use_the_owed_funds() {
     let [a, b, c, ..] = MEMBERS;
     let mut scenario = Scenario::new(&[create_debt(a, b, 500)], [1000, 0, 0, 0, 0]);
     let ids = [0, 400_000, 400_000].map(|delay_ms| {
@@ -95,22 +95,27 @@ fn postponement_ends_at_its_deadline_and_later_bids_cannot_use_the_owed_funds() 
             AuctionTerms { opening_timeout_ms: MAX_OPENING_TIMEOUT_MS, ..terms },
         );
         scenario.harness.queue_bid(id, a, 0, 501, 0);
+        scenario.harness.queue_bid(id, a, 1, 250, 0);
         id
     });
     ids[..2].iter().for_each(|&id| scenario.harness.close_auction(id));
     scenario.commit_blocks(MIN_OPENING_TIMEOUT_BLOCKS);
-    scenario.harness.commit_at(scenario.maturity_ms.add_ms(MAX_POSTPONEMENT_MS - 1));
+    scenario.harness.commit_at(scenario.maturity_ms.add_ms(MAX_OPENING_TIMEOUT_MS - 1));
     assert_eq!(scenario.list_statuses(), [Active]);
     scenario.harness.commit_after(1);
-    assert_eq!(scenario.list_statuses(), [Defaulted]);
+    assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid], 0));
 
     scenario.harness.queue_opening_key(ids[1]);
     scenario.harness.settle_auction(ids[2]);
-    assert_eq!(scenario.harness.list_outcomes(ids[2]), [(EventStatus::InsufficientFunds, 0)]);
+    assert_eq!(
+        scenario.harness.list_outcomes(ids[2]),
+        [(EventStatus::InsufficientFunds, 0), (EventStatus::Valid, 250)]
+    );
     assert_eq!(
         (scenario.list_statuses(), scenario.list_balances()),
-        (vec![Repaid], [500, 500, 0, 0, 0])
+        (vec![Repaid], [0, 500, 500, 0, 0])
     );
+    scenario.check_replay();
 }
 
 #[test]
@@ -153,4 +158,61 @@ fn receipts_from_version_1_loans_count_at_their_maturity() {
     scenario.commit_blocks(1);
     assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid], 0));
     scenario.check_replay();
+}
+
+/// One block reaches both maturities, as after a stall.
+#[test]
+fn version_1_loan_is_collected_after_the_receipts_of_an_earlier_maturity() {
+    let mut harness = Harness::with_rules(RulesVersion::V1);
+    let terms = harness.create_terms();
+    let auction_id = harness.create_auction(terms);
+    harness.queue_bid(auction_id, TREASURY, 0, 1000, 0);
+    harness.close_auction(auction_id);
+    harness.settle_auction(auction_id);
+    assert_eq!(harness.commit_operation(AUCTIONEER, create_transfer(TREASURY, 1_000_000)), Applied);
+    harness.fixture.rules_version = RulesVersion::V2;
+
+    let (debts, earlier_ms) =
+        ([create_debt(MEMBERS[0], AUCTIONEER, 1000)], terms.maturity_ms.subtract_ms(1));
+    let mut scenario = Scenario::from_harness(harness, earlier_ms, &debts, [1000, 0, 0, 0, 0]);
+    scenario.harness.commit_at(terms.maturity_ms);
+    let loan = scenario.harness.get_loan(LoanId { auction_id, index: 0 }).unwrap();
+    assert_eq!((loan.status, scenario.count_defaults()), (Repaid, 0));
+    scenario.check_replay();
+}
+
+/// The roll-over shares its lender with the last of another auctioneer's earlier auctions, in each of
+/// which accounts with 1 cent have bids that cost a pairing.
+#[test]
+fn backlog_of_another_auctioneer_does_not_default_a_roll_over() {
+    let [a, b, c, ..] = MEMBERS;
+    let harness = Harness::with_snapshot_interval(1024);
+    let maturity_ms = harness.fixture.get_time_after(10 * DAY_MS);
+    let mut scenario =
+        Scenario::from_harness(harness, maturity_ms, &[create_debt(a, b, 500)], [0; 5]);
+    let id = scenario.create_financing(a, 500, LowestRateFirst, maturity_ms);
+    let terms = scenario.create_terms(LowestRateFirst, maturity_ms.subtract_ms(50));
+    let mut earlier_ids = [(); 100].map(|()| scenario.create_auction(c, terms));
+    earlier_ids.sort();
+    let harness = &mut scenario.harness;
+    let create_malformed_bids = |auction_id| {
+        [0, 1, 2, 3].map(|byte: u8| {
+            let (bid_id, payload) = (byte.into(), vec![byte; dalton_sealing::SEALED_BID_BYTES]);
+            Operation::Bid { auction_id, bid_id, version: 1, payload }
+        })
+    };
+    for bidder in harness.register_accounts(70, Roles::default()) {
+        harness.queue_operation(TREASURY, create_transfer(bidder, 1));
+        let bids = earlier_ids.into_iter().flat_map(create_malformed_bids);
+        bids.for_each(|bid| harness.queue_operation(bidder, bid));
+    }
+    harness.queue_bid(earlier_ids[99], TREASURY, 0, 1, 0);
+    harness.close_auction(earlier_ids[0]);
+    harness.close_auction(id);
+    earlier_ids.into_iter().chain([id]).for_each(|id| harness.queue_opening_key(id));
+    scenario.commit_blocks(MIN_OPENING_TIMEOUT_BLOCKS);
+    scenario.harness.commit_after(DAY_MS);
+    assert!(!scenario.harness.get_auction(id).is_finished());
+    scenario.harness.settle_auction(id);
+    assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid], 0));
 }
