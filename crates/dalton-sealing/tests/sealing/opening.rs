@@ -159,9 +159,9 @@ fn measure_work_per_validator() {
     let key = cluster.finish_rounds().key;
     print_work("key generation", &mut cluster, Lane::Generation);
     let cases: [(_, IsCorrupt); 3] = [
-        ("no byzantine_validator", |_, _| false),
-        ("21 byzantine_validators", |_, _| true),
-        ("21 byzantine_validators, each in another auction", |sender, id| {
+        ("no Byzantine validator", |_, _| false),
+        ("21 Byzantine validators", |_, _| true),
+        ("21 Byzantine validators, each in another auction", |sender, id| {
             usize::from(id.0[0]) == sender
         }),
     ];
