@@ -7,7 +7,7 @@ A bid is sealed, so nobody sees the mistake before it wins.
 | Fault | Chosen | Rejected, and why |
 | --- | --- | --- |
 | Row numbers as ids | Compare with the sender's ids on the ledger: such a sheet replaces every earlier row or none. This also catches an inserted row at the same version, of which only the last row was placed, as a duplicate | Requiring `bid_id` breaks documented sheets. Ids hashed from the content turn each amendment into a second bid. Withdrawing the surplus ids could cancel a bid that was placed separately |
-| Totals | A label alone, or the sum of the other amounts with a second indication: a label word, an empty row before it, or an average rate | The sum alone refuses 100, 100, 200. Labels alone miss other languages. Skipping the row drops a bid when the guess is wrong |
+| Totals | A label alone, or the sum of the other amounts with a second indication: a label word, an empty row before it, or a rate within the range of theirs. `--no-total-row` overrides the last two; a `bid_id` does not, since a spreadsheet fills ids down | The sum alone refuses 100, 100, 200. Labels alone miss other languages. Skipping the row drops a bid when the guess is wrong |
 | Unquoted commas | Join the cells and parse the row again. If that also is a valid row, refuse it | Refusing every numeric comment refuses `100,4.0,25`, which has one reading. Joining without a text column or a leading zero refuses a stake of 1 with a bond of 500 |
 | `cancel` rows | An error that names `auction withdraw` | A sheet that both withdraws and places can fail in part, and leave both bids in force |
 | Other columns | Not read, and listed in a notice, unless they select rows, scale values, differ in a property of the auction or resemble an absent column | Refusing them all was the fault. The genesis tables stay strict, because a genesis cannot be amended |
@@ -34,4 +34,4 @@ Six sample files were rewritten in other encodings, delimiters, number formats a
 No number was misread. These refused variants had unchanged content: full-width brackets in a heading, now accepted; exponents, still refused because a
 spreadsheet rounds them; `1,500` with no other amount to show the separator; and a matrix with its name column moved or with an extra column.
 
-**Not detected.** An unlabelled total directly below its rows, whose rate is neither their sum nor an average, is identical to a bid.
+**Not detected.** An unlabelled total directly below its rows, whose rate is neither their sum nor within their range, is identical to a bid.

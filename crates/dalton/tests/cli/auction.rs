@@ -141,7 +141,11 @@ fn bad_bids_are_named_and_a_partial_submission_is_reported() {
     assert!(shown["last_safe_ms"].as_u64() < shown["auction"]["summary"]["cutoff_ms"].as_u64());
     assert_eq!(workspace.run_json(0, "auction list")["auctions"], json!([shown["auction"]]));
 
-    workspace.run_json(0, &format!("{bid} --bid-id 2 --amount 10 --rate 4%"));
+    let short_notice = workspace.run_json(3, &create.replace("+1h", "+1s"));
+    assert_eq!(short_notice["result"], "invalid_auction_times");
+    let single_bid = format!("{bid} --bid-id 2 --amount 10 --rate 4%");
+    workspace.run_json(0, &format!("{single_bid} --broadcast"));
+    assert_eq!(workspace.run_json(3, &single_bid)["result"], "stale_bid_version");
     let withdraw = format!("auction withdraw --key alice.key --auction {id} --bid-id");
     workspace.assert_error(7, &format!("{withdraw} 1"), "no bid 1 in force");
     workspace.write_file("bids.csv", "bid_id,amount,rate\n1,10,4%\n2,20,4%\n");

@@ -36,4 +36,7 @@ fn edited_sheets_double_no_bid() {
     {
         assert!(text.contains(expected), "{text}");
     }
+    let command = prepare_command("bid_id,amount,rate\n1,100,4%\n2,100,5%\n3,200,5%\n", 4);
+    workspace.assert_error(1, &command, "line 4: the row appears to be the total");
+    workspace.run_json(0, &format!("{command} --no-total-row"));
 }

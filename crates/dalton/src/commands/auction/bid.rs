@@ -37,6 +37,9 @@ pub struct BidArguments {
     /// A CSV file with the columns amount and rate, and optionally bid_id and version
     #[arg(long, value_name = "FILE", conflicts_with = "bid_id")]
     sheet: Option<PathBuf>,
+    /// State that a row whose amount is the sum of the other rows is a bid
+    #[arg(long, conflicts_with = "amount")]
+    no_total_row: bool,
     /// Distinguishes the sender's bids in one auction
     #[arg(long, value_name = "NUMBER", default_value_t = 0)]
     bid_id: u32,
@@ -103,7 +106,9 @@ impl BidArguments {
     fn read_sheet(&self) -> Result<Option<BidSheet>> {
         let Some(path) = &self.sheet else { return Ok(None) };
         read_table_text(path)
-            .and_then(|text| parse_bid_sheet(&text, self.auction, self.bid_version).map(Some))
+            .and_then(|text| {
+                parse_bid_sheet(&text, self.auction, self.bid_version, self.no_total_row).map(Some)
+            })
             .with_context(|| format!("nothing was submitted: bid sheet {}", path.display()))
     }
 

@@ -56,11 +56,13 @@ pub enum Action {
     Amend,
 }
 
-/// Without a `version` column, each bid has `default_version`.
+/// Without a `version` column, each bid has `default_version`. `has_no_total` accepts an unlabelled
+/// row that resembles a total.
 pub fn parse_bid_sheet(
     text: &str,
     auction_id: AuctionId,
     default_version: u32,
+    has_no_total: bool,
 ) -> Result<BidSheet> {
     let records = Records::read(text, COLUMNS)?;
     let (table, unread_indexes) = (&records.table, &records.unread_indexes);
@@ -91,7 +93,7 @@ pub fn parse_bid_sheet(
         rows.push(SheetBid { line: row.line, bid, action });
     }
     check_distinct_ids(&rows)?;
-    totals::check_sums(&table.rows, &rows, has_bid_ids)?;
+    totals::check_sums(&table.rows, &rows, has_no_total)?;
     let get_heading = |&index: &usize| table.header.cells[index].clone();
     Ok(BidSheet {
         rows,

@@ -5,14 +5,14 @@ const AUCTION_ID: AuctionId = AuctionId([0xab; 32]);
 /// Returns each bid's amount in whole units and its rate in parts per million.
 #[track_caller]
 fn parse_contents(text: &str) -> Vec<(u64, i32)> {
-    let rows = parse_bid_sheet(text, AUCTION_ID, 1).expect(text).rows;
+    let rows = parse_bid_sheet(text, AUCTION_ID, 1, false).expect(text).rows;
     let contents = rows.iter().map(|row| row.bid.content);
     contents.map(|content| (content.amount_cents / 100, content.rate_ppm.unwrap())).collect()
 }
 
 #[track_caller]
 fn assert_refusal(text: &str, expected_start: &str) -> String {
-    let message = parse_bid_sheet(text, AUCTION_ID, 1).expect_err(text).to_string();
+    let message = parse_bid_sheet(text, AUCTION_ID, 1, false).expect_err(text).to_string();
     assert!(message.starts_with(expected_start), "{text:?}: {message}");
     message
 }
@@ -38,7 +38,7 @@ fn spreadsheet_spellings_give_the_same_bids() {
             "Auction ID,amount,rate,action\n{AUCTION_ID},25000000,4.215%,New\n{AUCTION_ID},1000,NC\n"
         ),
     ] {
-        let rows = parse_bid_sheet(text, AUCTION_ID, 3).expect(text).rows;
+        let rows = parse_bid_sheet(text, AUCTION_ID, 3, false).expect(text).rows;
         assert_eq!(rows.iter().map(|row| row.bid).collect::<Vec<_>>(), expected, "{text:?}");
     }
 }
@@ -46,7 +46,7 @@ fn spreadsheet_spellings_give_the_same_bids() {
 #[test]
 fn the_error_names_every_bad_row() {
     let text = "bid_id,amount,rate\n1,100,4%\n2,100,0.04\n\n3,100,\n4,100,4%\n,100,4%\n5,x,4%\n";
-    let message = parse_bid_sheet(text, AUCTION_ID, 1).unwrap_err().to_string();
+    let message = parse_bid_sheet(text, AUCTION_ID, 1, false).unwrap_err().to_string();
     let expected_starts = [
         "line 3: rate \"0.04\" has no unit",
         "line 5: the rate is empty",
@@ -85,11 +85,25 @@ fn total_rows_are_refused() {
 }
 
 #[test]
+fn sum_at_a_rate_within_the_range_of_its_rows_needs_has_no_total() {
+    for text in [
+        "bid_id,amount,rate\n1,100,4.1%\n2,100,4.3%\n3,200,4.2%\n",
+        "amount,rate\n100,4.1%\n100,4.3%\n200,4.3%\n",
+        "amount,rate\n100,4.1%\n100,4.3%\n200,4.1%\n",
+        "amount,rate\n100,4.1%\n100,NC\n200,NC\n",
+    ] {
+        let message =
+            assert_refusal(text, "line 4: the row appears to be the total of lines 2 to 3");
+        assert!(message.ends_with("--no-total-row"), "{message}");
+        assert_eq!(parse_bid_sheet(text, AUCTION_ID, 1, true).unwrap().rows.len(), 3);
+    }
+}
+
+#[test]
 fn bids_that_resemble_a_total_are_accepted() {
     for text in [
         "amount,rate\n100,4.1%\n100,4.2%\n200,4.3%\n",
         "amount,rate\n\n100,4.1%\n\n100,4.2%\n\n200,4.3%\n",
-        "bid_id,amount,rate\n1,100,4.1%\n2,100,4.3%\n3,200,4.2%\n",
         "amount,rate,note\n100,4.1%\n200,4.2%\n400,4.3%,total return fund\n",
     ] {
         assert_eq!(parse_contents(text).len(), 3);

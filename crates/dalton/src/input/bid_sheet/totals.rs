@@ -45,8 +45,9 @@ pub fn check_labels(rows: &[Row]) -> Result<()> {
 }
 
 /// Refuses each row whose amount is the sum of all rows above it or below it, if there is a second
-/// indication of a total. The sum alone is none: 100, 100 and 200 are common bids.
-pub fn check_sums(rows: &[Row], bids: &[SheetBid], has_bid_ids: bool) -> Result<()> {
+/// indication of a total. The sum alone is none: 100, 100 and 200 at rising rates are common
+/// bids. With `has_no_total`, only a word in the row is an indication.
+pub fn check_sums(rows: &[Row], bids: &[SheetBid], has_no_total: bool) -> Result<()> {
     ensure_no_errors(rows.iter().zip(bids).enumerate().filter_map(|(index, (row, own))| {
         let is_sum = |others: &&[SheetBid]| sum_amounts(*others) == sum_amounts([own]);
         let others = [&bids[..index], &bids[index + 1..]].into_iter().find(is_sum)?;
@@ -55,11 +56,11 @@ pub fn check_sums(rows: &[Row], bids: &[SheetBid], has_bid_ids: bool) -> Result<
         let is_separated = is_contiguous && !(first_line - 1..=last_line + 1).contains(&row.line);
         let remedy = if row.cells.iter().any(|cell| has_summary_word(cell)) {
             "reword its description"
-        } else if !has_bid_ids
+        } else if !has_no_total
             && others.len() > 1
             && (is_separated || has_summary_rate(own, others))
         {
-            "add a bid_id column"
+            "add --no-total-row"
         } else {
             return None;
         };
@@ -79,19 +80,18 @@ fn sum_amounts<'a>(rows: impl IntoIterator<Item = &'a SheetBid>) -> i128 {
     rows.into_iter().map(|row| i128::from(row.bid.content.amount_cents)).sum()
 }
 
-/// Returns whether the rate of `own` is the sum, mean or weighted mean of those of `others`.
+/// Returns whether the rate of `own` is the sum of those of `others`, or within their range, which
+/// holds every mean, median and extreme. A noncompetitive bid matches another one.
 fn has_summary_rate(own: &SheetBid, others: &[SheetBid]) -> bool {
-    let Some(own_rate_ppm) = own.bid.content.rate_ppm else { return false };
-    let (mut rate_sum, mut rate_count, mut weighted_sum, mut weight) = (0, 0, 0, 0);
-    for content in others.iter().map(|row| row.bid.content) {
-        let Some(rate_ppm) = content.rate_ppm.map(i128::from) else { continue };
-        rate_sum += rate_ppm;
-        rate_count += 1;
-        weighted_sum += rate_ppm * i128::from(content.amount_cents);
-        weight += i128::from(content.amount_cents);
-    }
-    [(rate_sum, 1), (rate_sum, rate_count), (weighted_sum, weight)]
-        .into_iter()
-        .filter_map(|(sum, divisor): (i128, i128)| sum.checked_div(divisor))
-        .any(|rate_ppm| (rate_ppm - i128::from(own_rate_ppm)).abs() <= ROUNDING_TOLERANCE_PPM)
+    let get_rate_ppm = |row: &SheetBid| row.bid.content.rate_ppm.map(i128::from);
+    let Some(own_ppm) = get_rate_ppm(own) else {
+        return others.iter().any(|row| get_rate_ppm(row).is_none());
+    };
+    let rates_ppm = others.iter().filter_map(get_rate_ppm);
+    let (Some(min_ppm), Some(max_ppm)) = (rates_ppm.clone().min(), rates_ppm.clone().max()) else {
+        return false;
+    };
+    [rates_ppm.sum(), own_ppm.clamp(min_ppm, max_ppm)]
+        .iter()
+        .any(|rate_ppm| (rate_ppm - own_ppm).abs() <= ROUNDING_TOLERANCE_PPM)
 }
