@@ -51,11 +51,13 @@ The old descriptor budget counted the HTTP limit but never lowered it, and left 
 
 ## Cost
 
-`measure_interfaces`, alternating, on the same busy host: the medians of each run for 10,000 transfers until accepted.
+`measure_interfaces` ran three times against both releases side by side, at a load average of 43 to 64. These are each run's medians for
+10,000 transfers on one connection, until accepted. I did not profile the difference; the cache's hash and lookups are on the verifying thread.
 
 | Port | 0.2.0 | Now |
 | --- | --- | --- |
-| Binary | 78, 74, 69 ms | 90, 76 ms |
-| HTTP | 112, 100, 105 ms | 112, 98 ms |
+| Binary | 81, 90, 67 ms | 97, 100, 86 ms |
+| HTTP | 109, 120, 111 ms | 129, 144, 112 ms |
 
-The second run of the new version ended with a transfer refused as overloaded. I had deleted its log, so the cause is not established.
+Four of six earlier runs ended with a failed submission. I first blamed the busy host, until two failed at the same request, number 949.
+The queue kept the delay of one burst's last group, and refused the next burst for it. It now forgets the delay when it is empty.
