@@ -133,7 +133,9 @@ impl BatchPool {
 
     /// Returns whether the batch is missing and fits its owner's limits, and counts it toward the rate.
     pub fn reserve_capacity(&mut self, now: MonotonicTime, id: &BatchId) -> bool {
-        if !self.is_missing(id) {
+        if !self.is_missing(id)
+            || self.uncommitted[id.owner.to_usize()].len() >= MAX_UNCOMMITTED_BATCH_COUNT
+        {
             return false;
         }
         // Each kind of slot has its own backlog, so that transfers cannot displace bids.

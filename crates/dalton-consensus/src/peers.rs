@@ -189,12 +189,14 @@ impl Peers {
         self.context.validators.iter_indexes().filter(|&index| self.is_silent(index, now)).collect()
     }
 
-    /// Returns whether more than `f` stake says that it receives this validator's messages.
+    /// Returns whether peers with more than `f` stake, and so an honest one, say that they receive
+    /// this validator's messages. One whose own stake exceeds `f` needs no peer to list its batches.
     pub fn reaches_witness_stake(&self) -> bool {
-        let validators = &self.context.validators;
-        let is_receiver =
-            |&index: &_| !self.get_status(index).silent_peers.contains(self.own_index);
-        validators.sum_stake(self.iter_reachable().filter(is_receiver))
+        let (validators, own_index) = (&self.context.validators, self.own_index);
+        let receivers = self.iter_reachable().filter(|&index| {
+            index != own_index && !self.get_status(index).silent_peers.contains(own_index)
+        });
+        validators.sum_stake(receivers).max(validators.get_stake(own_index))
             >= validators.get_witness_stake()
     }
 
@@ -337,7 +339,7 @@ mod tests {
 
     #[test]
     fn a_validator_knows_when_at_most_f_stake_receives_its_messages() {
-        for (receiver_count, expected) in [(1, false), (2, true)] {
+        for (receiver_count, expected) in [(2, false), (3, true)] {
             let peers = create_peers(|index| {
                 let silent_peers = ValidatorMask::from_count(usize::from(index > receiver_count));
                 Status { silent_peers, ..Status::default() }

@@ -78,6 +78,7 @@ fn create_terms(direction: Direction) -> AuctionTerms {
             lot_cents: 100,
             direction,
             open_ms,
+            accepts_any_rate: true,
             cutoff_ms,
             ..example.terms
         },

@@ -57,7 +57,7 @@ fn replace_time_votes(history: &History, record: &mut BlockRecord, previous_clos
 
 #[tokio::test]
 async fn a_block_that_breaks_the_time_rule_is_rejected() {
-    assert_rejected("median", |_, record| record.header.time_ms.0 += 1).await;
+    assert_rejected("its time votes give", |_, record| record.header.time_ms.0 += 1).await;
     assert_rejected("a quorum needs", |_, record| {
         Arc::make_mut(&mut record.time_votes).quorum.votes.pop();
     })
