@@ -1,8 +1,8 @@
 //! Random interleavings of overlapping auctions, transfers and repayments.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use dalton_ledger::MIN_OPENING_TIMEOUT_BLOCKS;
+use dalton_ledger::{MAX_SUMMED_DEBTS, MIN_OPENING_TIMEOUT_BLOCKS};
 use dalton_types::testing::INITIAL_BALANCE_CENTS;
 use dalton_types::*;
 use proptest::prelude::*;
@@ -105,12 +105,58 @@ fn apply_step(harness: &mut Harness, ids: &mut Vec<AuctionId>, step: Step) {
     }
 }
 
+const INTEREST_UNITS_PER_CENT: i128 = 1_000_000 * 360 * DAY_MS as i128;
+
+/// A bidder's unpaid loan.
+#[derive(Clone, Copy)]
+struct Debt {
+    borrower: PublicKey,
+    principal_cents: i128,
+    rate_ppm: i128,
+    interest_units: i128,
+    accrued_until_ms: Timestamp,
+    /// `None` after a default.
+    maturity_ms: Option<Timestamp>,
+}
+
+impl Debt {
+    fn accrue_interest(&mut self, time_ms: Timestamp) {
+        let elapsed_ms = time_ms.get_ms_since(self.accrued_until_ms);
+        self.interest_units += self.principal_cents * self.rate_ppm * i128::from(elapsed_ms);
+        self.accrued_until_ms = self.accrued_until_ms.max(time_ms);
+    }
+
+    fn compute_owed_cents(mut self, time_ms: Timestamp) -> u64 {
+        self.accrue_interest(self.maturity_ms.unwrap_or(time_ms));
+        let half_cent_units = self.interest_units.signum() * INTEREST_UNITS_PER_CENT / 2;
+        let interest_cents = (self.interest_units + half_cent_units) / INTEREST_UNITS_PER_CENT;
+        (self.principal_cents + interest_cents).max(0) as u64
+    }
+}
+
+fn sum_reserved_cents(
+    debts: &BTreeMap<LoanId, Debt>,
+    borrower: PublicKey,
+    time_ms: Timestamp,
+) -> u64 {
+    let overdue = debts.values().filter(|debt| {
+        debt.borrower == borrower && debt.maturity_ms.is_none_or(|due_ms| due_ms <= time_ms)
+    });
+    let maturities: BTreeSet<_> = overdue.clone().filter_map(|debt| debt.maturity_ms).collect();
+    let default_count = overdue.clone().filter(|debt| debt.maturity_ms.is_none()).count();
+    if maturities.len() + default_count > MAX_SUMMED_DEBTS {
+        return u64::MAX;
+    }
+    overdue.map(|debt| debt.compute_owed_cents(time_ms)).sum()
+}
+
 /// Derives each account's funds from events and transfers alone, with no notion of a hold. Checks
 /// the funds that each settlement states, and returns the final ones.
 fn replay_funds(harness: &Harness) -> Vec<u64> {
     let initial = (0..GENESIS_ACCOUNT_COUNT).map(|index| (get_key(index), INITIAL_BALANCE_CENTS));
     let mut funds: BTreeMap<PublicKey, u64> = initial.collect();
     let mut funds_at_cutoff = BTreeMap::new();
+    let (mut maturities, mut debts) = (BTreeMap::new(), BTreeMap::new());
     let move_funds = |funds: &mut BTreeMap<_, u64>, from: PublicKey, to: PublicKey, cents| {
         // Payments and transfers of one block are replayed out of order.
         funds.insert(from, funds[&from].wrapping_sub(cents));
@@ -120,23 +166,52 @@ fn replay_funds(harness: &Harness) -> Vec<u64> {
         for event in output.events.iter().flat_map(|events| events.get_events()) {
             match event {
                 LedgerEvent::AuctionClosed { auction } => {
-                    funds_at_cutoff.insert(auction.summary.id, funds.clone());
+                    let (mut usable_funds, time_ms) =
+                        (funds.clone(), auction.summary.cutoff_ms.subtract_ms(1));
+                    for (&account, cents) in &mut usable_funds {
+                        *cents = cents.saturating_sub(sum_reserved_cents(&debts, account, time_ms));
+                    }
+                    funds_at_cutoff.insert(auction.summary.id, usable_funds);
+                    maturities.insert(auction.summary.id, auction.terms.maturity_ms);
                 }
                 LedgerEvent::BidderSettled { settlement } => {
                     let BidderSettlement { auction_id, bidder, limits, ref bids, .. } = *settlement;
                     let awards = bids.iter().filter_map(|bid| bid.award);
-                    let cents = awards.map(|award| award.amount_cents).sum();
+                    let cents = awards.clone().map(|award| award.amount_cents).sum();
                     if let Some(funds_cents) = limits.funds_cents {
                         assert_eq!(funds_cents, funds_at_cutoff[&auction_id][&bidder]);
-                        for funds in funds_at_cutoff.values_mut().chain([&mut funds]) {
-                            move_funds(funds, bidder, get_key(AUCTIONEER), cents);
+                        for funds in funds_at_cutoff.values_mut() {
+                            funds.insert(bidder, funds[&bidder].saturating_sub(cents));
                         }
+                        move_funds(&mut funds, bidder, get_key(AUCTIONEER), cents);
                     } else {
                         move_funds(&mut funds, get_key(AUCTIONEER), bidder, cents);
+                        for (award, index) in awards.zip(settlement.first_loan_index..) {
+                            let debt = Debt {
+                                borrower: bidder,
+                                principal_cents: award.amount_cents.into(),
+                                rate_ppm: award.rate_ppm.into(),
+                                interest_units: 0,
+                                accrued_until_ms: block.time_ms,
+                                maturity_ms: Some(maturities[&auction_id]),
+                            };
+                            debts.insert(LoanId { auction_id, index }, debt);
+                        }
                     }
                 }
-                LedgerEvent::LoanPayment { loan, paid_cents, .. } => {
+                LedgerEvent::LoanPayment { loan, principal_cents, paid_cents } => {
                     move_funds(&mut funds, loan.borrower, loan.lender, *paid_cents);
+                    if loan.status == LoanStatus::Repaid {
+                        debts.remove(&loan.id);
+                    } else if let Some(debt) = debts.get_mut(&loan.id) {
+                        debt.accrue_interest(loan.accrued_until_ms);
+                        debt.principal_cents -= i128::from(*principal_cents);
+                        debt.interest_units -=
+                            i128::from(paid_cents - principal_cents) * INTEREST_UNITS_PER_CENT;
+                    }
+                }
+                LedgerEvent::LoanDefaulted { loan } => {
+                    debts.entry(loan.id).and_modify(|debt| debt.maturity_ms = None);
                 }
                 _ => {}
             }
