@@ -187,15 +187,16 @@ impl AuctionChecker {
         });
         context.report.cases.add_case(Guarantee::TimelyInclusion, timely_arrival.is_some());
         if let Some((validator, at)) = timely_arrival.filter(|_| is_missed(bid.purpose, result)) {
+            let first_acceptance = self.acceptances.get(&bid.key).and_then(|all| all.first());
+            let accepted_lead_ms = first_acceptance.map(|&(_, at)| auction.cutoff.get_ms_since(at));
             let detail = format_args!(
-                "bid {} reached validator {validator} {:.0} ms before the cutoff at {:.3} s, and the \
-                 safe lead is {:.1} ms, but its result is {result:?}; it has {} acceptances, and the \
-                 close is {:?}",
+                "bid {} reached validator {validator} {:.0} ms before the cutoff at {:.3} s, and was \
+                 first accepted {accepted_lead_ms:.0?} ms before it; the safe lead is {:.1} ms, but \
+                 the result is {result:?}, and the close is {:?}",
                 bid.key,
                 auction.cutoff.get_ms_since(at),
                 context.convert_to_seconds(auction.cutoff),
                 self.safe_lead_ms,
-                self.acceptances.get(&bid.key).map_or(0, Vec::len),
                 self.cutoffs[&auction.cutoff].status,
             );
             let period = at..auction.cutoff;
