@@ -34,6 +34,8 @@ impl FaultEffects {
 }
 
 pub(super) struct FaultTimeline {
+    /// Until then the runner keeps the honest validators from connecting.
+    pub links_start: ReferenceTime,
     /// In time order. Each entry holds until the next.
     late: Vec<(ReferenceTime, ValidatorMask)>,
     /// The same, for the plan with each set of stakes.
@@ -48,6 +50,7 @@ impl FaultTimeline {
     pub fn new(plan: &Arc<Plan>) -> Self {
         let start = ReferenceTime::default();
         let mut timeline = Self {
+            links_start: start,
             late: vec![(start, plan.get_all())],
             plans: vec![(start, Arc::clone(plan))],
             sync_latencies_ms: vec![0.0; plan.validators.len()],
@@ -123,6 +126,9 @@ impl FaultTimeline {
             let plan = self.get_plan_at(at);
             effects.late |= late;
             effects.lacks_quorum |= !plan.is_quorum(plan.get_all() - late);
+        }
+        if period.start < self.links_start {
+            effects.late = self.get_plan_at(period.start).get_all();
         }
         effects
     }

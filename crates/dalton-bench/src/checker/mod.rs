@@ -254,6 +254,11 @@ impl Checker {
         }
     }
 
+    /// States that the runner keeps the honest validators from connecting until `at`.
+    pub fn set_links_start(&mut self, at: ReferenceTime) {
+        self.context.timeline.links_start = at;
+    }
+
     pub fn add_transaction(&mut self, record: TransactionRecord) {
         self.transactions.add_record(record);
     }

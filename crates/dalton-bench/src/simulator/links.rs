@@ -16,7 +16,7 @@ const REDIAL_INTERVAL_NS: i64 = 100_000_000;
 const ATTEMPT_TIMEOUT_NS: i64 = 1_000_000_000;
 /// If the first leaders must be Byzantine, the honest validators reach each other this much later.
 /// A quorum that forms without those leaders would skip their views.
-const HONEST_START_DELAY_NS: i64 = 1_500_000_000;
+pub const HONEST_START_DELAY_NS: i64 = 1_500_000_000;
 /// TCP and TLS take one round trip each, and the acceptor learns of the session half a trip later.
 const HANDSHAKE_ONE_WAY_COUNT: i64 = 5;
 const SILENCE_TIMEOUT_NS: i64 = DEFAULT_SILENCE_TIMEOUT.as_nanos() as i64;

@@ -22,7 +22,7 @@ use dalton_types::{ConfigurationChange, ValidatorIndex};
 
 use self::clients::Clients;
 use self::configurations::Configurations;
-use self::links::Links;
+use self::links::{HONEST_START_DELAY_NS, Links};
 use self::machine::{Input, Machine};
 use self::shard::{Shard, divide_into_shards};
 use self::world::World;
@@ -88,6 +88,9 @@ impl<'a> Simulation<'a> {
             leader: ValidatorIndex(0),
             world,
         };
+        if plan.scenario.validators.byzantine_leader_count > 0 {
+            simulation.checker.set_links_start(ReferenceTime(now.0 + HONEST_START_DELAY_NS));
+        }
         plan.get_all()
             .iter_indexes()
             .for_each(|index| simulation.send_input(now, index, Input::Start));
