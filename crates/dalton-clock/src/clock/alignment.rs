@@ -16,6 +16,8 @@ const MAX_MEDIAN_UNCERTAINTY: Nanoseconds = 50 * MILLISECOND;
 const MAX_UNCAPPED_START_UNCERTAINTY: Nanoseconds = 10 * MILLISECOND;
 /// In this time the other validators slew by at most 30 ms, far less than a punishable skew.
 const MAX_HOLDOVER: Duration = Duration::from_secs(10);
+/// Leaves 25 ms until a punishable skew, which the others need over 8 s to slew by.
+const MAX_HOLDOVER_SKEW: Nanoseconds = 75 * MILLISECOND;
 
 impl Clock {
     /// Enforces the cap without a quorum. The validator stops signing until its next alignment:
@@ -23,13 +25,23 @@ impl Clock {
     /// - if the source has jumped, because only peers can tell which of the two clocks is right;
     /// - after [`MAX_HOLDOVER`], because Byzantine validators can steer the others across the range
     ///   of the honest sources, and its timestamps would then convict it. A disciplined source that
-    ///   no honest one disagrees with is exempt: that range is too narrow.
-    pub(super) fn run_holdover(&mut self, cap_move: Nanoseconds, now: ClockReading) {
+    ///   no honest one disagrees with is exempt: that range is too narrow. The exemption ends as
+    ///   soon as one peer can prove [`MAX_HOLDOVER_SKEW`], because `f` stake is too little to prove a
+    ///   disagreement, but convicts together with the Byzantine validators.
+    pub(super) fn run_holdover(
+        &mut self,
+        survey: &Survey,
+        cap_move: Nanoseconds,
+        now: ClockReading,
+    ) {
         if !self.is_synchronized() {
             return;
         }
+        let has_skew = (survey.offsets.iter()).any(|peer| {
+            peer.is_synchronized && peer.bounds.get_proven_offset().abs() > MAX_HOLDOVER_SKEW
+        });
         let has_expired = now.monotonic.get_duration_since(self.last_quorum_at) >= MAX_HOLDOVER
-            && (self.cap.has_disagreement || !is_disciplined(now));
+            && (has_skew || self.cap.has_disagreement || !is_disciplined(now));
         if has_expired || cap_move.abs() > MAX_SLEW {
             self.state = State::Paused { source_jump: 0 };
         } else {

@@ -378,7 +378,7 @@ impl Clock {
 
         if !survey.has_quorum() {
             self.max_alignment_deadline = None;
-            self.run_holdover(allowed_moves.clamp_value(0), now);
+            self.run_holdover(&survey, allowed_moves.clamp_value(0), now);
             return false;
         }
         self.last_quorum_at = now.monotonic;

@@ -3,6 +3,11 @@
 use crate::machine::{Behavior, HOUR, MILLISECOND, SECOND};
 use crate::simulation::{BYZANTINE_VALIDATORS, Mesh, to_validator};
 
+/// What a source states after a step: its true error, the 16 s of a Linux kernel without a time
+/// daemon, and the false bound of a daemon that follows a wrong server.
+const STATED_ERRORS_NS: [Option<i64>; 3] = [None, Some(16 * SECOND), FALSE_ERROR_NS];
+const FALSE_ERROR_NS: Option<i64> = Some(MILLISECOND);
+
 /// Delays every path from an even validator to an odd one.
 pub fn add_one_way_delay(mesh: &mut Mesh, delay_ns: i64) {
     mesh.network.change_paths(|sender, recipient, path| {
@@ -80,26 +85,34 @@ fn paused_validator_signs_nothing_until_it_has_fresh_probes() {
 
 #[test]
 fn pause_that_stops_both_clocks_is_corrected_by_peers() {
-    let mut mesh = start_settled_mesh(4);
-    mesh.machines[0].is_paused = true;
-    mesh.run_for(30 * SECOND);
-    mesh.machines[0].is_paused = false;
-    mesh.machines[0].monotonic_origin_ns -= 30 * SECOND;
-    mesh.machines[0].source_error_ns -= 30 * SECOND;
-    mesh.run_for(3 * SECOND);
-    mesh.run_for(30 * SECOND).assert_within(5.0, 5.0);
-    assert_eq!(mesh.count_penalized_honest(), 0);
+    for stated_error_ns in STATED_ERRORS_NS {
+        let mut mesh = start_settled_mesh(4);
+        mesh.machines[0].is_paused = true;
+        mesh.run_for(30 * SECOND);
+        mesh.machines[0].is_paused = false;
+        mesh.machines[0].monotonic_origin_ns -= 30 * SECOND;
+        mesh.machines[0].step_source(-30 * SECOND, stated_error_ns);
+        mesh.run_for(3 * SECOND);
+        mesh.run_for(30 * SECOND).assert_within(5.0, 5.0);
+        assert_eq!(mesh.count_penalized_honest(), 0);
+    }
 }
 
 #[test]
 fn corrected_clock_does_not_follow_a_step_of_its_source() {
-    for magnitude_ns in [MILLISECOND, 35 * MILLISECOND, SECOND, 24 * HOUR] {
-        for step_ns in [magnitude_ns, -magnitude_ns] {
-            let mut mesh = start_settled_mesh(5);
-            mesh.machines[0].source_error_ns += step_ns;
-            mesh.run_for(30 * SECOND).assert_within(10.0, 45.0);
-            assert!(mesh.are_honest_synchronized());
-            assert_eq!(mesh.count_penalized_honest(), 0);
+    for stated_error_ns in STATED_ERRORS_NS {
+        for magnitude_ns in [MILLISECOND, 35 * MILLISECOND, SECOND, 24 * HOUR] {
+            for step_ns in [magnitude_ns, -magnitude_ns] {
+                let mut mesh = start_settled_mesh(5);
+                mesh.machines[0].step_source(step_ns, stated_error_ns);
+                // Under a false bound the cap of 25 ms applies, and sources start up to 2 ms apart.
+                // So the clock must move by up to 12 ms, and 2 ms are left for the other clocks.
+                let is_capped =
+                    stated_error_ns == FALSE_ERROR_NS && magnitude_ns == 35 * MILLISECOND;
+                mesh.run_for(30 * SECOND).assert_within(if is_capped { 14.0 } else { 10.0 }, 45.0);
+                assert!(mesh.are_honest_synchronized());
+                assert_eq!(mesh.count_penalized_honest(), 0);
+            }
         }
     }
 }
@@ -122,53 +135,65 @@ fn short_stop_of_monotonic_clocks_does_not_lift_the_cap() {
 
 #[test]
 fn source_that_was_wrong_at_the_start_does_not_lift_the_cap_once_corrected() {
-    let mut mesh = Mesh::new(&[1; 7], 9).with_sources(1, 0);
-    mesh.machines[0].source_error_ns += 35 * MILLISECOND;
-    let mut mesh = mesh.start_all();
-    mesh.run_for(5 * SECOND);
-    mesh.machines[0].source_error_ns -= 35 * MILLISECOND;
-    mesh.run_for(5 * SECOND);
-    assert!(!mesh.get_clock(0).is_cap_lifted());
+    for stated_error_ns in STATED_ERRORS_NS {
+        let mut mesh = Mesh::new(&[1; 7], 9).with_sources(1, 0);
+        mesh.machines[0].step_source(35 * MILLISECOND, stated_error_ns);
+        let mut mesh = mesh.start_all();
+        mesh.run_for(5 * SECOND);
+        mesh.machines[0].step_source(-35 * MILLISECOND, stated_error_ns);
+        mesh.run_for(5 * SECOND);
+        assert!(!mesh.get_clock(0).is_cap_lifted());
+    }
 }
 
 #[test]
 fn sources_that_step_back_and_forward_again_do_not_move_the_clocks() {
-    let mut mesh = Mesh::new(&[1; 7], 10).with_sources(1, 0).start_all();
-    mesh.run_for(20 * SECOND);
-    for step_ns in [-170 * MILLISECOND, 170 * MILLISECOND] {
-        mesh.machines[..4].iter_mut().for_each(|machine| machine.source_error_ns += step_ns);
-        mesh.run_for(3 * SECOND).assert_within(35.0, 35.0);
+    for stated_error_ns in STATED_ERRORS_NS {
+        let mut mesh = Mesh::new(&[1; 7], 10).with_sources(1, 0).start_all();
+        mesh.run_for(20 * SECOND);
+        for step_ns in [-170 * MILLISECOND, 170 * MILLISECOND] {
+            mesh.machines[..4]
+                .iter_mut()
+                .for_each(|machine| machine.step_source(step_ns, stated_error_ns));
+            mesh.run_for(3 * SECOND).assert_within(35.0, 35.0);
+        }
     }
 }
 
 #[test]
 fn isolated_validator_stops_signing_when_its_source_steps() {
-    let mut mesh = start_settled_mesh(6);
-    mesh.network
-        .change_paths(|sender, recipient, path| path.is_connected = sender.min(recipient) > 0);
-    mesh.run_for(5 * SECOND);
-    assert!(mesh.get_clock(0).is_synchronized());
-    mesh.machines[0].source_error_ns -= HOUR;
-    mesh.run_for(5 * SECOND).assert_within(5.0, 5.0);
-    assert!(!mesh.get_clock(0).is_synchronized());
-    mesh.network.change_paths(|_, _, path| path.is_connected = true);
-    mesh.run_for(5 * SECOND).assert_within(5.0, 5.0);
-    assert!(mesh.are_honest_synchronized());
+    for stated_error_ns in STATED_ERRORS_NS {
+        let mut mesh = start_settled_mesh(6);
+        mesh.network
+            .change_paths(|sender, recipient, path| path.is_connected = sender.min(recipient) > 0);
+        mesh.run_for(5 * SECOND);
+        assert!(mesh.get_clock(0).is_synchronized());
+        mesh.machines[0].step_source(-HOUR, stated_error_ns);
+        mesh.run_for(5 * SECOND).assert_within(5.0, 5.0);
+        assert!(!mesh.get_clock(0).is_synchronized());
+        mesh.network.change_paths(|_, _, path| path.is_connected = true);
+        mesh.run_for(5 * SECOND).assert_within(5.0, 5.0);
+        assert!(mesh.are_honest_synchronized());
+    }
 }
 
 #[test]
 fn leap_second_on_half_of_the_sources_steps_no_clock() {
-    let mut mesh = Mesh::new(&[1; 64], 7).with_sources(1, 0).start_all();
-    mesh.run_for(10 * SECOND);
-    let count_steps =
-        |mesh: &Mesh| mesh.machines.iter().map(|machine| machine.step_count).sum::<usize>();
-    let step_count = count_steps(&mesh);
-    mesh.machines[..32].iter_mut().for_each(|machine| machine.source_error_ns -= SECOND);
-    // At worst the anchor follows the stepped half, at 2 ms per second.
-    mesh.run_for(30 * SECOND).assert_within(5.0, 62.0);
-    assert_eq!(count_steps(&mesh), step_count);
-    assert!((0..64).all(|index| mesh.get_clock(index).is_cap_lifted()));
-    assert_eq!(mesh.list_penalized(), [0; 0]);
+    for stated_error_ns in STATED_ERRORS_NS {
+        let mut mesh = Mesh::new(&[1; 64], 7).with_sources(1, 0).start_all();
+        mesh.run_for(10 * SECOND);
+        let count_steps =
+            |mesh: &Mesh| mesh.machines.iter().map(|machine| machine.step_count).sum::<usize>();
+        let step_count = count_steps(&mesh);
+        mesh.machines[..32]
+            .iter_mut()
+            .for_each(|machine| machine.step_source(-SECOND, stated_error_ns));
+        // At worst the anchor follows the stepped half, at 2 ms per second.
+        mesh.run_for(30 * SECOND).assert_within(5.0, 62.0);
+        assert_eq!(count_steps(&mesh), step_count);
+        assert!((0..64).all(|index| mesh.get_clock(index).is_cap_lifted()));
+        assert_eq!(mesh.list_penalized(), [0; 0]);
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! How long a validator without a quorum signs timestamps.
 
-use crate::machine::{Behavior, MILLISECOND, SECOND};
+use crate::machine::{Behavior, HOUR, MILLISECOND, SECOND};
 use crate::simulation::Mesh;
 
 #[test]
@@ -35,4 +35,26 @@ fn steering_the_cluster_away_from_a_validator_without_a_quorum_does_not_convict_
     let [own_ns, peer_ns] = [0, 1].map(|index| mesh.machines[index].read_error_ns(mesh.now_ns));
     assert!(own_ns - peer_ns > 300 * MILLISECOND);
     assert_eq!(mesh.count_penalized_honest(), 0);
+}
+
+/// Validator 0 measures at most `f` stake, so it cannot prove that the other sources have drifted.
+#[test]
+fn drift_of_the_cluster_does_not_convict_a_disciplined_validator_without_a_quorum() {
+    for (reachable_count, drift_ppm) in [(0, -50), (0, 50), (2, -50), (2, 50)] {
+        let mut mesh = Mesh::new(&[1; 7], 3);
+        mesh.machines[0].discipline_interval_ns = 16 * SECOND;
+        mesh.machines[1..].iter_mut().for_each(|machine| machine.drift_ppm = drift_ppm);
+        let mut mesh = mesh.with_byzantine_validators(5..7, Behavior::Equivocating).start_all();
+        mesh.run_for(60 * SECOND);
+        mesh.network.change_paths(|sender, recipient, path| {
+            path.is_connected =
+                sender.min(recipient) > 0 || sender.max(recipient) <= reachable_count;
+        });
+        mesh.run_for(2 * HOUR);
+        assert!(mesh.machines[1].read_error_ns(mesh.now_ns).abs() > 300 * MILLISECOND);
+        mesh.network.change_paths(|_, _, path| path.is_connected = true);
+        mesh.run_for(30 * SECOND);
+        assert!(mesh.are_honest_synchronized());
+        assert_eq!(mesh.count_penalized_honest(), 0, "{reachable_count} peers, {drift_ppm} ppm");
+    }
 }

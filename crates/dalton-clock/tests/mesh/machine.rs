@@ -61,6 +61,11 @@ impl Machine {
         }
     }
 
+    pub fn step_source(&mut self, step_ns: i64, stated_error_ns: Option<i64>) {
+        self.source_error_ns += step_ns;
+        self.stated_error_ns = stated_error_ns;
+    }
+
     pub fn get_running_clock(&mut self) -> Option<&mut Clock> {
         self.clock.as_mut().filter(|_| !self.is_paused)
     }
