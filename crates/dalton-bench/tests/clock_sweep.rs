@@ -10,6 +10,7 @@ use dalton_bench::plan::Plan;
 use dalton_bench::report::Guarantee;
 use dalton_bench::scenario::Scenario;
 use dalton_bench::simulator::simulate;
+use dalton_types::ValidatorIndex;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -23,6 +24,7 @@ const MAX_ASYMMETRY_MS: f64 = 300.0;
 /// Hard intervals assume oscillators within 200 ppm of each other.
 const MAX_DRIFT_PPM: f64 = 100.0;
 const MAX_TIME_ERROR_MS: f64 = 50.0;
+const OUTAGE_VALIDATOR: ValidatorIndex = ValidatorIndex(0);
 
 /// Returns `max` in a third of the draws, because the worst cases combine extreme values.
 fn draw_up_to(rng: &mut SmallRng, max: f64) -> f64 {
@@ -88,7 +90,7 @@ delay_ms = {added_delay_ms}
     if let Some(kind) = [Some("kill"), Some("partition"), None, None].choose(rng).unwrap() {
         let duration_s = rng.random_range(1..20);
         let fault = format!("at_s = {fault_at_s}\nkind = \"{kind}\"\nduration_s = {duration_s}");
-        writeln!(text, "\n[[faults]]\n{fault}\nvalidators = [0]").unwrap();
+        writeln!(text, "\n[[faults]]\n{fault}\nvalidators = [{OUTAGE_VALIDATOR}]").unwrap();
     }
     text
 }
@@ -97,7 +99,7 @@ delay_ms = {added_delay_ms}
 fn run_seed(seed: u64) -> (f64, Option<String>) {
     let text = generate_scenario(seed);
     let plan = Arc::new(Plan::new(Scenario::parse(&text).unwrap()).unwrap());
-    let mut vote_error_ms = 0.0_f64;
+    let (mut vote_error_ms, mut outage_lateness_ms) = (0.0_f64, 0);
     let report = simulate(plan.clone(), &mut |_, validator, observation| {
         if let Observation::TimeVote { reading, read_at } = observation
             && !plan.byzantine.contains(validator)
@@ -105,17 +107,29 @@ fn run_seed(seed: u64) -> (f64, Option<String>) {
             let signed_at = ReferenceTime::from_timestamp(reading.timestamp_ms);
             vote_error_ms = vote_error_ms.max(signed_at.get_ms_since(*read_at).abs());
         }
+        if let Observation::Commit(commit) = observation
+            && plan.scenario.faults.len() > 1
+            && !plan.byzantine.contains(OUTAGE_VALIDATOR)
+        {
+            for reading in commit.readings.iter().filter(|it| it.validator == OUTAGE_VALIDATOR) {
+                let lateness_ms =
+                    reading.timestamp_ms.min(commit.time_ms).get_ms_since(reading.close_ms);
+                outage_lateness_ms = outage_lateness_ms.max(lateness_ms);
+            }
+        }
     });
     let block_error_ms = report.time_error_max_ms.expect("the run commits blocks");
     // After an outage a validator reads its clock late, and a block can take that correct reading.
     // `time_error_max_ms` counts the lateness as error; the `time_accuracy` check does not.
-    let has_outage = plan.scenario.faults.len() > 1;
-    let error_ms = if has_outage { vote_error_ms } else { vote_error_ms.max(block_error_ms) };
+    let error_ms = vote_error_ms.max(block_error_ms - outage_lateness_ms as f64);
+    let skipped_count = report.cases.get_count(Guarantee::TimeAccuracy).skipped;
     let has_violation = report.violations.iter().any(|violation| {
         matches!(violation.guarantee, Guarantee::TimeAccuracy | Guarantee::HonestTimeRange)
     });
-    let has_failed =
-        error_ms > MAX_TIME_ERROR_MS || has_violation || report.penalized_honest_count > 0;
+    let has_failed = error_ms > MAX_TIME_ERROR_MS
+        || has_violation
+        || skipped_count > 0
+        || report.penalized_honest_count > 0;
     (error_ms, has_failed.then(|| format!("error {error_ms:.1} ms\n{report}\n{text}")))
 }
 

@@ -116,6 +116,15 @@ impl FaultTimeline {
             .fold(ValidatorMask::EMPTY, |all, &(_, disk)| all | disk)
     }
 
+    /// Returns whether no disk is slow, and no fault begins or ends, in `period` and the
+    /// [`SETTLING_MS`] before it.
+    pub fn is_settled(&self, period: Range<ReferenceTime>) -> bool {
+        let period = period.start.add_ms(-SETTLING_MS)..period.end;
+        let count_changes = |end| self.late.partition_point(|(at, _)| *at <= end);
+        count_changes(period.start) == count_changes(period.end)
+            && self.find_slow_disks(&period).is_empty()
+    }
+
     /// Includes the [`SETTLING_MS`] before `period`.
     pub fn find_effects(&self, period: Range<ReferenceTime>) -> FaultEffects {
         let period = period.start.add_ms(-SETTLING_MS)..period.end;

@@ -156,10 +156,14 @@ impl AuctionChecker {
         let (plan, effects) =
             (timeline.get_plan_at(cutoff), timeline.find_effects(arrival..cutoff));
         let timely = plan.get_honest() - effects.late;
+        let Cutoff { lost_votes, status, .. } = self.cutoffs[&cutoff];
+        // A complete close has the votes of more than `f` honest stake, whoever has restarted since.
+        let has_timely_votes = plan.exceeds_faulty_stake(timely - lost_votes)
+            || (status == Some(CloseStatus::Complete) && timely == plan.get_honest());
         let are_assumptions_kept = is_known
             && clocks.are_sources_accurate_at(cutoff)
             && !effects.lacks_quorum
-            && plan.exceeds_faulty_stake(timely - self.cutoffs[&cutoff].lost_votes);
+            && has_timely_votes;
         if are_assumptions_kept { timely } else { ValidatorMask::EMPTY }
     }
 

@@ -283,6 +283,10 @@ impl Checker {
     /// `end` is the time until which the validators ran and the faults applied.
     pub fn finish(mut self, end: ReferenceTime, resources: Resources) -> Report {
         let context = &mut self.context;
+        for validator in (context.damaged - context.faults.down).iter_indexes() {
+            let duration_ms = end.get_ms_since(self.start_times[validator.to_usize()]);
+            update_maximum(&mut context.report.rejoin_max_ms, duration_ms);
+        }
         self.progress.finish(context, end);
         self.chain.finish(context);
         self.block_time.finish(context);
@@ -325,8 +329,8 @@ impl Checker {
     fn change_faults(&mut self, at: ReferenceTime, event: FaultEvent) {
         self.context.faults.apply_event(event);
         self.update_assumptions(at);
-        if !event.is_repair() {
-            self.progress.add_disruption();
+        if event.is_effective_fault() {
+            self.progress.add_disruption(at);
         }
     }
 

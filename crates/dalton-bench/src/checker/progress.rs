@@ -30,7 +30,12 @@ struct CommitWait {
     has_backlog: bool,
     /// Whether a slow link or a further fault has broken the timing assumptions.
     is_disturbed: bool,
+    /// The reachable ones.
     byzantine_leader_count: u32,
+    /// The last view that counts in `byzantine_leader_count`.
+    extended_view: Option<(Epoch, View)>,
+    /// The end of the limit under the timing assumptions. No later event excuses a violation.
+    deadline: ReferenceTime,
 }
 
 struct Backlog {
@@ -47,7 +52,7 @@ pub(super) struct ProgressChecker {
     /// The members of the latest connected honest quorum.
     quorum: ValidatorMask,
     view: (Epoch, View),
-    is_leader_byzantine: bool,
+    leader: ValidatorMask,
     /// The time of the last first commit, and its lag behind its close.
     last_commit: Option<(ReferenceTime, f64)>,
     backlog: Option<Backlog>,
@@ -73,12 +78,13 @@ impl ProgressChecker {
                 wait.has_backlog = had_quorum;
             }
         }
+        self.extend_wait(context, at);
     }
 
     /// Notes a fault that takes a validator or a link out of a quorum that stays connected.
-    pub(super) fn add_disruption(&mut self) {
+    pub(super) fn add_disruption(&mut self, at: ReferenceTime) {
         if let Some(wait) = &mut self.wait {
-            wait.is_disturbed = true;
+            wait.is_disturbed |= at <= wait.deadline;
         }
     }
 
@@ -93,10 +99,23 @@ impl ProgressChecker {
             return;
         }
         self.view = view;
-        self.is_leader_byzantine = context.plan.byzantine.contains(leader);
+        self.leader = leader.into();
         context.report.view_change_count += u64::from(context.measured.contains(&at));
-        if let Some(wait) = &mut self.wait {
-            wait.byzantine_leader_count += u32::from(self.is_leader_byzantine);
+        self.extend_wait(context, at);
+    }
+
+    /// Adds one view timeout, once per view, if the leader is Byzantine and reachable.
+    fn extend_wait(&mut self, context: &Context, at: ReferenceTime) {
+        let Context { plan, faults, .. } = context;
+        let reachable = faults.find_connected_quorum(plan, plan.get_all()).unwrap_or_default();
+        if let Some(wait) = &mut self.wait
+            && !(self.leader & plan.byzantine & reachable).is_empty()
+            && wait.extended_view.replace(self.view) != Some(self.view)
+        {
+            wait.byzantine_leader_count += 1;
+            if at <= wait.deadline {
+                wait.deadline = wait.deadline.add_ms(VIEW_TIMEOUT_MS);
+            }
         }
     }
 
@@ -149,18 +168,22 @@ impl ProgressChecker {
             is_recovery,
             has_backlog: false,
             is_disturbed: has_extra_delay || context.max_delay_ms > MAX_ASSUMED_DELAY_MS,
-            byzantine_leader_count: self.is_leader_byzantine.into(),
+            byzantine_leader_count: 0,
+            extended_view: None,
+            deadline: since.add_ms(RECOVERY_LIMIT_MS),
         });
+        self.extend_wait(context, since);
     }
 
     fn end_wait(&mut self, context: &mut Context, at: ReferenceTime) {
         let Some(wait) = self.wait.take() else { return };
         let (period, timeline) = (wait.since..at, &context.timeline);
+        let judged = wait.since..at.min(wait.deadline);
         let (guarantee, are_assumptions_kept) = match wait.is_recovery {
             true => {
-                (Guarantee::Recovery, (timeline.find_slow_disks(&period) & self.quorum).is_empty())
+                (Guarantee::Recovery, (timeline.find_slow_disks(&judged) & self.quorum).is_empty())
             }
-            false => (Guarantee::FairCapacity, timeline.find_effects(period.clone()).is_empty()),
+            false => (Guarantee::FairCapacity, timeline.is_settled(judged)),
         };
         let is_strict = are_assumptions_kept && !wait.is_disturbed;
         let allowance_ms = VIEW_TIMEOUT_MS * f64::from(wait.byzantine_leader_count);

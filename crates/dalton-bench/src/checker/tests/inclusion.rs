@@ -121,6 +121,19 @@ fn fault_after_the_cutoff_excuses_a_late_bid_only_if_it_ends_timeliness() {
 }
 
 #[test]
+fn restart_after_the_cutoff_excuses_no_late_bid_if_the_close_is_complete() {
+    for (status, expected) in [(CloseStatus::Degraded, &[][..]), (CloseStatus::Complete, VIOLATED)]
+    {
+        let mut history = create_late_bid(90);
+        history.inject(4550, FaultEvent::Kill(create_mask(&[0, 1])));
+        (0..2).for_each(|validator| history.observe(4560, validator, Observation::Started));
+        let cutoff_ms = GENESIS_TIME_MS.add_ms(CUTOFF_MS);
+        history.observe(4750, 0, Observation::AuctionClosed { cutoff_ms, status });
+        history.assert_violations(expected);
+    }
+}
+
+#[test]
 fn bid_created_after_the_cutoff_that_counts_is_reported() {
     let mut history = History::new();
     history.commit_until(4500);

@@ -78,10 +78,17 @@ fn slow_resumption_violates_recovery() {
 }
 
 #[test]
-fn byzantine_leader_extends_the_recovery_limit_by_one_view_timeout() {
+fn reachable_byzantine_leader_extends_the_recovery_limit_by_one_view_timeout() {
     let (epoch, leader) = (dalton_types::Epoch(0), BYZANTINE_VALIDATOR);
-    for (commit_ms, expected) in [(14_000, &[][..]), (14_001, &[Guarantee::Recovery])] {
+    for (is_running, commit_ms, expected) in [
+        (true, 14_000, &[][..]),
+        (true, 14_001, &[Guarantee::Recovery]),
+        (false, 12_001, &[Guarantee::Recovery]),
+    ] {
         let mut history = create_recovery(commit_ms);
+        if is_running {
+            history.observe(10_000, leader.0, Observation::Started);
+        }
         history.observe(10_500, 0, Observation::ViewEntered { epoch, view: View(2), leader });
         history.assert_violations(expected);
     }
@@ -132,6 +139,48 @@ fn commit_gap_without_an_injected_fault_violates_fair_capacity() {
         history.observe(4900, 0, Observation::Stall { since: get_time(3200) });
         history.assert_violations(expected);
     }
+}
+
+#[test]
+fn commit_gap_long_after_a_tolerated_crash_violates_fair_capacity() {
+    for (kill_ms, expected) in [(2000, &[][..]), (500, &[Guarantee::FairCapacity])] {
+        let mut history = History::new();
+        history.inject(kill_ms, FaultEvent::Kill(BYZANTINE_VALIDATOR.into()));
+        history.commit_block(15_000, Deviation::default());
+        history.assert_violations(expected);
+    }
+}
+
+#[test]
+fn fault_after_the_deadline_excuses_no_recovery() {
+    let validators = create_mask(&[0]);
+    for fault in [
+        FaultEvent::AddLinkFault(LinkFault::PacketLoss { validators, loss_ppm: 1000 }),
+        FaultEvent::Simulated(SimulatedFault::SlowDisk { validators, latency_ns: 1 << 30 }),
+    ] {
+        for (at_ms, expected) in [(11_900, &[][..]), (12_100, &[Guarantee::Recovery])] {
+            let mut history = create_recovery(25_000);
+            history.inject(at_ms, fault);
+            history.assert_violations(expected);
+        }
+    }
+}
+
+#[test]
+fn fault_without_a_target_excuses_no_recovery() {
+    let mut history = create_recovery(12_900);
+    history.inject(11_000, FaultEvent::Kill(ValidatorMask::EMPTY));
+    history.assert_violations(&[Guarantee::Recovery]);
+}
+
+#[test]
+fn rejoin_that_never_ends_counts_until_the_end_of_the_run() {
+    let mut history = History::new();
+    history.inject(3200, FaultEvent::Kill(create_mask(&[1])));
+    history.inject(3300, FaultEvent::Simulated(SimulatedFault::WipeDisk(create_mask(&[1]))));
+    history.observe(4000, 1, Observation::Started);
+    history.observe_source_error(29_000, 0);
+    assert_eq!(history.create_report().rejoin_max_ms, Some(25_000.0));
 }
 
 #[test]
