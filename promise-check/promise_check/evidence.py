@@ -13,6 +13,7 @@ from .formats.events import BlockContent
 from .formats.genesis import Genesis
 from .formats.requests import BlockQuery, Query, Submit, decode_request
 from .formats.responses import (
+    Accepted,
     Archives,
     Block,
     Committed,
@@ -46,6 +47,7 @@ class Submission:
     refusal: Refusal | None = None
     # When the refusal arrived, or else the last frame of the connection.
     observed_until_ms: float = 0
+    accepted_ms: float | None = None
 
 
 @dataclass(frozen=True)
@@ -213,6 +215,8 @@ class SessionDecoder:
                 evidence.sightings.append(Sighting(validator, time_ms, certified))
             case InclusionProof() as proof if self.header:
                 evidence.inclusions.append(Inclusion(validator, time_ms, self.header, proof))
+            case Accepted(request_id) if request_id in self.submissions:
+                self.submissions[request_id].accepted_ms = float(time_ms)
             case Refused(request_id, refusal) if request_id in self.submissions:
                 submission = self.submissions.pop(request_id)
                 submission.refusal, submission.observed_until_ms = refusal, time_ms
@@ -230,7 +234,7 @@ class SessionDecoder:
                 if isinstance(reply, Committed):
                     header = reply.certified.header
                     evidence.inclusions.append(Inclusion(validator, time_ms, header, reply.proof))
-            case InclusionProof() | Refused() | Replied():
+            case InclusionProof() | Accepted() | Refused() | Replied():
                 raise FormatError("response matches no request or header")
 
 

@@ -8,6 +8,7 @@ from .checks import (
     auctions,
     availability,
     chain,
+    cutoffs,
     ledger,
     proofs,
     refusals,
@@ -54,6 +55,9 @@ PROMISES = (
     Promise(availability.check_quorum_required),
     Promise(availability.check_recovery, is_timing=True),
     Promise(availability.check_timely_inclusion, is_timing=True),
+    Promise(cutoffs.check_accepted_bids, is_timing=True),
+    Promise(cutoffs.check_close_status, is_required=True),
+    Promise(cutoffs.check_complete_close, is_timing=True),
     Promise(staleness.check_stale_answers, is_timing=True),
     Promise(staleness.check_catch_up_first),
     Promise(auctions.check_auction_lifecycle, is_required=True),
@@ -68,6 +72,7 @@ PROMISES = (
     Promise(archives.check_archive_complete),
     Promise(archives.check_old_lookups),
     Promise(archives.check_safe_pruning),
+    Promise(archives.check_checked_pruning, is_timing=True),
 )
 
 

@@ -1,6 +1,7 @@
 """History that is lost, denied or pruned too early is detected."""
 
 from dataclasses import replace
+from typing import Any
 
 import pytest
 from tampering import add_answer, assert_detected, forge_statement
@@ -87,3 +88,29 @@ def test_early_pruning(recording: Evidence, age_ms: int, lag: int, text: str) ->
     assert_detected(
         archives.check_safe_pruning, recording, replace(recording, answers=answers), text
     )
+
+
+@pytest.mark.parametrize(
+    ("changes", "text"),
+    [
+        ({"expiry_ms": 0}, "pruned block"),
+        ({"store_id": b"shared"}, "pruned block"),
+        ({"confirmed_height": 0}, "pruned block"),
+        ({"expiry_ms": 2**63}, "expires at"),
+    ],
+)
+def test_pruning_without_current_confirmations(
+    recording: Evidence, changes: dict[str, Any], text: str
+) -> None:
+    answers = []
+    for answer in recording.answers:
+        if isinstance(answer.reply, Archives):
+            entries = tuple(replace(entry, **changes) for entry in answer.reply.entries)
+            answer = replace(answer, reply=Archives(entries))
+        answers.append(answer)
+    time_ms = recording.confirmations[-1][0]
+    for history_start in (1, 2):
+        status = Status(True, 0, 1, 0, True, True, history_start)
+        answers.append(Answer(0, time_ms, time_ms, StatusQuery(), status))
+    tampered = replace(recording, answers=answers)
+    assert_detected(archives.check_checked_pruning, recording, tampered, text)

@@ -161,6 +161,11 @@ def test_uncollected_loan(recording: Evidence) -> None:
     assert_detected(auctions.check_loan_events, recording, tampered, "did not collect")
 
 
+def test_omitted_default(recording: Evidence) -> None:
+    tampered = replace_event(recording, find_event(recording, LoanDefault, lambda _: True))
+    assert_detected(auctions.check_loan_events, recording, tampered, "LoanDefault")
+
+
 def test_repayment_of_unknown_loan(recording: Evidence) -> None:
     position = find_position(recording, Repayment, Result.UNKNOWN_LOAN)
     tampered = replace_entry(

@@ -11,6 +11,9 @@ from .ledger_model import replay_chain
 from .staleness import MAX_STALENESS_MS
 from .verdict import Verdict
 
+# 60 s, and the error of the cluster time that an archive node measures.
+MAX_CONFIRMATION_LIFETIME_MS = 60_500
+
 
 def check_archive_complete(evidence: Evidence) -> Verdict:
     """In the end, every archive serves every transaction, event and auction result."""
@@ -64,35 +67,43 @@ def check_old_lookups(evidence: Evidence) -> Verdict:
     return verdict
 
 
-def check_safe_pruning(evidence: Evidence) -> Verdict:
-    """A validator prunes only blocks that are 150 s old, and that two archives have confirmed.
+def list_prunings(evidence: Evidence) -> dict[int, int]:
+    """Return the last pruned height, by the index of each answer that shows a rise of it.
 
     A gap also raises history_start, so only a rise while a process stays current counts.
     """
-    verdict = Verdict()
+    prunings = {}
+    previous: dict[int, tuple[float, int]] = {}
+    for index, answer in enumerate(evidence.answers):
+        if isinstance(answer.reply, Status) and answer.reply.is_current:
+            previous_ms, previous_start = previous.get(answer.connection, (0, 0))
+            history_start = answer.reply.history_start
+            previous[answer.connection] = answer.sent_ms, history_start
+            is_continuous = answer.received_ms - previous_ms < MAX_STALENESS_MS
+            if history_start > previous_start and is_continuous:
+                prunings[index] = history_start - 1
+    return prunings
+
+
+def check_safe_pruning(evidence: Evidence) -> Verdict:
+    """A validator prunes only blocks that are 150 s old, and that two archives have confirmed."""
+    verdict, prunings = Verdict(), list_prunings(evidence)
     times_ms = {
         block.certified.header.height: block.certified.header.time_ms for block in evidence.blocks
     }
-    previous: dict[int, tuple[float, int]] = {}
     unchecked: dict[int, list[int]] = defaultdict(list)
     confirmed: dict[int, int] = defaultdict(int)
-    for answer in evidence.answers:
+    for answer_index, answer in enumerate(evidence.answers):
         validator = answer.validator
         match answer.reply:
-            case Status(is_current=True, history_start=history_start):
-                previous_ms, previous_start = previous.get(answer.connection, (0, 0))
-                previous[answer.connection] = answer.sent_ms, history_start
-                if (
-                    history_start > previous_start
-                    and answer.received_ms - previous_ms < MAX_STALENESS_MS
-                ):
-                    age_ms = answer.received_ms - times_ms.get(history_start - 1, 0)
-                    verdict.add_case(
-                        age_ms + evidence.tolerance_ms >= MIN_RETAINED_MS,
-                        f"validator {validator} pruned block {history_start - 1} "
-                        f"at an age of {age_ms:.0f} ms",
-                    )
-                    unchecked[validator].append(history_start - 1)
+            case Status() if answer_index in prunings:
+                height = prunings[answer_index]
+                age_ms = answer.received_ms - times_ms.get(height, 0)
+                verdict.add_case(
+                    age_ms + evidence.tolerance_ms >= MIN_RETAINED_MS,
+                    f"validator {validator} pruned block {height} at an age of {age_ms:.0f} ms",
+                )
+                unchecked[validator].append(height)
             case Archives(entries):
                 # A lost store lowers its confirmation, but what was pruned before stays pruned.
                 for index, entry in enumerate(entries):
@@ -105,3 +116,33 @@ def check_safe_pruning(evidence: Evidence) -> Verdict:
                         f"the archives had confirmed {list(confirmed.values())}",
                     )
     return verdict
+
+
+def check_checked_pruning(evidence: Evidence) -> Verdict:
+    """Confirmations last at most 60 s, and pruning needs unexpired ones of two distinct stores."""
+    verdict = Verdict()
+    for time_ms, reply in evidence.confirmations:
+        expiry_ms = max((entry.expiry_ms for entry in reply.entries), default=0)
+        if expiry_ms > time_ms + MAX_CONFIRMATION_LIFETIME_MS + evidence.tolerance_ms:
+            verdict.violations.append(f"a confirmation seen at {time_ms} expires at {expiry_ms}")
+    for answer_index, height in list_prunings(evidence).items():
+        answer = evidence.answers[answer_index]
+        # A current validator may act on a ledger state of that age.
+        start_ms, end_ms = answer.sent_ms - MAX_STALENESS_MS, answer.received_ms + MAX_STALENESS_MS
+        store_counts = [
+            count_confirmed_stores(reply, height, start_ms)
+            for time_ms, reply in evidence.confirmations
+            if start_ms <= time_ms <= end_ms
+        ]
+        if store_counts:
+            verdict.add_case(
+                max(store_counts) >= REQUIRED_ARCHIVE_COUNT,
+                f"validator {answer.validator} pruned block {height} at {answer.received_ms}, "
+                f"with unexpired confirmations of {max(store_counts)} stores",
+            )
+    return verdict
+
+
+def count_confirmed_stores(archives: Archives, height: int, time_ms: float) -> int:
+    entries = (entry for entry in archives.entries if entry.expiry_ms > time_ms)
+    return len({entry.store_id for entry in entries if entry.confirmed_height >= height})

@@ -5,7 +5,8 @@ import math
 from ..evidence import Evidence, Submission
 from ..faults import Fault
 from ..formats.auctions import Terms
-from ..formats.transactions import Announcement, Bid, Creation, Refusal, Result, Transaction
+from ..formats.transactions import Announcement, Bid, Creation, Result, Transaction
+from .refusals import TRANSIENT_REFUSALS
 from .verdict import Verdict
 
 RECOVERY_MS = 2000
@@ -78,7 +79,7 @@ def check_recovery(evidence: Evidence) -> Verdict:
 def is_sent_in_time(evidence: Evidence, submission: Submission, times: Announcement) -> bool:
     """Return whether a valid bid was sent by the safe lead. A validator's state is no excuse."""
     return (
-        submission.refusal in (None, Refusal.OVERLOADED, Refusal.UNAVAILABLE)
+        submission.refusal in (None, *TRANSIENT_REFUSALS)
         and submission.sent_ms > times.open_ms + evidence.tolerance_ms
         and submission.sent_ms <= times.cutoff_ms - SAFE_LEAD_MS - evidence.clock_error_ms
     )

@@ -13,7 +13,7 @@ from ..formats.transactions import (
 from .verdict import Verdict
 
 REFUSAL_TIMEOUT_MS = 10_000
-TRANSIENT_REFUSALS = {Refusal.OVERLOADED, Refusal.UNAVAILABLE}
+TRANSIENT_REFUSALS = {Refusal.OVERLOADED, Refusal.UNAVAILABLE, Refusal.RATE_LIMITED}
 # A validator compares an expiry with its committed time, which is behind the clock.
 EXPIRY_MARGIN_MS = 30_000
 

@@ -11,6 +11,7 @@ ARCHIVE_INDEX = 65535
 @dataclass(frozen=True)
 class Submit:
     transaction: bytes
+    needs_acknowledgement: bool = False
 
 
 @dataclass(frozen=True)
@@ -116,7 +117,8 @@ def encode_query(query: Query) -> bytes:
 
 def encode_request(request_id: int, request: Request) -> bytes:
     if isinstance(request, Submit):
-        return b"\0" + encode_integer(request_id, 8) + encode_bytes(request.transaction)
+        tag = b"\3" if request.needs_acknowledgement else b"\0"
+        return tag + encode_integer(request_id, 8) + encode_bytes(request.transaction)
     return b"\1" + encode_integer(request_id, 8) + encode_query(request)
 
 
@@ -152,4 +154,4 @@ def read_query(reader: Reader) -> Query:
 def decode_request(frame: bytes) -> tuple[int, Request]:
     reader = Reader(frame)
     tag, request_id = reader.read_integer(1), reader.read_integer(8)
-    return request_id, Submit(reader.read_bytes()) if tag == 0 else read_query(reader)
+    return request_id, read_query(reader) if tag == 1 else Submit(reader.read_bytes(), tag == 3)

@@ -65,6 +65,8 @@ class Contents:
 class ArchiveEntry:
     address: str
     confirmed_height: int
+    store_id: bytes = b""
+    expiry_ms: int = 0
 
 
 @dataclass(frozen=True)
@@ -73,6 +75,11 @@ class Archives:
 
 
 Reply = Status | Committed | Pending | Block | SignedStatement | Failed | Contents | Archives
+
+
+@dataclass(frozen=True)
+class Accepted:
+    request_id: int
 
 
 @dataclass(frozen=True)
@@ -92,7 +99,7 @@ class Closing:
     reason: bytes
 
 
-Response = CertifiedHeader | InclusionProof | Refused | Replied | Closing
+Response = CertifiedHeader | InclusionProof | Accepted | Refused | Replied | Closing
 
 
 def read_status(reader: Reader) -> Status:
@@ -120,7 +127,10 @@ def read_status(reader: Reader) -> Status:
 def read_archive_entry(reader: Reader) -> ArchiveEntry:
     reader.read_array(32)  # public_key
     address = reader.read_bytes().decode(errors="replace")
-    return ArchiveEntry(address, reader.read_fields("16xQ8x")[0] if reader.read_bool() else 0)
+    if not reader.read_bool():
+        return ArchiveEntry(address, 0)
+    store_id, height = reader.read_array(16), reader.read_integer(8)
+    return ArchiveEntry(address, height, store_id, reader.read_integer(8))
 
 
 def read_committed(reader: Reader) -> Committed:
@@ -175,6 +185,8 @@ def decode_response(frame: bytes) -> Response:
             response = Replied(reader.read_integer(8), decode_reply(reader.read_remainder()))
         case 4:
             response = Closing(reader.read_bytes())
+        case 5:
+            response = Accepted(reader.read_integer(8))
         case tag:
             raise FormatError(f"unknown response tag {tag}")
     reader.require_end()

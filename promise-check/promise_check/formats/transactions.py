@@ -57,6 +57,7 @@ class Refusal(IntEnum):
     EXPIRY_TOO_FAR = 7
     OVERLOADED = 8
     UNAVAILABLE = 9
+    RATE_LIMITED = 10
 
 
 @dataclass(frozen=True)

@@ -7,6 +7,7 @@ Processes are therefore started and killed, and directories deleted, on other th
 import asyncio
 import contextlib
 import itertools
+import math
 import random
 import shutil
 import signal
@@ -22,6 +23,9 @@ from .cluster import Cluster
 
 HEALTH_TIMEOUT_S = 120
 POLL_INTERVAL_S = 0.2
+# The stopped archive's confirmation then expires while blocks that it covers reach an age of 150 s.
+LONG_OUTAGE_DELAY_MS = 100_000
+LONG_OUTAGE_S = 90
 
 
 class ClusterError(Exception):
@@ -154,20 +158,36 @@ class Injector:
             await asyncio.to_thread(self.cluster.delete_data, victim)
             backup.rename(data)
 
+    async def wait_for_end(self, timeout_s: float) -> None:
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self.end_event.wait(), timeout_s)
+
+    async def delete_store(self, archive: int, probability: float) -> None:
+        if random.random() < probability:
+            print(f"{get_time_ms():.0f} delete_store {~archive}", flush=True)
+            data = self.cluster.get_node_path(archive, "data")
+            await asyncio.to_thread(shutil.rmtree, data, ignore_errors=True)
+
     async def crash_archive(self, archive: int, loss_probability: float) -> None:
-        """Kill and restart `archive` during the rounds, and sometimes delete its store."""
+        """Kill and restart `archive` during the rounds.
+
+        With a `loss_probability`, its store is also deleted while it runs or is down, and one
+        outage outlasts its confirmation.
+        """
+        long_outage_ms = get_time_ms() + LONG_OUTAGE_DELAY_MS if loss_probability else math.inf
         while True:
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(
-                    self.end_event.wait(), random.uniform(1, 3) * self.max_fault_s
-                )
+            await self.wait_for_end(random.uniform(0.5, 1.5) * self.max_fault_s)
+            await self.delete_store(archive, loss_probability)
+            await self.wait_for_end(random.uniform(0.5, 1.5) * self.max_fault_s)
             if self.end_event.is_set() or archive in self.cluster.list_exited_validators():
                 return
             await asyncio.to_thread(self.cluster.kill_validators, [archive])
-            if random.random() < loss_probability:
-                data = self.cluster.get_node_path(archive, "data")
-                await asyncio.to_thread(shutil.rmtree, data, ignore_errors=True)
-            await asyncio.sleep(random.uniform(0, 0.5) * self.max_fault_s)
+            await self.delete_store(archive, loss_probability)
+            outage_s = random.uniform(0, 0.5) * self.max_fault_s
+            if get_time_ms() > long_outage_ms:
+                print(f"{get_time_ms():.0f} stop_archive {~archive}", flush=True)
+                outage_s, long_outage_ms = LONG_OUTAGE_S, math.inf
+            await self.wait_for_end(outage_s)
             await asyncio.to_thread(self.cluster.start_validators, [archive])
             self.archive_crash_count += 1
 

@@ -11,12 +11,14 @@ from ..formats.requests import StateQuery, StatusQuery, Submit
 from ..formats.responses import Status
 from ..formats.signatures import get_public_key
 from ..formats.statements import SignedStatement, StateStatement
-from ..formats.transactions import Operation, compute_id, get_expiry_ms, sign_transaction
+from ..formats.transactions import Bid, Operation, compute_id, get_expiry_ms, sign_transaction
 from ..history import get_time_ms
 from .connection import Connection
 
 LIFETIME_MS = 8000
 RESEND_INTERVAL_S = 1
+# The other submissions use the request of release 0.2.0.
+ACKNOWLEDGED_SHARE = 0.8
 
 
 class Client:
@@ -54,7 +56,7 @@ class Client:
 
     def send_transaction(self, transaction: bytes, fanout: int = 1) -> None:
         for connection in self.choose_connections(fanout):
-            connection.send_request(Submit(transaction))
+            connection.send_request(Submit(transaction, random.random() < ACKNOWLEDGED_SHARE))
 
     async def submit_transaction(self, transaction: bytes, fanout: int = 1) -> int | None:
         """Return the unverified result, or None if no proof arrived before the expiry."""
@@ -68,6 +70,10 @@ class Client:
             if get_time_ms() > get_expiry_ms(transaction_id):
                 del self.result_futures[transaction_id]
                 return None
+
+    async def submit_bid(self, bid: Bid) -> None:
+        """With one recipient, no second copy hides the loss of an accepted bid."""
+        await self.submit_transaction(self.sign_operation(bid), fanout=random.choice((1, 3)))
 
     async def commit_operation(self, operation: Operation) -> int:
         """Sign `operation` again until it has a result. It may take effect more than once."""

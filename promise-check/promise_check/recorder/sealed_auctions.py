@@ -96,7 +96,7 @@ class SealedAuctionWorkload:
                 client.connections[0].history.write_record("sealed", 0, 0, plaintext + payload)
         await asyncio.sleep((auction.terms.cutoff_ms - lead_ms - get_time_ms()) / 1000)
         bid = Bid(auction.id, bid_id, version, payload)
-        await client.submit_transaction(client.sign_operation(bid), fanout=3)
+        await client.submit_bid(bid)
 
     async def send_repayment(self, auction: SealedAuction) -> None:
         time_ms = random.uniform(auction.terms.cutoff_ms + 500, auction.terms.maturity_ms + 3000)

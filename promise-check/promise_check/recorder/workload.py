@@ -105,7 +105,7 @@ class Workload:
 
     async def send_bid(self, bid: Bid, client: Client, send_ms: int) -> None:
         await asyncio.sleep((send_ms - get_time_ms()) / 1000)
-        await client.submit_transaction(client.sign_operation(bid), fanout=3)
+        await client.submit_bid(bid)
 
     async def run_auction(self) -> None:
         now_ms = int(get_time_ms())

@@ -1,0 +1,77 @@
+"""A wrong close status, and an accepted bid that a complete close omits, are detected."""
+
+from dataclasses import replace
+
+from tampering import assert_detected, find_event, replace_block, replace_event
+
+from promise_check.checks import availability, cutoffs
+from promise_check.checks.auction_model import GUARD_MS
+from promise_check.evidence import Evidence, Submission
+from promise_check.faults import Fault
+from promise_check.formats.auctions import CloseStatus
+from promise_check.formats.events import AuctionChange
+from promise_check.formats.transactions import Bid, Result, Transaction
+
+
+def find_complete_auction(recording: Evidence) -> AuctionChange:
+    return find_event(
+        recording,
+        AuctionChange,
+        lambda item: item.auction.summary.close_status == CloseStatus.COMPLETE,
+    )
+
+
+def remove_certificate(recording: Evidence, cutoff_ms: int) -> Evidence:
+    block = next(
+        block
+        for block in recording.blocks
+        for certificate in block.time_votes.cutoff_certificates
+        if certificate.close_ms + GUARD_MS == cutoff_ms
+    )
+    time_votes = replace(block.time_votes, cutoff_certificates=())
+    return replace_block(recording, block, replace(block, time_votes=time_votes))
+
+
+def accept_late_bid(recording: Evidence, lead_ms: float) -> tuple[Evidence, int]:
+    """Make validator 0's acceptance of a late bid the only one. Also return the bid's cutoff."""
+    auctions = availability.list_auction_times(recording)
+    statuses = cutoffs.map_close_statuses(recording)
+    submissions = [replace(item, accepted_ms=None) for item in recording.submissions]
+    for position in recording.positions:
+        match recording.transactions.get(position.entry.id), position.entry.result:
+            case Transaction(_, _, Bid(auction_id)) as bid, Result.BID_LATE:
+                cutoff_ms = auctions[auction_id].cutoff_ms
+                if statuses.get(cutoff_ms) == CloseStatus.COMPLETE:
+                    submissions.append(Submission(0, 0, bid, accepted_ms=cutoff_ms - lead_ms))
+                    return replace(recording, faults=[], submissions=submissions), cutoff_ms
+    raise AssertionError("the recording has no late bid for a complete close")
+
+
+def test_wrong_close_status(recording: Evidence) -> None:
+    event = find_complete_auction(recording)
+    summary = replace(event.auction.summary, close_status=CloseStatus.DEGRADED)
+    forged = AuctionChange(replace(event.auction, summary=summary))
+    tampered = replace_event(recording, event, forged)
+    assert_detected(cutoffs.check_close_status, recording, tampered, event.auction.id.hex())
+
+
+def test_close_without_a_certificate(recording: Evidence) -> None:
+    auction, original = find_complete_auction(recording).auction, replace(recording, faults=[])
+    tampered = remove_certificate(original, auction.terms.cutoff_ms)
+    assert_detected(cutoffs.check_close_status, original, tampered, auction.id.hex())
+    assert_detected(cutoffs.check_complete_close, original, tampered, str(auction.terms.cutoff_ms))
+
+
+def test_late_bid_that_was_accepted_by_the_safe_lead(recording: Evidence) -> None:
+    assert not cutoffs.check_accepted_bids(accept_late_bid(recording, 249.0)[0]).violations
+    tampered, cutoff_ms = accept_late_bid(recording, 250.0)
+    assert len(cutoffs.check_accepted_bids(tampered).violations) == 1
+    assert not cutoffs.check_accepted_bids(remove_certificate(tampered, cutoff_ms)).violations
+
+
+def test_only_a_fault_of_the_accepting_validator_excuses_a_late_bid(recording: Evidence) -> None:
+    tampered, cutoff_ms = accept_late_bid(recording, 250.0)
+    for group, expected_count in ((recording.validators[:-1], 1), (recording.validators[1:], 0)):
+        faults = [Fault("crash", cutoff_ms - 100, cutoff_ms, [group])]
+        verdict = cutoffs.check_accepted_bids(replace(tampered, faults=faults))
+        assert len(verdict.violations) == expected_count
