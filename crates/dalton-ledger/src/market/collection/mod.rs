@@ -41,7 +41,7 @@ pub(crate) struct Collection {
     round: Option<Round>,
     /// The loans that are still active at an earlier maturity are postponed.
     next_maturity_ms: Timestamp,
-    /// The time of the block in which the current pass began.
+    /// The time of the block in which the current pass began, or 0 between passes.
     pass_start_ms: Timestamp,
     /// Whether the next pass repeats the postponed maturities, because an auction has finished.
     pub(super) needs_retry: bool,
@@ -194,6 +194,8 @@ impl MarketExecution<'_> {
                 return Some(Round::for_maturity(maturity_ms, time_ms));
             }
             if std::mem::replace(&mut collection.pass_start_ms, time_ms) == time_ms {
+                // Otherwise a loan that opens after its maturity would continue this pass.
+                collection.pass_start_ms = Timestamp(0);
                 return None;
             }
             if std::mem::take(&mut collection.needs_retry) {

@@ -68,6 +68,24 @@ fn stall_across_the_cutoff_and_the_maturity_causes_no_default() {
     assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid], 0));
 }
 
+/// The borrower lends what it owes until a later maturity, so it defaults however late the opening is.
+#[test]
+fn loan_that_opens_after_its_maturity_is_collected_after_earlier_maturities() {
+    let [a, b, c, ..] = MEMBERS;
+    for opening_delay_ms in [1, 2000] {
+        let mut scenario = Scenario::new(&[create_debt(a, b, 500)], [500, 0, 0, 0, 0]);
+        let terms = scenario.create_terms(LowestRateFirst, scenario.maturity_ms);
+        let maturity_ms = scenario.maturity_ms.add_ms(1000);
+        let id = scenario.create_auction(c, AuctionTerms { maturity_ms, ..terms });
+        scenario.harness.queue_bid(id, a, 0, 500, 0);
+        scenario.harness.close_auction(id);
+        scenario.harness.commit_after(opening_delay_ms);
+        scenario.harness.settle_auction(id);
+        assert_eq!(scenario.count_defaults(), 1, "opening_delay_ms is {opening_delay_ms}");
+        scenario.check_replay();
+    }
+}
+
 #[test]
 fn voiding_of_the_auction_ends_the_postponement() {
     let [a, b, ..] = MEMBERS;
