@@ -33,6 +33,14 @@ pub enum AdmissionClass {
     Reserved,
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NextCutoff {
+    pub is_near: bool,
+    /// Whether an earlier process may have signed its bid slots. The bids then take regular slots,
+    /// which have no overdraft.
+    pub are_bid_slots_used: bool,
+}
+
 /// In order of priority.
 #[derive(Clone, Copy)]
 enum Lane {
@@ -97,6 +105,7 @@ pub struct BatchBuilder {
     ids: HashSet<TransactionId>,
     early_bids: EarlyBids,
     allowance: Allowance,
+    next_cutoff: NextCutoff,
     /// Pays for each flush. It is smaller than the committed bucket, and so runs out first.
     bucket: LocalBucket,
     /// By [`AdmissionClass`], so that an account's transfers do not count against its bids.
@@ -119,6 +128,7 @@ impl BatchBuilder {
             ids: HashSet::new(),
             early_bids: EarlyBids::default(),
             allowance: Allowance::default(),
+            next_cutoff: NextCutoff::default(),
             bucket: LocalBucket::default(),
             account_shares: Default::default(),
             rate_limiter,
@@ -138,13 +148,13 @@ impl BatchBuilder {
         &mut self,
         now: MonotonicTime,
         allowance: Allowance,
-        is_cutoff_near: bool,
+        next_cutoff: NextCutoff,
     ) {
         let rate = allowance.rate;
         let bytes_per_s =
-            if is_cutoff_near { rate.sustained_bytes_per_s } else { rate.bytes_per_s };
+            if next_cutoff.is_near { rate.sustained_bytes_per_s } else { rate.bytes_per_s };
         self.bucket.set_rate(now, bytes_per_s, rate.bucket_bytes / 5 * 4);
-        self.allowance = allowance;
+        (self.allowance, self.next_cutoff) = (allowance, next_cutoff);
     }
 
     /// Returns the age of the oldest own batch at the last committed block's time, less the block
@@ -180,9 +190,14 @@ impl BatchBuilder {
         let (size_bytes, sender) = (get_size_bytes(&transaction), transaction.get_body().sender);
         let is_ordinary = class == AdmissionClass::Ordinary;
         let limits = self.list_limits(now.monotonic, is_ordinary, cutoff_ms.is_some());
+        let regular_slot_limit = self.find_regular_slot_limit(now.monotonic, cutoff_ms.is_some());
+        let limits = limits
+            .into_iter()
+            .flatten()
+            .chain(regular_slot_limit.filter(|_| is_ordinary || cutoff_ms.is_some()));
         let max_batch_count = MAX_UNCOMMITTED_BATCH_COUNT / 8 * if is_ordinary { 3 } else { 4 };
         let shares = &mut self.account_shares[class as usize];
-        if !shares.can_admit(now.monotonic, &sender, size_bytes, limits.into_iter().flatten())
+        if !shares.can_admit(now.monotonic, &sender, size_bytes, limits)
             || self.flushed.len() > max_batch_count
         {
             return Err(Refusal::Overloaded);
@@ -236,6 +251,22 @@ impl BatchBuilder {
         ]
     }
 
+    /// Without bid slots, a bid is admitted only if it can be flushed at once, and if one block can
+    /// hold it with all that is uncommitted. Near the cutoff, transfers leave a quarter of that room.
+    fn find_regular_slot_limit(&mut self, now: MonotonicTime, is_bid: bool) -> Option<Headroom> {
+        if !self.next_cutoff.are_bid_slots_used || !(is_bid || self.next_cutoff.is_near) {
+            return None;
+        }
+        let Allowance { rate, committable_bytes, .. } = self.allowance;
+        let block_bytes = committable_bytes
+            .min(rate.bucket_bytes)
+            .saturating_sub(self.flushed_bytes.iter().sum());
+        let capacity_bytes = self.bucket.get_size_bytes();
+        let used_bytes = self.sum_unflushed_bytes() + if is_bid { 0 } else { capacity_bytes / 4 };
+        let room_bytes = block_bytes.min(self.bucket.refill(now).get_credit_bytes());
+        Some(Headroom { free_bytes: room_bytes.saturating_sub(used_bytes), capacity_bytes })
+    }
+
     /// Queues each uncommitted bid whose cutoff's bid slots have opened, even if it was flushed.
     pub fn queue_due_bids(&mut self, now_ms: Timestamp) {
         while let Some(bid) = self.early_bids.pop_due_bid(now_ms) {
@@ -253,29 +284,29 @@ impl BatchBuilder {
         self.count_unexpired_batches(now_ms) < get_listing_limit(&self.identity.context) / 2
     }
 
-    /// Returns whether a time vote could list one more batch with bids.
-    pub fn can_use_bid_slot(&self, now_ms: Timestamp) -> bool {
-        self.count_unexpired_batches(now_ms) < get_listing_limit(&self.identity.context) / 4 * 3
-    }
-
     fn count_unexpired_batches(&self, now_ms: Timestamp) -> usize {
         let parameters = &self.identity.context.parameters;
         self.flushed.keys().rev().take_while(|id| !id.is_expired_at(now_ms, parameters)).count()
     }
 
     /// Flushes the most urgent transactions that the slot and the bucket allow, if there is one.
+    /// With `has_bid_slot`, a regular slot leaves the due bids for that one.
     pub fn flush_batch(
         &mut self,
         now: MonotonicTime,
         slot_ms: Timestamp,
+        has_bid_slot: bool,
     ) -> Option<(Arc<Batch>, CheckedBatch)> {
-        let (lane_count, limit_bytes) = match SlotKind::from_slot(slot_ms)? {
-            SlotKind::Bid => (1, u64::MAX),
-            SlotKind::Regular => (self.unflushed.len(), self.bucket.refill(now).get_credit_bytes()),
+        let (lanes, limit_bytes) = match SlotKind::from_slot(slot_ms)? {
+            SlotKind::Bid => (0..1, u64::MAX),
+            SlotKind::Regular => (
+                usize::from(has_bid_slot)..self.unflushed.len(),
+                self.bucket.refill(now).get_credit_bytes(),
+            ),
         };
         let mut free_bytes = limit_bytes.min(self.get_max_batch_bytes());
         let mut transactions = Vec::new();
-        for queue in &mut self.unflushed[..lane_count] {
+        for queue in &mut self.unflushed[lanes] {
             while let Some(next) =
                 queue.transactions.pop_front_if(|it| get_size_bytes(it) <= free_bytes)
             {

@@ -1,5 +1,7 @@
 //! Requests for batches that a block needs and this validator lacks.
 
+mod work_stealing;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -7,6 +9,7 @@ use dalton_types::{
     BatchId, Height, MAX_VALIDATOR_COUNT, MonotonicTime, TimeVoteSet, ValidatorIndex,
 };
 
+use self::work_stealing::WorkStealingFetcher;
 use crate::Message;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
@@ -50,14 +53,30 @@ pub struct MissingBatches<'a> {
     pub ids: Vec<BatchId>,
 }
 
+impl MissingBatches<'_> {
+    /// Returns whether `source` has listed the batch, or claims to have committed the block.
+    fn is_holder(&self, peers: &Peers, source: ValidatorIndex, id: &BatchId) -> bool {
+        self.time_votes.has_listing(source, id)
+            || peers.get_status(source).committed_height >= self.height
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct BatchFetcher {
     requests: BTreeMap<BatchId, Request>,
+    work_stealing: WorkStealingFetcher,
 }
 
 impl BatchFetcher {
+    /// If `ids` are many bytes, they are requested from all holders at once. Returns whether they are.
+    pub fn enable_work_stealing(&mut self, now: MonotonicTime, ids: &[BatchId]) -> bool {
+        let is_enabled = self.work_stealing.add_batches(now, ids);
+        self.requests.retain(|id, _| !self.work_stealing.contains_batch(id));
+        is_enabled
+    }
+
     pub fn is_requested(&self, id: &BatchId) -> bool {
-        self.requests.contains_key(id)
+        self.requests.contains_key(id) || self.work_stealing.contains_batch(id)
     }
 
     pub fn has_failed(&self, id: &BatchId) -> bool {
@@ -73,6 +92,7 @@ impl BatchFetcher {
         id: &BatchId,
         peers: &mut Peers,
     ) {
+        self.work_stealing.handle_answer(now, sender, id);
         let Some(request) = self.requests.remove(id) else { return };
         if now > request.expected_at && request.sources.contains(&sender) {
             peers.record_slow_answer(sender);
@@ -81,6 +101,7 @@ impl BatchFetcher {
 
     pub fn retain_requests(&mut self, is_missing: impl Fn(&BatchId) -> bool) {
         self.requests.retain(|id, _| is_missing(id));
+        self.work_stealing.retain_batches(is_missing);
     }
 
     /// Returns whether enough requests are answered that it is worth sending more.
@@ -106,6 +127,7 @@ impl BatchFetcher {
             return;
         }
         self.record_timeouts(now, peers);
+        self.work_stealing.remove_expired(now);
         let ranked_sources = peers.rank_sources();
         let mut in_flight_bytes = self.sum_in_flight_bytes(now);
         let mut source_bytes = [0; MAX_VALIDATOR_COUNT];
@@ -122,7 +144,14 @@ impl BatchFetcher {
                 peers.get_status(source).committed_height < block.height
                     && block.ids.iter().any(|id| id.owner == source)
             });
-            for id in &block.ids {
+            let is_source =
+                |source, id: &_| Some(source) == leader || block.is_holder(peers, source, id);
+            for (source, id) in
+                self.work_stealing.assign_batches(now, &block.ids, &ranked_sources, is_source)
+            {
+                messages.entry((block.height, source)).or_default().push(id);
+            }
+            for id in block.ids.iter().filter(|id| !self.work_stealing.contains_batch(id)) {
                 let previous = self.requests.get(id);
                 if previous.is_some_and(|request| !request.sources.is_empty()) {
                     continue;
@@ -213,10 +242,7 @@ fn select_sources(
     id: &BatchId,
     failure_count: u32,
 ) -> (Vec<ValidatorIndex>, usize) {
-    let has_batch = |source: &ValidatorIndex| {
-        block.time_votes.has_listing(*source, id)
-            || peers.get_status(*source).committed_height >= block.height
-    };
+    let has_batch = |source: &ValidatorIndex| block.is_holder(peers, *source, id);
     let fan_out = get_fan_out(failure_count);
     let mut sources: Vec<_> =
         ranked_sources.iter().copied().filter(has_batch).take(fan_out).collect();

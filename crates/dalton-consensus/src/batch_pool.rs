@@ -26,6 +26,16 @@ pub fn get_listing_limit(context: &ChainContext) -> usize {
     (MAX_HONEST_PROPOSAL_BYTES / bytes_per_listing).min(MAX_LISTED_BATCHES_PER_OWNER)
 }
 
+/// Determines which batches of an owner a vote lists, if not all fit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VoteKind {
+    /// The oldest, up to [`get_listing_limit`]. The others wait for a later block.
+    Time,
+    /// The newest [`MAX_LISTED_BATCHES_PER_OWNER`]. Every uncommitted bid for the cutoff is flushed
+    /// after its bid slots open, and an owner has fewer slots than that from then on.
+    Cutoff,
+}
+
 /// A peer accepts this multiple of an owner's committed bucket, overdraft and backlog, because
 /// batches arrive in bursts and its own commits may lag. The rate has no such slack.
 const RECEIVE_SLACK_FACTOR: u64 = 2;
@@ -158,6 +168,22 @@ impl BatchPool {
         })
     }
 
+    /// Returns those of a block's `supported` batches that are worth fetching before its parent is
+    /// known: the missing ones, up to each owner's allowance. An owner that gives each batch to
+    /// another honest validator can get support for many times that.
+    pub fn list_prefetchable(&self, supported: &[BatchId]) -> Vec<BatchId> {
+        let get_limit = |(allowance, _): &(Allowance, _)| {
+            allowance.committable_bytes + allowance.rate.bid_overdraft_bytes
+        };
+        let mut free_bytes: Vec<_> = self.receive_limits.iter().map(get_limit).collect();
+        let try_charge = |id: &BatchId| {
+            let free = free_bytes.get_mut(id.owner.to_usize())?;
+            *free = free.checked_sub(id.size_bytes.into())?;
+            Some(*id)
+        };
+        supported.iter().filter(|id| self.is_missing(id)).filter_map(try_charge).collect()
+    }
+
     /// Adds an authentic batch.
     pub fn insert_batch(
         &mut self,
@@ -192,12 +218,13 @@ impl BatchPool {
         pooled.filter_map(get_start).min()
     }
 
-    /// Returns what a time vote for `close_ms`, the instant `closed_at`, lists.
+    /// Returns what a vote for `close_ms`, the instant `closed_at`, lists.
     ///
     /// A vote supports batches only in a block at or after its close, so leaving out those that
     /// are expired at the close changes no block, and it bounds the list during a stall.
     pub fn list_batches(
         &self,
+        kind: VoteKind,
         close_ms: Timestamp,
         closed_at: MonotonicTime,
         is_listable: impl Fn(&BatchId) -> bool,
@@ -216,8 +243,13 @@ impl BatchPool {
                     .filter(|(id, pooled)| pooled.arrived_at < closed_at && is_listable(id))
                     .map(|(id, _)| *id),
             );
+            if kind == VoteKind::Cutoff {
+                listed.truncate(start + MAX_LISTED_BATCHES_PER_OWNER);
+            }
             listed[start..].reverse();
-            listed.truncate(start + limit);
+            if kind == VoteKind::Time {
+                listed.truncate(start + limit);
+            }
         }
         listed
     }
@@ -252,15 +284,51 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn an_owner_is_limited_to_its_rate_even_if_the_pool_stays_empty() {
-        // Each owner's share is 1 MB/s, and the batches have 10 KB.
+    /// Each owner's bucket has 500 KB, and its overdraft 600 KB.
+    fn create_pool() -> BatchPool {
         let context = TestChain::new(&[1; 50], 1).context;
         let mut pool = BatchPool::new(Arc::clone(&context));
         pool.set_allowances(
             MonotonicTime(0),
             Allowance::list_all(&context, &Default::default(), 0),
         );
+        pool
+    }
+
+    fn iter_empty_batches(owner: u16) -> impl Iterator<Item = Batch> {
+        let slots = SlotKind::Regular.iter_slots(GENESIS_TIME_MS, Timestamp(u64::MAX));
+        slots.map(move |slot_ms| Batch::new(ValidatorIndex(owner), slot_ms, &[]))
+    }
+
+    #[test]
+    fn an_owner_is_limited_in_the_count_and_the_size_of_its_batches() {
+        let (mut pool, now) = (create_pool(), MonotonicTime(0));
+        for (index, batch) in
+            iter_empty_batches(0).take(MAX_UNCOMMITTED_BATCH_COUNT + 1).enumerate()
+        {
+            assert!(!pool.reserve_capacity(now, &BatchId { size_bytes: u32::MAX, ..batch.id }));
+            assert_eq!(pool.reserve_capacity(now, &batch.id), index < MAX_UNCOMMITTED_BATCH_COUNT);
+            let decoded = CheckedBatch { id: batch.id, transactions: None };
+            pool.insert_batch(Arc::new(batch), decoded, ValidatorMask::EMPTY, now);
+        }
+    }
+
+    #[test]
+    fn supported_batches_are_prefetched_only_up_to_each_allowance() {
+        let list_ids = |owner| {
+            let ids =
+                iter_empty_batches(owner).map(|batch| BatchId { size_bytes: 100_000, ..batch.id });
+            ids.take(50).collect::<Vec<_>>()
+        };
+        let supported = [0, 1].map(list_ids);
+        let expected = [&supported[0][..11], &supported[1][..11]].concat();
+        assert_eq!(create_pool().list_prefetchable(&supported.concat()), expected);
+    }
+
+    #[test]
+    fn an_owner_is_limited_to_its_rate_even_if_the_pool_stays_empty() {
+        // Each owner's share is 1 MB/s, and the batches have 10 KB.
+        let mut pool = create_pool();
         let mut count_accepted = |owner, now_ms: u64, kind: SlotKind| {
             let (owner, now) = (ValidatorIndex(owner), MonotonicTime(now_ms * 1_000_000));
             let flush_ms = kind.iter_slots(GENESIS_TIME_MS, Timestamp(u64::MAX)).next().unwrap();

@@ -113,7 +113,11 @@ impl Derivation {
         Self::count_support(context, time_votes, time_ms)
     }
 
-    fn count_support(context: &ChainContext, time_votes: &TimeVoteSet, time_ms: Timestamp) -> Self {
+    pub(crate) fn count_support(
+        context: &ChainContext,
+        time_votes: &TimeVoteSet,
+        time_ms: Timestamp,
+    ) -> Self {
         let mut support = vec![Stake(0); time_votes.dictionary.len()];
         for vote in time_votes.votes.iter().filter(|vote| vote.reading.close_ms <= time_ms) {
             let stake = context.validators.get_stake(vote.reading.validator);

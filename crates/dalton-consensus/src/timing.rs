@@ -24,6 +24,8 @@ pub const LAST_FLUSH_MARGIN: Duration = Duration::from_millis(3);
 pub const MAX_SLOT_LEAD_MS: u64 = 150;
 /// The same on another honest validator's clock, or on that of the owner's next process.
 pub const MAX_OBSERVED_SLOT_LEAD_MS: u64 = MAX_SLOT_LEAD_MS + 100;
+/// Bid slots that are used further ahead than this were reserved by an earlier process.
+pub const MAX_BID_SLOT_LEAD_MS: u64 = 50;
 /// How far ahead a log entry reserves slots. A restarted owner flushes nothing until then.
 pub const SLOT_RESERVATION_MS: u64 = 1000;
 /// Bid slots are reserved this much further, so that a stalled disk delays no bid. A restarted owner
@@ -77,6 +79,8 @@ pub const QUEUED_VOTE_WAIT: Duration = Duration::from_millis(50);
 pub const ID_REQUEST_ALLOWANCE: Duration = Duration::from_millis(50);
 /// A leader ignores a report until it has committed the auction, so reports are repeated.
 pub const REPORT_RESEND_INTERVAL: Duration = Duration::from_millis(250);
+/// The period over which a peer's messages about one close are counted.
+pub const CUTOFF_MESSAGE_INTERVAL: Duration = Duration::from_millis(100);
 /// Cutoff votes are accepted this long before their close, because the local clock may be behind.
 pub const MAX_CUTOFF_VOTE_LEAD_MS: u64 = 1000;
 

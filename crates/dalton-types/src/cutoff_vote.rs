@@ -38,8 +38,8 @@ impl ListDigest {
     }
 }
 
-/// What the signature of a cutoff vote covers. It has the reading and the batches of the
-/// validator's time vote, but commits to each owner's list separately, so that a certificate can
+/// What the signature of a cutoff vote covers. It has the reading of the validator's
+/// time vote, but commits to each owner's list separately, so that a certificate can
 /// leave out a list that no reporter could verify.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]

@@ -38,7 +38,7 @@ impl Fixture {
             incarnation: Nonce::ZERO,
         });
         let allowance = Allowance::list_all(&chain.context, &OwnerBudgets::default(), 500)[0];
-        builder.set_allowance(MonotonicTime(0), allowance, false);
+        builder.set_allowance(MonotonicTime(0), allowance, NextCutoff::default());
         Self { chain, builder, sender_count: 0 }
     }
 
@@ -70,8 +70,9 @@ impl Fixture {
     ) -> (Vec<Arc<Batch>>, Vec<Transaction>) {
         let now = get_time(elapsed_ms);
         let slots = kind.iter_slots(now.to_timestamp(), now.to_timestamp().add_ms(1000));
-        let (batches, checked): (_, Vec<_>) =
-            slots.map_while(|slot_ms| self.builder.flush_batch(now.monotonic, slot_ms)).unzip();
+        let (batches, checked): (_, Vec<_>) = slots
+            .map_while(|slot_ms| self.builder.flush_batch(now.monotonic, slot_ms, false))
+            .unzip();
         (batches, dalton_types::iter_transactions(&checked).cloned().collect())
     }
 }
@@ -100,7 +101,11 @@ fn near_a_cutoff_transfers_get_only_the_sustained_rate() {
     fixture.flush_all(0, SlotKind::Regular);
     let mut allowance = fixture.builder.allowance;
     allowance.rate.sustained_bytes_per_s = 40_000;
-    fixture.builder.set_allowance(MonotonicTime(0), allowance, true);
+    fixture.builder.set_allowance(
+        MonotonicTime(0),
+        allowance,
+        NextCutoff { is_near: true, ..NextCutoff::default() },
+    );
     assert_nearly_equal(&fixture.fill_limit(150, Ordinary, None), 6000);
 }
 
@@ -120,6 +125,22 @@ fn bids_overtake_transfers_and_are_flushed_again_so_that_an_empty_bucket_covers_
     let mut bucket = TokenBucket { balance_bytes: 0 };
     assert!(batches.iter().all(|batch| bucket.try_charge_batch(&batch.id, OVERDRAFT_BYTES)));
     assert_eq!(fixture.fill_limit(3500, Reserved, Some(CUTOFF_MS)), []);
+}
+
+#[test]
+fn without_bid_slots_every_admitted_bid_fits_the_regular_slots() {
+    let mut fixture = Fixture::new();
+    let next_cutoff = NextCutoff { is_near: true, are_bid_slots_used: true };
+    fixture.builder.set_allowance(MonotonicTime(0), fixture.builder.allowance, next_cutoff);
+    let mut bucket =
+        TokenBucket { balance_bytes: fixture.builder.allowance.rate.bucket_bytes as i64 };
+    for elapsed_ms in [3450, 3750] {
+        fixture.fill_limit(elapsed_ms, Ordinary, None);
+        let bids = fixture.fill_limit(elapsed_ms, Reserved, Some(CUTOFF_MS));
+        let (batches, flushed) = fixture.flush_all(elapsed_ms, SlotKind::Regular);
+        assert!(!bids.is_empty() && flushed.starts_with(&bids));
+        assert!(batches.iter().all(|batch| bucket.try_charge_batch(&batch.id, 0)));
+    }
 }
 
 #[test]

@@ -158,17 +158,34 @@ impl BatchExchange {
         env: &mut Environment,
         chain: &ChainState<impl Application>,
     ) {
-        self.flush_bids(env, chain);
+        self.flush_all_bids(env, chain);
         if self.builder.has_due_bids() {
             self.flush_batches(env, chain);
         }
     }
 
+    /// Only the bid timer starts at a slot ahead of the clock. More frequent flushes would use up the
+    /// slots before the cutoff.
     fn flush_bids(&mut self, env: &mut Environment, chain: &ChainState<impl Application>) {
-        while self.builder.has_due_bids()
-            && self.builder.can_use_bid_slot(env.now.to_timestamp())
-            && self.flush_batch(env, chain, SlotKind::Bid).is_some()
-        {}
+        let slot = self.find_open_slot(env, chain, SlotKind::Bid);
+        if slot.is_some_and(|slot_ms| slot_ms <= env.now.to_timestamp()) {
+            self.flush_all_bids(env, chain);
+        }
+    }
+
+    fn find_open_slot(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        kind: SlotKind,
+    ) -> Option<Timestamp> {
+        let slot = self.slots.find_free_slot(env, kind);
+        slot.filter(|&slot_ms| env.can_close() && chain.is_slot_open(slot_ms))
+    }
+
+    fn flush_all_bids(&mut self, env: &mut Environment, chain: &ChainState<impl Application>) {
+        while self.builder.has_due_bids() && self.flush_batch(env, chain, SlotKind::Bid).is_some() {
+        }
     }
 
     /// Signs and sends one batch, if a transaction waits and a slot of `kind` is free.
@@ -178,11 +195,10 @@ impl BatchExchange {
         chain: &ChainState<impl Application>,
         kind: SlotKind,
     ) -> Option<BatchId> {
-        let slot_ms = self
-            .slots
-            .find_free_slot(env, kind)
-            .filter(|&slot_ms| env.can_close() && chain.is_slot_open(slot_ms))?;
-        let (batch, checked) = self.builder.flush_batch(env.now.monotonic, slot_ms)?;
+        let slot_ms = self.find_open_slot(env, chain, kind)?;
+        let has_bid_slot = self.find_open_slot(env, chain, SlotKind::Bid).is_some();
+        let (batch, checked) =
+            self.builder.flush_batch(env.now.monotonic, slot_ms, has_bid_slot)?;
         let id = batch.id;
         self.slots.record_slot(kind, slot_ms);
         let signature = env.identity.context.sign_message(env.identity.signer.as_ref(), &id);

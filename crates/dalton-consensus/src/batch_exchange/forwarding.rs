@@ -11,6 +11,7 @@ use dalton_types::{Application, BatchId, MonotonicTime, TimeVoteSet, ValidatorIn
 
 use super::BatchExchange;
 use crate::Message;
+use crate::batch_pool::VoteKind;
 use crate::chain_state::ChainState;
 use crate::environment::Environment;
 use crate::timing::FORWARDING_PERIOD;
@@ -52,7 +53,12 @@ impl BatchExchange {
         let (own_index, now) = (env.identity.index, env.now.monotonic);
         let Some(leader) = chain.leader.filter(|&leader| leader != own_index) else { return };
         if now <= env.peers.get_connection_time(leader) + FORWARDING_PERIOD {
-            let ids = self.pool.list_batches(chain.tree.committed_header.time_ms, now, |_| true);
+            let ids = self.pool.list_batches(
+                VoteKind::Time,
+                chain.tree.committed_header.time_ms,
+                now,
+                |_| true,
+            );
             self.send_within_budget(env, leader, ids.iter().filter(|id| id.owner != own_index));
         }
     }

@@ -1,12 +1,13 @@
 //! Applying the committed budgets to own batches, received ones and their verification.
 
-use dalton_types::{Application, BatchId};
+use dalton_types::{Application, BID_SLOT_WINDOW_MS, BatchId, SlotKind, Timestamp};
 
 use super::BatchExchange;
 use crate::allowance::Allowance;
+use crate::batch_builder::NextCutoff;
 use crate::chain_state::ChainState;
 use crate::environment::Environment;
-use crate::timing::CUTOFF_QUIET_PERIOD_MS;
+use crate::timing::{CUTOFF_QUIET_PERIOD_MS, MAX_BID_SLOT_LEAD_MS};
 
 impl BatchExchange {
     /// Call this after each commit and at each tick.
@@ -21,9 +22,19 @@ impl BatchExchange {
             + context.parameters.block_interval_ms;
         let allowances =
             Allowance::list_all(context, chain.application.get_owner_budgets(None), elapsed_ms);
-        let is_cutoff_near = (chain.application.find_next_cutoff(now_ms))
-            .is_some_and(|cutoff_ms| cutoff_ms <= now_ms.add_ms(CUTOFF_QUIET_PERIOD_MS));
-        self.set_allowances(env, allowances, is_cutoff_near);
+        let describe_cutoff = |cutoff_ms: Timestamp| {
+            let lead_ms = cutoff_ms.get_ms_since(now_ms);
+            let window_lead_ms =
+                lead_ms.saturating_sub(BID_SLOT_WINDOW_MS).max(MAX_BID_SLOT_LEAD_MS);
+            NextCutoff {
+                is_near: lead_ms <= CUTOFF_QUIET_PERIOD_MS,
+                are_bid_slots_used: self.slots.get_used_lead_ms(env, SlotKind::Bid)
+                    > window_lead_ms,
+            }
+        };
+        let next_cutoff =
+            chain.application.find_next_cutoff(now_ms).map(describe_cutoff).unwrap_or_default();
+        self.set_allowances(env, allowances, next_cutoff);
         self.builder.queue_due_bids(now_ms);
         self.schedule_bid_flush(env, chain);
         for id in std::mem::take(&mut self.deferred_batches) {
@@ -35,10 +46,10 @@ impl BatchExchange {
         &mut self,
         env: &Environment,
         allowances: Vec<Allowance>,
-        is_cutoff_near: bool,
+        next_cutoff: NextCutoff,
     ) {
         if let Some(&own) = allowances.get(env.identity.index.to_usize()) {
-            self.builder.set_allowance(env.now.monotonic, own, is_cutoff_near);
+            self.builder.set_allowance(env.now.monotonic, own, next_cutoff);
         }
         self.pool.set_allowances(env.now.monotonic, allowances);
     }

@@ -27,9 +27,9 @@ use self::slots::SlotAllocator;
 use self::verification::VerificationGroup;
 use crate::Message;
 use crate::allowance::Allowance;
-use crate::batch_builder::BatchBuilder;
+use crate::batch_builder::{BatchBuilder, NextCutoff};
 use crate::batch_fetcher::BatchFetcher;
-use crate::batch_pool::BatchPool;
+use crate::batch_pool::{BatchPool, VoteKind};
 use crate::block_rule::Derivation;
 use crate::chain_state::ChainState;
 use crate::discard_limit::DiscardLimit;
@@ -75,7 +75,7 @@ impl BatchExchange {
             discard_limits: BTreeMap::new(),
         };
         let allowances = Allowance::list_all(&env.identity.context, &OwnerBudgets::IDLE, 0);
-        exchange.set_allowances(env, allowances, false);
+        exchange.set_allowances(env, allowances, NextCutoff::default());
         exchange
     }
 
@@ -120,16 +120,17 @@ impl BatchExchange {
         self.cancel_obsolete_requests();
     }
 
-    /// Returns what a time vote for `close_ms`, the instant `closed_at`, lists.
+    /// Returns what a vote for `close_ms`, the instant `closed_at`, lists.
     pub fn list_batches(
         &self,
         env: &Environment,
         chain: &ChainState<impl Application>,
+        kind: VoteKind,
         close_ms: Timestamp,
         closed_at: MonotonicTime,
     ) -> Vec<BatchId> {
         let last_slot_ms = close_ms.add_ms(MAX_OBSERVED_SLOT_LEAD_MS);
-        self.pool.list_batches(close_ms, closed_at, |id| {
+        self.pool.list_batches(kind, close_ms, closed_at, |id| {
             id.flush_ms <= last_slot_ms
                 && self.signatures.get_signed_id(id).is_some()
                 && !self.is_owner_excluded(env, chain, id.owner)

@@ -129,14 +129,17 @@ impl BatchExchange {
         let blocks =
             chain.tree.pending.values().take_while(|block| block.proposal.height <= max_height);
         let missing = blocks.map(|block| {
-            let needed = block.batch_ids.as_ref().unwrap_or(&block.derivation.supported_batches);
+            let ids = match &block.batch_ids {
+                Some(ids) => ids.iter().filter(|id| self.pool.is_missing(id)).copied().collect(),
+                None => self.pool.list_prefetchable(&block.derivation.supported_batches),
+            };
             MissingBatches {
                 height: block.proposal.height,
                 time_votes: block
                     .proposal
                     .time_votes
                     .get_listing_votes(chain.application.get_context()),
-                ids: needed.iter().filter(|id| self.pool.is_missing(id)).copied().collect(),
+                ids,
             }
         });
         self.fetcher.request_batches(
@@ -147,6 +150,20 @@ impl BatchExchange {
             &mut env.peers,
             &mut env.outbox,
         );
+    }
+
+    /// Call this when a proposal arrives. Unless this validator is recovering or behind, it lacks many
+    /// bytes only if their owners have sent them to few, and then most listers may serve nothing.
+    pub fn handle_supported_batches(
+        &mut self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        supported: &[BatchId],
+    ) {
+        if !env.recovery.is_recovering(env.now.monotonic) && chain.get_lag_blocks() == 0 {
+            self.fetcher
+                .enable_work_stealing(env.now.monotonic, &self.pool.list_prefetchable(supported));
+        }
     }
 
     pub fn fetch_batches(

@@ -44,7 +44,13 @@ impl Fixture {
 
     fn list_batches(&self) -> Vec<BatchId> {
         let Harness { env, chain, .. } = &self.harness;
-        self.batches.list_batches(env, chain, env.now.to_timestamp(), env.now.monotonic.add_ns(1))
+        self.batches.list_batches(
+            env,
+            chain,
+            VoteKind::Time,
+            env.now.to_timestamp(),
+            env.now.monotonic.add_ns(1),
+        )
     }
 
     /// Writes a log entry, and returns its sequence number.
@@ -87,6 +93,26 @@ fn only_regular_slots_and_the_bid_slots_before_a_cutoff_are_accepted() {
         }
         assert_eq!(fixture.list_batches().len(), expected_count);
     }
+}
+
+#[test]
+fn a_cutoff_vote_lists_every_slot_of_the_bid_window_however_many_batches_precede_it() {
+    let mut fixture = Fixture::new();
+    fixture.harness.set_time(2000);
+    let mut expected = Vec::new();
+    for slot_ms in 0..=2000 + MAX_OBSERVED_SLOT_LEAD_MS {
+        if SlotKind::from_slot(get_time(slot_ms)).is_some() {
+            fixture.harness.chain.application.cutoff_ms = Some(get_time(slot_ms + 50));
+            let id = fixture.deliver_batch(1, slot_ms).id;
+            expected.extend((slot_ms + BID_SLOT_WINDOW_MS >= 1950).then_some(id));
+        }
+    }
+    let Harness { env, chain, .. } = &fixture.harness;
+    let closed_at = env.now.monotonic.add_ns(1);
+    let listed =
+        fixture.batches.list_batches(env, chain, VoteKind::Cutoff, get_time(2000), closed_at);
+    assert_eq!(listed.len(), MAX_LISTED_BATCHES_PER_OWNER);
+    assert!(listed.ends_with(&expected));
 }
 
 #[test]

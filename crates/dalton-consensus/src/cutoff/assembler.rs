@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use dalton_types::{
     BatchId, ChainContext, Citations, CloseStatus, CutoffCertificate, CutoffReport,
     CutoffReportContent, MissingContent, MissingStatement, MonotonicTime, Timestamp,
-    ValidatorIndex, ValidatorMask,
+    ValidatorIndex,
 };
 
 use super::vote_store::VoteStore;
@@ -68,21 +68,20 @@ impl Assembler {
         self.fetches.entry(sender).and_modify(|fetch| fetch.is_in_flight = false);
     }
 
-    /// Builds the certificate if it can. Otherwise returns the reporters that it asks for votes.
+    /// Builds the certificate if it can. Otherwise returns the requests for votes, by reporter.
     pub fn assemble_certificate(
         &mut self,
-        context: &mut CutoffContext<'_>,
-        close_ms: Timestamp,
+        context: &CutoffContext<'_>,
         store: &VoteStore,
-    ) -> ValidatorMask {
+    ) -> Vec<(ValidatorIndex, CutoffMessage)> {
         if self.certificate.is_some() {
-            return ValidatorMask::EMPTY;
+            return Vec::new();
         }
         let (chain, held) = (&*context.get_chain(), store.create_citations());
         let is_covered = |citations: &_| store.find_uncovered(&held, citations).0.is_empty();
         if is_covered(&Citations::cite_everyone(&chain.validators)) {
             self.certificate = Some(store.create_certificate(chain, Vec::new()));
-            return ValidatorMask::EMPTY;
+            return Vec::new();
         }
         let (covered, uncovered): (Vec<_>, Vec<_>) =
             self.reports.values().partition(|report| is_covered(&report.citations));
@@ -96,9 +95,9 @@ impl Assembler {
             {
                 self.certificate = Some(certificate);
             }
-            return ValidatorMask::EMPTY;
+            return Vec::new();
         }
-        let (now, mut requested) = (context.env.now.monotonic, ValidatorMask::EMPTY);
+        let (now, mut requests) = (context.env.now.monotonic, Vec::new());
         for &CutoffReport { validator, ref citations, .. } in uncovered {
             let fetch = self.fetches.entry(validator).or_default();
             if fetch.deadline <= now {
@@ -108,12 +107,10 @@ impl Assembler {
             if !fetch.is_in_flight && fetch.request_count < MAX_REQUESTS_PER_TIMEOUT {
                 (fetch.is_in_flight, fetch.request_count) = (true, fetch.request_count + 1);
                 let (voters, owners) = store.find_uncovered(&held, citations);
-                let request = CutoffMessage::VoteRequest { voters, owners };
-                context.send_message(validator, close_ms, request);
-                requested |= validator.into();
+                requests.push((validator, CutoffMessage::VoteRequest { voters, owners }));
             }
         }
-        requested
+        requests
     }
 
     /// Returns whether requests about `ids` are due. The batches that the leader lacks of one

@@ -2,9 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    BatchId, ChainContext, CutoffEquivocation, CutoffReport, CutoffVoteContent, ListDigest,
-    MAX_FLUSH_LEAD_MS, MAX_LISTED_BATCHES_PER_OWNER, MissingStatement, Signature, SignedBatchId,
-    SignedCutoffVote, Signer, TimeReading, Timestamp, ValidatorIndex, ValidatorMask,
+    BatchId, ChainContext, CutoffCertificate, CutoffEquivocation, CutoffReport, CutoffVoteContent,
+    ListDigest, MAX_FLUSH_LEAD_MS, MAX_LISTED_BATCHES_PER_OWNER, MissingStatement, Signature,
+    SignedBatchId, SignedCutoffVote, Signer, TimeReading, Timestamp, ValidatorIndex, ValidatorMask,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -30,6 +30,8 @@ pub enum CutoffMessage {
         held_indexes: Vec<u16>,
     },
     Missing(MissingStatement),
+    /// From a leader that lacks many of the supported bytes, so that everyone fetches them now.
+    Certificate(CutoffCertificate),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

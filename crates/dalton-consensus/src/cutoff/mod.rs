@@ -11,6 +11,8 @@
 
 mod assembler;
 mod message;
+mod peer_limits;
+mod prefetch;
 mod reporter;
 #[cfg(test)]
 mod tests;
@@ -20,15 +22,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dalton_types::{
-    BatchId, ChainContext, CutoffCertificate, MAX_CUTOFF_CERTIFICATES_PER_BLOCK, MissingContent,
-    MissingStatement, SignedBatchId, TimeVote, Timestamp, ValidatorIndex, ValidatorMask,
+    Application, BatchId, ChainContext, CutoffCertificate, MAX_CUTOFF_CERTIFICATES_PER_BLOCK,
+    MissingContent, MissingStatement, SignedBatchId, TimeReading, Timestamp, ValidatorIndex,
+    ValidatorMask,
 };
 
 use self::assembler::Assembler;
 pub use self::message::{CompactList, CompactVote, CutoffAnswer, CutoffMessage};
+use self::peer_limits::PeerLimits;
+use self::prefetch::Prefetch;
 use self::reporter::Reporter;
-pub use self::vote_store::{FindSignedId, VoteStore};
+pub use self::vote_store::{FindSignedId, VoteOrigin, VoteStore};
+use crate::batch_exchange::BatchExchange;
 use crate::block_rule::iter_cutoff_closes;
+use crate::chain_state::ChainState;
 use crate::environment::Environment;
 use crate::time_voter::MAX_REGULAR_VOTE_COUNT;
 use crate::timer::Timer;
@@ -105,8 +112,11 @@ struct PendingClose {
     store: VoteStore,
     reporter: Reporter,
     assembler: Assembler,
-    /// By peer. An answer costs verifications, so only a requested one is read.
-    awaited_answer_counts: BTreeMap<ValidatorIndex, u32>,
+    peer_limits: BTreeMap<ValidatorIndex, PeerLimits>,
+    /// For the latest certificate, own or announced.
+    prefetch: Option<Prefetch>,
+    /// The last leader that announced a certificate.
+    announcer: Option<ValidatorIndex>,
 }
 
 /// Call [`Self::track_closes`] before each other call, and [`Self::advance_closes`] soon after it.
@@ -131,7 +141,9 @@ impl CutoffCertifier {
                 store: VoteStore::new(close_ms),
                 reporter: Reporter::default(),
                 assembler: Assembler::default(),
-                awaited_answer_counts: BTreeMap::new(),
+                peer_limits: BTreeMap::new(),
+                prefetch: None,
+                announcer: None,
             });
         }
     }
@@ -140,17 +152,23 @@ impl CutoffCertifier {
         self.closes.get(&close_ms)?.assembler.get_certificate()
     }
 
-    /// Sends the cutoff vote that goes with an own time vote, if that is in time for a cutoff.
-    pub fn cast_vote(&mut self, context: &mut CutoffContext<'_>, time_vote: &TimeVote) {
-        let (reading, close_ms) = (time_vote.reading, time_vote.reading.close_ms);
+    /// Sends the cutoff vote with the reading of an own time vote, if that is in time for a cutoff.
+    pub fn cast_vote(
+        &mut self,
+        context: &mut CutoffContext<'_>,
+        reading: TimeReading,
+        batches: &[BatchId],
+    ) {
+        let close_ms = reading.close_ms;
         let Identity { context: chain, signer, index, .. } = &context.env.identity.clone();
         if let Some(close) = self.closes.get_mut(&close_ms)
             && reading.is_cutoff_vote(close_ms)
             && close.store.get_vote(*index).is_none()
         {
-            let vote = CompactVote::sign(chain, signer.as_ref(), reading, &time_vote.batches);
+            let vote = CompactVote::sign(chain, signer.as_ref(), reading, batches);
             context.broadcast_message(close_ms, CutoffMessage::Vote(vote.clone()));
-            close.store.insert_vote(chain, vote, context.find_signed_id);
+            close.store.insert_vote(chain, vote, VoteOrigin::Voter, context.find_signed_id);
+            close.reporter.direct_voters |= (*index).into();
         }
     }
 
@@ -161,22 +179,26 @@ impl CutoffCertifier {
         close_ms: Timestamp,
         message: CutoffMessage,
     ) -> Option<CutoffOutput> {
-        let PendingClose { store, reporter, assembler, awaited_answer_counts } =
+        let PendingClose { store, reporter, assembler, peer_limits, prefetch, announcer } =
             self.closes.get_mut(&close_ms)?;
         let chain = &*context.get_chain();
         if exceeds_limits(&message, chain.validators.get_count()) {
             return Some(CutoffOutput::InvalidMessage("an oversized cutoff message"));
         }
-        match message {
-            CutoffMessage::Vote(_) if store.get_vote(sender).is_some() => {}
+        let limits = peer_limits.entry(sender).or_default();
+        match limits.admit_message(context.env.now.monotonic, close_ms, message)? {
+            CutoffMessage::Vote(_) if reporter.direct_voters.contains(sender) => {}
             CutoffMessage::Vote(vote) => {
                 if vote.reading.validator != sender
-                    || !store.insert_vote(chain, vote, context.find_signed_id)
+                    || !store.insert_vote(chain, vote, VoteOrigin::Voter, context.find_signed_id)
                 {
                     return Some(CutoffOutput::InvalidMessage("an invalid cutoff vote"));
                 }
-                let is_requested = reporter.request_ids(context, close_ms, store, sender);
-                *awaited_answer_counts.entry(sender).or_default() += u32::from(is_requested);
+                reporter.direct_voters |= sender.into();
+                if let Some(request) = reporter.create_id_request(context, store, sender) {
+                    limits.record_request(&request);
+                    context.send_message(sender, close_ms, request);
+                }
             }
             CutoffMessage::Abstention => reporter.abstainers |= sender.into(),
             // This validator may be about to become the leader.
@@ -189,15 +211,15 @@ impl CutoffCertifier {
                 let answer = store.answer_id_request(&slots);
                 context.send_message(sender, close_ms, CutoffMessage::Answer(answer));
             }
-            CutoffMessage::VoteRequest { .. } | CutoffMessage::MissingRequest { .. }
+            CutoffMessage::VoteRequest { .. }
+            | CutoffMessage::MissingRequest { .. }
+            | CutoffMessage::Certificate(_)
                 if context.leader != Some(sender) => {}
             CutoffMessage::VoteRequest { voters, owners } => {
                 let answer = store.answer_vote_request(voters, owners);
                 context.send_message(sender, close_ms, CutoffMessage::Answer(answer));
             }
             CutoffMessage::Answer(answer) => {
-                let awaited_count = awaited_answer_counts.get_mut(&sender)?;
-                *awaited_count = awaited_count.checked_sub(1)?;
                 reporter.handle_answer(sender);
                 assembler.handle_answer(sender);
                 let ids = store.insert_answer(chain, answer, context.find_signed_id);
@@ -217,6 +239,13 @@ impl CutoffCertifier {
             CutoffMessage::Missing(statement) => {
                 assembler.insert_statement(chain, statement);
             }
+            CutoffMessage::Certificate(_) if announcer.replace(sender) == Some(sender) => {}
+            CutoffMessage::Certificate(certificate) => {
+                if certificate.close_ms != close_ms || certificate.verify(chain).is_err() {
+                    return Some(CutoffOutput::InvalidMessage("an invalid cutoff certificate"));
+                }
+                *prefetch = Prefetch::new(chain, certificate, true);
+            }
         }
         None
     }
@@ -225,7 +254,7 @@ impl CutoffCertifier {
     pub fn advance_closes(&mut self, context: &mut CutoffContext<'_>) {
         let (chain, own_index) = (&*context.get_chain(), context.env.identity.index);
         for (position, (&close_ms, close)) in self.closes.iter_mut().enumerate() {
-            let PendingClose { store, reporter, assembler, awaited_answer_counts } = close;
+            let PendingClose { store, reporter, assembler, peer_limits, prefetch, .. } = close;
             if store.get_vote(own_index).is_none()
                 && !reporter.abstainers.contains(own_index)
                 && Reporter::is_vote_overdue(context, close_ms)
@@ -244,14 +273,30 @@ impl CutoffCertifier {
             let report = reporter.poll_report(context.env.now.monotonic, leader);
             if context.is_leader() {
                 report.map(|report| assembler.insert_report(chain, close_ms, report));
-                for peer in assembler.assemble_certificate(context, close_ms, store).iter_indexes()
-                {
-                    *awaited_answer_counts.entry(peer).or_default() += 1;
+                let was_assembled = assembler.get_certificate().is_some();
+                for (peer, request) in assembler.assemble_certificate(context, store) {
+                    peer_limits.entry(peer).or_default().record_request(&request);
+                    context.send_message(peer, close_ms, request);
+                }
+                if let Some(certificate) = assembler.get_certificate().filter(|_| !was_assembled) {
+                    *prefetch = Prefetch::new(chain, certificate.clone(), false);
                 }
                 assembler.send_missing_requests(context, close_ms);
             } else if let Some(report) = report {
                 context.send_message(leader, close_ms, CutoffMessage::Report(report));
             }
+        }
+    }
+
+    /// Fetches for all certificates at once, so that a series of cutoffs does not cost a fetch each.
+    pub fn prefetch_batches(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        batches: &mut BatchExchange,
+    ) {
+        for close in self.closes.values_mut() {
+            close.prefetch.take_if(|prefetch| !prefetch.request_batches(env, chain, batches));
         }
     }
 
@@ -272,7 +317,8 @@ impl CutoffCertifier {
     /// Resends what `peer` may have lost.
     pub fn handle_peer_connected(&mut self, context: &mut CutoffContext<'_>, peer: ValidatorIndex) {
         let own_index = context.env.identity.index;
-        for (&close_ms, PendingClose { store, reporter, .. }) in &mut self.closes {
+        for (&close_ms, PendingClose { store, reporter, peer_limits, .. }) in &mut self.closes {
+            peer_limits.entry(peer).and_modify(PeerLimits::handle_reconnection);
             reporter.handle_peer_connected(peer);
             if let Some(vote) = store.get_vote(own_index) {
                 context.send_message(peer, close_ms, CutoffMessage::Vote(vote.clone()));
@@ -295,6 +341,7 @@ impl CutoffCertifier {
             indexes.filter(|&index| get_key(previous, index) != get_key(next, index)).collect();
         for PendingClose { store, reporter, assembler, .. } in self.closes.values_mut() {
             store.remove_signers(next, changed);
+            reporter.direct_voters = reporter.direct_voters - changed;
             (reporter.report, *assembler) = (None, Assembler::default());
         }
     }
@@ -307,6 +354,9 @@ fn exceeds_limits(message: &CutoffMessage, validator_count: usize) -> bool {
         CutoffMessage::MissingRequest { ids, .. } => ids.len() > max_id_count,
         CutoffMessage::Answer(CutoffAnswer { votes, ids, equivocations }) => {
             ids.len() > max_id_count || votes.len().max(equivocations.len()) > validator_count
+        }
+        CutoffMessage::Certificate(certificate) => {
+            certificate.votes.dictionary.len() > max_id_count
         }
         _ => false,
     }

@@ -24,6 +24,8 @@ const MAX_REQUESTED_IDS_PER_LIST: usize = 16;
 #[derive(Debug, Default)]
 pub struct Reporter {
     pub abstainers: ValidatorMask,
+    /// The senders of their own vote. A relayed copy may name false slots, so it does not count.
+    pub direct_voters: ValidatorMask,
     /// Until when each voter's answer to an id request is awaited.
     id_deadlines: BTreeMap<ValidatorIndex, MonotonicTime>,
     timeout_noticed_at: Option<MonotonicTime>,
@@ -33,22 +35,20 @@ pub struct Reporter {
 }
 
 impl Reporter {
-    /// Asks `voter` for the unknown ids of its vote. Returns whether there are any.
-    pub fn request_ids(
+    /// Returns the request for the unknown ids of the vote of `voter`, if there are any.
+    pub fn create_id_request(
         &mut self,
-        context: &mut CutoffContext<'_>,
-        close_ms: Timestamp,
+        context: &CutoffContext<'_>,
         store: &VoteStore,
         voter: ValidatorIndex,
-    ) -> bool {
+    ) -> Option<CutoffMessage> {
         let slots = store.list_unknown_slots(voter, get_request_limit(context));
         if slots.is_empty() {
-            return false;
+            return None;
         }
-        context.send_message(voter, close_ms, CutoffMessage::IdRequest(slots));
         let timeout = context.env.peers.get_round_trip(voter) + ID_REQUEST_ALLOWANCE;
         self.id_deadlines.insert(voter, context.env.now.monotonic + timeout);
-        true
+        Some(CutoffMessage::IdRequest(slots))
     }
 
     pub fn handle_answer(&mut self, sender: ValidatorIndex) {
@@ -113,7 +113,7 @@ impl Reporter {
             (context.env.now.monotonic, &context.env.identity.context.validators);
         let [timeout_at, latest_at] = [CUTOFF_VOTE_WAIT_MS, MAX_REPORT_DELAY_MS]
             .map(|delay_ms| context.env.now.get_monotonic_time_at(close_ms.add_ms(delay_ms)));
-        let answered = store.get_voters() | self.abstainers;
+        let answered = self.direct_voters | self.abstainers;
         let awaited = context.env.peers.iter_reachable().filter(|&peer| !answered.contains(peer));
         let has_quorum =
             validators.sum_stake(answered.iter_indexes()) >= validators.get_quorum_stake();

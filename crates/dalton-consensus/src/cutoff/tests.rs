@@ -1,5 +1,7 @@
 //! Seven validators, so `f` is 2. Validators 0 to 4 are honest and 0 leads; the tests script the rest.
 
+mod peer_limits;
+
 use std::collections::BTreeSet;
 
 use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
@@ -54,7 +56,10 @@ fn get_time(elapsed_ms: u64) -> CorrectedReading {
 
 impl Cluster {
     fn new() -> Self {
-        let chain = TestChain::new(&[1; 7], 1);
+        Self::from_chain(TestChain::new(&[1; 7], 1))
+    }
+
+    fn from_chain(chain: TestChain) -> Self {
         let create_node = |index: u16| {
             let identity = Identity {
                 context: Arc::clone(&chain.context),
@@ -106,10 +111,10 @@ impl Cluster {
     fn cast_votes(&mut self, voters: impl IntoIterator<Item = u16>) {
         self.nodes.iter_mut().for_each(|node| node.handled_close_ms = CLOSE_MS);
         for voter in voters {
-            let batches = self.nodes[usize::from(voter)].batches.iter().copied().collect();
-            let vote =
-                TimeVote { reading: create_reading(voter), batches, signature: Signature::ZERO };
-            self.call_certifier(voter, |certifier, context| certifier.cast_vote(context, &vote));
+            let batches: Vec<_> = self.nodes[usize::from(voter)].batches.iter().copied().collect();
+            self.call_certifier(voter, |certifier, context| {
+                certifier.cast_vote(context, create_reading(voter), &batches)
+            });
         }
     }
 

@@ -5,6 +5,7 @@
 //! can resolve them too or else learns that the owner equivocated.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use dalton_types::{
     BatchId, ChainContext, Citations, CutoffCertificate, CutoffEquivocation, CutoffReport,
@@ -16,6 +17,16 @@ use super::message::{CompactList, CompactVote, CutoffAnswer, Slot, find_slot};
 
 /// Returns the verified id that this validator knows for an owner and a flush time.
 pub type FindSignedId<'a> = &'a dyn Fn(ValidatorIndex, Timestamp) -> Option<SignedBatchId>;
+
+/// An answer's ids are verified in groups of this size, so that an invalid one wastes little.
+const VERIFIED_GROUP_SIZE: usize = 32;
+
+/// A vote's slots are not signed, so the voter's own copy replaces a relayed one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VoteOrigin {
+    Voter,
+    Relay,
+}
 
 #[derive(Debug)]
 struct StoredVote {
@@ -57,7 +68,7 @@ impl VoteStore {
         }
     }
 
-    pub fn get_voters(&self) -> ValidatorMask {
+    fn get_voters(&self) -> ValidatorMask {
         self.votes.keys().copied().collect()
     }
 
@@ -70,6 +81,7 @@ impl VoteStore {
         &mut self,
         context: &ChainContext,
         vote: CompactVote,
+        origin: VoteOrigin,
         find_id: FindSignedId<'_>,
     ) -> bool {
         if !vote.is_valid(context, self.close_ms) {
@@ -92,30 +104,57 @@ impl VoteStore {
             if pair[0].content != pair[1].content {
                 self.equivocations.entry(voter).or_insert(CutoffEquivocation::Votes(pair));
             }
-        } else {
+        }
+        if origin == VoteOrigin::Voter || !self.votes.contains_key(&voter) {
             self.votes.insert(voter, StoredVote { vote, unresolved_lists });
         }
         true
     }
 
-    /// Adds the valid parts of `answer`, and returns the verified ids that it has made known.
+    /// Adds `answer` up to its first invalid part, and returns the ids that it has made known.
     pub fn insert_answer(
         &mut self,
         context: &ChainContext,
         answer: CutoffAnswer,
         find_id: FindSignedId<'_>,
     ) -> Vec<SignedBatchId> {
-        let CutoffAnswer { votes, mut ids, equivocations } = answer;
+        let (CutoffAnswer { votes, ids, equivocations }, mut new_ids) = (answer, Vec::new());
+        let is_valid =
+            ids.chunks(VERIFIED_GROUP_SIZE).all(|group| {
+                self.insert_ids(context, group.to_vec(), find_id)
+                    .map(|ids| new_ids.extend(ids))
+                    .is_some()
+            }) && equivocations.into_iter().all(|proof| self.insert_equivocation(context, proof))
+                && votes
+                    .into_iter()
+                    .all(|vote| self.insert_vote(context, vote, VoteOrigin::Relay, find_id));
+        if !is_valid {
+            tracing::debug!(close_ms = %self.close_ms, "ignoring the rest of an invalid answer");
+        }
+        self.resolve_lists(find_id);
+        new_ids
+    }
+
+    /// Returns the new ones of `ids`, or `None` if a signature is invalid. A certificate needs no id
+    /// of an equivocator, so each owner's valid signatures cost about one verification per slot.
+    fn insert_ids(
+        &mut self,
+        context: &ChainContext,
+        mut ids: Vec<SignedBatchId>,
+        find_id: FindSignedId<'_>,
+    ) -> Option<Vec<SignedBatchId>> {
         let close_ms = self.close_ms;
         ids.retain(|SignedBatchId { id, .. }| {
             id.fits_block_time(close_ms, &context.parameters)
                 && id.has_valid_slot()
+                && !self.equivocations.contains_key(&id.owner)
                 && find_slot(id, close_ms)
                     .is_some_and(|slot| !self.load_id(slot, find_id) || self.ids[&slot].id != *id)
         });
-        let checks: Option<Vec<_>> = ids.iter().map(|id| id.create_check(context)).collect();
-        if !checks.is_some_and(|checks| checks.is_empty() || context.scheme.verify_all(&checks)) {
-            ids.clear();
+        let checks: Vec<_> =
+            ids.iter().map(|id| id.create_check(context)).collect::<Option<_>>()?;
+        if !checks.is_empty() && !context.scheme.verify_all(&checks) {
+            return None;
         }
         for &signed in &ids {
             let slot = find_slot(&signed.id, close_ms).expect("the retained ids have a slot");
@@ -125,18 +164,15 @@ impl VoteStore {
                 self.equivocations.entry(signed.id.owner).or_insert(proof);
             }
         }
-        for proof in equivocations {
-            if !self.equivocations.contains_key(&proof.get_signer())
-                && proof.is_valid(context, close_ms)
-            {
-                self.equivocations.insert(proof.get_signer(), proof);
-            }
-        }
-        for vote in votes {
-            self.insert_vote(context, vote, find_id);
-        }
-        self.resolve_lists(find_id);
-        ids
+        Some(ids)
+    }
+
+    /// Returns `false` if the proof is new and invalid.
+    fn insert_equivocation(&mut self, context: &ChainContext, proof: CutoffEquivocation) -> bool {
+        let Entry::Vacant(entry) = self.equivocations.entry(proof.get_signer()) else {
+            return true;
+        };
+        proof.is_valid(context, self.close_ms).then(|| entry.insert(proof)).is_some()
     }
 
     /// Resolves the lists whose ids have become known.
@@ -253,7 +289,7 @@ impl VoteStore {
         self.resolved_lists.retain(|digest, _| !signers.contains(digest.owner));
         self.equivocations.retain(|&signer, _| !signers.contains(signer));
         for vote in votes {
-            self.insert_vote(context, vote, &|_, _| None);
+            self.insert_vote(context, vote, VoteOrigin::Relay, &|_, _| None);
         }
     }
 

@@ -198,10 +198,10 @@ impl Proposer {
             let time_votes = self
                 .collector
                 .select_votes(time_ms, now_ms, preferences, |id| batches.is_known_batch(id))?;
-            let mut derivation = Derivation::new(&env.identity.context, &time_votes);
-            derivation.supported_batches.retain(|id| batches.pool.is_missing(id));
+            let derivation = Derivation::new(&env.identity.context, &time_votes);
+            let ids = batches.pool.list_prefetchable(&derivation.supported_batches);
             (height, time_ms) = (height.add_blocks(1), derivation.time_ms);
-            batches.fetch_batches(env, height, &time_votes, derivation.supported_batches);
+            batches.fetch_batches(env, height, &time_votes, ids);
             self.leadership.as_mut()?.prefetched_block = (height, time_ms);
         }
         Some(())

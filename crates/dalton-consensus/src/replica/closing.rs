@@ -7,6 +7,7 @@ use dalton_types::{
 };
 
 use super::Replica;
+use crate::batch_pool::VoteKind;
 use crate::timer::Timer;
 use crate::timing::CLOSE_DEADLINE_SLACK;
 use crate::{Message, get_leader};
@@ -35,12 +36,11 @@ impl<A: Application> Replica<A> {
         let close_ms =
             self.chain.get_schedule().find_latest_close(handled_close_ms, timestamp_ms)?;
         let is_cutoff_close = self.chain.get_schedule().is_cutoff_close(close_ms);
-        let batches = self.batches.list_batches(
-            &self.env,
-            &self.chain,
-            close_ms,
-            reading.get_monotonic_time_at(close_ms),
-        );
+        let closed_at = reading.get_monotonic_time_at(close_ms);
+        let list_batches =
+            |kind| self.batches.list_batches(&self.env, &self.chain, kind, close_ms, closed_at);
+        let batches = list_batches(VoteKind::Time);
+        let cutoff_batches = is_cutoff_close.then(|| list_batches(VoteKind::Cutoff));
         let vote = self.time_voter.cast_vote(
             &self.env.identity,
             close_ms,
@@ -49,9 +49,10 @@ impl<A: Application> Replica<A> {
             batches,
         )?;
         let (time_reading, votes) = (vote.reading, TimeVoteSet::pack([vote]));
-        if is_cutoff_close {
-            let vote = vote.clone();
-            self.call_certifier(|cutoffs, context| cutoffs.cast_vote(context, &vote));
+        if let Some(batches) = cutoff_batches {
+            self.call_certifier(|cutoffs, context| {
+                cutoffs.cast_vote(context, time_reading, &batches)
+            });
         }
         let message = Message::TimeVotes(Arc::new(votes));
         if let Some(next_leader) = self.next_epoch_leader {

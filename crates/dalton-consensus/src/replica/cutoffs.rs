@@ -1,12 +1,16 @@
 //! Connecting the cutoff certifier to the other components.
 
-use dalton_types::{Application, Timestamp, ValidatorIndex};
+use dalton_types::{Application, BatchId, Timestamp, ValidatorIndex};
 
 use super::Replica;
 use crate::batch_fetcher::MAX_REQUESTED_BATCH_COUNT;
 use crate::cutoff::{CutoffCertifier, CutoffContext, CutoffMessage, CutoffOutput};
 use crate::environment::log_invalid_message;
 use crate::timer::Timer;
+
+/// Every holder answers each repetition of a missing request, while the leader also fetches the
+/// batches. Without this limit the copies would fill its links.
+const MAX_PUSHED_BYTES: u64 = 256 << 10;
 
 impl<A: Application> Replica<A> {
     pub(super) fn handle_cutoff_message(
@@ -27,8 +31,15 @@ impl<A: Application> Replica<A> {
             }
             Some(CutoffOutput::RequestedBatches(ids)) => {
                 let height = chain.get_committed_height().add_blocks(1);
-                let ids = &ids[..ids.len().min(MAX_REQUESTED_BATCH_COUNT)];
-                batches.handle_batch_request(env, chain, sender, height, ids);
+                let mut total_bytes = 0;
+                let is_within_limit = |id: &BatchId| {
+                    let earlier_bytes = total_bytes;
+                    total_bytes += u64::from(id.size_bytes);
+                    earlier_bytes < MAX_PUSHED_BYTES
+                };
+                let ids = ids.into_iter().take(MAX_REQUESTED_BATCH_COUNT);
+                let ids: Vec<_> = ids.take_while(is_within_limit).collect();
+                batches.handle_batch_request(env, chain, sender, height, &ids);
             }
             Some(CutoffOutput::InvalidMessage(cause)) => return log_invalid_message(sender, cause),
             None => {}
@@ -38,6 +49,7 @@ impl<A: Application> Replica<A> {
 
     pub(super) fn advance_cutoffs(&mut self) {
         self.call_certifier(CutoffCertifier::advance_closes);
+        self.cutoffs.prefetch_batches(&mut self.env, &self.chain, &mut self.batches);
         if self.proposer.is_awaiting_certificates() {
             self.propose_block();
         }

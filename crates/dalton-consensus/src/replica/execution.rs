@@ -70,13 +70,20 @@ impl<A: Application> Replica<A> {
         {
             self.views.record_proposal_arrival(&self.env, &self.chain, sender, time_ms);
         }
-        self.accept_proposal(proposal);
+        let id = self.accept_proposal(proposal);
         self.execute_next_block();
+        if let Some(block) = self.chain.tree.pending.get(&id) {
+            self.batches.handle_supported_batches(
+                &self.env,
+                &self.chain,
+                &block.derivation.supported_batches,
+            );
+        }
         self.batches.request_batches(&mut self.env, &self.chain);
     }
 
     /// Adds a verified proposal of the current leader.
-    fn accept_proposal(&mut self, proposal: Proposal) {
+    fn accept_proposal(&mut self, proposal: Proposal) -> ProposalId {
         let id = ProposalId::new(&proposal);
         self.chain.view_proposals.insert(id.height, id);
         if let Some(time_ms) = proposal.time_votes.find_time_ms(&self.env.identity.context) {
@@ -86,6 +93,7 @@ impl<A: Application> Replica<A> {
             Some(block) => block.proposed_at = Some(self.env.now.monotonic),
             None => self.env.timers.schedule(Timer::Prepare, self.env.now.monotonic),
         }
+        id
     }
 
     /// Bounds the executed blocks, of which each Byzantine leader could add a chain. It keeps those

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use dalton_consensus::block_rule::Derivation;
-use dalton_consensus::cutoff::{CutoffMessage, VoteStore};
+use dalton_consensus::cutoff::{CutoffMessage, VoteOrigin, VoteStore};
 use dalton_types::{
     BatchId, BlockVotes, Citations, CutoffCertificate, CutoffEquivocation, CutoffReport,
     ListDigest, MissingStatement, Signature, SignedBatchId, TimeReading, TimeVote, TimeVoteSet,
@@ -48,7 +48,9 @@ impl CutoffRound {
     ) {
         let (chain, find_id) = (context.get_chain(), create_id_lookup(batches));
         match message {
-            CutoffMessage::Vote(vote) => _ = self.store.insert_vote(chain, vote, &find_id),
+            CutoffMessage::Vote(vote) => {
+                _ = self.store.insert_vote(chain, vote, VoteOrigin::Voter, &find_id)
+            }
             CutoffMessage::Answer(answer) => _ = self.store.insert_answer(chain, answer, &find_id),
             CutoffMessage::Report(report) => _ = self.reports.insert(report.validator, report),
             CutoffMessage::Missing(statement) => {

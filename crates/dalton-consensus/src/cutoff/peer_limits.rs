@@ -1,0 +1,86 @@
+//! What one peer may cost this validator for one close.
+
+use std::collections::BTreeSet;
+use std::mem::{Discriminant, discriminant};
+
+use dalton_types::{MonotonicTime, Timestamp, ValidatorMask};
+
+use super::message::{CutoffAnswer, CutoffMessage, Slot, find_slot};
+use crate::timing::CUTOFF_MESSAGE_INTERVAL;
+
+/// An honest peer sends at most this many messages of one kind per [`CUTOFF_MESSAGE_INTERVAL`].
+/// If the network delivers more at once, they are of a kind that it repeats.
+const MAX_MESSAGES_PER_INTERVAL: u32 = 2;
+
+#[derive(Debug, Default)]
+pub struct PeerLimits {
+    /// By kind: the end of the current interval, and the messages in it.
+    message_counts: foldhash::HashMap<Discriminant<CutoffMessage>, (MonotonicTime, u32)>,
+    /// A peer asks once, when the own vote arrives.
+    has_requested_ids: bool,
+    awaited_answer_count: u32,
+    /// What this validator has asked the peer for.
+    slots: BTreeSet<Slot>,
+    voters: ValidatorMask,
+    owners: ValidatorMask,
+}
+
+impl PeerLimits {
+    pub fn record_request(&mut self, request: &CutoffMessage) {
+        self.awaited_answer_count += 1;
+        match *request {
+            CutoffMessage::IdRequest(ref slots) => self.slots.extend(slots),
+            CutoffMessage::VoteRequest { voters, owners } => {
+                self.voters |= voters;
+                self.owners |= owners;
+            }
+            _ => unreachable!("only id and vote requests are answered"),
+        }
+    }
+
+    pub fn handle_reconnection(&mut self) {
+        self.has_requested_ids = false;
+    }
+
+    /// Returns the part of `message` that is worth handling, which has no repeated element.
+    pub fn admit_message(
+        &mut self,
+        now: MonotonicTime,
+        close_ms: Timestamp,
+        mut message: CutoffMessage,
+    ) -> Option<CutoffMessage> {
+        let is_admitted = match &mut message {
+            CutoffMessage::Answer(answer) => {
+                self.awaited_answer_count = self.awaited_answer_count.checked_sub(1)?;
+                self.retain_requested(answer, close_ms);
+                true
+            }
+            CutoffMessage::IdRequest(slots) => {
+                slots.sort_unstable();
+                slots.dedup();
+                !std::mem::replace(&mut self.has_requested_ids, true)
+            }
+            other => {
+                let (end, count) = self.message_counts.entry(discriminant(other)).or_default();
+                if *end <= now {
+                    (*end, *count) = (now + CUTOFF_MESSAGE_INTERVAL, 0);
+                }
+                *count += 1;
+                *count <= MAX_MESSAGES_PER_INTERVAL
+            }
+        };
+        is_admitted.then_some(message)
+    }
+
+    fn retain_requested(&self, answer: &mut CutoffAnswer, close_ms: Timestamp) {
+        answer.votes.retain(|vote| self.voters.contains(vote.reading.validator));
+        answer.votes.sort_by_key(|vote| vote.reading.validator);
+        answer.votes.dedup_by_key(|vote| vote.reading.validator);
+        answer.ids.retain(|signed| {
+            self.owners.contains(signed.id.owner)
+                || find_slot(&signed.id, close_ms).is_some_and(|slot| self.slots.contains(&slot))
+        });
+        answer.ids.sort_by_key(|signed| signed.id);
+        answer.ids.dedup_by_key(|signed| (signed.id.owner, signed.id.flush_ms));
+    }
+}

@@ -1,0 +1,76 @@
+//! Fetching the batches of a cutoff's block before it is proposed.
+//!
+//! With one honest holder, the Byzantine validators can put their whole buckets into that block, and
+//! no leader can avoid it. If the followers fetched only after the proposal, the two transfers would
+//! exceed the view timeout, and each new leader would start again. So a leader that lacks many bytes
+//! shows its certificate to everyone. All then fetch at once, and continue across view changes.
+
+use dalton_types::{Application, ChainContext, CutoffCertificate, MonotonicTime};
+
+use super::CutoffMessage;
+use crate::Message;
+use crate::batch_exchange::BatchExchange;
+use crate::block_rule::Derivation;
+use crate::chain_state::{ChainState, MAX_EXECUTION_DEPTH};
+use crate::environment::Environment;
+use crate::timing::TICK_INTERVAL;
+
+#[derive(Debug)]
+pub struct Prefetch {
+    certificate: CutoffCertificate,
+    derivation: Derivation,
+    /// Whether work stealing was enabled. It is only once, so that timeouts can follow it.
+    is_large: bool,
+    is_announced: bool,
+    next_request_at: MonotonicTime,
+}
+
+impl Prefetch {
+    /// `certificate` must be verified. Returns `None` if its close is missed.
+    pub fn new(
+        context: &ChainContext,
+        certificate: CutoffCertificate,
+        is_announced: bool,
+    ) -> Option<Self> {
+        let time_ms = certificate.find_time_ms(context)?;
+        let derivation = Derivation::count_support(context, &certificate.votes, time_ms);
+        Some(Self {
+            certificate,
+            derivation,
+            is_announced,
+            is_large: false,
+            next_request_at: MonotonicTime::default(),
+        })
+    }
+
+    /// Returns whether a supported batch is still missing.
+    pub fn request_batches(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        batches: &mut BatchExchange,
+    ) -> bool {
+        if env.now.monotonic < self.next_request_at {
+            return true;
+        }
+        self.next_request_at = env.now.monotonic + TICK_INTERVAL / 2;
+        if !self.derivation.supported_batches.iter().any(|id| batches.pool.is_missing(id)) {
+            return false;
+        }
+        // The owners' buckets bound what a Byzantine leader can make this validator fetch.
+        let committed = &chain.tree.committed_header;
+        let mut ids = batches.select_batches(env, chain, &self.derivation, committed);
+        ids.retain(|id| batches.pool.is_missing(id));
+        self.is_large =
+            self.is_large || batches.fetcher.enable_work_stealing(env.now.monotonic, &ids);
+        if self.is_large && !std::mem::replace(&mut self.is_announced, true) {
+            let content = Box::new(CutoffMessage::Certificate(self.certificate.clone()));
+            let close_ms = self.certificate.close_ms;
+            env.outbox.broadcast_message(Message::Cutoff { close_ms, content });
+        }
+        // No peer has committed the block, whose height is not known yet.
+        let height = committed.height.add_blocks(MAX_EXECUTION_DEPTH);
+        batches.fetch_batches(env, height, &self.certificate.votes, ids);
+        true
+    }
+}

@@ -1,0 +1,37 @@
+# Attacks on the cutoff round
+
+A review of the cutoff certificate, the slots and the token bucket found six faults. All figures are from the simulator or
+unit tests, with seed 1.
+
+| Fault | Before | Change | After |
+| --- | --- | --- | --- |
+| An answer relays an honest cutoff vote with other slots, and the voter's own copy is then ignored | The honest list is not cited, so a leader may omit it | Only requested votes are read; the voter's copy replaces a relayed one | Cited by all |
+| Cutoff messages have no limit | 3,500 verifications for one requested id; 30,000 ids served for one | `cutoff/peer_limits.rs` | 1 and 1 |
+| A vote lists an owner's oldest batches, 30 with 128 validators | `stall-128-cutoffs.toml`: 104 of 3,563 timely bids late | A cutoff vote lists the newest 128 | 0 |
+| A restarted validator admits bids against an overdraft that it cannot use | 4 validators, 800 bids/s at one entry with 200 KB/s: 19 late | It admits against the bucket | 0 |
+| With an empty bucket, each admission takes a bid slot, until none is left before the cutoff | The same with 800 transfers/s, after the last fix: 31 late | Only the bid timer takes a slot ahead of the clock | 0 |
+| Byzantine owners give full buckets to one honest holder | See below | Certificate announcement and work stealing | See below |
+
+## One honest holder
+
+The longest gap between commits, and the view changes:
+
+| Fetch | 64 validators, 100 Mbit/s | 64, 1 Gbit/s | 22, 1 Gbit/s |
+| --- | --- | --- | --- |
+| The leader first, then the followers, with timeouts | 10.7 s, 7 | Not run | 7.4 s, 1 |
+| Everyone at once, evenly from all listers, with an early timeout | 2.5 s, 3 | 2.2 s, 1 | 2.2 s, 1 |
+| Everyone at once, with work stealing | 2.2 s, 3 | 1.0 s, 0 | 1.1 s, 0 |
+
+The first guess was that bandwidth caused the gap. The second row shows that timeouts of silent listers did. Fetching
+for all pending closes at once also took the gap with cutoffs 50 ms apart from 2.8 s to 0.5 s (13 validators).
+
+A longer view timeout for large blocks was rejected. Followers cannot check how much the leader lacks, so every
+Byzantine leader would get that time too.
+
+## What remains
+
+The holder still sends every byte to every validator. The simulator limits links, not network interfaces, so it does not
+show that cost: 42 times 18 MB per cutoff. If the holder is the leader, the attack works in every block, at 16 MB/s per
+follower. With 13 validators, four of them Byzantine and near the leader, p99 is then 1.1 s at 1 Gbit/s. At 100 Mbit/s it is
+5.3 s, with four view changes. No timely bid was late in these runs. Followers that fetch distinct stripes and serve
+each other would remove the cost.
