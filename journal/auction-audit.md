@@ -32,6 +32,18 @@ runs, taken when the load average had fallen to about 50.
 The export is lost in the noise of verification, which grows with the number of bidders, one pairing each. It stays on one
 thread: an auditor runs it once.
 
+## Files larger than memory
+
+The file was read whole, up to 4 GiB. Accounts without funds can add 131,072 events in as many blocks, which reaches that at 32 KiB per block.
+Only the last option was built.
+
+| Option | Outcome |
+| --- | --- |
+| Fewer events for accounts without funds | Funded bidders reach the same size |
+| A limit on an auction's blocks | Whoever uses it up excludes the other bidders |
+| Omit the time votes | The audit no longer verifies block times, and the commit votes still grow with the blocks |
+| Write and verify block by block, without a limit | Chosen. Refused bids precede the blocks, and the export reverses the blocks in a temporary file |
+
 ## Commands
 
 - `auction create` without terms still announces a bare cutoff. Requiring a flag for it would have broken released scripts and

@@ -48,8 +48,8 @@ which are 205 MB, gave a file of 5.5 MB.
 
 This has three costs. The audit takes `stale_bid_version` as certified, because it no longer sees the version. A block's count of events no
 longer identifies them, so a server could swap one for an unrecorded refusal; the client detects that by the final hash, and then reads
-those blocks whole. And each block in the file still has all other auctions' events, so the limit of 131,072 unfunded events keeps the file
-below 4 GiB only while its blocks average under 32 KiB.
+those blocks whole. And each block in the file still has its votes and all other auctions' events, so the limits alone do not keep the file
+small. It is therefore [streamed](auction-audit.md#files-larger-than-memory).
 
 ## Formats
 

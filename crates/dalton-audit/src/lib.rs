@@ -4,22 +4,31 @@
 //! the block with the result back to the creation, and the result commits to a hash of all bids and
 //! withdrawals. So no other block has to be read to know that the book is complete.
 //!
-//! This crate does no I/O.
+//! A file has no size limit. [`AuditSpool`] and [`verify_stream`] hold one block at a time, and
+//! [`AuditFile`] holds all. This crate opens no file: the caller supplies readers and writers.
 
+mod stream;
+mod verifier;
+
+use std::io::Read;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_auction::{AuditedEvent, RecordedEvent, audit_auction};
+use dalton_auction::{AuditedEvent, RecordedEvent};
 use dalton_types::{
-    AuctionId, BidderSettlement, BlockContent, CertificateError, ChainContext, ChainId,
-    ConfigurationChain, ConfigurationProof, ContentError, DecodeError, Height, InclusionProof,
-    LedgerEvent, Operation, ProvenTransaction, SealedAuction, Transaction, decode, encode,
+    AuctionId, BlockContent, CertificateError, ChainContext, ChainId, ConfigurationChain,
+    ConfigurationProof, ContentError, DecodeError, Height, InclusionProof, Operation,
+    ProvenTransaction, SealedAuction, decode, encode,
 };
+
+pub use crate::stream::{AuditSpool, verify_stream};
+use crate::verifier::Verifier;
 
 pub const AUDIT_FILE_VERSION: u8 = 2;
 /// The version of a file without `refused_bids`.
 const VERSION_WITHOUT_REFUSALS: u8 = 1;
-pub const MAX_AUDIT_FILE_BYTES: u64 = 4 << 30;
+/// The limit on one block, and on each list that precedes the blocks.
+const MAX_VALUE_BYTES: u64 = 4 << 30;
 const MAGIC: [u8; 8] = *b"daltonau";
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -48,7 +57,7 @@ pub enum AuditFileError {
     WrongOutcome(#[from] dalton_auction::AuditError),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AuditFile {
     pub chain_id: ChainId,
     pub auction_id: AuctionId,
@@ -97,125 +106,85 @@ impl AuditFile {
     ) -> Result<Self, AuditFileError> {
         let last_block = blocks.last().ok_or(AuditFileError::MissingResult)?;
         let configurations = chain.find_proofs(last_block.certified.get_configuration_hash())?;
-        let is_refused_bid = |proven: &mut ProvenTransaction| {
-            !proven.inclusion.entry.result.is_accepted_in_auction()
-                && matches!(proven.transaction.get_body().operation, Operation::Bid { .. })
-        };
-        let mut refused_bids = Vec::new();
-        for block in &mut blocks {
-            let height = block.get_header().height;
-            let refused = block.transactions.extract_if(.., is_refused_bid);
-            refused_bids
-                .extend(refused.map(|proven| RefusedBid { height, inclusion: proven.inclusion }));
-        }
+        let refused_bids = blocks.iter_mut().flat_map(extract_refused_bids).collect();
         let chain_id = chain.get_latest().chain_id;
         Ok(Self { chain_id, auction_id, configurations, blocks, refused_bids })
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        let Self { chain_id, auction_id, configurations, blocks, refused_bids } = self;
-        match refused_bids.is_empty() {
-            true => encode(&(
-                MAGIC,
-                VERSION_WITHOUT_REFUSALS,
-                chain_id,
-                auction_id,
-                configurations,
-                blocks,
-            )),
-            false => encode(&(MAGIC, AUDIT_FILE_VERSION, self)),
-        }
+        [self.get_header().to_bytes(), encode(&self.blocks)].concat()
     }
 
     /// Parses a file, and verifies nothing in it.
-    pub fn from_bytes(bytes: &[u8]) -> Result<Self, AuditFileError> {
-        match bytes.strip_prefix(&MAGIC).and_then(<[u8]>::split_first) {
-            Some((&VERSION_WITHOUT_REFUSALS, content)) => {
-                let (chain_id, auction_id, configurations, blocks) = decode(content)?;
-                Ok(Self { chain_id, auction_id, configurations, blocks, refused_bids: Vec::new() })
-            }
-            Some((&AUDIT_FILE_VERSION, content)) => Some(decode::<Self>(content)?)
-                .filter(|file| !file.refused_bids.is_empty())
-                .ok_or_else(|| DecodeError("version 2 needs a refused bid".to_owned()).into()),
-            Some((&version, _)) => Err(AuditFileError::UnsupportedVersion(version)),
-            None => Err(AuditFileError::NotAuditFile),
-        }
+    pub fn from_bytes(mut bytes: &[u8]) -> Result<Self, AuditFileError> {
+        let FileHeader { chain_id, auction_id, configurations, refused_bids } =
+            FileHeader::from_reader(&mut bytes)?;
+        Ok(Self { chain_id, auction_id, configurations, blocks: decode(bytes)?, refused_bids })
     }
 
     /// Verifies every block and its time, that the book is complete, each decryption and the awards.
     pub fn verify(&self, genesis_context: Arc<ChainContext>) -> Result<Audit, AuditFileError> {
-        let (chain_id, auction_id) = (genesis_context.chain_id, self.auction_id);
-        if self.chain_id != chain_id {
-            return Err(AuditFileError::WrongChain { found: self.chain_id, expected: chain_id });
-        }
-        let mut chain = ConfigurationChain::new(genesis_context);
-        chain.append_proofs(&self.configurations)?;
-        if chain.get_proofs().len() != self.configurations.len() {
-            return Err(AuditFileError::RepeatedConfiguration);
-        }
+        let header = self.get_header();
+        let mut verifier = Verifier::new(&header, genesis_context)?;
+        self.blocks.iter().try_for_each(|block| verifier.add_block(block))?;
+        verifier.finish_audit()
+    }
 
-        let mut previous_height = None;
-        let (mut positions, mut events) = (Vec::new(), Vec::new());
-        let mut settlements: Vec<BidderSettlement> = Vec::new();
-        let mut remaining_refusals = &self.refused_bids[..];
-        for block in &self.blocks {
-            let (height, block_time_ms) = (block.get_header().height, block.get_header().time_ms);
-            let refusal_count =
-                remaining_refusals.iter().take_while(|bid| bid.height == height).count();
-            let refusals = remaining_refusals.split_off(..refusal_count).unwrap_or_default();
-            let entries = verify_block(&chain, auction_id, block, refusals)
-                .map_err(|cause| AuditFileError::InvalidBlock { height, cause })?;
-            if block.find_previous_height(auction_id) != previous_height.replace(height) {
-                return Err(AuditFileError::BrokenLink(height));
-            }
-            for (inclusion, transaction) in entries {
-                let transaction = transaction.cloned();
-                events.push(RecordedEvent { entry: inclusion.entry, transaction, block_time_ms });
-                positions.push((height, inclusion.index));
-            }
-            let found = block.get_events().iter().filter_map(LedgerEvent::get_settlement);
-            settlements.extend(found.filter(|found| found.auction_id == auction_id).cloned());
+    fn get_header(&self) -> FileHeader {
+        FileHeader {
+            chain_id: self.chain_id,
+            auction_id: self.auction_id,
+            configurations: self.configurations.clone(),
+            refused_bids: self.refused_bids.clone(),
         }
-
-        let last_block = self.blocks.last();
-        let auction = last_block.and_then(|block| block.find_finished_auction(auction_id));
-        let auction = *auction.ok_or(AuditFileError::MissingResult)?;
-        if let Some(bid) = remaining_refusals.first() {
-            return Err(AuditFileError::MisplacedRefusal(bid.height));
-        }
-        let outcomes = audit_auction(chain_id, &auction, &events, &settlements)?.events;
-        let create_entry =
-            |(((height, index), recorded), outcome)| BookEntry { height, index, recorded, outcome };
-        Ok(Audit {
-            auction,
-            book: positions.into_iter().zip(events).zip(outcomes).map(create_entry).collect(),
-            block_count: self.blocks.len(),
-            signed_timestamp_count: self
-                .blocks
-                .iter()
-                .map(|block| block.time_votes.iter_all_readings().count())
-                .sum(),
-        })
     }
 }
 
-/// Returns the auction's events in the block, in order.
-fn verify_block<'a>(
-    chain: &ConfigurationChain,
+/// The fields of an [`AuditFile`] that precede `blocks` in its encoding.
+struct FileHeader {
+    chain_id: ChainId,
     auction_id: AuctionId,
-    block: &'a BlockContent,
-    refusals: &'a [RefusedBid],
-) -> Result<Vec<(&'a InclusionProof, Option<&'a Transaction>)>, ContentError> {
-    let context = chain.find_header_context(block.get_header())?;
-    block.certified.verify(context)?;
-    block.verify_against_header(context)?;
-    block.check_partial_auction_selection(auction_id, refusals.len())?;
-    refusals.iter().try_for_each(|bid| bid.inclusion.verify(block.get_header()))?;
-    let whole =
-        block.transactions.iter().map(|proven| (&proven.inclusion, Some(&proven.transaction)));
-    let mut entries: Vec<_> =
-        whole.chain(refusals.iter().map(|bid| (&bid.inclusion, None))).collect();
-    // The result's `events_hash` rules out a refusal that is repeated or of another auction.
-    entries.sort_by_key(|(inclusion, _)| inclusion.index);
-    Ok(entries)
+    configurations: Arc<[ConfigurationProof]>,
+    refused_bids: Vec<RefusedBid>,
+}
+
+impl FileHeader {
+    fn to_bytes(&self) -> Vec<u8> {
+        let common_fields = (self.chain_id, self.auction_id, &self.configurations);
+        match self.refused_bids.is_empty() {
+            true => encode(&(MAGIC, VERSION_WITHOUT_REFUSALS, common_fields)),
+            false => encode(&(MAGIC, AUDIT_FILE_VERSION, common_fields, &self.refused_bids)),
+        }
+    }
+
+    fn from_reader(reader: &mut impl Read) -> Result<Self, AuditFileError> {
+        let Ok((MAGIC, version)) = read_value::<([u8; 8], u8)>(reader) else {
+            return Err(AuditFileError::NotAuditFile);
+        };
+        if !(VERSION_WITHOUT_REFUSALS..=AUDIT_FILE_VERSION).contains(&version) {
+            return Err(AuditFileError::UnsupportedVersion(version));
+        }
+        let (chain_id, auction_id, configurations) = read_value(reader)?;
+        let has_refusals = version != VERSION_WITHOUT_REFUSALS;
+        let refused_bids = if has_refusals { read_value(reader)? } else { Vec::new() };
+        if has_refusals && refused_bids.is_empty() {
+            return Err(DecodeError("version 2 needs a refused bid".to_owned()).into());
+        }
+        Ok(Self { chain_id, auction_id, configurations, refused_bids })
+    }
+}
+
+fn read_value<T: BorshDeserialize>(reader: &mut impl Read) -> Result<T, DecodeError> {
+    T::deserialize_reader(&mut reader.take(MAX_VALUE_BYTES))
+        .map_err(|error| DecodeError(error.to_string()))
+}
+
+fn extract_refused_bids(block: &mut BlockContent) -> Vec<RefusedBid> {
+    let is_refused_bid = |proven: &mut ProvenTransaction| {
+        !proven.inclusion.entry.result.is_accepted_in_auction()
+            && matches!(proven.transaction.get_body().operation, Operation::Bid { .. })
+    };
+    let height = block.get_header().height;
+    let refused = block.transactions.extract_if(.., is_refused_bid);
+    refused.map(|proven| RefusedBid { height, inclusion: proven.inclusion }).collect()
 }

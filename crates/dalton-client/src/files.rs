@@ -260,6 +260,15 @@ pub fn save_file(kind: &'static str, path: &Path, bytes: &[u8]) -> Result<(), Fi
     name_file(kind, path, || save_bytes(path, PUBLIC_MODE, bytes))
 }
 
+/// As [`save_file`], for content that `write_content` produces incrementally.
+pub fn save_stream(
+    kind: &'static str,
+    path: &Path,
+    write_content: impl FnOnce(&mut File) -> io::Result<()>,
+) -> Result<(), FileError> {
+    name_file(kind, path, || save_content(path, PUBLIC_MODE, write_content))
+}
+
 pub fn save_endpoints(path: &Path, endpoints: &[Endpoint]) -> Result<(), FileError> {
     name_file("endpoints", path, || {
         check_endpoints(endpoints)?;
@@ -343,12 +352,20 @@ pub(crate) fn save_json(
 }
 
 fn save_bytes(path: &Path, mode: u32, bytes: &[u8]) -> Result<(), FileErrorCause> {
+    save_content(path, mode, |file| file.write_all(bytes))
+}
+
+fn save_content(
+    path: &Path,
+    mode: u32,
+    write_content: impl FnOnce(&mut File) -> io::Result<()>,
+) -> Result<(), FileErrorCause> {
     let absolute_path = std::path::absolute(path)?;
     let directory_path = absolute_path.parent().ok_or(FileErrorCause::AlreadyExists)?;
     let directory = File::open(directory_path)?;
     let mut builder = tempfile::Builder::new();
     let mut file = builder.permissions(Permissions::from_mode(mode)).tempfile_in(directory_path)?;
-    file.write_all(bytes)?;
+    write_content(file.as_file_mut())?;
     file.as_file().sync_all()?;
     file.persist_noclobber(path).map_err(|failure| match failure.error.kind() {
         io::ErrorKind::AlreadyExists => FileErrorCause::AlreadyExists,

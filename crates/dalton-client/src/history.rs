@@ -1,5 +1,6 @@
 //! Ledger events, auction results and auction histories, from certified blocks.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -118,47 +119,56 @@ impl Client {
         &self,
         id: AuctionId,
     ) -> Result<Vec<BlockContent>, LookupError> {
-        let mut blocks = self.fetch_history_page(id, self.find_final_height(id).await?).await?;
-        while let Some(height) = blocks.last().and_then(|block| block.find_previous_height(id)) {
-            blocks.extend(self.fetch_history_page(id, Some(height)).await?);
-        }
-        blocks.reverse();
-        self.refetch_blocks(id, &mut blocks, |block| block.check_auction_selection(id).is_err())
-            .await?;
-        let events = blocks.iter().flat_map(|block| {
-            block
-                .transactions
-                .iter()
-                .map(|proven| (proven.inclusion.entry, block.get_header().time_ms))
-        });
-        let auction = blocks.last().and_then(|block| block.find_finished_auction(id));
-        if !auction.is_some_and(|auction| auction.summary.matches_events(events)) {
-            // A server has replaced an event by a refusal that the auction did not record.
-            let has_refusal = |block: &BlockContent| {
-                block
-                    .transactions
-                    .iter()
-                    .any(|proven| !proven.inclusion.entry.result.is_accepted_in_auction())
-            };
-            self.refetch_blocks(id, &mut blocks, has_refusal).await?;
-        }
-        Ok(blocks)
+        let add_block = |blocks: &mut VecDeque<_>, block| {
+            blocks.push_front(block);
+            Ok(())
+        };
+        self.fold_auction_history(id, || Ok(VecDeque::new()), add_block).await.map(Vec::from)
     }
 
-    /// Selects the auction's events from all transactions of each block that `is_selected` accepts.
-    async fn refetch_blocks(
+    /// Passes the blocks of [`Self::get_auction_history`] to `add_block`, newest first, and holds
+    /// only one reply in memory. If their events do not match the result's hash, it starts again
+    /// once, with a new state from `create_state`.
+    pub async fn fold_auction_history<State, Error: From<LookupError>>(
         &self,
         id: AuctionId,
-        blocks: &mut [BlockContent],
-        is_selected: impl Fn(&BlockContent) -> bool,
-    ) -> Result<(), LookupError> {
-        for block in blocks {
-            if is_selected(block) {
-                *block = self.get_block_content(block.get_header().height, true).await?;
-                block.retain_auction_transactions(id);
+        create_state: impl Fn() -> Result<State, Error>,
+        add_block: impl Fn(&mut State, BlockContent) -> Result<(), Error>,
+    ) -> Result<State, Error> {
+        let final_height = self.find_final_height(id).await?;
+        let is_refusal =
+            |proven: &ProvenTransaction| !proven.inclusion.entry.result.is_accepted_in_auction();
+        let mut refetches_refusals = false;
+        loop {
+            let (mut state, mut events, mut auction) = (create_state()?, Vec::new(), None);
+            let mut next_height = final_height;
+            loop {
+                for mut block in self.fetch_history_page(id, next_height).await? {
+                    if block.check_auction_selection(id).is_err()
+                        || (refetches_refusals && block.transactions.iter().any(is_refusal))
+                    {
+                        block = self.get_block_content(block.get_header().height, true).await?;
+                        block.retain_auction_transactions(id);
+                    }
+                    let entries = block.transactions.iter().map(|proven| proven.inclusion.entry);
+                    events.extend(entries.rev().map(|entry| (entry, block.get_header().time_ms)));
+                    auction = auction.or_else(|| block.find_finished_auction(id).copied());
+                    next_height = block.find_previous_height(id);
+                    add_block(&mut state, block)?;
+                }
+                if next_height.is_none() {
+                    break;
+                }
             }
+            let events = events.into_iter().rev();
+            if refetches_refusals
+                || auction.is_some_and(|auction| auction.summary.matches_events(events))
+            {
+                return Ok(state);
+            }
+            // A server has replaced an event by a refusal that the auction did not record.
+            refetches_refusals = true;
         }
-        Ok(())
     }
 
     /// Returns `None` if the ledger does not hold the auction, which an archive still may.

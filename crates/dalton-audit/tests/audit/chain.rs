@@ -1,8 +1,9 @@
 //! A ledger that runs one sealed auction in certified blocks. Every byte is deterministic.
 
+use std::io::Cursor;
 use std::sync::Arc;
 
-use dalton_audit::AuditFile;
+use dalton_audit::{AuditFile, AuditSpool};
 use dalton_ledger::Ledger;
 use dalton_sealing::BidSealer;
 use dalton_sealing::testing::TestSealingKey;
@@ -128,9 +129,15 @@ impl AuctionChain {
             self.commit_block();
         }
         let contents = self.blocks.iter().map(|block| BlockContent::from_auction(block, id));
-        let blocks =
+        let blocks: Vec<_> =
             contents.filter(|content| content.check_auction_selection(id).is_ok()).collect();
-        AuditFile::new(&ConfigurationChain::new(self.chain.context.clone()), id, blocks).unwrap()
+        let chain = ConfigurationChain::new(self.chain.context.clone());
+        let (mut spool, mut bytes) = (AuditSpool::new(Cursor::new(Vec::new())), Vec::new());
+        blocks.iter().rev().for_each(|block| spool.prepend_block(block.clone()).unwrap());
+        spool.write_file(&chain, id, &mut bytes).unwrap();
+        let file = AuditFile::new(&chain, id, blocks).unwrap();
+        assert!(file.to_bytes() == bytes, "AuditSpool and AuditFile encode differently");
+        file
     }
 
     fn add_transaction(

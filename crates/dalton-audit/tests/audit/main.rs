@@ -2,6 +2,7 @@
 
 mod chain;
 
+use std::io::Read;
 use std::sync::{Arc, LazyLock};
 
 use dalton_auction::AuditError;
@@ -47,7 +48,16 @@ static SETTLED: LazyLock<(AuctionChain, AuditFile)> = LazyLock::new(|| {
 fn verify_changed(change_file: impl FnOnce(&mut AuditFile)) -> Result<Audit, AuditFileError> {
     let mut file = SETTLED.1.clone();
     change_file(&mut file);
-    AuditFile::from_bytes(&file.to_bytes())?.verify(SETTLED.0.chain.context.clone())
+    verify_bytes(&file.to_bytes())
+}
+
+/// Requires the same verdict in memory and from a stream.
+fn verify_bytes(bytes: &[u8]) -> Result<Audit, AuditFileError> {
+    let context = &SETTLED.0.chain.context;
+    let expected = AuditFile::from_bytes(bytes).and_then(|file| file.verify(context.clone()));
+    let result = verify_stream(bytes, context.clone()).unwrap();
+    assert_eq!(result.as_ref().ok(), expected.as_ref().ok());
+    result
 }
 
 #[track_caller]
@@ -199,16 +209,38 @@ fn repeating_reordering_or_substituting_fails() {
 }
 
 #[test]
+fn stream_is_verified_block_by_block_and_a_read_error_is_no_verdict() {
+    struct FailingReader;
+    impl Read for FailingReader {
+        fn read(&mut self, _: &mut [u8]) -> std::io::Result<usize> {
+            Err(std::io::Error::other("injected read error"))
+        }
+    }
+    let verify_prefix = |file: &AuditFile| {
+        let bytes = file.to_bytes();
+        let reader = bytes[..bytes.len() - 1].chain(FailingReader);
+        verify_stream(reader, SETTLED.0.chain.context.clone())
+    };
+    let mut file = SETTLED.1.clone();
+    assert_eq!(verify_prefix(&file).unwrap_err().to_string(), "injected read error");
+    file.blocks[BID_BLOCK].events = None;
+    assert!(matches!(verify_prefix(&file), Ok(Err(AuditFileError::InvalidBlock { .. }))));
+}
+
+#[test]
 fn changing_any_byte_fails() {
-    let (bytes, context) = (SETTLED.1.to_bytes(), &SETTLED.0.chain.context);
+    let bytes = SETTLED.1.to_bytes();
     // A stride below the size of every hash, key, signature and time reaches each of them.
     for index in (0..bytes.len()).step_by(7) {
         let mut changed = bytes.clone();
         changed[index] ^= 1;
-        let audit = AuditFile::from_bytes(&changed).and_then(|file| file.verify(context.clone()));
-        assert!(audit.is_err(), "byte {index} is not verified");
+        assert!(verify_bytes(&changed).is_err(), "byte {index} is not verified");
     }
-    assert!(AuditFile::from_bytes(&bytes[..bytes.len() - 1]).is_err());
+    assert!(matches!(verify_bytes(&bytes[..bytes.len() - 1]), Err(AuditFileError::Malformed(_))));
+    assert!(matches!(
+        verify_bytes(&[&bytes[..], &[0]].concat()),
+        Err(AuditFileError::Malformed(_))
+    ));
     assert_eq!(AuditFile::from_bytes(b"daltonau\x03"), Err(AuditFileError::UnsupportedVersion(3)));
 }
 

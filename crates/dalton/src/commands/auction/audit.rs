@@ -1,8 +1,10 @@
+use std::fs::File;
+use std::io::BufReader;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use dalton_audit::{Audit, AuditFile, BookEntry, MAX_AUDIT_FILE_BYTES};
+use dalton_audit::{Audit, AuditSpool, BookEntry, verify_stream};
 use dalton_client::files;
 use dalton_types::{
     AuctionId, EventStatus, Height, Operation, PublicKey, Timestamp, Transaction, TransactionId,
@@ -13,7 +15,6 @@ use serde_json::json;
 use super::convert_lookup_error;
 use crate::connection::HistoryArguments;
 use crate::format::{format_auction, format_name, format_path, format_time};
-use crate::input::read_bytes;
 use crate::output::{ExitStatus, Report, format_field};
 use crate::submission::check_creatable;
 
@@ -70,9 +71,9 @@ impl Arguments {
             None => self.verify.context("neither an auction nor --verify is given")?,
         };
         let (_, context) = files::load_genesis(&self.sources.connection.genesis)?;
-        let bytes = read_bytes(&path, MAX_AUDIT_FILE_BYTES)
+        let audit = File::open(&path)
+            .and_then(|file| verify_stream(BufReader::new(file), Arc::new(context)))
             .with_context(|| format!("audit file {}", path.display()))?;
-        let audit = AuditFile::from_bytes(&bytes).and_then(|file| file.verify(Arc::new(context)));
         let audit = audit.map_err(|cause| {
             let message = format!("audit file {} is invalid: {cause}", path.display());
             ExitStatus::InvalidCertificate.create_error(message)
@@ -95,9 +96,21 @@ impl Arguments {
             true => self.sources.connection.create_current_client().await?,
             false => self.sources.create_client()?,
         };
-        let blocks = client.get_auction_history(id).await.map_err(convert_lookup_error)?;
-        let file = AuditFile::new(&client.get_known_configurations(), id, blocks)?;
-        files::save_file("audit", &path, &file.to_bytes())?;
+        let output_directory = std::path::absolute(&path)?.with_file_name("");
+        let describe_spool = || format!("temporary file in {}", output_directory.display());
+        let create_spool = || {
+            tempfile::tempfile_in(&output_directory)
+                .map(AuditSpool::new)
+                .with_context(describe_spool)
+        };
+        let add_block = |spool: &mut AuditSpool<File>, block| {
+            spool.prepend_block(block).with_context(describe_spool)
+        };
+        let spool = client.fold_auction_history(id, create_spool, add_block).await;
+        let spool = spool
+            .map_err(|error| error.downcast().map_or_else(|error| error, convert_lookup_error))?;
+        let chain = client.get_known_configurations();
+        files::save_stream("audit", &path, |file| spool.write_file(&chain, id, file))?;
         Ok(path)
     }
 }
