@@ -27,8 +27,9 @@ These were compared on paper. At 40,000 tx/s a store gains 7.8 million objects a
 | The lowest `history_start` of any validator | One faulty validator, or one that keeps everything, makes every check list all history |
 | The lowest that more than `f` stake reports, and at least 720 windows | Chosen |
 
-The price: a validator that keeps over a day more than the others deletes those old blocks on the strength of the scrub, the oldest window's check, and
-the checks made when the others pruned them.
+That range omits the oldest blocks of a validator that keeps over a day more than the others. So the node also checks 32,768 blocks from each
+validator's own `history_start`, and a validator prunes no more than that while an answer can support a confirmation, which is 120 s. A false answer costs
+about 42 windows with the defaults. The price is slower pruning after a long hold: 39 times the default block rate. A validator that no archive reaches is still not covered.
 
 ## What makes a confirmation recent
 

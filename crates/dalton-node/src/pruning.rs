@@ -15,6 +15,13 @@ use crate::{NodeError, PruningConfig};
 
 /// Each advance of the pruned height costs four syncs.
 const ADVANCE_INTERVAL: Duration = Duration::from_secs(5);
+/// Before a confirmation, an archive checks this many blocks from each validator's `history_start`.
+pub(crate) const CHECKED_BLOCK_COUNT: u64 = 1 << 15;
+/// A confirmation expires at most this long after its archive has asked for `history_start`.
+pub(crate) const HISTORY_START_LIFETIME: Duration = Duration::from_secs(120);
+/// The advances during one `HISTORY_START_LIFETIME` stay within `CHECKED_BLOCK_COUNT`.
+const MAX_ADVANCE_BLOCKS: u64 =
+    CHECKED_BLOCK_COUNT / (HISTORY_START_LIFETIME.as_secs() / ADVANCE_INTERVAL.as_secs() + 1);
 /// The shortest time over which the growth of the disk's use is measured.
 const GROWTH_SAMPLE_DURATION: Duration = Duration::from_secs(600);
 const WARNING_HORIZON: Duration = Duration::from_secs(7 * 86_400);
@@ -47,6 +54,7 @@ impl Pruning {
             snapshots: storage.get_snapshot_store(),
             pruner: storage.create_pruner(),
             next_advance_at: Instant::now(),
+            limiter: AdvanceLimiter::default(),
             forecast: DiskForecast::default(),
         };
         threads.spawn_thread("pruning", ThreadPriority::Low, move || {
@@ -85,6 +93,7 @@ struct Worker {
     snapshots: SnapshotStore,
     pruner: BlockPruner,
     next_advance_at: Instant,
+    limiter: AdvanceLimiter,
     forecast: DiskForecast,
 }
 
@@ -95,7 +104,10 @@ impl Worker {
             return self.pruner.prune_blocks(Height(0));
         }
         self.next_advance_at = now + ADVANCE_INTERVAL;
-        let unneeded_height = self.find_unneeded_height()?;
+        let last_height = self.reader.get_last_height();
+        let history_start =
+            Height(self.reader.list_gaps(last_height).pop().map_or(1, |gap| gap.end));
+        let unneeded_height = self.find_unneeded_height(history_start, last_height)?;
         let is_held_back = archived_height <= unneeded_height;
         if let Some(time_left) = self.forecast.record_sample(now, is_held_back, usable_bytes) {
             tracing::warn!(
@@ -106,7 +118,8 @@ impl Worker {
                 time_left.as_secs_f64() / 3600.0
             );
         }
-        let height = archived_height.min(unneeded_height);
+        let checked_height = self.limiter.find_checked_height(now, history_start, archived_height);
+        let height = checked_height.min(unneeded_height);
         let is_permitted = height > self.reader.get_pruned_height()
             && self.implies_store_check(archived_height)?;
         self.pruner.prune_blocks(if is_permitted { height } else { Height(0) })
@@ -120,13 +133,14 @@ impl Worker {
     }
 
     /// Returns the height through which this validator and its peers need no block, or 0.
-    fn find_unneeded_height(&self) -> Result<Height, StorageError> {
-        let last_height = self.reader.get_last_height();
+    fn find_unneeded_height(
+        &self,
+        history_start: Height,
+        last_height: Height,
+    ) -> Result<Height, StorageError> {
         // A restart falls back to any snapshot from which the stored blocks reach the last one.
-        let history_start = self.reader.list_gaps(last_height).pop().map_or(1, |gap| gap.end);
         let mut snapshot_heights = self.snapshots.list_heights()?.into_iter();
-        let Some(snapshot_height) = snapshot_heights.find(|height| height.0 >= history_start)
-        else {
+        let Some(snapshot_height) = snapshot_heights.find(|&height| height >= history_start) else {
             return Ok(Height(0));
         };
         let snapshot_time_ms = self.reader.read_time_ms(snapshot_height)?;
@@ -141,6 +155,34 @@ impl Worker {
             .min(last_time_ms.subtract_ms(retained_ms));
         // The last block before `start_ms` stays: it proves that the later ones are complete.
         Ok(self.reader.find_height_before(start_ms)?.unwrap_or_default().subtract_blocks(1))
+    }
+}
+
+/// Keeps pruning within the blocks that the archives have checked for this validator.
+#[derive(Default)]
+struct AdvanceLimiter {
+    /// Since when the validator has been current, with enough unexpired confirmations.
+    confirmed_since: Option<Instant>,
+}
+
+impl AdvanceLimiter {
+    /// Returns the height through which one advance may prune.
+    fn find_checked_height(
+        &mut self,
+        now: Instant,
+        history_start: Height,
+        archived_height: Height,
+    ) -> Height {
+        let since = self.confirmed_since.unwrap_or(now);
+        self.confirmed_since = (archived_height > Height(0)).then_some(since);
+        // The newest blocks are always checked. Older ones need a confirmation whose archive has
+        // asked for `history_start` since this validator's start or outage.
+        let is_checked = archived_height < history_start.add_blocks(CHECKED_BLOCK_COUNT)
+            || now > since + HISTORY_START_LIFETIME;
+        match is_checked {
+            true => archived_height.min(history_start.add_blocks(MAX_ADVANCE_BLOCKS - 1)),
+            false => Height(0),
+        }
     }
 }
 
@@ -171,6 +213,29 @@ impl DiskForecast {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn pruning_stays_within_the_blocks_checked_for_any_unexpired_history_start() {
+        let (mut limiter, start) = (AdvanceLimiter::default(), Instant::now());
+        let (mut history_start, archived_height) = (Height(1), Height(100_000));
+        let mut reports = Vec::new();
+        for now in (0..120).map(|index| start + index * ADVANCE_INTERVAL) {
+            reports.push((now, history_start));
+            reports.retain(|&(reported_at, _)| now <= reported_at + HISTORY_START_LIFETIME);
+            let height = limiter.find_checked_height(now, history_start, archived_height);
+            assert_eq!(height > Height(0), now > start + HISTORY_START_LIFETIME);
+            assert!(height < reports[0].1.add_blocks(CHECKED_BLOCK_COUNT));
+            history_start = height.add_blocks(1);
+        }
+        assert_eq!(history_start, archived_height.add_blocks(1));
+
+        // After an outage, only a validator without old blocks prunes at once.
+        let now = start + 120 * ADVANCE_INTERVAL;
+        for (archived, expected) in [(0, 0), (200_000, 0), (100_100, 100_100)] {
+            let height = limiter.find_checked_height(now, history_start, Height(archived));
+            assert_eq!(height, Height(expected));
+        }
+    }
 
     #[test]
     fn the_forecast_warns_only_of_a_disk_that_fills_soon_for_lack_of_archives() {

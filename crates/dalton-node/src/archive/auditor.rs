@@ -81,7 +81,7 @@ impl Auditor {
         for run in progress.runs.iter_mut().filter(|run| run.parent_height > end.last_height) {
             (run.first_window, run.parent_height) = (windows.end, end.last_height);
         }
-        let (checker, check_paused_until) = (StoreChecker::new(&context), Instant::now());
+        let (checker, check_paused_until) = (StoreChecker::new(&context.archive), Instant::now());
         Self { context, path, progress, saved_progress, checker, check_paused_until }
     }
 

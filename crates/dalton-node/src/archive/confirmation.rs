@@ -4,24 +4,27 @@
 //! check. So a node that is stopped, blocked or cut off from its store stops pruning by default.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::error::Error;
 use std::time::Duration;
 
-use dalton_archive::{ArchiveError, Inventory, WindowNumber};
+use dalton_archive::{Archive, ArchiveError, Inventory, WindowNumber};
 use dalton_client::Outcome;
 use dalton_types::{Height, Operation, Timestamp, Transaction, ValidatorIndex, ValidatorSet};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Context;
+use crate::pruning::{CHECKED_BLOCK_COUNT, HISTORY_START_LIFETIME};
 
 const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(60);
 pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
-/// Validators only prune further, so an older answer selects more windows than necessary.
-const STATUS_LIFETIME: Duration = Duration::from_secs(60);
+/// How long the validators' answers are reused for further checks.
+const STATUS_LIFETIME: Duration =
+    HISTORY_START_LIFETIME.saturating_sub(CONFIRMATION_LIFETIME).saturating_sub(STATUS_TIMEOUT);
 /// The newest windows that are checked whatever the validators report: a day by default.
 const MIN_CHECKED_WINDOW_COUNT: u64 = 720;
 
@@ -34,13 +37,21 @@ pub struct CheckedHeight {
 
 pub struct StoreChecker {
     inventory: Inventory,
-    /// The first height that the validators have not pruned, and when they were asked.
-    retained_height: Option<(Height, Instant)>,
+    /// The first height that the validators have not pruned.
+    retained_height: Height,
+    /// Each validator's last reported `history_start`, and the inventory of the blocks from there.
+    history_starts: BTreeMap<ValidatorIndex, (Height, Inventory)>,
+    asked_at: Option<Instant>,
 }
 
 impl StoreChecker {
-    pub fn new(context: &Context) -> Self {
-        Self { inventory: Inventory::new(context.archive.clone()), retained_height: None }
+    pub fn new(archive: &Archive) -> Self {
+        Self {
+            inventory: Inventory::new(archive.clone()),
+            retained_height: Height(1),
+            history_starts: BTreeMap::new(),
+            asked_at: None,
+        }
     }
 
     /// Returns the first damaged window among those on which a confirmation of `last_height`
@@ -51,7 +62,44 @@ impl StoreChecker {
         last_height: Height,
         end_window: WindowNumber,
     ) -> Result<Option<WindowNumber>, ArchiveError> {
-        let oldest_window = context.archive.list_all_windows().start;
+        if end_window > context.archive.list_all_windows().start + MIN_CHECKED_WINDOW_COUNT
+            && self.asked_at.is_none_or(|asked_at| asked_at.elapsed() > STATUS_LIFETIME)
+        {
+            let configurations = context.client.get_known_configurations();
+            let validators = &configurations.get_latest().validators;
+            let get_history_start = async |index| {
+                let status = timeout(STATUS_TIMEOUT, context.client.get_status(index)).await;
+                Some((index, status.ok()?.ok()?.history_start))
+            };
+            let answers = join_all(validators.iter_indexes().map(get_history_start)).await;
+            self.record_answers(&context.archive, validators, answers.into_iter().flatten());
+        }
+        self.check_windows(&context.archive, last_height, end_window).await
+    }
+
+    fn record_answers(
+        &mut self,
+        archive: &Archive,
+        validators: &ValidatorSet,
+        history_starts: impl Iterator<Item = (ValidatorIndex, Height)> + Clone,
+    ) {
+        let height = find_retained_height(validators, history_starts.clone());
+        self.retained_height = height.unwrap_or(Height(1));
+        self.asked_at = height.map(|_| Instant::now());
+        self.history_starts.retain(|index, _| usize::from(index.0) < validators.get_count());
+        for (index, height) in history_starts {
+            let create_entry = || (height, Inventory::new(archive.clone()));
+            self.history_starts.entry(index).or_insert_with(create_entry).0 = height;
+        }
+    }
+
+    async fn check_windows(
+        &mut self,
+        archive: &Archive,
+        last_height: Height,
+        end_window: WindowNumber,
+    ) -> Result<Option<WindowNumber>, ArchiveError> {
+        let oldest_window = archive.list_all_windows().start;
         let mut first_window =
             end_window.saturating_sub(MIN_CHECKED_WINDOW_COUNT).max(oldest_window);
         if first_window > oldest_window {
@@ -60,28 +108,31 @@ impl StoreChecker {
             if let Some(number) = oldest.await? {
                 return Ok(Some(number));
             }
-            let height = self.get_retained_height(context).await.clamp(Height(1), last_height);
-            let number = context.archive.find_window_number(height).await?;
+            let find_window =
+                |height: Height| archive.find_window_number(height.clamp(Height(1), last_height));
+            let number = find_window(self.retained_height).await?;
             first_window = first_window.min(number.unwrap_or(oldest_window));
             self.inventory.forget_windows(oldest_window + 1..first_window);
+
+            // These checks are bounded and concurrent, so false answers cannot add up to a timeout.
+            let mut checks = Vec::new();
+            for (height, inventory) in self.history_starts.values_mut() {
+                if *height < self.retained_height.min(last_height) {
+                    checks.push(async move {
+                        let start = find_window(*height).await?.unwrap_or(oldest_window);
+                        let last = find_window(height.add_blocks(CHECKED_BLOCK_COUNT)).await?;
+                        let end = last.map_or(first_window, |last| first_window.min(last + 1));
+                        inventory.forget_windows(0..start);
+                        inventory.forget_windows(end..WindowNumber::MAX);
+                        inventory.find_damaged_window(start..end).await
+                    });
+                }
+            }
+            if let Some(number) = try_join_all(checks).await?.into_iter().flatten().min() {
+                return Ok(Some(number));
+            }
         }
         self.inventory.find_damaged_window(first_window..end_window).await
-    }
-
-    async fn get_retained_height(&mut self, context: &Context) -> Height {
-        self.retained_height.take_if(|(_, asked_at)| asked_at.elapsed() > STATUS_LIFETIME);
-        if self.retained_height.is_none() {
-            let configurations = context.client.get_known_configurations();
-            let validators = &configurations.get_latest().validators;
-            let get_history_start = async |index| {
-                let status = timeout(STATUS_TIMEOUT, context.client.get_status(index)).await;
-                Some((index, status.ok()?.ok()?.history_start))
-            };
-            let answers = join_all(validators.iter_indexes().map(get_history_start)).await;
-            let height = find_retained_height(validators, answers.into_iter().flatten());
-            self.retained_height = height.map(|height| (height, Instant::now()));
-        }
-        self.retained_height.map_or(Height(1), |(height, _)| height)
     }
 }
 
@@ -142,9 +193,43 @@ async fn submit_confirmation(
 
 #[cfg(test)]
 mod tests {
-    use dalton_types::testing::TestChain;
+    use std::path::Path;
+
+    use dalton_archive::StoreLocation;
+    use dalton_archive::testing::{ChainBuilder, append_blocks, get_index_name};
+    use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
 
     use super::*;
+
+    #[tokio::test]
+    async fn old_blocks_that_only_one_validator_retains_are_checked() {
+        const WINDOW_MS: u64 = 120_000;
+        let mut builder = ChainBuilder::new(TestChain::new(&[1; 4], 1), None);
+        let blocks = [1, 2, 3, 4, MIN_CHECKED_WINDOW_COUNT + 9, MIN_CHECKED_WINDOW_COUNT + 10]
+            .map(|offset| builder.commit_block(GENESIS_TIME_MS.add_ms(offset * WINDOW_MS), vec![]));
+        let (directory, context) = (tempfile::tempdir().unwrap(), builder.chain.context);
+        let location = StoreLocation::from(directory.path().to_str().unwrap().to_owned());
+        let store = location.create_store(Path::new("")).unwrap();
+        let archive = Archive::open_or_create(store, context.clone(), WINDOW_MS).await.unwrap();
+        append_blocks(&archive, &blocks).await.unwrap();
+        let mut checker = StoreChecker::new(&archive);
+        let mut find_damage = async |history_starts: &[u64]| {
+            let answers = (0..).map(ValidatorIndex).zip(history_starts.iter().copied().map(Height));
+            checker.record_answers(&archive, &context.validators, answers);
+            checker
+                .check_windows(&archive, Height(5), archive.list_all_windows().end)
+                .await
+                .unwrap()
+        };
+        assert_eq!(find_damage(&[5, 5, u64::MAX, 0]).await, None);
+
+        let number = archive.find_window_number(Height(3)).await.unwrap().unwrap();
+        std::fs::remove_file(directory.path().join(get_index_name(number))).unwrap();
+        assert_eq!(find_damage(&[5, 5, 5, 4]).await, None);
+        assert_eq!(find_damage(&[5, 5, 5, 2]).await, Some(number));
+        // The last answer of a validator applies until it answers again.
+        assert_eq!(find_damage(&[5, 5, 5]).await, Some(number));
+    }
 
     #[test]
     fn faulty_stake_does_not_move_the_retained_height() {
