@@ -122,6 +122,7 @@ impl FaultTimeline {
         let period = period.start.add_ms(-SETTLING_MS)..period.end;
         let count_changes = |end| self.late.partition_point(|(at, _)| *at <= end);
         count_changes(period.start) == count_changes(period.end)
+            && period.start >= self.links_start
             && self.find_slow_disks(&period).is_empty()
     }
 
