@@ -28,6 +28,13 @@ for all pending closes at once also took the gap with cutoffs 50 ms apart from 2
 A longer view timeout for large blocks was rejected. Followers cannot check how much the leader lacks, so every
 Byzantine leader would get that time too.
 
+## Catch-up under a flood
+
+A validator that caught up requested every batch that a block's votes support. A flooder's bid slots get support beyond
+its bucket, no peer stores that excess, and the timeouts filled the fetch window. Once a quorum needed that validator,
+nothing committed for 45.6 s (`catch-up-under-flood.toml`). A limit per owner and block did not help. The fetcher now
+applies the buckets along the pending blocks and requests only what they hold: the longest gap is 0.4 s.
+
 ## What remains
 
 The holder still sends every byte to every validator. The simulator limits links, not network interfaces, so it does not

@@ -4,6 +4,7 @@
 mod flushing;
 mod forwarding;
 mod limits;
+mod prediction;
 mod receiving;
 mod signatures;
 mod slots;

@@ -122,26 +122,9 @@ impl BatchExchange {
         BatchArrival::Awaited
     }
 
-    /// Requests what the pending blocks lack, lowest block first. A supported batch is known
-    /// before the parent is executed, so a backlog's batches are fetched in parallel.
+    /// Requests what the pending blocks lack, lowest block first, for all of them in parallel.
     pub fn request_batches(&mut self, env: &mut Environment, chain: &ChainState<impl Application>) {
-        let max_height = chain.get_committed_height().add_blocks(MAX_EXECUTION_DEPTH);
-        let blocks =
-            chain.tree.pending.values().take_while(|block| block.proposal.height <= max_height);
-        let missing = blocks.map(|block| {
-            let ids = match &block.batch_ids {
-                Some(ids) => ids.iter().filter(|id| self.pool.is_missing(id)).copied().collect(),
-                None => self.pool.list_prefetchable(&block.derivation.supported_batches),
-            };
-            MissingBatches {
-                height: block.proposal.height,
-                time_votes: block
-                    .proposal
-                    .time_votes
-                    .get_listing_votes(chain.application.get_context()),
-                ids,
-            }
-        });
+        let missing = self.predict_missing_batches(chain).into_iter();
         self.fetcher.request_batches(
             env.now.monotonic,
             missing,
