@@ -65,6 +65,10 @@ pub const MIN_LATE_MEDIAN_WAIT: Duration = Duration::from_millis(100);
 /// How long after a close the leader waits for a quorum within the budget of unknown ids and
 /// without a late median: a long one-way delay.
 pub const VOTE_WAIT_MS: u64 = 250;
+/// A leader suspects an owner of withholding batches if a majority requests some within this time.
+pub const WITHHOLDING_WINDOW: Duration = Duration::from_secs(3);
+/// For this long it then prefers votes that leave out the owner's batches until a quorum lists them.
+pub const WITHHOLDING_SUSPICION: Duration = Duration::from_secs(120);
 
 // Cutoff reports
 

@@ -8,6 +8,7 @@ mod cutoffs;
 mod selection;
 #[cfg(test)]
 mod tests;
+mod withholding;
 
 use std::sync::Arc;
 
@@ -66,12 +67,17 @@ impl Leadership {
 
 pub struct Proposer {
     collector: TimeVoteCollector,
+    withholding: withholding::WithholdingDetector,
     leadership: Option<Leadership>,
 }
 
 impl Proposer {
     pub fn new(context: Arc<ChainContext>) -> Self {
-        Self { collector: TimeVoteCollector::new(context), leadership: None }
+        Self {
+            collector: TimeVoteCollector::new(context),
+            withholding: Default::default(),
+            leadership: None,
+        }
     }
 
     pub fn set_context(&mut self, context: Arc<ChainContext>) {
@@ -84,6 +90,23 @@ impl Proposer {
 
     pub fn stop_leading(&mut self) {
         self.leadership = None;
+    }
+
+    /// Notes that `requester` lacks these batches. After a reconnection, many lack honest ones.
+    pub fn record_batch_request(
+        &mut self,
+        env: &Environment,
+        batches: &BatchExchange,
+        requester: ValidatorIndex,
+        ids: &[BatchId],
+    ) {
+        let (now, validators) = (env.now.monotonic, &env.identity.context.validators);
+        let is_unexplained = |id: &&BatchId| {
+            batches.pool.get_batch(id).is_some() && !env.recovery.has_recent_reconnection(now)
+        };
+        for id in ids.iter().filter(is_unexplained) {
+            self.withholding.record_request(now, validators, requester, id.owner);
+        }
     }
 
     pub fn is_leading(&self) -> bool {

@@ -136,12 +136,35 @@ impl Proposer {
             }
             return None;
         };
+        let list_withheld = |Selection { time_votes, batch_ids, .. }: &Selection| {
+            let validators = &env.identity.context.validators;
+            self.withholding.list_withheld_batches(
+                env.now.monotonic,
+                validators,
+                time_votes,
+                batch_ids,
+            )
+        };
+        let (max_time_ms, mut selection) =
+            (selection.time_ms.add_ms(MAX_MEDIAN_LATENESS_MS), selection);
+        if !list_withheld(&selection).is_empty() {
+            // Leaving out only the selected batches would make room for their owners' next ones.
+            let Derivation { supported_batches: batch_ids, .. } =
+                Derivation::new(&env.identity.context, &selection.time_votes);
+            let avoided_batches = &list_withheld(&Selection { batch_ids, ..selection.clone() });
+            let reduced = create_selection(Preferences { avoided_batches, ..preferences });
+            selection =
+                reduced.filter(|reduced| reduced.time_ms <= max_time_ms).unwrap_or(selection);
+            if !may_exceed_budget && !list_withheld(&selection).is_empty() {
+                env.timers.schedule(Timer::Propose, vote_deadline);
+                return None;
+            }
+        }
         let missing = selection.list_missing_batches(batches);
         if missing.is_empty() {
             return Some(selection);
         }
         // A batch that was sent selectively may have no support in a smaller quorum.
-        let max_time_ms = selection.time_ms.add_ms(MAX_MEDIAN_LATENESS_MS);
         let reduced = create_selection(Preferences { avoided_batches: &missing, ..preferences })
             .filter(|reduced| reduced.is_complete(batches) && reduced.time_ms <= max_time_ms);
         let leadership = self.leadership.as_mut()?;

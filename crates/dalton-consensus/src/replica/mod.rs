@@ -174,6 +174,7 @@ impl<A: Application> Replica<A> {
             }
             Message::Block(block) => self.handle_block(sender, *block),
             Message::BatchRequest { height, ids } => {
+                self.proposer.record_batch_request(&self.env, &self.batches, sender, &ids);
                 self.batches.handle_batch_request(&mut self.env, &self.chain, sender, height, &ids)
             }
             Message::SignatureRequest(ids) => {
