@@ -13,9 +13,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_types::{
-    BID_SLOT_WINDOW_MS, Batch, BatchId, BlockRecord, ChainContext, CheckedBatch, CorrectedReading,
-    MAX_BATCH_BYTES, MAX_TRANSACTION_BYTES, MonotonicTime, Refusal, SlotKind, Timestamp,
-    Transaction, TransactionId,
+    AuctionId, BID_SLOT_WINDOW_MS, Batch, BatchId, BlockRecord, ChainContext, CheckedBatch,
+    CorrectedReading, MAX_BATCH_BYTES, MAX_TRANSACTION_BYTES, MonotonicTime, Refusal, SlotKind,
+    Timestamp, Transaction, TransactionId,
 };
 
 use crate::Identity;
@@ -40,6 +40,9 @@ pub struct NextCutoff {
     /// which have no overdraft.
     pub are_bid_slots_used: bool,
 }
+
+/// Stands for the cutoff of an auction that this validator has not committed yet.
+pub const UNKNOWN_CUTOFF_MS: Timestamp = Timestamp(u64::MAX);
 
 /// In order of priority.
 #[derive(Clone, Copy)]
@@ -184,10 +187,13 @@ impl BatchBuilder {
         &mut self,
         now: CorrectedReading,
         transaction: Transaction,
-        class: AdmissionClass,
+        mut class: AdmissionClass,
         cutoff_ms: Option<Timestamp>,
     ) -> Result<(), Refusal> {
         let (size_bytes, sender) = (get_size_bytes(&transaction), transaction.get_body().sender);
+        if cutoff_ms.is_some() && self.fits_early_bid_reserve(now.monotonic, &transaction) {
+            class = AdmissionClass::Reserved;
+        }
         let is_ordinary = class == AdmissionClass::Ordinary;
         let limits = self.list_limits(now.monotonic, is_ordinary, cutoff_ms.is_some());
         let regular_slot_limit = self.find_regular_slot_limit(now.monotonic, cutoff_ms.is_some());
@@ -219,20 +225,38 @@ impl BatchBuilder {
         Ok(())
     }
 
+    /// Returns how much of the overdraft is used, or may be by the uncommitted bids.
+    fn sum_bid_bytes(&mut self, now: MonotonicTime) -> u64 {
+        let [_, bid_slot_bytes] = self.flushed_bytes;
+        let debt_bytes = self.allowance.committed_debt_bytes + bid_slot_bytes;
+        self.early_bids.size_bytes
+            + self.unflushed[Lane::DueBids as usize].size_bytes
+            + debt_bytes.max(self.bucket.refill(now).get_debt_bytes())
+    }
+
+    /// Returns whether a bid that is not urgent fits the eighth of the overdraft that no backlog of
+    /// transfers closes. A larger part would let a flood of such bids starve the transfers.
+    fn fits_early_bid_reserve(&mut self, now: MonotonicTime, bid: &Transaction) -> bool {
+        let limit = Headroom::from_used_bytes(
+            self.sum_bid_bytes(now),
+            self.allowance.rate.bid_overdraft_bytes / 8,
+        );
+        let shares = &mut self.account_shares[AdmissionClass::Reserved as usize];
+        shares.can_admit(now, &bid.get_body().sender, get_size_bytes(bid), [limit])
+    }
+
     fn list_limits(
         &mut self,
         now: MonotonicTime,
         is_ordinary: bool,
         is_bid: bool,
     ) -> [Option<Headroom>; 4] {
+        let bid_bytes = self.sum_bid_bytes(now);
         let (bucket, allowance) = (*self.bucket.refill(now), &self.allowance);
         let (unflushed_bytes, overdraft_bytes) =
             (self.sum_unflushed_bytes(), allowance.rate.bid_overdraft_bytes);
         let [regular_bytes, bid_slot_bytes] = self.flushed_bytes;
         let uncommitted_bytes = unflushed_bytes + regular_bytes + bid_slot_bytes;
-        let bid_bytes = self.early_bids.size_bytes
-            + self.unflushed[Lane::DueBids as usize].size_bytes
-            + bucket.get_debt_bytes().max(allowance.committed_debt_bytes + bid_slot_bytes);
         // Bids that are not urgent leave half of the overdraft for those that are.
         let bid_limit_bytes = if is_ordinary { overdraft_bytes / 2 } else { overdraft_bytes };
         let bid_limit = is_bid.then(|| Headroom::from_used_bytes(bid_bytes, bid_limit_bytes));
@@ -265,6 +289,18 @@ impl BatchBuilder {
         let used_bytes = self.sum_unflushed_bytes() + if is_bid { 0 } else { capacity_bytes / 4 };
         let room_bytes = block_bytes.min(self.bucket.refill(now).get_credit_bytes());
         Some(Headroom { free_bytes: room_bytes.saturating_sub(used_bytes), capacity_bytes })
+    }
+
+    /// Assigns their cutoff to the bids that were admitted before their auction had committed here.
+    pub fn resolve_cutoffs(&mut self, find_cutoff: impl Fn(&AuctionId) -> Option<Timestamp>) {
+        let unresolved = self.early_bids.bids.range((UNKNOWN_CUTOFF_MS, 0)..).map(|(_, bid)| bid);
+        let resolve = |bid: &Transaction| {
+            Some((find_cutoff(&bid.get_body().operation.get_bid_auction()?)?, bid.clone()))
+        };
+        for (cutoff_ms, bid) in unresolved.filter_map(resolve).collect::<Vec<_>>() {
+            self.early_bids.remove_bid(&bid.get_id());
+            self.early_bids.insert_bid(cutoff_ms, bid);
+        }
     }
 
     /// Queues each uncommitted bid whose cutoff's bid slots have opened, even if it was flushed.

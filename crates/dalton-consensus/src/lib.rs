@@ -46,7 +46,7 @@ mod timing;
 mod view_synchronizer;
 
 pub use action::Action;
-pub use batch_builder::AdmissionClass;
+pub use batch_builder::{AdmissionClass, UNKNOWN_CUTOFF_MS};
 pub use identity::Identity;
 pub use leader::get_leader;
 pub use message::{

@@ -225,6 +225,10 @@ impl Application for Ledger {
         &overlay.map_or(&self.state.head, |overlay| &overlay.head).owner_budgets
     }
 
+    fn find_auction_cutoff(&self, id: &AuctionId) -> Option<Timestamp> {
+        Some(self.get_auction_at(id, self.get_height()).ok()??.cutoff_ms)
+    }
+
     fn is_penalized(&self, validator: ValidatorIndex) -> bool {
         self.state.head.penalties.is_penalized(validator, self.get_time_ms())
     }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use crate::{
-    BlockEvents, BlockVotes, ChainContext, CheckedBatch, CutoffClose, Digest, Height, OwnerBudgets,
-    RulesVersion, SnapshotId, TimeVoteSet, Timestamp, TransactionResult, ValidatorIndex,
+    AuctionId, BlockEvents, BlockVotes, ChainContext, CheckedBatch, CutoffClose, Digest, Height,
+    OwnerBudgets, RulesVersion, SnapshotId, TimeVoteSet, Timestamp, TransactionResult,
+    ValidatorIndex,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -87,6 +88,9 @@ pub trait Application {
 
     /// Like [`Self::find_next_cutoff`], in the state after the block of `overlay`.
     fn find_next_cutoff_in(overlay: &Self::Overlay, after_ms: Timestamp) -> Option<Timestamp>;
+
+    /// Returns `None` if the committed state does not hold the auction.
+    fn find_auction_cutoff(&self, id: &AuctionId) -> Option<Timestamp>;
 
     /// Returns the budgets after the block of `overlay`, or else after the last committed block.
     fn get_owner_budgets<'a>(&'a self, overlay: Option<&'a Self::Overlay>) -> &'a OwnerBudgets;

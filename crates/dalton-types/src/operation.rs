@@ -149,7 +149,15 @@ pub enum Operation {
 impl Operation {
     /// Returns whether the operation races a cutoff: it is a bid or a withdrawal.
     pub fn is_bid(&self) -> bool {
-        matches!(self, Self::Bid { .. } | Self::WithdrawBid { .. })
+        self.get_bid_auction().is_some()
+    }
+
+    /// Returns the auction of a bid or withdrawal.
+    pub fn get_bid_auction(&self) -> Option<AuctionId> {
+        match *self {
+            Self::Bid { auction_id, .. } | Self::WithdrawBid { auction_id, .. } => Some(auction_id),
+            _ => None,
+        }
     }
 
     pub fn is_for_validators(&self) -> bool {

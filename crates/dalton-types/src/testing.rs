@@ -278,6 +278,10 @@ impl Application for StubApplication {
         &IDLE
     }
 
+    fn find_auction_cutoff(&self, _: &crate::AuctionId) -> Option<Timestamp> {
+        None
+    }
+
     fn is_penalized(&self, _: ValidatorIndex) -> bool {
         false
     }

@@ -7,13 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_clock::{Calibration, Clock};
-use dalton_consensus::{AdmissionClass, Identity, Message, Replica};
+use dalton_consensus::{AdmissionClass, Identity, Message, Replica, UNKNOWN_CUTOFF_MS};
 use dalton_ledger::{Ledger, Snapshot};
 use dalton_sealing::Coordinator;
 use dalton_sync::Progress;
 use dalton_types::{
-    Application, ClockReading, MonotonicTime, Operation, RecoveredState, Refusal,
-    SNAPSHOT_DISTANCE_BLOCKS, TimeReading, Timestamp, Transaction, ValidatorIndex, ValidatorStatus,
+    Application, ClockReading, MonotonicTime, RecoveredState, Refusal, SNAPSHOT_DISTANCE_BLOCKS,
+    TimeReading, Timestamp, Transaction, ValidatorIndex, ValidatorStatus,
 };
 
 use crate::auditor::Auditor;
@@ -330,13 +330,9 @@ impl Validator {
             .check_sender(&transaction)
             .map_err(|refusal| if self.is_current(now) { refusal } else { Refusal::Unavailable })?;
         let (sender, size_bytes) = (transaction.get_body().sender, transaction.get_size_bytes());
-        let cutoff_ms = match &transaction.get_body().operation {
-            Operation::Bid { auction_id, .. } | Operation::WithdrawBid { auction_id, .. } => {
-                let auction = ledger.get_auction_at(auction_id, ledger.get_height()).ok().flatten();
-                auction.map(|auction| auction.cutoff_ms).filter(|&cutoff_ms| cutoff_ms > time_ms)
-            }
-            _ => None,
-        };
+        let cutoff_ms = (transaction.get_body().operation.get_bid_auction())
+            .map(|auction_id| ledger.find_auction_cutoff(&auction_id).unwrap_or(UNKNOWN_CUTOFF_MS))
+            .filter(|&cutoff_ms| cutoff_ms > time_ms);
         if cutoff_ms
             .is_some_and(|cutoff_ms| self.bid_reserve.is_eligible(time_ms, cutoff_ms, &sender))
             && !self.replica.holds_transaction(&id)
