@@ -13,6 +13,7 @@ use dalton_types::testing::{TestChain, create_auction_terms, derive_key};
 use dalton_types::*;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use rayon::prelude::*;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -46,20 +47,23 @@ struct Arguments {
 
 struct Workload {
     arguments: Arguments,
+    keys: Vec<PublicKey>,
     chain_id: ChainId,
     auction_id: AuctionId,
     rng: StdRng,
 }
 
+/// Returns a curve point, because the ledger refuses transfers to any other key.
 fn derive_public_key(rank: u64) -> PublicKey {
-    PublicKey(Digest::hash_value(&rank).0)
+    let mut keys = (0..u64::MAX).map(|attempt| PublicKey(Digest::hash_value(&(rank, attempt)).0));
+    keys.find(|key| key.check_usable().is_ok()).unwrap()
 }
 
 impl Workload {
     /// A log-uniform rank approximates Zipf 1.0. The multiplier scatters busy accounts in memory.
     fn draw_account(&mut self) -> PublicKey {
         let rank = (self.arguments.accounts as f64).powf(self.rng.random()) as u64;
-        derive_public_key(rank * 2_654_435_761 % self.arguments.accounts)
+        self.keys[(rank * 2_654_435_761 % self.arguments.accounts) as usize]
     }
 
     fn create_transaction(&mut self, time_ms: Timestamp) -> Transaction {
@@ -164,12 +168,13 @@ fn print_durations(name: &str, mut durations: Vec<Duration>, transaction_count: 
 
 fn main() {
     let arguments = Arguments::parse();
-    let create_account = |rank| GenesisAccount {
-        public_key: derive_public_key(rank),
+    let keys: Vec<_> = (0..arguments.accounts).into_par_iter().map(derive_public_key).collect();
+    let create_account = |&public_key| GenesisAccount {
+        public_key,
         balance_cents: 1 << 30,
         roles: Roles::default(),
     };
-    let table = encode(&(0..arguments.accounts).map(create_account).collect::<Vec<_>>());
+    let table = encode(&keys.iter().map(create_account).collect::<Vec<_>>());
     let chain = TestChain::with_genesis_change(&[1; 4], 1, |genesis| {
         genesis.account_table = Some(AccountTableId { digest: Digest::hash_bulk(&table) });
         genesis.parameters.snapshot_interval_blocks = arguments.blocks * 3 / 4;
@@ -190,6 +195,7 @@ fn main() {
     let Arguments { transactions, ancestors, blocks, warm, .. } = arguments;
     let mut workload = Workload {
         arguments,
+        keys,
         chain_id: chain.context.chain_id,
         auction_id: announcement.get_id().into(),
         rng: StdRng::seed_from_u64(1),

@@ -164,10 +164,7 @@ pub(crate) fn execute_block(
     let penalties = Arc::new(penalties);
     let mut unusable_keys = parent.unusable_keys.clone();
     if input.rules_version == RulesVersion::V1 {
-        // Loading a snapshot of these rules checks the account table too, and a replay must agree.
-        let genesis_keys = state.accounts.iter_keys().take_while(|_| parent.height.0 == 0);
-        let registered_keys = accounts.registrations.iter().map(|&(key, _)| key);
-        unusable_keys.check_accounts(context, genesis_keys.chain(registered_keys));
+        unusable_keys.check_accounts(context, accounts.registrations.iter().map(|&(key, _)| key));
     }
     let batch_ids = input.batches.iter().map(|batch| &batch.id);
     let elapsed_ms = input.time_ms.get_ms_since(parent.time_ms);

@@ -84,8 +84,7 @@ impl State {
         let accounts = Accounts::from_image(image, penalties.sum_held_cents())?;
         let auctions = Auctions::default();
         let mut unusable_keys = UnusableKeys::default();
-        unusable_keys
-            .check_accounts(&context, genesis.accounts.iter().map(|account| account.public_key));
+        unusable_keys.check_accounts(&context, accounts.iter_keys());
         let head = Head {
             height: Height(0),
             time_ms: genesis.time_ms,

@@ -5,11 +5,15 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::thread;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{ChainContext, Operation, PublicKey};
 
 use crate::epochs::iter_removals;
+
+/// Up to this many keys are checked on the calling thread, and more on all cores.
+const MAX_SEQUENTIAL_KEYS: usize = 1 << 14;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct UnusableKeys(Arc<BTreeSet<PublicKey>>);
@@ -20,7 +24,24 @@ impl UnusableKeys {
         context: &ChainContext,
         keys: impl Iterator<Item = PublicKey>,
     ) {
-        for key in keys.filter(|key| !context.scheme.is_usable_key(key)) {
+        let keys = Vec::from_iter(keys);
+        let list_unusable_keys = |keys: &[PublicKey]| {
+            Vec::from_iter(keys.iter().copied().filter(|key| !context.scheme.is_usable_key(key)))
+        };
+        let unusable_keys = match keys.len() <= MAX_SEQUENTIAL_KEYS {
+            true => list_unusable_keys(&keys),
+            false => thread::scope(|scope| {
+                let thread_count = thread::available_parallelism().map_or(1, usize::from);
+                let chunks = keys.chunks(keys.len().div_ceil(thread_count));
+                let threads =
+                    Vec::from_iter(chunks.map(|chunk| scope.spawn(|| list_unusable_keys(chunk))));
+                threads
+                    .into_iter()
+                    .flat_map(|thread| thread.join().expect("a key check does not panic"))
+                    .collect()
+            }),
+        };
+        for key in unusable_keys {
             Arc::make_mut(&mut self.0).insert(key);
         }
     }

@@ -70,13 +70,22 @@ fn its_account_from_rules_version_1_receives_no_more_money_also_after_a_restart(
 }
 
 #[test]
-fn its_account_from_a_genesis_file_or_an_upgraded_chains_account_table_receives_no_money() {
+fn its_account_from_a_genesis_file_or_an_account_table_receives_no_money() {
     let accounts = vec![GenesisAccount {
         public_key: OFF_CURVE_KEY,
         balance_cents: 0,
         roles: Roles::default(),
     }];
-    for table in [None, Some(encode(&accounts))] {
+    let table = Some(encode(&accounts));
+    // Its keys are checked on several threads.
+    let large_table = (0..20_000u32).map(|index| GenesisAccount {
+        public_key: PublicKey(Digest::hash_value(&index).0),
+        ..accounts[0]
+    });
+    let large_table = Some(encode(&Vec::from_iter(large_table.chain(accounts.clone()))));
+    for (table, is_upgraded) in
+        [(None, false), (table.clone(), false), (table, true), (large_table, false)]
+    {
         let mut fixture = Fixture::new();
         fixture.chain = TestChain::with_genesis_change(&[1], 1, |genesis| match &table {
             None => genesis.accounts.extend(accounts.clone()),
@@ -87,7 +96,7 @@ fn its_account_from_a_genesis_file_or_an_upgraded_chains_account_table_receives_
         let TestChain { context, genesis, .. } = &fixture.chain;
         fixture.ledger =
             Ledger::from_genesis(Arc::clone(context), genesis, table.as_deref()).unwrap();
-        if table.is_some() {
+        if is_upgraded {
             fixture.rules_version = RulesVersion::V1;
             assert_eq!(fixture.commit_operation(0, TRANSFER).result, Applied);
             fixture.rules_version = RulesVersion::V2;
