@@ -3,10 +3,10 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-MIN_EXACT_REVISIONS = 256
-EXACT_CLAIM_REVISIONS = 2**15
-MAX_CLAIM_REVISIONS = 2**18
-SWEEPS_PER_OVERESTIMATE = 8
+from .linear_system import LinearSystem, OperationLimitError
+
+MAX_REVISIONS = 256
+MAX_SOLUTIONS = 32
 
 
 class DebtNetwork:
@@ -18,6 +18,8 @@ class DebtNetwork:
         self.cash: Counter[int] = Counter()
         self.waiting: set[int] = set()
         self.postponed: set[int] = set()
+        self.revision_counts: Counter[int] = Counter()
+        self.solution_counts: Counter[int] = Counter()
 
     def get_uncovered_cents(self, account: int) -> int:
         return self.claims[account].total() - self.cash[account]
@@ -45,14 +47,41 @@ class DebtNetwork:
                 lenders.add(lender)
         return lenders
 
+    def can_be_member(self, account: int) -> bool:
+        is_short = self.losses[account].total() > 0 and account not in self.postponed
+        return is_short and self.solution_counts[account] < MAX_SOLUTIONS
+
+    def run_direct_solution(self, account: int, system: LinearSystem) -> set[int]:
+        """Return the accounts to visit again."""
+        members = [account]
+        try:
+            for borrower in members:
+                system.claims[borrower] = +self.claims[borrower]
+                for lender, cents in sorted(self.claims[borrower].items()):
+                    system.add_operations(1)
+                    if cents and self.can_be_member(lender):
+                        system.funds[lender] -= cents - self.losses[borrower][lender]
+                        if lender not in members:
+                            members.append(lender)
+                owed_cents = self.claims[borrower].total()
+                system.funds[borrower] += owed_cents - self.get_missing_cents(borrower)
+            payments = system.solve_payments()
+        except OperationLimitError:
+            for member in members:
+                self.solution_counts[member] = MAX_SOLUTIONS
+            return set(members)
+        for member in members:
+            self.revision_counts[member] = 0
+            self.solution_counts[member] += 1
+            for lender, cents in self.claims[member].items():
+                self.losses[member][lender] = cents - payments.get((member, lender), cents)
+        return set(members).union(*(self.claims[member] for member in members))
+
     def solve_payments(self) -> Iterator[int]:
         """Yield 1 for each step."""
-        claim_count = sum(map(len, self.claims.values()))
-        revision_counts: Counter[int] = Counter()
-        unchecked, previous, sweep_count = set(self.claims), -1, 0
+        unchecked, previous = set(self.claims), -1
         while unchecked := {item for item in unchecked if self.get_uncovered_cents(item)}:
             account = min([item for item in unchecked if item > previous] or unchecked)
-            sweep_count += account <= previous
             unchecked.remove(previous := account)
             yield 1
             shortfall_cents = self.get_missing_cents(account)
@@ -62,17 +91,14 @@ class DebtNetwork:
                 self.waiting.update(self.claims[account])
                 unchecked.update(self.claims[account])
             elif shortfall_cents > self.losses[account].total():
-                revision_counts[account] += 1
-                receipt_cents = self.get_uncovered_cents(account) - shortfall_cents
-                count = revision_counts[account]
-                revised_count = count * claim_count if count > MIN_EXACT_REVISIONS else 0
-                if revised_count > MAX_CLAIM_REVISIONS:
-                    shortfall_cents += receipt_cents
-                elif (
-                    revised_count > EXACT_CLAIM_REVISIONS and sweep_count >= SWEEPS_PER_OVERESTIMATE
-                ):
-                    shortfall_cents += min(shortfall_cents, receipt_cents // 16)
-                    sweep_count = 0
+                self.revision_counts[account] += 1
+                if self.revision_counts[account] > MAX_REVISIONS:
+                    if self.solution_counts[account] < MAX_SOLUTIONS:
+                        system = LinearSystem()
+                        unchecked |= self.run_direct_solution(account, system)
+                        yield from [1] * system.operation_count
+                        continue
+                    shortfall_cents = self.get_uncovered_cents(account)
             else:
                 continue
             unchecked |= self.share_shortfall(account, shortfall_cents)

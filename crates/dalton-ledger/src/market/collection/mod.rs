@@ -13,6 +13,7 @@
 //! because every closed auction times out or gets a part of each block's budgets.
 
 mod debts;
+mod linear_system;
 mod network;
 mod round;
 

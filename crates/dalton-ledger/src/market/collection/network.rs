@@ -7,23 +7,24 @@
 //! cycle of debts needs no cash. Accounts and lenders are visited by account index, so nothing
 //! depends on the ids or the order of loans.
 //!
+//! In a cycle of short accounts that owe little outside of it, a revision can add as little as one
+//! cent. [`solve_payments`] then computes the limit of the revisions, and replaces their rounding.
+//!
 //! Invariant, once no account needs a revision: `cash + receipts >= owed - shortfall` for each.
+
+use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use num_bigint::BigUint;
 
+use super::linear_system::{MAX_OPERATIONS, Member, OperationCounter, solve_payments};
 use crate::collections::PersistentMap;
 
-/// In a cycle of short accounts that owe little outside of it, a revision can add as little as one
-/// cent. An account's revisions are exact until they have changed `EXACT_CLAIM_REVISIONS` claims
-/// at worst, then use [`Network::compute_overestimate`], and end at `MAX_CLAIM_REVISIONS`, where the
-/// account pays only its cash. The next pass collects the funds that either leaves it.
-const EXACT_CLAIM_REVISIONS: usize = 1 << 15;
-const MAX_CLAIM_REVISIONS: usize = 1 << 18;
-/// Each account gets this many exact revisions, however large the network is.
-const MIN_EXACT_REVISIONS: usize = 256;
-/// The number of sweeps over the accounts in which one overestimate reaches the rest of its cycle.
-const SWEEPS_PER_OVERESTIMATE: u64 = 8;
+/// An account that needs more revisions than this starts a direct solution.
+const MAX_REVISIONS: u32 = 256;
+/// The direct solutions that can include one account, which bounds a round's steps. Instead of
+/// starting another, the account pays only its cash, and the next pass collects its receipts.
+const MAX_SOLUTIONS: u32 = 32;
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Node {
@@ -37,7 +38,9 @@ pub(super) struct Node {
     pub is_postponed: bool,
     receipt_cents: u128,
     shortfall_cents: u128,
+    /// Since the last direct solution that included the account.
     revision_count: u32,
+    solution_count: u32,
 }
 
 impl Node {
@@ -78,8 +81,8 @@ pub(super) struct Network {
     /// The accounts that may need a revision. They are visited cyclically, from `next_account` on.
     unchecked_accounts: PersistentMap<u32, ()>,
     next_account: u32,
-    /// How often `next_account` has wrapped around since the last overestimate.
-    sweep_count: u64,
+    /// The steps that remain to be charged for the operations of the last direct solution.
+    uncharged_step_count: u32,
     revision: Option<Revision>,
 }
 
@@ -112,6 +115,10 @@ impl Network {
 
     /// Checks one account or revises one claim. Returns `false` if the payments are final.
     pub fn advance_solution(&mut self) -> bool {
+        if self.uncharged_step_count > 0 {
+            self.uncharged_step_count -= 1;
+            return true;
+        }
         if let Some(revision) = self.revision.take()
             && self.revise_next_claim(revision)
         {
@@ -124,7 +131,6 @@ impl Network {
 
     fn check_account(&mut self, account: u32) {
         self.unchecked_accounts.remove(&account);
-        self.sweep_count += u64::from(account < self.next_account);
         self.next_account = account + 1;
         let mut node = self.nodes[&account];
         let uncovered_cents = node.owed_cents - u128::from(node.cash_cents);
@@ -134,16 +140,12 @@ impl Network {
             node.owed_cents
         } else if missing_cents > node.shortfall_cents {
             node.revision_count += 1;
-            let claim_count = self.claims.len();
-            let exceeds_limit = |claim_limit: usize| {
-                node.revision_count as usize > MIN_EXACT_REVISIONS.max(claim_limit / claim_count)
-            };
-            if exceeds_limit(MAX_CLAIM_REVISIONS) {
-                uncovered_cents
-            } else if exceeds_limit(EXACT_CLAIM_REVISIONS) {
-                self.compute_overestimate(missing_cents, uncovered_cents)
-            } else {
+            if node.revision_count <= MAX_REVISIONS {
                 missing_cents
+            } else if node.solution_count < MAX_SOLUTIONS {
+                return self.run_direct_solution(account);
+            } else {
+                uncovered_cents
             }
         } else {
             return;
@@ -154,14 +156,79 @@ impl Network {
             Some(Revision { borrower: account, unassigned_cents, ..Revision::default() });
     }
 
-    /// Doubles a shortfall, but cuts the payments by at most a sixteenth. Only one account does so at
-    /// a time: if two in a cycle did, each would make the other short until neither paid anything.
-    fn compute_overestimate(&mut self, missing_cents: u128, uncovered_cents: u128) -> u128 {
-        if self.sweep_count < SWEEPS_PER_OVERESTIMATE {
-            return missing_cents;
+    /// Sets the payments of `account` and of the short accounts that its losses reach.
+    fn run_direct_solution(&mut self, account: u32) {
+        let (mut members, mut counter) = (BTreeMap::new(), OperationCounter::default());
+        let loaded = self.load_members(account, &mut members, &mut counter);
+        let accounts = Vec::from_iter(members.keys().copied());
+        let payments = loaded.and_then(|()| solve_payments(members, &mut counter));
+        self.uncharged_step_count = counter.0.min(MAX_OPERATIONS) as u32;
+        for borrower in accounts {
+            self.unchecked_accounts.insert(borrower, ());
+            let node = &mut self.nodes[&borrower];
+            match &payments {
+                Some(payments) => {
+                    (node.revision_count, node.solution_count) = (0, node.solution_count + 1);
+                    self.set_payments(borrower, payments);
+                }
+                None => node.solution_count = MAX_SOLUTIONS,
+            }
         }
-        self.sweep_count = 0;
-        missing_cents + missing_cents.min((uncovered_cents - missing_cents) / 16)
+    }
+
+    /// Adds `account` to `members`, and breadth first each short lender of a member.
+    fn load_members(
+        &self,
+        account: u32,
+        members: &mut BTreeMap<u32, Member>,
+        counter: &mut OperationCounter,
+    ) -> Option<()> {
+        let create_member = |node: &Node| Member {
+            funds_cents: u128::from(node.cash_cents) + node.receipt_cents,
+            owed_cents: node.owed_cents,
+            due_cents: BTreeMap::new(),
+        };
+        members.insert(account, create_member(&self.nodes[&account]));
+        let mut queue = VecDeque::from([account]);
+        while let Some(borrower) = queue.pop_front() {
+            for (&(_, lender), claim) in self.claims.range((borrower, 0)..=(borrower, u32::MAX)) {
+                counter.add_operations(1)?;
+                if claim.due_cents == 0 {
+                    continue;
+                }
+                members.entry(borrower).or_default().due_cents.insert(lender, claim.due_cents);
+                let node = &self.nodes[&lender];
+                if node.shortfall_cents > 0
+                    && !node.is_postponed
+                    && node.solution_count < MAX_SOLUTIONS
+                {
+                    let member = members.entry(lender).or_insert_with(|| {
+                        queue.push_back(lender);
+                        create_member(node)
+                    });
+                    member.funds_cents -= claim.due_cents - claim.loss_cents;
+                }
+            }
+        }
+        Some(())
+    }
+
+    /// A claim on `borrower` that is not in `payments` is paid in full.
+    fn set_payments(&mut self, borrower: u32, payments: &BTreeMap<(u32, u32), u128>) {
+        let claims = self.claims.range((borrower, 0)..=(borrower, u32::MAX));
+        let mut shortfall_cents = 0;
+        for key @ (_, lender) in Vec::from_iter(claims.map(|(&key, _)| key)) {
+            let (claim, creditor) = (&mut self.claims[&key], &mut self.nodes[&lender]);
+            let loss_cents =
+                payments.get(&key).map_or(0, |paid_cents| claim.due_cents - paid_cents);
+            creditor.receipt_cents = creditor.receipt_cents + claim.loss_cents - loss_cents;
+            claim.loss_cents = loss_cents;
+            shortfall_cents += loss_cents;
+            if u128::from(creditor.cash_cents) < creditor.owed_cents {
+                self.unchecked_accounts.insert(lender, ());
+            }
+        }
+        self.nodes[&borrower].shortfall_cents = shortfall_cents;
     }
 
     /// The lenders up to this one together lose their share of the shortfall, rounded down, except
@@ -214,36 +281,4 @@ impl Network {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn debts_beyond_64_bits_are_paid_pro_rata() {
-        let (mut network, lenders) = (Network::default(), [1, 1, 1, 2]);
-        lenders.into_iter().for_each(|lender| network.add_debt(0, lender, u64::MAX, true));
-        network.fund_account(0, 400, false);
-        while network.advance_solution() {}
-        assert_eq!(
-            lenders.map(|lender| network.allocate_payment(0, lender, u64::MAX)),
-            [Some(100); 4]
-        );
-        assert_eq!(
-            Vec::from_iter(network.nodes.values().map(Node::get_payout_cents)),
-            [0, 300, 100]
-        );
-    }
-
-    #[test]
-    fn cycle_in_a_large_network_stops_at_the_revision_limit_and_conserves_its_cash() {
-        let mut network = Network::default();
-        (3..2000).for_each(|lender| network.add_debt(2, lender, 0, true));
-        for (borrower, lender, cents) in [(0, 1, 1 << 40), (1, 0, 1 << 40), (0, 2, 9)] {
-            network.add_debt(borrower, lender, cents, true);
-        }
-        network.fund_account(0, 5, false);
-        network.fund_account(1, 0, false);
-        let step_count = (0..).take_while(|_| network.advance_solution()).count();
-        assert!(step_count <= 5 * (MIN_EXACT_REVISIONS + 2), "{step_count} steps");
-        assert_eq!(network.nodes.values().map(Node::get_payout_cents).sum::<u64>(), 5);
-    }
-}
+mod tests;

@@ -192,27 +192,24 @@ fn chain_and_cycle_of_matched_loans_need_no_cash() {
     }
 }
 
-/// Only a thousandth of a loss leaves the cycle in each revision, or with the smaller debt to the
-/// third member, so little that the exact revisions reach their limit.
+/// At most a thousandth of a loss leaves the cycle in each revision.
 #[test]
-fn slowly_converging_cycle_passes_all_its_cash_to_the_outside_lender() {
-    let [a, b, c, ..] = MEMBERS;
-    for (outside_cents, is_exact) in [(500, true), (4, false)] {
+fn slowly_converging_cycle_passes_all_its_cash_to_the_outside_lender_which_does_not_default() {
+    let [a, b, c, d, _] = MEMBERS;
+    for outside_cents in [500, 100, 4] {
         let debts = [
             create_debt(a, b, 500_000),
             create_debt(b, a, 500_000),
             create_debt(a, c, outside_cents),
+            create_debt(c, d, outside_cents / 2),
         ];
         let cash_cents = [outside_cents / 2, 0, 0, 0, 0];
         let mut scenario = Scenario::new(&debts, cash_cents);
-        if is_exact {
-            check_outcome(&collect_maturity(&mut scenario), cash_cents, scenario.list_balances());
-        } else {
-            scenario.commit_maturity();
-            scenario.commit_blocks(100);
-        }
-        assert_eq!(scenario.list_balances(), [0, 0, outside_cents / 2, 0, 0]);
-        assert_eq!(scenario.list_statuses()[2], Defaulted);
+        check_outcome(&collect_maturity(&mut scenario), cash_cents, scenario.list_balances());
+        assert_eq!(scenario.list_balances(), [0, 0, 0, outside_cents / 2, 0]);
+        assert_eq!(scenario.list_statuses()[2..], [Defaulted, Repaid]);
+        assert_eq!(scenario.count_defaults(), 3);
+        scenario.check_replay();
     }
 }
 
