@@ -8,7 +8,7 @@ that was 8 cents short paid nothing and could spend the rest.
 
 ## Options
 
-Only the last two were built. The others failed on paper, on the case given.
+Only the last three were built. The others failed on paper, on the case given.
 
 | Option | Fails when |
 | --- | --- |
@@ -17,10 +17,20 @@ Only the last two were built. The others failed on paper, on the case given.
 | Net each account's position | A default further up makes the net positions wrong |
 | Solve the linear system of the defaulting accounts | It is cubic, and cannot be divided among blocks |
 | Start from full payment and lower it; past a limit an account pays only its cash | A and B owe each other 5,000.00, and A owes C 0.04 and has 0.02. After 100 blocks the 2 cents were still circling, and C had nothing. |
-| The same, with one account at a time overestimating its shortfall before that limit | Chosen. C has its 2 cents within those 100 blocks. |
+| The same, with one account at a time overestimating its shortfall before that limit | C has its 2 cents within those 100 blocks. But if A owes C 1.00 and has 0.50, C gets 0.49 at the maturity, and defaults on a debt of 0.50. |
+| Lower the payments, and after 256 revisions solve the linear system of only the short accounts concerned | Chosen |
 
-The wrong guess was that arrears would finish whatever the limit left. They repeat the same round with the same cash. A slow cycle with
-about a thousand pairs of borrower and lender still has no room for overestimates, and then repeats rounds within the step budget.
+The wrong guess was that arrears would finish whatever the limit left. They repeat the same round with the same cash.
+
+The linear system was also rejected too early. Every loan has an auctioneer as one party, so eliminating the bidders first is cubic only in the short auctioneers.
+Its solution is rounded as one flow, because a cent that rounding leaves over would circle as slowly as the original shortfall.
+
+A direct solution runs in one block, and later blocks are charged its steps. In a development build on a busy host it took 27 ms for 50 accounts that all
+owe each other, and 104 ms for an auctioneer with 3,200 bidders. Its limit on operations stays, because the cubic case would otherwise stall block execution.
+
+On 1,002 networks of under 30 accounts, with debts of up to 2^64 cents, a solution in exact fractions covers 4,609 accounts. The ledger found none of them
+short, and paid each within 3 cents of that solution. No account was in more than 9 direct solutions. On 100 of the networks, the overestimate made 38 of 472
+covered accounts short. The promise check's model gave the ledger's losses and step count on all 1,002.
 
 ## Smaller decisions
 
