@@ -38,7 +38,10 @@ applies the buckets along the pending blocks and requests only what they hold: t
 ## What remains
 
 The holder still sends every byte to every validator. The simulator limits links, not network interfaces, so it does not
-show that cost: 42 times 18 MB per cutoff. If the holder is the leader, the attack works in every block, at 16 MB/s per
-follower. With 13 validators, four of them Byzantine and near the leader, p99 is then 1.1 s at 1 Gbit/s. At 100 Mbit/s it is
-5.3 s, with four view changes. No timely bid was late in these runs. Followers that fetch distinct stripes and serve
+show that cost: 42 times 18 MB per cutoff. If the holder is the leader, the attack worked in every block, at 16 MB/s per
+follower. With 13 validators, four of them Byzantine and near the leader, p99 was then 1.1 s at 1 Gbit/s. At 100 Mbit/s it was
+5.3 s, with four view changes. The leader now leaves out the batches of an owner that a majority has had to request. In
+`single-holder-leader.toml` that took the longest commit gap from 2.4 to 1.6 s, p99 from 2.6 to 1.9 s, and the view changes from
+four to none. A test on a batch's age was rejected: the attacker can deliver just before the close, like an honest owner. A cutoff's
+block cannot leave the batches out. No timely bid was late in these runs. Followers that fetch distinct stripes and serve
 each other would remove the cost.

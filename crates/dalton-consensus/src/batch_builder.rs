@@ -59,6 +59,13 @@ struct Queue {
     size_bytes: u64,
 }
 
+impl Queue {
+    fn retain_transactions(&mut self, is_retained: impl Fn(&TransactionId) -> bool) {
+        self.transactions.retain(|transaction| is_retained(&transaction.get_id()));
+        self.size_bytes = self.transactions.iter().map(get_size_bytes).sum();
+    }
+}
+
 fn get_size_bytes(transaction: &Transaction) -> u64 {
     transaction.get_size_bytes() as u64
 }
@@ -305,8 +312,15 @@ impl BatchBuilder {
 
     /// Queues each uncommitted bid whose cutoff's bid slots have opened, even if it was flushed.
     pub fn queue_due_bids(&mut self, now_ms: Timestamp) {
+        let mut due_ids = HashSet::new();
         while let Some(bid) = self.early_bids.pop_due_bid(now_ms) {
+            due_ids.insert(bid.get_id());
             self.queue_transaction(Lane::DueBids, bid);
+        }
+        for queue in
+            self.unflushed[Lane::Reserved as usize..].iter_mut().filter(|_| !due_ids.is_empty())
+        {
+            queue.retain_transactions(|id| !due_ids.contains(id));
         }
     }
 
@@ -378,6 +392,7 @@ impl BatchBuilder {
                 self.forget_transaction(transaction);
             }
         }
+        self.unflushed[Lane::DueBids as usize].retain_transactions(|id| self.ids.contains(id));
         while let Some(&id) = self.flushed.keys().next()
             && id.is_expired_at(time_ms, &self.identity.context.parameters)
         {
