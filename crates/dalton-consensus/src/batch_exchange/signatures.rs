@@ -92,6 +92,9 @@ impl BatchExchange {
         env: &mut Environment,
         signed: SignedBatchId,
     ) -> Option<[SignedBatchId; 2]> {
+        if signed.id.owner == env.identity.index {
+            self.slots.skip_slot(signed.id.flush_ms);
+        }
         let first = self.signatures.insert_signed_id(signed);
         if first.id == signed.id {
             return None;

@@ -53,6 +53,14 @@ impl SlotAllocator {
         self.get_last_used_ms(env, kind).get_ms_since(env.now.to_timestamp())
     }
 
+    /// Excludes a slot whose signed id came from elsewhere, and the earlier ones of its kind.
+    pub fn skip_slot(&mut self, slot_ms: Timestamp) {
+        if let Some(kind) = SlotKind::from_slot(slot_ms) {
+            let last_ms = &mut self.last_slots_ms[kind as usize];
+            *last_ms = slot_ms.max(*last_ms);
+        }
+    }
+
     pub fn record_slot(&mut self, kind: SlotKind, slot_ms: Timestamp) {
         let previous_ms = std::mem::replace(&mut self.last_slots_ms[kind as usize], slot_ms);
         assert!(previous_ms < slot_ms, "slot {slot_ms} may already be signed");
