@@ -75,7 +75,29 @@ impl Submission {
         };
         submission.send_transaction(validators, now, timeout);
         submission.first_recipients = submission.awaited;
+        if submission.is_bid() && fanout == Fanout::ByOperation {
+            submission.send_to_demoted_validators(validators, now);
+        }
         submission
+    }
+
+    /// Sends further copies to those of the first validators that are demoted. A slow chain demotes
+    /// honest ones too, so Byzantine validators could otherwise attract every copy of a bid.
+    fn send_to_demoted_validators(&mut self, validators: &Validators, now: Instant) {
+        for (index, link) in validators.links.iter().enumerate().take(BID_FANOUT_COUNT) {
+            if !self.tried.contains(index)
+                && link.probe_health(now) == Health::Demoted
+                && link.queue_submission(&self.create_request())
+            {
+                self.tried.insert(index);
+                self.possible_holders.insert(index);
+            }
+        }
+    }
+
+    fn create_request(&self) -> Request {
+        let transaction = encode(&self.transaction).into();
+        Request::Submit { request_id: self.request_id, transaction }
     }
 
     /// Returns when [`Self::handle_timers`] is next due.
@@ -114,8 +136,7 @@ impl Submission {
         timeout: Duration,
     ) -> usize {
         let previous_count = self.awaited.len();
-        let transaction = encode(&self.transaction).into();
-        let request = Request::Submit { request_id: self.request_id, transaction };
+        let request = self.create_request();
         // Faulty validators that are adjacent in the order must not use up every attempt.
         let first_index = if self.timeout_count < 2 {
             0
