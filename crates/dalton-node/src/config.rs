@@ -103,6 +103,8 @@ pub struct Limits {
     pub verification_thread_count: Option<u32>,
     /// Submissions are refused while the data directory's file system has less free space.
     pub min_free_disk_mib: u32,
+    /// Made resident at the start, beyond the ledger. Unless it is 0, freed memory stays resident.
+    pub reserved_memory_mib: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,6 +136,7 @@ impl Default for Limits {
             max_pending_submissions: 500_000,
             verification_thread_count: None,
             min_free_disk_mib: 1024,
+            reserved_memory_mib: 320,
         }
     }
 }

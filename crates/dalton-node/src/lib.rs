@@ -20,6 +20,7 @@ mod http;
 mod inbox;
 mod mailbox;
 mod membership;
+mod memory;
 mod metrics;
 mod node;
 mod opening;

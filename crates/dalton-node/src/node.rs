@@ -34,11 +34,8 @@ use crate::state_writer::StateWriter;
 use crate::sync::{NodeHost, SyncInbox};
 use crate::threads::{StopSignal, ThreadGroup, ThreadPriority};
 use crate::verification::Verification;
-use crate::{NodeClock, NodeConfig, NodeError, peers, recovery};
+use crate::{NodeClock, NodeConfig, NodeError, memory, peers, recovery};
 
-/// With the default of 1 s, mimalloc returns each block's buffers to the kernel, which zeroes them
-/// again for the next block. It waits four times this long for whole arena pages.
-const ALLOCATOR_PURGE_DELAY_MS: std::ffi::c_long = 15_000;
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// What a test harness can use to observe or disturb a validator.
@@ -101,7 +98,7 @@ pub fn run_node(config: &NodeConfig) -> Result<(), NodeError> {
 impl Node {
     /// Recovers the data directory, then starts the node's threads.
     pub fn start(config: &NodeConfig, options: NodeOptions) -> Result<Self, NodeError> {
-        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, ALLOCATOR_PURGE_DELAY_MS);
+        memory::configure_allocator(config.limits.reserved_memory_mib);
         let credentials = Credentials::load(config)?;
         let Credentials { genesis, private_key, identity, membership, tls } = &credentials;
         let context = &identity.context;
@@ -286,6 +283,7 @@ impl Node {
             pause_log: Default::default(),
         };
         threads.spawn_thread("protocol", ThreadPriority::Normal, || driver.run_until_stopped())?;
+        memory::reserve_memory(&mut threads, config.limits.reserved_memory_mib)?;
         Ok(Self { threads, inbox, operator_address })
     }
 

@@ -251,6 +251,8 @@ impl Layout {
             for (index, name) in self.iter_validators().zip(&self.manifest.regions) {
                 config.regions.entry(name.clone()).or_default().push(index);
             }
+            // Up to 128 validators share one host.
+            config.limits.reserved_memory_mib = 0;
             self.assign_addresses(validator, &mut config);
             adjust_config(validator, &mut config);
             let config_file = self.get_config_file(validator);

@@ -69,6 +69,7 @@ pub fn prepare_hosts(
         }
         config.endpoints.clone_from(&endpoints);
         config.emulation.get_or_insert_default().network = None;
+        config.limits = dalton_node::Limits::default();
     };
     let layout = run_file.create_layout(
         directory,
