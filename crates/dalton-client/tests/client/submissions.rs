@@ -279,6 +279,25 @@ async fn bids_reach_several_validators_before_any_timeout() {
 }
 
 #[tokio::test]
+async fn a_bid_also_reaches_the_first_validator_while_it_is_demoted() {
+    let mut cluster = Cluster::start(&[1; 6]).await;
+    cluster.disable_resend_timeout();
+    cluster.mocks[0].set_fault(Fault::Refuse(Refusal::InvalidSignature));
+    let client = cluster.create_client();
+    for _ in 0..2 {
+        submit_transaction(&client, &cluster.sign_transfer(LIFETIME_MS)).await;
+    }
+    assert_eq!(cluster.count_submissions(), [1, 2, 0, 0, 0, 0]);
+
+    cluster.set_all_faults(Fault::Discard);
+    let bid =
+        Operation::Bid { auction_id: AuctionId::ZERO, bid_id: 1, version: 1, payload: vec![1] };
+    let bid = cluster.ledger.chain.sign_operation(1, START_TIME_MS.add_ms(LIFETIME_MS), bid);
+    client.try_submit(bid, SubmitOptions::default(), drop).unwrap();
+    wait_until(|| cluster.count_submissions() == [2, 3, 1, 1, 0, 0]).await;
+}
+
+#[tokio::test]
 async fn outage_gives_undetermined_at_the_deadline_and_otherwise_waits_for_recovery() {
     let cluster = Cluster::start(&[1; 4]).await;
     cluster.set_all_faults(Fault::Disconnect);
