@@ -286,7 +286,7 @@ mod tests {
 
     /// Each owner's bucket has 500 KB, and its overdraft 600 KB.
     fn create_pool() -> BatchPool {
-        let context = TestChain::new(&[1; 50], 1).context;
+        let context = TestChain::new(&[1; 25], 1).context;
         let mut pool = BatchPool::new(Arc::clone(&context));
         pool.set_allowances(
             MonotonicTime(0),
@@ -337,8 +337,8 @@ mod tests {
         };
         assert_eq!(count_accepted(0, 0, SlotKind::Regular), 100);
         assert_eq!(count_accepted(0, 150, SlotKind::Regular), 15);
-        assert_eq!(count_accepted(0, 150, SlotKind::Bid), 120);
-        assert_eq!(count_accepted(0, 1350, SlotKind::Regular), 0);
-        assert_eq!(count_accepted(1, 1350, SlotKind::Regular), 100);
+        assert_eq!(count_accepted(0, 150, SlotKind::Bid), 240);
+        assert_eq!(count_accepted(0, 2550, SlotKind::Regular), 0);
+        assert_eq!(count_accepted(1, 2550, SlotKind::Regular), 100);
     }
 }

@@ -5,7 +5,7 @@ use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
 use dalton_types::*;
 
 const INTERVAL_MS: u64 = 150;
-const STAKE_SHARE_BYTES_PER_S: u64 = 50_000_000 / 64;
+const STAKE_SHARE_BYTES_PER_S: u64 = 25_000_000 / 64;
 const UNLIMITED_BYTES_PER_S: u64 = 40_000_000;
 const BATCH_BYTES: u32 = 7500;
 

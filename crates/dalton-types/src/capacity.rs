@@ -14,7 +14,7 @@ pub const MAX_BATCH_BYTES: u64 = 4 << 20;
 /// A bucket holds the refill of one block interval and this time.
 const BUCKET_SLACK_MS: u64 = 350;
 /// Bid slots may overdraw it by the stake share of one block interval and this time.
-const BID_OVERDRAFT_SLACK_MS: u64 = 450;
+const BID_OVERDRAFT_SLACK_MS: u64 = 1050;
 /// The time constant of an owner's recent use.
 const USE_AVERAGING_MS: u64 = 300;
 const MAX_GROWTH_FACTOR: u64 = 2;
@@ -34,10 +34,10 @@ pub struct Capacity {
     pub burst_bytes_per_s: u64,
 }
 
-/// Twice and five times 40,000 transactions of 250 bytes per second.
+/// 2 and 2.5 times 40,000 transactions of 250 bytes per second. See `journal/fair-capacity.md`.
 impl Default for Capacity {
     fn default() -> Self {
-        Self { sustained_bytes_per_s: 20_000_000, burst_bytes_per_s: 50_000_000 }
+        Self { sustained_bytes_per_s: 20_000_000, burst_bytes_per_s: 25_000_000 }
     }
 }
 

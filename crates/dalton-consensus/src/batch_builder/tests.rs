@@ -7,7 +7,7 @@ use super::*;
 const CUTOFF_MS: Timestamp = GENESIS_TIME_MS.add_ms(4000);
 /// What 100,000 bytes per second give.
 const LOCAL_BUCKET_BYTES: u64 = 40_000;
-const OVERDRAFT_BYTES: u64 = 60_000;
+const OVERDRAFT_BYTES: u64 = 120_000;
 
 struct Fixture {
     chain: TestChain,
@@ -89,7 +89,9 @@ fn transfers_are_limited_to_the_bucket_and_bids_to_the_overdraft() {
 #[test]
 fn bids_that_are_not_urgent_and_committed_debt_reduce_the_room_for_bids() {
     let mut fixture = Fixture::new();
-    assert_nearly_equal(&fixture.fill_limit(0, Ordinary, Some(CUTOFF_MS)), OVERDRAFT_BYTES / 2);
+    // Half of it is less than the bucket.
+    fixture.builder.allowance.rate.bid_overdraft_bytes = 60_000;
+    assert_nearly_equal(&fixture.fill_limit(0, Ordinary, Some(CUTOFF_MS)), 30_000);
     fixture.builder.allowance.committed_debt_bytes = 20_000;
     assert_nearly_equal(&fixture.fill_limit(0, Reserved, Some(CUTOFF_MS)), 10_000);
 }
