@@ -73,25 +73,26 @@ impl Submission {
             resend_at: None,
             overload_deadline: None,
         };
+        // A slow chain demotes honest validators too, so Byzantine ones could otherwise attract every
+        // copy of a bid.
+        if submission.is_bid()
+            && fanout == Fanout::ByOperation
+            && validators.links[0].probe_health(now) == Health::Demoted
+        {
+            submission.send_to_link(validators, 0, &submission.create_request());
+        }
         submission.send_transaction(validators, now, timeout);
         submission.first_recipients = submission.awaited;
-        if submission.is_bid() && fanout == Fanout::ByOperation {
-            submission.send_to_demoted_validators(validators, now);
-        }
         submission
     }
 
-    /// Sends further copies to those of the first validators that are demoted. A slow chain demotes
-    /// honest ones too, so Byzantine validators could otherwise attract every copy of a bid.
-    fn send_to_demoted_validators(&mut self, validators: &Validators, now: Instant) {
-        for (index, link) in validators.links.iter().enumerate().take(BID_FANOUT_COUNT) {
-            if !self.tried.contains(index)
-                && link.probe_health(now) == Health::Demoted
-                && link.queue_submission(&self.create_request())
-            {
-                self.tried.insert(index);
-                self.possible_holders.insert(index);
-            }
+    fn send_to_link(&mut self, validators: &Validators, index: LinkIndex, request: &Request) {
+        self.tried.insert(index);
+        if validators.links[index].queue_submission(request) {
+            self.awaited.insert(index);
+            self.was_resent_to_holder |= self.possible_holders.contains(index);
+            self.possible_holders.insert(index);
+            self.overload_deadline = None;
         }
     }
 
@@ -149,13 +150,7 @@ impl Submission {
             && let Some((Health::Normal | Health::Suspended | Health::Demoted, index)) =
                 validators.select_link(self.tried, first_index, ignores_suspension, now)
         {
-            self.tried.insert(index);
-            if validators.links[index].queue_submission(&request) {
-                self.awaited.insert(index);
-                self.was_resent_to_holder |= self.possible_holders.contains(index);
-                self.possible_holders.insert(index);
-                self.overload_deadline = None;
-            }
+            self.send_to_link(validators, index, &request);
         }
         if self.awaited.is_empty() {
             self.tried = LinkSet::default();

@@ -294,7 +294,7 @@ async fn a_bid_also_reaches_the_first_validator_while_it_is_demoted() {
         Operation::Bid { auction_id: AuctionId::ZERO, bid_id: 1, version: 1, payload: vec![1] };
     let bid = cluster.ledger.chain.sign_operation(1, START_TIME_MS.add_ms(LIFETIME_MS), bid);
     client.try_submit(bid, SubmitOptions::default(), drop).unwrap();
-    wait_until(|| cluster.count_submissions() == [2, 3, 1, 1, 0, 0]).await;
+    wait_until(|| cluster.count_submissions() == [2, 3, 1, 0, 0, 0]).await;
 }
 
 #[tokio::test]
