@@ -284,7 +284,7 @@ mod tests {
 
     use super::*;
 
-    /// Each owner's bucket has 500 KB, and its overdraft 600 KB.
+    /// Each owner's bucket has 500 KB, and its overdraft 1,200 KB.
     fn create_pool() -> BatchPool {
         let context = TestChain::new(&[1; 25], 1).context;
         let mut pool = BatchPool::new(Arc::clone(&context));

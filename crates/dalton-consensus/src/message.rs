@@ -12,6 +12,10 @@ use dalton_types::{
     Timestamp, ValidatorIndex, ValidatorMask, View, Vote, VoteTarget,
 };
 
+/// The control connection's congestion window is small. A larger batch would take several round trips
+/// there, and delay the votes and bids behind it.
+const MAX_CONTROL_BATCH_BYTES: u32 = 2048;
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     Hello(Box<Hello>),
@@ -74,7 +78,11 @@ impl Message {
     pub fn get_priority(&self) -> Priority {
         match self {
             // Bids overtake their owner's transfers on the link too.
-            Self::Batch { batch, .. } if batch.id.is_in_bid_slot() => Priority::Control,
+            Self::Batch { batch, .. }
+                if batch.id.is_in_bid_slot() && batch.id.size_bytes <= MAX_CONTROL_BATCH_BYTES =>
+            {
+                Priority::Control
+            }
             Self::Batch { .. } | Self::FetchedBatch(_) | Self::Block(_) => Priority::Bulk,
             _ => Priority::Control,
         }
