@@ -321,7 +321,7 @@ mod tests {
             ids.take(50).collect::<Vec<_>>()
         };
         let supported = [0, 1].map(list_ids);
-        let expected = [&supported[0][..11], &supported[1][..11]].concat();
+        let expected = [&supported[0][..17], &supported[1][..17]].concat();
         assert_eq!(create_pool().list_prefetchable(&supported.concat()), expected);
     }
 
