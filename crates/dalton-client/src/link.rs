@@ -205,6 +205,10 @@ impl Link {
         }
     }
 
+    pub fn end_demotion(&self) {
+        lock_mutex(&self.state).demoted_until = None;
+    }
+
     pub fn record_failure(&self, failure: impl std::fmt::Display) {
         lock_mutex(&self.state).last_failure = Some(failure.to_string());
     }

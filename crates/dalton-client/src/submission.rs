@@ -18,6 +18,8 @@ const MAX_BACKED_OFF_TIMEOUT: Duration = Duration::from_secs(8);
 const IMMEDIATE_RESEND_COUNT: u32 = 2;
 const MIN_RESEND_DELAY: Duration = Duration::from_millis(25);
 const MAX_RESEND_DELAY: Duration = Duration::from_secs(1);
+/// Shorter than any resend timeout, so a block this soon after the first send holds the first copy.
+const MAX_PROMPT_INCLUSION_MS: u64 = 750;
 
 pub(crate) struct Submission {
     pub transaction: Transaction,
@@ -35,6 +37,8 @@ pub(crate) struct Submission {
     tried: LinkSet,
     /// The validators of the first send, to which the latency since `created_at` is attributable.
     first_recipients: LinkSet,
+    /// Those that the first timeout demoted.
+    timed_out: LinkSet,
     refused_as_unknown_sender: LinkSet,
     refused_as_too_far: LinkSet,
     refused_as_expired: LinkSet,
@@ -44,6 +48,10 @@ pub(crate) struct Submission {
     resend_at: Option<Instant>,
     /// When a refusal as overloaded becomes the outcome, unless there is another send before.
     overload_deadline: Option<Instant>,
+}
+
+fn read_local_time() -> Timestamp {
+    Timestamp(SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64))
 }
 
 impl Submission {
@@ -64,6 +72,7 @@ impl Submission {
             was_resent_to_holder: false,
             tried: LinkSet::default(),
             first_recipients: LinkSet::default(),
+            timed_out: LinkSet::default(),
             refused_as_unknown_sender: LinkSet::default(),
             refused_as_too_far: LinkSet::default(),
             refused_as_expired: LinkSet::default(),
@@ -120,6 +129,9 @@ impl Submission {
     /// Returns whether [`Self::send_transaction`] is due.
     pub fn handle_timers(&mut self, validators: &Validators, now: Instant) -> bool {
         if self.timeout_at.take_if(|timeout_at| *timeout_at <= now).is_some() {
+            if self.timeout_count == 0 {
+                self.timed_out = self.awaited;
+            }
             for index in std::mem::take(&mut self.awaited).iter() {
                 validators.links[index].demote_validator(now, "no proof before the resend timeout");
             }
@@ -263,7 +275,16 @@ impl Submission {
         validators: &Validators,
         now: Instant,
         index: LinkIndex,
+        block_time_ms: Timestamp,
     ) -> Option<Duration> {
+        // If a validator included the transaction promptly and proved it first, the chain was slow.
+        let sent_ms = read_local_time().subtract_ms((now - self.created_at).as_millis() as u64);
+        if self.timed_out.contains(index)
+            && self.timed_out.len() == 1
+            && (sent_ms..sent_ms.add_ms(MAX_PROMPT_INCLUSION_MS)).contains(&block_time_ms)
+        {
+            validators.links[index].end_demotion();
+        }
         for refuser in self.get_refusers().iter() {
             validators.links[refuser].demote_validator(now, "it refused a committed transaction");
         }
@@ -280,10 +301,9 @@ impl Submission {
     /// Returns whether a lookup is worth its cost. Neither hint is trusted: a wrong one only
     /// starts the lookup earlier or later.
     pub fn may_be_expired(&self, validators: &Validators) -> bool {
-        let local_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
         self.refused_as_expired.len() >= 2
             || validators.has_witness_stake(self.refused_as_expired)
-            || self.transaction.get_id().is_expired_at(Timestamp(local_ms))
+            || self.transaction.get_id().is_expired_at(read_local_time())
     }
 
     /// Returns whether the validator was awaited.
@@ -307,5 +327,37 @@ impl Submission {
         };
         self.delayed_resend_count = self.delayed_resend_count.saturating_add(1);
         self.resend_at = Some(now + delay);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dalton_types::ValidatorIndex;
+    use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
+
+    use super::*;
+    use crate::{ClientConfig, Endpoint};
+
+    #[test]
+    fn a_demotion_ends_only_if_the_validator_proves_a_prompt_inclusion_first() {
+        let chain = TestChain::new(&[1; 2], 2);
+        let create_endpoint = |index| Endpoint {
+            validator: ValidatorIndex(index),
+            address: "localhost:1".to_owned(),
+        };
+        let config = ClientConfig::new([0, 1].map(create_endpoint).into());
+        for (prover, inclusion_ms, expected) in
+            [(0, 400, Health::Normal), (0, 1500, Health::Demoted), (1, 400, Health::Demoted)]
+        {
+            let validators = Validators::new(chain.context.clone(), &config);
+            let (start, timeout) = (Instant::now(), Duration::from_secs(1));
+            let request = (1, chain.sign_transfer(0, GENESIS_TIME_MS), Fanout::ByOperation);
+            let mut submission = Submission::start(&validators, start, timeout, request);
+            let now = start + Duration::from_secs(2);
+            assert!(submission.handle_timers(&validators, now));
+            let block_time_ms = read_local_time().subtract_ms(2000 - inclusion_ms);
+            submission.handle_commit(&validators, now, prover, block_time_ms);
+            assert_eq!(validators.links[0].probe_health(now), expected);
+        }
     }
 }

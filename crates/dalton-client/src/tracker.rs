@@ -133,10 +133,11 @@ impl Tracker {
     /// `certificate` must be verified. One for a transaction that nobody awaits is ignored.
     pub fn handle_commit(&self, index: LinkIndex, certificate: TransactionCertificate) {
         self.update_table(|table, now| {
-            let id = certificate.inclusion.entry.id;
+            let (id, time_ms) = (certificate.inclusion.entry.id, certificate.block.header.time_ms);
             let submission = table.finish_submission(id, Ok(Outcome::Committed(certificate)));
             if let Some(submission) = submission
-                && let Some(latency) = submission.handle_commit(&self.validators, now, index)
+                && let Some(latency) =
+                    submission.handle_commit(&self.validators, now, index, time_ms)
             {
                 table.resend_timeout.record_latency(latency);
             }
