@@ -14,6 +14,8 @@ from .verdict import Verdict
 
 # A fault can take effect this long before its recorded start.
 INJECTION_MARGIN_MS = 300
+# A fault that starts this long after a cutoff cannot affect its votes.
+COMMIT_MARGIN_MS = 1500
 
 
 def map_close_statuses(evidence: Evidence) -> dict[int, CloseStatus]:
@@ -52,7 +54,7 @@ def check_complete_close(evidence: Evidence) -> Verdict:
         healthy = set(range(len(genesis.stakes)))
         for fault in evidence.faults:
             recovered_ms = fault.end_ms + MAX_RESTART_MS + FAULT_MARGIN_MS
-            if fault.start_ms - FAULT_MARGIN_MS < cutoff_ms < recovered_ms:
+            if fault.start_ms - COMMIT_MARGIN_MS < cutoff_ms < recovered_ms:
                 healthy &= fault.get_quorum(genesis)
         if not genesis.is_quorum(healthy):
             verdict.skipped_count += 1
