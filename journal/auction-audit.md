@@ -44,6 +44,9 @@ Only the last option was built.
 | Omit the time votes | The audit no longer verifies block times, and the commit votes still grow with the blocks |
 | Write and verify block by block, without a limit | Chosen. Refused bids precede the blocks, and the export reverses the blocks in a temporary file |
 
+In one run, a test ledger with 64 validators accepted 1,310,820 bids and amendments in 131,078 blocks. With the longest commit proofs, the file had 4.63 GB.
+Release 0.2.0 refused it for its size. A development build verified it in 402 s on a busy host, with 1.4 GB of memory: about 1 KB per event.
+
 ## Commands
 
 - `auction create` without terms still announces a bare cutoff. Requiring a flag for it would have broken released scripts and
