@@ -131,3 +131,28 @@ One at a time, with seeds from 0.
 Chaos first missed two in 600 seeds. The stale view start was never followed by a rival block, so the behaviour now
 proposes one. The wiped validator was stopped by the second defence, a peer that shows it its old vote, before it could
 contradict itself, so the checker now rejects any vote in an epoch whose log was lost.
+
+## With cutoff certificates, slots and token buckets
+
+`chaos.toml` gained behaviours, packet loss and sealed probe bids, so its seeds draw other runs than before.
+
+| Code | Seeds | Failures |
+| --- | --- | --- |
+| f77958f | 100,000 to 101,999 | Three validators that never caught up under a flood, fixed in c845d13. One recovery of 2.19 s. Two bids that were refused. |
+| 8f0b491 | 5,000,000 to 5,004,999, which guided no fix | Recoveries of 2.02, 2.29 and 2.02 s (5002707, 5003403, 5004810), not diagnosed |
+
+The two refused bids (101260, 101536) reached a validator that had no quorum, because peers were still reconnecting or
+Byzantine twins had cut it off. The closes were `missed` and `degraded`. The guarantee covers accepted bids, but the
+checker also judges a bid that merely arrived, and it was left that strict.
+
+## One host
+
+`reference.toml` failed on this 32-vCPU host with both releases, run alternately. They need about 27 cores for the validators alone.
+
+| Code | Committed, tx/s | p99, s |
+| --- | --- | --- |
+| 0.2.0 | 35,400 and 39,700 | 25.9 and 14.2 |
+| 8f0b491 | 27,600 and 31,600 | 28.7 and 29.0 |
+
+The new code is worse there. Batch signatures and the lower burst capacity, which slows the drain of a backlog, are the
+suspects. Neither was measured by itself.
