@@ -134,7 +134,7 @@ impl SealingExecution {
         let holders = ShareAllocation::new(&context.validators).holders;
         let players = holders
             .iter()
-            .filter_map(|&index| Some((index, context.validators.get_entry(index)?.public_key)))
+            .filter_map(|&index| Some((index, context.validators.get_public_key(index)?)))
             .collect();
         let start_ms = self.time_ms;
         let state = self.edit_state();

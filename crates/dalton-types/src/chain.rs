@@ -107,7 +107,7 @@ impl ChainContext {
         message: &M,
         signature: Signature,
     ) -> Option<SignatureCheck> {
-        let public_key = self.validators.get_entry(validator)?.public_key;
+        let public_key = self.validators.get_public_key(validator)?;
         Some(self.create_key_check(public_key, message, signature))
     }
 

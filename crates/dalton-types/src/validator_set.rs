@@ -159,6 +159,10 @@ impl ValidatorSet {
         self.entries.get(index.to_usize())?.as_ref()
     }
 
+    pub fn get_public_key(&self, index: ValidatorIndex) -> Option<PublicKey> {
+        self.get_entry(index).map(|entry| entry.public_key)
+    }
+
     pub fn iter_indexes(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
         (0..self.entries.len() as u16).map(ValidatorIndex)
     }
@@ -175,9 +179,7 @@ impl ValidatorSet {
     }
 
     pub fn find_index(&self, public_key: &PublicKey) -> Option<ValidatorIndex> {
-        self.iter_indexes().find(|&index| {
-            self.get_entry(index).is_some_and(|entry| entry.public_key == *public_key)
-        })
+        self.iter_indexes().find(|&index| self.get_public_key(index) == Some(*public_key))
     }
 
     /// Returns zero for an index outside the set.

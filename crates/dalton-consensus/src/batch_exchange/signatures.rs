@@ -66,10 +66,9 @@ impl SignatureRegistry {
 
     /// Drops the signatures that no longer verify, because their owner's key changes.
     pub(super) fn change_context(&mut self, previous: &ChainContext, next: &ChainContext) {
-        let get_key = |context: &ChainContext, owner| {
-            context.validators.get_entry(owner).map(|entry| entry.public_key)
-        };
-        self.by_owner.retain(|&owner, _| get_key(previous, owner) == get_key(next, owner));
+        self.by_owner.retain(|&owner, _| {
+            previous.validators.get_public_key(owner) == next.validators.get_public_key(owner)
+        });
     }
 }
 

@@ -333,12 +333,11 @@ impl CutoffCertifier {
         if previous.configuration_number == next.configuration_number {
             return;
         }
-        let get_key = |chain: &ChainContext, index| {
-            chain.validators.get_entry(index).map(|entry| entry.public_key)
+        let is_changed = |&index: &ValidatorIndex| {
+            previous.validators.get_public_key(index) != next.validators.get_public_key(index)
         };
-        let indexes = previous.validators.iter_indexes();
         let changed: ValidatorMask =
-            indexes.filter(|&index| get_key(previous, index) != get_key(next, index)).collect();
+            previous.validators.iter_indexes().filter(is_changed).collect();
         for PendingClose { store, reporter, assembler, .. } in self.closes.values_mut() {
             store.remove_signers(next, changed);
             reporter.direct_voters = reporter.direct_voters - changed;
