@@ -43,6 +43,12 @@ The scenarios now delay only the honest messages.
 | 10 with packet loss | 140 ms | 130 ms |
 | 21 delayed | 210 ms | 210 ms |
 
+## Bounds that the rewrite removed
+
+`cutoff-attack-paused.toml` now pauses validators beyond `f`, and lost its bounds on leader influence (5 ms) and close spread (15 ms): both
+measure 119 ms with 13 validators. `cutoff-attack-one-paused.toml` restores the 0.2.0 scenario with those bounds. It measures 0 and 3.7 ms on
+both versions. It no longer requires 14 omitted bids, because the attacker now omits none.
+
 ## Where bids were lost
 
 The expectation was that the last 250 ms would be the weak point. No attack on the round itself lost a timely bid. All three failures concerned bids that were
