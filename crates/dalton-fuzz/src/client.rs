@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_client::protocol::*;
+use dalton_client_protocol::*;
 use dalton_types::{
     ConfigurationChain, Height, MerkleTree, Refusal, TransactionCertificate, ValidatorIndex, encode,
 };

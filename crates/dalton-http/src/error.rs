@@ -2,7 +2,7 @@
 
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use dalton_client::protocol::{ProtocolError, QueryError};
+use dalton_client_protocol::{ProtocolError, QueryError};
 use dalton_types::Refusal;
 use schemars::JsonSchema;
 use serde::Serialize;

@@ -1,7 +1,7 @@
 //! One connection to the host's client server. It lasts for one HTTP request, so dropping a
 //! request cancels its work in the host.
 
-use dalton_client::protocol::{
+use dalton_client_protocol::{
     FrameReader, Hello, MAX_RESPONSE_BYTES, ProtocolError, Query, Reply, Request, Response,
     encode_frame,
 };
@@ -59,7 +59,7 @@ impl Gateway {
     /// Fails unless the host is current, because its height and clock could be stale.
     pub(crate) async fn get_current_status(&self) -> Result<ValidatorStatus, ApiError> {
         let status = self.get_status().await?;
-        let error = dalton_client::protocol::QueryError::Unavailable;
+        let error = dalton_client_protocol::QueryError::Unavailable;
         Ok(status.is_current.then_some(status).ok_or(error)?)
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dalton_client::protocol::{Query, StateAnswer, StateQuery, Statement, read_settlement_blocks};
+use dalton_client_protocol::{Query, StateAnswer, StateQuery, Statement, read_settlement_blocks};
 use dalton_types::{
     AuctionId, BidOutcome, BlockContent, Direction, EventCertificate, EventStatus, LedgerEvent,
     PublicKey,

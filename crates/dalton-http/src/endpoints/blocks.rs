@@ -9,7 +9,7 @@ use axum::body::Body;
 use axum::http::HeaderMap;
 use bytes::Bytes;
 use dalton_admission::Resource;
-use dalton_client::protocol::{Block, Query, Reply, Request, encode_frame};
+use dalton_client_protocol::{Block, Query, Reply, Request, encode_frame};
 use dalton_types::{
     BlockContent, BlockEntry, BlockVotes, CertifiedHeader, EventProof, Height, ProvenTransaction,
 };

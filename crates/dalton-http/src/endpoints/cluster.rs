@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dalton_client::protocol::{ARCHIVE_INDEX, MAX_PROOFS_PER_REPLY, Query, QueryError, Reply};
+use dalton_client_protocol::{ARCHIVE_INDEX, MAX_PROOFS_PER_REPLY, Query, QueryError, Reply};
 use dalton_types::{
     Anchor, ChainId, ConfigurationProof, Height, Parameters, PeerClock, Standing, Timestamp,
     ValidatorClockStatus, ValidatorEntry, ValidatorIndex, ValidatorStatus,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dalton_client::protocol::{Query, Reply, StatementCursor, StatementEntry, StatementPage};
+use dalton_client_protocol::{Query, Reply, StatementCursor, StatementEntry, StatementPage};
 use dalton_types::{ArchiveEntry, BlockHeader, PublicKey, Timestamp};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};

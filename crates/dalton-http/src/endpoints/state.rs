@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use dalton_client::protocol::{
-    AuctionCursor, Query, Reply, SignedStatement, StateQuery, Statement,
-};
+use dalton_client_protocol::{AuctionCursor, Query, Reply, SignedStatement, StateQuery, Statement};
 use dalton_types::{AuctionId, Height, LoanId, PublicKey, Signature, Timestamp, ValidatorIndex};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_client::protocol::{Request, Response, append_frame, decode_submission};
+use dalton_client_protocol::{Request, Response, append_frame, decode_submission};
 use dalton_types::{
     CertifiedHeader, ConfigurationProof, HexBytes, InclusionProof, TransactionCertificate,
     TransactionId,

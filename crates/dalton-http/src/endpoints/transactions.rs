@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dalton_client::protocol::{CommittedTransaction, Query, Reply};
+use dalton_client_protocol::{CommittedTransaction, Query, Reply};
 use dalton_types::{
     CertifiedHeader, ConfigurationProof, Transaction, TransactionCertificate, TransactionId,
 };

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use dalton_admission::{Origin, QueueItem};
-use dalton_client::protocol::RequestId;
+use dalton_client_protocol::RequestId;
 use dalton_types::{ChainContext, Height, Refusal, Transaction, TransactionId};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;

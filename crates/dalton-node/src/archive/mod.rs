@@ -19,9 +19,9 @@ use std::net::TcpListener;
 use std::sync::Arc;
 
 use dalton_archive::{Archive, WindowNumber};
-use dalton_client::protocol::ArchiveStatus;
 use dalton_client::tls::{ClientTls, load_acceptor};
 use dalton_client::{Client, ClientConfig, files};
+use dalton_client_protocol::ArchiveStatus;
 use dalton_types::{BlockHeader, Height, PrivateKey, Signer, StoreId};
 use parking_lot::Mutex;
 use tokio::sync::watch;

@@ -14,12 +14,12 @@ use dalton_archive::{
     ArchiveError, TransactionLookup, is_account_event, select_account_transactions,
 };
 
-use dalton_client::protocol::{
+use dalton_client::tls::TlsAcceptor;
+use dalton_client_protocol::{
     ARCHIVE_INDEX, Block, DataSelection, Hello, MAX_STATEMENT_ENTRIES_PER_PAGE, ProtocolError,
     Query, QueryError, Reply, Request, RequestId, StatementCursor, StatementEntry, StatementPage,
     read_auction_history, select_transaction_page,
 };
-use dalton_client::tls::TlsAcceptor;
 use dalton_http::GatewayConfig;
 use dalton_types::{
     BlockContent, CommittedBlock, EventCertificate, Genesis, Height, PublicKey, Refusal,

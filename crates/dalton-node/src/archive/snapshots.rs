@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use dalton_archive::{ArchiveError, WindowNumber};
 use dalton_client::Endpoint;
-use dalton_client::protocol::DataSelection;
+use dalton_client_protocol::DataSelection;
 use dalton_types::{Height, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_DISTANCE_BLOCKS, SnapshotId};
 use rand::seq::IndexedRandom;
 use tokio::time::{sleep, timeout};

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_archive::BlockError;
-use dalton_client::protocol::{ARCHIVE_INDEX, DataSelection, QueryError};
 use dalton_client::{DataStream, DataStreamError, Endpoint};
+use dalton_client_protocol::{ARCHIVE_INDEX, DataSelection, QueryError};
 use dalton_types::{BlockRecord, CommittedBlock, ConfigurationChain, Digest, Height};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout};

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use dalton_client::protocol::{
+use dalton_client_protocol::{
     AuctionCursor, PAGE_LENGTH, QueryError, Reply, StateAnswer, StateQuery, Statement,
     read_auction_history, select_transaction_page,
 };

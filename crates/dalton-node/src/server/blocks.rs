@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dalton_client::protocol::{Block, QueryError, Reply};
+use dalton_client_protocol::{Block, QueryError, Reply};
 use dalton_storage::{BlockReader, StorageError, TransactionLookup};
 use dalton_types::{BlockContent, BlockHeader, CommittedBlock, Height, Timestamp, TransactionId};
 use parking_lot::Mutex;

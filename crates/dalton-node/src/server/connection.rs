@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use dalton_admission::{Origin, Slots};
-use dalton_client::protocol::{
+use dalton_client_protocol::{
     MAX_PENDING_QUERIES, QueryError, Reply, RequestId, Response, append_frame, encode_frame,
 };
 use dalton_types::{CertifiedHeader, CommittedBlock, Height, Refusal};

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_client::protocol::{
+use dalton_client_protocol::{
     DataPart, DataSelection, QueryError, Reply, RequestId, SignedDataRequest,
 };
 use dalton_types::{Batch, BlockRecord, Height, MAX_ARCHIVE_COUNT, SNAPSHOT_CHUNK_BYTES};

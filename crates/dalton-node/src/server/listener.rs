@@ -6,11 +6,11 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use dalton_admission::{Listener, Origin, Penalty, Resource};
-use dalton_client::protocol::{
+use dalton_client::tls::TlsAcceptor;
+use dalton_client_protocol::{
     FrameReader, Hello, MAX_REQUEST_BYTES, ProtocolError, Query, QueryError, Reply, Request,
     RequestId, append_frame,
 };
-use dalton_client::tls::TlsAcceptor;
 use dalton_http::GatewayStreams;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};

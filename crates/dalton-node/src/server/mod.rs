@@ -1,4 +1,4 @@
-//! The server of [`dalton_client::protocol`].
+//! The server of [`dalton_client_protocol`].
 //!
 //! All connections share one thread, so its state needs no locks. Signature verification, ledger
 //! reads and disk reads happen on other threads, behind bounded queues.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use dalton_client::protocol::{
+use dalton_client_protocol::{
     CommittedTransaction, MAX_PROOFS_PER_REPLY, Query, QueryError, Reply, RequestId,
     SignedStatement, Statement,
 };

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Instant;
 
 use dalton_admission::{Penalty, RequestGuard, Reservation, SharedBudget};
-use dalton_client::protocol::{MAX_AWAITED_TRANSACTIONS, RequestId, Response, decode_submission};
+use dalton_client_protocol::{MAX_AWAITED_TRANSACTIONS, RequestId, Response, decode_submission};
 use dalton_types::{CommittedBlock, Height, Refusal, Timestamp, TransactionId};
 use foldhash::HashMap;
 use tokio::sync::{Notify, mpsc};
