@@ -47,10 +47,10 @@ mod view_synchronizer;
 
 pub use action::Action;
 pub use batch_builder::{AdmissionClass, UNKNOWN_CUTOFF_MS};
+pub use dalton_types::Priority;
 pub use identity::Identity;
 pub use leader::get_leader;
 pub use message::{
-    Hello, Message, NewView, NewViewContent, NewViewSignature, Priority, StartView, Status,
-    StoredBlock,
+    Hello, Message, NewView, NewViewContent, NewViewSignature, StartView, Status, StoredBlock,
 };
 pub use replica::Replica;

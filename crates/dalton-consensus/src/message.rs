@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::cutoff::CutoffMessage;
 use dalton_types::{
     Batch, BatchId, BlockHeader, BlockVotes, ChainContext, CommitProof, Digest, Domain, Epoch,
-    Height, Phase, Proposal, QuorumCertificate, Signable, Signature, SignedBatchId, TimeVoteSet,
-    Timestamp, ValidatorIndex, ValidatorMask, View, Vote, VoteTarget,
+    Height, Phase, Priority, Proposal, QuorumCertificate, Signable, Signature, SignedBatchId,
+    TimeVoteSet, Timestamp, ValidatorIndex, ValidatorMask, View, Vote, VoteTarget,
 };
 
 /// The control connection's congestion window is small. A larger batch would take several round trips
@@ -65,13 +65,6 @@ pub enum Message {
     SignatureRequest(Vec<BatchId>),
     /// The answer to that request, or two ids of one slot, to everyone.
     BatchSignatures(Vec<SignedBatchId>),
-}
-
-/// A control message must never queue behind a bulk message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Priority {
-    Control,
-    Bulk,
 }
 
 impl Message {

@@ -46,7 +46,7 @@ fn send_to_recipients(
 ) {
     let priority = match message.get_priority() {
         dalton_validator::Priority::Control => Priority::Control,
-        dalton_validator::Priority::Bulk => Priority::Bulk,
+        _ => Priority::Bulk,
     };
     let payload = Bytes::from(dalton_types::encode(message));
     let result = recipients.into_iter().try_for_each(|recipient| match recipient {

@@ -6,8 +6,8 @@ use dalton_clock::Calibration;
 use dalton_ledger::{Ledger, OpeningJob, Snapshot};
 use dalton_sealing::{Job, Outcome};
 use dalton_types::{
-    BlockRecord, CheckedBatch, ClockReading, ConfigurationProof, Height, MonotonicTime, Refusal,
-    Transaction, ValidatorIndex,
+    BlockRecord, CheckedBatch, ClockReading, ConfigurationProof, Height, LinkStatus, MonotonicTime,
+    Refusal, Transaction, ValidatorIndex,
 };
 
 use crate::{PeerMessage, Validator};
@@ -17,6 +17,8 @@ pub enum Event {
     /// Messages sent to the peer before this may be lost. The validator resends what matters.
     PeerConnected(ValidatorIndex),
     PeerDisconnected(ValidatorIndex),
+    /// One element per connected peer, every [`dalton_types::LINK_STATUS_INTERVAL`].
+    LinkStatuses(Vec<LinkStatus>),
     /// `received_at` is read on arrival, before any queueing.
     Message {
         sender: ValidatorIndex,

@@ -374,6 +374,7 @@ impl StateMachine for Validator {
             Event::Persisted { sequence } => self.replica.handle_persisted(sequence),
             Event::Restore(restored) => self.restore_ledger(&restored),
             Event::SealingJobDone(outcome) => self.handle_sealing_outcome(now, *outcome),
+            Event::LinkStatuses(_) => {}
             Event::HistoryStart(height) => self.replica.set_history_start(height),
             Event::Configurations(proofs) => self.replica.set_configuration_proofs(proofs),
         }

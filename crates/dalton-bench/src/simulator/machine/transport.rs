@@ -59,7 +59,7 @@ impl Transport {
             return None;
         }
         let network = &world.plan.scenario.network;
-        let lane = usize::from(message.get_priority() == Priority::Bulk);
+        let lane = usize::from(message.get_priority() != Priority::Control);
         let transfer_ms = network
             .bandwidth_mbit_per_s
             .map_or(0.0, |rate| get_encoded_size(&message) as f64 * 8e-3 / rate);
