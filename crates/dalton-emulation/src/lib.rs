@@ -1,0 +1,20 @@
+//! A per-packet model of network links. The simulator and a node's link emulation both use it.
+//!
+//! It holds no packet and reads no clock: it only computes when a packet arrives, or that it is
+//! dropped. Times are durations since any origin of the caller's choice, and sizes are those of
+//! UDP payloads.
+
+mod bottleneck;
+mod conditions;
+mod links;
+#[cfg(test)]
+mod tests;
+
+pub use bottleneck::{Bottleneck, MAX_QUEUE_DELAY};
+pub use conditions::{
+    EmulationConfig, EmulationError, LinkConditions, MAX_LOSS_PERCENT, MTU_RANGE_BYTES,
+};
+pub use links::{Links, REORDER_DELAY};
+
+/// The IPv4 and UDP headers, which count toward the MTU and the bandwidth.
+pub const PACKET_HEADER_BYTES: usize = 28;
