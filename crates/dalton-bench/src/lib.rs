@@ -9,6 +9,7 @@ pub mod byzantine;
 pub mod checker;
 pub mod faults;
 pub mod history;
+mod links;
 pub mod plan;
 pub mod recorder;
 pub mod report;

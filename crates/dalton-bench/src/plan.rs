@@ -73,6 +73,9 @@ impl Plan {
         };
         let mut rng = create_rng(plan.scenario.seed, "plan");
         plan.assign_regions()?;
+        for region in plan.scenario.network.uplink_mbit_per_s.keys() {
+            plan.find_region(region)?;
+        }
         plan.assign_behaviours(&mut rng)?;
         plan.assign_clocks(&mut rng)?;
         plan.check_fault_selectors(&mut rng)?;

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use dalton_types::{MAX_VALIDATOR_COUNT, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 
-const MAX_DELAY_MS: f64 = 10_000.0;
+pub const MAX_DELAY_MS: f64 = 10_000.0;
 pub const MAX_LOSS_PERCENT: f64 = 50.0;
 /// QUIC needs about the least MTU of IPv6.
 pub const MTU_RANGE_BYTES: RangeInclusive<u16> = 1280..=u16::MAX;

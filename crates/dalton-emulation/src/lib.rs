@@ -12,7 +12,8 @@ mod tests;
 
 pub use bottleneck::{Bottleneck, MAX_QUEUE_DELAY};
 pub use conditions::{
-    EmulationConfig, EmulationError, LinkConditions, MAX_LOSS_PERCENT, MTU_RANGE_BYTES,
+    EmulationConfig, EmulationError, LinkConditions, MAX_DELAY_MS, MAX_LOSS_PERCENT,
+    MTU_RANGE_BYTES,
 };
 pub use links::{Links, REORDER_DELAY};
 

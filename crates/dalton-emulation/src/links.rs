@@ -44,12 +44,17 @@ impl Links {
         LinkConditions { peer, ..link.map(|link| link.conditions).unwrap_or_default() }
     }
 
-    /// Replaces the conditions of one link, unless they are invalid.
+    /// Replaces the conditions of one link, unless they are invalid. Packets in flight keep their
+    /// delay, so after a decrease the later ones pass them, as when a route changes.
     pub fn set_conditions(&mut self, conditions: LinkConditions) -> Result<(), EmulationError> {
         conditions.validate()?;
         let index = conditions.peer.to_usize();
         self.links.resize_with(self.links.len().max(index + 1), Link::default);
-        self.links[index].conditions = conditions;
+        let link = &mut self.links[index];
+        if conditions.delay_ms < link.conditions.delay_ms {
+            link.last_arrival = Duration::ZERO;
+        }
+        link.conditions = conditions;
         Ok(())
     }
 

@@ -194,7 +194,7 @@ impl FaultFollower {
                 delay_ms: self.plan.get_one_way_delay_ms(peer, self.index) + extra_delay_ms,
                 jitter_ms: network.jitter_ms,
                 bandwidth_mbit_per_s: network.bandwidth_mbit_per_s,
-                loss_percent: state.get_loss_percent(peer, self.index),
+                loss_percent: self.plan.describe_link(&state, peer, self.index).loss_percent,
                 is_cut: state.is_link_blocked(peer, self.index),
             })?;
         }

@@ -1,6 +1,6 @@
 //! The limits of a scenario's values.
 
-use dalton_network::MAX_LOSS_PERCENT;
+use dalton_emulation::MAX_LOSS_PERCENT;
 use dalton_types::{
     MAX_BID_PAYLOAD_BYTES, MAX_EXPIRY_MS, MAX_MEMO_BYTES, MAX_VALIDATOR_COUNT, MAX_VALIDATOR_STAKE,
     MIN_CUTOFF_NOTICE_MS,
@@ -12,7 +12,7 @@ use crate::report::Report;
 use crate::workload::get_min_size_bytes;
 
 const MAX_DURATION_S: f64 = 30.0 * 86_400.0;
-const MAX_DELAY_MS: f64 = 5000.0;
+pub(super) const MAX_DELAY_MS: f64 = 5000.0;
 const MAX_CLOCK_ERROR_MS: f64 = 365.0 * 86_400_000.0;
 const MAX_TX_PER_S: f64 = 1e7;
 const MAX_OCCURRENCE_COUNT: usize = 100_000;
@@ -23,6 +23,10 @@ type Outcome = Result<(), ScenarioError>;
 pub(crate) fn check_range(key: &'static str, value: f64, minimum: f64, maximum: f64) -> Outcome {
     let is_in_range = (minimum..=maximum).contains(&value);
     is_in_range.then_some(()).ok_or(ScenarioError::OutOfRange { key, value, minimum, maximum })
+}
+
+pub(super) fn check_bandwidth(key: &'static str, mbit_per_s: Option<f64>) -> Outcome {
+    mbit_per_s.map_or(Ok(()), |value| check_range(key, value, 1.0, 1e6))
 }
 
 fn check_condition(condition: bool, message: &str) -> Outcome {
@@ -78,10 +82,8 @@ impl Scenario {
         }
         check_range("validators.fsync_latency_ms", validators.fsync_latency_ms, 0.0, MAX_DELAY_MS)?;
         check_range("validators.cpu_count", validators.cpu_count.unwrap_or(1) as f64, 1.0, 1024.0)?;
-        check_range("network.jitter_ms", self.network.jitter_ms, 0.0, MAX_DELAY_MS)?;
-        if let Some(bandwidth) = self.network.bandwidth_mbit_per_s {
-            check_range("network.bandwidth_mbit_per_s", bandwidth, 1.0, 1e6)?;
-        }
+        check_bandwidth("validators.bandwidth_mbit_per_s", validators.bandwidth_mbit_per_s)?;
+        self.network.validate()?;
         for clock in &self.clocks {
             check_spread("clocks.offset_ms", clock.offset_ms, MAX_CLOCK_ERROR_MS)?;
             check_spread("clocks.drift_ppm", clock.drift_ppm, 100_000.0)?;

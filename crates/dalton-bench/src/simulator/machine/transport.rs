@@ -66,7 +66,8 @@ impl Transport {
         connection.sent_until[lane] = connection.sent_until[lane].max(now).add_ms(transfer_ms);
         let jitter_ns = convert_ms_to_ns(network.jitter_ms * rng.random::<f64>());
         let mut delay_ns = world.get_delay_ns(self.index, recipient) + jitter_ns;
-        let loss_percent = world.faults.get_loss_percent(self.index, recipient);
+        let loss_percent =
+            world.plan.describe_link(&world.faults, self.index, recipient).loss_percent;
         if loss_percent > 0.0 {
             let (size_bytes, delay) =
                 (get_encoded_size(&message), Duration::from_nanos(delay_ns as u64));
