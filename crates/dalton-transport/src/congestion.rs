@@ -1,0 +1,437 @@
+//! Congestion control for traffic that is usually far below the link's capacity, and must not wait
+//! when it grows suddenly or meets random loss.
+//!
+//! Without a sign of congestion, a window rests at a floor rate times the round trip, used or not.
+//! The signs are a queue on the path and heavy loss. Both are judged once per round trip.
+//!
+//! QUIC's own window is unlimited, and [`Observer`] only feeds this controller. The sender applies
+//! the windows before it hands data to QUIC, so that it chooses what is sent first, and so that
+//! pings are never blocked. See `journal/quic-transport.md`.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use dalton_types::Priority;
+use parking_lot::Mutex;
+use quinn_proto::congestion::{Controller, ControllerFactory};
+use quinn_proto::{Connection, RttEstimator};
+
+use crate::black_hole::BlackHoleDetector;
+use crate::config::MIN_PACKET_BYTES;
+
+/// QUIC's default, for which an acknowledged packet can still count as in flight.
+const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
+/// `Bulk` reacts to a shorter queue and returns more slowly, so that it yields to the other
+/// priorities on all links that share its bottleneck.
+const BULK_SETTINGS: WindowSettings = WindowSettings {
+    floor_bytes_per_s: 2.5e6,
+    max_queue_delay: Duration::from_millis(15),
+    slow_round_count: 20,
+};
+const DATAGRAM_SETTINGS: WindowSettings = WindowSettings {
+    floor_bytes_per_s: 12.5e6,
+    max_queue_delay: LONG_QUEUE_DELAY,
+    slow_round_count: 8,
+};
+const PACKET_BYTES: f64 = MIN_PACKET_BYTES as f64;
+const MIN_WINDOW_BYTES: f64 = 4.0 * PACKET_BYTES;
+/// No window shrinks below this share of its floor, so that other traffic cannot starve it.
+const MIN_FLOOR_FRACTION: f64 = 0.005;
+const MAX_WINDOW_BYTES: f64 = 16e6;
+/// What `Control` may send beyond the window of `Datagram`.
+const CONTROL_ALLOWANCE_BYTES: f64 = 16e3;
+
+const LONG_QUEUE_DELAY: Duration = Duration::from_millis(50);
+const EMPTY_QUEUE_DELAY: Duration = Duration::from_millis(5);
+/// A smaller change of the round trip is noise.
+const DELAY_TOLERANCE: Duration = Duration::from_millis(2);
+/// A delay that stays constant for this long belongs to the route.
+const CONSTANT_DURATION: Duration = Duration::from_millis(1500);
+/// A full queue has a constant delay too, but drops packets. Its links drain it within this time.
+const LOSSY_CONSTANT_DURATION: Duration = Duration::from_secs(4);
+/// The base round trip is the minimum of the current and the previous such interval.
+const BASE_INTERVAL: Duration = Duration::from_secs(8);
+const MIN_ROUND_DURATION: Duration = Duration::from_millis(100);
+const GROWTH_FACTOR: f64 = 1.05;
+/// Applies at the start, and after [`WindowSettings::slow_round_count`] rounds without a queue.
+const FAST_GROWTH_FACTOR: f64 = 1.5;
+
+const HEAVY_LOSS_FRACTION: f64 = 0.15;
+/// Above this loss, no window stays above its floor.
+const LIGHT_LOSS_FRACTION: f64 = 0.02;
+const LOSS_SAMPLE_PACKET_COUNT: u64 = 50;
+const LOSS_DECREASE_FACTOR: f64 = 0.7;
+const LOSS_MEMORY: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Default)]
+struct WindowSettings {
+    floor_bytes_per_s: f64,
+    /// A round in which every packet queued for longer than this is congested.
+    max_queue_delay: Duration,
+    /// The rounds without a queue that must follow one with a queue before growth is fast.
+    slow_round_count: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Window {
+    settings: WindowSettings,
+    size_bytes: f64,
+    floor_bytes: f64,
+    /// Whether it has held data back in this round.
+    is_limiting: bool,
+    /// The rounds without a queue that must pass before it grows fast.
+    slow_round_count: u32,
+}
+
+/// They take their floors when the base round trip is set.
+fn create_windows() -> [Window; 2] {
+    [BULK_SETTINGS, DATAGRAM_SETTINGS].map(|settings| Window { settings, ..Window::default() })
+}
+
+impl Window {
+    fn shrink(&mut self, peak_bytes: u64, factor: f64) {
+        self.size_bytes = (factor * self.size_bytes.min(peak_bytes as f64))
+            .max(MIN_WINDOW_BYTES)
+            .max(MIN_FLOOR_FRACTION * self.floor_bytes);
+    }
+
+    fn grow(&mut self, queue_delay: Duration, loss_fraction: f64) {
+        self.slow_round_count = match self.is_limiting && queue_delay > EMPTY_QUEUE_DELAY {
+            true => self.settings.slow_round_count,
+            false => self.slow_round_count.saturating_sub(1),
+        };
+        let is_slow = (self.is_limiting && self.slow_round_count > 0)
+            || loss_fraction > HEAVY_LOSS_FRACTION / 2.0;
+        let factor = if is_slow { GROWTH_FACTOR } else { FAST_GROWTH_FACTOR };
+        let may_exceed_floor = self.is_limiting && loss_fraction <= LIGHT_LOSS_FRACTION;
+        let max_bytes = if may_exceed_floor { MAX_WINDOW_BYTES } else { self.floor_bytes };
+        self.size_bytes =
+            self.size_bytes.max(max_bytes.min(self.size_bytes * factor + PACKET_BYTES));
+    }
+}
+
+#[derive(Default)]
+struct LossSample {
+    acked_packet_count: u64,
+    acked_bytes: u64,
+    lost_bytes: u64,
+}
+
+pub(crate) struct CongestionController {
+    /// For `Bulk`, and for the other priorities.
+    windows: [Window; 2],
+    in_flight_bytes: u64,
+    /// The part of `in_flight_bytes` that was sent into an outage.
+    abandoned_bytes: u64,
+    /// Packets sent earlier say nothing about the present windows and path.
+    measured_from: Instant,
+    base_round_trip: Duration,
+    /// The minimum of the last completed round.
+    round_trip: Duration,
+    round_started_at: Instant,
+    round_min_round_trip: Duration,
+    round_peak_bytes: u64,
+    /// The sum and count of the round trips in this round.
+    round_samples: (Duration, u32),
+    is_round_complete: bool,
+    /// The first round trip of the latest run of equal ones, and its time.
+    constant_run: (Duration, Instant),
+    base_interval_started_at: Instant,
+    base_interval_min_round_trip: Duration,
+    pub black_hole: BlackHoleDetector,
+    loss_sample: LossSample,
+    /// Of the last completed sample.
+    loss_fraction: f64,
+    last_loss_at: Option<Instant>,
+    has_new_ack: bool,
+}
+
+impl CongestionController {
+    fn new(now: Instant, round_trip: Duration) -> Self {
+        let mut controller = Self {
+            windows: create_windows(),
+            in_flight_bytes: 0,
+            abandoned_bytes: 0,
+            measured_from: now,
+            base_round_trip: round_trip,
+            round_trip,
+            round_started_at: now,
+            round_min_round_trip: Duration::MAX,
+            round_peak_bytes: 0,
+            round_samples: Default::default(),
+            is_round_complete: false,
+            constant_run: (round_trip, now),
+            base_interval_started_at: now,
+            base_interval_min_round_trip: round_trip,
+            black_hole: BlackHoleDetector::default(),
+            loss_sample: LossSample::default(),
+            loss_fraction: 0.0,
+            last_loss_at: None,
+            has_new_ack: false,
+        };
+        controller.set_base_round_trip(round_trip);
+        controller
+    }
+
+    /// Returns the controller of `connection`, restarted from the round trip of its handshake.
+    pub fn attach_to(connection: &Connection, now: Instant) -> Arc<Mutex<Self>> {
+        let observer = connection.congestion_state().clone_box().into_any().downcast::<Observer>();
+        let controller = observer.expect("every connection has an Observer").0;
+        *controller.lock() = Self::new(now, connection.rtt());
+        controller
+    }
+
+    pub fn get_base_round_trip(&self) -> Duration {
+        self.base_round_trip
+    }
+
+    pub fn get_queue_delay(&self) -> Duration {
+        self.round_trip.saturating_sub(self.base_round_trip)
+    }
+
+    pub fn has_recent_loss(&self, now: Instant) -> bool {
+        self.has_loss_within(now, LOSS_MEMORY)
+    }
+
+    pub fn get_window_space(&self, priority: Priority) -> usize {
+        (self.get_window_bytes(priority) as u64).saturating_sub(self.get_used_bytes()) as usize
+    }
+
+    /// Returns the bytes per second that spread the window over most of a round trip.
+    pub fn get_pacing_rate(&self, priority: Priority) -> f64 {
+        let interval = self.base_round_trip + Duration::from_millis(10);
+        1.25 * self.get_window_bytes(priority) / interval.as_secs_f64()
+    }
+
+    pub fn record_backlog(&mut self, priority: Priority) {
+        self.windows[usize::from(priority != Priority::Bulk)].is_limiting = true;
+    }
+
+    /// Excludes an outage that has just ended from the windows and from all measurements.
+    pub fn abandon_packets_in_flight(&mut self, now: Instant) {
+        self.abandoned_bytes = self.in_flight_bytes;
+        self.last_loss_at = Some(now);
+        self.measured_from = now;
+        self.start_round(now);
+    }
+
+    /// Returns whether a packet was acknowledged since the last call, and adapts the windows.
+    pub fn process_acks(&mut self, now: Instant) -> bool {
+        if self.is_round_complete && now - self.round_started_at >= MIN_ROUND_DURATION {
+            self.finish_round(now);
+            self.start_round(now);
+        }
+        std::mem::take(&mut self.has_new_ack)
+    }
+
+    fn has_loss_within(&self, now: Instant, duration: Duration) -> bool {
+        self.last_loss_at.is_some_and(|lost_at| now - lost_at < duration)
+    }
+
+    fn get_used_bytes(&self) -> u64 {
+        self.in_flight_bytes.saturating_sub(self.abandoned_bytes)
+    }
+
+    /// A more urgent priority has a larger window, so a less urgent one cannot fill it.
+    fn get_window_bytes(&self, priority: Priority) -> f64 {
+        let [bulk_bytes, datagram_bytes] = self.windows.map(|window| window.size_bytes);
+        match priority {
+            Priority::Bulk => bulk_bytes,
+            Priority::Datagram | Priority::UrgentDatagram => datagram_bytes.max(1.25 * bulk_bytes),
+            Priority::Control => datagram_bytes.max(1.25 * bulk_bytes) + CONTROL_ALLOWANCE_BYTES,
+        }
+    }
+
+    fn start_round(&mut self, now: Instant) {
+        (self.round_started_at, self.round_min_round_trip) = (now, Duration::MAX);
+        self.round_samples = Default::default();
+        (self.round_peak_bytes, self.is_round_complete) = (self.get_used_bytes(), false);
+        self.windows.iter_mut().for_each(|window| window.is_limiting = false);
+    }
+
+    fn finish_round(&mut self, now: Instant) {
+        let previous_round_trip =
+            std::mem::replace(&mut self.round_trip, self.round_min_round_trip);
+        let has_heavy_loss = self.finish_loss_sample(now);
+        self.update_base_round_trip(now);
+        let queue_delay = self.round_trip - self.base_round_trip;
+        let mean_round_trip = self.round_samples.0 / self.round_samples.1;
+        let mean_queue_delay = mean_round_trip.saturating_sub(self.base_round_trip);
+        let previous_queue_delay = previous_round_trip.saturating_sub(self.base_round_trip);
+        // One round with a long delay may be a longer route or a stalled host.
+        let is_queue_growing = previous_queue_delay > LONG_QUEUE_DELAY
+            && queue_delay > previous_queue_delay + DELAY_TOLERANCE;
+        let is_queue_full = queue_delay.min(previous_queue_delay) > LONG_QUEUE_DELAY
+            && self.loss_fraction > LIGHT_LOSS_FRACTION;
+        let max_mean_delay = match self.loss_fraction > LIGHT_LOSS_FRACTION {
+            true => LONG_QUEUE_DELAY / 2,
+            false => LONG_QUEUE_DELAY,
+        };
+        let is_queue_draining = queue_delay < previous_queue_delay.mul_f64(0.75);
+        // This empties the queue, so that the base round trip is measured again.
+        let drain_factor =
+            0.9 * self.base_round_trip.div_duration_f64(mean_round_trip.max(self.round_trip));
+        for window in &mut self.windows {
+            let is_queue_long =
+                queue_delay > window.settings.max_queue_delay || mean_queue_delay > max_mean_delay;
+            let factor = if has_heavy_loss {
+                LOSS_DECREASE_FACTOR.min(1.0 - self.loss_fraction)
+            } else if (window.is_limiting || is_queue_full) && is_queue_long && !is_queue_draining {
+                window.slow_round_count = window.settings.slow_round_count;
+                if is_queue_full { 0.5 } else { drain_factor.max(0.5) }
+            } else if is_queue_growing {
+                1.0
+            } else {
+                if !is_queue_long && self.loss_fraction <= HEAVY_LOSS_FRACTION {
+                    window.grow(mean_queue_delay, self.loss_fraction);
+                }
+                continue;
+            };
+            window.shrink(self.round_peak_bytes, factor);
+            self.measured_from = now;
+        }
+    }
+
+    fn update_base_round_trip(&mut self, now: Instant) {
+        let round_trip = self.round_trip;
+        if round_trip.abs_diff(self.constant_run.0) > DELAY_TOLERANCE {
+            self.constant_run = (round_trip, now);
+        }
+        let min_duration = match self.has_loss_within(now, CONSTANT_DURATION) {
+            true => LOSSY_CONSTANT_DURATION,
+            false => CONSTANT_DURATION,
+        };
+        let is_route_longer = now - self.constant_run.1 >= min_duration.max(4 * round_trip)
+            && round_trip > self.base_round_trip + BULK_SETTINGS.max_queue_delay;
+        if is_route_longer {
+            self.windows = create_windows();
+        }
+        if round_trip < self.base_round_trip || is_route_longer {
+            self.set_base_round_trip(round_trip);
+            self.base_interval_min_round_trip = round_trip;
+        }
+        self.base_interval_min_round_trip = self.base_interval_min_round_trip.min(round_trip);
+        if now - self.base_interval_started_at >= BASE_INTERVAL {
+            self.set_base_round_trip(self.base_interval_min_round_trip);
+            (self.base_interval_started_at, self.base_interval_min_round_trip) = (now, round_trip);
+        }
+    }
+
+    /// Returns whether a second sample in a row has heavy loss. A single one may be a burst.
+    fn finish_loss_sample(&mut self, now: Instant) -> bool {
+        let LossSample { acked_packet_count, acked_bytes, lost_bytes } = self.loss_sample;
+        let packet_count = acked_packet_count + lost_bytes / u64::from(MIN_PACKET_BYTES);
+        // A window that heavy loss has shrunk would take many rounds to fill a sample.
+        let has_loss_ended = self.loss_fraction > HEAVY_LOSS_FRACTION
+            && !self.has_loss_within(now, 2 * self.round_trip.max(MIN_ROUND_DURATION));
+        if packet_count < LOSS_SAMPLE_PACKET_COUNT && !has_loss_ended {
+            return false;
+        }
+        self.loss_sample = LossSample::default();
+        let fraction = lost_bytes as f64 / (acked_bytes + lost_bytes) as f64;
+        let sustained_fraction = std::mem::replace(&mut self.loss_fraction, fraction).min(fraction);
+        if sustained_fraction > LIGHT_LOSS_FRACTION {
+            for Window { size_bytes, floor_bytes, .. } in &mut self.windows {
+                *size_bytes = size_bytes.min(floor_bytes.max(*size_bytes * LOSS_DECREASE_FACTOR));
+            }
+        }
+        sustained_fraction > HEAVY_LOSS_FRACTION
+    }
+
+    fn set_base_round_trip(&mut self, round_trip: Duration) {
+        self.base_round_trip = round_trip;
+        for window in &mut self.windows {
+            let floor_bytes =
+                window.settings.floor_bytes_per_s * (round_trip + MAX_ACK_DELAY).as_secs_f64();
+            let is_at_floor = window.size_bytes == window.floor_bytes;
+            window.floor_bytes = floor_bytes.min(MAX_WINDOW_BYTES);
+            if is_at_floor {
+                window.size_bytes = window.floor_bytes;
+            }
+        }
+    }
+}
+
+pub(crate) struct ObserverFactory;
+
+impl ControllerFactory for ObserverFactory {
+    fn build(self: Arc<Self>, now: Instant, _: u16) -> Box<dyn Controller> {
+        Box::new(Observer(Arc::new(Mutex::new(CongestionController::new(now, Duration::ZERO)))))
+    }
+}
+
+/// Passes QUIC's packet accounting to a [`CongestionController`].
+#[derive(Clone)]
+struct Observer(Arc<Mutex<CongestionController>>);
+
+impl Controller for Observer {
+    fn on_sent(&mut self, _: Instant, byte_count: u64, _: u64) {
+        let controller = &mut *self.0.lock();
+        controller.in_flight_bytes += byte_count;
+        controller.round_peak_bytes = controller.round_peak_bytes.max(controller.get_used_bytes());
+    }
+
+    fn on_ack(
+        &mut self,
+        now: Instant,
+        sent_at: Instant,
+        bytes: u64,
+        _: bool,
+        estimator: &RttEstimator,
+    ) {
+        let controller = &mut *self.0.lock();
+        controller.has_new_ack = true;
+        controller.black_hole.record_ack(sent_at, bytes as usize);
+        if sent_at < controller.measured_from {
+            controller.abandoned_bytes = controller.abandoned_bytes.saturating_sub(bytes);
+            return;
+        }
+        controller.loss_sample.acked_packet_count += 1;
+        controller.loss_sample.acked_bytes += bytes;
+        // QUIC's smoothed estimate excludes the time for which the peer delays acknowledgements.
+        let sample = estimator.get().min(now - sent_at);
+        controller.round_min_round_trip = controller.round_min_round_trip.min(sample);
+        controller.round_samples.0 += sample;
+        controller.round_samples.1 += 1;
+        controller.is_round_complete |= sent_at >= controller.round_started_at;
+    }
+
+    fn on_end_acks(&mut self, _: Instant, in_flight_bytes: u64, _: bool, _: Option<u64>) {
+        let controller = &mut *self.0.lock();
+        controller.in_flight_bytes = in_flight_bytes;
+        controller.abandoned_bytes = controller.abandoned_bytes.min(in_flight_bytes);
+    }
+
+    fn on_congestion_event(&mut self, now: Instant, sent_at: Instant, _: bool, lost_bytes: u64) {
+        let controller = &mut *self.0.lock();
+        controller.in_flight_bytes = controller.in_flight_bytes.saturating_sub(lost_bytes);
+        // QUIC declares the oldest packets lost first.
+        let abandoned_bytes = controller.abandoned_bytes.min(lost_bytes);
+        controller.abandoned_bytes -= abandoned_bytes;
+        if sent_at >= controller.measured_from {
+            controller.abandoned_bytes = 0;
+            controller.loss_sample.lost_bytes += lost_bytes - abandoned_bytes;
+        }
+        controller.last_loss_at = Some(now);
+    }
+
+    fn on_mtu_update(&mut self, _: u16) {}
+
+    /// A window above `u32::MAX` also turns QUIC's pacing off.
+    fn window(&self) -> u64 {
+        1 << 40
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.window()
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}

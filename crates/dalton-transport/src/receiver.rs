@@ -1,0 +1,118 @@
+//! A session's incoming streams.
+
+use bytes::Bytes;
+use dalton_types::Priority;
+use quinn_proto::{Chunk, Connection, ReadError, StreamId};
+
+use crate::mirror::Reassembler;
+use crate::session::EndReason;
+use crate::wire::{FrameDecoder, HEADER_BYTES};
+
+/// How far copies may run ahead of the stream. It bounds the gaps that QUIC has to track.
+const MAX_MIRROR_LEAD_BYTES: u64 = 256 << 10;
+
+#[derive(Default)]
+struct IncomingStream {
+    id: Option<StreamId>,
+    /// Read from QUIC, and not yet decoded.
+    unread: Bytes,
+    decoder: FrameDecoder,
+    may_have_frame: bool,
+}
+
+pub(crate) struct Receiver {
+    streams: [IncomingStream; Priority::COUNT],
+    control_segments: Reassembler,
+    /// The bytes of the `Control` stream that have arrived on the stream itself.
+    control_stream_bytes: u64,
+}
+
+impl Receiver {
+    pub fn new() -> Self {
+        Self {
+            streams: Default::default(),
+            control_segments: Reassembler::new(HEADER_BYTES as u64),
+            control_stream_bytes: HEADER_BYTES as u64,
+        }
+    }
+
+    /// Returns `false` if the session has a stream of this priority already.
+    pub fn add_stream(&mut self, priority: Priority, id: StreamId) -> bool {
+        let stream = &mut self.streams[priority as usize];
+        stream.may_have_frame = true;
+        *stream.id.get_or_insert(id) == id
+    }
+
+    pub fn mark_readable(&mut self, id: StreamId) {
+        self.streams.iter_mut().for_each(|stream| stream.may_have_frame |= stream.id == Some(id));
+    }
+
+    pub fn insert_copy(&mut self, offset: u64, content: &[u8]) -> Result<(), EndReason> {
+        if offset > self.control_stream_bytes + MAX_MIRROR_LEAD_BYTES {
+            return Ok(());
+        }
+        self.streams[Priority::Control as usize].may_have_frame = true;
+        self.control_segments.insert_segment(offset, content)
+    }
+
+    pub fn stop_streams(self, connection: &mut Connection) {
+        for id in self.streams.iter().filter_map(|stream| stream.id) {
+            stop_stream(connection, id);
+        }
+    }
+
+    /// Reads no further than the packet that ends the next frame, so that QUIC's flow control
+    /// stops the sender when the caller stops reading.
+    pub fn read_frame(
+        &mut self,
+        connection: &mut Connection,
+        priority: Priority,
+    ) -> Result<Option<Bytes>, EndReason> {
+        let stream = &mut self.streams[priority as usize];
+        // A copy can fill a gap in the `Control` stream, so that is read past its gaps.
+        let is_ordered = priority != Priority::Control;
+        while stream.may_have_frame {
+            if let Some(frame) = stream.decoder.decode_frame(priority, &mut stream.unread)? {
+                return Ok(Some(frame));
+            }
+            if !is_ordered && let Some(bytes) = self.control_segments.pop_bytes() {
+                stream.unread = bytes;
+                continue;
+            }
+            match stream.id.map(|id| read_chunk(connection, id, is_ordered, usize::MAX)) {
+                Some(ReadResult::Chunk(chunk)) if is_ordered => stream.unread = chunk.bytes,
+                Some(ReadResult::Chunk(chunk)) => {
+                    self.control_stream_bytes += chunk.bytes.len() as u64;
+                    self.control_segments.insert_segment(chunk.offset, &chunk.bytes)?;
+                }
+                // A peer that closes a stream also announces a new generation.
+                _ => stream.may_have_frame = false,
+            }
+        }
+        Ok(None)
+    }
+}
+
+pub(crate) enum ReadResult {
+    Chunk(Chunk),
+    Blocked,
+    Closed,
+}
+
+pub(crate) fn read_chunk(
+    connection: &mut Connection,
+    id: StreamId,
+    is_ordered: bool,
+    max_bytes: usize,
+) -> ReadResult {
+    match connection.recv_stream(id).read(is_ordered).map(|mut chunks| chunks.next(max_bytes)) {
+        Ok(Ok(Some(chunk))) => ReadResult::Chunk(chunk),
+        Ok(Err(ReadError::Blocked)) => ReadResult::Blocked,
+        _ => ReadResult::Closed,
+    }
+}
+
+pub(crate) fn stop_stream(connection: &mut Connection, id: StreamId) {
+    // An error means that the stream is closed already.
+    let _ = connection.recv_stream(id).stop(0u32.into());
+}

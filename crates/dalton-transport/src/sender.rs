@@ -1,0 +1,255 @@
+//! A session's send queues, and the order in which their frames enter QUIC.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use bytes::{Buf, Bytes};
+use dalton_types::Priority::{self, Bulk, Control, UrgentDatagram};
+use quinn_proto::{Connection, Dir, StreamId};
+
+use crate::congestion::CongestionController;
+use crate::mirror::MirrorSender;
+use crate::session::EndReason;
+use crate::wire::{
+    Datagram, FrameLimits, Generation, HEADER_BYTES, MIRROR_HEADER_BYTES, encode_frame_length,
+    encode_stream_header, get_accounted_bytes,
+};
+
+/// An unreliable frame that has waited this long is dropped.
+const MAX_DATAGRAM_AGE: Duration = Duration::from_millis(500);
+/// A frame that waits longer shows that the pacing rate is too low, not only a burst.
+const MAX_BURST_DELAY: Duration = Duration::from_millis(20);
+/// While both wait, `Bulk` may send one byte for this many bytes of `Datagram` frames.
+const DATAGRAM_TO_BULK_RATIO: usize = 4;
+
+/// The frames of one priority.
+#[derive(Default)]
+struct SendQueue {
+    frames: VecDeque<(Bytes, Instant)>,
+    accounted_bytes: usize,
+    stream: Option<StreamId>,
+    /// The rest of the frame that is being written to `stream`.
+    unwritten: VecDeque<Bytes>,
+    /// When the latest frame that left `frames` was queued.
+    popped_queued_at: Option<Instant>,
+    /// Whether the peer's flow control refused the last write.
+    is_blocked: bool,
+}
+
+impl SendQueue {
+    fn pop_frame(&mut self) -> Option<Bytes> {
+        let (payload, queued_at) = self.frames.pop_front()?;
+        self.popped_queued_at = Some(queued_at);
+        self.accounted_bytes -= get_accounted_bytes(&payload);
+        Some(payload)
+    }
+
+    fn is_ready(&self) -> bool {
+        !(self.is_blocked || (self.frames.is_empty() && self.unwritten.is_empty()))
+    }
+
+    fn get_delay(&self, now: Instant) -> Duration {
+        let partly_written = self.popped_queued_at.filter(|_| !self.unwritten.is_empty());
+        now - partly_written.or(self.frames.front().map(|frame| frame.1)).unwrap_or(now)
+    }
+
+    fn drop_stale_datagrams(&mut self, now: Instant, priority: Priority) {
+        let max_bytes = FrameLimits::from_priority(priority).send_queue_bytes;
+        while self.accounted_bytes > max_bytes
+            || self.frames.front().is_some_and(|frame| now - frame.1 > MAX_DATAGRAM_AGE)
+        {
+            self.pop_frame();
+        }
+    }
+}
+
+pub(crate) struct Sender {
+    generation: Generation,
+    queues: [SendQueue; Priority::COUNT],
+    /// What `Bulk` may send ahead of `Datagram` frames.
+    bulk_credit_bytes: usize,
+    is_mirroring: bool,
+    pub mirror: MirrorSender,
+}
+
+impl Sender {
+    pub fn new(now: Instant, generation: Generation) -> Self {
+        let (queues, mirror) = (Default::default(), MirrorSender::new(now));
+        Self { generation, queues, bulk_credit_bytes: 0, is_mirroring: false, mirror }
+    }
+
+    pub fn queue_frame(
+        &mut self,
+        now: Instant,
+        priority: Priority,
+        payload: Bytes,
+    ) -> Result<(), EndReason> {
+        let queue = &mut self.queues[priority as usize];
+        queue.accounted_bytes += get_accounted_bytes(&payload);
+        queue.frames.push_back((payload, now));
+        if !priority.is_reliable() {
+            queue.drop_stale_datagrams(now, priority);
+        } else if queue.accounted_bytes > FrameLimits::from_priority(priority).send_queue_bytes {
+            return Err(EndReason::SendQueueOverflow(priority));
+        }
+        Ok(())
+    }
+
+    pub fn get_queued_bytes(&self, priority: Priority) -> usize {
+        let queue = &self.queues[priority as usize];
+        queue.accounted_bytes + queue.unwritten.iter().map(Bytes::len).sum::<usize>()
+    }
+
+    pub fn get_queue_delay(&self, now: Instant, priority: Priority) -> Duration {
+        self.queues[priority as usize].get_delay(now)
+    }
+
+    /// Returns the most urgent priority whose frames wait for nothing but pacing.
+    pub fn find_sendable_priority(&self, controller: &CongestionController) -> Option<Priority> {
+        [Control, UrgentDatagram, Priority::Datagram, Bulk].into_iter().find(|&priority| {
+            self.queues[priority as usize].is_ready() && controller.get_window_space(priority) > 0
+        })
+    }
+
+    pub fn unblock_streams(&mut self) {
+        self.queues.iter_mut().for_each(|queue| queue.is_blocked = false);
+    }
+
+    /// Stops the retransmission of everything that this session has sent.
+    pub fn reset_streams(self, connection: &mut Connection) {
+        for stream in self.queues.iter().filter_map(|queue| queue.stream) {
+            // An error means that the stream is closed already.
+            let _ = connection.send_stream(stream).reset(0u32.into());
+        }
+    }
+
+    /// Hands QUIC as much as the windows allow, up to `budget_bytes` plus about one packet.
+    /// Returns the number of bytes. If `is_retransmitting`, the `Bulk` window is left to QUIC.
+    pub fn write_frames(
+        &mut self,
+        now: Instant,
+        connection: &mut Connection,
+        controller: &mut CongestionController,
+        budget_bytes: usize,
+        is_retransmitting: bool,
+    ) -> usize {
+        self.is_mirroring = controller.has_recent_loss(now);
+        for priority in [UrgentDatagram, Priority::Datagram] {
+            self.queues[priority as usize].drop_stale_datagrams(now, priority);
+        }
+        let packet_bytes = get_datagram_capacity(connection);
+        let get_space = |priority, written_bytes| {
+            controller.get_window_space(priority).min(budget_bytes).saturating_sub(written_bytes)
+        };
+        let mut written_bytes = self.write_queue(now, connection, Control, get_space(Control, 0));
+        let space = get_space(UrgentDatagram, written_bytes);
+        written_bytes += self.write_queue(now, connection, UrgentDatagram, space);
+        if self.bulk_credit_bytes >= packet_bytes {
+            let space = get_space(Priority::Datagram, written_bytes).min(self.bulk_credit_bytes);
+            let byte_count = self.write_queue(now, connection, Bulk, space);
+            self.bulk_credit_bytes = self.bulk_credit_bytes.saturating_sub(byte_count);
+            written_bytes += byte_count;
+        }
+        let space = get_space(Priority::Datagram, written_bytes);
+        let datagram_bytes = self.write_queue(now, connection, Priority::Datagram, space);
+        written_bytes += datagram_bytes;
+        if !is_retransmitting {
+            let space = get_space(Bulk, written_bytes);
+            written_bytes += self.write_queue(now, connection, Bulk, space);
+        }
+        self.bulk_credit_bytes = match self.queues[Bulk as usize].is_ready() {
+            true => self.bulk_credit_bytes + datagram_bytes / DATAGRAM_TO_BULK_RATIO,
+            false => 0,
+        };
+        for priority in Priority::ALL {
+            let queue = &self.queues[priority as usize];
+            let is_limited = controller.get_window_space(priority) <= written_bytes
+                || queue.get_delay(now) > MAX_BURST_DELAY;
+            if is_limited && queue.is_ready() {
+                controller.record_backlog(priority);
+            }
+        }
+        if written_bytes > 0 || self.mirror.get_deadline().is_some_and(|deadline| deadline <= now) {
+            let content_bytes = packet_bytes.saturating_sub(MIRROR_HEADER_BYTES);
+            let space = controller.get_window_space(Priority::Datagram);
+            while let Some(copy) =
+                self.mirror.poll_copy(now, content_bytes, space.saturating_sub(written_bytes))
+            {
+                written_bytes += send_datagram(connection, &copy, self.generation);
+            }
+        }
+        written_bytes
+    }
+
+    fn write_queue(
+        &mut self,
+        now: Instant,
+        connection: &mut Connection,
+        priority: Priority,
+        space_bytes: usize,
+    ) -> usize {
+        let queue = &mut self.queues[priority as usize];
+        let mut written_bytes = 0;
+        while written_bytes < space_bytes && queue.is_ready() {
+            let packet_bytes = get_datagram_capacity(connection);
+            if let Some(part) = queue.unwritten.front_mut() {
+                let Some(stream) = queue.stream else {
+                    queue.stream = open_stream(connection, priority);
+                    queue.is_blocked = queue.stream.is_none();
+                    if !queue.is_blocked {
+                        queue.unwritten.push_front(encode_stream_header(priority, self.generation));
+                    }
+                    continue;
+                };
+                // Little space is rounded up, so that packets are full.
+                let max_bytes = part.len().min(space_bytes.max(packet_bytes) - written_bytes);
+                let chunks = &mut [part.slice(..max_bytes)];
+                let Ok(written) = connection.send_stream(stream).write_chunks(chunks) else {
+                    queue.is_blocked = true;
+                    break;
+                };
+                if priority == Control {
+                    self.mirror.record_write(now, &part[..written.bytes], self.is_mirroring);
+                }
+                part.advance(written.bytes);
+                queue.unwritten.pop_front_if(|part| part.is_empty());
+                written_bytes += written.bytes;
+            } else if let Some(payload) = queue.pop_frame() {
+                if !priority.is_reliable() && HEADER_BYTES + payload.len() <= packet_bytes {
+                    let datagram = Datagram::Frame(priority, payload);
+                    written_bytes += send_datagram(connection, &datagram, self.generation);
+                } else {
+                    queue.unwritten.extend([encode_frame_length(&payload), payload]);
+                }
+            }
+        }
+        written_bytes
+    }
+}
+
+fn open_stream(connection: &mut Connection, priority: Priority) -> Option<StreamId> {
+    let stream = connection.streams().open(Dir::Uni)?;
+    // QUIC's own priorities order the retransmissions.
+    let rank = i32::from(priority == Control) - i32::from(priority == Bulk);
+    connection.send_stream(stream).set_priority(rank).ok()?;
+    Some(stream)
+}
+
+/// Returns the size of the largest QUIC datagram that the path carries now.
+pub(crate) fn get_datagram_capacity(connection: &mut Connection) -> usize {
+    connection.datagrams().max_size().unwrap_or(0)
+}
+
+/// Returns the encoded size of `datagram`, which must not exceed [`get_datagram_capacity`].
+pub(crate) fn send_datagram(
+    connection: &mut Connection,
+    datagram: &Datagram,
+    generation: Generation,
+) -> usize {
+    let encoded = datagram.encode(generation);
+    let byte_count = encoded.len();
+    if let Err(error) = connection.datagrams().send(encoded, true) {
+        tracing::debug!(%error, "the peer accepts no datagram of {byte_count} bytes");
+    }
+    byte_count
+}

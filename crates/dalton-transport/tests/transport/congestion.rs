@@ -1,0 +1,148 @@
+//! What the congestion controller carries, and when it backs off.
+
+use dalton_emulation::LinkConditions;
+use dalton_types::Priority::{Bulk, Datagram, UrgentDatagram};
+
+use crate::mesh::*;
+
+const CHUNK_BYTES: usize = 1250;
+
+/// Sends the chunks of one millisecond.
+fn send_chunks(mesh: &mut Mesh, peer: usize, time_ms: u64, bytes_per_s: u64) {
+    let count_chunks = |time_ms| (time_ms + peer as u64) * bytes_per_s / 1000 / CHUNK_BYTES as u64;
+    for _ in count_chunks(time_ms)..count_chunks(time_ms + 1) {
+        mesh.send_frame(0, peer, Datagram, CHUNK_BYTES);
+    }
+}
+
+fn refill_bulk_queue(mesh: &mut Mesh, peer: usize) {
+    if mesh.get_status(0, peer).queued_bytes < 1 << 20 {
+        mesh.send_frame(0, peer, Bulk, 100_000);
+    }
+}
+
+/// Returns node 0 with eight peers, at one-way delays from 1 to 141 ms.
+fn connect_with_shared_uplink(uplink_mbit_per_s: f64) -> Mesh {
+    let mut mesh = Mesh::new(9, 1, 1);
+    for peer in 1..9 {
+        for (sender, recipient) in [(0, peer), (peer, 0)] {
+            mesh.update_link(sender, recipient, |link| link.delay_ms = get_delay_ms(peer) as f64);
+        }
+    }
+    mesh.nodes[0].uplink_mbit_per_s = Some(uplink_mbit_per_s);
+    mesh.start_all();
+    mesh
+}
+
+fn get_delay_ms(peer: usize) -> u64 {
+    20 * peer as u64 - 19
+}
+
+fn subtract_propagation_delays(mesh: &mut Mesh) {
+    for delivery in &mut mesh.deliveries {
+        delivery.received_at -= from_ms(get_delay_ms(delivery.recipient));
+    }
+}
+
+#[test]
+fn a_fivefold_step_to_10_mb_per_s_is_not_delayed_by_loss_or_reordering() {
+    let cases: [fn(&mut LinkConditions); _] = [
+        |_| {},
+        |link| link.loss_percent = 5.0,
+        |link| (link.loss_percent, link.loss_burst_ms) = (2.0, 20.0),
+        |link| (link.reorder_percent, link.jitter_ms) = (25.0, 2.0),
+    ];
+    for (case_index, update) in cases.into_iter().enumerate() {
+        let mut mesh = Mesh::connect(2, 100);
+        mesh.update_links(update);
+        let start = mesh.now;
+        mesh.run_steps(5000, |mesh, time_ms| send_chunks(mesh, 1, time_ms, 2_000_000));
+        mesh.run_steps(2000, |mesh, time_ms| send_chunks(mesh, 1, time_ms, 10_000_000));
+        mesh.run_for(from_ms(1000));
+        let latencies = mesh.list_latencies_ms(Datagram, start);
+        let max_ms = get_percentile(&latencies, 100.0);
+        println!("case {case_index}: {} of 24000 chunks, at most {max_ms} ms", latencies.len());
+        assert!(latencies.len() > 22_500 && max_ms <= 115);
+    }
+}
+
+#[test]
+fn a_longer_route_is_not_taken_for_congestion() {
+    let mut mesh = Mesh::connect(2, 20);
+    mesh.update_links(|link| link.delay_ms = 120.0);
+    let start = mesh.now;
+    mesh.run_steps(6000, |mesh, time_ms| send_chunks(mesh, 1, time_ms, 2_000_000));
+    assert_eq!(mesh.list_latencies_ms(Datagram, start).last(), Some(&120));
+    assert!(mesh.get_status(0, 1).round_trip > from_ms(239));
+}
+
+#[test]
+fn bulk_fills_a_link_without_a_long_queue() {
+    for (delay_ms, mbit_per_s, loss_percent, min_bytes_per_s) in [
+        (1, 20.0, 0.0, 2.2e6),
+        (100, 2.0, 0.0, 0.17e6),
+        (100, 100.0, 0.0, 10e6),
+        (100, 100.0, 1.0, 8e6),
+        (100, 100.0, 5.0, 2e6),
+    ] {
+        let mut mesh = Mesh::connect(2, delay_ms);
+        mesh.update_links(|link| {
+            (link.bandwidth_mbit_per_s, link.loss_percent) = (Some(mbit_per_s), loss_percent)
+        });
+        let start = mesh.now + from_ms(4000);
+        mesh.run_steps(10_000, |mesh, time_ms| {
+            refill_bulk_queue(mesh, 1);
+            if time_ms % 20 == 0 {
+                mesh.send_frame(0, 1, UrgentDatagram, 100);
+            }
+        });
+        let bytes_per_s = mesh.get_throughput(Bulk, start);
+        let queue_ms =
+            get_percentile(&mesh.list_latencies_ms(UrgentDatagram, start), 90.0) - delay_ms;
+        println!(
+            "{delay_ms} ms, {mbit_per_s} Mbit/s, {loss_percent}%: {bytes_per_s:.0} B/s, {queue_ms} ms"
+        );
+        assert!(bytes_per_s > min_bytes_per_s && queue_ms < 80);
+    }
+}
+
+#[test]
+fn links_that_overload_a_shared_uplink_back_off() {
+    let mut mesh = connect_with_shared_uplink(20.0);
+    let send_load = |mesh: &mut Mesh, time_ms| {
+        (1..9).for_each(|peer| send_chunks(mesh, peer, time_ms, 1_000_000))
+    };
+    mesh.run_steps(3000, send_load);
+    let start = mesh.now;
+    (mesh.nodes[0].sent_packet_count, mesh.nodes[0].dropped_packet_count) = (0, 0);
+    mesh.deliveries.clear();
+    mesh.run_steps(20_000, send_load);
+    let Node { sent_packet_count, dropped_packet_count, .. } = mesh.nodes[0];
+    let count_chunks =
+        |peer| mesh.deliveries.iter().filter(|chunk| chunk.recipient == peer).count();
+    let chunk_counts: Vec<_> = (1..9).map(count_chunks).collect();
+    let bytes_per_s = mesh.get_throughput(Datagram, start);
+    println!(
+        "{dropped_packet_count} of {sent_packet_count} dropped, {bytes_per_s:.0} B/s, {chunk_counts:?}"
+    );
+    // Without backoff, 70% of the packets would be dropped.
+    assert!(dropped_packet_count * 15 < sent_packet_count && bytes_per_s > 2.1e6);
+    assert!(chunk_counts.iter().all(|count| count * 64 > mesh.deliveries.len()));
+}
+
+#[test]
+fn catch_up_uses_the_spare_part_of_a_shared_uplink() {
+    let mut mesh = connect_with_shared_uplink(25.0);
+    let start = mesh.now + from_ms(3000);
+    mesh.run_steps(13_000, |mesh, time_ms| {
+        (1..9).for_each(|peer| send_chunks(mesh, peer, time_ms, 250_000));
+        refill_bulk_queue(mesh, 4);
+    });
+    let bytes_per_s = mesh.get_throughput(Bulk, start);
+    mesh.run_for(from_ms(1000));
+    subtract_propagation_delays(&mut mesh);
+    let delays = mesh.list_latencies_ms(Datagram, start);
+    let [median_ms, tail_ms] = [50.0, 99.0].map(|percent| get_percentile(&delays, percent));
+    println!("{bytes_per_s:.0} B/s; {} chunks wait {median_ms} ms, p99 {tail_ms} ms", delays.len());
+    assert!(bytes_per_s > 700e3 && delays.len() == 16_000 && tail_ms < 60);
+}
