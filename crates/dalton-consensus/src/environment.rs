@@ -32,6 +32,8 @@ pub struct Environment {
     pub epoch_barrier: Option<u64>,
     /// The longest wait for verification, execution or a sync, as of the last tick.
     pub queue_delay: Duration,
+    /// How long votes wait for the log, as of the last tick.
+    pub sync_delay: Duration,
 }
 
 impl Environment {
@@ -51,6 +53,7 @@ impl Environment {
             participation,
             epoch_barrier: None,
             queue_delay: Duration::ZERO,
+            sync_delay: Duration::ZERO,
             identity,
             peers,
         }

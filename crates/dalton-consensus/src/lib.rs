@@ -52,5 +52,6 @@ pub use identity::Identity;
 pub use leader::get_leader;
 pub use message::{
     Hello, Message, NewView, NewViewContent, NewViewSignature, StartView, Status, StoredBlock,
+    Suspicion,
 };
 pub use replica::Replica;

@@ -20,6 +20,8 @@ const MAX_CONTROL_BATCH_BYTES: u32 = 2048;
 pub enum Message {
     Hello(Box<Hello>),
     Status(Status),
+    /// From the leader, to everyone, at every tick. Only its arrival matters.
+    Keepalive,
     /// From its owner, to everyone. The owner has verified the client signatures if it is among
     /// `verifiers`, and asks the others for a [`Self::Attestation`].
     Batch {
@@ -91,7 +93,17 @@ pub struct Hello {
     pub latest_new_view: Option<(NewViewContent, Signature)>,
 }
 
-/// Sent with every heartbeat, and at once when the epoch, `is_voter` or a view changes.
+/// Why a validator would replace its leader if enough others agreed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Suspicion {
+    Silent,
+    /// Its proposals are late, or its disk is slow.
+    Slow,
+    /// Another validator is nearer to a quorum.
+    Misplaced,
+}
+
+/// Sent with every heartbeat, and at once when the epoch, `is_voter`, a view or `suspicion` changes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Status {
     pub epoch: Epoch,
@@ -104,11 +116,15 @@ pub struct Status {
     pub view: View,
     /// Above `view` if the sender asks for a view change. It keeps voting in `view` meanwhile.
     pub requested_view: View,
+    /// Of the leader of `view`.
+    pub suspicion: Option<Suspicion>,
     pub committed_height: Height,
     /// The sender does not claim to serve the blocks below this.
     pub history_start: Height,
     /// How long work waits in the sender's queues.
     pub queue_delay_ms: u16,
+    /// How long the sender's votes wait for its log.
+    pub sync_delay_ms: u16,
     /// The validators from which the sender receives nothing.
     pub silent_peers: ValidatorMask,
     /// The sender's claim of its round trip to a quorum.

@@ -2,16 +2,20 @@
 //! durable, so no driver can send it early.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use dalton_types::{Evidence, LogEntry, MonotonicTime, ValidatorIndex};
 
 use crate::slot_reservation::SlotReservation;
+use crate::timing::SYNC_DELAY_MEMORY;
 use crate::{Action, Message};
 
 #[derive(Debug, Default)]
 pub struct Outbox {
     actions: VecDeque<Action>,
     withheld: VecDeque<(u64, MonotonicTime, Message)>,
+    /// When the last message was released, and how long it had waited.
+    last_release: (MonotonicTime, Duration),
     last_sequence: u64,
     evidence: VecDeque<Evidence>,
     pub slot_reservation: SlotReservation,
@@ -65,13 +69,26 @@ impl Outbox {
         self.withheld.front().map(|&(_, withheld_at, _)| withheld_at)
     }
 
+    /// Returns the longer wait of the oldest withheld message and of a recently released one.
+    pub fn get_sync_delay(&self, now: MonotonicTime) -> Duration {
+        let (released_at, wait) = self.last_release;
+        let age = now.get_duration_since(self.get_oldest_withheld_time().unwrap_or(now));
+        if now <= released_at + SYNC_DELAY_MEMORY { age.max(wait) } else { age }
+    }
+
     pub fn discard_withheld_messages(&mut self) {
         self.withheld.clear();
     }
 
     /// Returns the next message whose log entry is at or before `durable_sequence`.
-    pub fn release_message(&mut self, durable_sequence: u64) -> Option<Message> {
-        let released = self.withheld.pop_front_if(|(sequence, ..)| *sequence <= durable_sequence);
-        released.map(|(.., message)| message)
+    pub fn release_message(
+        &mut self,
+        now: MonotonicTime,
+        durable_sequence: u64,
+    ) -> Option<Message> {
+        let (_, withheld_at, message) =
+            self.withheld.pop_front_if(|(sequence, ..)| *sequence <= durable_sequence)?;
+        self.last_release = (now, now.get_duration_since(withheld_at));
+        Some(message)
     }
 }

@@ -1,9 +1,11 @@
 //! Commit deadlines.
 //!
-//! A block is due one timeout after its close. With a backlog that time has passed, so the block is
-//! due one timeout after a point that starts at the view's start and advances, with each commit, by
-//! two thirds of the time that the block covers. A leader therefore keeps its view only by
-//! shrinking the lag: one commit per timeout is not enough.
+//! A block is due one timeout after its close, the view's start and the previous commit.
+//!
+//! One commit per timeout would let a leader grow a backlog without bound. So a second deadline
+//! counts from a point that starts with the view and advances, with each commit, by two thirds of
+//! the time that the block covers. It has a further allowance, which doubles with every view that
+//! ends in the same backlog, because under a flood or an overload no leader drains faster.
 //!
 //! A cutoff's block needs an extra round, so its timeout starts when the reports are due, and also
 //! allows for one fetch of votes or missing statements. Neither extension accumulates.
@@ -13,7 +15,8 @@ use std::time::Duration;
 use dalton_types::MonotonicTime;
 
 use crate::timing::{
-    FETCH_ALLOWANCE, LEADER_TERM, MAX_QUEUE_DELAY, PROCESSING_ALLOWANCE, VOTING_ALLOWANCE,
+    DRAIN_ALLOWANCE, FETCH_ALLOWANCE, LEADER_TERM, MAX_QUEUE_DELAY, PROCESSING_ALLOWANCE,
+    VOTING_ALLOWANCE,
 };
 
 /// A view's first commit takes five one-way delays.
@@ -27,6 +30,8 @@ const MAX_GROWTH_STEP_COUNT: u32 = 6;
 #[derive(Debug)]
 pub struct Pacemaker {
     term_started_at: MonotonicTime,
+    /// The last commit, or the last moment at which none was possible.
+    commit_origin: MonotonicTime,
     backlog_origin: MonotonicTime,
     /// Views entered since the last commit that met the base timeout.
     view_count: u32,
@@ -42,6 +47,7 @@ impl Pacemaker {
     pub fn new(now: MonotonicTime) -> Self {
         Self {
             term_started_at: now,
+            commit_origin: now,
             backlog_origin: now,
             view_count: 0,
             reports_due_at: now,
@@ -91,13 +97,13 @@ impl Pacemaker {
     }
 
     pub fn handle_view_entered(&mut self, now: MonotonicTime) {
-        self.backlog_origin = now;
+        self.postpone_deadline(now);
         self.view_count = self.view_count.saturating_add(1);
     }
 
     /// Time without a quorum or a synchronized clock is not the leader's fault, and says nothing about the delays.
     pub fn restart_deadline(&mut self, now: MonotonicTime) {
-        self.backlog_origin = now;
+        self.postpone_deadline(now);
         self.view_count = 0;
     }
 
@@ -105,7 +111,7 @@ impl Pacemaker {
     /// without the Byzantine validators, which therefore cannot protect a leader by claiming not to
     /// be ready.
     pub fn postpone_deadline(&mut self, now: MonotonicTime) {
-        self.backlog_origin = now;
+        (self.commit_origin, self.backlog_origin) = (now, now);
     }
 
     /// `covered` is the block's distance from its parent, at most one block interval.
@@ -115,6 +121,7 @@ impl Pacemaker {
         closed_at: MonotonicTime,
         covered: Duration,
     ) {
+        self.commit_origin = now;
         self.backlog_origin = (self.backlog_origin + covered * 2 / 3).min(now);
         if !self.has_backlog(now, closed_at) {
             self.view_count = 0;
@@ -139,7 +146,11 @@ impl Pacemaker {
         let timeout = self.get_base_timeout() * 3_u32.pow(step_count) / 2_u32.pow(step_count);
         let fetch_time =
             (FETCH_ALLOWANCE + 2 * self.quorum_round_trip) * self.is_cutoff_in_backlog.into();
-        let origin = next_close_at.max(self.backlog_origin).max(self.reports_due_at);
+        let doubling_count = self.view_count.saturating_sub(1).min(MAX_GROWTH_STEP_COUNT);
+        let ready_at = next_close_at.max(self.reports_due_at);
+        let drain_origin =
+            ready_at.max(self.backlog_origin) + DRAIN_ALLOWANCE * (1 << doubling_count);
+        let origin = ready_at.max(self.commit_origin).min(drain_origin);
         now > origin + timeout + fetch_time + self.queue_delay
     }
 
@@ -160,11 +171,11 @@ mod tests {
         MonotonicTime(time_ms * 1_000_000)
     }
 
-    /// Returns whether a leader that inherits a 10 s backlog keeps its view for 5 s.
+    /// Returns whether a leader that inherits a 10 s backlog keeps its view for 10 s.
     fn is_leader_kept(commit_interval_ms: u64) -> bool {
         let mut pacemaker = Pacemaker::new(get_time(0));
         pacemaker.handle_view_entered(get_time(10_000));
-        (1..5000 / commit_interval_ms).all(|block| {
+        (1..10_000 / commit_interval_ms).all(|block| {
             let (now, closed_at) =
                 (get_time(10_000 + block * commit_interval_ms), get_time(block * 150));
             let is_overdue = pacemaker.is_commit_overdue(now, closed_at);

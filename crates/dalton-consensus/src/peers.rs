@@ -11,12 +11,14 @@ use dalton_types::{
 
 use crate::timing::{
     DEMOTION_DURATION, FIRST_STATUS_TIMEOUT, MAX_ROUND_TRIP, ROUND_TRIP_STEP_MS, SILENCE_TIMEOUT,
+    SUSPICION_LIFETIME,
 };
-use crate::{Hello, NewViewContent, Status};
+use crate::{Hello, NewViewContent, Status, Suspicion};
 
 #[derive(Clone, Debug, Default)]
 struct Peer {
     status: Status,
+    status_received_at: MonotonicTime,
     /// `None` while the peer is unreachable.
     last_heard_at: Option<MonotonicTime>,
     connected_at: MonotonicTime,
@@ -53,7 +55,7 @@ impl Peers {
         self.context = context;
     }
 
-    /// Returns whether reachability or the epoch, `is_voter` or a view changed.
+    /// Returns whether reachability or the epoch, `is_voter`, a view or the suspicion changed.
     pub fn record_status(
         &mut self,
         index: ValidatorIndex,
@@ -63,8 +65,10 @@ impl Peers {
         let peer = &mut self.peers[index.to_usize()];
         let previous = std::mem::replace(&mut peer.status, status);
         peer.awaits_status = false;
-        let get_fields =
-            |status: Status| (status.epoch, status.is_voter, status.view, status.requested_view);
+        peer.status_received_at = now;
+        let get_fields = |status: Status| {
+            (status.epoch, status.is_voter, status.view, status.requested_view, status.suspicion)
+        };
         peer.last_heard_at.replace(now).is_none() || get_fields(previous) != get_fields(status)
     }
 
@@ -140,6 +144,25 @@ impl Peers {
         self.peers[index.to_usize()].status
     }
 
+    /// Returns a peer's unexpired suspicion of the leader of `view` in the current epoch.
+    pub fn get_suspicion(
+        &self,
+        index: ValidatorIndex,
+        view: View,
+        now: MonotonicTime,
+    ) -> Option<Suspicion> {
+        let Peer { status, status_received_at, .. } = &self.peers[index.to_usize()];
+        status.suspicion.filter(|_| {
+            (status.epoch, status.view) == (self.context.epoch, view)
+                && now < *status_received_at + SUSPICION_LIFETIME
+        })
+    }
+
+    /// Returns `None` for an unreachable peer and for this validator.
+    pub fn get_last_heard_time(&self, index: ValidatorIndex) -> Option<MonotonicTime> {
+        self.peers[index.to_usize()].last_heard_at
+    }
+
     pub fn is_reachable(&self, index: ValidatorIndex) -> bool {
         index == self.own_index || self.peers[index.to_usize()].last_heard_at.is_some()
     }
@@ -203,10 +226,22 @@ impl Peers {
     /// Returns the longest queue delay that a majority of all stake claims. With a lower threshold,
     /// the Byzantine validators and one slow honest one could throttle every other.
     pub fn find_majority_queue_delay(&self, own_delay: Duration) -> Duration {
+        self.find_majority_delay(own_delay, |status| status.queue_delay_ms)
+    }
+
+    pub fn find_majority_sync_delay(&self, own_delay: Duration) -> Duration {
+        self.find_majority_delay(own_delay, |status| status.sync_delay_ms)
+    }
+
+    fn find_majority_delay(
+        &self,
+        own_delay: Duration,
+        get_delay_ms: fn(Status) -> u16,
+    ) -> Duration {
         let validators = &self.context.validators;
         let get_claim = |index| match index == self.own_index {
             true => own_delay,
-            false => Duration::from_millis(self.get_status(index).queue_delay_ms.into()),
+            false => Duration::from_millis(get_delay_ms(self.get_status(index)).into()),
         };
         let claims = self.iter_reachable().map(|index| (index, Reverse(get_claim(index))));
         let delay = validators.find_weighted_quantile(claims, validators.get_majority_stake());

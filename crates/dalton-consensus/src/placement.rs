@@ -68,13 +68,13 @@ impl Placement {
         self.distrusted_until.get(&validator).is_none_or(|&until| until <= now)
     }
 
-    /// Returns whether a working leader may be replaced by a better one now, and records it.
-    pub fn begin_handover(&mut self, now: MonotonicTime) -> bool {
-        let is_allowed = self.is_settled(now) && now >= self.next_handover_at;
-        if is_allowed {
-            self.next_handover_at = now + MIN_HANDOVER_INTERVAL;
-        }
-        is_allowed
+    /// Returns whether a working leader may be replaced by a better one now.
+    pub fn can_hand_over(&self, now: MonotonicTime) -> bool {
+        self.is_settled(now) && now >= self.next_handover_at
+    }
+
+    pub fn record_handover(&mut self, now: MonotonicTime) {
+        self.next_handover_at = now + MIN_HANDOVER_INTERVAL;
     }
 
     pub fn distrust_leader(&mut self, now: MonotonicTime, leader: ValidatorIndex) {

@@ -74,6 +74,10 @@ impl RecoveryState {
         now <= self.get_last_disruption() + RECONNECTION_PERIOD
     }
 
+    pub fn get_last_commit_time(&self) -> MonotonicTime {
+        self.last_commit_at
+    }
+
     pub fn are_commits_paused(&self, now: MonotonicTime) -> bool {
         now >= self.last_commit_at + NORMAL_COMMIT_PAUSE
     }

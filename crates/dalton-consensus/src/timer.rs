@@ -6,6 +6,8 @@ use dalton_types::MonotonicTime;
 pub enum Timer {
     /// Periodic checks of silence, commit deadlines and fetch timeouts.
     Tick,
+    /// The leader's silence timeout ends before the next tick.
+    Silence,
     Flush,
     FlushBids,
     /// A group of batches has waited long enough for more.
@@ -20,8 +22,9 @@ pub enum Timer {
 }
 
 impl Timer {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Tick,
+        Self::Silence,
         Self::FlushBids,
         Self::Flush,
         Self::Verify,

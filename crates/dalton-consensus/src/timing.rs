@@ -96,8 +96,31 @@ pub const PROCESSING_ALLOWANCE: Duration = Duration::from_millis(400);
 pub const VOTING_ALLOWANCE: Duration = Duration::from_millis(150);
 /// Bounds the time that a faulty leader gains from a backlog.
 pub const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
+/// How far a leader that commits may fall behind draining a backlog at 1.5 times real time.
+pub const DRAIN_ALLOWANCE: Duration = Duration::from_secs(2);
+/// The duration of a finished log sync is reported for this long.
+pub const SYNC_DELAY_MEMORY: Duration = Duration::from_millis(500);
 /// Leaders rotate even if they never fail.
 pub const LEADER_TERM: Duration = Duration::from_secs(600);
+
+// Suspicions of the leader
+
+/// Three keepalives. A leader can stall for 100 ms without being suspected.
+pub const LEADER_SILENCE_TIMEOUT: Duration = Duration::from_millis(150);
+/// How long that timeout stays doubled after a suspect was heard again.
+pub const FALSE_SUSPICION_MEMORY: Duration = Duration::from_secs(30);
+/// A suspicion expires unless the next heartbeat renews it.
+pub const SUSPICION_LIFETIME: Duration = Duration::from_millis(300);
+/// Covers the jitter between two validators' suspicions of one leader.
+pub const SUSPICION_ARRIVAL_MARGIN: Duration = Duration::from_millis(15);
+/// A proposal counts against its leader if it is this much later than the network explains.
+pub const SLOW_PROPOSAL_LATENESS: Duration = Duration::from_millis(100);
+/// A disk is slow if a vote waits this much longer for it than twice the majority's wait.
+pub const SLOW_SYNC_MARGIN: Duration = Duration::from_millis(75);
+/// A leader is slow once its late proposals cover this much more time than its timely ones.
+pub const SLOW_LEADER_WINDOW: Duration = Duration::from_millis(1500);
+/// Timely proposals for this long end a run of slow leaders.
+pub const SLOW_VIEW_MEMORY: Duration = Duration::from_secs(5);
 
 // Leader placement
 

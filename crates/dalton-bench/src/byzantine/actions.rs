@@ -35,6 +35,6 @@ pub(super) fn get_status(action: &mut Action) -> Option<&mut Status> {
 
 pub(super) fn hide_view_request(action: &mut Action) {
     if let Some(status) = get_status(action) {
-        status.requested_view = status.view;
+        (status.requested_view, status.suspicion) = (status.view, None);
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use dalton_types::{
     Application, ChainContext, CorrectedReading, MonotonicTime, TimeReading, TimeVoteSet,
+    ValidatorIndex,
 };
 
 use super::Replica;
@@ -55,7 +56,7 @@ impl<A: Application> Replica<A> {
             });
         }
         let message = Message::TimeVotes(Arc::new(votes));
-        if let Some(next_leader) = self.next_epoch_leader {
+        if let Some(next_leader) = self.next_leader {
             self.env.outbox.send_message(next_leader, message.clone());
         }
         self.send_to_leader(message);
@@ -92,10 +93,15 @@ impl<A: Application> Replica<A> {
         let next_leader = get_leader(
             next_context,
             self.views.find_first_view(&self.chain, next_context, time_votes),
-        )
-        .filter(|&leader| leader != self.env.identity.index && Some(leader) != self.chain.leader);
-        if std::mem::replace(&mut self.next_epoch_leader, next_leader) != next_leader
-            && let Some(next_leader) = next_leader
+        );
+        next_leader.into_iter().for_each(|leader| self.set_next_leader(leader));
+    }
+
+    /// Sends `next_leader` the retained time votes, and from now on each new one.
+    pub(super) fn set_next_leader(&mut self, next_leader: ValidatorIndex) {
+        if next_leader != self.env.identity.index
+            && Some(next_leader) != self.chain.leader
+            && self.next_leader.replace(next_leader) != Some(next_leader)
         {
             for votes in self.time_voter.pack_retained_votes() {
                 self.env.outbox.send_message(next_leader, Message::TimeVotes(Arc::new(votes)));

@@ -80,7 +80,7 @@ impl<A: Application> Replica<A> {
         self.sent_votes.clear();
         self.chain.view_proposals.clear();
 
-        self.next_epoch_leader = None;
+        self.next_leader = None;
         self.views.update_first_view(&self.env, &self.chain, last_record);
         self.proposer.stop_leading();
         self.env.is_log_confirmed |= self.env.peers.has_hello_quorum();

@@ -64,13 +64,8 @@ impl<A: Application> Replica<A> {
         if let Some(certificate) = proposal.time_votes.cutoff_certificates.last() {
             self.views.record_cutoff_proposal(&self.env, certificate.close_ms);
         }
-        // Under a backlog every leader is late.
-        if self.get_admission_allowance_bytes().is_none()
-            && let Some(time_ms) = proposal.time_votes.find_time_ms(&self.env.identity.context)
-        {
-            self.views.record_proposal_arrival(&self.env, &self.chain, sender, time_ms);
-        }
         let id = self.accept_proposal(proposal);
+        self.judge_proposal_arrival(sender, &id);
         self.execute_next_block();
         if let Some(block) = self.chain.tree.pending.get(&id) {
             self.batches.handle_supported_batches(

@@ -34,6 +34,7 @@ impl<A: Application> Replica<A> {
         let sync_delay = get_age(self.env.outbox.get_oldest_withheld_time()) / 2;
         let check_delay = get_age(self.batches.pool.find_oldest_verification_start());
         self.env.queue_delay = check_delay.max(sync_delay).max(self.backlog.execution_delay);
+        self.env.sync_delay = self.env.outbox.get_sync_delay(now);
 
         let majority_delay = self.env.peers.find_majority_queue_delay(self.env.queue_delay);
         let queue_delay = self.env.queue_delay.max(majority_delay);
@@ -56,6 +57,7 @@ impl<A: Application> Replica<A> {
             _ => {}
         }
         // A block waits in the leader's queues for its parent, and then in the voters'.
-        self.views.set_queue_delay(if is_limited { 2 * queue_delay } else { Duration::ZERO });
+        self.views
+            .set_queue_delay(&self.env, if is_limited { 2 * queue_delay } else { Duration::ZERO });
     }
 }

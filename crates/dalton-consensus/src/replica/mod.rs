@@ -52,8 +52,8 @@ pub struct Replica<A: Application> {
 
     time_voter: TimeVoter,
     close_deadline: Option<MonotonicTime>,
-    /// The first leader of the next epoch, once a block that would start it has been executed.
-    next_epoch_leader: Option<ValidatorIndex>,
+    /// The leader of the requested view or of the next epoch. It receives every time vote in advance.
+    next_leader: Option<ValidatorIndex>,
 
     tallies: VoteTallies,
     /// Own votes for uncommitted blocks in the current view, to resend on reconnection.
@@ -90,7 +90,7 @@ impl<A: Application> Replica<A> {
                 last_record.map_or(&context.genesis_header, |record| &record.header).time_ms,
             ),
             close_deadline: None,
-            next_epoch_leader: None,
+            next_leader: None,
             tallies: VoteTallies::new(Arc::clone(&context)),
             sent_votes: Vec::new(),
             commit_vote_bound: None,
@@ -137,6 +137,7 @@ impl<A: Application> Replica<A> {
         match message {
             Message::Hello(hello) => self.handle_hello(sender, &hello),
             Message::Status(status) => self.handle_status(sender, status),
+            Message::Keepalive => {}
             // The sender may be in a later epoch, in which case it resends what matters.
             Message::Batch { .. } if stake.is_none() => {}
             Message::TimeVotes(_) | Message::Vote(_) | Message::Attestation(_)
@@ -201,7 +202,8 @@ impl<A: Application> Replica<A> {
         if self.env.epoch_barrier.take_if(|barrier| *barrier <= sequence).is_some() {
             self.resume_work();
         }
-        while let Some(message) = self.env.outbox.release_message(sequence) {
+        while let Some(message) = self.env.outbox.release_message(self.env.now.monotonic, sequence)
+        {
             match message {
                 Message::Vote(vote) => self.publish_vote(vote),
                 Message::NewView(ref new_view) if new_view.view == self.chain.rules.get_view() => {
@@ -217,6 +219,7 @@ impl<A: Application> Replica<A> {
             if self.env.timers.take_if_due(timer, self.env.now.monotonic) {
                 match timer {
                     Timer::Tick => self.handle_tick(),
+                    Timer::Silence => self.handle_peer_change(),
                     Timer::Flush => self.batches.flush_batches(&mut self.env, &self.chain),
                     Timer::FlushBids => self.batches.handle_bid_timer(&mut self.env, &self.chain),
                     Timer::Verify => self.batches.handle_verification_timer(&mut self.env),
@@ -291,6 +294,7 @@ impl<A: Application> Replica<A> {
         self.update_admission_limit();
         self.views.update_placement(&self.env, &self.chain);
         self.handle_peer_change();
+        self.send_keepalive();
         self.update_close_deadline();
         self.reserve_slots();
         self.block_fetcher.request_blocks(&mut self.env, &mut self.chain);

@@ -12,6 +12,7 @@ impl<A: Application> Replica<A> {
     /// Resends everything current, because messages sent to `peer` before now may be lost.
     pub fn handle_peer_connected(&mut self, peer: ValidatorIndex) {
         self.env.peers.record_connection(peer, self.env.now.monotonic);
+        self.next_leader.take_if(|leader| *leader == peer);
         self.env
             .outbox
             .send_message(peer, Message::Hello(Box::new(self.env.peers.create_hello(peer))));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use dalton_types::{Application, ValidatorIndex, View};
 
 use super::Replica;
+use crate::block_tree::ProposalId;
 use crate::timer::Timer;
 use crate::{Message, NewView, StartView, Status, get_leader};
 
@@ -38,10 +39,43 @@ impl<A: Application> Replica<A> {
             self.resume_work();
         }
         self.follow_requests();
+        self.views.update_suspicion(&mut self.env, &self.chain);
         if self.env.is_quorum_reachable {
             self.views.update_request(&mut self.env, &self.chain);
             self.follow_requests();
         }
+        if let Some(leader) = self.views.find_requested_leader(&self.env, &self.chain) {
+            self.set_next_leader(leader);
+        }
+    }
+
+    pub(super) fn send_keepalive(&mut self) {
+        if self.chain.leader == Some(self.env.identity.index) {
+            self.env.outbox.broadcast_message(Message::Keepalive);
+        }
+    }
+
+    /// Call this before the block is executed.
+    pub(super) fn judge_proposal_arrival(&mut self, leader: ValidatorIndex, id: &ProposalId) {
+        // Under a backlog every leader is late.
+        if self.get_admission_allowance_bytes().is_some() {
+            return;
+        }
+        let Self { env, chain, batches, views, .. } = self;
+        let Some(block) = chain.tree.pending.get(id) else { return };
+        let supported = &block.derivation.supported_batches;
+        let parent = chain.tree.find_header(id.height.subtract_blocks(1), id.parent_hash);
+        let has_inputs = parent.is_some() && batches.pool.list_prefetchable(supported).is_empty();
+        let arrivals =
+            supported.iter().filter_map(|id| Some(batches.pool.get_batch(id)?.arrived_at));
+        let inputs_ready_at = has_inputs.then(|| arrivals.max().unwrap_or_default());
+        views.record_proposal_arrival(
+            env,
+            chain,
+            leader,
+            block.derivation.time_ms,
+            inputs_ready_at,
+        );
     }
 
     fn follow_requests(&mut self) {
@@ -52,13 +86,17 @@ impl<A: Application> Replica<A> {
     }
 
     pub(super) fn enter_view(&mut self, view: View) {
+        self.views.handle_view_left(&self.env, &self.chain);
         self.chain.rules.enter_view(view);
         self.chain.leader = get_leader(&self.env.identity.context, view);
         self.proposer.stop_leading();
         self.sent_votes.clear();
         self.release_view_blocks();
         self.views.handle_view_entered(&mut self.env, &self.chain);
-        self.send_retained_time_votes();
+        self.send_keepalive();
+        if self.next_leader.take() != self.chain.leader {
+            self.send_retained_time_votes();
+        }
         self.env.timers.schedule(Timer::Cutoff, self.env.now.monotonic);
     }
 

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use dalton_types::{
-    Application, ChainContext, MonotonicTime, TimeVoteSet, Timestamp, ValidatorIndex,
-    ValidatorMask, View,
+    Application, ChainContext, MonotonicTime, TimeVoteSet, ValidatorIndex, ValidatorMask, View,
 };
 
 use super::{ViewChangeReason, ViewSynchronizer};
@@ -12,7 +11,7 @@ use crate::block_rule::iter_cutoff_closes;
 use crate::chain_state::{ChainState, MAX_LAG_BLOCKS};
 use crate::environment::Environment;
 use crate::timing::MAX_REPORT_DELAY_MS;
-use crate::{Status, get_leader};
+use crate::{Status, Suspicion, get_leader};
 
 /// How many views ahead a validator searches for a usable leader.
 const MAX_SKIPPED_VIEW_COUNT: u64 = 256;
@@ -29,10 +28,15 @@ impl ViewSynchronizer {
         let Some(leader) = chain.leader else { return Some(ViewChangeReason::NoLeader) };
         let next_close_at = self.find_next_close_time(env, chain);
         self.extend_timeout_for_cutoff(env, chain);
-        let is_connecting = self.is_connecting(env, chain, leader);
-        if !is_connecting && !env.peers.is_reachable(leader) {
-            Some(ViewChangeReason::LeaderUnreachable)
-        } else if !is_connecting && !self.is_known_voter(env, chain, leader) {
+        // After an outage the timeout has passed already, so the others' suspicions are not awaited.
+        let is_stalled = chain.get_lag_blocks() == 0
+            && self.pacemaker.has_backlog(
+                env.now.monotonic,
+                next_close_at.max(env.recovery.get_last_commit_time()),
+            );
+        if is_stalled && self.suspicion == Some(Suspicion::Silent) {
+            Some(ViewChangeReason::LeaderSilent)
+        } else if env.peers.is_reachable(leader) && !self.is_known_voter(env, chain, leader) {
             Some(ViewChangeReason::LeaderNotVoting)
         } else if env.peers.get_requested_view(leader) > view {
             Some(ViewChangeReason::LeaderRequest)
@@ -56,18 +60,23 @@ impl ViewSynchronizer {
                 self.has_proposal(env, chain),
             )
         {
-            self.placement.distrust_leader(env.now.monotonic, leader);
             Some(ViewChangeReason::CommitOverdue)
-        } else if self.pacemaker.is_view_healthy()
-            && !self.pacemaker.has_backlog(env.now.monotonic, next_close_at)
-            && !self.is_preferred_leader(env, chain, leader)
-            && self.placement.begin_handover(env.now.monotonic)
-            && self.find_preferred_view(env, chain).is_some()
-        {
-            Some(ViewChangeReason::BetterPlacement)
         } else {
-            None
+            self.count_suspicions(env, chain)
         }
+    }
+
+    pub(super) fn has_better_placed_leader(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        leader: ValidatorIndex,
+    ) -> bool {
+        self.pacemaker.is_view_healthy()
+            && !self.is_preferred_leader(env, chain, leader)
+            && self.placement.can_hand_over(env.now.monotonic)
+            && !self.pacemaker.has_backlog(env.now.monotonic, self.find_next_close_time(env, chain))
+            && self.find_preferred_view(env, chain).is_some()
     }
 
     /// Returns the first view from `first_view` on with a usable leader, so that any number of
@@ -79,9 +88,8 @@ impl ViewSynchronizer {
         first_view: View,
     ) -> View {
         let is_usable = |leader| self.is_usable_leader(env, chain, leader);
-        // A leader that has committed nothing on time would probably fail a second view too.
-        let failed_leader = chain.leader.filter(|_| !self.pacemaker.is_view_healthy());
-        self.find_view(env, first_view, |leader| Some(leader) != failed_leader && is_usable(leader))
+        // The cause of this view change would probably end the same leader's next view too.
+        self.find_view(env, first_view, |leader| Some(leader) != chain.leader && is_usable(leader))
             .or_else(|| self.find_view(env, first_view, is_usable))
             .unwrap_or(first_view)
     }
@@ -107,6 +115,7 @@ impl ViewSynchronizer {
             return !chain.application.is_penalized(leader);
         }
         env.peers.is_reachable(leader)
+            && !self.silence.has_failed_with_leader(env.now.monotonic, &env.peers, leader)
             && self.is_known_voter(env, chain, leader)
             && self.is_known_current(env, chain, leader)
             && !self.get_known_status(env, chain, leader).is_stopping
@@ -115,7 +124,7 @@ impl ViewSynchronizer {
 
     /// Returns whether an unreachable peer may be about to become reachable. One that was lost long
     /// before the quorum, as its last status shows, is not awaited.
-    fn is_connecting(
+    pub(super) fn is_connecting(
         &self,
         env: &Environment,
         chain: &ChainState<impl Application>,
@@ -266,7 +275,9 @@ impl ViewSynchronizer {
         chain: &ChainState<impl Application>,
     ) -> Option<View> {
         let is_preferred = |leader| {
-            self.is_preferred_leader(env, chain, leader)
+            Some(leader) != chain.leader
+                && self.is_preferred_leader(env, chain, leader)
+                && !self.has_slow_disk(env, chain, leader)
                 && self.is_usable_leader(env, chain, leader)
         };
         self.find_view(env, self.get_lowest_next_view(chain), is_preferred)
@@ -300,7 +311,7 @@ impl ViewSynchronizer {
         )
     }
 
-    fn get_claimed_round_trip(
+    pub(super) fn get_claimed_round_trip(
         &self,
         env: &Environment,
         chain: &ChainState<impl Application>,
@@ -319,31 +330,5 @@ impl ViewSynchronizer {
             .collect();
         let validators = &env.identity.context.validators;
         self.placement.update_witness_claim(env.now.monotonic, validators, claims);
-    }
-
-    /// A cutoff's block and those behind it are late under any leader.
-    pub fn record_cutoff_proposal(&mut self, env: &Environment, close_ms: Timestamp) {
-        self.cutoff_delay_end_ms = close_ms.min(env.now.to_timestamp()).add_ms(MAX_REPORT_DELAY_MS);
-    }
-
-    /// Compares a proposal's arrival with its leader's claim.
-    pub fn record_proposal_arrival(
-        &mut self,
-        env: &Environment,
-        chain: &ChainState<impl Application>,
-        leader: ValidatorIndex,
-        block_time_ms: Timestamp,
-    ) {
-        if block_time_ms < self.cutoff_delay_end_ms {
-            return;
-        }
-        let delay = (self.get_claimed_round_trip(env, chain, leader)
-            + env.peers.get_round_trip(leader))
-            / 2;
-        self.placement.record_proposal(
-            env.now.monotonic,
-            leader,
-            env.now.get_monotonic_time_at(block_time_ms) + delay,
-        );
     }
 }

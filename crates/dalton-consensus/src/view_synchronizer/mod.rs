@@ -7,6 +7,9 @@
 //! cannot vote.
 
 mod leader_choice;
+mod silence;
+mod slowness;
+mod suspicion;
 #[cfg(test)]
 mod tests;
 mod view_start;
@@ -18,18 +21,21 @@ use dalton_types::{
     ValidatorMask, View,
 };
 
+use self::silence::SilenceDetector;
+use self::slowness::SlownessDetector;
 use self::view_start::NewViews;
 use crate::chain_state::ChainState;
 use crate::environment::Environment;
 use crate::pacemaker::Pacemaker;
 use crate::placement::Placement;
-use crate::{Message, Status};
+use crate::{Message, Status, Suspicion};
 
 /// Why a validator requests a later view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ViewChangeReason {
     NoLeader,
-    LeaderUnreachable,
+    LeaderSilent,
+    LeaderSlow,
     LeaderNotVoting,
     LeaderRequest,
     VoterInLaterView,
@@ -47,7 +53,8 @@ impl std::fmt::Display for ViewChangeReason {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str(match self {
             Self::NoLeader => "view 0 has no leader",
-            Self::LeaderUnreachable => "the leader is unreachable",
+            Self::LeaderSilent => "the leader is silent",
+            Self::LeaderSlow => "the leader is slow",
             Self::LeaderNotVoting => "the leader cannot vote",
             Self::LeaderRequest => "the leader asks for a view change",
             Self::VoterInLaterView => "the quorum needs a validator that has left the view",
@@ -82,6 +89,10 @@ pub struct ViewSynchronizer {
     rejoined_validators: ValidatorMask,
     pacemaker: Pacemaker,
     placement: Placement,
+    silence: SilenceDetector,
+    slowness: SlownessDetector,
+    suspicion: Option<Suspicion>,
+    majority_sync_delay: Duration,
     /// Blocks before this time say nothing about their leader's placement.
     cutoff_delay_end_ms: Timestamp,
     new_views: NewViews,
@@ -97,6 +108,10 @@ impl ViewSynchronizer {
             rejoined_validators: ValidatorMask::EMPTY,
             pacemaker: Pacemaker::new(now),
             placement: Placement::default(),
+            silence: SilenceDetector::default(),
+            slowness: SlownessDetector::default(),
+            suspicion: None,
+            majority_sync_delay: Duration::ZERO,
             cutoff_delay_end_ms: Timestamp(0),
             new_views: NewViews::default(),
         }
@@ -116,9 +131,11 @@ impl ViewSynchronizer {
             silent_peers: env.peers.list_silent_peers(env.now.monotonic),
             view: chain.rules.get_view(),
             requested_view: self.requested_view,
+            suspicion: self.suspicion,
             committed_height: chain.get_committed_height(),
             history_start: chain.history_start,
             queue_delay_ms: env.queue_delay.as_millis().try_into().unwrap_or(u16::MAX),
+            sync_delay_ms: env.sync_delay.as_millis().try_into().unwrap_or(u16::MAX),
             quorum_round_trip_ms: self.pacemaker.get_quorum_round_trip().as_millis() as u16,
         }
     }
@@ -135,6 +152,7 @@ impl ViewSynchronizer {
             self.requested_view = continued.requested_view;
         }
         self.recovered_view = view;
+        self.suspicion = None;
         self.new_views = NewViews::default();
     }
 
@@ -193,9 +211,12 @@ impl ViewSynchronizer {
         );
     }
 
-    /// Extends the timeout by a wait in the validators' queues, which no other leader would avoid.
-    pub fn set_queue_delay(&mut self, queue_delay: Duration) {
-        self.pacemaker.set_queue_delay(queue_delay);
+    /// Extends the timeout by a wait in the validators' queues or for a block's two log syncs, which
+    /// no other leader would avoid.
+    pub fn set_queue_delay(&mut self, env: &Environment, queue_delay: Duration) {
+        self.majority_sync_delay = env.peers.find_majority_sync_delay(env.sync_delay);
+        let sync_delay = env.sync_delay.max(self.majority_sync_delay);
+        self.pacemaker.set_queue_delay(queue_delay.max(2 * sync_delay));
     }
 
     /// Handles the gain or loss of clock synchronization.
@@ -243,6 +264,7 @@ impl ViewSynchronizer {
                 self.pacemaker.restart_deadline(env.now.monotonic);
                 env.recovery.handle_quorum_reachable(env.now.monotonic);
                 self.placement.handle_disruption(env.now.monotonic);
+                self.restart_silence_timeout(env, chain);
             } else {
                 let reachable_stake = env.peers.get_reachable_stake();
                 tracing::warn!(%reachable_stake, "no quorum is reachable, so nothing new can commit");
@@ -268,6 +290,12 @@ impl ViewSynchronizer {
     ) {
         let view = chain.rules.get_view();
         if self.requested_view == view {
+            use ViewChangeReason::{CommitOverdue, LeaderSilent, LeaderSlow};
+            if let (LeaderSilent | LeaderSlow | CommitOverdue, Some(leader)) =
+                (reason, chain.leader)
+            {
+                self.placement.distrust_leader(env.now.monotonic, leader);
+            }
             self.raise_request(env, chain, self.find_next_view(env, chain));
             tracing::info!(%view, requested_view = %self.requested_view, %reason, "requesting a view change");
         }
@@ -314,6 +342,16 @@ impl ViewSynchronizer {
         (view > chain.rules.get_view()).then_some(view)
     }
 
+    /// Call this before the leader changes. A validator that only echoed the requests must also
+    /// remember why, or it would soon prefer the same leader again.
+    pub fn handle_view_left(&mut self, env: &Environment, chain: &ChainState<impl Application>) {
+        match self.suspicion.take().zip(chain.leader) {
+            Some((Suspicion::Misplaced, _)) => self.placement.record_handover(env.now.monotonic),
+            Some((_, leader)) => self.placement.distrust_leader(env.now.monotonic, leader),
+            None => {}
+        }
+    }
+
     /// Call this after the voting rules have entered the view.
     pub fn handle_view_entered(
         &mut self,
@@ -325,6 +363,8 @@ impl ViewSynchronizer {
         env.recovery.handle_view_entered(env.now.monotonic);
         if self.continued.is_none_or(|continued| continued.view != view) {
             self.pacemaker.start_term(env.now.monotonic);
+            self.slowness.handle_view_entered();
+            self.restart_silence_timeout(env, chain);
             self.placement.handle_disruption(env.now.monotonic);
         }
         tracing::info!(%view, leader = chain.leader.map(|leader| leader.0), "entering a view");

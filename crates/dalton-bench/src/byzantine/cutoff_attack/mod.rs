@@ -254,10 +254,9 @@ fn publish_late_bid(
 }
 
 fn conceal_view_request(context: &Context<'_>, status: &mut Status) {
-    if status.requested_view > status.view
-        && get_leader(context.get_chain(), status.view)
-            .is_some_and(|leader| context.is_accomplice(leader))
+    if get_leader(context.get_chain(), status.view)
+        .is_some_and(|leader| context.is_accomplice(leader))
     {
-        status.requested_view = status.view;
+        (status.requested_view, status.suspicion) = (status.view, None);
     }
 }
