@@ -1,14 +1,16 @@
 //! Requests for batches that a block needs and this validator lacks.
 
+mod source_window;
 mod work_stealing;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use dalton_types::{
-    BatchId, Height, MAX_VALIDATOR_COUNT, MonotonicTime, TimeVoteSet, ValidatorIndex,
+    BatchId, Height, MAX_VALIDATOR_COUNT, MonotonicTime, TimeVoteSet, ValidatorIndex, ValidatorMask,
 };
 
+use self::source_window::SourceWindow;
 use self::work_stealing::WorkStealingFetcher;
 use crate::Message;
 use crate::outbox::Outbox;
@@ -18,16 +20,24 @@ use crate::timing::{FETCH_ALLOWANCE, MAX_AWAITED_ROUND_TRIP};
 pub const MAX_REQUESTED_BATCH_COUNT: usize = 1024;
 /// Catch-up must not fill a peer's send queue, where requests would time out and multiply.
 pub const MAX_IN_FLIGHT_BYTES: u64 = 8 << 20;
-/// A source with this much in flight is the last choice, so that a slow one holds up only a part.
-const MAX_SOURCE_BYTES: u64 = 1 << 20;
 /// Bounds the duplicate traffic of hedged requests.
 const MAX_HEDGED_BYTES: u64 = 128 << 10;
-/// The slowest transfer that does not time out.
-const MIN_BYTES_PER_MILLISECOND: u64 = 10_000;
+/// A transfer may take this many times as long as the source's measured rate predicts.
+const TRANSFER_TIME_FACTOR: u32 = 2;
+/// A source that is still delivering gets this many times as long for a request.
+const EXTENSION_FACTOR: u32 = 4;
+/// Each recent failure of a source counts as this delay in the choice among the sources.
+const FAILURE_PENALTY: Duration = Duration::from_secs(1);
+/// Finding the missing batches of a long backlog takes milliseconds, so answers share that work.
+const MIN_REFILL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Returns how long `source` has to answer a request.
 pub fn get_fetch_timeout(peers: &Peers, source: ValidatorIndex) -> Duration {
-    FETCH_ALLOWANCE + 2 * peers.get_round_trip(source).min(MAX_AWAITED_ROUND_TRIP)
+    FETCH_ALLOWANCE + 2 * get_round_trip(peers, source)
+}
+
+fn get_round_trip(peers: &Peers, source: ValidatorIndex) -> Duration {
+    peers.get_round_trip(source).min(MAX_AWAITED_ROUND_TRIP)
 }
 
 /// Returns how many peers to ask. It doubles, so `f` silent peers cost a few timeouts, not `f`.
@@ -40,10 +50,18 @@ struct Request {
     sources: Vec<ValidatorIndex>,
     /// How many of the first sources have claimed to hold the batch, and so can fail.
     holder_count: usize,
-    /// A later answer is slow. Unlike `deadline`, it allows only for the first source's own share.
-    expected_at: MonotonicTime,
+    sent_at: MonotonicTime,
+    /// What the first source then had to deliver, this batch included.
+    queued_bytes: u64,
+    /// From then on the request is repeated if the first source has stopped delivering.
     deadline: MonotonicTime,
     failure_count: u32,
+}
+
+impl Request {
+    fn get_final_deadline(&self) -> MonotonicTime {
+        self.sent_at + EXTENSION_FACTOR * self.deadline.get_duration_since(self.sent_at)
+    }
 }
 
 /// The missing batches of one block.
@@ -65,6 +83,9 @@ impl MissingBatches<'_> {
 pub struct BatchFetcher {
     requests: BTreeMap<BatchId, Request>,
     work_stealing: WorkStealingFetcher,
+    windows: BTreeMap<ValidatorIndex, SourceWindow>,
+    /// When a batch last had to wait for room in a window.
+    deferred_at: Option<MonotonicTime>,
 }
 
 impl BatchFetcher {
@@ -83,20 +104,31 @@ impl BatchFetcher {
         self.requests.get(id).is_some_and(|request| request.failure_count > 0)
     }
 
-    /// A slow answer ranks its source like one that failed, so that a Byzantine validator gains
-    /// little by answering just within the timeout.
+    /// A slow answer shrinks its source's window, so that a Byzantine validator gains little by
+    /// answering just within the timeout.
     pub fn handle_answer(
         &mut self,
         now: MonotonicTime,
         sender: ValidatorIndex,
         id: &BatchId,
-        peers: &mut Peers,
+        peers: &Peers,
     ) {
         self.work_stealing.handle_answer(now, sender, id);
         let Some(request) = self.requests.remove(id) else { return };
-        if now > request.expected_at && request.sources.contains(&sender) {
-            peers.record_slow_answer(sender);
+        if request.sources.first() == Some(&sender) {
+            let window = self.windows.entry(sender).or_default();
+            window.record_answer(
+                now,
+                get_round_trip(peers, sender),
+                request.sent_at,
+                request.queued_bytes,
+            );
         }
+    }
+
+    /// Returns whether to call [`Self::request_batches`] after an answer.
+    pub fn begin_refill(&mut self, now: MonotonicTime) -> bool {
+        self.deferred_at.take_if(|deferred_at| now >= *deferred_at + MIN_REFILL_INTERVAL).is_some()
     }
 
     pub fn retain_requests(&mut self, is_missing: impl Fn(&BatchId) -> bool) {
@@ -105,11 +137,12 @@ impl BatchFetcher {
     }
 
     /// Returns whether enough requests are answered that it is worth sending more.
-    pub fn is_half_idle(&self, now: MonotonicTime) -> bool {
-        self.sum_in_flight_bytes(now) <= MAX_IN_FLIGHT_BYTES / 2
+    pub fn is_half_idle(&self) -> bool {
+        self.sum_in_flight_bytes() <= MAX_IN_FLIGHT_BYTES / 2
     }
 
-    /// Requests each batch that is not in flight, in the order given, up to the byte limit.
+    /// Requests each batch that is not in flight, in the order given, from the source that should
+    /// deliver it first. After the first block, a batch waits while that source's window is full.
     ///
     /// With `is_hedged`, the first `MAX_HEDGED_BYTES` go to as many sources as after one more failure,
     /// so that one source that lost or withholds a batch does not cost a timeout.
@@ -129,21 +162,28 @@ impl BatchFetcher {
         self.record_timeouts(now, peers);
         self.work_stealing.remove_expired(now);
         let ranked_sources = peers.rank_sources();
-        let mut in_flight_bytes = self.sum_in_flight_bytes(now);
-        let mut source_bytes = [0; MAX_VALIDATOR_COUNT];
+        let mut in_flight_bytes = self.sum_in_flight_bytes();
+        // These two include the batches that wait for a window.
+        let (mut planned_bytes, mut source_bytes) = (in_flight_bytes, [0; MAX_VALIDATOR_COUNT]);
         for (id, request) in &self.requests {
             if let Some(source) = request.sources.first() {
                 source_bytes[source.to_usize()] += u64::from(id.size_bytes);
             }
         }
+        let mut windows = [SourceWindow::default(); MAX_VALIDATOR_COUNT];
+        self.windows.iter().for_each(|(source, &window)| windows[source.to_usize()] = window);
+        let get_transfer_time = |source: ValidatorIndex, size_bytes| {
+            windows[source.to_usize()].get_transfer_time(get_round_trip(peers, source), size_bytes)
+        };
         let mut messages: BTreeMap<_, Vec<BatchId>> = BTreeMap::new();
-        'blocks: for block in blocks {
+        'blocks: for (block_index, block) in blocks.enumerate() {
             // An owner that did not send its batch may withhold others too, so it is asked last.
+            let owners: ValidatorMask = block.ids.iter().map(|id| id.owner).collect();
+            let is_withholding = |source| {
+                owners.contains(source) && peers.get_status(source).committed_height < block.height
+            };
             let mut ranked_sources = ranked_sources.clone();
-            ranked_sources.sort_by_cached_key(|&source| {
-                peers.get_status(source).committed_height < block.height
-                    && block.ids.iter().any(|id| id.owner == source)
-            });
+            ranked_sources.sort_by_key(|&source| is_withholding(source));
             let is_source =
                 |source, id: &_| Some(source) == leader || block.is_holder(peers, source, id);
             for (source, id) in
@@ -156,17 +196,39 @@ impl BatchFetcher {
                 if previous.is_some_and(|request| !request.sources.is_empty()) {
                     continue;
                 }
-                if in_flight_bytes >= MAX_IN_FLIGHT_BYTES {
+                if in_flight_bytes >= MAX_IN_FLIGHT_BYTES
+                    || planned_bytes >= 2 * MAX_IN_FLIGHT_BYTES
+                {
+                    self.deferred_at = Some(now);
                     break 'blocks;
                 }
-                let failure_count = previous.map_or(0, |request| request.failure_count);
-                in_flight_bytes += u64::from(id.size_bytes);
-                let retry_level = failure_count
-                    .saturating_add((is_hedged && in_flight_bytes <= MAX_HEDGED_BYTES).into());
-                ranked_sources
-                    .sort_by_key(|source| source_bytes[source.to_usize()] >= MAX_SOURCE_BYTES);
+                let (size_bytes, failure_count) =
+                    (u64::from(id.size_bytes), previous.map_or(0, |request| request.failure_count));
+                let retry_level = failure_count.saturating_add(
+                    (is_hedged && in_flight_bytes + size_bytes <= MAX_HEDGED_BYTES).into(),
+                );
+                ranked_sources.sort_by_cached_key(|&source| {
+                    let delay = get_round_trip(peers, source)
+                        + get_transfer_time(source, source_bytes[source.to_usize()] + size_bytes)
+                        + FAILURE_PENALTY * peers.get_fetch_failure_count(source);
+                    (is_withholding(source), delay)
+                });
                 let (mut sources, holder_count) =
                     select_sources(&ranked_sources, peers, &block, id, retry_level);
+                let (mut queued_bytes, mut transfer_time) = (0, Duration::ZERO);
+                planned_bytes += size_bytes;
+                if let Some(&source) = sources.first() {
+                    let is_full =
+                        source_bytes[source.to_usize()] >= windows[source.to_usize()].size_bytes;
+                    source_bytes[source.to_usize()] += size_bytes;
+                    if is_full && block_index > 0 {
+                        self.deferred_at = Some(now);
+                        continue;
+                    }
+                    queued_bytes = source_bytes[source.to_usize()];
+                    transfer_time = get_transfer_time(source, queued_bytes);
+                }
+                in_flight_bytes += size_bytes;
                 // An honest leader holds every batch that it proposes.
                 let is_further_source =
                     |leader: &_| ranked_sources.contains(leader) && !sources.contains(leader);
@@ -181,22 +243,21 @@ impl BatchFetcher {
                     .map(get_timeout)
                     .max();
                 let retry_timeout = holder_timeout.filter(|_| holder_count > 0).or(timeout);
-                let get_arrival_time = |timeout: Option<Duration>, size_bytes| {
-                    let transfer = Duration::from_millis(size_bytes / MIN_BYTES_PER_MILLISECOND);
-                    now + timeout.unwrap_or_default() + transfer
-                };
-                let share_bytes = sources.first().map_or(0, |source| {
-                    source_bytes[source.to_usize()] += u64::from(id.size_bytes);
-                    source_bytes[source.to_usize()]
-                });
                 for &source in &sources {
                     messages.entry((block.height, source)).or_default().push(*id);
                 }
-                let expected_at = get_arrival_time(timeout, share_bytes);
-                let deadline = get_arrival_time(retry_timeout, in_flight_bytes);
+                let deadline =
+                    now + retry_timeout.unwrap_or_default() + TRANSFER_TIME_FACTOR * transfer_time;
                 self.requests.insert(
                     *id,
-                    Request { sources, holder_count, expected_at, deadline, failure_count },
+                    Request {
+                        sources,
+                        holder_count,
+                        sent_at: now,
+                        queued_bytes,
+                        deadline,
+                        failure_count,
+                    },
                 );
             }
         }
@@ -210,23 +271,32 @@ impl BatchFetcher {
 
     fn record_timeouts(&mut self, now: MonotonicTime, peers: &mut Peers) {
         let mut failed_sources = Vec::new();
-        for request in self.requests.values_mut() {
+        for (id, request) in &mut self.requests {
+            let Some(&source) = request.sources.first() else { continue };
             let is_source_lost = !request.sources.iter().any(|&source| peers.is_reachable(source));
-            if !request.sources.is_empty() && (request.deadline <= now || is_source_lost) {
+            let window = self.windows.entry(source).or_default();
+            let transfer_time =
+                window.get_transfer_time(get_round_trip(peers, source), id.size_bytes.into());
+            let max_pause = get_fetch_timeout(peers, source) + TRANSFER_TIME_FACTOR * transfer_time;
+            let is_delivering =
+                window.answered_at.is_some_and(|answered_at| now < answered_at + max_pause);
+            let deadline =
+                if is_delivering { request.get_final_deadline() } else { request.deadline };
+            if deadline <= now || is_source_lost {
                 failed_sources.extend(request.sources.drain(..).take(request.holder_count));
                 request.failure_count = request.failure_count.saturating_add(1);
             }
         }
         failed_sources.sort_unstable();
         failed_sources.dedup();
-        failed_sources.into_iter().for_each(|source| peers.record_fetch_failure(source));
+        for source in failed_sources {
+            peers.record_fetch_failure(source);
+            self.windows.entry(source).or_default().record_timeout();
+        }
     }
 
-    fn sum_in_flight_bytes(&self, now: MonotonicTime) -> u64 {
-        let in_flight = self
-            .requests
-            .iter()
-            .filter(|(_, request)| !request.sources.is_empty() && request.deadline > now);
+    fn sum_in_flight_bytes(&self) -> u64 {
+        let in_flight = self.requests.iter().filter(|(_, request)| !request.sources.is_empty());
         in_flight.map(|(id, _)| u64::from(id.size_bytes)).sum()
     }
 }
@@ -254,100 +324,4 @@ fn select_sources(
 }
 
 #[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use dalton_types::testing::TestChain;
-    use dalton_types::{Digest, Timestamp};
-
-    use super::*;
-    use crate::{Action, Status};
-
-    const BYZANTINE_COUNT: u16 = 21;
-    const DURATION_MS: u64 = 10_000;
-    const STEP_MS: usize = 10;
-    const BATCH_BYTES: u32 = 128 << 10;
-
-    /// Returns the download rate from 63 peers, of which the nearest are Byzantine validators that
-    /// answer at the time that `get_lie_time` gives. An honest peer answers after its round trip of
-    /// 100 ms.
-    fn measure_megabytes_per_s(get_lie_time: impl Fn(&Request) -> MonotonicTime) -> u64 {
-        let mut peers = Peers::new(TestChain::new(&[1; 64], 1).context, ValidatorIndex(63));
-        for index in (0..63).map(ValidatorIndex) {
-            let status = Status { committed_height: Height(1), ..Status::default() };
-            peers.record_status(index, status, MonotonicTime(0));
-            let round_trip_ms = if index.0 < BYZANTINE_COUNT { 20 } else { 100 };
-            peers.set_round_trip(index, Some(Duration::from_millis(round_trip_ms)));
-        }
-        let create_id = |flush_ms| BatchId {
-            owner: ValidatorIndex(63),
-            flush_ms: Timestamp(flush_ms),
-            size_bytes: BATCH_BYTES,
-            digest: Digest::ZERO,
-        };
-        let mut missing: BTreeSet<_> = (0..10_000).map(create_id).collect();
-        let (mut fetcher, mut outbox) = (BatchFetcher::default(), Outbox::default());
-        let (time_votes, mut answers, mut total_bytes) = (TimeVoteSet::pack([]), Vec::new(), 0);
-        for now_ms in (0..DURATION_MS).step_by(STEP_MS) {
-            let now = MonotonicTime(now_ms * 1_000_000);
-            let next_step_at = now + Duration::from_millis(STEP_MS as u64);
-            for (_, source, id) in answers.extract_if(.., |(at, _, _)| *at <= next_step_at) {
-                fetcher.handle_answer(now, source, &id, &mut peers);
-                total_bytes += u64::from(missing.remove(&id)) * u64::from(BATCH_BYTES);
-            }
-            // As many as the blocks within the execution depth hold at full load.
-            let ids = missing.iter().take(600).copied().collect();
-            let blocks = [MissingBatches { height: Height(1), time_votes: &time_votes, ids }];
-            fetcher.request_batches(now, blocks.into_iter(), None, false, &mut peers, &mut outbox);
-            while let Some(Action::Send { recipient, message: Message::BatchRequest { ids, .. } }) =
-                outbox.pop_action()
-            {
-                answers.extend(ids.into_iter().map(|id| match recipient.0 < BYZANTINE_COUNT {
-                    true => (get_lie_time(&fetcher.requests[&id]), recipient, id),
-                    false => (next_step_at + Duration::from_millis(100), recipient, id),
-                }));
-            }
-        }
-        total_bytes / DURATION_MS / 1000
-    }
-
-    #[test]
-    fn a_hedged_request_doubles_after_the_timeout_of_its_holders() {
-        let mut peers = Peers::new(TestChain::new(&[1; 7], 1).context, ValidatorIndex(0));
-        // Validators 1 to 4 have committed the block. Validators 5 and 6 have not.
-        for (index, round_trip_ms) in [(1, 10), (2, 20), (3, 30), (4, 40), (5, 300), (6, 300)] {
-            let committed_height = Height((index <= 4).into());
-            let status = Status { committed_height, ..Status::default() };
-            peers.record_status(ValidatorIndex(index), status, MonotonicTime(0));
-            peers.set_round_trip(ValidatorIndex(index), Some(Duration::from_millis(round_trip_ms)));
-        }
-        let id = BatchId {
-            owner: ValidatorIndex(0),
-            flush_ms: Timestamp(0),
-            size_bytes: 100,
-            digest: Digest::ZERO,
-        };
-        let (mut fetcher, time_votes) = (BatchFetcher::default(), TimeVoteSet::pack([]));
-        for (now_ms, expected) in [(0, &[1, 2, 5, 6][..]), (189, &[]), (190, &[1, 2, 3, 4, 5, 6])] {
-            let (now, mut outbox) = (MonotonicTime(now_ms * 1_000_000), Outbox::default());
-            let blocks =
-                [MissingBatches { height: Height(1), time_votes: &time_votes, ids: vec![id] }];
-            fetcher.request_batches(now, blocks.into_iter(), None, true, &mut peers, &mut outbox);
-            let mut recipients = Vec::new();
-            while let Some(Action::Send { recipient, .. }) = outbox.pop_action() {
-                recipients.push(recipient.0);
-            }
-            assert_eq!(recipients, expected, "at {now_ms} ms");
-        }
-    }
-
-    /// The full load is about 8 MB/s.
-    #[test]
-    fn byzantine_validators_that_answer_as_late_as_they_can_leave_several_times_the_full_load() {
-        let rates = [
-            measure_megabytes_per_s(|request| request.deadline),
-            measure_megabytes_per_s(|request| request.expected_at),
-        ];
-        assert!(rates.iter().all(|&rate| rate >= 24), "{rates:?} MB/s");
-    }
-}
+mod tests;

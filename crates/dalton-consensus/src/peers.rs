@@ -318,9 +318,8 @@ impl Peers {
         *count = count.saturating_add(1);
     }
 
-    pub fn record_slow_answer(&mut self, index: ValidatorIndex) {
-        let count = &mut self.peers[index.to_usize()].fetch_failure_count;
-        *count = 1.max(*count);
+    pub fn get_fetch_failure_count(&self, index: ValidatorIndex) -> u32 {
+        self.peers[index.to_usize()].fetch_failure_count
     }
 
     /// Lets old failures lapse, so that the nearest peers are tried again.

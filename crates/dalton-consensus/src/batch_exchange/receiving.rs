@@ -114,9 +114,8 @@ impl BatchExchange {
         if !self.fetcher.is_requested(&id) {
             return BatchArrival::NotAwaited;
         }
-        let was_half_idle = self.fetcher.is_half_idle(env.now.monotonic);
-        self.fetcher.handle_answer(env.now.monotonic, sender, &id, &mut env.peers);
-        if !was_half_idle && self.fetcher.is_half_idle(env.now.monotonic) {
+        self.fetcher.handle_answer(env.now.monotonic, sender, &id, &env.peers);
+        if self.fetcher.begin_refill(env.now.monotonic) {
             self.request_batches(env, chain);
         }
         BatchArrival::Awaited

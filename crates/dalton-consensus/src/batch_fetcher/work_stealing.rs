@@ -9,11 +9,13 @@ use std::time::Duration;
 
 use dalton_types::{BatchId, MAX_VALIDATOR_COUNT, MonotonicTime, ValidatorIndex, ValidatorMask};
 
-use super::{MAX_IN_FLIGHT_BYTES, MIN_BYTES_PER_MILLISECOND};
+use super::MAX_IN_FLIGHT_BYTES;
 use crate::timing::{FETCH_ALLOWANCE, MAX_AWAITED_ROUND_TRIP};
 
 /// Less than this arrives from one source in about one round trip.
 const MIN_TOTAL_BYTES: u64 = 1 << 20;
+/// The slowest transfer that does not time out.
+const MIN_BYTES_PER_MILLISECOND: u64 = 10_000;
 /// A source's window per delivered byte.
 const WINDOW_GROWTH_FACTOR: u64 = 8;
 

@@ -1,0 +1,168 @@
+use std::collections::{BTreeSet, VecDeque};
+
+use dalton_types::testing::TestChain;
+use dalton_types::{Digest, Timestamp};
+
+use super::*;
+use crate::{Action, Status};
+
+const BYZANTINE_COUNT: u16 = 21;
+const DURATION_MS: u64 = 10_000;
+const STEP_MS: usize = 10;
+const BATCH_BYTES: u32 = 128 << 10;
+
+/// Returns the download rate from 63 peers, of which the nearest are Byzantine validators that
+/// answer at the time that `get_lie_time` gives. An honest peer answers after its round trip of
+/// 100 ms.
+fn measure_megabytes_per_s(get_lie_time: impl Fn(&Request) -> MonotonicTime) -> u64 {
+    let mut peers = Peers::new(TestChain::new(&[1; 64], 1).context, ValidatorIndex(63));
+    for index in (0..63).map(ValidatorIndex) {
+        let status = Status { committed_height: Height(1), ..Status::default() };
+        peers.record_status(index, status, MonotonicTime(0));
+        let round_trip_ms = if index.0 < BYZANTINE_COUNT { 20 } else { 100 };
+        peers.set_round_trip(index, Some(Duration::from_millis(round_trip_ms)));
+    }
+    let create_id = |flush_ms| BatchId {
+        owner: ValidatorIndex(63),
+        flush_ms: Timestamp(flush_ms),
+        size_bytes: BATCH_BYTES,
+        digest: Digest::ZERO,
+    };
+    let mut missing: BTreeSet<_> = (0..10_000).map(create_id).collect();
+    let (mut fetcher, mut outbox) = (BatchFetcher::default(), Outbox::default());
+    let (time_votes, mut answers, mut total_bytes) = (TimeVoteSet::pack([]), Vec::new(), 0);
+    for now_ms in (0..DURATION_MS).step_by(STEP_MS) {
+        let now = MonotonicTime(now_ms * 1_000_000);
+        let next_step_at = now + Duration::from_millis(STEP_MS as u64);
+        for (_, source, id) in answers.extract_if(.., |(at, _, _)| *at <= next_step_at) {
+            fetcher.handle_answer(now, source, &id, &peers);
+            total_bytes += u64::from(missing.remove(&id)) * u64::from(BATCH_BYTES);
+        }
+        // As many as the blocks within the execution depth hold at full load.
+        let ids = missing.iter().take(600).copied().collect();
+        let blocks = [MissingBatches { height: Height(1), time_votes: &time_votes, ids }];
+        fetcher.request_batches(now, blocks.into_iter(), None, false, &mut peers, &mut outbox);
+        while let Some(Action::Send { recipient, message: Message::BatchRequest { ids, .. } }) =
+            outbox.pop_action()
+        {
+            answers.extend(ids.into_iter().map(|id| match recipient.0 < BYZANTINE_COUNT {
+                true => (get_lie_time(&fetcher.requests[&id]), recipient, id),
+                false => (next_step_at + Duration::from_millis(100), recipient, id),
+            }));
+        }
+    }
+    total_bytes / DURATION_MS / 1000
+}
+
+#[test]
+fn a_hedged_request_doubles_after_the_timeout_of_its_holders() {
+    let mut peers = Peers::new(TestChain::new(&[1; 7], 1).context, ValidatorIndex(0));
+    // Validators 1 to 4 have committed the block. Validators 5 and 6 have not.
+    for (index, round_trip_ms) in [(1, 10), (2, 20), (3, 30), (4, 40), (5, 300), (6, 300)] {
+        let committed_height = Height((index <= 4).into());
+        let status = Status { committed_height, ..Status::default() };
+        peers.record_status(ValidatorIndex(index), status, MonotonicTime(0));
+        peers.set_round_trip(ValidatorIndex(index), Some(Duration::from_millis(round_trip_ms)));
+    }
+    let id = BatchId {
+        owner: ValidatorIndex(0),
+        flush_ms: Timestamp(0),
+        size_bytes: 100,
+        digest: Digest::ZERO,
+    };
+    let (mut fetcher, time_votes) = (BatchFetcher::default(), TimeVoteSet::pack([]));
+    for (now_ms, expected) in [(0, &[1, 2, 5, 6][..]), (189, &[]), (190, &[1, 2, 3, 4, 5, 6])] {
+        let (now, mut outbox) = (MonotonicTime(now_ms * 1_000_000), Outbox::default());
+        let blocks = [MissingBatches { height: Height(1), time_votes: &time_votes, ids: vec![id] }];
+        fetcher.request_batches(now, blocks.into_iter(), None, true, &mut peers, &mut outbox);
+        let mut recipients = Vec::new();
+        while let Some(Action::Send { recipient, .. }) = outbox.pop_action() {
+            recipients.push(recipient.0);
+        }
+        assert_eq!(recipients, expected, "at {now_ms} ms");
+    }
+}
+
+/// The full load is about 8 MB/s.
+#[test]
+fn byzantine_validators_that_answer_as_late_as_they_can_leave_several_times_the_full_load() {
+    let rates = [
+        measure_megabytes_per_s(|request| request.deadline),
+        measure_megabytes_per_s(|request| request.get_final_deadline()),
+    ];
+    assert!(rates.iter().all(|&rate| rate >= 24), "{rates:?} MB/s");
+}
+
+/// Fetches 200 batches from three sources behind one link of `bytes_per_ms`. Returns the duration,
+/// the number of requested batches, and the longest wait on the link in the second half.
+fn fetch_over_slow_link(bytes_per_ms: u64) -> (u64, u64, u64) {
+    const SIZE_BYTES: u32 = 25_000;
+    let mut peers = Peers::new(TestChain::new(&[1; 4], 1).context, ValidatorIndex(3));
+    for index in (0..3).map(ValidatorIndex) {
+        let status = Status { committed_height: Height(2), ..Status::default() };
+        peers.record_status(index, status, MonotonicTime(0));
+        peers.set_round_trip(index, Some(Duration::from_millis(100)));
+    }
+    let create_id = |flush_ms| BatchId {
+        owner: ValidatorIndex(3),
+        flush_ms: Timestamp(flush_ms),
+        size_bytes: SIZE_BYTES,
+        digest: Digest::ZERO,
+    };
+    let mut missing: Vec<_> = (0..200).map(create_id).collect();
+    let (mut fetcher, mut outbox) = (BatchFetcher::default(), Outbox::default());
+    let (time_votes, mut link) = (TimeVoteSet::pack([]), VecDeque::new());
+    let (mut request_count, mut max_wait_ms, mut free_ms) = (0, 0, 0);
+    for now_ms in 0.. {
+        let now = MonotonicTime(now_ms * 1_000_000);
+        while let Some((_, source, id)) = link.pop_front_if(|(due_ms, _, _)| *due_ms <= now_ms) {
+            fetcher.handle_answer(now, source, &id, &peers);
+            missing.retain(|other| *other != id);
+        }
+        if missing.is_empty() {
+            return (now_ms, request_count, max_wait_ms);
+        }
+        let create_block =
+            |&id| MissingBatches { height: Height(1), time_votes: &time_votes, ids: vec![id] };
+        if now_ms % 50 == 0 || fetcher.begin_refill(now) {
+            fetcher.request_batches(
+                now,
+                missing.iter().map(create_block),
+                None,
+                false,
+                &mut peers,
+                &mut outbox,
+            );
+        }
+        let mut requests = Vec::new();
+        while let Some(Action::Send { recipient, message: Message::BatchRequest { ids, .. } }) =
+            outbox.pop_action()
+        {
+            requests.extend(ids.into_iter().map(|id| (id, recipient)));
+        }
+        requests.sort_unstable();
+        for (id, source) in requests {
+            free_ms = (now_ms + 100).max(free_ms) + u64::from(SIZE_BYTES) / bytes_per_ms;
+            link.push_back((free_ms, source, id));
+            request_count += 1;
+            if missing.len() <= 100 {
+                max_wait_ms = max_wait_ms.max(free_ms - now_ms - 100);
+            }
+        }
+    }
+    unreachable!("the range of times is unbounded")
+}
+
+#[test]
+fn a_slow_link_is_kept_busy_with_a_short_queue_and_without_a_repeated_request() {
+    for bytes_per_ms in [500, 1000, 5000] {
+        let (duration_ms, request_count, max_wait_ms) = fetch_over_slow_link(bytes_per_ms);
+        let transfer_ms = 200 * 25_000 / bytes_per_ms;
+        assert_eq!(request_count, 200, "at {bytes_per_ms} bytes/ms");
+        assert!(
+            duration_ms <= transfer_ms * 11 / 10 + 100,
+            "{duration_ms} ms at {bytes_per_ms} bytes/ms"
+        );
+        assert!(max_wait_ms <= 250, "a wait of {max_wait_ms} ms at {bytes_per_ms} bytes/ms");
+    }
+}
