@@ -238,6 +238,12 @@ impl BlockState<'_> {
             Operation::SubmitEvidence { evidence } => {
                 self.penalties.execute_evidence(context, sender, evidence, block)
             }
+            Operation::Rejoin { .. }
+                if input.rules_version >= RulesVersion::V2
+                    && self.penalties.defer_rejoin(sender, block.time_ms) =>
+            {
+                TransactionResult::LimitExceeded
+            }
             Operation::Rejoin { .. } => {
                 self.epochs.execute_rejoin(&mut self.penalties, sender, block)
             }

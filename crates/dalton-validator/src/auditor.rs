@@ -19,8 +19,9 @@ const EXPIRY_MS: u64 = 5000;
 /// Longer than evidence takes to commit, so that one offence is rarely submitted twice.
 const COMMIT_VOTES_INTERVAL: Duration = Duration::from_secs(2);
 
-/// A `Rejoin` is repeated, because the ledger refuses it during the sender's backoff.
-const REJOIN_INTERVAL: Duration = Duration::from_secs(3);
+/// A `Rejoin` is repeated, because the ledger refuses it during the sender's backoff, and for 2 s after
+/// another validator's.
+const REJOIN_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Auditor {

@@ -6,6 +6,8 @@ use dalton_types::{Timestamp, ValidatorIndex, ValidatorSet};
 
 use super::Penalties;
 
+/// Each epoch end drains the pipeline, so several in one backlog would add up to a late recovery.
+const MIN_REJOIN_SPACING_MS: u64 = 2000;
 const MIN_BACKOFF_MS: u64 = 10_000;
 const MAX_BACKOFF_MS: u64 = 3_600_000;
 /// After this long without a `Rejoin`, the backoff starts from the minimum again.
@@ -18,6 +20,20 @@ pub(super) struct RejoinLimit {
 }
 
 impl Penalties {
+    /// Returns whether the `Rejoin` of `validator` must wait, because an earlier block has just
+    /// applied one. The sender repeats it, and shares the next epoch end with all that waited.
+    pub fn defer_rejoin(&mut self, validator: ValidatorIndex, time_ms: Timestamp) -> bool {
+        let is_deferred = self.records.iter().any(|record| {
+            let elapsed_ms = time_ms.get_ms_since(record.rejoin_limit.last_rejoin_ms);
+            (1..MIN_REJOIN_SPACING_MS).contains(&elapsed_ms)
+        });
+        // It votes from the next epoch whoever starts that, and then sends no further `Rejoin`.
+        if is_deferred && self.records[validator.to_usize()].is_unstarted {
+            self.edit_record(validator).is_unstarted = false;
+        }
+        is_deferred
+    }
+
     /// Returns whether `validator`, which must be in the set, may rejoin, and records it if so.
     pub fn admit_rejoin(&mut self, validator: ValidatorIndex, time_ms: Timestamp) -> bool {
         let limit = self.records[validator.to_usize()].rejoin_limit;
