@@ -4,9 +4,40 @@ use std::io::Write;
 use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
+use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
+use serde_json::Value;
+
+/// A long sweep prints its summary after every this many seeds.
+const PROGRESS_SEED_COUNT: u64 = 1000;
+
+#[derive(Default)]
+struct Summary {
+    seed_count: u64,
+    failure_count: u64,
+    /// The `recovery_net_max_ms` of each seed that has one, with that seed.
+    recoveries_ms: Vec<(u64, u64)>,
+}
+
+impl Summary {
+    fn print_figures(&mut self) -> Result<()> {
+        let mut output = std::io::stdout().lock();
+        self.recoveries_ms.sort();
+        if let Some((max, seed)) = self.recoveries_ms.last() {
+            let count = self.recoveries_ms.len();
+            let [p50, p90, p99, p999] =
+                [500, 900, 990, 999].map(|permille| self.recoveries_ms[count * permille / 1000].0);
+            writeln!(
+                output,
+                "recovery_net_max_ms of {count} seeds: p50 {p50}, p90 {p90}, p99 {p99}, \
+                 p99.9 {p999}, max {max} (seed {seed})"
+            )?;
+        }
+        Ok(writeln!(output, "{} of {} seeds failed", self.failure_count, self.seed_count)?)
+    }
+}
 
 /// Parses `FIRST..END`, where `END` is excluded.
 pub fn parse_seeds(text: &str) -> Result<Range<u64>> {
@@ -16,27 +47,39 @@ pub fn parse_seeds(text: &str) -> Result<Range<u64>> {
     Ok(seeds)
 }
 
-/// Prints each failing seed with its first cause, and returns whether all passed.
+/// Prints each failing seed with its first cause, and the distribution of the recovery times.
+/// Returns whether all seeds passed.
 pub fn simulate_seeds(scenario: &Path, seeds: Range<u64>) -> Result<bool> {
-    let program = std::env::current_exe()?;
-    let count_failure = |seed: u64| -> Result<u64> {
-        let mut command = Command::new(&program);
-        command.arg("simulate").arg(scenario).arg("--seed").arg(seed.to_string());
-        let output = command.env("RAYON_NUM_THREADS", "1").output()?;
-        if output.status.success() {
-            return Ok(0);
-        }
-        let (report, errors) =
-            (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
-        let is_cause =
-            |line: &&str| line.starts_with("violation of") || line.starts_with("failure");
-        let crash = format!("{}: {}", output.status, errors.trim().replace('\n', " "));
-        let cause = report.lines().find(is_cause).unwrap_or(&crash);
-        writeln!(std::io::stdout(), "seed {seed}: {cause}")?;
-        Ok(1)
-    };
+    let (program, summary) = (std::env::current_exe()?, Mutex::<Summary>::default());
     let seed_count = seeds.end - seeds.start;
-    let failure_count: u64 = seeds.par_bridge().map(count_failure).sum::<Result<_>>()?;
-    writeln!(std::io::stdout(), "{failure_count} of {seed_count} seeds failed")?;
-    Ok(failure_count == 0)
+    seeds.par_bridge().try_for_each(|seed| -> Result<()> {
+        let mut command = Command::new(&program);
+        command.arg("simulate").arg(scenario).args(["--json", "--seed", &seed.to_string()]);
+        let output = command.env("RAYON_NUM_THREADS", "1").output()?;
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        let mut summary = summary.lock().expect("no holder of the lock panics");
+        summary.seed_count += 1;
+        if let Some(recovery_ms) = report["recovery_net_max_ms"].as_f64() {
+            summary.recoveries_ms.push((recovery_ms.ceil() as u64, seed));
+        }
+        if !output.status.success() {
+            summary.failure_count += 1;
+            let errors = String::from_utf8_lossy(&output.stderr).trim().replace('\n', " ");
+            let cause = find_cause(&report).unwrap_or(format!("{}: {errors}", output.status));
+            writeln!(std::io::stdout(), "seed {seed}: {cause}")?;
+        }
+        if summary.seed_count % PROGRESS_SEED_COUNT == 0 || summary.seed_count == seed_count {
+            summary.print_figures()?;
+        }
+        Ok(())
+    })?;
+    Ok(summary.into_inner().expect("no holder of the lock panics").failure_count == 0)
+}
+
+fn find_cause(report: &Value) -> Option<String> {
+    let violation = &report["violations"][0];
+    match violation["guarantee"].as_str().zip(violation["detail"].as_str()) {
+        Some((guarantee, detail)) => Some(format!("violation of {guarantee}: {detail}")),
+        None => Some(format!("failure: {}", report["failures"][0].as_str()?)),
+    }
 }

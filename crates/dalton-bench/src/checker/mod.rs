@@ -83,6 +83,8 @@ pub struct Checker {
     /// By validator, the epoch in which it last started.
     start_epochs: Vec<Epoch>,
     start_times: Vec<ReferenceTime>,
+    /// When each restarted process was launched, until its first commit.
+    launch_times: Vec<Option<ReferenceTime>>,
     /// Those whose disk is replaced at their next start.
     damaged_at_start: ValidatorMask,
     /// Those with any observation in the measured period.
@@ -120,6 +122,7 @@ impl Checker {
             epoch: Epoch(0),
             start_epochs: vec![Epoch(0); context.plan.validators.len()],
             start_times: vec![origin; context.plan.validators.len()],
+            launch_times: vec![None; context.plan.validators.len()],
             damaged_at_start: ValidatorMask::EMPTY,
             active: ValidatorMask::EMPTY,
             context,
@@ -158,7 +161,15 @@ impl Checker {
                 self.chain.add_arrival(at, validator, id, clock_ms)
             }
             Observation::BidAccepted(key) => self.auctions.add_acceptance(at, validator, key),
-            Observation::Commit(ref commit) => self.add_commit(at, validator, commit),
+            Observation::Commit(ref commit) => {
+                if let Some(launched_at) = self.launch_times[validator.to_usize()].take() {
+                    update_maximum(
+                        &mut context.report.restart_max_ms,
+                        at.get_ms_since(launched_at),
+                    );
+                }
+                self.add_commit(at, validator, commit);
+            }
             Observation::ClockSample { read_at, source, corrected } => {
                 self.clocks.add_sample(context, validator, read_at, source, corrected);
             }
@@ -223,7 +234,11 @@ impl Checker {
         self.context.report.injected_fault_count += u64::from(event.is_effective_fault());
         match event {
             // A restart takes effect with the validator's own observation of it.
-            FaultEvent::Restart(_) => {}
+            FaultEvent::Restart(validators) => {
+                for validator in (validators & self.context.faults.down).iter_indexes() {
+                    self.launch_times[validator.to_usize()] = Some(at);
+                }
+            }
             FaultEvent::StepClock { validators, step_ns } => {
                 let inaccurate = self.clocks.add_step(&self.context, at, validators, step_ns);
                 self.auctions.add_vote_loss(at, inaccurate);

@@ -57,6 +57,7 @@ pub struct Report {
     pub conflicting_vote_count: u64,
     pub recovery_max_ms: Option<f64>,
     pub recovery_net_max_ms: Option<f64>,
+    pub restart_max_ms: Option<f64>,
     pub time_error_max_ms: Option<f64>,
     pub leader_influence_p99_ms: Option<f64>,
     pub clock_spread_max_ms: Option<f64>,
