@@ -135,7 +135,7 @@ impl FaultTimeline {
         for &(at, late) in self.late[first..].iter().take_while(|(at, _)| *at <= period.end) {
             let plan = self.get_plan_at(at);
             effects.late |= late;
-            effects.lacks_quorum |= !plan.is_quorum(plan.get_all() - late);
+            effects.lacks_quorum |= !plan.is_quorum(plan.get_all() - effects.late);
         }
         if period.start < self.links_start {
             effects.late = self.get_plan_at(period.start).get_all();
