@@ -79,6 +79,7 @@ impl Message {
                 Priority::Control
             }
             Self::Batch { .. } | Self::FetchedBatch(_) | Self::Block(_) => Priority::Bulk,
+            Self::Keepalive => Priority::UrgentDatagram,
             _ => Priority::Control,
         }
     }

@@ -323,6 +323,11 @@ impl ViewSynchronizer {
     }
 
     pub fn update_placement(&mut self, env: &Environment, chain: &ChainState<impl Application>) {
+        // Validators notice at different times who failed with the leader, and must prefer the same
+        // successors regardless.
+        if self.suspicion == Some(Suspicion::Silent) {
+            return;
+        }
         let candidates =
             env.peers.iter_reachable().filter(|&index| self.is_usable_leader(env, chain, index));
         let claims = candidates

@@ -134,3 +134,59 @@ fn the_leader_of_a_failed_view_is_not_requested_for_the_next_one() {
         assert_ne!(get_leader(&keys.context, views.requested_view), chain.leader, "view {view}");
     }
 }
+
+/// Runs the ticks in `times_ms`, and returns the first at which the leader is suspected.
+fn find_suspicion_time(fixture: &mut Fixture, times_ms: std::ops::Range<u64>) -> Option<u64> {
+    let Fixture { harness, views } = fixture;
+    times_ms.step_by(50).find(|&now_ms| {
+        harness.set_time(now_ms);
+        views.update_suspicion(&mut harness.env, &harness.chain);
+        views.suspicion == Some(Suspicion::Silent)
+    })
+}
+
+#[test]
+fn a_suspicion_ends_with_the_next_message_and_doubles_the_silence_timeout() {
+    let mut fixture = Fixture::new(find_view(false));
+    let leader = fixture.harness.chain.leader.unwrap().0;
+    assert_eq!(find_suspicion_time(&mut fixture, 0..101), None);
+    fixture.harness.change_status(leader, |_| {});
+    assert_eq!(find_suspicion_time(&mut fixture, 100..1000), Some(250));
+    fixture.harness.change_status(leader, |_| {});
+    assert_eq!(find_suspicion_time(&mut fixture, 250..1000), Some(550));
+}
+
+#[test]
+fn a_local_stall_does_not_count_as_silence() {
+    let mut fixture = Fixture::new(find_view(false));
+    assert_eq!(find_suspicion_time(&mut fixture, 0..101), None);
+    fixture.harness.change_status(fixture.harness.chain.leader.unwrap().0, |_| {});
+    assert_eq!(find_suspicion_time(&mut fixture, 500..1000), Some(600));
+}
+
+#[test]
+fn only_enough_unexpired_suspicions_of_the_current_view_replace_the_leader() {
+    use ViewChangeReason::*;
+    let view = find_view(false);
+    for (suspicion, peer_count, suspected_view, age_ms, expected) in [
+        (Suspicion::Silent, 5, view, 299, Some(LeaderSilent)),
+        (Suspicion::Silent, 5, view, 300, None),
+        (Suspicion::Silent, 5, View(1), 0, None),
+        (Suspicion::Silent, 4, view, 0, None),
+        (Suspicion::Slow, 4, view, 0, Some(LeaderSlow)),
+        (Suspicion::Slow, 3, view, 0, None),
+        (Suspicion::Misplaced, 4, view, 0, Some(BetterPlacement)),
+    ] {
+        let mut fixture = Fixture::new(view);
+        for peer in 1..=peer_count {
+            fixture.harness.change_status(peer, |status| {
+                (status.view, status.suspicion) = (suspected_view, Some(suspicion))
+            });
+        }
+        fixture.harness.set_time(age_ms);
+        assert_eq!(fixture.find_reason(), expected, "{peer_count} times {suspicion:?}");
+        let Fixture { harness, views } = &mut fixture;
+        assert_eq!(views.echo_requests(&mut harness.env, &harness.chain), None);
+        assert_eq!((views.requested_view, views.suspicion), (view, None));
+    }
+}

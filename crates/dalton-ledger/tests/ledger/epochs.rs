@@ -63,11 +63,21 @@ fn rejoin_backoff_doubles_up_to_an_hour_and_resets_after_a_day() {
         assert!(!fixture.commit_rejoin(backoff_s * 1000 - 1, 0));
         assert!(fixture.commit_rejoin(1, 0));
     }
-    assert!(fixture.commit_rejoin(1, 1), "each validator has its own backoff");
+    assert!(fixture.commit_rejoin(2000, 1), "each validator has its own backoff");
     assert!(fixture.commit_rejoin(86_400_000, 0));
     assert!(fixture.commit_rejoin(10_000, 0));
     let context = fixture.ledger.get_context();
     assert_eq!((context.epoch, context.configuration_number), (Epoch(15), 0));
+}
+
+#[test]
+fn rejoins_within_two_seconds_wait_and_then_share_one_epoch_end() {
+    let mut fixture = Fixture::new();
+    assert!(fixture.commit_rejoin(1, 0));
+    assert!(!fixture.commit_rejoin(1, 1) && !fixture.commit_rejoin(1998, 2));
+    let block = fixture.create_validator_block(1, [(1, REJOIN), (2, REJOIN)]);
+    assert_eq!(block.commit_to(&mut fixture.ledger).results, [Some(Applied); 2]);
+    assert_eq!(fixture.ledger.get_context().epoch, Epoch(2));
 }
 
 #[test]
