@@ -31,8 +31,8 @@ impl Default for SourceWindow {
 impl SourceWindow {
     /// Returns the expected time for `size_bytes`, without the round trip itself.
     pub fn get_transfer_time(&self, round_trip: Duration, size_bytes: u64) -> Duration {
-        let window_us = (round_trip + TARGET_QUEUE_DELAY).as_micros() as u64;
-        Duration::from_micros(window_us * size_bytes / self.size_bytes)
+        let window_ms = (round_trip + TARGET_QUEUE_DELAY).as_millis() as u64;
+        Duration::from_millis(window_ms * size_bytes / self.size_bytes)
     }
 
     /// Records that the last of `queued_bytes`, which were outstanding at `sent_at`, has arrived.
