@@ -142,6 +142,7 @@ pub enum Observation {
     AuctionClosed {
         cutoff_ms: Timestamp,
         status: CloseStatus,
+        unconfirmed: ValidatorMask,
     },
     /// A proposal, and the corrected clock when it arrived.
     ProposalArrival {

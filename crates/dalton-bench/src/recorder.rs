@@ -339,7 +339,8 @@ impl<S: ObservationSink> StateMachine for Recorder<S> {
 
 fn observe_closing(auction: &AuctionSummary) -> Option<Observation> {
     let status = auction.closing.and(auction.close_status)?;
-    Some(Observation::AuctionClosed { cutoff_ms: auction.cutoff_ms, status })
+    let unconfirmed = auction.unconfirmed_validators.unwrap_or_default();
+    Some(Observation::AuctionClosed { cutoff_ms: auction.cutoff_ms, status, unconfirmed })
 }
 
 /// Yields the cutoff and id of each announcement in a block that `validator` has just committed.

@@ -185,8 +185,22 @@ impl BatchBuilder {
         self.unflushed[Lane::DueBids as usize].size_bytes > 0
     }
 
+    /// Returns the size of the uncommitted bids that will be flushed again in bid slots.
+    pub fn get_early_bid_bytes(&self) -> u64 {
+        self.early_bids.size_bytes
+    }
+
     pub fn has_flushed(&self) -> bool {
         !self.flushed.is_empty()
+    }
+
+    /// Yields each copy of an uncommitted transaction, with its batch's slot if it is flushed.
+    pub fn iter_uncommitted(&self) -> impl Iterator<Item = (Option<Timestamp>, &Transaction)> {
+        let unflushed = self.unflushed.iter().flat_map(|queue| &queue.transactions);
+        let flushed = self.flushed.iter().flat_map(|(id, transactions)| {
+            transactions.iter().map(|transaction| (Some(id.flush_ms), transaction))
+        });
+        unflushed.map(|transaction| (None, transaction)).chain(flushed)
     }
 
     /// `cutoff_ms` is given for a bid or withdrawal in an auction whose cutoff has not passed.
@@ -196,6 +210,7 @@ impl BatchBuilder {
         transaction: Transaction,
         mut class: AdmissionClass,
         cutoff_ms: Option<Timestamp>,
+        link_limit: Option<Headroom>,
     ) -> Result<(), Refusal> {
         let (size_bytes, sender) = (get_size_bytes(&transaction), transaction.get_body().sender);
         if cutoff_ms.is_some() && self.fits_early_bid_reserve(now.monotonic, &transaction) {
@@ -204,10 +219,12 @@ impl BatchBuilder {
         let is_ordinary = class == AdmissionClass::Ordinary;
         let limits = self.list_limits(now.monotonic, is_ordinary, cutoff_ms.is_some());
         let regular_slot_limit = self.find_regular_slot_limit(now.monotonic, cutoff_ms.is_some());
-        let limits = limits
-            .into_iter()
-            .flatten()
-            .chain(regular_slot_limit.filter(|_| is_ordinary || cutoff_ms.is_some()));
+        let limits = limits.into_iter().flatten().chain(
+            regular_slot_limit
+                .into_iter()
+                .chain(link_limit)
+                .filter(|_| is_ordinary || cutoff_ms.is_some()),
+        );
         let max_batch_count = MAX_UNCOMMITTED_BATCH_COUNT / 8 * if is_ordinary { 3 } else { 4 };
         let shares = &mut self.account_shares[class as usize];
         if !shares.can_admit(now.monotonic, &sender, size_bytes, limits)
@@ -427,7 +444,7 @@ impl BatchBuilder {
         self.flushed.remove(id).inspect(|_| *size_bytes -= u64::from(id.size_bytes))
     }
 
-    fn sum_unflushed_bytes(&self) -> u64 {
+    pub fn sum_unflushed_bytes(&self) -> u64 {
         self.unflushed.iter().map(|queue| queue.size_bytes).sum()
     }
 

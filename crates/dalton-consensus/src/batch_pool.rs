@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dalton_types::{
-    Batch, BatchId, BlockRecord, ChainContext, CheckedBatch, Height, MAX_LISTED_BATCHES_PER_OWNER,
-    MonotonicTime, Timestamp, ValidatorIndex, ValidatorMask,
+    Batch, BatchId, BlockRecord, CUTOFF_GUARD_MS, ChainContext, CheckedBatch, Height,
+    MAX_LISTED_BATCHES_PER_OWNER, MonotonicTime, Timestamp, ValidatorIndex, ValidatorMask,
+    is_bid_slot_of_cutoff,
 };
 
 use crate::allowance::{Allowance, LocalBucket};
@@ -32,7 +33,8 @@ pub enum VoteKind {
     /// The oldest, up to [`get_listing_limit`]. The others wait for a later block.
     Time,
     /// The newest [`MAX_LISTED_BATCHES_PER_OWNER`]. Every uncommitted bid for the cutoff is flushed
-    /// after its bid slots open, and an owner has fewer slots than that from then on.
+    /// after its bid slots open, and an owner has fewer slots than that from then on. The vote also
+    /// lists the committed batches in those bid slots, for an owner that has not seen that commit.
     Cutoff,
 }
 
@@ -79,6 +81,8 @@ pub struct BatchPool {
     committed: foldhash::HashMap<BatchId, Height>,
     committed_time_ms: Timestamp,
     early_attestations: EarlyAttestations,
+    /// By owner, the slot of the batch that arrived last, and when.
+    last_arrivals: BTreeMap<ValidatorIndex, (Timestamp, MonotonicTime)>,
 }
 
 impl BatchPool {
@@ -88,6 +92,7 @@ impl BatchPool {
             receive_limits: Vec::new(),
             committed: foldhash::HashMap::default(),
             early_attestations: EarlyAttestations::default(),
+            last_arrivals: BTreeMap::new(),
             committed_time_ms: context.genesis_header.time_ms,
             context,
         }
@@ -115,6 +120,10 @@ impl BatchPool {
 
     pub fn iter_owned_batches(&self, owner: ValidatorIndex) -> impl Iterator<Item = &PooledBatch> {
         self.uncommitted.get(owner.to_usize()).into_iter().flat_map(BTreeMap::values)
+    }
+
+    pub fn get_last_arrival(&self, owner: ValidatorIndex) -> Option<(Timestamp, MonotonicTime)> {
+        self.last_arrivals.get(&owner).copied()
     }
 
     pub fn get_committed_height(&self, id: &BatchId) -> Option<Height> {
@@ -193,6 +202,7 @@ impl BatchPool {
         arrived_at: MonotonicTime,
     ) -> &mut PooledBatch {
         let id = batch.id;
+        self.last_arrivals.insert(id.owner, (id.flush_ms, arrived_at));
         let attesters = self.early_attestations.take_attesters(&id) | (verifiers & id.owner.into());
         let is_void = decoded.transactions.is_none();
         let state = if is_void { SignatureState::Known } else { SignatureState::Unverified };
@@ -230,8 +240,16 @@ impl BatchPool {
         is_listable: impl Fn(&BatchId) -> bool,
     ) -> Vec<BatchId> {
         let limit = get_listing_limit(&self.context);
-        let mut listed = Vec::new();
-        for owned in &self.uncommitted {
+        let (mut listed, mut committed_bids) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        if kind == VoteKind::Cutoff {
+            let cutoff_ms = close_ms.add_ms(CUTOFF_GUARD_MS);
+            for id in self.committed.keys() {
+                if is_bid_slot_of_cutoff(id.flush_ms, cutoff_ms) && is_listable(id) {
+                    committed_bids.entry(id.owner.to_usize()).or_default().push(*id);
+                }
+            }
+        }
+        for (owner, owned) in self.uncommitted.iter().enumerate() {
             // In a stall nearly all batches are expired, so the search starts at the newest.
             let unexpired = owned
                 .iter()
@@ -244,6 +262,8 @@ impl BatchPool {
                     .map(|(id, _)| *id),
             );
             if kind == VoteKind::Cutoff {
+                listed.extend(committed_bids.remove(&owner).unwrap_or_default());
+                listed[start..].sort_unstable_by(|left, right| right.cmp(left));
                 listed.truncate(start + MAX_LISTED_BATCHES_PER_OWNER);
             }
             listed[start..].reverse();

@@ -19,6 +19,7 @@ pub mod block_rule;
 mod block_tree;
 mod chain_state;
 pub mod cutoff;
+mod delivery;
 mod discard_limit;
 mod environment;
 mod identity;
@@ -41,6 +42,7 @@ mod tally;
 #[cfg(test)]
 mod testing;
 mod time_voter;
+mod timely_bids;
 mod timer;
 mod timing;
 mod view_synchronizer;
@@ -48,6 +50,7 @@ mod view_synchronizer;
 pub use action::Action;
 pub use batch_builder::{AdmissionClass, UNKNOWN_CUTOFF_MS};
 pub use dalton_types::Priority;
+pub use delivery::BatchReceipt;
 pub use identity::Identity;
 pub use leader::get_leader;
 pub use message::{

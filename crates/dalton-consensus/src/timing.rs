@@ -46,6 +46,19 @@ pub const CLOCK_SPREAD_MARGIN: Duration = Duration::from_millis(60);
 /// For this long before a cutoff, transfers get no burst capacity, so that queues can drain.
 pub const CUTOFF_QUIET_PERIOD_MS: u64 = 2000;
 
+// Delivery of own batches
+
+/// A link on which a batch waits longer than this is congested. A shorter wait may be jitter.
+pub const CONGESTED_LINK_DELAY: Duration = Duration::from_millis(60);
+/// A congested link limits admission for this long after its queue has drained.
+pub const CONGESTION_MEMORY: Duration = Duration::from_secs(3);
+/// The queue that transfers may form on congested links, and the same shortly before a cutoff.
+pub const LINK_DELAY_TARGET: Duration = Duration::from_millis(100);
+pub const CUTOFF_LINK_DELAY_TARGET: Duration = Duration::from_millis(10);
+/// A bid is timely if it is admitted a one-way delay and this long before its cutoff. That is the
+/// safe lead's margin of 87 ms, less the largest error of a corrected clock.
+pub const TIMELY_BID_MARGIN_MS: u64 = 42;
+
 // Verifying batches
 
 /// A batch waits for others until its attestation is due, within these bounds, unless a block needs it.

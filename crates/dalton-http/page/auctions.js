@@ -7,7 +7,7 @@ import {
 } from "./support.js";
 
 const PHASE_CLASSES = { open: "accent", closed: "warning", opening: "warning", settled: "good", voided: "bad" };
-const CLOSE_CLASSES = { complete: "good", observed: "accent", degraded: "warning", missed: "bad" };
+const CLOSE_CLASSES = { complete: "good", partial: "warning", observed: "accent", degraded: "warning", missed: "bad" };
 
 let auctions = [];
 let selectedId = null;
@@ -44,6 +44,7 @@ function listFields({ summary, terms, phase }) {
     // A close under rules version 1 has no status.
     const status = summary.close_status ?? (summary.is_cutoff_close_observed ? "observed" : "missed");
     fields["Cutoff close"] = createBadge(formatName(status), CLOSE_CLASSES[status]);
+    if (summary.unconfirmed_validators) fields["Unconfirmed validators"] = summary.unconfirmed_validators.join(", ");
   }
   if (phase.kind === "settled") {
     const { stop_out_rate_ppm, total_awarded_cents, valid_bid_cents } = phase.result;

@@ -291,14 +291,19 @@ pub(crate) fn record_cutoff_close(
     validators: &ValidatorSet,
 ) -> Option<AuctionSummary> {
     let close_ms = summary.cutoff_ms.subtract_ms(CUTOFF_GUARD_MS);
-    let close_status = match input.rules_version {
+    let close = match input.rules_version {
         RulesVersion::V1 if has_cutoff_votes(input, summary.cutoff_ms, validators) => None,
         RulesVersion::V1 => return None,
-        RulesVersion::V2 => {
-            Some(input.cutoff_close.filter(|close| close.close_ms == close_ms)?.status)
-        }
+        RulesVersion::V2 => Some(input.cutoff_close.filter(|close| close.close_ms == close_ms)?),
     };
-    Some(AuctionSummary { is_cutoff_close_observed: true, close_status, ..*summary })
+    Some(AuctionSummary {
+        is_cutoff_close_observed: true,
+        close_status: close.map(|close| close.status),
+        unconfirmed_validators: close
+            .map(|close| close.unconfirmed_validators)
+            .filter(|mask| !mask.is_empty()),
+        ..*summary
+    })
 }
 
 /// Returns `summary` as this block closes it.

@@ -48,6 +48,12 @@ impl SlotKind {
     }
 }
 
+/// Returns whether `slot_ms` is one of the bid slots that open for `cutoff_ms`.
+pub fn is_bid_slot_of_cutoff(slot_ms: Timestamp, cutoff_ms: Timestamp) -> bool {
+    SlotKind::from_slot(slot_ms) == Some(SlotKind::Bid)
+        && (cutoff_ms.subtract_ms(BID_SLOT_WINDOW_MS)..cutoff_ms).contains(&slot_ms)
+}
+
 impl BatchId {
     pub fn has_valid_slot(&self) -> bool {
         SlotKind::from_slot(self.flush_ms).is_some()

@@ -112,6 +112,7 @@ impl BlockVotes {
         Some(CutoffClose {
             close_ms: certificate.close_ms,
             status: certificate.get_status(context),
+            unconfirmed_validators: certificate.list_unconfirmed_validators(context),
         })
     }
 }

@@ -13,6 +13,10 @@
 //!   that their owner signed, so invented ids cost nothing.
 //! - With proof that a validator signed two batches for one slot, or two cutoff votes, its vote
 //!   and all lists of its batches may be left out. So an owner adds at most one id per slot.
+//!
+//! A batch can be late on its owner's links although every voter is punctual. So each vote also names
+//! the signer's own batches that hold its timely bids. A validator is *unconfirmed* unless the
+//! certificate has its vote and supports those batches. A false statement affects only its signer.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -20,8 +24,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     BatchId, CUTOFF_GUARD_MS, ChainContext, Citations, CutoffReport, CutoffReportContent,
     CutoffVoteContent, ListDigest, MAX_VALIDATOR_COUNT, MissingContent, MissingStatement,
-    QuorumError, SignedBatchId, SignedCutoffVote, Stake, TimeReading, TimeVoteError, TimeVoteSet,
-    Timestamp, ValidatorIndex, ValidatorMask,
+    PackedTimeVote, QuorumError, SignedBatchId, SignedCutoffVote, Stake, TimeReading,
+    TimeVoteError, TimeVoteSet, Timestamp, ValidatorIndex, ValidatorMask, is_bid_slot_of_cutoff,
 };
 
 /// What the votes of a cutoff's close show about timely bids.
@@ -31,12 +35,15 @@ use crate::{
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum CloseStatus {
-    /// More than `2f` stake voted and no batch is missing, so every timely bid counts.
+    /// Every timely bid counts: more than `2f` stake voted, no batch is missing, and no validator
+    /// is unconfirmed.
     Complete,
     /// The close has a block, but its votes cannot show that every timely bid is in it.
     Degraded,
     /// At most `f` stake voted, so the close has no block.
     Missed,
+    /// Like `Complete`, except for bids that only unconfirmed validators accepted.
+    Partial,
 }
 
 /// The cutoff close for which a block was built. Its status is never [`CloseStatus::Missed`].
@@ -45,6 +52,7 @@ pub struct CutoffClose {
     /// [`CUTOFF_GUARD_MS`] before the cutoff.
     pub close_ms: Timestamp,
     pub status: CloseStatus,
+    pub unconfirmed_validators: ValidatorMask,
 }
 
 /// Two statements that no honest validator signs both of.
@@ -94,6 +102,10 @@ pub struct CutoffCertificate {
     pub votes: TimeVoteSet,
     /// For each vote, the lists that its bitmap leaves out, by ascending owner.
     pub omitted_lists: Vec<Vec<ListDigest>>,
+    /// For each vote, the signer's statement that every bid that it accepted by the safe lead has
+    /// committed, or is in a batch that it lists in one of this cutoff's bid slots, up to this one.
+    /// Zero if it needs no slot, and `None` if it cannot state that.
+    pub last_bid_slots_ms: Vec<Option<Timestamp>>,
     /// By ascending signer.
     pub equivocations: Vec<CutoffEquivocation>,
     /// The batches that the leader could not fetch, in ascending order.
@@ -136,11 +148,44 @@ impl CutoffCertificate {
             stake.0 > 2 * validators.get_max_faulty_stake().0
         };
         let owners = ValidatorMask::from_count(validators.get_count()) - self.get_equivocators();
-        if owners.iter_indexes().all(has_enough_lists) && self.list_missing(context).is_empty() {
+        if !owners.iter_indexes().all(has_enough_lists) || !self.list_missing(context).is_empty() {
+            CloseStatus::Degraded
+        } else if self.list_unconfirmed_validators(context).is_empty() {
             CloseStatus::Complete
         } else {
-            CloseStatus::Degraded
+            CloseStatus::Partial
         }
+    }
+
+    /// Returns the validators with stake for which the votes do not show that every timely bid that
+    /// they accepted is in this block or an earlier one. The certificate must be verified.
+    pub fn list_unconfirmed_validators(&self, context: &ChainContext) -> ValidatorMask {
+        let (validators, TimeVoteSet { dictionary, votes }) = (&context.validators, &self.votes);
+        let (cutoff_ms, missing) =
+            (self.close_ms.add_ms(CUTOFF_GUARD_MS), self.list_missing(context));
+        let is_supported = |index: usize| {
+            let listers = votes.iter().filter(|vote| vote.lists_index(index));
+            validators.sum_stake(listers.map(|vote| vote.reading.validator))
+                >= validators.get_witness_stake()
+                && missing.binary_search(&dictionary[index]).is_err()
+        };
+        let is_confirmed = |vote: &PackedTimeVote, last_slot_ms: Timestamp| {
+            let owner = vote.reading.validator;
+            let start = dictionary.partition_point(|id| id.owner < owner);
+            let end =
+                dictionary.partition_point(|id| (id.owner, id.flush_ms) <= (owner, last_slot_ms));
+            let mut needed = (start..end).filter(|&index| {
+                vote.lists_index(index)
+                    && is_bid_slot_of_cutoff(dictionary[index].flush_ms, cutoff_ms)
+            });
+            // This fails if the certificate omits the signer's list of its own batches.
+            let last_listed_ms = needed.clone().next_back().map(|index| dictionary[index].flush_ms);
+            last_listed_ms.unwrap_or_default() == last_slot_ms && needed.all(is_supported)
+        };
+        let confirmed = (votes.iter().zip(&self.last_bid_slots_ms))
+            .filter(|(vote, slot_ms)| slot_ms.is_some_and(|slot_ms| is_confirmed(vote, slot_ms)));
+        Citations::cite_everyone(validators).voters
+            - confirmed.map(|(vote, _)| vote.reading.validator).collect()
     }
 
     /// Returns the batches that a quorum does not hold, in ascending order.
@@ -182,13 +227,14 @@ impl CutoffCertificate {
                 (statement.validator, content, statement.signature)
             }))?;
         }
-        let signed_votes =
-            self.votes.votes.iter().zip(&self.omitted_lists).map(|(vote, omitted)| {
-                let batches = self.votes.unpack_vote(vote).batches;
-                let shown = ListDigest::iter_lists(&batches).map(|(digest, _)| digest);
-                let content = CutoffVoteContent::new(vote.reading, shown.chain(omitted.clone()));
-                (vote.reading.validator, content, vote.signature)
-            });
+        let signed_votes = self.votes.votes.iter().enumerate().map(|(index, vote)| {
+            let batches = self.votes.unpack_vote(vote).batches;
+            let shown = ListDigest::iter_lists(&batches).map(|(digest, _)| digest);
+            let lists = shown.chain(self.omitted_lists[index].iter().copied());
+            let content =
+                CutoffVoteContent::new(vote.reading, lists, self.last_bid_slots_ms[index]);
+            (vote.reading.validator, content, vote.signature)
+        });
         Ok(context.verify_signers(signed_votes, Stake(0))?)
     }
 
@@ -201,6 +247,7 @@ impl CutoffCertificate {
         self.votes.votes.len() <= MAX_VALIDATOR_COUNT
             && self.votes.iter_readings().all(|reading| reading.is_cutoff_vote(self.close_ms))
             && self.omitted_lists.len() == self.votes.votes.len()
+            && self.last_bid_slots_ms.len() == self.votes.votes.len()
             && self.omitted_lists.iter().all(are_owners_valid)
             && self.reports.len() <= MAX_VALIDATOR_COUNT
             && self.reports.iter().all(|report| report.citations.is_well_formed())

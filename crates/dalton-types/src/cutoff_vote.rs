@@ -45,15 +45,20 @@ impl ListDigest {
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct CutoffVoteContent {
     pub reading: TimeReading,
-    /// The BLAKE3 hash of the encoded list of [`ListDigest`], in ascending order.
+    /// The BLAKE3 hash of the encoded list of [`ListDigest`], in ascending order, followed by the
+    /// vote's element of [`crate::CutoffCertificate::last_bid_slots_ms`].
     pub lists_hash: Digest,
 }
 
 impl CutoffVoteContent {
-    pub fn new(reading: TimeReading, lists: impl IntoIterator<Item = ListDigest>) -> Self {
+    pub fn new(
+        reading: TimeReading,
+        lists: impl IntoIterator<Item = ListDigest>,
+        last_bid_slot_ms: Option<Timestamp>,
+    ) -> Self {
         let mut lists: Vec<_> = lists.into_iter().collect();
         lists.sort_unstable();
-        Self { reading, lists_hash: Digest::hash_bulk(&encode(&lists)) }
+        Self { reading, lists_hash: Digest::hash_bulk(&encode(&(lists, last_bid_slot_ms))) }
     }
 }
 

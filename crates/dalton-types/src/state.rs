@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AuctionId, BlockEntry, CloseStatus, Digest, Height, PublicKey, Roles, Timestamp};
+use crate::{
+    AuctionId, BlockEntry, CloseStatus, Digest, Height, PublicKey, Roles, Timestamp, ValidatorMask,
+};
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -40,12 +42,16 @@ pub struct AuctionSummary {
     pub close_status: Option<CloseStatus>,
     /// `None` until a block's time reaches the cutoff.
     pub closing: Option<AuctionClosing>,
+    /// The validators whose timely bids the cutoff close's block may lack. `None` if there is no
+    /// such validator, or no such block.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unconfirmed_validators: Option<ValidatorMask>,
 }
 
 crate::implement_borsh! {
     AuctionSummary {
         id, auctioneer, open_ms, cutoff_ms, bid_count, event_count, events_hash,
-        is_cutoff_close_observed | close_status, closing,
+        is_cutoff_close_observed | close_status, closing | unconfirmed_validators,
     }
 }
 
@@ -80,6 +86,7 @@ impl AuctionSummary {
             is_cutoff_close_observed: false,
             close_status: None,
             closing: None,
+            unconfirmed_validators: None,
         }
     }
 

@@ -91,6 +91,19 @@ impl serde::Serialize for ValidatorMask {
     }
 }
 
+impl<'de> serde::Deserialize<'de> for ValidatorMask {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let indexes: Vec<ValidatorIndex> = serde::Deserialize::deserialize(deserializer)?;
+        let mask: Self = indexes.iter().copied().collect();
+        if mask.iter_indexes().ne(indexes) {
+            return Err(serde::de::Error::custom(format_args!(
+                "validator indexes must be ascending and below {MAX_VALIDATOR_COUNT}"
+            )));
+        }
+        Ok(mask)
+    }
+}
+
 impl std::fmt::Debug for ValidatorMask {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.debug_list().entries(self.iter_indexes().map(|index| index.0)).finish()

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_clock::Probe;
-use dalton_consensus::{Message, Priority, Status, StoredBlock};
+use dalton_consensus::{BatchReceipt, Message, Priority, Status, StoredBlock};
 use dalton_sealing::{Lane, SealingMessage};
 use dalton_sync::SyncMessage;
 use dalton_types::{Batch, BlockRecord};
@@ -14,6 +14,7 @@ pub enum PeerMessage {
     Heartbeat {
         probe: Probe,
         status: Status,
+        receipt: BatchReceipt,
     },
     Consensus(Message),
     /// For the driver's [`dalton_sync::Synchronizer`]. A validator ignores it.

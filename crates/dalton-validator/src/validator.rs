@@ -223,12 +223,13 @@ impl Validator {
         received_at: ClockReading,
     ) {
         match message {
-            PeerMessage::Heartbeat { probe, status } => {
+            PeerMessage::Heartbeat { probe, status, receipt } => {
                 if self.clock.handle_probe(sender, &probe, received_at) {
                     self.send_heartbeat(now, sender);
                 }
                 self.update_clock(now);
                 self.replica.set_round_trip(sender, self.clock.get_round_trip(sender));
+                self.replica.handle_receipt(sender, receipt, received_at.monotonic);
                 self.replica.handle_message(sender, Message::Status(status), received_at.monotonic);
             }
             PeerMessage::Consensus(message) => {
@@ -279,7 +280,8 @@ impl Validator {
         // A status that consensus has queued is older than this one, so it must go first.
         self.collect_actions();
         let probe = self.clock.create_probe(recipient, now);
-        let message = PeerMessage::Heartbeat { probe, status: self.replica.get_status() };
+        let (status, receipt) = (self.replica.get_status(), self.replica.create_receipt(recipient));
+        let message = PeerMessage::Heartbeat { probe, status, receipt };
         self.actions.push_back(Action::Send { recipient, message });
     }
 

@@ -27,7 +27,7 @@ from ..formats.auctions import (
 )
 from ..formats.borsh import encode_integer
 from ..formats.certificates import Header
-from ..formats.cutoff_certificates import compute_close_status
+from ..formats.cutoff_certificates import compute_close_status, list_unconfirmed_validators
 from ..formats.events import AuctionChange, Event
 from ..formats.genesis import Genesis
 from ..formats.responses import Block
@@ -58,6 +58,7 @@ class Book:
     placed_keys: set[tuple[bytes, int]] = field(default_factory=set)
     # None unless the cutoff close has a block.
     close_status: CloseStatus | None = None
+    unconfirmed_validators: frozenset[int] = frozenset()
     closing_height: int | None = None
     is_finished: bool = False
 
@@ -70,6 +71,7 @@ class Book:
             self.events_hash,
             close_status,
             self.closing_height,
+            self.unconfirmed_validators,
         )
 
     def observe_close(self, genesis: Genesis, block: Block) -> None:
@@ -77,6 +79,7 @@ class Book:
             status = CloseStatus[compute_close_status(genesis, certificate).upper()]
             if certificate.close_ms == self.cutoff_ms - GUARD_MS and status != CloseStatus.MISSED:
                 self.close_status = status
+                self.unconfirmed_validators = list_unconfirmed_validators(genesis, certificate)
 
     def execute_bid(
         self, transaction: Transaction, bid: Bid, time_ms: int, is_eligible: bool

@@ -4,7 +4,7 @@ from collections import Counter
 
 from ..evidence import Evidence
 from ..formats.auctions import CloseStatus
-from ..formats.cutoff_certificates import compute_close_status
+from ..formats.cutoff_certificates import compute_close_status, list_unconfirmed_validators
 from ..formats.events import AuctionChange
 from ..formats.transactions import Bid, Transaction
 from .auction_model import GUARD_MS
@@ -28,6 +28,17 @@ def map_close_statuses(evidence: Evidence) -> dict[int, CloseStatus]:
     return statuses
 
 
+def map_confirmed_validators(evidence: Evidence) -> dict[int, set[int]]:
+    """Return, by cutoff_ms, the validators whose timely bids the certificate shows to count."""
+    genesis = evidence.genesis
+    return {
+        certificate.close_ms + GUARD_MS: set(range(len(genesis.stakes)))
+        - list_unconfirmed_validators(genesis, certificate)
+        for block in evidence.blocks
+        for certificate in block.time_votes.cutoff_certificates
+    }
+
+
 def check_close_status(evidence: Evidence) -> Verdict:
     """Every event of a closed auction states the status that the cutoff certificate proves."""
     verdict, statuses = Verdict(), map_close_statuses(evidence)
@@ -46,7 +57,7 @@ def check_close_status(evidence: Evidence) -> Verdict:
 
 
 def check_complete_close(evidence: Evidence) -> Verdict:
-    """A close is complete if the faults around its cutoff spare a quorum."""
+    """A close is complete or partial if the faults around its cutoff spare a quorum."""
     verdict, genesis, statuses = Verdict(), evidence.genesis, map_close_statuses(evidence)
     if evidence.faults is None:
         return verdict
@@ -60,7 +71,10 @@ def check_complete_close(evidence: Evidence) -> Verdict:
             verdict.skipped_count += 1
         elif cutoff_ms <= evidence.blocks[-1].certified.header.time_ms:
             status = statuses.get(cutoff_ms, CloseStatus.MISSED)
-            verdict.add_case(status == CloseStatus.COMPLETE, f"cutoff {cutoff_ms} is {status!r}")
+            verdict.add_case(
+                status in (CloseStatus.COMPLETE, CloseStatus.PARTIAL),
+                f"cutoff {cutoff_ms} is {status!r}",
+            )
     return verdict
 
 
@@ -76,21 +90,25 @@ def is_cut_off(evidence: Evidence, validator: int, start_ms: float, end_ms: floa
 
 
 def check_accepted_bids(evidence: Evidence) -> Verdict:
-    """A bid that is accepted by the safe lead counts, or the close is not complete.
+    """A bid that is accepted by the safe lead counts, or the close is degraded or missed.
 
-    Faults of other validators excuse nothing, even if they leave no quorum.
+    Only a fault of the accepting validator excuses it, and only if that one is unconfirmed.
     """
     verdict, statuses = Verdict(), map_close_statuses(evidence)
     if evidence.faults is None:
         return verdict
     auctions, cutoffs_ms, accepted_ids = list_auction_times(evidence), {}, set()
+    confirmed = map_confirmed_validators(evidence)
     for submission in evidence.submissions:
         match submission.content, submission.accepted_ms:
             case Transaction(bid_id, _, Bid(auction_id)), float(time_ms) if auction_id in auctions:
                 cutoff_ms = auctions[auction_id].cutoff_ms
                 if time_ms <= cutoff_ms - SAFE_LEAD_MS - evidence.clock_error_ms:
                     accepted_ids.add(bid_id)
-                    if not is_cut_off(evidence, submission.validator, time_ms, cutoff_ms):
+                    is_confirmed = submission.validator in confirmed.get(cutoff_ms, ())
+                    if is_confirmed or not is_cut_off(
+                        evidence, submission.validator, time_ms, cutoff_ms
+                    ):
                         cutoffs_ms[bid_id] = cutoff_ms
     verdict.skipped_count = len(accepted_ids) - len(cutoffs_ms)
     lost_counts: Counter[str] = Counter()
@@ -100,7 +118,7 @@ def check_accepted_bids(evidence: Evidence) -> Verdict:
         status = statuses.get(cutoff_ms, CloseStatus.MISSED)
         lost_counts[f"lost in a {status.name.lower()} close"] += not is_counted
         verdict.add_case(
-            is_counted or status != CloseStatus.COMPLETE,
-            f"accepted bid {bid_id.hex()} missed cutoff {cutoff_ms}, whose close is complete",
+            is_counted or status in (CloseStatus.DEGRADED, CloseStatus.MISSED),
+            f"accepted bid {bid_id.hex()} missed cutoff {cutoff_ms}, whose close is {status!r}",
         )
     return add_counts(verdict, +lost_counts)

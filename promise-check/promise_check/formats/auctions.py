@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 
 from .borsh import FormatError, Reader, encode_integer, encode_option
+from .cutoff_certificates import read_mask
 
 PLAINTEXT_BYTES = 32
 
@@ -33,6 +34,7 @@ class CloseStatus(IntEnum):
     COMPLETE = 0
     DEGRADED = 1
     MISSED = 2
+    PARTIAL = 3
 
 
 class VoidReason(IntEnum):
@@ -91,6 +93,7 @@ class AuctionSummary:
     events_hash: bytes
     close_status: int | None
     closing_height: int | None
+    unconfirmed_validators: frozenset[int]
 
 
 @dataclass(frozen=True)
@@ -238,11 +241,13 @@ def read_auction_summary(reader: Reader) -> tuple[bytes, AuctionSummary]:
     _, has_close_status = read_shared_tag(reader)  # is_cutoff_close_observed
     close_status = reader.read_integer(1) if has_close_status else None
     closing_height = None
-    if reader.read_bool():
+    has_closing, has_unconfirmed = read_shared_tag(reader)
+    if has_closing:
         closing_height = reader.read_integer(8)
         reader.read_array(8)  # last_close_ms
+    unconfirmed = read_mask(reader) if has_unconfirmed else frozenset()
     return auction_id, AuctionSummary(
-        bid_count, event_count, events_hash, close_status, closing_height
+        bid_count, event_count, events_hash, close_status, closing_height, unconfirmed
     )
 
 

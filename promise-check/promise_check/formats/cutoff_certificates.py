@@ -1,6 +1,7 @@
 """The certificate that decides a cutoff's close."""
 
 import struct
+from collections import Counter
 from dataclasses import dataclass
 from itertools import groupby
 
@@ -10,6 +11,9 @@ from .genesis import Genesis
 from .time_votes import BATCH_ID_BYTES, READING, TimeVoteSet, read_time_vote_set
 
 LIST_DIGEST_BYTES = 34
+BID_SLOT_PERIOD_MS = 10
+# The bid slots of a cutoff, relative to its close.
+BID_SLOT_OFFSETS_MS = range(-575, 25)
 # By variant: the domain, the content's size, and the offset of the time that both contents share.
 EQUIVOCATION_LAYOUTS = (("batch", BATCH_ID_BYTES, 2), ("close", READING.size + 32, 10))
 
@@ -42,6 +46,7 @@ class CutoffCertificate:
     reports: tuple[Report, ...]
     votes: TimeVoteSet
     omitted_lists: tuple[tuple[bytes, ...], ...]
+    last_bid_slots_ms: tuple[int | None, ...]
     equivocations: tuple[Equivocation, ...]
     unfetched_batches: tuple[bytes, ...]
     missing_statements: tuple[MissingStatement, ...]
@@ -88,6 +93,7 @@ def read_cutoff_certificate(reader: Reader) -> CutoffCertificate:
         reader.read_list(read_report),
         read_time_vote_set(reader),
         reader.read_list(read_list_digests),
+        reader.read_list(lambda item: item.read_option("Q")),
         reader.read_list(read_equivocation),
         reader.read_list(lambda item: item.read_array(BATCH_ID_BYTES)),
         reader.read_list(read_missing_statement),
@@ -108,6 +114,39 @@ def map_omitted_owners(certificate: CutoffCertificate) -> dict[int, set[int]]:
     }
 
 
+def list_missing_batches(genesis: Genesis, certificate: CutoffCertificate) -> set[bytes]:
+    statements = certificate.missing_statements
+    return {
+        batch_id
+        for index, batch_id in enumerate(certificate.unfetched_batches)
+        if genesis.is_quorum(it.validator for it in statements if index not in it.held_indexes)
+    }
+
+
+def list_unconfirmed_validators(genesis: Genesis, certificate: CutoffCertificate) -> frozenset[int]:
+    """Return the validators for which the votes do not show that their timely bids count."""
+    votes, missing = certificate.votes, list_missing_batches(genesis, certificate)
+    support: Counter[bytes] = Counter()
+    for vote in votes.votes:
+        support.update(dict.fromkeys(votes.list_batches(vote), genesis.stakes[vote.validator]))
+    unconfirmed = {index for index, stake in enumerate(genesis.stakes) if stake}
+    for vote, last_slot_ms in zip(votes.votes, certificate.last_bid_slots_ms, strict=True):
+        needed = {
+            slot_ms: batch_id
+            for batch_id in votes.list_batches(vote)
+            if get_validator_index(batch_id) == vote.validator
+            and (slot_ms := int.from_bytes(batch_id[2:10], "little")) <= (last_slot_ms or 0)
+            and slot_ms % BID_SLOT_PERIOD_MS == 0
+            and slot_ms - certificate.close_ms in BID_SLOT_OFFSETS_MS
+        }
+        if max(needed, default=0) == last_slot_ms and all(
+            support[batch_id] > genesis.get_max_faulty_stake() and batch_id not in missing
+            for batch_id in needed.values()
+        ):
+            unconfirmed.discard(vote.validator)
+    return frozenset(unconfirmed)
+
+
 def compute_close_status(genesis: Genesis, certificate: CutoffCertificate) -> str:
     omitted, max_faulty_stake = map_omitted_owners(certificate), genesis.get_max_faulty_stake()
     if genesis.sum_stake(omitted) <= max_faulty_stake:
@@ -117,12 +156,9 @@ def compute_close_status(genesis: Genesis, certificate: CutoffCertificate) -> st
         > 2 * max_faulty_stake
         for owner in range(len(genesis.stakes))
     )
-    statements = certificate.missing_statements
-    has_missing_batch = any(
-        genesis.is_quorum(item.validator for item in statements if index not in item.held_indexes)
-        for index in range(len(certificate.unfetched_batches))
-    )
-    return "complete" if has_enough_lists and not has_missing_batch else "degraded"
+    if not has_enough_lists or list_missing_batches(genesis, certificate):
+        return "degraded"
+    return "partial" if list_unconfirmed_validators(genesis, certificate) else "complete"
 
 
 def verify_coverage(genesis: Genesis, certificate: CutoffCertificate) -> None:
@@ -161,13 +197,20 @@ def verify_cutoff_certificate(
         require_condition((len(contents), len(slots)) == (2, 1), "statements do not conflict")
         for content, signature in proof.signed_contents:
             genesis.verify_signature(get_validator_index(content), domain, content, signature)
-    for vote, omitted in zip(certificate.votes.votes, certificate.omitted_lists, strict=True):
+    for vote, omitted, last_slot_ms in zip(
+        certificate.votes.votes,
+        certificate.omitted_lists,
+        certificate.last_bid_slots_ms,
+        strict=True,
+    ):
         require_condition(
             vote.close_ms == close_ms <= vote.timestamp_ms < close_ms + 25,
             f"the vote of validator {vote.validator} is not a cutoff vote",
         )
         lists = groupby(certificate.votes.list_batches(vote), key=lambda item: item[:2])
         digests = [owner + hash_blake3(encode_list(list(ids))) for owner, ids in lists]
-        lists_hash = hash_blake3(encode_list(sorted([*digests, *omitted], key=get_validator_index)))
+        encoded_lists = encode_list(sorted([*digests, *omitted], key=get_validator_index))
+        encoded_slot = b"\0" if last_slot_ms is None else b"\1" + encode_integer(last_slot_ms, 8)
+        lists_hash = hash_blake3(encoded_lists + encoded_slot)
         content = vote.encode_reading() + lists_hash
         genesis.verify_signature(vote.validator, "close", content, vote.signature)

@@ -3,11 +3,11 @@
 from dataclasses import dataclass, field
 from typing import ClassVar, Literal
 
-from .codec import I32, SHARED_TAG, U32, U64, Bytes32, Bytes48, Bytes96
+from .codec import I32, SHARED_TAG, U32, U64, Bytes32, Bytes48, Bytes96, ValidatorMask
 from .loans import DayCountBasis, LoanId
 
 Proration = Literal["largest_remainder", "round_up", "nearest_lot"]
-CloseStatus = Literal["complete", "degraded", "missed"]
+CloseStatus = Literal["complete", "degraded", "missed", "partial"]
 BidStatus = Literal[
     "valid",
     "duplicate",
@@ -97,6 +97,9 @@ class AuctionSummary:
     is_cutoff_close_observed: bool
     close_status: CloseStatus | None = field(default=None, kw_only=True, metadata=SHARED_TAG)
     closing: AuctionClosing | None
+    unconfirmed_validators: ValidatorMask | None = field(
+        default=None, kw_only=True, metadata=SHARED_TAG
+    )
 
 
 @dataclass(frozen=True)

@@ -203,6 +203,26 @@ class Sequence(Codec):
         return list(map(self.element.to_json, value))
 
 
+class BitSet(Sequence):
+    """Ascending indexes below 128, encoded as the bits of one integer."""
+
+    BITS = Integer(16)
+
+    def encode(self, value: Any) -> bytes:
+        return self.BITS.encode(sum(1 << index for index in self.from_json(list(value))))
+
+    def decode(self, reader: BytesIO) -> tuple[int, ...]:
+        bits = self.BITS.decode(reader)
+        return tuple(index for index in range(128) if bits >> index & 1)
+
+    def from_json(self, value: object) -> tuple[int, ...]:
+        indexes = super().from_json(value)
+        ascending = tuple(index for index in range(128) if index in indexes)
+        if indexes != ascending:
+            raise create_error("ascending indexes below 128", value)
+        return ascending
+
+
 SHARED_TAG = {"has_shared_tag": True}
 """The metadata of an optional or boolean field whose tag is bit 1 of the previous field's tag."""
 
@@ -398,6 +418,7 @@ U32 = Annotated[int, UINT32]
 U64 = Annotated[int, UINT64]
 I32 = Annotated[int, Integer(4, is_signed=True)]
 I64 = Annotated[int, Integer(8, is_signed=True)]
+ValidatorMask = Annotated[tuple[int, ...], BitSet(UINT8)]
 Bytes16 = Annotated[bytes, Bytes(16)]
 Bytes32 = Annotated[bytes, Digest()]
 Bytes40 = Annotated[bytes, Bytes(40)]

@@ -130,7 +130,13 @@ impl<'a> Context<'a> {
     }
 
     pub fn sign_cutoff_vote(&self, reading: TimeReading, batches: &[BatchId]) -> CompactVote {
-        CompactVote::sign(self.get_chain(), self.get_key(reading.validator), reading, batches)
+        CompactVote::sign(
+            self.get_chain(),
+            self.get_key(reading.validator),
+            reading,
+            batches,
+            Some(Timestamp(0)),
+        )
     }
 
     pub fn sign_cutoff_report(

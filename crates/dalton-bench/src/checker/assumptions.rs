@@ -15,6 +15,15 @@ use crate::plan::Plan;
 /// A validator counts as late for this long after its fault, which is the limit of `recovery`.
 const SETTLING_MS: f64 = 2000.0;
 
+/// Returns whether the links cannot carry the peak load, even if it enters evenly and only once.
+pub(super) fn does_load_exceed_bandwidth(plan: &Plan) -> bool {
+    let load = &plan.scenario.load;
+    let tx_per_s = load.segments.iter().map(|it| it.tx_per_s).fold(load.tx_per_s, f64::max);
+    let size_bytes = load.mix.iter().map(|entry| entry.size_bytes).min().unwrap_or(0);
+    let link_mbit_per_s = tx_per_s * size_bytes as f64 * 8e-6 / plan.validators.len() as f64;
+    plan.scenario.network.bandwidth_mbit_per_s.is_some_and(|limit| link_mbit_per_s > limit)
+}
+
 /// What the faults did in some period.
 #[derive(Clone, Copy, Default)]
 pub(super) struct FaultEffects {

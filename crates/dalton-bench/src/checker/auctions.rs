@@ -9,6 +9,7 @@ use dalton_types::{
 use foldhash::HashMap;
 
 use super::Context;
+use super::assumptions::does_load_exceed_bandwidth;
 use super::clocks::ClockChecker;
 use super::transactions::{Latencies, TransactionChecker};
 use crate::history::{AuctionIndex, Purpose, ReferenceTime, TransactionKey, TransactionRecord};
@@ -27,6 +28,15 @@ struct Cutoff {
     has_block: bool,
     /// What the ledger states.
     status: Option<CloseStatus>,
+    unconfirmed: ValidatorMask,
+}
+
+impl Cutoff {
+    /// Returns whether the ledger states that the timely bids that `validator` accepted count.
+    fn confirms_validator(&self, validator: ValidatorIndex) -> bool {
+        self.status.is_some_and(|status| status != CloseStatus::Missed)
+            && !self.unconfirmed.contains(validator)
+    }
 }
 
 struct Auction {
@@ -79,9 +89,14 @@ impl AuctionChecker {
         }
     }
 
-    pub(super) fn add_closing(&mut self, cutoff_ms: Timestamp, status: CloseStatus) {
+    pub(super) fn add_closing(
+        &mut self,
+        cutoff_ms: Timestamp,
+        status: CloseStatus,
+        unconfirmed: ValidatorMask,
+    ) {
         if let Some(cutoff) = self.cutoffs.get_mut(&ReferenceTime::from_timestamp(cutoff_ms)) {
-            cutoff.status = Some(status);
+            (cutoff.status, cutoff.unconfirmed) = (Some(status), unconfirmed);
         }
     }
 
@@ -133,8 +148,10 @@ impl AuctionChecker {
                 match cutoff.status {
                     Some(CloseStatus::Missed) => report.flagged_auction_count += 1,
                     Some(CloseStatus::Degraded) => report.degraded_auction_count += 1,
-                    Some(CloseStatus::Complete) | None => {}
+                    Some(CloseStatus::Complete | CloseStatus::Partial) | None => {}
                 }
+                report.unconfirmed_honest_count +=
+                    (cutoff.unconfirmed & context.plan.get_honest()).get_count() as u64;
             }
         }
     }
@@ -159,10 +176,12 @@ impl AuctionChecker {
         let Cutoff { lost_votes, status, .. } = self.cutoffs[&cutoff];
         // A complete close has the votes of more than `f` honest stake, whoever has restarted since.
         let has_timely_votes = plan.exceeds_faulty_stake(timely - lost_votes)
-            || (status == Some(CloseStatus::Complete) && timely == plan.get_honest());
+            || (matches!(status, Some(CloseStatus::Complete | CloseStatus::Partial))
+                && timely == plan.get_honest());
         let are_assumptions_kept = is_known
             && clocks.are_sources_accurate_at(cutoff)
             && !effects.lacks_quorum
+            && !does_load_exceed_bandwidth(plan)
             && has_timely_votes;
         if are_assumptions_kept { timely } else { ValidatorMask::EMPTY }
     }
@@ -180,14 +199,22 @@ impl AuctionChecker {
         let entry = context.plan.client_entries[usize::from(bid.client)];
         let arrival = bid.sent_at.add_ms(context.plan.get_one_way_delay_ms(entry, entry));
         let acceptances = self.acceptances.get(&bid.key).into_iter().flatten().copied();
-        let mut arrivals = (acceptances.chain([(entry, arrival)]))
+        let mut arrivals = (acceptances.clone().chain([(entry, arrival)]))
             .filter(|&(_, at)| auction.cutoff.get_ms_since(at) >= self.safe_lead_ms)
             .peekable();
         if arrivals.peek().is_none() {
             return;
         }
-        let timely_arrival = arrivals.find(|&(validator, at)| {
-            self.find_timely_validators(context, clocks, auction, at).contains(validator)
+        // Whatever the faults, the result must not confirm a validator whose timely bid is missed.
+        let confirmed_acceptance = acceptances.into_iter().find(|&(validator, at)| {
+            auction.cutoff.get_ms_since(at) >= self.safe_lead_ms
+                && self.cutoffs[&auction.cutoff].confirms_validator(validator)
+                && clocks.are_sources_accurate_at(auction.cutoff)
+        });
+        let timely_arrival = confirmed_acceptance.or_else(|| {
+            arrivals.find(|&(validator, at)| {
+                self.find_timely_validators(context, clocks, auction, at).contains(validator)
+            })
         });
         context.report.cases.add_case(Guarantee::TimelyInclusion, timely_arrival.is_some());
         if let Some((validator, at)) = timely_arrival.filter(|_| is_missed(bid.purpose, result)) {
@@ -222,6 +249,10 @@ impl AuctionChecker {
             if cutoff.get_ms_since(bid.sent_at) >= self.safe_lead_ms {
                 let is_missed = is_missed(bid.purpose, position.map(|position| position.result));
                 *report.missed_bid_count.get_or_insert(0) += u64::from(is_missed);
+                let mut acceptances = self.acceptances.get(&bid.key).into_iter().flatten();
+                let is_accepted =
+                    acceptances.any(|&(_, at)| cutoff.get_ms_since(at) >= self.safe_lead_ms);
+                report.missed_accepted_bid_count += u64::from(is_missed && is_accepted);
             }
             if LAST_SECOND_MS.contains(&cutoff.get_ms_since(bid.scheduled_at)) {
                 latencies.add_record(bid);

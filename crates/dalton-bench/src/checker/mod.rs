@@ -198,8 +198,8 @@ impl Checker {
             Observation::ViewEntered { epoch, view, leader } => {
                 self.progress.add_view(context, at, (epoch, view), leader);
             }
-            Observation::AuctionClosed { cutoff_ms, status } => {
-                self.auctions.add_closing(cutoff_ms, status);
+            Observation::AuctionClosed { cutoff_ms, status, unconfirmed } => {
+                self.auctions.add_closing(cutoff_ms, status, unconfirmed);
             }
             Observation::ProposalArrival { height, .. } => {
                 self.stages.add_boundary(at, validator, height, StageBoundary::ProposalReceived);

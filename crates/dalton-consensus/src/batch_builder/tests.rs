@@ -57,6 +57,7 @@ impl Fixture {
                 next.clone(),
                 class,
                 cutoff_ms,
+                None,
             );
             result.is_ok().then_some(next)
         };
@@ -151,7 +152,7 @@ fn an_account_that_is_refused_leaves_room_for_another_in_each_class() {
         let Fixture { chain, mut builder, .. } = Fixture::new();
         let mut admit_transfer = |sender| {
             let transfer = chain.sign_transfer(sender, GENESIS_TIME_MS);
-            builder.admit_transaction(get_time(0), transfer, class, cutoff_ms)
+            builder.admit_transaction(get_time(0), transfer, class, cutoff_ms, None)
         };
         while admit_transfer(0).is_ok() {}
         (0..10).for_each(|_| assert_eq!(admit_transfer(1), Ok(())));
@@ -166,7 +167,7 @@ fn unexpired_transactions_of_an_expired_batch_are_flushed_again() {
     for transaction in [&expiring, &lasting] {
         fixture
             .builder
-            .admit_transaction(get_time(0), transaction.clone(), Ordinary, None)
+            .admit_transaction(get_time(0), transaction.clone(), Ordinary, None, None)
             .unwrap();
     }
     fixture.flush_all(0, SlotKind::Regular);

@@ -34,7 +34,7 @@ impl BatchExchange {
             return Err(Refusal::Unavailable);
         }
         let is_first = !self.builder.has_unflushed();
-        self.builder.admit_transaction(env.now, transaction, class, cutoff_ms)?;
+        self.admit_within_link_limit(env, chain, transaction, class, cutoff_ms)?;
         if is_first {
             self.schedule_flush(env, chain);
         }
@@ -201,6 +201,7 @@ impl BatchExchange {
             self.builder.flush_batch(env.now.monotonic, slot_ms, has_bid_slot)?;
         let id = batch.id;
         self.slots.record_slot(kind, slot_ms);
+        self.delivery.record_flush(env.now.monotonic, &id);
         let signature = env.identity.context.sign_message(env.identity.signer.as_ref(), &id);
         self.record_signed_id(env, SignedBatchId { id, signature });
         self.record_late_flush(chain, id, env.now.to_timestamp());

@@ -1,6 +1,7 @@
 //! The exchange of batches: building and flushing own ones, and receiving, verifying, fetching and
 //! serving those of others.
 
+mod acceptance;
 mod flushing;
 mod forwarding;
 mod limits;
@@ -18,7 +19,7 @@ use std::time::Duration;
 
 use dalton_types::{
     Application, Batch, BatchId, BlockHeader, BlockRecord, ChainContext, MonotonicTime,
-    OwnerBudgets, Timestamp, ValidatorIndex, ValidatorMask,
+    OwnerBudgets, SlotKind, Timestamp, ValidatorIndex, ValidatorMask,
 };
 
 use self::forwarding::ForwardedBytes;
@@ -33,8 +34,10 @@ use crate::batch_fetcher::BatchFetcher;
 use crate::batch_pool::{BatchPool, VoteKind};
 use crate::block_rule::Derivation;
 use crate::chain_state::ChainState;
+use crate::delivery::DeliveryMonitor;
 use crate::discard_limit::DiscardLimit;
 use crate::environment::Environment;
+use crate::timely_bids::TimelyBids;
 use crate::timing::MAX_OBSERVED_SLOT_LEAD_MS;
 
 pub struct BatchExchange {
@@ -44,6 +47,10 @@ pub struct BatchExchange {
     pub flush_leads: [Duration; 2],
     pub pool: BatchPool,
     pub fetcher: BatchFetcher,
+    pub delivery: DeliveryMonitor,
+    pub timely_bids: TimelyBids,
+    /// The last bid slot that an earlier process reserved.
+    inherited_bid_slot_ms: Timestamp,
     pub signatures: SignatureRegistry,
     slots: SlotAllocator,
     /// The unverified batches that exceed their owner's budget for now.
@@ -65,6 +72,9 @@ impl BatchExchange {
             flush_leads: [Duration::ZERO; 2],
             pool: BatchPool::new(Arc::clone(&env.identity.context)),
             fetcher: BatchFetcher::default(),
+            delivery: DeliveryMonitor::default(),
+            timely_bids: TimelyBids::default(),
+            inherited_bid_slot_ms: env.outbox.slot_reservation.get_durable_ms(SlotKind::Bid),
             signatures: SignatureRegistry::default(),
             slots: SlotAllocator::new(env),
             deferred_batches: Vec::new(),

@@ -91,7 +91,10 @@ impl Assembler {
                 store.create_certificate(chain, covered.into_iter().cloned().collect());
             // Until the leader has reported, votes that make the close complete may be in flight.
             if self.reports.contains_key(&context.env.identity.index)
-                || certificate.get_status(chain) == CloseStatus::Complete
+                || matches!(
+                    certificate.get_status(chain),
+                    CloseStatus::Complete | CloseStatus::Partial
+                )
             {
                 self.certificate = Some(certificate);
             }

@@ -57,6 +57,8 @@ pub struct CompactVote {
     pub reading: TimeReading,
     /// By ascending owner.
     pub lists: Vec<CompactList>,
+    /// See [`CutoffCertificate::last_bid_slots_ms`].
+    pub last_bid_slot_ms: Option<Timestamp>,
     pub signature: Signature,
 }
 
@@ -85,17 +87,19 @@ impl CompactVote {
         signer: &dyn Signer,
         reading: TimeReading,
         batches: &[BatchId],
+        last_bid_slot_ms: Option<Timestamp>,
     ) -> Self {
         let lists: Vec<_> = ListDigest::iter_lists(batches)
             .map(|(digest, ids)| CompactList::new(digest, ids, reading.close_ms))
             .collect();
-        let content = CutoffVoteContent::new(reading, lists.iter().map(|list| list.digest));
-        Self { reading, lists, signature: context.sign_message(signer, &content) }
+        let content =
+            CutoffVoteContent::new(reading, lists.iter().map(|list| list.digest), last_bid_slot_ms);
+        Self { reading, lists, last_bid_slot_ms, signature: context.sign_message(signer, &content) }
     }
 
     pub fn to_signed_vote(&self) -> SignedCutoffVote {
         let digests = self.lists.iter().map(|list| list.digest);
-        let content = CutoffVoteContent::new(self.reading, digests);
+        let content = CutoffVoteContent::new(self.reading, digests, self.last_bid_slot_ms);
         SignedCutoffVote { content, signature: self.signature }
     }
 

@@ -158,6 +158,7 @@ impl CutoffCertifier {
         context: &mut CutoffContext<'_>,
         reading: TimeReading,
         batches: &[BatchId],
+        last_bid_slot_ms: Option<Timestamp>,
     ) {
         let close_ms = reading.close_ms;
         let Identity { context: chain, signer, index, .. } = &context.env.identity.clone();
@@ -165,7 +166,8 @@ impl CutoffCertifier {
             && reading.is_cutoff_vote(close_ms)
             && close.store.get_vote(*index).is_none()
         {
-            let vote = CompactVote::sign(chain, signer.as_ref(), reading, batches);
+            let vote =
+                CompactVote::sign(chain, signer.as_ref(), reading, batches, last_bid_slot_ms);
             context.broadcast_message(close_ms, CutoffMessage::Vote(vote.clone()));
             close.store.insert_vote(chain, vote, VoteOrigin::Voter, context.find_signed_id);
             close.reporter.direct_voters |= (*index).into();

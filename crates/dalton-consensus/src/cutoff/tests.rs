@@ -112,8 +112,14 @@ impl Cluster {
         self.nodes.iter_mut().for_each(|node| node.handled_close_ms = CLOSE_MS);
         for voter in voters {
             let batches: Vec<_> = self.nodes[usize::from(voter)].batches.iter().copied().collect();
+            let is_own_bid = |id: &&BatchId| {
+                id.owner.0 == voter
+                    && is_bid_slot_of_cutoff(id.flush_ms, CLOSE_MS.add_ms(CUTOFF_GUARD_MS))
+            };
+            let last_slot_ms =
+                batches.iter().rfind(is_own_bid).map_or(Timestamp(0), |id| id.flush_ms);
             self.call_certifier(voter, |certifier, context| {
-                certifier.cast_vote(context, create_reading(voter), &batches)
+                certifier.cast_vote(context, create_reading(voter), &batches, Some(last_slot_ms))
             });
         }
     }
@@ -135,7 +141,13 @@ impl Cluster {
 
     fn send_byzantine_vote(&mut self, voter: u16, recipient: u16, batches: &[BatchId]) {
         let key = &self.chain.validator_keys[usize::from(voter)];
-        let vote = CompactVote::sign(&self.chain.context, key, create_reading(voter), batches);
+        let vote = CompactVote::sign(
+            &self.chain.context,
+            key,
+            create_reading(voter),
+            batches,
+            Some(Timestamp(0)),
+        );
         assert_eq!(self.deliver_message(voter, recipient, CutoffMessage::Vote(vote)), None);
     }
 
@@ -192,9 +204,29 @@ fn a_vote_from_everyone_needs_no_report() {
 }
 
 #[test]
+fn an_owner_is_unconfirmed_if_its_bid_reached_at_most_f_stake() {
+    for (holder_count, status, unconfirmed) in [
+        (3, CloseStatus::Complete, ValidatorMask::EMPTY),
+        (2, CloseStatus::Partial, ValidatorIndex(1).into()),
+    ] {
+        let mut cluster = Cluster::new();
+        cluster.give_batch(0..holder_count, create_id(1, 60, 1));
+        cluster.give_batch(0..5, create_id(1, 61, 1));
+        cluster.cast_votes(0..5);
+        BYZANTINE.iter().for_each(|&voter| cluster.send_byzantine_vote(voter, 0, &[]));
+        let (mut certificate, context) =
+            (cluster.run_exchange(10).unwrap(), &cluster.chain.context);
+        assert_eq!(certificate.get_status(context), status);
+        assert_eq!(certificate.list_unconfirmed_validators(context), unconfirmed);
+        certificate.last_bid_slots_ms[1] = Some(Timestamp(0));
+        assert!(certificate.verify(context).is_err(), "the leader cannot change the statement");
+    }
+}
+
+#[test]
 fn the_status_follows_the_stake_that_voted_in_time() {
     use CloseStatus::*;
-    for (voter_count, status) in [(5, Complete), (4, Degraded), (3, Degraded), (2, Missed)] {
+    for (voter_count, status) in [(5, Partial), (4, Degraded), (3, Degraded), (2, Missed)] {
         let mut cluster = Cluster::new();
         let bid = cluster.give_batch(0..5, create_id(1, 0, 1));
         cluster.cast_votes(0..voter_count);
@@ -280,7 +312,7 @@ fn two_votes_of_one_validator_do_not_block_the_certificate() {
     cluster.send_byzantine_vote(5, 1, &[bid]);
     let certificate = cluster.run_exchange(250).unwrap();
     assert!(matches!(certificate.equivocations[..], [CutoffEquivocation::Votes(_)]));
-    assert_eq!(cluster.derive_close(certificate), (CloseStatus::Complete, vec![bid]));
+    assert_eq!(cluster.derive_close(certificate), (CloseStatus::Partial, vec![bid]));
 }
 
 #[test]
@@ -343,7 +375,7 @@ fn reports_are_signed_again_in_a_new_configuration() {
         env.set_context(Arc::clone(&next));
     }
     let certificate = cluster.run_exchange(300).unwrap();
-    assert_eq!(cluster.derive_close(certificate), (CloseStatus::Complete, vec![bid]));
+    assert_eq!(cluster.derive_close(certificate), (CloseStatus::Partial, vec![bid]));
 }
 
 #[test]

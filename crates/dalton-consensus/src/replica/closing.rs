@@ -51,8 +51,10 @@ impl<A: Application> Replica<A> {
         )?;
         let (time_reading, votes) = (vote.reading, TimeVoteSet::pack([vote]));
         if let Some(batches) = cutoff_batches {
+            let last_bid_slot_ms =
+                self.batches.find_last_bid_slot(&self.env, &self.chain, close_ms);
             self.call_certifier(|cutoffs, context| {
-                cutoffs.cast_vote(context, time_reading, &batches)
+                cutoffs.cast_vote(context, time_reading, &batches, last_bid_slot_ms)
             });
         }
         let message = Message::TimeVotes(Arc::new(votes));

@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
-use dalton_types::{Application, MonotonicTime};
+use dalton_types::{Application, MonotonicTime, ValidatorIndex};
 
 use super::Replica;
+use crate::BatchReceipt;
 
 #[derive(Debug, Default)]
 pub(super) struct Backlog {
@@ -24,8 +25,23 @@ impl<A: Application> Replica<A> {
         self.batches.get_admission_allowance_bytes()
     }
 
+    /// Returns what the next heartbeat to `owner` says about its batches.
+    pub fn create_receipt(&self, owner: ValidatorIndex) -> BatchReceipt {
+        self.batches.create_receipt(&self.env, owner)
+    }
+
+    pub fn handle_receipt(
+        &mut self,
+        sender: ValidatorIndex,
+        receipt: BatchReceipt,
+        received_at: MonotonicTime,
+    ) {
+        self.batches.delivery.handle_receipt(&self.env, sender, receipt, received_at);
+    }
+
     pub(super) fn update_admission_limit(&mut self) {
         let now = self.env.now.monotonic;
+        self.batches.update_link_limits(&mut self.env);
         let get_age = |since: Option<_>| now.get_duration_since(since.unwrap_or(now));
         if self.chain.tree.pending.is_empty() {
             self.backlog.execution_delay = Duration::ZERO;

@@ -234,6 +234,7 @@ impl<A: Application> Replica<A> {
 
     pub fn set_round_trip(&mut self, peer: ValidatorIndex, round_trip: Option<Duration>) {
         self.env.peers.set_round_trip(peer, round_trip);
+        round_trip.inspect(|&it| self.batches.timely_bids.record_round_trip(peer, it));
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {

@@ -11,6 +11,7 @@ use crate::{Hello, Identity, Message};
 impl<A: Application> Replica<A> {
     /// Resends everything current, because messages sent to `peer` before now may be lost.
     pub fn handle_peer_connected(&mut self, peer: ValidatorIndex) {
+        self.batches.delivery.handle_peer_connected(peer);
         self.env.peers.record_connection(peer, self.env.now.monotonic);
         self.next_leader.take_if(|leader| *leader == peer);
         self.env

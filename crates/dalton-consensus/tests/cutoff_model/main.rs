@@ -17,6 +17,7 @@ use crate::validators::{Action, State};
 
 const TIMELY_INCLUSION: &str = "a timely bid counts with one honest validator late";
 const TRUE_STATUS: &str = "a complete close has a bid that every honest vote lists";
+const TRUE_CONFIRMATION: &str = "a block without an accepted bid names its owner as unconfirmed";
 const NO_BACKDATING: &str = "a batch that only the Byzantine validator lists is in no block";
 const HONEST_TIME: &str = "block time is within the honest timestamps";
 const PROGRESS: &str = "an honest leader can build the block once the validators are idle";
@@ -27,6 +28,8 @@ enum Defect {
     CitationsAreIgnored,
     ReportsNeedNoQuorum,
     StatusIsAlwaysComplete,
+    EveryVoterIsConfirmed,
+    AbsentVoterIsConfirmed,
     OneListingSuffices,
     TimeIgnoresMedian,
     HolderSignsMissing,
@@ -79,8 +82,17 @@ impl Model for Cluster {
                 !state.is_bid_timely() || !model.has_valid_block(state, |block| !block.counts_bid)
             }),
             Property::<Self>::always(TRUE_STATUS, |model, state| {
-                let is_wrong = |it: &Block| it.status == CloseStatus::Complete && !it.counts_bid;
+                let is_wrong = |it: &Block| {
+                    matches!(it.status, CloseStatus::Complete | CloseStatus::Partial)
+                        && !it.counts_bid
+                };
                 !state.do_all_votes_list_bid() || !model.has_valid_block(state, is_wrong)
+            }),
+            Property::<Self>::always(TRUE_CONFIRMATION, |model, state| {
+                let is_wrong = |it: &Block| {
+                    (it.confirms_owner || it.status == CloseStatus::Complete) && !it.counts_bid
+                };
+                !state.may_owner_have_accepted_bid() || !model.has_valid_block(state, is_wrong)
             }),
             Property::<Self>::always(NO_BACKDATING, |model, state| {
                 !model.has_valid_block(state, |block| block.has_backdated_batch)
@@ -97,6 +109,14 @@ impl Model for Cluster {
                     && state.is_bid_timely()
                     && model.has_valid_block(state, |block| block.counts_bid)
             }),
+            Property::<Self>::sometimes(
+                "an owner is confirmed in a partial close",
+                |model, state| {
+                    model.has_valid_block(state, |it| {
+                        it.counts_bid && it.confirms_owner && it.status == CloseStatus::Partial
+                    })
+                },
+            ),
             Property::<Self>::sometimes("a close is missed", |model, state| {
                 model.has_valid_block(state, |block| block.status == CloseStatus::Missed)
             }),
@@ -121,6 +141,8 @@ fn every_planted_defect_is_found() {
         (Defect::HolderSignsMissing, TIMELY_INCLUSION),
         (Defect::MissingIsSignedBeforeClose, TIMELY_INCLUSION),
         (Defect::StatusIsAlwaysComplete, TRUE_STATUS),
+        (Defect::EveryVoterIsConfirmed, TRUE_CONFIRMATION),
+        (Defect::AbsentVoterIsConfirmed, TRUE_CONFIRMATION),
         (Defect::OneListingSuffices, NO_BACKDATING),
         (Defect::TimeIgnoresMedian, HONEST_TIME),
         (Defect::MissingIsNeverSigned, PROGRESS),

@@ -36,6 +36,7 @@ pub struct Block {
     pub has_backdated_batch: bool,
     pub is_time_honest: bool,
     pub status: CloseStatus,
+    pub confirms_owner: bool,
 }
 
 /// The honest statements that one proposal draws on.
@@ -103,6 +104,12 @@ fn create_certificate(
     }
     votes.extend(byzantine_vote.map(|(delay_ms, ids)| create_vote(BYZANTINE, delay_ms, ids)));
     omitted_lists.resize(votes.len(), Vec::new());
+    let get_last_bid_slot = |vote: &TimeVote| {
+        let has_own_bid =
+            vote.reading.validator == BID.owner && statements.votes[0] == Vote::ListsBid;
+        Some(if has_own_bid { BID.flush_ms } else { Timestamp(0) })
+    };
+    let last_bid_slots_ms = votes.iter().map(get_last_bid_slot).collect();
     let votes = TimeVoteSet::pack(&votes);
     let is_listed = votes.dictionary.contains(&BID);
     let signers = iter_honest(statements.missing).filter(|&(_, is_signed)| is_signed && is_listed);
@@ -113,6 +120,7 @@ fn create_certificate(
         reports: reports.filter_map(|(index, cited)| Some(create_report(index, cited?))).collect(),
         votes,
         omitted_lists,
+        last_bid_slots_ms,
         equivocations: Vec::new(),
         unfetched_batches: Vec::from_iter(missing_statements.first().map(|_| BID)),
         missing_statements,
@@ -255,8 +263,19 @@ impl Proposals {
         }
         let Derivation { mut time_ms, mut supported_batches, .. } =
             Derivation::from_block_votes(context, &votes);
-        let mut status = votes.find_cutoff_close(context).map(|close| close.status);
+        let close = votes.find_cutoff_close(context);
+        let mut status = close.map(|close| close.status);
+        let mut confirms_owner =
+            close.is_some_and(|it| !it.unconfirmed_validators.contains(BID.owner));
+        let has_owner_vote =
+            votes.get_listing_votes(context).iter_readings().any(|it| it.validator == BID.owner);
         match self.defect {
+            Some(Defect::EveryVoterIsConfirmed) => {
+                confirms_owner |= close.is_some() && has_owner_vote
+            }
+            Some(Defect::AbsentVoterIsConfirmed) => {
+                confirms_owner |= close.is_some() && !has_owner_vote
+            }
             Some(Defect::StatusIsAlwaysComplete) => {
                 status = status.and(Some(CloseStatus::Complete))
             }
@@ -279,6 +298,7 @@ impl Proposals {
             has_backdated_batch: supported_batches.contains(&BACKDATED),
             is_time_honest: (iter_honest_times().min()?..=iter_honest_times().max()?)
                 .contains(&time_ms),
+            confirms_owner,
             status: status.unwrap_or(CloseStatus::Missed),
         })
     }

@@ -192,6 +192,11 @@ impl State {
         self.validators.iter().all(|validator| validator.vote != Vote::Empty)
     }
 
+    /// Validator 0 owns the bid's batch, and lists it if it has accepted the bid.
+    pub fn may_owner_have_accepted_bid(&self) -> bool {
+        self.validators[0].vote != Vote::Empty
+    }
+
     pub fn has_every_fault(&self) -> bool {
         self.configuration_number == 1
             && self.validators.iter().any(|validator| validator.has_restarted)

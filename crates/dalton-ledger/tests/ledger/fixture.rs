@@ -71,7 +71,9 @@ impl TestBlock {
 
     /// Certifies the close at the block's time, unless the rules have no cutoff certificates.
     pub fn with_close_status(mut self, status: CloseStatus) -> Self {
-        let close = CutoffClose { close_ms: self.time_ms, status };
+        let unconfirmed_validators =
+            ValidatorMask::from_count((status == CloseStatus::Partial).into());
+        let close = CutoffClose { close_ms: self.time_ms, status, unconfirmed_validators };
         self.cutoff_close = (self.rules_version >= RulesVersion::V2).then_some(close);
         self
     }

@@ -114,6 +114,7 @@ impl Model {
             events_hash: Digest(id.0),
             is_cutoff_close_observed: false,
             close_status: None,
+            unconfirmed_validators: None,
             closing: None,
         };
         self.auctions.insert(id, summary);

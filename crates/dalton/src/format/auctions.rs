@@ -130,12 +130,20 @@ pub fn format_close_status(auction: &AuctionSummary) -> String {
             "observed under rules version 1, which cannot prove that every timely bid counts"
         }
         Some(CloseStatus::Complete) => "complete: every timely bid counts",
+        Some(CloseStatus::Partial) => {
+            "PARTIAL: a timely bid counts unless only unconfirmed validators accepted it"
+        }
         Some(CloseStatus::Degraded) => {
             "DEGRADED: its votes cannot prove that every timely bid counts"
         }
         Some(CloseStatus::Missed) | None => "MISSED: timely bids may be absent",
     };
-    format_field("Cutoff close", status)
+    let mut text = format_field("Cutoff close", status);
+    if let Some(validators) = auction.unconfirmed_validators {
+        let indexes: Vec<_> = validators.iter_indexes().map(|index| index.to_string()).collect();
+        text += &format_field("Unconfirmed", format!("validators {}", indexes.join(", ")));
+    }
+    text
 }
 
 pub fn format_auction(auction: &SealedAuction) -> String {

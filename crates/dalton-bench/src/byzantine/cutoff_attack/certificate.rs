@@ -268,18 +268,26 @@ fn add_votes(
     forged_votes: &[TimeVote],
 ) -> CutoffCertificate {
     let mut votes = BTreeMap::new();
-    for (packed, omitted) in complete.votes.votes.iter().zip(&complete.omitted_lists) {
+    for (index, packed) in complete.votes.votes.iter().enumerate() {
         let Some(owners) = cited.get(&packed.reading.validator) else { continue };
-        let (mut vote, mut omitted) = (complete.votes.unpack_vote(packed), omitted.clone());
+        let (mut vote, mut omitted) =
+            (complete.votes.unpack_vote(packed), complete.omitted_lists[index].clone());
         let digests = ListDigest::iter_lists(&vote.batches).map(|(digest, _)| digest);
         omitted.extend(digests.filter(|digest| !owners.contains(digest.owner)));
         omitted.sort_unstable();
         vote.batches.retain(|id| owners.contains(id.owner));
-        votes.insert(vote.reading.validator, (vote, omitted));
+        votes.insert(vote.reading.validator, (vote, omitted, complete.last_bid_slots_ms[index]));
     }
     votes.extend(
-        forged_votes.iter().map(|vote| (vote.reading.validator, (vote.clone(), Vec::new()))),
+        forged_votes
+            .iter()
+            .map(|vote| (vote.reading.validator, (vote.clone(), Vec::new(), Some(Timestamp(0))))),
     );
-    let (votes, omitted_lists): (Vec<_>, _) = votes.into_values().unzip();
-    CutoffCertificate { votes: TimeVoteSet::pack(&votes), omitted_lists, ..base.clone() }
+    let (votes, omitted_lists, last_bid_slots_ms): (Vec<_>, _, _) = votes.into_values().collect();
+    CutoffCertificate {
+        votes: TimeVoteSet::pack(&votes),
+        omitted_lists,
+        last_bid_slots_ms,
+        ..base.clone()
+    }
 }

@@ -69,7 +69,11 @@ fn sealed_bid_must_count_whatever_its_lead_and_the_status_of_the_close() {
         history.certify(Purpose::SealedAuction { auction: 0 }, 2100, TransactionResult::Applied);
         history.certify(Purpose::SealedBid { auction: 0, bid_id: 0, version: 1 }, sent_ms, result);
         let (cutoff_ms, status) = (GENESIS_TIME_MS.add_ms(4825), CloseStatus::Degraded);
-        history.observe(5000, 0, Observation::AuctionClosed { cutoff_ms, status });
+        history.observe(
+            5000,
+            0,
+            Observation::AuctionClosed { cutoff_ms, status, unconfirmed: create_mask(&[0]) },
+        );
         let report = history.assert_violations(expected);
         assert_eq!(get_cases(&report, Guarantee::TimelyInclusion), (1, 0));
         assert_eq!((report.degraded_auction_count, report.flagged_auction_count), (1, 0));
@@ -128,7 +132,27 @@ fn restart_after_the_cutoff_excuses_no_late_bid_if_the_close_is_complete() {
         history.inject(4550, FaultEvent::Kill(create_mask(&[0, 1])));
         (0..2).for_each(|validator| history.observe(4560, validator, Observation::Started));
         let cutoff_ms = GENESIS_TIME_MS.add_ms(CUTOFF_MS);
-        history.observe(4750, 0, Observation::AuctionClosed { cutoff_ms, status });
+        history.observe(
+            4750,
+            0,
+            Observation::AuctionClosed { cutoff_ms, status, unconfirmed: create_mask(&[0]) },
+        );
+        history.assert_violations(expected);
+    }
+}
+
+#[test]
+fn late_links_excuse_an_accepted_bid_only_if_the_result_names_its_validator() {
+    for (unconfirmed, expected) in [(0, &[][..]), (1, VIOLATED)] {
+        let mut history = create_late_bid(90);
+        let key = history.transactions.last().unwrap().key;
+        let loss = LinkFault::PacketLoss { validators: create_mask(&[0]), loss_ppm: 500_000 };
+        history.inject(4400, FaultEvent::AddLinkFault(loss));
+        history.observe(CUTOFF_MS - 90, 0, Observation::BidAccepted(key));
+        let (cutoff_ms, unconfirmed) =
+            (GENESIS_TIME_MS.add_ms(CUTOFF_MS), create_mask(&[unconfirmed]));
+        let status = CloseStatus::Partial;
+        history.observe(4750, 0, Observation::AuctionClosed { cutoff_ms, status, unconfirmed });
         history.assert_violations(expected);
     }
 }

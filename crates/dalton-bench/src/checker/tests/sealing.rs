@@ -20,6 +20,7 @@ fn create_auction(height: u64, phase: AuctionPhase) -> Observation {
         event_count: 0,
         events_hash: Digest::ZERO,
         is_cutoff_close_observed: true,
+        unconfirmed_validators: None,
         close_status: Some(dalton_types::CloseStatus::Complete),
         closing: None,
     };

@@ -37,8 +37,8 @@ fn close_rule_records_the_miss() {
 }
 
 #[test]
-fn result_states_a_complete_or_degraded_close_and_neither_triggers_the_outage_rule() {
-    for status in [CloseStatus::Complete, CloseStatus::Degraded] {
+fn result_states_the_status_of_a_close_with_a_block_and_none_triggers_the_outage_rule() {
+    for status in [CloseStatus::Complete, CloseStatus::Partial, CloseStatus::Degraded] {
         for outage_rule in [OutageRule::Void, OutageRule::Extend { extension_ms: 3000 }] {
             let mut harness = Harness::new();
             harness.close_status = status;
@@ -47,6 +47,8 @@ fn result_states_a_complete_or_degraded_close_and_neither_triggers_the_outage_ru
             harness.close_auction(id);
             assert_eq!(harness.settle_auction(id).total_awarded_cents, 1000);
             assert_eq!(harness.get_auction(id).summary.close_status, Some(status));
+            let expected = (status == CloseStatus::Partial).then(|| ValidatorMask::from_count(1));
+            assert_eq!(harness.get_auction(id).summary.unconfirmed_validators, expected);
         }
     }
 }

@@ -1,0 +1,80 @@
+//! Accepting only what the links can deliver, and stating at a cutoff where the accepted bids are.
+
+use dalton_types::{
+    Application, CUTOFF_GUARD_MS, Refusal, Stake, Timestamp, Transaction, ValidatorIndex,
+};
+
+use super::BatchExchange;
+use crate::chain_state::ChainState;
+use crate::environment::Environment;
+use crate::timer::Timer;
+use crate::{AdmissionClass, BatchReceipt};
+
+/// More due bids than this are flushed at once, because a slow link needs the whole window for them.
+const MAX_DEFERRED_BID_BYTES: u64 = 8 << 10;
+
+impl BatchExchange {
+    pub(super) fn admit_within_link_limit(
+        &mut self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        transaction: Transaction,
+        class: AdmissionClass,
+        cutoff_ms: Option<Timestamp>,
+    ) -> Result<(), Refusal> {
+        // No cutoff certificate awaits the vote of a standby, so none could report its bids as late.
+        let own_stake = env.identity.context.validators.get_stake(env.identity.index);
+        if cutoff_ms.is_some() && own_stake == Stake(0) {
+            return Err(Refusal::Unavailable);
+        }
+        let (id, size_bytes) = (transaction.get_id(), transaction.get_size_bytes() as u64);
+        let now_ms = env.now.to_timestamp();
+        let find_next_cutoff = || chain.application.find_next_cutoff(now_ms);
+        let limit = self.delivery.find_limit(env, size_bytes, cutoff_ms, find_next_cutoff);
+        self.builder.admit_transaction(env.now, transaction, class, cutoff_ms, limit)?;
+        self.delivery.record_admission(env.now.monotonic, size_bytes);
+        if cutoff_ms.is_some() {
+            self.timely_bids.record_admission(now_ms, id);
+        }
+        Ok(())
+    }
+
+    /// Call this at each tick, after [`Self::update_allowances`].
+    pub fn update_link_limits(&mut self, env: &mut Environment) {
+        let unflushed_bytes = self.builder.sum_unflushed_bytes();
+        if self.builder.has_due_bids() && unflushed_bytes > MAX_DEFERRED_BID_BYTES {
+            self.delivery.record_repetition(env.now.monotonic, unflushed_bytes);
+            env.timers.schedule(Timer::FlushBids, env.now.monotonic);
+        }
+        self.delivery.update_limits(env, self.builder.get_early_bid_bytes());
+    }
+
+    /// Returns [`dalton_types::CutoffCertificate::last_bid_slots_ms`] for the own vote at `close_ms`.
+    pub fn find_last_bid_slot(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        close_ms: Timestamp,
+    ) -> Option<Timestamp> {
+        // A process that ended recently may have accepted bids and lost them.
+        if close_ms <= self.inherited_bid_slot_ms || !env.is_voter() {
+            return None;
+        }
+        let cutoff_ms = close_ms.add_ms(CUTOFF_GUARD_MS);
+        let is_for_cutoff = |transaction: &Transaction| {
+            let auction_id = transaction.get_body().operation.get_bid_auction();
+            auction_id.and_then(|id| chain.application.find_auction_cutoff(&id)) == Some(cutoff_ms)
+                && self.builder.contains_transaction(&transaction.get_id())
+        };
+        let bids = self.builder.iter_uncommitted().filter(|(_, bid)| is_for_cutoff(bid));
+        let bids = bids.map(|(slot_ms, bid)| (slot_ms, bid.get_id()));
+        self.timely_bids.find_last_slot(env, cutoff_ms, bids)
+    }
+
+    pub fn create_receipt(&self, env: &Environment, owner: ValidatorIndex) -> BatchReceipt {
+        let (slot_ms, arrived_at) = self.pool.get_last_arrival(owner).unwrap_or_default();
+        let age_ms = env.now.monotonic.get_duration_since(arrived_at).as_millis();
+        let age_ms = age_ms.try_into().unwrap_or(u16::MAX);
+        BatchReceipt { slot_ms, age_ms, sent_ms: env.now.to_timestamp() }
+    }
+}
