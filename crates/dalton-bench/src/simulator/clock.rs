@@ -14,7 +14,7 @@ pub struct MonotonicClock {
 }
 
 impl MonotonicClock {
-    fn read(&self, now: ReferenceTime) -> MonotonicTime {
+    pub fn read(&self, now: ReferenceTime) -> MonotonicTime {
         MonotonicTime(((now.0 - self.origin.0) as f64 * self.rate) as u64)
     }
 

@@ -9,8 +9,8 @@ mod clients;
 mod clock;
 mod configurations;
 mod disk;
-mod links;
 mod machine;
+mod network;
 mod queue;
 mod shard;
 mod signature;
@@ -22,15 +22,15 @@ use dalton_types::{ConfigurationChange, ValidatorIndex};
 
 use self::clients::Clients;
 use self::configurations::Configurations;
-use self::links::{HONEST_START_DELAY_NS, Links};
 use self::machine::{Input, Machine};
+use self::network::TrafficCounts;
 use self::shard::{Shard, divide_into_shards};
 use self::world::World;
 use crate::checker::Checker;
 use crate::faults::{FaultEvent, FaultSchedule, SimulatedFault};
 use crate::history::{Observation, ReferenceTime};
 use crate::plan::Plan;
-use crate::report::{Report, Resources};
+use crate::report::{Report, Resources, find_mean};
 
 /// 2030-01-01T00:00:00Z, the start of the measured period.
 pub const ORIGIN: ReferenceTime = ReferenceTime(1_893_456_000_000_000_000);
@@ -60,7 +60,6 @@ struct Simulation<'a> {
     now: ReferenceTime,
     shards: Vec<Shard>,
     window_ms: f64,
-    links: Links,
     clients: Clients,
     configurations: Configurations,
     faults: FaultSchedule,
@@ -80,7 +79,6 @@ impl<'a> Simulation<'a> {
             now,
             shards,
             window_ms,
-            links: Links::new(&plan),
             clients: Clients::new(&world, accounts),
             configurations: Configurations::new(&world.context),
             faults: FaultSchedule::new(Arc::clone(&plan), ORIGIN),
@@ -88,8 +86,8 @@ impl<'a> Simulation<'a> {
             leader: ValidatorIndex(0),
             world,
         };
-        if plan.scenario.validators.byzantine_leader_count > 0 {
-            simulation.checker.set_links_start(ReferenceTime(now.0 + HONEST_START_DELAY_NS));
+        if let Some(at) = simulation.world.honest_links_start {
+            simulation.checker.set_links_start(at);
         }
         plan.get_all()
             .iter_indexes()
@@ -135,7 +133,26 @@ impl<'a> Simulation<'a> {
             .filter(|machine| plan.get_honest().contains(machine.index) && machine.is_running())
             .map(|machine| machine.get_verified_count() as f64 / plan.scenario.duration_s)
             .collect();
+        let counts: Vec<_> = self
+            .iter_machines()
+            .filter(|machine| plan.get_honest().contains(machine.index) && machine.is_running())
+            .map(|machine| machine.interface.counts)
+            .collect();
+        let iter_rates = |get_count: fn(&TrafficCounts) -> u64| {
+            counts.iter().map(move |counts| get_count(counts) as f64 / plan.scenario.duration_s)
+        };
+        let find_rate = |get_count| find_mean(iter_rates(get_count).sum(), counts.len() as u64);
         Resources {
+            validator_sent_mb_per_s: find_rate(|it| it.sent_bytes).map(|rate| rate / 1e6),
+            wide_area_sent_mb_per_s: find_rate(|it| it.wide_area_sent_bytes).map(|rate| rate / 1e6),
+            validator_sent_max_mb_per_s: iter_rates(|it| it.sent_bytes)
+                .map(|rate| rate / 1e6)
+                .reduce(f64::max),
+            validator_sent_packets_per_s: find_rate(|it| it.packet_count),
+            dropped_packet_percent: find_mean(
+                counts.iter().map(|it| 100.0 * it.dropped_packet_count as f64).sum(),
+                counts.iter().map(|it| it.packet_count).sum(),
+            ),
             verified_mean_per_s: Some(rates.iter().sum::<f64>() / rates.len() as f64),
             verified_max_per_s: rates.into_iter().reduce(f64::max),
             ..Resources::default()
@@ -148,12 +165,12 @@ impl<'a> Simulation<'a> {
         {
             self.apply_fault(event);
         }
-        let end = self
-            .now
-            .add_ms(self.window_ms)
-            .min(self.faults.get_next_time().unwrap_or(ReferenceTime::MAX));
-        let mut inputs = self.links.update_sessions(self.now, &self.world);
-        inputs.extend(self.clients.send_transactions(self.now, end));
+        if self.world.honest_links_start.take_if(|at| *at <= self.now).is_some() {
+            self.update_links();
+        }
+        let changes = [self.faults.get_next_time(), self.world.honest_links_start];
+        let end = changes.into_iter().flatten().fold(self.now.add_ms(self.window_ms), Ord::min);
+        let inputs = self.clients.send_transactions(self.now, end);
         inputs.into_iter().for_each(|(at, index, input)| self.send_input(at, index, input));
 
         let world = &self.world;
@@ -235,7 +252,6 @@ impl<'a> Simulation<'a> {
         tracing::info!(time_s = self.now.get_ms_since(ORIGIN) / 1e3, ?event, "injecting a fault");
         self.checker.add_fault(self.now, event);
         self.world.faults.apply_event(event);
-        self.links.handle_fault(event);
         let (validators, input) = match event {
             FaultEvent::Kill(validators) => (validators, Input::Kill),
             FaultEvent::Stop { validators, duration_ns } => {
@@ -249,7 +265,7 @@ impl<'a> Simulation<'a> {
                 (validators, Input::StepClock { step_ns })
             }
             FaultEvent::AddLinkFault(_) | FaultEvent::RemoveLinkFault(_) | FaultEvent::Heal => {
-                return;
+                return self.update_links();
             }
             FaultEvent::Simulated(
                 fault @ (SimulatedFault::KillAfterVote { validators, .. }
@@ -271,6 +287,11 @@ impl<'a> Simulation<'a> {
             }
         };
         validators.iter_indexes().for_each(|index| self.send_input(self.now, index, input.clone()));
+    }
+
+    fn update_links(&mut self) {
+        let machines = self.shards.iter_mut().flat_map(|shard| &mut shard.machines);
+        machines.for_each(|machine| machine.interface.update_links(&self.world));
     }
 
     fn send_input(&mut self, at: ReferenceTime, index: ValidatorIndex, input: Input) {

@@ -7,7 +7,7 @@ use super::queue::InputQueue;
 use super::world::World;
 use crate::history::ReferenceTime;
 
-/// Bounds how late clients resend and links time out.
+/// Bounds how late clients resend.
 const MAX_WINDOW_MS: f64 = 35.0;
 /// Below either, a window has too little work to pay for waking threads.
 const MIN_PARALLEL_WINDOW_MS: f64 = 10.0;

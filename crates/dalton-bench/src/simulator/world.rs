@@ -1,7 +1,9 @@
-//! What every simulated machine can read during a window, and none can change.
+//! What the simulated machines share during a window.
 
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
 
+use dalton_emulation::{Bottleneck, LinkConditions};
 use dalton_types::{
     ChainContext, Digest, GENESIS_VERSION, Genesis, GenesisValidator, PrivateKey, PublicKey,
     Signer, ValidatorIndex,
@@ -11,15 +13,20 @@ use super::chain::SharedChain;
 use super::signature::{SimulatedKey, SimulatedScheme};
 use crate::byzantine::{Coalition, find_chain_name};
 use crate::faults::FaultState;
-use crate::history::{ReferenceTime, convert_ms_to_ns};
+use crate::history::ReferenceTime;
 use crate::plan::Plan;
 use crate::workload::{Accounts, derive_account_seed};
 
 const BOND_CENTS: u64 = 100_000_000;
+const DEFAULT_MTU_BYTES: u16 = 1500;
+/// If the first leaders must be Byzantine, the honest validators reach each other this much later.
+/// A quorum that forms without those leaders would skip their views.
+const HONEST_START_DELAY_S: f64 = 1.5;
 
 pub struct World {
     pub plan: Arc<Plan>,
     pub started_at: ReferenceTime,
+    pub measured: Range<ReferenceTime>,
     pub genesis: Genesis,
     pub context: Arc<ChainContext>,
     pub validator_keys: Vec<Arc<dyn Signer>>,
@@ -27,8 +34,10 @@ pub struct World {
     pub coalition: Arc<Coalition>,
     pub faults: FaultState,
     pub chain: SharedChain,
-    /// By sender and recipient, without faults.
-    delays_ns: Vec<Vec<i64>>,
+    /// While this is set, the links between honest validators are cut.
+    pub honest_links_start: Option<ReferenceTime>,
+    /// By region, the bandwidth in Mbit/s and the queue. A region is never divided among shards.
+    pub uplinks: Vec<Option<(f64, Mutex<Bottleneck>)>>,
 }
 
 impl World {
@@ -62,12 +71,8 @@ impl World {
         let create_key = |validator: &GenesisValidator| {
             Arc::new(SimulatedKey(validator.public_key)) as Arc<dyn Signer>
         };
-        let indexes = plan.get_all().iter_indexes();
-        let list_delays = |from| {
-            indexes
-                .clone()
-                .map(|to| convert_ms_to_ns(plan.get_one_way_delay_ms(from, to)))
-                .collect()
+        let create_uplink = |region| {
+            Some((*plan.scenario.network.uplink_mbit_per_s.get(region)?, Mutex::default()))
         };
         let validator_keys: Vec<_> = genesis.validators.iter().map(create_key).collect();
         let get_key =
@@ -80,6 +85,7 @@ impl World {
         };
         let world = Self {
             started_at,
+            measured: super::ORIGIN..super::ORIGIN.add_seconds(plan.scenario.duration_s),
             context: Arc::new(ChainContext { scheme: Arc::new(SimulatedScheme), ..context }),
             validator_keys,
             operator_key: Arc::clone(&coalition.client_key),
@@ -87,15 +93,27 @@ impl World {
             genesis,
             faults: FaultState::default(),
             chain: SharedChain::default(),
-            delays_ns: indexes.clone().map(list_delays).collect(),
+            honest_links_start: (plan.scenario.validators.byzantine_leader_count > 0)
+                .then(|| started_at.add_seconds(HONEST_START_DELAY_S)),
+            uplinks: plan.regions.iter().map(create_uplink).collect(),
             plan,
         };
         (world, accounts)
     }
 
-    /// Returns the present one-way delay, without jitter and bandwidth limit.
-    pub fn get_delay_ns(&self, sender: ValidatorIndex, recipient: ValidatorIndex) -> i64 {
-        self.delays_ns[sender.to_usize()][recipient.to_usize()]
-            + self.faults.get_extra_delay_ns(sender, recipient)
+    pub fn get_mtu_bytes(&self) -> u16 {
+        self.plan.scenario.network.mtu_bytes.unwrap_or(DEFAULT_MTU_BYTES)
+    }
+
+    pub fn describe_link(
+        &self,
+        sender: ValidatorIndex,
+        recipient: ValidatorIndex,
+    ) -> LinkConditions {
+        let mut link = self.plan.describe_link(&self.faults, sender, recipient);
+        let is_honest = |index| !self.plan.byzantine.contains(index);
+        link.is_cut |=
+            self.honest_links_start.is_some() && is_honest(sender) && is_honest(recipient);
+        LinkConditions { mtu_bytes: Some(self.get_mtu_bytes()), ..link }
     }
 }

@@ -1,8 +1,8 @@
 //! One validator's machine: its clocks and disk, and the process while it runs.
 
 mod process;
+mod socket;
 mod sync;
-mod transport;
 mod twin;
 mod workers;
 
@@ -12,14 +12,16 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use dalton_types::{
     CheckedBatch, CommittedBlock, Height, MonotonicTime, Timestamp, Transaction, ValidatorIndex,
 };
-use dalton_validator::PeerMessage;
+use rand::RngExt;
 
 use self::process::Process;
+use self::socket::Socket;
 use self::workers::Workers;
 use super::ORIGIN;
 use super::clients::Reply;
 use super::clock::{MachineClock, MonotonicClock};
 use super::disk::Disk;
+use super::network::{Endpoint, LinkEvent, LinkRequest, NetworkInterface, Packet};
 use super::world::World;
 use crate::byzantine::Behaviour;
 use crate::faults::SimulatedFault;
@@ -47,25 +49,12 @@ pub enum Input {
     Fault(SimulatedFault),
     /// For the validator's second machine.
     Twin(Box<Input>),
-    /// A partition has ended, so the messages to `peer` that it held up can leave.
-    Retransmit {
-        peer: ValidatorIndex,
-    },
-    Connect {
-        peer: ValidatorIndex,
-        session: u32,
-        opened_at: ReferenceTime,
-    },
-    Disconnect {
-        peer: ValidatorIndex,
-        session: u32,
-    },
-    Message {
-        sender: ValidatorIndex,
-        session: u32,
-        /// Shared by the recipients of a broadcast, which keeps every queued input small.
-        message: Arc<PeerMessage>,
-    },
+    /// It has reached the machine's network interface.
+    Packet(Packet),
+    /// It has also passed that interface's queue.
+    ReceivedPacket(Packet),
+    NetworkTimer,
+    Link(LinkEvent),
     /// `reply_delay_ns` is the delay to the client.
     Submit {
         transaction: Box<Transaction>,
@@ -102,6 +91,7 @@ struct Hardware {
     /// The duration of a power loss that the fault schedule does not know yet.
     triggered_kill: Option<Option<i64>>,
     rng: SeededRng,
+    link_requests: Vec<LinkRequest>,
     replies: Vec<Reply>,
     failure: Option<String>,
 }
@@ -109,6 +99,9 @@ struct Hardware {
 pub struct Machine {
     pub index: ValidatorIndex,
     hardware: Hardware,
+    pub interface: NetworkInterface,
+    /// A twin has none, and uses that of the first machine.
+    socket: Option<Socket>,
     process: Option<Process>,
     twin: Option<Box<Machine>>,
     backup: Disk,
@@ -166,12 +159,15 @@ impl Machine {
             armed_kill: None,
             triggered_kill: None,
             rng: create_rng(world.plan.scenario.seed, &format!("{name} {index}")),
+            link_requests: Vec::new(),
             replies: Vec::new(),
             failure: None,
         };
         Self {
             index,
             hardware,
+            interface: NetworkInterface::new(index, world),
+            socket: None,
             process: None,
             twin: None,
             backup: Disk::default(),
@@ -189,9 +185,22 @@ impl Machine {
         world: &World,
         scheduled: &mut Vec<TimedInput>,
     ) {
+        let time_s = format_args!("{:.4}", now.get_ms_since(ORIGIN) / 1e3);
+        let _span = tracing::info_span!("at", time_s, validator = self.index.0).entered();
+        let is_start = matches!(input, Input::Start);
+        if is_start {
+            let endpoint = Endpoint::new(self.index, self.hardware.rng.random(), world);
+            self.socket = Some(Socket::new(endpoint));
+        }
         match self.twin {
             Some(_) => self.route_twin_input(now, input, world, scheduled),
             None => self.handle_own_input(now, input, world, scheduled),
+        }
+        if is_start || !self.hardware.link_requests.is_empty() {
+            self.run_endpoint(now, world, scheduled);
+        }
+        if self.process.is_none() {
+            self.socket = None;
         }
     }
 
@@ -202,8 +211,6 @@ impl Machine {
         world: &World,
         scheduled: &mut Vec<TimedInput>,
     ) {
-        let time_s = format_args!("{:.4}", now.get_ms_since(ORIGIN) / 1e3);
-        let _span = tracing::info_span!("at", time_s, validator = self.index.0).entered();
         match input {
             Input::Start => self.start_process(now, world, scheduled),
             Input::Kill => {
@@ -226,23 +233,45 @@ impl Machine {
             }
             Input::Fault(fault) => self.apply_fault(now, fault, world),
             Input::StepClock { step_ns } => self.hardware.clock.step_source(step_ns),
-            input => match (&mut self.deferred_inputs, &mut self.process) {
-                (Some(deferred), _) => deferred.push(input),
-                (None, Some(process)) => {
-                    process.handle_input(now, input, &mut self.hardware, world, scheduled)
+            Input::Packet(packet) => {
+                match self.interface.schedule_inbound(now, packet.bytes.len(), world) {
+                    Some(at) if at == now => self.receive_packet(now, packet, world, scheduled),
+                    Some(at) => scheduled.push((at, self.index, Input::ReceivedPacket(packet))),
+                    None => {}
                 }
-                (None, None) => {
-                    if let Input::Submit { transaction, reply_delay_ns } = input {
-                        self.hardware.replies.push(Reply::new(
-                            now,
-                            reply_delay_ns,
-                            transaction.get_id(),
-                            None,
-                        ));
-                    }
-                }
-            },
+            }
+            Input::ReceivedPacket(packet) => self.receive_packet(now, packet, world, scheduled),
+            Input::NetworkTimer if self.deferred_inputs.is_none() => {
+                self.handle_network_timer(now, world, scheduled)
+            }
+            input => self.run_process(now, input, world, scheduled),
         }
+    }
+
+    fn run_process(
+        &mut self,
+        now: ReferenceTime,
+        input: Input,
+        world: &World,
+        scheduled: &mut Vec<TimedInput>,
+    ) {
+        match (&mut self.deferred_inputs, &mut self.process) {
+            (Some(deferred), _) => deferred.push(input),
+            (None, Some(process)) => {
+                process.handle_input(now, input, &mut self.hardware, world, scheduled)
+            }
+            (None, None) => {
+                if let Input::Submit { transaction, reply_delay_ns } = input {
+                    self.hardware.replies.push(Reply::new(
+                        now,
+                        reply_delay_ns,
+                        transaction.get_id(),
+                        None,
+                    ));
+                }
+            }
+        }
+        self.filter_own_requests(now, world);
         if self.hardware.failure.is_some() || self.hardware.triggered_kill.is_some() {
             self.process = None;
         }

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use dalton_consensus::Message;
 use dalton_sealing::{Lane, Secrets};
 use dalton_sync::SyncMessage;
 use dalton_types::{
-    CertifiedHeader, ConfigurationProof, Height, MonotonicTime, Timestamp, Transaction,
+    CertifiedHeader, ConfigurationProof, Height, MonotonicTime, Priority, Timestamp, Transaction,
     TransactionId, ValidatorIndex, check_batches,
 };
 use dalton_validator::{
@@ -17,7 +18,6 @@ use foldhash::HashMap;
 use rand::RngExt;
 
 use super::sync::{SimulatedHost, SyncTask};
-use super::transport::Transport;
 use super::{Hardware, Input, LocalInput, Sink, TimedInput};
 use crate::byzantine::apply_behaviours;
 use crate::history::{Position, ReferenceTime};
@@ -25,6 +25,7 @@ use crate::recorder::Recorder;
 use crate::simulator::clients::Reply;
 use crate::simulator::clock::MonotonicClock;
 use crate::simulator::disk::StoredSnapshot;
+use crate::simulator::network::{LinkEvent, LinkOperation, LinkRequest};
 use crate::simulator::world::World;
 
 /// The ranges of the delays that the node was measured to have, in milliseconds.
@@ -36,7 +37,8 @@ const KEY_RECOVERY_JOB_MS: std::ops::Range<f64> = 1.0..10.0;
 pub struct Process {
     started_at: ReferenceTime,
     state_machine: Recorder<Sink>,
-    transport: Transport,
+    /// The sender and the priority of the frame that is being handled.
+    frame_source: Option<(ValidatorIndex, Priority)>,
     codec: DictionaryCodec,
     sync_task: SyncTask,
     /// The earliest queued wake-up of each kind.
@@ -91,7 +93,7 @@ impl Process {
                 sink,
                 reading,
             ),
-            transport: Transport::new(hardware.index, world),
+            frame_source: None,
             codec: DictionaryCodec::default(),
             sync_task,
             timer_at: None,
@@ -124,29 +126,15 @@ impl Process {
         scheduled: &mut Vec<TimedInput>,
     ) {
         let reading = hardware.clock.read(now);
+        self.frame_source = None;
         let event = match input {
-            Input::Connect { peer, session, opened_at } if opened_at >= self.started_at => {
-                match self.transport.get_session(peer) {
-                    Some(current) if current > session => return,
-                    Some(_) => {
-                        self.state_machine.handle_event(reading, Event::PeerDisconnected(peer))
-                    }
-                    None => {}
-                }
-                self.transport.set_session(peer, Some(session));
-                Some(Event::PeerConnected(peer))
-            }
-            Input::Disconnect { peer, session }
-                if self.transport.get_session(peer) == Some(session) =>
-            {
-                self.transport.set_session(peer, None);
-                Some(Event::PeerDisconnected(peer))
-            }
-            Input::Message { sender, session, message }
-                if self.transport.get_session(sender) == Some(session) =>
-            {
-                match Arc::unwrap_or_clone(message) {
-                    PeerMessage::Sync(message) => {
+            Input::Link(LinkEvent::Connected(peer)) => Some(Event::PeerConnected(peer)),
+            Input::Link(LinkEvent::Disconnected(peer)) => Some(Event::PeerDisconnected(peer)),
+            Input::Link(LinkEvent::Statuses(statuses)) => Some(Event::LinkStatuses(statuses)),
+            Input::Link(LinkEvent::Frame { sender, priority, payload }) => {
+                self.frame_source = Some((sender, priority));
+                match dalton_types::decode(&payload) {
+                    Ok(PeerMessage::Sync(message)) => {
                         self.run_sync_task(
                             now,
                             Some((sender, message)),
@@ -156,22 +144,18 @@ impl Process {
                         );
                         None
                     }
-                    message => Some(Event::Message { sender, message, received_at: reading }),
+                    Ok(message) => Some(Event::Message { sender, message, received_at: reading }),
+                    Err(_) if world.plan.byzantine.contains(sender) => return,
+                    Err(error) => {
+                        let failure = format!("honest validator {sender} sent a malformed frame");
+                        return hardware.failure = Some(format!("{failure}: {error}"));
+                    }
                 }
             }
             Input::Stop { duration_ns } => {
                 self.handover =
                     Some((now.add_seconds(HANDOVER_TIMEOUT.as_secs_f64()), duration_ns));
                 Some(Event::Stopping)
-            }
-            Input::Retransmit { peer } => {
-                return self.transport.retransmit_messages(
-                    now,
-                    peer,
-                    world,
-                    &mut hardware.rng,
-                    scheduled,
-                );
             }
             Input::Submit { transaction, reply_delay_ns } => {
                 self.submit_transaction(now, *transaction, reply_delay_ns, hardware, world);
@@ -319,19 +303,21 @@ impl Process {
         world: &World,
         scheduled: &mut Vec<TimedInput>,
     ) {
-        let Hardware { disk, rng, .. } = hardware;
-        let mut send = |recipient, message| {
-            scheduled.extend(self.transport.send_message(now, recipient, message, world, rng))
+        let Hardware { index, disk, rng, link_requests, .. } = hardware;
+        let mut send = |recipients: &[ValidatorIndex], message: PeerMessage| {
+            let (priority, payload) =
+                (message.get_priority(), Bytes::from(dalton_types::encode(&message)));
+            for &peer in recipients.iter().filter(|&peer| peer != index) {
+                let operation = LinkOperation::SendFrame(payload.clone());
+                link_requests.push(LinkRequest { peer, priority, operation });
+            }
         };
         let mut send_encoded = |recipient: Option<ValidatorIndex>, message| {
             let groups = self.codec.encode_message(recipient, &message).unwrap_or_else(|| {
                 let recipients = recipient.map_or(world.plan.get_all(), Into::into);
                 vec![(message, recipients.iter_indexes().collect())]
             });
-            for (message, recipients) in groups {
-                let message = Arc::new(message);
-                recipients.into_iter().for_each(|recipient| send(recipient, Arc::clone(&message)));
-            }
+            groups.into_iter().for_each(|(message, recipients)| send(&recipients, message));
         };
         match action {
             Action::Send { recipient, message } => send_encoded(Some(recipient), message),
@@ -339,14 +325,14 @@ impl Process {
             Action::ServeBlocks { recipient, first_height, block_count } => {
                 let heights = (first_height.0..).take(block_count as usize).map(Height);
                 for block in heights.map_while(|height| disk.get_block(height, world)) {
-                    send(recipient, PeerMessage::from_block_record(&block.record).into());
+                    send(&[recipient], PeerMessage::from_block_record(&block.record));
                 }
             }
             Action::ServeBatches { recipient, height, ids } => {
                 let batches =
                     disk.get_block(height, world).into_iter().flat_map(|block| &block.batches);
                 for batch in batches.filter(|batch| ids.contains(&batch.id)) {
-                    send(recipient, PeerMessage::from_fetched_batch(Arc::clone(batch)).into());
+                    send(&[recipient], PeerMessage::from_fetched_batch(Arc::clone(batch)));
                 }
             }
             Action::CheckBatches(group) => {
@@ -418,8 +404,12 @@ impl Process {
                 }));
                 scheduled.push(self.create_local_input(at, hardware, LocalInput::SealingJob(job)));
             }
-            // Reading takes no simulated time, and each link has its own bandwidth.
-            Action::PauseReads(_) => {}
+            Action::PauseReads(duration) => {
+                if let Some((peer, priority)) = self.frame_source {
+                    let operation = LinkOperation::PauseReads(duration);
+                    link_requests.push(LinkRequest { peer, priority, operation });
+                }
+            }
             Action::Halt { reason } => hardware.failure = Some(reason),
         }
     }
