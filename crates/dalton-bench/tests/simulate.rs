@@ -12,6 +12,9 @@ use dalton_bench::scenario::{Scenario, Selector};
 use dalton_bench::simulator::simulate;
 use rayon::prelude::*;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn read_scenario(path: &Path) -> Scenario {
     let text = fs::read_to_string(path).unwrap();
     Scenario::parse(&text).unwrap_or_else(|error| panic!("{}: {error}", path.display()))
@@ -103,7 +106,9 @@ fn seed_replays_exactly_with_any_thread_count() {
     // From 32 validators on, each region is a shard of its own.
     for validator_count in [7, 34] {
         let scenario = read_scenario(Path::new("tests/scenarios/combined-attacks.toml"));
-        let scenario = resize_cluster(scenario, validator_count);
+        let mut scenario = resize_cluster(scenario, validator_count);
+        (scenario.network.loss_percent, scenario.network.reorder_percent) = (1.0, 1.0);
+        scenario.network.uplink_mbit_per_s.insert("us-east".to_owned(), 100.0);
         let expected = record_run(&scenario, 1, 1);
         assert!(expected.0.certified_count > 0 && expected.0.view_change_count > 0);
         assert_eq!(record_run(&scenario, 1, 6), expected);
