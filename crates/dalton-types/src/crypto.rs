@@ -4,9 +4,7 @@
 //! SHA-256 digest. A name has at most 14 bytes, so that verification hashes one SHA-512 block.
 
 use commonware_codec::{Copying, DecodeExt};
-use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing;
-use commonware_parallel::Sequential;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use zeroize::Zeroizing;
 
@@ -120,39 +118,6 @@ pub trait SignatureScheme: Send + Sync {
 pub trait Signer: Send + Sync {
     fn get_public_key(&self) -> PublicKey;
     fn sign_digest(&self, domain: Domain, digest: &Digest) -> Signature;
-}
-
-/// A batch verification of up to 8 signatures costs as much as five single ones.
-const MIN_BATCH_SIGNATURE_COUNT: usize = 6;
-
-/// Batch verification with AVX-512 IFMA or NEON where the CPU has it, and portable code otherwise.
-#[derive(Clone, Copy, Debug)]
-pub struct Ed25519;
-
-impl SignatureScheme for Ed25519 {
-    fn verify_all(&self, checks: &[SignatureCheck]) -> bool {
-        let decode_check = |check: &SignatureCheck| {
-            let key = signing::VerifyingKey::decode(Copying(&check.public_key.0[..]));
-            let signature = signing::Signature::decode(Copying(&check.signature.0[..]));
-            (key.expect("any 32 bytes decode"), signature.expect("any 64 bytes decode"), *check)
-        };
-        if checks.len() < MIN_BATCH_SIGNATURE_COUNT {
-            return checks.iter().map(decode_check).all(|(key, signature, check)| {
-                key.verify(check.domain.get_name(), &check.digest.0, &signature)
-            });
-        }
-        signing::VerifyingKey::verify_batch(
-            &mut rand::rng(),
-            &checks.iter().map(decode_check).collect::<Vec<_>>(),
-            |_, (public_key, signature, check)| BatchEntry {
-                namespace: check.domain.get_name(),
-                message: &check.digest.0,
-                public_key,
-                signature,
-            },
-            &Sequential,
-        )
-    }
 }
 
 /// An Ed25519 private key, erased from memory when dropped.

@@ -23,18 +23,21 @@ fn join_signature(commitment: [u8; 32], response: [u8; 32]) -> Signature {
     Signature([commitment, response].concat().try_into().unwrap())
 }
 
-/// Returns zebra's verdict, after asserting that single and batch verification agree with it.
+/// Returns zebra's verdict, after asserting that each backend agrees, singly and in batches.
 fn verify_differentially(check: SignatureCheck) -> bool {
     let message = get_signed_bytes(check.domain, &check.digest);
     let expected = ed25519_zebra::VerificationKey::try_from(check.public_key.0)
         .is_ok_and(|key| key.verify(&check.signature.0.into(), &message).is_ok());
     let valid = create_check(&derive_key("other", 0), Digest::ZERO);
-    for batch_length in [1, 2, 9, 40] {
-        let mut checks = vec![valid; batch_length];
-        checks[usize::from(check.signature.0[1]) % batch_length] = check;
-        assert_eq!(Ed25519.verify_all(&checks), expected, "{check:?} among {batch_length}");
+    for backend in Ed25519Backend::ALL {
+        for batch_length in [1, 2, 9, 40] {
+            let mut checks = vec![valid; batch_length];
+            checks[usize::from(check.signature.0[1]) % batch_length] = check;
+            let is_valid = backend.verify_all(&checks);
+            assert_eq!(is_valid, expected, "{backend:?}: {check:?} among {batch_length}");
+        }
+        assert_eq!(backend.verify_all(&[check; 6]), expected, "{backend:?}: {check:?} repeated");
     }
-    assert_eq!(Ed25519.verify_all(&[check, check]), expected, "{check:?} twice");
     expected
 }
 
@@ -132,7 +135,27 @@ fn errors_that_cancel_in_a_sum_do_not_pass_a_batch() {
         *response = (Scalar::from_bytes_mod_order(*response) + error).to_bytes();
         check
     });
-    assert!(!Ed25519.verify_all(&checks));
+    for backend in Ed25519Backend::ALL {
+        assert!(!backend.verify_all(&checks.repeat(4)), "{backend:?}");
+    }
+}
+
+/// Large batches use another multiplication algorithm, and some of 600 keys share a cache slot.
+#[test]
+fn a_large_batch_of_distinct_keys_fails_with_one_invalid_signature() {
+    let sign_digest = |index| create_check(&derive_key("account", index), Digest::ZERO);
+    let valid: Vec<_> = (0..600).map(sign_digest).collect();
+    let small_order = list_edge_encodings().into_iter().filter(|&point| is_small_order(point));
+    let edge_cases = small_order.map(|point| SignatureCheck {
+        public_key: PublicKey(point),
+        signature: join_signature(point, [0; 32]),
+        ..valid[0]
+    });
+    let mut checks: Vec<_> = valid.iter().copied().chain(edge_cases).collect();
+    assert_eq!(Ed25519Backend::ALL.map(|backend| backend.verify_all(&checks)), [true; 2]);
+    // The negated key has the same cache slot.
+    checks[300].public_key.0[31] ^= 0x80;
+    assert_eq!(Ed25519Backend::ALL.map(|backend| backend.verify_all(&checks)), [false; 2]);
 }
 
 proptest! {
