@@ -1,8 +1,8 @@
 //! Opens the bids that are in force at the cutoff, and checks them.
 
-use dalton_sealing::{SealedBid, open_bids};
+use dalton_sealing::{SealedBid, decrypt_bids, unlock_bid_keys};
 use dalton_types::{
-    AuctionId, BidContent, BidderLimits, ChainId, ClearingTerms, Direction, EventStatus,
+    AuctionId, BidContent, BidKey, BidderLimits, ChainId, ClearingTerms, Direction, EventStatus,
     OpeningKey, PublicKey,
 };
 
@@ -23,7 +23,18 @@ pub fn open_contents(
     bidder: &PublicKey,
     bids: &[SealedBid<'_>],
 ) -> Vec<Option<BidContent>> {
-    let plaintexts = open_bids(opening_key, chain_id, auction_id, bidder, bids);
+    decrypt_contents(&unlock_bid_keys(opening_key, [bids]), chain_id, auction_id, bidder, bids)
+}
+
+/// Acts as [`open_contents`], given the bidder's unlocked keys.
+pub fn decrypt_contents(
+    bid_keys: &[Option<BidKey>],
+    chain_id: ChainId,
+    auction_id: AuctionId,
+    bidder: &PublicKey,
+    bids: &[SealedBid<'_>],
+) -> Vec<Option<BidContent>> {
+    let plaintexts = decrypt_bids(bid_keys, chain_id, auction_id, bidder, bids);
     plaintexts.iter().map(|plaintext| BidContent::from_plaintext(plaintext.as_ref()?)).collect()
 }
 

@@ -13,6 +13,6 @@ mod proration;
 
 pub use accrual::Accrual;
 pub use audit::{AuctionAudit, AuditError, AuditedEvent, RecordedEvent, audit_auction};
-pub use checks::{FinalBid, open_contents};
+pub use checks::{FinalBid, decrypt_contents, open_contents};
 pub use clearing::{Clearing, clear_bids};
 pub use files::*;

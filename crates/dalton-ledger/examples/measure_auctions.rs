@@ -27,9 +27,6 @@ struct Arguments {
     /// Auctions with one cutoff and the same bidders.
     #[arg(long, default_value_t = 1)]
     auctions: usize,
-    /// Let execution decrypt every bid itself.
-    #[arg(long)]
-    no_workers: bool,
 }
 
 struct Runner {
@@ -111,6 +108,9 @@ fn read_cpu_time() -> Duration {
 }
 
 fn print_stage(name: &str, mut durations: Vec<Duration>) {
+    if durations.is_empty() {
+        return;
+    }
     durations.sort();
     let (count, median) = (durations.len(), durations[durations.len() / 2]);
     println!("{name}: {count} blocks, median {median:.2?}, longest {:.2?}", durations[count - 1]);
@@ -165,18 +165,17 @@ fn main() {
 
     let submit_key = |&auction_id: &AuctionId| {
         let key = sealing_key.create_opening_key(chain.context.chain_id, auction_id);
-        if !arguments.no_workers {
-            runner.ledger.cache_opening_key(auction_id, key);
-        }
+        runner.ledger.cache_opening_key(auction_id, key);
         runner.create_transaction(
             validator,
             Operation::SubmitOpeningKey { auction_id, opening_key: Box::new(key) },
         )
     };
-    let submissions: Vec<_> = ids.iter().map(submit_key).collect();
-    for job in runner.ledger.take_opening_jobs().unwrap_or_default() {
-        rayon::broadcast(|_| while job.open_next_bidder() {});
-    }
+    let mut submissions: Vec<_> = ids.iter().map(submit_key).collect();
+    submissions.par_extend(runner.ledger.list_opening_jobs().par_iter().filter_map(|job| {
+        let report = runner.create_transaction(validator, job.compute_report());
+        job.reporters.map(|_| report)
+    }));
     print_stage("keys", vec![runner.commit_block(150, &submissions)]);
 
     let (mut opening, mut settlement) = (Vec::new(), Vec::new());

@@ -251,6 +251,9 @@ impl BlockState<'_> {
             Operation::SubmitOpeningKey { auction_id, opening_key } => {
                 to_result(self.market.accept_opening_key(sender, *auction_id, **opening_key))
             }
+            Operation::ReportBidKeys { auction_id, segment_index, bid_keys } => {
+                self.market.count_key_report(sender, *auction_id, *segment_index, bid_keys)
+            }
             _ => TransactionResult::MissingRole,
         }
     }
@@ -338,6 +341,7 @@ impl BlockState<'_> {
             | Operation::CreateAuction { .. }
             | Operation::SetCreditLimits { .. }
             | Operation::SubmitOpeningKey { .. }
+            | Operation::ReportBidKeys { .. }
             | Operation::ReportClock { .. }
             | Operation::SubmitEvidence { .. } => TransactionResult::MissingRole,
             Operation::Bid { auction_id, bid_id, version, ref payload } => {

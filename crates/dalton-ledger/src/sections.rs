@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{OwnerBudgets, RulesVersion, SealingState};
+use dalton_types::{AuctionId, OwnerBudgets, RulesVersion, SealingState};
 
 use crate::archives::Archives;
-use crate::market::{Collection, Market};
+use crate::collections::PersistentMap;
+use crate::market::{Collection, KeySource, Market};
 use crate::state::Head;
 use crate::unusable_keys::UnusableKeys;
 
@@ -46,6 +47,7 @@ pub(crate) struct Version3Sections {
     unusable_keys: UnusableKeys,
     collection: Collection,
     owner_budgets: Arc<OwnerBudgets>,
+    key_sources: PersistentMap<AuctionId, KeySource>,
 }
 
 impl Version3Sections {
@@ -54,6 +56,7 @@ impl Version3Sections {
             unusable_keys: head.unusable_keys.clone(),
             collection: head.market.collection.clone(),
             owner_budgets: Arc::clone(&head.owner_budgets),
+            key_sources: head.market.key_sources.clone(),
         }
     }
 
@@ -62,5 +65,6 @@ impl Version3Sections {
         head.rules_version = RulesVersion::V2;
         head.market.collection = self.collection;
         head.owner_budgets = self.owner_budgets;
+        head.market.key_sources = self.key_sources;
     }
 }

@@ -245,7 +245,7 @@ impl Driver {
                     self.state_writer.store_calibration(calibration);
                 }
                 Action::RunTask(Task::RunSealingJob(job)) => self.sealing.queue_job(job),
-                Action::RunTask(Task::OpenBids(jobs)) => self.opening.replace_jobs(jobs),
+                Action::RunTask(Task::RunOpeningJob(job)) => self.opening.queue_job(job),
                 Action::Halt { reason } => return Err(NodeError::Halted { reason }),
             }
         }

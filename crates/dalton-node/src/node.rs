@@ -262,7 +262,7 @@ impl Node {
                 network.get_sender(),
             )?,
             state_writer: StateWriter::start(&mut threads, &storage)?,
-            opening: OpeningWorkers::start(&mut threads)?,
+            opening: OpeningWorkers::start(&mut threads, &inbox)?,
             sealing: SealingWorkers::start(&mut threads, &storage, &inbox)?,
             pruning: Pruning::start(&mut threads, config.pruning, &context.parameters, &storage)?,
             health: HealthMonitor::new(config.limits.min_free_disk_mib, height),

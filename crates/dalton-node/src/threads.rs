@@ -11,6 +11,11 @@ use tokio::sync::watch;
 use crate::error::{NodeError, describe_system_error};
 use crate::mailbox::Mailbox;
 
+/// Gives a thread a third of the CPU share of a normal one.
+const LOW_NICE_INCREMENT: i32 = 5;
+/// Gives a thread a 22nd of the CPU share of one of low priority.
+const BACKGROUND_NICE_INCREMENT: i32 = 19;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ThreadPriority {
     /// For a thread that does microseconds of work and must not wait for a CPU.
@@ -18,6 +23,8 @@ pub enum ThreadPriority {
     Normal,
     /// For CPU-bound work that must yield to votes and timers.
     Low,
+    /// For CPU-bound work that must also yield to the verification of signatures.
+    Background,
 }
 
 /// A request to stop, and the failure that caused it, if any.
@@ -77,6 +84,7 @@ impl ThreadGroup {
                 ThreadPriority::RealTime => request_real_time_priority(name),
                 ThreadPriority::Normal => {}
                 ThreadPriority::Low => lower_thread_priority(),
+                ThreadPriority::Background => increase_nice_value(BACKGROUND_NICE_INCREMENT),
             }
             let result = catch_unwind(AssertUnwindSafe(run));
             if let Err(error) = result.unwrap_or(Err(NodeError::Panicked(name))) {
@@ -124,13 +132,15 @@ impl Drop for ThreadGroup {
     }
 }
 
-/// Only Linux has a nice value per thread.
 pub fn lower_thread_priority() {
-    /// Gives a thread a third of the CPU share of a normal one.
-    #[cfg(target_os = "linux")]
-    const NICE_INCREMENT: i32 = 5;
-    #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::nice(NICE_INCREMENT) {
+    increase_nice_value(LOW_NICE_INCREMENT);
+}
+
+/// Only Linux has a nice value per thread.
+fn increase_nice_value(increment: i32) {
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::nice(increment)
+    {
         tracing::warn!(%error, "cannot lower a worker thread's priority");
     }
 }

@@ -9,12 +9,15 @@
 //! although its client keeps no state. The nonce has 192 random bits, so it does not repeat even
 //! if one version is sealed twice.
 
+use std::cell::LazyCell;
+
 use chacha20poly1305::aead::{Aead, Payload};
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
 use commonware_cryptography::bls12381::primitives::variant::MinPk;
 use commonware_cryptography::bls12381::tle;
+pub use dalton_types::MAX_TIMELOCKED_KEYS_PER_BIDDER;
 use dalton_types::{
-    AuctionId, ChainId, OpeningKey, PrivateKey, PublicKey, SealingKey, Signer, encode,
+    AuctionId, BidKey, ChainId, OpeningKey, PrivateKey, PublicKey, SealingKey, Signer, encode,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -25,8 +28,6 @@ use crate::keys::{TIMELOCK_NAMESPACE, decode_value, encode_array, get_identity};
 pub const BID_PLAINTEXT_BYTES: usize = 32;
 pub const SEALED_BID_BYTES: usize =
     TIMELOCKED_KEY_BYTES + NONCE_BYTES + BID_PLAINTEXT_BYTES + TAG_BYTES;
-/// A bidder's bids under any further timelocked key are malformed. [`BidSealer`] uses one.
-pub const MAX_TIMELOCKED_KEYS_PER_BIDDER: usize = 4;
 
 const TIMELOCKED_KEY_BYTES: usize = 112;
 const NONCE_BYTES: usize = 24;
@@ -110,7 +111,7 @@ impl<'a> SealedBid<'a> {
     }
 }
 
-/// Returns the most pairings that [`open_bids`] computes for `bids`.
+/// Returns the length of the result of [`unlock_bid_keys`], which takes at most a pairing each.
 pub fn count_pairings(bids: &[SealedBid<'_>]) -> usize {
     list_timelocked_keys(bids).len()
 }
@@ -125,12 +126,35 @@ pub fn open_bids(
     bidder: &PublicKey,
     bids: &[SealedBid<'_>],
 ) -> Vec<Option<BidPlaintext>> {
-    let signature = decode_value(&opening_key.0);
-    let open_key = |timelocked_key| {
+    decrypt_bids(&unlock_bid_keys(opening_key, [bids]), chain_id, auction_id, bidder, bids)
+}
+
+/// Returns the bid key in each distinct timelocked key of each bidder's bids, or `None` if that is
+/// malformed. `opening_key` must have passed [`crate::verify_opening_key`].
+pub fn unlock_bid_keys<'a>(
+    opening_key: &OpeningKey,
+    bid_lists: impl IntoIterator<Item: AsRef<[SealedBid<'a>]>>,
+) -> Vec<Option<BidKey>> {
+    let signature = LazyCell::new(|| decode_value(&opening_key.0));
+    let unlock_key = |timelocked_key| {
         let bid_key = tle::decrypt::<MinPk>(signature.as_ref()?, &decode_value(timelocked_key)?)?;
-        Some((timelocked_key, XChaCha20Poly1305::new_from_slice(&bid_key).ok()?))
+        Some(BidKey(bid_key.as_ref().try_into().ok()?))
     };
-    let ciphers: Vec<_> = list_timelocked_keys(bids).into_iter().filter_map(open_key).collect();
+    let keys = bid_lists.into_iter().flat_map(|bids| list_timelocked_keys(bids.as_ref()));
+    keys.map(unlock_key).collect()
+}
+
+/// Acts as [`open_bids`], given the result of [`unlock_bid_keys`] for this bidder.
+pub fn decrypt_bids(
+    bid_keys: &[Option<BidKey>],
+    chain_id: ChainId,
+    auction_id: AuctionId,
+    bidder: &PublicKey,
+    bids: &[SealedBid<'_>],
+) -> Vec<Option<BidPlaintext>> {
+    let ciphers: Vec<_> = (list_timelocked_keys(bids).into_iter().zip(bid_keys))
+        .filter_map(|(locked, &key)| Some((locked, XChaCha20Poly1305::new(&key?.0.into()))))
+        .collect();
     let open_bid = |bid: &SealedBid<'_>| {
         let (timelocked_key, nonce, msg) = bid.split_payload()?;
         let (_, cipher) = ciphers.iter().find(|(key, _)| *key == timelocked_key)?;

@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::macros::define_byte_array;
 use crate::{
-    Approval, AuctionTerms, ClockReport, ConfigurationChange, ConfigurationUpdate, CreditLimit,
-    Evidence, KeyGenerationStep, LoanId, MAX_CHANGES_PER_UPDATE, MAX_CREDIT_LIMITS_PER_TRANSACTION,
-    MAX_DEALER_LOG_BYTES, MAX_SHARING_BYTES, MAX_VALIDATOR_COUNT, Nonce, OpeningKey, PublicKey,
-    Refusal, Timestamp, TransactionId,
+    Approval, AuctionTerms, BidKey, ClockReport, ConfigurationChange, ConfigurationUpdate,
+    CreditLimit, Evidence, KeyGenerationStep, LoanId, MAX_BID_KEYS_PER_REPORT,
+    MAX_CHANGES_PER_UPDATE, MAX_CREDIT_LIMITS_PER_TRANSACTION, MAX_DEALER_LOG_BYTES,
+    MAX_SHARING_BYTES, MAX_VALIDATOR_COUNT, Nonce, OpeningKey, PublicKey, Refusal, Timestamp,
+    TransactionId,
 };
 
 /// A cutoff's extra close is this long before it.
@@ -144,6 +145,13 @@ pub enum Operation {
         store_id: crate::StoreId,
         height: crate::Height,
     },
+    /// States the bid keys of one segment of a closed book. Only a validator's key may send this.
+    ReportBidKeys {
+        auction_id: AuctionId,
+        segment_index: u32,
+        /// One element per timelocked key, `None` if it is malformed.
+        bid_keys: Vec<Option<BidKey>>,
+    },
 }
 
 impl Operation {
@@ -168,6 +176,7 @@ impl Operation {
                 | Self::Rejoin { .. }
                 | Self::GenerateKey { .. }
                 | Self::SubmitOpeningKey { .. }
+                | Self::ReportBidKeys { .. }
         )
     }
 
@@ -222,6 +231,9 @@ impl Operation {
             },
             Self::SetCreditLimits { limits, .. } => {
                 check_length("limits", "entries", limits.len(), MAX_CREDIT_LIMITS_PER_TRANSACTION)
+            }
+            Self::ReportBidKeys { bid_keys, .. } => {
+                check_length("bid_keys", "entries", bid_keys.len(), MAX_BID_KEYS_PER_REPORT)
             }
             Self::RegisterAccount { .. }
             | Self::CreateAuction { .. }

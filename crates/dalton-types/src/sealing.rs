@@ -11,6 +11,12 @@ use serde::{Deserialize, Serialize};
 use crate::macros::{define_byte_array, define_integer};
 use crate::{ChainContext, Digest, Epoch, MAX_SHARE_COUNT, PublicKey, Timestamp, ValidatorIndex};
 
+/// A bidder's bids under any further timelocked key are malformed.
+pub const MAX_TIMELOCKED_KEYS_PER_BIDDER: usize = 4;
+/// A report of bid keys covers this many consecutive bidders of a closed book.
+pub const BIDDERS_PER_SEGMENT: usize = 64;
+pub const MAX_BID_KEYS_PER_REPORT: usize = BIDDERS_PER_SEGMENT * MAX_TIMELOCKED_KEYS_PER_BIDDER;
+
 /// Fits the log of one dealer to [`MAX_SHARE_COUNT`] players.
 pub const MAX_DEALER_LOG_BYTES: usize = 13 << 10;
 /// Fits the public polynomial of [`MAX_SHARE_COUNT`] shares.
@@ -30,6 +36,11 @@ define_byte_array! {
 define_byte_array! {
     /// The threshold signature of a sealing key on one auction, which opens its bids.
     OpeningKey(96)
+}
+
+define_byte_array! {
+    /// The symmetric key of one bidder's bids in one auction.
+    BidKey(32)
 }
 
 define_integer! {

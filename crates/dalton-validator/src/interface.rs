@@ -39,6 +39,7 @@ pub enum Event {
     /// The store holds every committed block from this height on.
     HistoryStart(Height),
     SealingJobDone(Box<Outcome>),
+    OpeningJobDone(Box<OpeningJob>),
     /// The driver will exit, preferably once [`Validator::is_ready_to_stop`].
     Stopping,
     /// The verified proofs from genesis to the latest known configuration. No block of a retired
@@ -79,9 +80,8 @@ pub enum Task {
     StoreCalibration(Calibration),
     /// Call [`Job::run_job`] on the worker of its lane, then deliver [`Event::SealingJobDone`].
     RunSealingJob(Job),
-    /// Work through these jobs in order on threads of low priority, in place of any earlier list.
-    /// Execution does whatever they have not done, so a driver may also ignore them.
-    OpenBids(Vec<OpeningJob>),
+    /// Call [`OpeningJob::compute_report`] on a spare core, then deliver [`Event::OpeningJobDone`].
+    RunOpeningJob(Box<OpeningJob>),
 }
 
 /// A [`Validator`], or a test's wrapper around one.

@@ -6,10 +6,12 @@ mod bid_reserve;
 mod dictionary_codec;
 mod interface;
 mod message;
+mod opening_scheduler;
 mod validator;
 
 pub use dalton_consensus::{Identity, Priority};
 pub use dictionary_codec::DictionaryCodec;
 pub use interface::{Action, Event, RestoredState, StateMachine, Task};
 pub use message::PeerMessage;
+pub use opening_scheduler::MAX_RUNNING_OPENING_JOBS;
 pub use validator::{HANDOVER_TIMEOUT, HEARTBEAT_INTERVAL, Validator};

@@ -1,5 +1,6 @@
 //! The wiring between consensus, the clock and the ledger.
 
+mod opening;
 mod sealing;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -18,6 +19,7 @@ use dalton_types::{
 
 use crate::auditor::Auditor;
 use crate::bid_reserve::BidReserve;
+use crate::opening_scheduler::OpeningScheduler;
 use crate::{Action, Event, PeerMessage, RestoredState, StateMachine, Task};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
@@ -34,6 +36,7 @@ pub struct Validator {
     auditor: Auditor,
     bid_reserve: BidReserve,
     sealing: Option<Coordinator>,
+    opening: OpeningScheduler,
     /// While earlier epochs are replayed, these are not the validators of the current one.
     connected_peers: BTreeSet<ValidatorIndex>,
     next_heartbeat_at: MonotonicTime,
@@ -68,6 +71,7 @@ impl Validator {
             auditor: Auditor::default(),
             bid_reserve: BidReserve::default(),
             sealing: None,
+            opening: OpeningScheduler::default(),
             next_heartbeat_at: now.monotonic,
             last_time_vote: None,
             available_since_ms: None,
@@ -377,6 +381,7 @@ impl StateMachine for Validator {
             Event::Restore(restored) => self.restore_ledger(&restored),
             Event::SealingJobDone(outcome) => self.handle_sealing_outcome(now, *outcome),
             Event::LinkStatuses(_) => {}
+            Event::OpeningJobDone(job) => self.handle_opening_job(now, &job),
             Event::HistoryStart(height) => self.replica.set_history_start(height),
             Event::Configurations(proofs) => self.replica.set_configuration_proofs(proofs),
         }

@@ -126,6 +126,15 @@ impl AuctionChain {
             block.record.get_events().iter().any(|event| event.is_result_of(id))
         };
         while !self.blocks.last().is_some_and(is_final) {
+            for job in self.ledger.list_opening_jobs().iter().filter(|job| job.reporters.is_some())
+            {
+                for index in 0..self.chain.validator_keys.len() {
+                    self.add_transaction(
+                        |chain| &chain.validator_keys[index],
+                        job.compute_report(),
+                    );
+                }
+            }
             self.commit_block();
         }
         let contents = self.blocks.iter().map(|block| BlockContent::from_auction(block, id));

@@ -1,10 +1,10 @@
 //! Sends partial signatures that are valid curve points but sign another auction, and submits no
-//! opening key.
+//! opening key. It reports the bid keys of its first segments as malformed, and omits the others.
 
 use dalton_sealing::Content;
 use dalton_sealing::testing::TestSealingKey;
-use dalton_types::AuctionId;
-use dalton_validator::{Action, Event};
+use dalton_types::{AuctionId, DEFAULT_EXPIRY_MS, Operation};
+use dalton_validator::{Action, Event, Task};
 use rand::RngExt;
 use serde::Deserialize;
 
@@ -47,6 +47,19 @@ impl Interceptor for CorruptShares {
     }
 
     fn handle_action(&mut self, context: &mut Context<'_>, mut action: Action) {
+        if let Action::RunTask(Task::RunOpeningJob(job)) = &action
+            && job.reporters.is_some()
+        {
+            let (auction_id, segment_index) = (job.auction_id, job.segment_index);
+            let report =
+                Operation::ReportBidKeys { auction_id, segment_index, bid_keys: Vec::new() };
+            let (key, now_ms) =
+                (context.get_key(context.get_index()), context.read_clock().to_timestamp());
+            let transaction =
+                context.sign_transaction(key, now_ms.add_ms(DEFAULT_EXPIRY_MS), report);
+            context.publish_batch(now_ms, &[transaction]);
+            return context.record_attack(Attack::Sealing);
+        }
         if let Some(Content::Partials(entries)) = get_sealing_content(&mut action) {
             let chain_id = context.get_chain().chain_id;
             let point = TestSealingKey::new(0).create_opening_key(chain_id, AuctionId::ZERO).0;

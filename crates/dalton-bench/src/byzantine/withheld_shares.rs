@@ -1,4 +1,4 @@
-//! Takes no part in key generation and releases no partial signature.
+//! Takes no part in key generation, releases no partial signature and reports no bid key.
 
 use dalton_validator::{Action, Task};
 use serde::Deserialize;
@@ -21,6 +21,7 @@ impl Interceptor for WithheldShares {
         match action {
             // A lane whose job never ends starts no other.
             Action::RunTask(Task::RunSealingJob(_)) => context.record_attack(Attack::Sealing),
+            Action::RunTask(Task::RunOpeningJob(_)) => {}
             action => context.emit_action(action),
         }
     }

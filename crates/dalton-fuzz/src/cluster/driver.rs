@@ -255,6 +255,9 @@ impl Cluster {
                     });
                     self.events.push_back((index, Event::SealingJobDone(Box::new(outcome))));
                 }
+                Action::RunTask(Task::RunOpeningJob(job)) => {
+                    self.events.push_back((index, Event::OpeningJobDone(job)))
+                }
                 Action::PauseReads(_) => {}
                 Action::Halt { reason } => assert_eq!(index, BYZANTINE, "halted: {reason}"),
                 _ => {}

@@ -77,9 +77,8 @@ impl Ledger {
         self.state.head.market.cache_opening_key(id, opening_key);
     }
 
-    /// Returns every job that has a key, in the order in which execution needs them, or `None` if
-    /// earlier calls have returned them all.
-    pub fn take_opening_jobs(&self) -> Option<Vec<OpeningJob>> {
-        self.state.head.market.take_opening_jobs(self.state.context.chain_id)
+    /// Returns the jobs of the auctions whose opening key is known, in the order of execution.
+    pub fn list_opening_jobs(&self) -> Vec<OpeningJob> {
+        self.state.head.market.list_opening_jobs(&self.state.context.validators)
     }
 }

@@ -11,7 +11,7 @@ use dalton_types::{
 use super::book::{Bidder, OpenBook};
 use super::credit::ListId;
 use super::holds::FundsClaim;
-use super::opening::OpeningCache;
+use super::opening_job::OpeningCache;
 use super::settlement::Settlement;
 use super::settlement_order::SETTLED_BIDDERS_PER_BLOCK;
 use super::{Market, MarketExecution, Party};
@@ -31,7 +31,7 @@ pub(super) struct ClosedAuction {
     pub id: AuctionId,
     pub auctioneer: Party,
     pub escrow_cents: u64,
-    closed_ms: Timestamp,
+    pub closed_ms: Timestamp,
     pub book: ClosedBook,
     /// How many participants' bids are in `contents`.
     pub opened_count: u32,
@@ -156,6 +156,7 @@ impl MarketExecution<'_> {
                     self.market.holds.release_claim(participant.account_index, claim, 0, balances);
                 }
             }
+            self.market.key_sources.remove(&closed.id);
             released_count += closed.book.participants.len();
             self.record_voiding(closed.id, VoidReason::OpeningTimeout);
         }

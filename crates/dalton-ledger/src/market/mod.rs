@@ -16,9 +16,11 @@ mod closing;
 mod collection;
 mod credit;
 mod holds;
+mod key_reports;
 mod loans;
 mod maturity;
 mod opening;
+mod opening_job;
 mod settlement;
 mod settlement_order;
 mod usage;
@@ -42,10 +44,12 @@ pub use self::collection::{COLLECTION_STEPS_PER_BLOCK, MAX_SUMMED_DEBTS};
 use self::credit::CreditLines;
 pub use self::credit::{MAX_CREDIT_LINES, MAX_CREDIT_LINES_PER_AUCTIONEER};
 use self::holds::Holds;
+pub(crate) use self::key_reports::KeySource;
+pub use self::key_reports::MAX_EXECUTED_PAIRINGS;
 use self::loans::Loans;
 pub use self::loans::{MAX_LOANS, MAX_LOANS_PER_AUCTIONEER};
 pub use self::maturity::{DEFAULTED_LOAN_RETENTION_MS, LOANS_PER_BLOCK, REPAID_LOAN_RETENTION_MS};
-pub use self::opening::OpeningJob;
+pub use self::opening_job::OpeningJob;
 pub use self::settlement_order::SETTLED_BIDDERS_PER_BLOCK;
 use self::usage::Usage;
 pub use self::usage::{MAX_BIDDER_PART, MAX_SEALED_BIDS, RETAINED_FINISHED_AUCTIONS};
@@ -76,7 +80,7 @@ pub(crate) struct Market {
     slot_counts: PersistentMap<PublicKey, u32>,
     #[borsh(skip)]
     usage: Usage,
-    /// The budget spent since the last block that opened no bid.
+    /// Under rules version 1, the budget spent since the last block that opened no bid.
     run_pairing_count: u64,
     holds: Holds,
     credit_lines: CreditLines,
@@ -84,6 +88,9 @@ pub(crate) struct Market {
     /// In [`crate::sections::Version3Sections`].
     #[borsh(skip)]
     pub collection: Collection,
+    /// Of the unopened books in `queue`. In [`crate::sections::Version3Sections`].
+    #[borsh(skip)]
+    pub key_sources: PersistentMap<AuctionId, KeySource>,
 }
 
 impl Market {

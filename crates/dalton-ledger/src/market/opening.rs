@@ -1,134 +1,68 @@
-//! Accepts opening keys, and moves opened bids into the state at a fixed rate.
-//!
-//! Workers decrypt ahead of execution into a cache that all overlays of an auction share. Execution
-//! computes whatever is missing, so the cache changes how long a block takes and never its output.
-//! A miss costs a block at most its budget.
+//! Accepts opening keys, and decrypts bids into the state within a budget per block.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::ops::Range;
+use std::sync::Arc;
 
-use dalton_auction::open_contents;
+use dalton_auction::decrypt_contents;
 use dalton_sealing::{SealedBid, count_pairings, verify_opening_key};
 use dalton_types::{
-    AuctionId, AuctionPhase, BidContent, ChainId, OpeningKey, RulesVersion, TransactionResult,
+    AuctionId, AuctionPhase, BIDDERS_PER_SEGMENT, OpeningKey, RulesVersion, TransactionResult,
     ValidatorIndex,
 };
 
 use super::closing::{ClosedAuction, ClosedBook, Participant};
+use super::key_reports::{KeySource, Segment};
+use super::opening_job::SegmentKeys;
 use super::{Market, MarketExecution};
 
-/// How many pairings a run of consecutive blocks may use at the rate that gives a fast result.
+/// The budget under rules version 2.
+const OPENED_BIDS_PER_BLOCK: u64 = 8192;
+/// Under rules version 1, how many pairings a run of consecutive blocks may use at the higher rate.
 const BURST_PAIRINGS: u64 = 1024;
 
-type Contents = Box<[Option<BidContent>]>;
-
-#[derive(Default)]
-pub(super) struct OpeningCache {
-    /// Only a verified key is stored.
-    opening_key: OnceLock<OpeningKey>,
-    /// One slot per participant.
-    slots: OnceLock<Box<[OnceLock<Contents>]>>,
-    /// The first participant that no thread has claimed.
-    next_index: AtomicUsize,
-    is_job_listed: AtomicBool,
-}
-
-/// The decryption of one auction's bids. Any number of threads can work on its clones.
-#[derive(Clone)]
-pub struct OpeningJob {
-    chain_id: ChainId,
-    auction_id: AuctionId,
-    opening_key: OpeningKey,
-    book: ClosedBook,
-}
-
-impl OpeningJob {
-    fn new(chain_id: ChainId, closed: &ClosedAuction, opening_key: OpeningKey) -> Self {
-        closed.book.cache.next_index.fetch_max(closed.opened_count as usize, Relaxed);
-        Self { chain_id, auction_id: closed.id, opening_key, book: closed.book.clone() }
-    }
-
-    /// Returns whether a thread has claimed every bidder.
-    pub fn is_exhausted(&self) -> bool {
-        self.book.cache.next_index.load(Relaxed) >= self.book.participants.len()
-    }
-
-    /// Opens the bids of one bidder, usually with one pairing. Returns `false` if none was left.
-    pub fn open_next_bidder(&self) -> bool {
-        self.open_next_before(self.book.participants.len())
-    }
-
-    fn open_next_before(&self, end: usize) -> bool {
-        let claim_index = |index| (index < end).then_some(index + 1);
-        let claimed = self.book.cache.next_index.fetch_update(Relaxed, Relaxed, claim_index);
-        claimed.map(|index| self.load_contents(index)).is_ok()
-    }
-
-    fn load_contents(&self, index: usize) -> &[Option<BidContent>] {
-        let ClosedBook { participants, cache } = &self.book;
-        let slots = cache.slots.get_or_init(|| vec![OnceLock::new(); participants.len()].into());
-        slots[index].get().unwrap_or_else(|| {
-            // Decrypting outside of the `OnceLock` keeps execution from waiting for a worker
-            // that has lost its core.
-            let (bidder, bids) = (&participants[index].bidder.key, participants[index].list_bids());
-            if participants[index].is_unfunded {
-                return slots[index].get_or_init(|| vec![None; bids.len()].into());
-            }
-            let contents =
-                open_contents(&self.opening_key, self.chain_id, self.auction_id, bidder, &bids);
-            slots[index].get_or_init(|| contents.into())
-        })
-    }
-}
-
-impl std::fmt::Debug for OpeningJob {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "OpeningJob({})", self.auction_id)
-    }
-}
-
 impl Participant {
-    fn list_bids(&self) -> Vec<SealedBid<'_>> {
-        self.bidder.iter_bids().map(|(_, bid)| bid).collect()
+    /// Returns the bids to open, in ledger order.
+    pub fn list_funded_bids(&self) -> Vec<SealedBid<'_>> {
+        self.bidder.iter_bids().filter(|_| !self.is_unfunded).map(|(_, bid)| bid).collect()
     }
 
-    fn count_pairings(&self) -> u64 {
-        if self.is_unfunded { 0 } else { count_pairings(&self.list_bids()).max(1) as u64 }
+    pub fn count_pairings(&self) -> u64 {
+        count_pairings(&self.list_funded_bids()) as u64
+    }
+}
+
+impl ClosedBook {
+    pub fn iter_segment_indexes(&self) -> Range<u32> {
+        0..self.participants.len().div_ceil(BIDDERS_PER_SEGMENT) as u32
+    }
+
+    pub fn get_segment(&self, index: u32) -> &[Participant] {
+        self.participants.chunks(BIDDERS_PER_SEGMENT).nth(index as usize).unwrap_or_default()
     }
 }
 
 impl ClosedAuction {
     pub fn is_opened(&self) -> bool {
-        self.opened_count as usize == self.book.participants.len()
+        self.opened_count as usize >= self.book.participants.len()
+    }
+
+    /// Returns the segment of the first unopened bidder.
+    pub fn get_next_segment_index(&self) -> u32 {
+        self.opened_count / BIDDERS_PER_SEGMENT as u32
     }
 }
 
 impl Market {
-    /// `opening_key` must be verified.
-    pub fn cache_opening_key(&self, id: AuctionId, opening_key: OpeningKey) {
-        if let Some(closed) = self.queue.iter().find(|closed| closed.id == id) {
-            closed.book.cache.opening_key.get_or_init(|| opening_key);
-        }
-    }
-
-    /// Returns every job that has a key, in the order in which execution needs them, or `None` if
-    /// earlier calls have returned them all.
-    pub fn take_opening_jobs(&self, chain_id: ChainId) -> Option<Vec<OpeningJob>> {
-        let mut has_new_job = false;
-        let mut backlogs = BTreeMap::<u32, usize>::new();
-        let create_job = |closed: &ClosedAuction| {
-            let cache = &closed.book.cache;
-            let key = cache.opening_key.get().copied().or(self.auctions[&closed.id].opening_key)?;
-            has_new_job |= !cache.is_job_listed.swap(true, Relaxed);
-            // Auctioneers open at equal rates, so this orders the jobs by when they complete.
-            let backlog = backlogs.entry(closed.auctioneer.index).or_default();
-            *backlog += closed.book.participants.len() - closed.opened_count as usize;
-            Some((*backlog, OpeningJob::new(chain_id, closed, key)))
+    /// Returns `None` if the book is opened, or waits for its opening key or for reports.
+    fn load_next_segment_keys(&self, closed: &ClosedAuction) -> Option<SegmentKeys> {
+        let opening_key = self.auctions[&closed.id].opening_key.filter(|_| !closed.is_opened())?;
+        let index = closed.get_next_segment_index();
+        let Some(KeySource::Reports(segments)) = self.key_sources.get(&closed.id) else {
+            return Some(closed.book.unlock_segment(&opening_key, index));
         };
-        let mut jobs: Vec<_> = self.queue.iter().filter_map(create_job).collect();
-        jobs.sort_by_key(|&(backlog, _)| backlog);
-        has_new_job.then(|| jobs.into_iter().map(|(_, job)| job).collect())
+        let Segment::Confirmed(keys) = segments.get(&index)? else { return None };
+        Some(Arc::clone(keys))
     }
 }
 
@@ -165,10 +99,17 @@ impl MarketExecution<'_> {
     /// Each auctioneer with bids to open gets an equal part of the budget, and the rest goes to
     /// the auctions in queue order. Under rules version 1 all of it does.
     pub(super) fn open_queued_bids(&mut self) {
-        let (run_count, queue) = (self.market.run_pairing_count, &self.market.queue);
-        let budget = get_pairing_budget(run_count, self.context.parameters.block_interval_ms);
+        let (run_count, interval_ms) =
+            (self.market.run_pairing_count, self.context.parameters.block_interval_ms);
+        let budget = match self.rules_version {
+            RulesVersion::V1 => get_pairing_budget(run_count, interval_ms),
+            RulesVersion::V2 => {
+                self.market.assign_key_sources();
+                OPENED_BIDS_PER_BLOCK
+            }
+        };
         let mut by_auctioneer = BTreeMap::<u32, Vec<usize>>::new();
-        for (index, closed) in queue.iter().enumerate() {
+        for (index, closed) in self.market.queue.iter().enumerate() {
             if self.rules_version >= RulesVersion::V2
                 && !closed.is_opened()
                 && self.market.auctions[&closed.id].opening_key.is_some()
@@ -180,51 +121,65 @@ impl MarketExecution<'_> {
         let auctioneer_count = index_lists.len().max(1) as u64;
         // The budget may not reach every auctioneer, so they take turns at being first.
         index_lists.rotate_left((self.height.0 % auctioneer_count) as usize);
-        let mut pairing_count = 0;
+        let mut cost = 0;
         for indexes in index_lists {
-            let part = budget.div_ceil(auctioneer_count).min(budget.saturating_sub(pairing_count));
-            pairing_count += self.open_auctions(indexes, part);
+            let part = budget.div_ceil(auctioneer_count).min(budget.saturating_sub(cost));
+            cost += self.open_auctions(indexes, part);
         }
-        pairing_count +=
-            self.open_auctions(0..self.market.queue.len(), budget.saturating_sub(pairing_count));
-        self.market.run_pairing_count =
-            if pairing_count > 0 { run_count + pairing_count } else { 0 };
+        cost += self.open_auctions(0..self.market.queue.len(), budget.saturating_sub(cost));
+        let continues_run = cost > 0 && self.rules_version == RulesVersion::V1;
+        self.market.run_pairing_count = if continues_run { run_count + cost } else { 0 };
     }
 
-    /// Opens bidders of the auctions at `queue_indexes` until `budget` is spent, and returns the
-    /// number of pairings.
+    /// Opens bidders of the auctions at `queue_indexes` until `budget` is spent, and returns their
+    /// cost.
     fn open_auctions(
         &mut self,
         queue_indexes: impl IntoIterator<Item = usize>,
         budget: u64,
     ) -> u64 {
-        let (market, mut pairing_count) = (&mut self.market, 0);
+        let mut cost = 0;
         for index in queue_indexes {
-            let closed = &market.queue[index];
-            if pairing_count >= budget || closed.is_opened() {
+            while cost < budget
+                && let Some(keys) = self.market.load_next_segment_keys(&self.market.queue[index])
+            {
+                cost += self.open_next_segment(index, &keys, budget - cost);
+            }
+        }
+        cost
+    }
+
+    fn open_next_segment(&mut self, queue_index: usize, keys: &SegmentKeys, budget: u64) -> u64 {
+        let closed = &mut Arc::make_mut(&mut self.market.queue)[queue_index];
+        let segment = closed.book.get_segment(closed.get_next_segment_index());
+        let opened_count = closed.opened_count as usize % BIDDERS_PER_SEGMENT;
+        let (mut keys, mut cost) = (&keys[..], 0);
+        for (index, participant) in segment.iter().enumerate() {
+            let (bidder, bids) = (&participant.bidder, participant.list_funded_bids());
+            let own_keys = keys.split_off(..count_pairings(&bids)).unwrap_or_default();
+            if cost >= budget {
+                break;
+            } else if index < opened_count {
                 continue;
             }
-            let Some(opening_key) = market.auctions[&closed.id].opening_key else { continue };
-            let job = OpeningJob::new(self.context.chain_id, closed, opening_key);
-            let start = closed.opened_count as usize;
-            let mut end = start;
-            while let Some(next) = job.book.participants.get(end).filter(|_| pairing_count < budget)
-            {
-                pairing_count += next.count_pairings();
-                end += 1;
-            }
-            // Claiming like a worker avoids repeating the pairings that workers are computing.
-            while job.open_next_before(end) {}
-            let closed = &mut Arc::make_mut(&mut market.queue)[index];
-            (start..end)
-                .for_each(|index| closed.contents.extend_from_slice(job.load_contents(index)));
-            closed.opened_count = end as u32;
+            let mut contents =
+                decrypt_contents(own_keys, self.context.chain_id, closed.id, &bidder.key, &bids);
+            contents.resize(bidder.iter_bids().count(), None);
+            closed.contents.extend_from_slice(&contents);
+            closed.opened_count += 1;
+            cost += match self.rules_version {
+                RulesVersion::V1 => own_keys.len().max(1) as u64,
+                RulesVersion::V2 => bids.len() as u64,
+            };
         }
-        pairing_count
+        if closed.is_opened() {
+            self.market.key_sources.remove(&closed.id);
+        }
+        cost
     }
 }
 
-/// A pairing takes 0.7 to 1.1 ms of one core.
+/// Returns the budget under rules version 1, where every validator computes every pairing.
 fn get_pairing_budget(run_pairing_count: u64, block_interval_ms: u64) -> u64 {
     match run_pairing_count {
         // Workers have had the key since before it was submitted.

@@ -24,12 +24,6 @@ impl Validator {
         self.sealing = Some(Coordinator::new(member, secrets, seed));
     }
 
-    /// Must be called when the ledger has changed or has been given an opening key.
-    pub(super) fn schedule_opening_jobs(&mut self) {
-        let jobs = self.get_ledger().take_opening_jobs();
-        self.actions.extend(jobs.map(Task::OpenBids).map(Action::RunTask));
-    }
-
     /// Returns the number of sealing keys whose auctions this validator should help to open, and cannot.
     pub fn count_keys_without_shares(&self) -> usize {
         let index = self.get_identity().index;

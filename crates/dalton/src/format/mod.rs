@@ -306,7 +306,8 @@ fn format_transaction(transaction: &Transaction) -> String {
                     principal_cents.map_or("all".to_owned(), format_amount),
                 )
         }
-        Operation::SubmitOpeningKey { auction_id, .. } => format_field("Opens", auction_id),
+        Operation::SubmitOpeningKey { auction_id, .. }
+        | Operation::ReportBidKeys { auction_id, .. } => format_field("Opens", auction_id),
         Operation::ConfirmArchive { store_id, height } => format_field(
             "Operation",
             format!("a confirmation that store {store_id} holds heights 1 to {height}"),

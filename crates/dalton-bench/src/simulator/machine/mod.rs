@@ -77,6 +77,7 @@ pub enum LocalInput {
     Checked(Vec<CheckedBatch>),
     /// The job runs, and writes to the disk, at the end of its simulated duration.
     SealingJob(dalton_sealing::Job),
+    OpeningJob(Box<dalton_ledger::OpeningJob>),
 }
 
 /// The part of a machine that outlives a process.

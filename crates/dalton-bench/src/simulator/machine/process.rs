@@ -188,6 +188,7 @@ impl Process {
                     });
                     Some(Event::SealingJobDone(Box::new(outcome)))
                 }
+                LocalInput::OpeningJob(job) => Some(Event::OpeningJobDone(job)),
                 LocalInput::Checked(batches) => Some(Event::BatchesChecked(batches)),
             },
             _ => return,
@@ -391,11 +392,9 @@ impl Process {
             Action::RunTask(Task::StoreCalibration(calibration)) => {
                 disk.calibration = Some(calibration)
             }
-            // Workers lead execution by a different amount on each validator.
-            Action::RunTask(Task::OpenBids(jobs)) => {
-                for job in jobs {
-                    while hardware.rng.random_ratio(63, 64) && job.open_next_bidder() {}
-                }
+            Action::RunTask(Task::RunOpeningJob(job)) => {
+                let at = hardware.workers.schedule_opening_job(now, &job, rng);
+                scheduled.push(self.create_local_input(at, hardware, LocalInput::OpeningJob(job)));
             }
             Action::RunTask(Task::RunSealingJob(job)) => {
                 let at = now.add_ms(rng.random_range(match job.get_lane() {

@@ -138,6 +138,14 @@ impl Harness {
         self.queue_from_validator(0, operation);
     }
 
+    /// Queues the reports of `validator` for every segment that is not confirmed.
+    pub fn queue_key_reports(&mut self, validator: usize) {
+        let jobs = self.fixture.ledger.list_opening_jobs();
+        for job in jobs.iter().filter(|job| job.reporters.is_some()) {
+            self.queue_from_validator(validator, job.compute_report());
+        }
+    }
+
     /// Commits the queued transactions in a block whose time is its close.
     pub fn commit_at(&mut self, time_ms: Timestamp) -> Vec<BlockEntry> {
         let set_expiry = |transaction: Transaction| {
@@ -251,6 +259,7 @@ impl Harness {
             if let AuctionPhase::Settled { result, .. } = self.get_auction(id).phase {
                 return result;
             }
+            (0..6).for_each(|validator| self.queue_key_reports(validator));
         }
         panic!("auction {id} is not settled after 100 blocks");
     }

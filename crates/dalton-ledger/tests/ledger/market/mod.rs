@@ -4,6 +4,7 @@ mod bidding;
 mod collection;
 mod funds;
 mod harness;
+mod key_reports;
 mod limits;
 mod loans;
 mod opening;

@@ -13,10 +13,10 @@ use crate::fixture::*;
 /// Executes the harness's blocks on another ledger, and checks that each gives the same output.
 ///
 /// That ledger keeps `ancestor_count` blocks uncommitted, restarts from each of its snapshots if
-/// `restarts`, and has workers open `worker_steps` bidders after each commit.
+/// `restarts`, and has workers run `worker_steps` jobs after each commit.
 pub fn check_replay(harness: &Harness, ancestor_count: usize, restarts: bool, worker_steps: usize) {
     let mut ledger = Fixture::new().ledger;
-    let (mut overlays, mut jobs) = (VecDeque::new(), Vec::new());
+    let mut overlays = VecDeque::new();
     while let Some((block, expected)) =
         harness.blocks.get(ledger.get_height().0 as usize + overlays.len())
     {
@@ -32,8 +32,11 @@ pub fn check_replay(harness: &Harness, ancestor_count: usize, restarts: bool, wo
             ledger = Ledger::from_snapshot(Arc::clone(ledger.get_context()), &bytes[..]).unwrap();
             overlays.clear();
         }
-        jobs = ledger.take_opening_jobs().unwrap_or(jobs);
-        (0..worker_steps).for_each(|_| _ = jobs.iter().any(OpeningJob::open_next_bidder));
+        ledger
+            .list_opening_jobs()
+            .iter()
+            .take(worker_steps)
+            .for_each(|job| _ = job.compute_report());
     }
 }
 
@@ -65,20 +68,25 @@ fn workers_get_a_job_once_the_key_is_known_locally() {
     (1..3).for_each(|bidder| harness.queue_bid(id, bidder, 0, 1000, 50));
     harness.close_auction(id);
     let ledger = &harness.fixture.ledger;
-    assert!(ledger.take_opening_jobs().is_none());
+    assert!(ledger.list_opening_jobs().is_empty());
     ledger
         .cache_opening_key(id, harness.sealing_key.create_opening_key(harness.get_chain_id(), id));
-    let job = ledger.take_opening_jobs().unwrap().remove(0);
-    assert!(ledger.take_opening_jobs().is_none());
-    assert_eq!([(); 3].map(|()| job.open_next_bidder()), [true, true, false]);
+    let [job] = &ledger.list_opening_jobs()[..] else { panic!("two bidders are one segment") };
+    let Operation::ReportBidKeys { bid_keys, .. } = job.compute_report() else { unreachable!() };
+    assert_eq!((bid_keys.iter().flatten().count(), job.reporters), (2, None));
     assert_eq!(harness.settle_auction(id).total_awarded_cents, 2000);
 }
 
 /// Each alignment puts the snapshots at other blocks of the opening and the settlement.
 #[test]
 fn large_book_takes_a_fixed_number_of_blocks_on_every_validator() {
-    for padding_count in [0, 4] {
-        let mut harness = Harness::new();
+    // Under version 1 the 1,146 bidders take 300 + 5 * 150 + 2 * 75 of the budget. Under version 2
+    // they take a block of reports and one to open. The second of two blocks to settle follows.
+    let (version_1, version_2) = ((RulesVersion::V1, 9), (RulesVersion::V2, 3));
+    for (padding_count, (rules_version, block_count)) in
+        [(0, version_1), (4, version_1), (0, version_2), (4, version_2)]
+    {
+        let mut harness = Harness::with_rules(rules_version);
         (0..padding_count).for_each(|_| drop(harness.commit_after(1)));
         harness.account_count = 1150;
         let id = harness.create_auction(harness.create_terms());
@@ -86,7 +94,7 @@ fn large_book_takes_a_fixed_number_of_blocks_on_every_validator() {
             harness.queue_operation(0, create_registration(account, Roles::default()));
             harness.queue_operation(1 + account % 2, create_transfer(account, 1000));
             // A malformed bid uses the same budget as a real one, and no pairing.
-            if account % 50 == 49 {
+            if account % 25 == 24 {
                 harness.queue_bid(id, account, 0, 1000, 50);
             } else {
                 harness.queue_operation(account, create_bid(id, 0, 0));
@@ -94,9 +102,8 @@ fn large_book_takes_a_fixed_number_of_blocks_on_every_validator() {
         }
         harness.close_auction(id);
         let key_height = harness.fixture.ledger.get_height().add_blocks(1);
-        assert_eq!(harness.settle_auction(id).award_count, 23);
-        // The 1,146 bidders take 300 + 5 * 150 + 2 * 75 of the budget, and two blocks to settle.
-        assert_eq!(harness.fixture.ledger.get_height(), key_height.add_blocks(9));
+        assert_eq!(harness.settle_auction(id).award_count, 46);
+        assert_eq!(harness.fixture.ledger.get_height(), key_height.add_blocks(block_count));
 
         // A header carries the digest of a snapshot only this much later.
         (0..SNAPSHOT_DISTANCE_BLOCKS + 8).for_each(|_| drop(harness.commit_after(1)));
