@@ -4,9 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_types::{
-    Batch, BatchId, CheckedBatch, CommittedBlock, Height, LogEntry, ValidatorIndex,
-};
+use dalton_types::{Batch, BatchId, CommittedBlock, Height, LogEntry, ValidatorIndex};
 
 use crate::Message;
 
@@ -19,8 +17,8 @@ pub enum Action<M = Message, T = Infallible> {
     },
     /// Send to every other validator.
     Broadcast(M),
-    /// Run [`dalton_types::check_batches`], then deliver its result.
-    CheckBatches(Vec<CheckedBatch>),
+    /// Run [`dalton_types::decode_and_check_batches`], then deliver its result.
+    CheckBatches(Vec<Arc<Batch>>),
     /// Append to storage; no sync is needed yet.
     StoreBatch(Arc<Batch>),
     /// Sync to the log, then acknowledge `sequence`. Votes are withheld until then.

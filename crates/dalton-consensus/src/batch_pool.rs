@@ -1,10 +1,10 @@
 //! The uncommitted batches that this validator holds.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use dalton_types::{
-    Batch, BatchId, BlockRecord, CUTOFF_GUARD_MS, ChainContext, CheckedBatch, Height,
+    Batch, BatchId, BlockRecord, CUTOFF_GUARD_MS, ChainContext, ChainId, CheckedBatch, Height,
     MAX_LISTED_BATCHES_PER_OWNER, MonotonicTime, Timestamp, ValidatorIndex, ValidatorMask,
     is_bid_slot_of_cutoff,
 };
@@ -60,14 +60,25 @@ pub enum SignatureState {
 #[derive(Debug)]
 pub struct PooledBatch {
     pub batch: Arc<Batch>,
-    /// Assumes valid signatures until `state` is [`SignatureState::Known`].
-    pub decoded: CheckedBatch,
+    decoded: OnceLock<CheckedBatch>,
     pub state: SignatureState,
     /// The validators that the owner named.
     pub verifiers: ValidatorMask,
     /// The validators that have called the signatures valid during the current epoch.
     pub attesters: ValidatorMask,
     pub arrived_at: MonotonicTime,
+}
+
+impl PooledBatch {
+    /// Decodes the batch unless a worker has. The result assumes valid signatures until `state` is
+    /// [`SignatureState::Known`].
+    pub fn load_decoded(&self, chain_id: ChainId) -> &CheckedBatch {
+        self.decoded.get_or_init(|| self.batch.decode(chain_id))
+    }
+
+    pub fn set_checked(&mut self, checked: CheckedBatch) {
+        (self.decoded, self.state) = (checked.into(), SignatureState::Known);
+    }
 }
 
 #[derive(Debug)]
@@ -197,15 +208,13 @@ impl BatchPool {
     pub fn insert_batch(
         &mut self,
         batch: Arc<Batch>,
-        decoded: CheckedBatch,
         verifiers: ValidatorMask,
         arrived_at: MonotonicTime,
     ) -> &mut PooledBatch {
         let id = batch.id;
         self.last_arrivals.insert(id.owner, (id.flush_ms, arrived_at));
         let attesters = self.early_attestations.take_attesters(&id) | (verifiers & id.owner.into());
-        let is_void = decoded.transactions.is_none();
-        let state = if is_void { SignatureState::Known } else { SignatureState::Unverified };
+        let (decoded, state) = (OnceLock::new(), SignatureState::Unverified);
         let pooled = PooledBatch { batch, decoded, state, verifiers, attesters, arrived_at };
         self.uncommitted[id.owner.to_usize()].entry(id).or_insert(pooled)
     }
@@ -328,8 +337,7 @@ mod tests {
         {
             assert!(!pool.reserve_capacity(now, &BatchId { size_bytes: u32::MAX, ..batch.id }));
             assert_eq!(pool.reserve_capacity(now, &batch.id), index < MAX_UNCOMMITTED_BATCH_COUNT);
-            let decoded = CheckedBatch { id: batch.id, transactions: None };
-            pool.insert_batch(Arc::new(batch), decoded, ValidatorMask::EMPTY, now);
+            pool.insert_batch(Arc::new(batch), ValidatorMask::EMPTY, now);
         }
     }
 

@@ -1,4 +1,4 @@
-//! The workers that verify the client signatures in peers' batches.
+//! The workers that decode peers' batches and verify their client signatures.
 //!
 //! Consensus decides which batches to verify, and groups them.
 
@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::num::NonZero;
 use std::sync::Arc;
 
-use dalton_types::{ChainContext, CheckedBatch, Parameters, Timestamp, check_batches};
+use dalton_types::{Batch, ChainContext, Parameters, Timestamp, decode_and_check_batches};
 use dalton_validator::Event;
 
 use crate::NodeError;
@@ -19,7 +19,7 @@ const MAX_DEFAULT_THREAD_COUNT: usize = 4;
 
 pub struct Verification {
     /// Bounded by the peers' budgets, because expired batches are removed.
-    groups: Arc<Mailbox<VecDeque<Vec<CheckedBatch>>>>,
+    groups: Arc<Mailbox<VecDeque<Vec<Arc<Batch>>>>>,
 }
 
 impl Verification {
@@ -31,12 +31,15 @@ impl Verification {
     ) -> Result<Self, NodeError> {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         let default_count = core_count.min(MAX_DEFAULT_THREAD_COUNT);
-        let groups = threads.create_mailbox::<VecDeque<Vec<CheckedBatch>>>();
+        let groups = threads.create_mailbox::<VecDeque<Vec<Arc<Batch>>>>();
         for _ in 0..thread_count.map_or(default_count, |count| count as usize) {
             let (groups, context, inbox) = (groups.clone(), context.clone(), inbox.clone());
             threads.spawn_thread("verification", ThreadPriority::Low, move || {
                 while let Some(group) = groups.wait_for_work(|groups| groups.pop_front().into()) {
-                    inbox.push_event(Event::BatchesChecked(check_batches(&context, group)), None);
+                    inbox.push_event(
+                        Event::BatchesChecked(decode_and_check_batches(&context, &group)),
+                        None,
+                    );
                 }
                 Ok(())
             })?;
@@ -44,7 +47,7 @@ impl Verification {
         Ok(Self { groups })
     }
 
-    pub fn queue_group(&self, group: Vec<CheckedBatch>) {
+    pub fn queue_group(&self, group: Vec<Arc<Batch>>) {
         self.groups.update_state(|groups| groups.push_back(group));
     }
 
@@ -72,9 +75,7 @@ mod tests {
         let (parameters, inbox) = (&chain.context.parameters, Inbox::new(&threads));
         let verification =
             Verification::start(&mut threads, Some(0), &chain.context, &inbox).unwrap();
-        let batches = [0, 1].map(|flush_ms| {
-            chain.create_batch(0, Timestamp(flush_ms), &[]).decode(chain.context.chain_id)
-        });
+        let batches = [0, 1].map(|flush_ms| chain.create_batch(0, Timestamp(flush_ms), &[]));
         for batch in &batches {
             verification.queue_group(vec![batch.clone()]);
         }

@@ -132,6 +132,13 @@ pub struct CheckedBatch {
     pub transactions: Option<Arc<[Transaction]>>,
 }
 
+pub fn decode_and_check_batches(
+    context: &ChainContext,
+    batches: &[Arc<Batch>],
+) -> Vec<CheckedBatch> {
+    check_batches(context, batches.iter().map(|batch| batch.decode(context.chain_id)).collect())
+}
+
 /// Voids each of the decoded `batches` that holds an invalid signature.
 ///
 /// It verifies all in one batch verification, and each batch alone only if that fails. The cost

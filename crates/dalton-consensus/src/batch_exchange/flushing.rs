@@ -9,7 +9,7 @@ use dalton_types::{
 };
 
 use super::BatchExchange;
-use crate::batch_pool::{SignatureState, get_listing_limit};
+use crate::batch_pool::get_listing_limit;
 use crate::chain_state::ChainState;
 use crate::environment::Environment;
 use crate::timer::Timer;
@@ -212,8 +212,7 @@ impl BatchExchange {
             verifiers,
         });
         env.outbox.push_action(Action::StoreBatch(Arc::clone(&batch)));
-        let pooled = self.pool.insert_batch(batch, checked, verifiers, env.now.monotonic);
-        pooled.state = SignatureState::Known;
+        self.pool.insert_batch(batch, verifiers, env.now.monotonic).set_checked(checked);
         Some(id)
     }
 

@@ -57,7 +57,7 @@ impl BatchExchange {
             if checked.transactions.is_some() && pooled.verifiers.contains(env.identity.index) {
                 attested.push(checked.id);
             }
-            (pooled.decoded, pooled.state) = (checked, SignatureState::Known);
+            pooled.set_checked(checked);
         }
         for ids in attested.chunks(MAX_ATTESTED_BATCH_COUNT) {
             env.outbox.broadcast_message(Message::Attestation(ids.to_vec()));
@@ -106,13 +106,14 @@ impl BatchExchange {
         verifiers: ValidatorMask,
         arrived_at: MonotonicTime,
     ) {
-        let (id, decoded) = (batch.id, batch.decode(env.identity.context.chain_id));
-        self.pool.insert_batch(batch, decoded, verifiers, arrived_at);
-        let is_fetched = verifiers.is_empty() && !self.is_verifying_all;
-        if verifiers.contains(env.identity.index)
-            || !(is_fetched || self.has_witness_stake(env, verifiers))
-        {
+        let (id, is_fetched) = (batch.id, verifiers.is_empty() && !self.is_verifying_all);
+        let is_verifier = verifiers.contains(env.identity.index)
+            || !(is_fetched || self.has_witness_stake(env, verifiers));
+        let pooled = self.pool.insert_batch(batch, verifiers, arrived_at);
+        if is_verifier {
             self.queue_or_defer_verification(env, chain, id);
+        } else if pooled.load_decoded(env.identity.context.chain_id).transactions.is_none() {
+            pooled.state = SignatureState::Known;
         }
     }
 
@@ -132,8 +133,9 @@ impl BatchExchange {
             .filter(|pooled| !self.has_witness_stake(env, pooled.attesters))
             .collect();
         let is_certified = block.certified_batches_hash.is_some_and(|certified_hash| {
-            let listed: Vec<BlockBatch> = batches.map(|pooled| (&pooled.decoded).into()).collect();
-            !self.is_verifying_all && Digest::hash_value(&listed) == certified_hash
+            let chain_id = env.identity.context.chain_id;
+            let listed = batches.map(|pooled| BlockBatch::from(pooled.load_decoded(chain_id)));
+            !self.is_verifying_all && Digest::hash_value(&Vec::from_iter(listed)) == certified_hash
         });
         if unresolved.is_empty() || is_certified {
             return true;
@@ -256,7 +258,7 @@ impl BatchExchange {
         let take_batch = |id| {
             let pooled = self.pool.get_batch_mut(id)?;
             pooled.state = SignatureState::Verifying { started_at: env.now.monotonic };
-            Some(pooled.decoded.clone())
+            Some(Arc::clone(&pooled.batch))
         };
         let batches: Vec<_> = ids.iter().filter_map(take_batch).collect();
         if !batches.is_empty() {

@@ -175,7 +175,10 @@ impl<A: Application> Replica<A> {
         self.backlog.execution_delay = now.get_duration_since(ready_at);
         let get_batch = |id| {
             let pooled = self.batches.pool.get_batch(id)?;
-            Some((Arc::clone(&pooled.batch), pooled.decoded.clone()))
+            Some((
+                Arc::clone(&pooled.batch),
+                pooled.load_decoded(self.env.identity.context.chain_id).clone(),
+            ))
         };
         let batches: Option<(Vec<_>, Vec<_>)> =
             pending.batch_ids.iter().flatten().map(get_batch).collect();

@@ -219,7 +219,7 @@ impl Cluster {
                 }
                 Action::CheckBatches(group) => {
                     let context = &self.nodes[index].validator.get_identity().context;
-                    let event = Event::BatchesChecked(check_batches(context, group));
+                    let event = Event::BatchesChecked(decode_and_check_batches(context, &group));
                     self.events.push_back((index, event));
                 }
                 Action::Persist { sequence, .. } => {

@@ -8,7 +8,7 @@ use dalton_sealing::{Lane, Secrets};
 use dalton_sync::SyncMessage;
 use dalton_types::{
     CertifiedHeader, ConfigurationProof, Height, MonotonicTime, Priority, Timestamp, Transaction,
-    TransactionId, ValidatorIndex, check_batches,
+    TransactionId, ValidatorIndex, decode_and_check_batches,
 };
 use dalton_validator::{
     Action, DictionaryCodec, Event, HANDOVER_TIMEOUT, Identity, PeerMessage, StateMachine, Task,
@@ -337,8 +337,9 @@ impl Process {
                 }
             }
             Action::CheckBatches(group) => {
-                let at = hardware.workers.schedule_group(now, &group, world, rng);
-                let checked = LocalInput::Checked(check_batches(&world.context, group));
+                let batches = decode_and_check_batches(&world.context, &group);
+                let at = hardware.workers.schedule_group(now, &batches, world, rng);
+                let checked = LocalInput::Checked(batches);
                 scheduled.push(self.create_local_input(at, hardware, checked));
             }
             Action::StoreBatch(batch) => disk.store_batch(batch),
