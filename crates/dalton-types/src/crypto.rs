@@ -6,6 +6,8 @@
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography_curve25519::signing;
 use curve25519_dalek::edwards::CompressedEdwardsY;
+pub use dalton_ed25519::Ed25519Backend;
+use dalton_ed25519::SignedMessage;
 use zeroize::Zeroizing;
 
 use crate::Digest;
@@ -118,6 +120,28 @@ pub trait SignatureScheme: Send + Sync {
 pub trait Signer: Send + Sync {
     fn get_public_key(&self) -> PublicKey;
     fn sign_digest(&self, domain: Domain, digest: &Digest) -> Signature;
+}
+
+/// Verifies with [`Ed25519Backend::detect_fastest`].
+#[derive(Clone, Copy, Debug)]
+pub struct Ed25519;
+
+impl SignatureScheme for Ed25519 {
+    fn verify_all(&self, checks: &[SignatureCheck]) -> bool {
+        Ed25519Backend::detect_fastest().verify_all(checks)
+    }
+}
+
+impl SignatureScheme for Ed25519Backend {
+    fn verify_all(&self, checks: &[SignatureCheck]) -> bool {
+        let messages = checks.iter().map(|check| SignedMessage {
+            namespace: check.domain.get_name(),
+            message: &check.digest.0,
+            public_key: &check.public_key.0,
+            signature: &check.signature.0,
+        });
+        self.verify_messages(&Vec::from_iter(messages))
+    }
 }
 
 /// An Ed25519 private key, erased from memory when dropped.
