@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use dalton_emulation::MAX_LOSS_PERCENT;
 use dalton_testnet::Topology;
 use dalton_types::Capacity;
 use rand::RngExt;
@@ -19,6 +20,7 @@ use super::{
 use crate::byzantine::Behaviour;
 use crate::plan::{SeededRng, create_rng};
 
+const MIN_LOSS_PERCENT: f64 = 0.2;
 const MAX_FAULT_DURATION_S: f64 = 6.0;
 /// Faults come in bursts, so that one hits the view change or the commit that another has caused.
 const BURST_DURATION_S: f64 = 1.2;
@@ -34,6 +36,8 @@ pub struct ChaosConfig {
     behaviours: Vec<Behaviour>,
     /// A larger cluster has no sealed auctions, whose key generation dominates its CPU time.
     max_sealing_validator_count: Option<u8>,
+    /// If set, a seed also draws the MTU, and reordering and loss between regions for the whole run.
+    max_loss_percent: Option<f64>,
 }
 
 #[derive(Clone, Copy)]
@@ -88,6 +92,10 @@ impl ChaosConfig {
             generator.scenario.sealed_auctions.clear();
         }
         generator.draw_cluster(count.into());
+        if let Some(percent) = self.max_loss_percent {
+            check_range("chaos.max_loss_percent", percent, 1.0, MAX_LOSS_PERCENT)?;
+            generator.draw_network(percent);
+        }
         let stake_sets = generator.draw_restakes();
         generator.draw_faulty_validators(&stake_sets, &self.behaviours);
         generator.draw_bursts(self.max_burst_count);
@@ -119,6 +127,18 @@ impl Generator<'_> {
             drift_ppm: Some(Spread::Range([-50.0, 50.0])),
             ..ClockConfig::default()
         });
+    }
+
+    fn draw_network(&mut self, max_loss_percent: f64) {
+        let mut rng = create_rng(self.scenario.seed, "chaos network");
+        let network = &mut self.scenario.network;
+        if rng.random() {
+            network.loss_percent =
+                rng.random_range(MIN_LOSS_PERCENT.ln()..max_loss_percent.ln()).exp();
+        }
+        network.loss_burst_ms = [0.0, 0.0, 5.0, 50.0][rng.random_range(0..4)];
+        network.reorder_percent = [0.0, 0.0, 1.0, 10.0][rng.random_range(0..4)];
+        network.mtu_bytes = Some([1280, 1500, 1500, 9000][rng.random_range(0..4)]);
     }
 
     /// Returns every list of stakes that the run can reach. An update may never commit.
