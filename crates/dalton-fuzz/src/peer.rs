@@ -3,10 +3,8 @@
 use dalton_consensus::Message;
 use dalton_network::Priority;
 use dalton_network::testing::{decode_stream, encode_stream};
-use dalton_types::{
-    ClockReading, MonotonicTime, SourceTime, ValidatorIndex, check_batches, encode,
-};
-use dalton_validator::{DictionaryCodec, Event, PeerMessage};
+use dalton_types::{Batch, check_batches, encode};
+use dalton_validator::{CompactMessage, PeerMessage};
 
 use crate::cluster::list_sample_messages;
 use crate::decode_canonical;
@@ -16,20 +14,31 @@ pub fn create_streams() -> Vec<Vec<u8>> {
     let create_stream = |message: &PeerMessage| {
         encode_stream(CHAIN.context.chain_id, Priority::Bulk, vec![encode(message).into(); 2])
     };
-    list_sample_messages().iter().map(create_stream).collect()
+    let mut samples = list_sample_messages();
+    for sample in samples.clone() {
+        if let PeerMessage::Consensus(
+            message @ (Message::TimeVotes(_) | Message::Proposal { .. }),
+        ) = sample
+        {
+            let compact =
+                [false, true].map(|is_referenced| CompactMessage::new(&message, |_| is_referenced));
+            samples.extend(compact.into_iter().flatten().map(|it| PeerMessage::Compact(it.into())));
+        }
+    }
+    samples.iter().map(create_stream).collect()
 }
 
 pub fn check_stream(input: &[u8]) {
     let payloads = decode_stream(CHAIN.context.chain_id, input, usize::MAX);
     assert_eq!(payloads, decode_stream(CHAIN.context.chain_id, input, 7));
-    let (mut codec, sender) = (DictionaryCodec::default(), ValidatorIndex(0));
-    codec.decode_event(&mut Event::PeerConnected(sender));
     for message in payloads.iter().filter_map(|payload| decode_canonical(payload)) {
-        let received_at = ClockReading::without_error_bound(MonotonicTime(0), SourceTime(0));
-        let mut event = Event::Message { sender, message, received_at };
-        codec.decode_event(&mut event);
-        if let Event::Message { message: PeerMessage::Consensus(message), .. } = event {
-            verify_message(message);
+        match message {
+            PeerMessage::Consensus(message) => verify_message(message),
+            PeerMessage::Compact(compact) => {
+                let find_id = |(owner, flush_ms)| Some(Batch::new(owner, flush_ms, &[]).id);
+                compact.expand_message(find_id).into_iter().for_each(verify_message);
+            }
+            _ => {}
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::inbox::{Inbox, Queues};
 use crate::membership::Membership;
 use crate::metrics::CommitMetrics;
 use crate::opening::OpeningWorkers;
-use crate::peers::send_encoded_message;
+use crate::peers::send_message;
 use crate::pruning::Pruning;
 use crate::recent_blocks::RecentBlocks;
 use crate::sealing::SealingWorkers;
@@ -27,7 +27,7 @@ use crate::verification::Verification;
 use crate::{NodeClock, NodeError};
 
 pub struct Driver {
-    pub machine: Box<dyn StateMachine>,
+    pub machine: DictionaryCodec<dyn StateMachine>,
     pub membership: Membership,
     pub clock: NodeClock,
     pub inbox: Inbox,
@@ -46,7 +46,6 @@ pub struct Driver {
     pub metrics: CommitMetrics,
     pub pruning: Pruning,
     pub sender: NetworkSender,
-    pub codec: DictionaryCodec,
     pub network: Network,
     pub storage: Storage,
     pub sync_inbox: SyncInbox,
@@ -60,7 +59,6 @@ impl Driver {
         while self.inbox.take_round(&mut round, self.get_deadline()) {
             // Events precede timers, so that a timeout does not fire while its vote is queued.
             for (mut event, permit) in round.events.drain(..) {
-                self.codec.decode_event(&mut event);
                 let context = &self.machine.get_validator().get_identity().context;
                 if let Event::Message { message, .. } = &mut event
                     && !self.membership.are_links_current(context)
@@ -201,11 +199,9 @@ impl Driver {
         while let Some(action) = self.machine.poll_action() {
             match action {
                 Action::Send { recipient, message } => {
-                    send_encoded_message(&self.sender, &mut self.codec, Some(recipient), &message);
+                    send_message(&self.sender, Some(recipient), &message);
                 }
-                Action::Broadcast(message) => {
-                    send_encoded_message(&self.sender, &mut self.codec, None, &message)
-                }
+                Action::Broadcast(message) => send_message(&self.sender, None, &message),
                 Action::CheckBatches(group) => self.verification.queue_group(group),
                 Action::StoreBatch(batch) => self.storage.store_batch(batch),
                 Action::Persist { sequence, entry } => self.storage.persist_entry(sequence, entry),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use dalton_network::{NetworkEvent, NetworkSender, Priority};
 use dalton_types::{MAX_VALIDATOR_COUNT, ValidatorIndex};
-use dalton_validator::{DictionaryCodec, Event, PeerMessage};
+use dalton_validator::{Event, PeerMessage};
 
 use crate::NodeClock;
 use crate::inbox::Inbox;
@@ -21,38 +21,15 @@ pub fn send_message(
     recipient: Option<ValidatorIndex>,
     message: &PeerMessage,
 ) {
-    send_to_recipients(network, [recipient], message);
-}
-
-/// Acts as [`send_message`], and shortens the message's batch dictionary if it has one.
-pub fn send_encoded_message(
-    network: &NetworkSender,
-    codec: &mut DictionaryCodec,
-    recipient: Option<ValidatorIndex>,
-    message: &PeerMessage,
-) {
-    let Some(groups) = codec.encode_message(recipient, message) else {
-        return send_message(network, recipient, message);
-    };
-    for (encoded, recipients) in groups {
-        send_to_recipients(network, recipients.into_iter().map(Some), &encoded);
-    }
-}
-
-fn send_to_recipients(
-    network: &NetworkSender,
-    recipients: impl IntoIterator<Item = Option<ValidatorIndex>>,
-    message: &PeerMessage,
-) {
     let priority = match message.get_priority() {
         dalton_validator::Priority::Control => Priority::Control,
         _ => Priority::Bulk,
     };
     let payload = Bytes::from(dalton_types::encode(message));
-    let result = recipients.into_iter().try_for_each(|recipient| match recipient {
-        Some(recipient) => network.send_frame(recipient, priority, payload.clone()),
-        None => network.broadcast_frame(priority, payload.clone()),
-    });
+    let result = match recipient {
+        Some(recipient) => network.send_frame(recipient, priority, payload),
+        None => network.broadcast_frame(priority, payload),
+    };
     if let Err(error) = result {
         tracing::error!(%error, "cannot send a peer message");
     }

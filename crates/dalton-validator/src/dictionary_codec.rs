@@ -1,205 +1,333 @@
-//! Sends the batch dictionary of a proposal or of time votes as a difference from the previous one
-//! on the same link.
+//! Sends proposals and time votes with each batch named by its owner and slot.
 //!
-//! Time votes list every uncommitted batch, so successive dictionaries overlap, and most in a
-//! backlog, when the leader's link is the bottleneck. See `journal/proposal-size.md`.
-//!
-//! Within a session these messages arrive in order and without gaps. The first one that the sender
-//! encodes after `PeerConnected` is complete. The recipient drops a difference that precedes it,
-//! which the sender must regard as lost anyway.
+//! The recipient looks the ids up among those that their owners have sent it, and those that came in
+//! full on the same link. If one is still unknown after a short wait, it asks for the message again.
+//! For a while the sender then sends each new id of that owner in full, so an owner that hides its
+//! batches delays a link once. Nothing depends on the order of messages. See
+//! `journal/proposal-size.md`.
 
-use std::collections::BTreeMap;
+mod format;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use dalton_consensus::Message;
-use dalton_types::{BatchId, TimeVoteSet, ValidatorIndex};
+use dalton_types::{
+    BatchId, ClockReading, Digest, MonotonicTime, Refusal, Transaction, ValidatorIndex,
+    ValidatorMask,
+};
 
-use crate::{Event, PeerMessage};
+pub use self::format::CompactMessage;
+use self::format::{ExpansionError, MAX_ID_COUNT, Slot, get_slot, hash_dictionaries, list_sets};
+use crate::{Action, Event, PeerMessage, StateMachine, Validator};
 
-/// A longer dictionary is not kept, which bounds memory and what a small message can expand to.
-const MAX_BASE_LENGTH: usize = 1 << 15;
+/// An honest owner's batch can arrive this much later than a vote that lists it, or be repaired.
+const BATCH_ARRIVAL_WAIT: Duration = Duration::from_millis(25);
+/// For this long after a request, the new ids of its owners are sent in full.
+const FULL_ID_PERIOD: Duration = Duration::from_secs(60);
+/// All new ids are sent in full for this long after any link changes or commits resume, because
+/// validators may have missed the batches of one lifetime.
+const RECOVERY_PERIOD: Duration = Duration::from_millis(2500);
+/// Commits have paused if the last block is older than this, beyond one block interval.
+const MAX_COMMIT_LAG_MS: u64 = 850;
+/// The messages per link that can be requested again.
+const MAX_RETAINED_COUNT: usize = 48;
+/// One request for unknown ids, and one after a checksum mismatch.
+const MAX_RESEND_COUNT: u8 = 2;
+/// The messages per link that wait for batches.
+const MAX_PENDING_COUNT: usize = 4;
 
-type Base = Option<Arc<[BatchId]>>;
+struct SentMessage {
+    checksum: Digest,
+    message: Message,
+    resend_count: u8,
+}
 
 #[derive(Default)]
 struct Link {
-    sent: Base,
-    received: Base,
+    /// The ascending ids of the last message sent, which the recipient can look up.
+    sent_ids: Arc<[BatchId]>,
+    sent_messages: VecDeque<SentMessage>,
+    /// By owner.
+    full_ids_until: BTreeMap<ValidatorIndex, MonotonicTime>,
+    /// The owners from which the peer says that it receives nothing.
+    silent_owners: ValidatorMask,
+    received_ids: BTreeMap<Slot, BatchId>,
 }
 
-#[derive(Default)]
-pub struct DictionaryCodec {
+impl Link {
+    fn find_id(&self, validator: &Validator, slot: Slot) -> Option<BatchId> {
+        self.received_ids.get(&slot).copied().or_else(|| validator.find_batch_id(slot.0, slot.1))
+    }
+}
+
+struct PendingMessage {
+    sender: ValidatorIndex,
+    compact: Arc<CompactMessage>,
+    received_at: ClockReading,
+    unknown_slots: Vec<Slot>,
+    deadline: MonotonicTime,
+}
+
+/// The outermost layer of a driver's state machine. `inner` sees only messages in full.
+pub struct DictionaryCodec<M: ?Sized> {
+    pub inner: Box<M>,
     links: BTreeMap<ValidatorIndex, Link>,
+    pending: Vec<PendingMessage>,
+    recovering_until: MonotonicTime,
+    now: MonotonicTime,
+    actions: VecDeque<Action>,
 }
 
-impl DictionaryCodec {
-    /// Returns the messages to send in place of `message` and the connected recipients of each, or
-    /// `None` if it has no dictionary. A `recipient` of `None` is every peer.
-    pub fn encode_message(
-        &mut self,
-        recipient: Option<ValidatorIndex>,
-        message: &PeerMessage,
-    ) -> Option<Vec<(PeerMessage, Vec<ValidatorIndex>)>> {
-        let PeerMessage::Consensus(inner) = message else { return None };
-        let next_base = create_base(get_time_votes(inner)?);
-        let mut groups: Vec<(Base, Vec<ValidatorIndex>)> = Vec::new();
-        let links = self.links.iter_mut();
-        for (&peer, link) in links.filter(|(peer, _)| recipient.is_none_or(|only| only == **peer)) {
-            let base = std::mem::replace(&mut link.sent, next_base.clone());
-            let get_address = |base: &Base| base.as_ref().map(Arc::as_ptr);
-            match groups.iter_mut().find(|(other, _)| get_address(other) == get_address(&base)) {
-                Some((_, peers)) => peers.push(peer),
-                None => groups.push((base, vec![peer])),
-            }
+impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
+    pub fn new(inner: Box<M>) -> Self {
+        Self {
+            inner,
+            links: BTreeMap::new(),
+            pending: Vec::new(),
+            recovering_until: MonotonicTime::default(),
+            now: MonotonicTime::default(),
+            actions: VecDeque::new(),
         }
-        let encode = |base: Base| match base {
-            Some(base) if next_base.is_some() => subtract_base(inner.clone(), &base),
-            _ => message.clone(),
-        };
-        Some(groups.into_iter().map(|(base, peers)| (encode(base), peers)).collect())
     }
 
-    /// Restores the message of `event`. Every event must pass through here, in order.
-    pub fn decode_event(&mut self, event: &mut Event) {
-        match event {
-            Event::PeerConnected(peer) => drop(self.links.insert(*peer, Link::default())),
-            Event::PeerDisconnected(peer) => drop(self.links.remove(peer)),
-            Event::Message { sender, message, .. } => {
-                let Some(link) = self.links.get_mut(sender) else { return };
-                if let PeerMessage::Difference { kept, message: inner } = message
-                    && let Some(base) = &link.received
-                {
-                    *message = PeerMessage::Consensus(add_base(inner.clone(), base, kept));
-                }
-                if let PeerMessage::Consensus(inner) = message
-                    && let Some(time_votes) = get_time_votes(inner)
-                {
-                    link.received = create_base(time_votes);
-                }
+    /// Queues the compact forms of `message`. Returns `None` if it must be sent as it is. A
+    /// `recipient` of `None` is every peer.
+    fn encode_message(
+        &mut self,
+        recipient: Option<ValidatorIndex>,
+        message: &Message,
+    ) -> Option<()> {
+        let (validator, sets, now) = (self.inner.get_validator(), list_sets(message), self.now);
+        let context = &validator.get_identity().context;
+        if sets.is_empty()
+            || sets.iter().map(|set| set.dictionary.len()).sum::<usize>() > MAX_ID_COUNT
+            || sets.iter().any(|set| set.check_structure(context).is_err())
+        {
+            return None;
+        }
+        let clock = validator.get_clock();
+        let now_ms = clock.read(clock.get_last_reading()).to_timestamp();
+        let lag_ms = now_ms.get_ms_since(validator.get_ledger().get_time_ms());
+        if lag_ms > MAX_COMMIT_LAG_MS + context.parameters.block_interval_ms {
+            self.recovering_until = now + RECOVERY_PERIOD;
+        }
+        let all_owners = ValidatorMask::from_count(context.validators.get_count());
+        let (ids, checksum) = (list_ids(message), hash_dictionaries(message));
+
+        let mut encodings: Vec<(Arc<[BatchId]>, ValidatorMask, PeerMessage)> = Vec::new();
+        let links = self.links.iter_mut();
+        for (&peer, link) in links.filter(|(peer, _)| recipient.is_none_or(|only| only == **peer)) {
+            link.full_ids_until.retain(|_, until| now < *until);
+            let requested: ValidatorMask = link.full_ids_until.keys().copied().collect();
+            let is_recovering = now < self.recovering_until;
+            let owners = if is_recovering { all_owners } else { requested | link.silent_owners };
+            let sent_ids = std::mem::replace(&mut link.sent_ids, Arc::clone(&ids));
+            let index =
+                encodings.iter().position(|it| Arc::ptr_eq(&it.0, &sent_ids) && it.1 == owners);
+            let index = index.unwrap_or_else(|| {
+                let encoded = create_compact(validator, message, &ids, &sent_ids, owners);
+                encodings.push((sent_ids, owners, encoded));
+                encodings.len() - 1
+            });
+            self.actions
+                .push_back(Action::Send { recipient: peer, message: encodings[index].2.clone() });
+            let message = message.clone();
+            link.sent_messages.push_front(SentMessage { checksum, message, resend_count: 0 });
+            link.sent_messages.truncate(MAX_RETAINED_COUNT);
+        }
+        Some(())
+    }
+
+    fn handle_request(&mut self, peer: ValidatorIndex, checksum: Digest, owners: ValidatorMask) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        let is_requested = |sent: &&mut SentMessage| {
+            sent.checksum == checksum && sent.resend_count < MAX_RESEND_COUNT
+        };
+        let Some(sent) = link.sent_messages.iter_mut().find(is_requested) else { return };
+        sent.resend_count += 1;
+        let until = self.now + FULL_ID_PERIOD;
+        link.full_ids_until.extend(owners.iter_indexes().map(|owner| (owner, until)));
+        let (validator, ids) = (self.inner.get_validator(), list_ids(&sent.message));
+        let message = create_compact(validator, &sent.message, &ids, &[], owners);
+        self.actions.push_back(Action::Send { recipient: peer, message });
+    }
+
+    fn handle_compact(
+        &mut self,
+        now: ClockReading,
+        sender: ValidatorIndex,
+        compact: Arc<CompactMessage>,
+        received_at: ClockReading,
+    ) {
+        let Some(Link { received_ids, .. }) = self.links.get_mut(&sender) else { return };
+        let validator = self.inner.get_validator();
+        let (time_ms, context) =
+            (validator.get_ledger().get_time_ms(), &validator.get_identity().context);
+        received_ids.retain(|_, id| !id.is_expired_at(time_ms, &context.parameters));
+        if received_ids.len() + compact.iter_full_ids().count() > MAX_ID_COUNT {
+            received_ids.clear();
+        }
+        received_ids
+            .extend(compact.iter_full_ids().take(MAX_ID_COUNT).map(|id| (get_slot(id), *id)));
+        let pending_count = self.pending.iter().filter(|it| it.sender == sender).count();
+        let wait =
+            if pending_count < MAX_PENDING_COUNT { BATCH_ARRIVAL_WAIT } else { Duration::ZERO };
+        let (unknown_slots, deadline) = (Vec::new(), now.monotonic + wait);
+        self.decode_message(
+            now,
+            PendingMessage { sender, compact, received_at, unknown_slots, deadline },
+        );
+    }
+
+    /// Delivers the message, keeps it until its deadline, or requests it again.
+    fn decode_message(&mut self, now: ClockReading, mut pending: PendingMessage) {
+        let (PendingMessage { sender, received_at, .. }, validator) =
+            (&pending, self.inner.get_validator());
+        let (sender, received_at) = (*sender, *received_at);
+        let Some(link) = self.links.get(&sender) else { return };
+        let (find_id, can_wait) =
+            (|slot| link.find_id(validator, slot), self.now < pending.deadline);
+        while pending.unknown_slots.pop_if(|slot| find_id(*slot).is_some()).is_some() {}
+        if can_wait && !pending.unknown_slots.is_empty() {
+            return self.pending.push(pending);
+        }
+        let owners = match pending.compact.expand_message(find_id) {
+            Ok(message) => {
+                let message = message.into();
+                return self
+                    .inner
+                    .handle_event(now, Event::Message { sender, message, received_at });
+            }
+            Err(ExpansionError::Malformed) => {
+                return tracing::debug!(%sender, "ignoring a malformed compact message");
+            }
+            Err(ExpansionError::UnknownSlots(unknown_slots)) if can_wait => {
+                return self.pending.push(PendingMessage { unknown_slots, ..pending });
+            }
+            Err(ExpansionError::UnknownSlots(slots)) => slots.iter().map(|slot| slot.0).collect(),
+            Err(ExpansionError::ChecksumMismatch) => {
+                ValidatorMask::from_count(dalton_types::MAX_VALIDATOR_COUNT)
+            }
+        };
+        tracing::debug!(%sender, ?owners, "requesting batch ids in full");
+        let message = PeerMessage::FullIdRequest { checksum: pending.compact.checksum, owners };
+        self.actions.push_back(Action::Send { recipient: sender, message });
+    }
+}
+
+/// Returns the distinct ids of all sets of `message`, in ascending order.
+fn list_ids(message: &Message) -> Arc<[BatchId]> {
+    let mut ids: Vec<_> =
+        list_sets(message).iter().flat_map(|set| &set.dictionary).copied().collect();
+    // The stable sort merges sorted runs in linear time.
+    ids.sort();
+    ids.dedup();
+    ids.into()
+}
+
+/// An id is named by its slot if it is the only one there, and if either it is among `sent_ids`, or its
+/// owner has sent it to this validator and is not one of `full_owners`.
+fn create_compact(
+    validator: &Validator,
+    message: &Message,
+    ids: &[BatchId],
+    sent_ids: &[BatchId],
+    full_owners: ValidatorMask,
+) -> PeerMessage {
+    let is_referenced = |id: &BatchId| match (list_in_slot(ids, id), list_in_slot(sent_ids, id)) {
+        ([_], [sent]) => sent == id,
+        ([_], []) => {
+            !full_owners.contains(id.owner)
+                && validator.find_batch_id(id.owner, id.flush_ms) == Some(*id)
+        }
+        _ => false,
+    };
+    match CompactMessage::new(message, is_referenced) {
+        Some(compact) => PeerMessage::Compact(Arc::new(compact)),
+        None => message.clone().into(),
+    }
+}
+
+fn list_in_slot<'a>(ascending_ids: &'a [BatchId], id: &BatchId) -> &'a [BatchId] {
+    let rest = &ascending_ids[ascending_ids.partition_point(|it| get_slot(it) < get_slot(id))..];
+    &rest[..rest.iter().take_while(|it| get_slot(it) == get_slot(id)).count()]
+}
+
+impl<M: StateMachine + ?Sized> StateMachine for DictionaryCodec<M> {
+    fn handle_event(&mut self, now: ClockReading, event: Event) {
+        self.now = now.monotonic;
+        match &event {
+            Event::PeerConnected(peer) => {
+                self.recovering_until = self.now + RECOVERY_PERIOD;
+                self.links.insert(*peer, Link::default());
+            }
+            Event::PeerDisconnected(peer) => {
+                self.recovering_until = self.now + RECOVERY_PERIOD;
+                self.links.remove(peer);
+            }
+            Event::Message { sender, message: PeerMessage::Heartbeat { status, .. }, .. } => {
+                self.links
+                    .entry(*sender)
+                    .and_modify(|link| link.silent_owners = status.silent_peers);
             }
             _ => {}
         }
-    }
-}
-
-fn create_base(TimeVoteSet { dictionary, .. }: &TimeVoteSet) -> Base {
-    let is_usable =
-        dictionary.len() <= MAX_BASE_LENGTH && dictionary.is_sorted_by(|left, right| left < right);
-    is_usable.then(|| dictionary[..].into())
-}
-
-fn get_time_votes(message: &Message) -> Option<&TimeVoteSet> {
-    match message {
-        Message::TimeVotes(time_votes) => Some(time_votes),
-        Message::Proposal { proposal, .. } => Some(&proposal.time_votes.quorum),
-        _ => None,
-    }
-}
-
-fn change_dictionary(mut message: Message, change: impl FnOnce(&mut Vec<BatchId>)) -> Message {
-    match &mut message {
-        Message::TimeVotes(time_votes) => change(&mut Arc::make_mut(time_votes).dictionary),
-        Message::Proposal { proposal, .. } => {
-            change(&mut Arc::make_mut(&mut proposal.time_votes).quorum.dictionary);
+        match event {
+            Event::Message { sender, message: PeerMessage::Compact(compact), received_at } => {
+                return self.handle_compact(now, sender, compact, received_at);
+            }
+            Event::Message {
+                sender,
+                message: PeerMessage::FullIdRequest { checksum, owners },
+                ..
+            } => {
+                return self.handle_request(sender, checksum, owners);
+            }
+            event => self.inner.handle_event(now, event),
         }
-        _ => {}
-    }
-    message
-}
-
-fn subtract_base(message: Message, base: &[BatchId]) -> PeerMessage {
-    let mut kept = vec![0; base.len().div_ceil(8)];
-    let message = change_dictionary(message, |dictionary| {
-        dictionary.retain(|id| {
-            base.binary_search(id).inspect(|index| kept[index / 8] |= 1 << (index % 8)).is_err()
-        });
-    });
-    PeerMessage::Difference { kept, message }
-}
-
-/// Any `kept` gives some dictionary, which consensus checks like one that arrived complete.
-fn add_base(message: Message, base: &[BatchId], kept: &[u8]) -> Message {
-    let bits = kept.iter().flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1 == 1));
-    change_dictionary(message, |dictionary| {
-        dictionary.extend(base.iter().zip(bits).filter_map(|(id, is_kept)| is_kept.then_some(id)));
-        // The stable sort merges two sorted runs in linear time.
-        dictionary.sort();
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use std::ops::Range;
-
-    use dalton_types::{Batch, ClockReading, MonotonicTime, SourceTime, Timestamp, encode};
-
-    use super::*;
-
-    const PEER: ValidatorIndex = ValidatorIndex(1);
-
-    fn create_message(flush_times_ms: Range<u64>) -> PeerMessage {
-        let create_id = |flush_ms| Batch::new(PEER, Timestamp(flush_ms), &[]).id;
-        let dictionary = flush_times_ms.map(create_id).collect();
-        PeerMessage::Consensus(Message::TimeVotes(Arc::new(TimeVoteSet {
-            dictionary,
-            votes: Vec::new(),
-        })))
+        for pending in std::mem::take(&mut self.pending) {
+            self.decode_message(now, pending);
+        }
     }
 
-    fn create_codec() -> DictionaryCodec {
-        let mut codec = DictionaryCodec::default();
-        codec.decode_event(&mut Event::PeerConnected(PEER));
-        codec
+    fn submit_transaction(
+        &mut self,
+        now: ClockReading,
+        transaction: Transaction,
+    ) -> Result<(), Refusal> {
+        self.inner.submit_transaction(now, transaction)
     }
 
-    /// Returns the bytes on the wire, and whether `recipient` restored `message`.
-    fn transfer_message(
-        sender: &mut DictionaryCodec,
-        recipient: &mut DictionaryCodec,
-        message: &PeerMessage,
-    ) -> (usize, bool) {
-        let (sent, _) = sender.encode_message(Some(PEER), message).unwrap().remove(0);
-        let size_bytes = encode(&sent).len();
-        let received_at = ClockReading::without_error_bound(MonotonicTime(0), SourceTime(0));
-        let mut event = Event::Message { sender: PEER, message: sent, received_at };
-        recipient.decode_event(&mut event);
-        let Event::Message { message: received, .. } = event else { unreachable!() };
-        (size_bytes, encode(&received) == encode(message))
+    fn poll_action(&mut self) -> Option<Action> {
+        while self.actions.is_empty() {
+            let action = self.inner.poll_action()?;
+            let (recipient, message) = match &action {
+                Action::Send { recipient, message: PeerMessage::Consensus(message) } => {
+                    (Some(*recipient), message)
+                }
+                Action::Broadcast(PeerMessage::Consensus(message)) => (None, message),
+                _ => return Some(action),
+            };
+            if self.encode_message(recipient, message).is_none() {
+                return Some(action);
+            }
+        }
+        self.actions.pop_front()
     }
 
-    #[test]
-    fn an_overlapping_dictionary_costs_only_its_new_ids() {
-        let (mut sender, mut recipient) = (create_codec(), create_codec());
-        let oversized = 0..MAX_BASE_LENGTH as u64 + 1;
-        let sizes = [0..1000, 100..1100, 50..1100, oversized, 0..10, 0..0].map(|range| {
-            let (size_bytes, is_restored) =
-                transfer_message(&mut sender, &mut recipient, &create_message(range));
-            assert!(is_restored);
-            size_bytes / 1000
-        });
-        assert_eq!(sizes, [46, 4, 2, 1507, 0, 0]);
+    fn get_timer_deadline(&self) -> MonotonicTime {
+        self.pending.iter().map(|it| it.deadline).fold(self.inner.get_timer_deadline(), Ord::min)
     }
 
-    #[test]
-    fn a_difference_from_an_earlier_session_is_not_restored() {
-        let (mut sender, mut recipient) = (create_codec(), create_codec());
-        let message = create_message(0..100);
-        assert!(transfer_message(&mut sender, &mut recipient, &message).1);
-        recipient.decode_event(&mut Event::PeerConnected(PEER));
-        assert!(!transfer_message(&mut sender, &mut recipient, &message).1);
-        sender.decode_event(&mut Event::PeerConnected(PEER));
-        assert!(transfer_message(&mut sender, &mut recipient, &message).1);
+    fn get_close_deadline(&self) -> Option<MonotonicTime> {
+        self.inner.get_close_deadline()
     }
 
-    #[test]
-    fn a_broadcast_is_encoded_once_per_base() {
-        let mut codec = create_codec();
-        codec.decode_event(&mut Event::PeerConnected(ValidatorIndex(2)));
-        codec.encode_message(None, &create_message(0..10));
-        codec.decode_event(&mut Event::PeerConnected(ValidatorIndex(3)));
-        let groups = codec.encode_message(None, &create_message(5..15)).unwrap();
-        assert!(matches!(&groups[..], [
-            (PeerMessage::Difference { .. }, earlier), (PeerMessage::Consensus(_), later)
-        ] if earlier.len() == 2 && later == &[ValidatorIndex(3)]));
+    fn get_validator(&self) -> &Validator {
+        self.inner.get_validator()
     }
 }

@@ -10,7 +10,7 @@ mod opening_scheduler;
 mod validator;
 
 pub use dalton_consensus::{Identity, Priority};
-pub use dictionary_codec::DictionaryCodec;
+pub use dictionary_codec::{CompactMessage, DictionaryCodec};
 pub use interface::{Action, Event, RestoredState, StateMachine, Task};
 pub use message::PeerMessage;
 pub use opening_scheduler::MAX_RUNNING_OPENING_JOBS;

@@ -7,7 +7,9 @@ use dalton_clock::Probe;
 use dalton_consensus::{BatchReceipt, Message, Priority, Status, StoredBlock};
 use dalton_sealing::{Lane, SealingMessage};
 use dalton_sync::SyncMessage;
-use dalton_types::{Batch, BlockRecord};
+use dalton_types::{Batch, BlockRecord, Digest, ValidatorMask};
+
+use crate::CompactMessage;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
@@ -21,11 +23,11 @@ pub enum PeerMessage {
     Sync(SyncMessage),
     Sealing(SealingMessage),
     /// For the driver's [`crate::DictionaryCodec`]. A validator ignores it.
-    Difference {
-        /// One bit per id of the link's previous dictionary, set if this one holds it too.
-        kept: Vec<u8>,
-        /// Its dictionary holds only the other ids.
-        message: Message,
+    Compact(Arc<CompactMessage>),
+    /// For that codec too. Asks for a compact message again, with the ids of `owners` in full.
+    FullIdRequest {
+        checksum: Digest,
+        owners: ValidatorMask,
     },
 }
 
@@ -62,7 +64,10 @@ impl PeerMessage {
     }
 
     pub fn is_proposal(&self) -> bool {
-        matches!(self, Self::Consensus(Message::Proposal { .. }))
+        match self {
+            Self::Compact(compact) => matches!(compact.envelope, Message::Proposal { .. }),
+            _ => matches!(self, Self::Consensus(Message::Proposal { .. })),
+        }
     }
 
     pub fn is_batch(&self) -> bool {
@@ -72,8 +77,10 @@ impl PeerMessage {
     /// Order matters only among messages of one priority.
     pub fn get_priority(&self) -> Priority {
         match self {
-            Self::Heartbeat { .. } => Priority::Control,
-            Self::Consensus(message) | Self::Difference { message, .. } => message.get_priority(),
+            Self::Heartbeat { .. } | Self::Compact(_) | Self::FullIdRequest { .. } => {
+                Priority::Control
+            }
+            Self::Consensus(message) => message.get_priority(),
             Self::Sealing(message) if message.get_lane() == Lane::Recovery => Priority::Control,
             Self::Sync(_) | Self::Sealing(_) => Priority::Bulk,
         }

@@ -13,8 +13,8 @@ use dalton_ledger::{Ledger, Snapshot};
 use dalton_sealing::Coordinator;
 use dalton_sync::Progress;
 use dalton_types::{
-    Application, ClockReading, MonotonicTime, RecoveredState, Refusal, SNAPSHOT_DISTANCE_BLOCKS,
-    TimeReading, Timestamp, Transaction, ValidatorIndex, ValidatorStatus,
+    Application, BatchId, ClockReading, MonotonicTime, RecoveredState, Refusal,
+    SNAPSHOT_DISTANCE_BLOCKS, TimeReading, Timestamp, Transaction, ValidatorIndex, ValidatorStatus,
 };
 
 use crate::auditor::Auditor;
@@ -100,6 +100,11 @@ impl Validator {
     /// Returns whether this validator has admitted the transaction and awaits its commit.
     pub fn holds_transaction(&self, id: &dalton_types::TransactionId) -> bool {
         self.replica.holds_transaction(id)
+    }
+
+    /// Returns the id that `owner` is known to have signed for a slot.
+    pub fn find_batch_id(&self, owner: ValidatorIndex, slot_ms: Timestamp) -> Option<BatchId> {
+        self.replica.find_batch_id(owner, slot_ms)
     }
 
     pub fn get_clock(&self) -> &Clock {
@@ -248,7 +253,7 @@ impl Validator {
                     sealing.handle_message(sender, message);
                 }
             }
-            PeerMessage::Sync(_) | PeerMessage::Difference { .. } => {}
+            PeerMessage::Sync(_) | PeerMessage::Compact(_) | PeerMessage::FullIdRequest { .. } => {}
         }
     }
 

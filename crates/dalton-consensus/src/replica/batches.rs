@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dalton_types::{
-    Application, Batch, CheckedBatch, MonotonicTime, Refusal, Timestamp, Transaction,
+    Application, Batch, BatchId, CheckedBatch, MonotonicTime, Refusal, Timestamp, Transaction,
     TransactionId, ValidatorIndex,
 };
 
@@ -38,6 +38,11 @@ impl<A: Application> Replica<A> {
     /// Returns whether this validator has admitted the transaction and awaits its commit.
     pub fn holds_transaction(&self, id: &TransactionId) -> bool {
         self.batches.holds_transaction(id)
+    }
+
+    /// Returns the id that `owner` is known to have signed for a slot.
+    pub fn find_batch_id(&self, owner: ValidatorIndex, slot_ms: Timestamp) -> Option<BatchId> {
+        Some(self.batches.signatures.find_in_slot(owner, slot_ms)?.id)
     }
 
     /// Returns the next deadline for flushing a batch that makes a close.

@@ -7,9 +7,7 @@ use dalton_clock::Calibration;
 use dalton_ledger::{Ledger, Snapshot};
 use dalton_types::testing::GENESIS_TIME_MS;
 use dalton_types::*;
-use dalton_validator::{
-    Action, DictionaryCodec, Event, Identity, PeerMessage, StateMachine, Task, Validator,
-};
+use dalton_validator::{Action, Event, Identity, PeerMessage, StateMachine, Task, Validator};
 
 use super::mutation::{Mutation, get_kind};
 use crate::samples::{CHAIN, VALIDATOR_COUNT};
@@ -25,7 +23,6 @@ const MAX_OBSERVED_MESSAGE_COUNT: usize = 4096;
 
 struct Node {
     validator: Validator,
-    codec: DictionaryCodec,
     blocks: Vec<Arc<CommittedBlock>>,
     is_connected: bool,
 }
@@ -80,12 +77,7 @@ impl Cluster {
             let calibration = calibration.take_if(|_| index == BYZANTINE);
             let validator =
                 Validator::new(identity, ledger, Default::default(), calibration, read_clocks(0));
-            Node {
-                validator,
-                codec: DictionaryCodec::default(),
-                blocks: Vec::new(),
-                is_connected: false,
-            }
+            Node { validator, blocks: Vec::new(), is_connected: false }
         };
         let mut cluster = Self {
             nodes: (0..VALIDATOR_COUNT).map(create_node).collect(),
@@ -199,8 +191,7 @@ impl Cluster {
 
     fn deliver_events(&mut self) {
         for _ in 0..MAX_EVENTS_PER_TICK {
-            let Some((index, mut event)) = self.events.pop_front() else { return };
-            self.nodes[index].codec.decode_event(&mut event);
+            let Some((index, event)) = self.events.pop_front() else { return };
             self.nodes[index].validator.handle_event(read_clocks(self.elapsed_ms), event);
             self.perform_actions(index);
         }
@@ -293,9 +284,6 @@ impl Cluster {
     }
 
     fn queue_message(&mut self, sender: usize, recipient: usize, message: PeerMessage) {
-        let groups =
-            self.nodes[sender].codec.encode_message(Some(convert_index(recipient)), &message);
-        let message = groups.and_then(|mut groups| groups.pop()).map_or(message, |group| group.0);
         let (sender, received_at) = (convert_index(sender), read_clocks(self.elapsed_ms));
         self.events.push_back((recipient, Event::Message { sender, message, received_at }));
     }

@@ -36,10 +36,9 @@ const KEY_RECOVERY_JOB_MS: std::ops::Range<f64> = 1.0..10.0;
 
 pub struct Process {
     started_at: ReferenceTime,
-    state_machine: Recorder<Sink>,
+    state_machine: DictionaryCodec<Recorder<Sink>>,
     /// The sender and the priority of the frame that is being handled.
     frame_source: Option<(ValidatorIndex, Priority)>,
-    codec: DictionaryCodec,
     sync_task: SyncTask,
     /// The earliest queued wake-up of each kind.
     timer_at: Option<ReferenceTime>,
@@ -88,13 +87,12 @@ impl Process {
         }
         let mut process = Self {
             started_at: now,
-            state_machine: Recorder::new(
+            state_machine: DictionaryCodec::new(Box::new(Recorder::new(
                 apply_behaviours(validator, &world.coalition),
                 sink,
                 reading,
-            ),
+            ))),
             frame_source: None,
-            codec: DictionaryCodec::default(),
             sync_task,
             timer_at: None,
             close_at: None,
@@ -107,7 +105,7 @@ impl Process {
     }
 
     pub fn set_monotonic_clock(&mut self, clock: MonotonicClock) {
-        self.state_machine.get_sink_mut().clock = clock;
+        self.state_machine.inner.get_sink_mut().clock = clock;
     }
 
     pub fn has_converged_after(&self, time_ms: Timestamp) -> bool {
@@ -193,8 +191,7 @@ impl Process {
             },
             _ => return,
         };
-        if let Some(mut event) = event {
-            self.codec.decode_event(&mut event);
+        if let Some(event) = event {
             self.state_machine.handle_event(reading, event);
         }
         self.perform_actions(now, hardware, world, scheduled);
@@ -313,16 +310,11 @@ impl Process {
                 link_requests.push(LinkRequest { peer, priority, operation });
             }
         };
-        let mut send_encoded = |recipient: Option<ValidatorIndex>, message| {
-            let groups = self.codec.encode_message(recipient, &message).unwrap_or_else(|| {
-                let recipients = recipient.map_or(world.plan.get_all(), Into::into);
-                vec![(message, recipients.iter_indexes().collect())]
-            });
-            groups.into_iter().for_each(|(message, recipients)| send(&recipients, message));
-        };
         match action {
-            Action::Send { recipient, message } => send_encoded(Some(recipient), message),
-            Action::Broadcast(message) => send_encoded(None, message),
+            Action::Send { recipient, message } => send(&[recipient], message),
+            Action::Broadcast(message) => {
+                send(&Vec::from_iter(world.plan.get_all().iter_indexes()), message)
+            }
             Action::ServeBlocks { recipient, first_height, block_count } => {
                 let heights = (first_height.0..).take(block_count as usize).map(Height);
                 for block in heights.map_while(|height| disk.get_block(height, world)) {

@@ -1,0 +1,203 @@
+use dalton_consensus::Identity;
+use dalton_ledger::Ledger;
+use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
+use dalton_types::*;
+
+use super::*;
+
+const PEER: ValidatorIndex = ValidatorIndex(1);
+const NOW_MS: u64 = 3000;
+
+/// Keeps the time votes that reach the validator, and sends only what the test queues.
+struct Endpoint {
+    validator: Validator,
+    received: Vec<Message>,
+    outgoing: Option<Message>,
+}
+
+impl StateMachine for Endpoint {
+    fn handle_event(&mut self, now: ClockReading, event: Event) {
+        match event {
+            Event::Message {
+                message: PeerMessage::Consensus(message @ Message::TimeVotes(_)),
+                ..
+            } => self.received.push(message),
+            event => self.validator.handle_event(now, event),
+        }
+    }
+
+    fn submit_transaction(&mut self, _: ClockReading, _: Transaction) -> Result<(), Refusal> {
+        Err(Refusal::Unavailable)
+    }
+
+    fn poll_action(&mut self) -> Option<Action> {
+        Some(Action::Broadcast(self.outgoing.take()?.into()))
+    }
+
+    fn get_timer_deadline(&self) -> MonotonicTime {
+        MonotonicTime(u64::MAX)
+    }
+
+    fn get_close_deadline(&self) -> Option<MonotonicTime> {
+        None
+    }
+
+    fn get_validator(&self) -> &Validator {
+        &self.validator
+    }
+}
+
+/// The source clock reads the genesis time at `NOW_MS`, so commits have not paused.
+fn read_clocks(elapsed_ms: u64) -> ClockReading {
+    let source = SourceTime((GENESIS_TIME_MS.0 + elapsed_ms - NOW_MS) as i64 * 1_000_000);
+    ClockReading::without_error_bound(MonotonicTime(elapsed_ms * 1_000_000), source)
+}
+
+fn create_id(owner: u16, slot_index: usize, variant: u8) -> BatchId {
+    let mut slots = SlotKind::Regular.iter_slots(GENESIS_TIME_MS, Timestamp(u64::MAX));
+    let (owner, flush_ms) = (ValidatorIndex(owner), slots.nth(slot_index).unwrap());
+    let digest = Digest::hash_value(&(owner, flush_ms, variant));
+    BatchId { owner, flush_ms, size_bytes: 6000, digest }
+}
+
+struct Pair {
+    chain: TestChain,
+    /// The sender, then the recipient.
+    codecs: [DictionaryCodec<Endpoint>; 2],
+}
+
+impl Pair {
+    fn new() -> Self {
+        let chain = TestChain::new(&[1; 4], 1);
+        let codecs = [(); 2].map(|()| {
+            let identity = Identity {
+                context: Arc::clone(&chain.context),
+                index: ValidatorIndex(0),
+                signer: Arc::new(chain.validator_keys[0].clone()),
+                incarnation: Nonce::ZERO,
+            };
+            let ledger =
+                Ledger::from_genesis(Arc::clone(&chain.context), &chain.genesis, None).unwrap();
+            let validator =
+                Validator::new(identity, ledger, Default::default(), None, read_clocks(0));
+            let endpoint = Endpoint { validator, received: Vec::new(), outgoing: None };
+            let mut codec = DictionaryCodec::new(Box::new(endpoint));
+            codec.handle_event(read_clocks(0), Event::PeerConnected(PEER));
+            codec.handle_event(read_clocks(NOW_MS), Event::Timer);
+            codec
+        });
+        Self { chain, codecs }
+    }
+
+    fn deliver_message(&mut self, index: usize, message: PeerMessage) {
+        let now = read_clocks(NOW_MS);
+        self.codecs[index]
+            .handle_event(now, Event::Message { sender: PEER, message, received_at: now });
+    }
+
+    fn give_id(&mut self, index: usize, id: BatchId) {
+        let key = &self.chain.validator_keys[id.owner.to_usize()];
+        let signed = SignedBatchId { id, signature: self.chain.context.sign_message(key, &id) };
+        self.deliver_message(index, Message::BatchSignatures(vec![signed]).into());
+    }
+
+    /// Exchanges messages until none is left, and returns how many ids each compact one had in full.
+    fn exchange_messages(&mut self) -> Vec<usize> {
+        let mut full_counts = Vec::new();
+        while let Some((index, action)) =
+            (0..2).find_map(|it| Some((it, self.codecs[it].poll_action()?)))
+        {
+            let Action::Send { message, .. } = action else { panic!("{action:?}") };
+            if let PeerMessage::Compact(compact) = &message {
+                full_counts.push(compact.iter_full_ids().count());
+            }
+            self.deliver_message(1 - index, decode(&encode(&message)).unwrap());
+        }
+        full_counts
+    }
+
+    fn send_votes(&mut self, ids: &[BatchId]) -> (Message, Vec<usize>) {
+        let mut votes =
+            self.chain.sign_time_votes(GENESIS_TIME_MS, GENESIS_TIME_MS.add_ms(150), &[]);
+        votes[1].batches = ids.to_vec();
+        let message = Message::TimeVotes(Arc::new(TimeVoteSet::pack(&votes)));
+        self.codecs[0].inner.outgoing = Some(message.clone());
+        (message, self.exchange_messages())
+    }
+
+    fn end_wait(&mut self) -> Vec<usize> {
+        let now = read_clocks(self.codecs[1].get_timer_deadline().0 / 1_000_000);
+        self.codecs[1].handle_event(now, Event::Timer);
+        self.exchange_messages()
+    }
+
+    fn take_received(&mut self) -> Vec<Message> {
+        std::mem::take(&mut self.codecs[1].inner.received)
+    }
+}
+
+#[test]
+fn only_an_id_without_its_owners_signature_is_sent_in_full_and_only_once() {
+    let (mut pair, ids) = (Pair::new(), [create_id(2, 0, 0), create_id(3, 0, 0)]);
+    (0..2).for_each(|index| pair.give_id(index, ids[0]));
+    for expected_count in [1, 0] {
+        let (message, full_counts) = pair.send_votes(&ids);
+        assert_eq!((pair.take_received(), full_counts), (vec![message], vec![expected_count]));
+    }
+}
+
+#[test]
+fn a_message_waits_for_a_batch_in_flight() {
+    let (mut pair, id) = (Pair::new(), create_id(2, 0, 0));
+    pair.give_id(0, id);
+    let (message, _) = pair.send_votes(&[id]);
+    assert_eq!(pair.take_received(), []);
+    pair.give_id(1, id);
+    assert_eq!((pair.take_received(), pair.exchange_messages()), (vec![message], vec![]));
+}
+
+#[test]
+fn an_owner_that_hides_batches_causes_one_request() {
+    let (mut pair, ids) = (Pair::new(), [create_id(2, 0, 0), create_id(2, 1, 0)]);
+    ids.iter().for_each(|&id| pair.give_id(0, id));
+    let (message, _) = pair.send_votes(&ids[..1]);
+    assert_eq!((pair.end_wait(), pair.take_received()), (vec![1], vec![message]));
+    let (message, full_counts) = pair.send_votes(&ids);
+    assert_eq!((full_counts, pair.take_received()), (vec![1], vec![message]));
+}
+
+#[test]
+fn different_ids_in_one_slot_are_detected_and_a_message_is_resent_at_most_twice() {
+    let mut pair = Pair::new();
+    (0..2).for_each(|index| pair.give_id(index, create_id(2, 0, index as u8)));
+    let (message, full_counts) = pair.send_votes(&[create_id(2, 0, 0)]);
+    let (checksum, owners) = (hash_dictionaries(&message), ValidatorMask::EMPTY);
+    assert_eq!((full_counts, pair.take_received()), (vec![0, 1], vec![message]));
+    (0..10).for_each(|_| pair.deliver_message(0, PeerMessage::FullIdRequest { checksum, owners }));
+    assert_eq!(pair.exchange_messages().len(), 1);
+}
+
+/// 64 owners have four batches for each of three closes. Half of the voters have committed the
+/// first close, and each region lacks some of the last batches.
+#[test]
+fn a_quorum_of_64_validators_fits_three_packets() {
+    let chain = TestChain::new(&[1; 64], 1);
+    let ids: Vec<_> =
+        (0..64 * 12).map(|index| create_id(index / 12, usize::from(index % 12), 0)).collect();
+    let mut votes = chain.sign_time_votes(GENESIS_TIME_MS, GENESIS_TIME_MS.add_ms(450), &[]);
+    votes.truncate(43);
+    for (voter, vote) in votes.iter_mut().enumerate() {
+        let is_listed = |index: &usize| match index % 12 {
+            0..4 => voter % 6 < 3,
+            11 => (index / 12 + voter) % 6 < 4,
+            _ => true,
+        };
+        vote.batches = (0..ids.len()).filter(is_listed).map(|index| ids[index]).collect();
+    }
+    let message = Message::TimeVotes(Arc::new(TimeVoteSet::pack(&votes)));
+    let compact = CompactMessage::new(&message, |_| true).unwrap();
+    let sizes = [get_encoded_size(&compact), get_encoded_size(&message)];
+    assert!(sizes[0] < 3 * 1300 && sizes[1] > 40_000, "{sizes:?}");
+    let find_id = |slot| ids.iter().copied().find(|id| get_slot(id) == slot);
+    assert_eq!(compact.expand_message(find_id), Ok(message));
+}
