@@ -173,15 +173,24 @@ impl Derivation {
 
 /// Bid slots are charged last, so that the whole overdraft is left for them. A batch that is larger
 /// than the bucket, which shrinks when owners compete, does not block those behind it.
+///
+/// Both kinds together get the larger of the bucket and the overdraft, not their sum, and bid slots
+/// have the first claim to that. It bounds what Byzantine owners can save up for one block.
 fn select_within_bucket<'a>(
     mut bucket: TokenBucket,
     rate: &OwnerRate,
     candidates: impl Iterator<Item = &'a BatchId>,
 ) -> Vec<BatchId> {
-    let (bids, regular): (Vec<BatchId>, Vec<_>) = candidates.partition(|id| id.is_in_bid_slot());
+    let (mut bids, regular): (Vec<BatchId>, Vec<_>) =
+        candidates.partition(|id| id.is_in_bid_slot());
+    let mut free_bytes = rate.bucket_bytes.max(rate.bid_overdraft_bytes);
+    let mut fits_block = |id: &BatchId| {
+        free_bytes.checked_sub(id.size_bytes.into()).map(|rest| free_bytes = rest).is_some()
+    };
+    bids.retain(&mut fits_block);
     let mut is_covered = |id: &BatchId| bucket.try_charge_batch(id, rate.bid_overdraft_bytes);
     let regular = regular.into_iter().filter(|id| u64::from(id.size_bytes) <= rate.bucket_bytes);
-    let mut selected: Vec<_> = regular.take_while(&mut is_covered).collect();
+    let mut selected: Vec<_> = regular.take_while(|id| fits_block(id) && is_covered(id)).collect();
     selected.extend(bids.into_iter().filter(is_covered));
     selected.sort_unstable();
     selected

@@ -221,6 +221,11 @@ impl DeliveryMonitor {
         });
     }
 
+    /// Returns whether own batches wait for longer than the limit on transfers would allow.
+    pub fn has_backlog(&self, now: MonotonicTime) -> bool {
+        self.transfer_queue.is_some_and(|queue| queue.drained_at > now + LINK_DELAY_TARGET)
+    }
+
     fn predict_queue(&self, link: &Link, round_trip: Duration) -> LinkQueue {
         let mut queue = LinkQueue {
             drained_at: link.last_departure_at,

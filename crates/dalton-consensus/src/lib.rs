@@ -14,6 +14,7 @@ mod batch_builder;
 mod batch_exchange;
 mod batch_fetcher;
 mod batch_pool;
+mod batch_server;
 mod block_fetcher;
 pub mod block_rule;
 mod block_tree;

@@ -7,6 +7,7 @@ mod forwarding;
 mod limits;
 mod prediction;
 mod receiving;
+mod serving;
 mod signatures;
 mod slots;
 #[cfg(test)]
@@ -32,6 +33,7 @@ use crate::allowance::Allowance;
 use crate::batch_builder::{BatchBuilder, NextCutoff};
 use crate::batch_fetcher::BatchFetcher;
 use crate::batch_pool::{BatchPool, VoteKind};
+use crate::batch_server::BatchServer;
 use crate::block_rule::Derivation;
 use crate::chain_state::ChainState;
 use crate::delivery::DeliveryMonitor;
@@ -47,6 +49,7 @@ pub struct BatchExchange {
     pub flush_leads: [Duration; 2],
     pub pool: BatchPool,
     pub fetcher: BatchFetcher,
+    server: BatchServer,
     pub delivery: DeliveryMonitor,
     pub timely_bids: TimelyBids,
     /// The last bid slot that an earlier process reserved.
@@ -72,6 +75,7 @@ impl BatchExchange {
             flush_leads: [Duration::ZERO; 2],
             pool: BatchPool::new(Arc::clone(&env.identity.context)),
             fetcher: BatchFetcher::default(),
+            server: BatchServer::default(),
             delivery: DeliveryMonitor::default(),
             timely_bids: TimelyBids::default(),
             inherited_bid_slot_ms: env.outbox.slot_reservation.get_durable_ms(SlotKind::Bid),

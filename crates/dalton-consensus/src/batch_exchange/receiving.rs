@@ -1,6 +1,5 @@
 //! Receiving, fetching and serving batches.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dalton_types::{
@@ -9,10 +8,10 @@ use dalton_types::{
 };
 
 use super::BatchExchange;
-use crate::batch_fetcher::{MAX_IN_FLIGHT_BYTES, MAX_REQUESTED_BATCH_COUNT, MissingBatches};
+use crate::batch_fetcher::MissingBatches;
 use crate::chain_state::{ChainState, MAX_EXECUTION_DEPTH};
 use crate::environment::{Environment, log_invalid_message};
-use crate::{Action, Message};
+use crate::Action;
 
 /// Whether a message delivered a batch that a block or a proposal waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -174,40 +173,5 @@ impl BatchExchange {
     /// Forgets the requests for batches that have committed or expired.
     pub fn cancel_obsolete_requests(&mut self) {
         self.fetcher.retain_requests(|id| self.pool.is_missing(id));
-    }
-
-    pub fn handle_batch_request(
-        &mut self,
-        env: &mut Environment,
-        chain: &ChainState<impl Application>,
-        sender: ValidatorIndex,
-        height: Height,
-        ids: &[BatchId],
-    ) {
-        if ids.len() > MAX_REQUESTED_BATCH_COUNT {
-            return log_invalid_message(sender, "a request for too many batches");
-        }
-        let mut stored: BTreeMap<Height, Vec<BatchId>> = BTreeMap::new();
-        let mut total_bytes = 0;
-        for id in ids {
-            // An honest peer stops requesting at this limit too.
-            if total_bytes >= MAX_IN_FLIGHT_BYTES {
-                break;
-            }
-            total_bytes += u64::from(id.size_bytes);
-            if let Some(pooled) = self.pool.get_batch(id) {
-                env.outbox.send_message(sender, Message::FetchedBatch(Arc::clone(&pooled.batch)));
-            } else {
-                stored
-                    .entry(self.pool.get_committed_height(id).unwrap_or(height))
-                    .or_default()
-                    .push(*id);
-            }
-        }
-        for (height, ids) in stored {
-            if height <= chain.get_committed_height() {
-                env.outbox.push_action(Action::ServeBatches { recipient: sender, height, ids });
-            }
-        }
     }
 }

@@ -293,6 +293,7 @@ impl<A: Application> Replica<A> {
         self.env.peers.expire_silent_peers(self.env.now.monotonic);
         self.batches.update_allowances(&mut self.env, &self.chain);
         self.update_admission_limit();
+        self.batches.serve_batches(&mut self.env, &self.chain);
         self.views.update_placement(&self.env, &self.chain);
         self.handle_peer_change();
         self.send_keepalive();
