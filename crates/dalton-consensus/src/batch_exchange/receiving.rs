@@ -8,10 +8,10 @@ use dalton_types::{
 };
 
 use super::BatchExchange;
+use crate::Action;
 use crate::batch_fetcher::MissingBatches;
 use crate::chain_state::{ChainState, MAX_EXECUTION_DEPTH};
 use crate::environment::{Environment, log_invalid_message};
-use crate::Action;
 
 /// Whether a message delivered a batch that a block or a proposal waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
