@@ -205,8 +205,9 @@ impl Application for Ledger {
     }
 
     fn commit_block(&mut self, overlay: Overlay) {
+        let transaction_count = overlay.ids.len();
         self.history.apply_overlay(&mut self.state, overlay);
-        self.snapshots.handle_commit(&self.state);
+        self.snapshots.handle_commit(&self.state, transaction_count);
     }
 
     fn get_context(&self) -> &Arc<ChainContext> {

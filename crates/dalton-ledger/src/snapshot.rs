@@ -137,12 +137,19 @@ impl LazyId {
     }
 }
 
+/// Replaying this many transactions takes about half a second.
+const MIN_REPLAY_TRANSACTION_COUNT: u64 = 1_000_000;
+
 /// Takes snapshots, and keeps the ids that the headers above the last committed block carry.
+///
+/// Under load it also takes local snapshots, which no header names, to bound the replay at a restart.
 pub(crate) struct SnapshotSchedule {
     interval_blocks: u64,
     /// In height order, without gaps, from the id that the next header carries.
     ids: VecDeque<Arc<LazyId>>,
     pending: Option<Snapshot>,
+    /// Since the last snapshot of either kind.
+    transaction_count: u64,
 }
 
 impl SnapshotSchedule {
@@ -152,7 +159,12 @@ impl SnapshotSchedule {
 
     fn from_ids(context: &ChainContext, ids: Vec<SnapshotId>) -> Self {
         let interval_blocks = context.parameters.snapshot_interval_blocks;
-        Self { interval_blocks, ids: ids.into_iter().map(LazyId::from_id).collect(), pending: None }
+        Self {
+            interval_blocks,
+            ids: ids.into_iter().map(LazyId::from_id).collect(),
+            pending: None,
+            transaction_count: 0,
+        }
     }
 
     /// Returns the id for the header at `height`, and hashes that snapshot if nothing else has.
@@ -164,18 +176,31 @@ impl SnapshotSchedule {
     }
 
     /// Must be called after each commit.
-    pub fn handle_commit(&mut self, state: &State) {
+    pub fn handle_commit(&mut self, state: &State, transaction_count: usize) {
         let (chain_id, height) = (state.context.chain_id, state.head.height);
         let carried_height = self.get_carried_height(height.add_blocks(1));
         self.ids.retain(|id| id.height >= carried_height);
-        if height.0.is_multiple_of(self.interval_blocks) {
+        self.transaction_count += transaction_count as u64;
+        let is_scheduled = height.0.is_multiple_of(self.interval_blocks);
+        if is_scheduled || self.is_local_snapshot_due(state) {
+            self.transaction_count = 0;
             let earlier_ids = self.ids.iter().cloned().collect();
             let content = Arc::new(Content { chain_id, earlier_ids, state: state.create_image() });
             let unhashed = Mutex::new(Some(Arc::clone(&content)));
             let id = Arc::new(LazyId { height, digest: OnceLock::new(), content: unhashed });
-            self.ids.push_back(Arc::clone(&id));
+            self.ids.extend(is_scheduled.then(|| Arc::clone(&id)));
             self.pending = Some(Snapshot { id, content });
         }
+    }
+
+    /// A snapshot costs about as much per account as the replay does per transaction. It keeps its
+    /// distance from the scheduled ones, so that it never delays or replaces their writes.
+    fn is_local_snapshot_due(&self, state: &State) -> bool {
+        let offset_blocks = state.head.height.0 % self.interval_blocks;
+        offset_blocks.is_multiple_of(SNAPSHOT_DISTANCE_BLOCKS)
+            && offset_blocks + SNAPSHOT_DISTANCE_BLOCKS <= self.interval_blocks
+            && self.transaction_count
+                >= MIN_REPLAY_TRANSACTION_COUNT.max(state.accounts.get_count().into())
     }
 
     pub fn take_pending(&mut self) -> Option<Snapshot> {
@@ -231,7 +256,9 @@ pub(crate) fn read_snapshot(
 
     let state = State::from_image(context, image)?;
     let height = state.head.height;
-    ids.push(SnapshotId { height, digest });
+    if height.0.is_multiple_of(context.parameters.snapshot_interval_blocks) {
+        ids.push(SnapshotId { height, digest });
+    }
     let schedule = SnapshotSchedule::from_ids(context, ids);
     if !schedule.is_complete_at(height) {
         let detail = format!("its earlier snapshot ids do not fit height {height}");
@@ -295,5 +322,38 @@ impl<R: Read> Read for HashingReader<R> {
         let length = self.reader.read(bytes)?;
         self.hasher.update(&bytes[..length]);
         Ok(length)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dalton_types::testing::TestChain;
+
+    use super::*;
+
+    #[test]
+    fn local_snapshots_follow_the_load_and_change_no_header() {
+        let chain = TestChain::new(&[1; 4], 1);
+        for (transaction_count, expected) in
+            [(900, &[1024][..]), (6000, &[256, 512, 768, 1024, 1280])]
+        {
+            let mut state =
+                State::from_genesis(Arc::clone(&chain.context), &chain.genesis, None).unwrap();
+            let mut schedule = SnapshotSchedule::from_genesis(&chain.context);
+            let mut heights = Vec::new();
+            for height in 1..1300 {
+                let carried_height =
+                    if height < 1024 + SNAPSHOT_DISTANCE_BLOCKS { 0 } else { 1024 };
+                assert_eq!(schedule.get_header_id(Height(height)).height, Height(carried_height));
+                state.head.height = Height(height);
+                schedule.handle_commit(&state, transaction_count);
+                if let Some(snapshot) = schedule.take_pending() {
+                    let mut bytes = Vec::new();
+                    heights.push(snapshot.write_to(&mut bytes).unwrap().height.0);
+                    (state, schedule) = read_snapshot(&chain.context, &bytes[..]).unwrap();
+                }
+            }
+            assert_eq!(heights, expected);
+        }
     }
 }

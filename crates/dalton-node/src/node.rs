@@ -261,7 +261,11 @@ impl Node {
                 storage.get_reader(),
                 network.get_sender(),
             )?,
-            state_writer: StateWriter::start(&mut threads, &storage)?,
+            state_writer: StateWriter::start(
+                &mut threads,
+                &storage,
+                context.parameters.snapshot_interval_blocks,
+            )?,
             opening: OpeningWorkers::start(&mut threads, &inbox)?,
             sealing: SealingWorkers::start(&mut threads, &storage, &inbox)?,
             pruning: Pruning::start(&mut threads, config.pruning, &context.parameters, &storage)?,

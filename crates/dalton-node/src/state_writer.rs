@@ -6,7 +6,7 @@ use std::time::Instant;
 use dalton_clock::Calibration;
 use dalton_ledger::Snapshot;
 use dalton_storage::{SnapshotStore, Storage, StorageError};
-use dalton_types::SNAPSHOT_DISTANCE_BLOCKS;
+use dalton_types::{Height, SNAPSHOT_DISTANCE_BLOCKS};
 
 use crate::NodeError;
 use crate::mailbox::Mailbox;
@@ -25,7 +25,11 @@ struct PendingWrites {
 pub struct StateWriter(Arc<Mailbox<PendingWrites>>);
 
 impl StateWriter {
-    pub fn start(threads: &mut ThreadGroup, storage: &Storage) -> Result<Self, NodeError> {
+    pub fn start(
+        threads: &mut ThreadGroup,
+        storage: &Storage,
+        interval_blocks: u64,
+    ) -> Result<Self, NodeError> {
         let writer = Self(threads.create_mailbox());
         let mailbox = writer.0.clone();
         let (snapshots, calibrations) =
@@ -40,7 +44,7 @@ impl StateWriter {
                     calibrations.write_calibration(&dalton_types::encode(&calibration))?;
                 }
                 if let Some(snapshot) = writes.snapshot {
-                    write_snapshot(&snapshots, &snapshot)?;
+                    write_snapshot(&snapshots, &snapshot, interval_blocks)?;
                 }
             }
             Ok(())
@@ -58,12 +62,19 @@ impl StateWriter {
     }
 }
 
-fn write_snapshot(store: &SnapshotStore, snapshot: &Snapshot) -> Result<(), StorageError> {
+fn write_snapshot(
+    store: &SnapshotStore,
+    snapshot: &Snapshot,
+    interval_blocks: u64,
+) -> Result<(), StorageError> {
     let (height, start) = (snapshot.get_height(), Instant::now());
     match store.write_snapshot(height, |writer| snapshot.write_to(writer)) {
         Ok(_) => {
             tracing::info!(%height, duration = ?start.elapsed(), "wrote a snapshot");
-            store.prune_snapshots(height.subtract_blocks(RETAINED_SPAN_BLOCKS))?;
+            // Local snapshots must not displace a scheduled one that a peer may be downloading.
+            let Height(limit) =
+                height.subtract_blocks(RETAINED_SPAN_BLOCKS.max(interval_blocks * 3 / 4));
+            store.prune_snapshots(Height(limit - limit % interval_blocks))?;
         }
         // The node is stopping, or the storage reports its own failure.
         Err(StorageError::Closed) => {}
