@@ -1,9 +1,8 @@
-//! The bytes from a peer: preamble, frames, messages, and the checks that need no validator.
+//! The bytes from a peer: frames, messages, and the checks that need no validator.
 
 use dalton_consensus::Message;
-use dalton_network::Priority;
-use dalton_network::testing::{decode_stream, encode_stream};
-use dalton_types::{Batch, check_batches, encode};
+use dalton_transport::testing::{decode_stream, encode_stream};
+use dalton_types::{Batch, Priority, check_batches, encode};
 use dalton_validator::{CompactMessage, PeerMessage};
 
 use crate::cluster::list_sample_messages;
@@ -11,9 +10,8 @@ use crate::decode_canonical;
 use crate::samples::CHAIN;
 
 pub fn create_streams() -> Vec<Vec<u8>> {
-    let create_stream = |message: &PeerMessage| {
-        encode_stream(CHAIN.context.chain_id, Priority::Bulk, vec![encode(message).into(); 2])
-    };
+    let create_stream =
+        |message: &PeerMessage| encode_stream(Priority::Bulk, vec![encode(message).into(); 2]);
     let mut samples = list_sample_messages();
     for sample in samples.clone() {
         if let PeerMessage::Consensus(
@@ -29,8 +27,8 @@ pub fn create_streams() -> Vec<Vec<u8>> {
 }
 
 pub fn check_stream(input: &[u8]) {
-    let payloads = decode_stream(CHAIN.context.chain_id, input, usize::MAX);
-    assert_eq!(payloads, decode_stream(CHAIN.context.chain_id, input, 7));
+    let payloads = decode_stream(input, usize::MAX);
+    assert_eq!(payloads, decode_stream(input, 7));
     for message in payloads.iter().filter_map(|payload| decode_canonical(payload)) {
         match message {
             PeerMessage::Consensus(message) => verify_message(message),

@@ -1,9 +1,9 @@
 //! Measures a mesh of 64 endpoints in one process under the traffic of 40,000 tx/s.
 //!
-//! Usage: `mesh_benchmark [direct|emulated]`. Each endpoint broadcasts one 23 KB batch and two
-//! votes per 150 ms, and a heartbeat per 200 ms. The emulated run ends with a partition.
+//! Usage: `mesh_benchmark direct|emulated CHUNK_INTERVAL_MS`. Each endpoint broadcasts 156 KB/s in
+//! chunks, two votes per 150 ms and a heartbeat per 200 ms. The emulated run ends with a partition.
 
-use std::net::TcpListener;
+use std::net::UdpSocket;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock};
 use std::thread::sleep;
@@ -17,18 +17,13 @@ use dalton_network::{
 use dalton_types::ValidatorIndex;
 use dalton_types::testing::TestChain;
 use parking_lot::Mutex;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
 const ENDPOINT_COUNT: usize = 64;
 const LOAD_DURATION: Duration = Duration::from_secs(10);
 /// Priority, length and interval in milliseconds.
-const STREAMS: [(Priority, usize, u64); 4] = [
-    (Priority::Bulk, 23_000, 150),
-    (Priority::Control, 130, 150),
-    (Priority::Control, 130, 150),
-    (Priority::Control, 100, 200),
-];
+const CONTROL_STREAMS: [(Priority, usize, u64); 3] =
+    [(Priority::Control, 130, 150), (Priority::Control, 130, 150), (Priority::Control, 100, 200)];
 
 static STARTED_AT: LazyLock<RawInstant> = LazyLock::new(RawInstant::now);
 /// Session ends that are up. A full mesh has one per ordered pair.
@@ -45,16 +40,13 @@ fn get_delay(source: usize, destination: usize) -> Duration {
     Duration::from_micros(500 + distance * 32_000 + ((source * 7 + destination) % 21) as u64 * 100)
 }
 
-fn start_endpoint(
-    config: NetworkConfig,
-    listener: TcpListener,
-    index: usize,
-) -> (Network, Samples) {
+fn start_endpoint(config: NetworkConfig, socket: UdpSocket, index: usize) -> (Network, Samples) {
     let (samples, is_emulated) = (Samples::default(), config.emulator.is_some());
     let handler_samples = samples.clone();
     let handle_event = move |event| match event {
         NetworkEvent::Connected(_) => _ = SESSION_END_COUNT.fetch_add(1, SeqCst),
         NetworkEvent::Disconnected(_) => _ = SESSION_END_COUNT.fetch_sub(1, SeqCst),
+        NetworkEvent::LinkStatuses(_) => {}
         NetworkEvent::Frame(mut frame) => {
             let sent_at = *STARTED_AT + Duration::from_nanos(frame.payload.get_u64_le());
             let due_at = sent_at + get_delay(frame.sender.to_usize(), index) * is_emulated.into();
@@ -62,17 +54,20 @@ fn start_endpoint(
             handler_samples.lock().push(sample.map(|duration| duration.as_micros()));
         }
     };
-    (Network::start(config, listener, handle_event).unwrap(), samples)
+    (Network::start(config, socket, handle_event).unwrap(), samples)
 }
 
-fn generate_load(network: &Network) {
+fn generate_load(network: &Network, chunk_interval_ms: u64) {
+    let mut streams = CONTROL_STREAMS.to_vec();
+    streams.push((Priority::Datagram, 156 * chunk_interval_ms as usize, chunk_interval_ms));
     let (sender, started_at) = (network.get_sender(), Instant::now());
     let draw_phase =
         |(_, _, interval_ms)| Duration::from_millis(interval_ms).mul_f64(rand::random());
-    let mut due_times = STREAMS.map(|stream| started_at + draw_phase(stream));
+    let mut due_times: Vec<_> =
+        streams.iter().map(|&stream| started_at + draw_phase(stream)).collect();
     while started_at.elapsed() < LOAD_DURATION {
-        let index = (0..STREAMS.len()).min_by_key(|index| due_times[*index]).unwrap();
-        let (priority, length, interval_ms) = STREAMS[index];
+        let index = (0..streams.len()).min_by_key(|index| due_times[*index]).unwrap();
+        let (priority, length, interval_ms) = streams[index];
         sleep(due_times[index].saturating_duration_since(Instant::now()));
         due_times[index] += Duration::from_millis(interval_ms);
         let mut payload =
@@ -111,18 +106,18 @@ fn measure_partition(emulators: &[LinkEmulator]) {
 }
 
 fn main() {
-    let is_emulated = match std::env::args().nth(1).as_deref() {
-        Some("direct") => false,
-        Some("emulated") => true,
-        _ => return eprintln!("usage: mesh_benchmark direct|emulated"),
+    let get_argument = |index| std::env::args().nth(index).unwrap_or_default();
+    let (is_emulated, chunk_interval_ms) = match (&*get_argument(1), get_argument(2).parse()) {
+        (mode @ ("direct" | "emulated"), Ok(interval_ms @ 1..=1000)) => {
+            (mode == "emulated", interval_ms)
+        }
+        _ => return eprintln!("usage: mesh_benchmark direct|emulated CHUNK_INTERVAL_MS"),
     };
-    let limit = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
     let chain = TestChain::new(&[1; ENDPOINT_COUNT], 1);
-    let listeners = [(); ENDPOINT_COUNT].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap().to_string());
+    let sockets = [(); ENDPOINT_COUNT].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let addresses = sockets.each_ref().map(|socket| socket.local_addr().unwrap().to_string());
     let (mut endpoints, mut emulators) = (Vec::new(), Vec::new());
-    for (index, listener) in listeners.into_iter().enumerate() {
+    for (index, socket) in sockets.into_iter().enumerate() {
         let key = chain.validator_keys[index].clone();
         let mut config = NetworkConfig::new(chain.context.clone(), key, addresses.to_vec());
         let links = chain.context.validators.iter_indexes().map(|peer| {
@@ -132,13 +127,15 @@ fn main() {
         let emulation = EmulationConfig { links: links.collect() };
         config.emulator = is_emulated.then(|| LinkEmulator::new(&emulation).unwrap());
         emulators.extend(config.emulator.clone());
-        endpoints.push(start_endpoint(config, listener, index));
+        endpoints.push(start_endpoint(config, socket, index));
     }
     wait_for_session_ends(ENDPOINT_COUNT * (ENDPOINT_COUNT - 1));
 
     let cpu_time_before = read_cpu_time();
     std::thread::scope(|scope| {
-        endpoints.iter().for_each(|(network, _)| _ = scope.spawn(|| generate_load(network)));
+        endpoints
+            .iter()
+            .for_each(|(network, _)| _ = scope.spawn(|| generate_load(network, chunk_interval_ms)));
     });
     let endpoint_seconds = LOAD_DURATION.as_secs_f64() * ENDPOINT_COUNT as f64;
     let cores = (read_cpu_time() - cpu_time_before).as_secs_f64() / endpoint_seconds;

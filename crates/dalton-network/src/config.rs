@@ -3,17 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use dalton_transport::DEFAULT_SILENCE_TIMEOUT;
 use dalton_types::{ChainContext, PrivateKey};
 
-use crate::LinkEmulator;
-
-/// Covers a one-second pause of the peer plus the longest interval between keepalives.
-pub const DEFAULT_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
-/// After the silence timeout divided by this, a session is stalled and a replacement is dialed.
-pub const STALL_TIMEOUT_DIVISOR: u32 = 3;
-
-/// Twice what 127 peers open at once.
-pub const DEFAULT_MAX_HANDSHAKE_COUNT: usize = 512;
+use crate::{LinkEmulator, TrafficCounters};
 
 #[derive(Clone)]
 pub struct NetworkConfig {
@@ -22,13 +15,11 @@ pub struct NetworkConfig {
     pub private_key: PrivateKey,
     /// One `host:port` per index. Those of vacant indexes and of this validator are ignored.
     pub addresses: Vec<String>,
-    /// A session ends when either of its connections receives nothing for this long, or for a third
-    /// of it while new connections to the peer succeed.
+    /// A session ends when the peer acknowledges nothing for this long.
     pub silence_timeout: Duration,
-    /// The limit on accepted connections outside sessions. Each peer opens two at once.
-    pub max_handshake_count: usize,
-    /// Delays and drops inbound traffic. It hands frames over up to 1 ms after their arrival, so
-    /// set it only in test clusters; see `journal/peer-transport.md`.
+    pub traffic: TrafficCounters,
+    /// Delays and drops packets. It hands frames over up to 1 ms after their arrival, so set it
+    /// only in test clusters; see `journal/peer-transport.md`.
     pub emulator: Option<LinkEmulator>,
 }
 
@@ -45,7 +36,7 @@ impl NetworkConfig {
             private_key,
             addresses,
             silence_timeout,
-            max_handshake_count: DEFAULT_MAX_HANDSHAKE_COUNT,
+            traffic: TrafficCounters::default(),
             emulator: None,
         }
     }

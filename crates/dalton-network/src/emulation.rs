@@ -1,79 +1,41 @@
-//! The conditions of emulated links.
+//! Emulated links for test clusters, below QUIC.
 //!
-//! Emulation acts at the receiver, so each validator configures the links *from* its peers.
+//! Links are emulated at the receiver, so each validator configures those *from* its peers.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use dalton_types::{MAX_VALIDATOR_COUNT, ValidatorIndex};
+use dalton_emulation::{Bottleneck, EmulationConfig, EmulationError, LinkConditions, Links};
+use dalton_transport::Transmit;
+use dalton_types::ValidatorIndex;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
-use crate::EmulationError;
+use crate::socket::Packet;
 
-const MAX_DELAY_MS: f64 = 10_000.0;
-pub const MAX_LOSS_PERCENT: f64 = 50.0;
+/// Bounds the effect of a step of the system clock, on which the kernel stamps packets.
+const MAX_PACKET_AGE: Duration = Duration::from_secs(1);
+const MAX_DELAYED_PACKET_COUNT: usize = 1 << 18;
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct EmulationConfig {
-    /// A peer that is not listed has no delay.
-    #[serde(default)]
-    pub links: Vec<LinkConditions>,
+#[derive(Debug)]
+struct Model {
+    links: Links,
+    shared_bandwidth_mbit_per_s: Option<f64>,
 }
 
-/// The direction from `peer` to the local validator.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct LinkConditions {
-    pub peer: ValidatorIndex,
-    /// One-way delay.
-    #[serde(default)]
-    pub delay_ms: f64,
-    /// The upper bound of a uniformly distributed extra delay. It never reorders a connection.
-    #[serde(default)]
-    pub jitter_ms: f64,
-    /// Applies to each of the two connections. `None` is unlimited.
-    #[serde(default)]
-    pub bandwidth_mbit_per_s: Option<f64>,
-    /// See [`crate::draw_retransmission_delay`].
-    #[serde(default)]
-    pub loss_percent: f64,
-    /// Whether the link silently drops everything.
-    #[serde(default)]
-    pub is_cut: bool,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct LinkState {
-    pub conditions: LinkConditions,
-    /// The start and end of the latest cut.
-    cut_at: Option<Instant>,
-    healed_at: Option<Instant>,
-}
-
-impl LinkState {
-    /// Returns whether the link was cut at any time from `sent_at` to `arrival`.
-    pub fn was_cut_between(&self, sent_at: Instant, arrival: Instant) -> bool {
-        self.cut_at.is_some_and(|cut_at| cut_at <= arrival)
-            && self.healed_at.is_none_or(|healed_at| healed_at > sent_at)
-    }
-}
-
-/// Changes one validator's inbound links at run time. Clones share their state.
+/// Changes one validator's links at run time. Clones share their state.
 #[derive(Clone, Debug)]
-pub struct LinkEmulator(Arc<Mutex<Vec<LinkState>>>);
+pub struct LinkEmulator(Arc<Mutex<Model>>);
 
 impl LinkEmulator {
     pub fn new(config: &EmulationConfig) -> Result<Self, EmulationError> {
-        let emulator = Self(Arc::new(Mutex::new(vec![LinkState::default(); MAX_VALIDATOR_COUNT])));
-        config.links.iter().try_for_each(|conditions| emulator.set_conditions(*conditions))?;
-        Ok(emulator)
+        let links = Links::new(config, rand::random())?;
+        Ok(Self(Arc::new(Mutex::new(Model { links, shared_bandwidth_mbit_per_s: None }))))
     }
 
-    /// Replaces the conditions of one link. Data in flight keeps its delay.
+    /// Replaces the conditions of one inbound link. Packets in flight keep their delay.
     pub fn set_conditions(&self, conditions: LinkConditions) -> Result<(), EmulationError> {
-        self.update_conditions(conditions.peer, |current| *current = conditions)
+        self.0.lock().links.set_conditions(conditions)
     }
 
     /// Cuts or heals the link from `peer`, and keeps its other conditions.
@@ -87,30 +49,92 @@ impl LinkEmulator {
         peer: ValidatorIndex,
         update: impl FnOnce(&mut LinkConditions),
     ) -> Result<(), EmulationError> {
-        let mut links = self.0.lock();
-        let link = links.get_mut(peer.to_usize()).ok_or(EmulationError::InvalidPeer(peer))?;
-        let mut conditions = LinkConditions { peer, ..link.conditions };
+        let links = &mut self.0.lock().links;
+        let mut conditions = links.get_conditions(peer);
         update(&mut conditions);
-        for (name, value, min, max) in [
-            ("delay_ms", Some(conditions.delay_ms), 0.0, MAX_DELAY_MS),
-            ("jitter_ms", Some(conditions.jitter_ms), 0.0, MAX_DELAY_MS),
-            ("loss_percent", Some(conditions.loss_percent), 0.0, MAX_LOSS_PERCENT),
-            ("bandwidth_mbit_per_s", conditions.bandwidth_mbit_per_s, 1.0, 1e6),
-        ] {
-            if let Some(value) = value.filter(|value| !(min..=max).contains(value)) {
-                return Err(EmulationError::OutOfRange { peer, name, value, min, max });
-            }
-        }
-        match (link.conditions.is_cut, conditions.is_cut) {
-            (false, true) => (link.cut_at, link.healed_at) = (Some(Instant::now()), None),
-            (true, false) => link.healed_at = Some(Instant::now()),
-            _ => {}
-        }
-        link.conditions = conditions;
-        Ok(())
+        links.set_conditions(conditions)
     }
 
-    pub(crate) fn get_link_state(&self, peer: ValidatorIndex) -> LinkState {
-        self.0.lock()[peer.to_usize()]
+    /// Limits all links together, in each direction. The rate must be positive.
+    pub fn set_shared_bandwidth(&self, bandwidth_mbit_per_s: Option<f64>) {
+        self.0.lock().shared_bandwidth_mbit_per_s = bandwidth_mbit_per_s;
+    }
+}
+
+/// Holds packets until the model lets them pass.
+pub(crate) struct DelayQueues {
+    emulator: LinkEmulator,
+    origin: Instant,
+    /// By due time and sequence. The flag says whether the packet has passed `downlink`.
+    inbound: BTreeMap<(Duration, u64), (Packet, bool)>,
+    packet_count: u64,
+    downlink: Bottleneck,
+    uplink: Bottleneck,
+    outbound: VecDeque<(Duration, Transmit, Vec<u8>)>,
+}
+
+impl DelayQueues {
+    pub fn new(emulator: LinkEmulator) -> Self {
+        let (inbound, downlink, uplink, outbound) = Default::default();
+        let origin = Instant::now();
+        Self { emulator, origin, inbound, packet_count: 0, downlink, uplink, outbound }
+    }
+
+    pub fn push_inbound(&mut self, now: Instant, peer: ValidatorIndex, packet: Packet) {
+        let links = &mut self.emulator.0.lock().links;
+        let mut sent_at = (now - self.origin).saturating_sub(packet.age.min(MAX_PACKET_AGE));
+        if packet.is_unreachable_error {
+            // No receiver has delayed the packet that caused the error.
+            sent_at += Duration::from_secs_f64(links.get_conditions(peer).delay_ms / 1e3);
+        }
+        if self.inbound.len() < MAX_DELAYED_PACKET_COUNT
+            && let Some(arrival) = links.schedule_packet(peer, sent_at, packet.content.len())
+        {
+            self.packet_count += 1;
+            self.inbound.insert((arrival, self.packet_count), (packet, false));
+        }
+    }
+
+    /// The age of the returned packet counts from its emulated arrival.
+    pub fn pop_inbound(&mut self, now: Instant) -> Option<Packet> {
+        let now = now - self.origin;
+        loop {
+            let entry = self.inbound.first_entry().filter(|entry| entry.key().0 <= now)?;
+            let ((arrival, sequence), (packet, has_passed)) = entry.remove_entry();
+            let bandwidth = self.emulator.0.lock().shared_bandwidth_mbit_per_s;
+            if has_passed || bandwidth.is_none() {
+                return Some(Packet { age: now - arrival, ..packet });
+            }
+            if let Some(due_at) =
+                self.downlink.enqueue_packet(arrival, packet.content.len(), bandwidth)
+            {
+                self.inbound.insert((due_at, sequence), (packet, true));
+            }
+        }
+    }
+
+    /// Returns `false` if the uplink is unlimited, so that the caller sends `contents` itself.
+    pub fn push_outbound(&mut self, now: Instant, transmit: Transmit, contents: &[u8]) -> bool {
+        let bandwidth @ Some(_) = self.emulator.0.lock().shared_bandwidth_mbit_per_s else {
+            return false;
+        };
+        let single = Transmit { segment_bytes: None, ..transmit };
+        for packet in contents.chunks(transmit.segment_bytes.unwrap_or(usize::MAX)) {
+            let due_at = self.uplink.enqueue_packet(now - self.origin, packet.len(), bandwidth);
+            self.outbound.extend(due_at.map(|due_at| (due_at, single, packet.to_vec())));
+        }
+        true
+    }
+
+    pub fn pop_outbound(&mut self, now: Instant) -> Option<(Transmit, Vec<u8>)> {
+        let now = now - self.origin;
+        let (_, transmit, packet) = self.outbound.pop_front_if(|(due_at, ..)| *due_at <= now)?;
+        Some((transmit, packet))
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let inbound = self.inbound.first_key_value().map(|((due_at, _), _)| *due_at);
+        let outbound = self.outbound.front().map(|(due_at, ..)| *due_at);
+        inbound.into_iter().chain(outbound).min().map(|due_at| self.origin + due_at)
     }
 }

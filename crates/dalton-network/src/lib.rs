@@ -1,48 +1,39 @@
-//! A full mesh of mutually authenticated, encrypted links that carry opaque frames.
+//! Runs `dalton-transport` on UDP sockets. That crate states the contract of sessions and frames.
 //!
-//! A *session* with a peer is two TLS connections, one per [`Priority`], that start and end
-//! together. One thread does all I/O and calls the event handler.
-//!
-//! # Contract
-//!
-//! - For each peer, [`NetworkEvent::Connected`] and [`NetworkEvent::Disconnected`] alternate, and
-//!   frames are delivered only between the two.
-//! - In each session and priority, the frames delivered are a prefix of the frames sent.
-//! - Whenever a frame may have been lost, the session ends at both ends, and a new one starts as
-//!   soon as the peer is reachable. Frames sent without a session are dropped.
+//! One thread does all I/O and calls the event handler.
 
 mod address;
 mod config;
-mod connection;
-mod delay_line;
 mod emulation;
 mod error;
 mod event_loop;
 mod frame;
-mod framing;
-mod preamble;
 mod probe;
 mod queues;
 mod raw_instant;
 mod routes;
 mod socket;
-#[cfg(feature = "testing")]
-pub mod testing;
-mod tls;
+mod traffic;
 
-use std::net::TcpListener;
+use std::net::UdpSocket;
 use std::thread::JoinHandle;
 
-use dalton_types::{ValidatorIndex, ValidatorSet};
+use dalton_transport::TransportConfig;
+use dalton_types::{LinkStatus, Signer, ValidatorIndex, ValidatorSet};
 
-pub use config::*;
-pub use delay_line::draw_retransmission_delay;
-pub use emulation::{EmulationConfig, LinkConditions, LinkEmulator, MAX_LOSS_PERCENT};
-pub use error::{EmulationError, FrameTooLarge, StartError};
-pub use frame::{Frame, InboundPermit, Priority};
+pub use config::NetworkConfig;
+pub use dalton_emulation::{EmulationConfig, EmulationError, LinkConditions};
+pub use dalton_transport::{DEFAULT_SILENCE_TIMEOUT, FrameLimits, FrameTooLarge};
+pub use dalton_types::Priority;
+pub use emulation::LinkEmulator;
+pub use error::StartError;
+pub use frame::{Frame, InboundPermit};
 pub use probe::{ProbeError, probe_peer};
 pub use queues::NetworkSender;
+use queues::Request;
 pub use raw_instant::RawInstant;
+pub use socket::MAX_SOCKET_COUNT;
+pub use traffic::TrafficCounters;
 
 #[derive(Debug)]
 pub enum NetworkEvent {
@@ -50,6 +41,8 @@ pub enum NetworkEvent {
     Connected(ValidatorIndex),
     Disconnected(ValidatorIndex),
     Frame(Frame),
+    /// One element per connected peer, every [`dalton_types::LINK_STATUS_INTERVAL`].
+    LinkStatuses(Vec<LinkStatus>),
 }
 
 /// Owns the I/O thread. Dropping it closes every socket and joins the thread.
@@ -60,24 +53,31 @@ pub struct Network {
 }
 
 impl Network {
-    /// Starts to accept on `listener` and to dial.
+    /// Starts to accept and to dial on `socket`.
     ///
     /// `handle_event` runs on the I/O thread, so it must not block. It may call a
     /// [`NetworkSender`]. To apply backpressure, it keeps each frame's [`InboundPermit`].
     pub fn start(
         config: NetworkConfig,
-        listener: TcpListener,
+        socket: UdpSocket,
         handle_event: impl FnMut(NetworkEvent) + Send + 'static,
     ) -> Result<Self, StartError> {
         let route_builder = routes::RouteBuilder::new(&config)?;
         let routes = route_builder.build_routes(&config.context.validators, &config.addresses)?;
-        let local_index = route_builder.local_index;
-        let mut event_loop =
-            event_loop::EventLoop::new(config, local_index, listener, Box::new(handle_event))?;
-        event_loop.set_routes(routes);
+        let transport_config = TransportConfig {
+            chain_id: config.context.chain_id,
+            local_index: route_builder.local_index,
+            public_key: config.private_key.get_public_key(),
+            silence_timeout: config.silence_timeout,
+            seed: rand::random(),
+        };
+        let event_loop =
+            event_loop::EventLoop::new(config, transport_config, socket, Box::new(handle_event))?;
         let sender = event_loop.get_sender();
+        sender.push_request(Request::SetRoutes(routes));
         let builder = std::thread::Builder::new().name("network".to_owned());
-        Ok(Self { route_builder, sender, thread: Some(builder.spawn(move || event_loop.run())?) })
+        let thread = builder.spawn(move || event_loop.run_until_stopped())?;
+        Ok(Self { route_builder, sender, thread: Some(thread) })
     }
 
     /// Changes the peers. Only the sessions of removed and rekeyed validators end; a new address
@@ -87,7 +87,8 @@ impl Network {
         validators: &ValidatorSet,
         addresses: &[String],
     ) -> Result<(), StartError> {
-        self.sender.request_routes(self.route_builder.build_routes(validators, addresses)?);
+        let routes = self.route_builder.build_routes(validators, addresses)?;
+        self.sender.push_request(Request::SetRoutes(routes));
         Ok(())
     }
 
@@ -98,7 +99,7 @@ impl Network {
 
 impl Drop for Network {
     fn drop(&mut self) {
-        self.sender.request_stop();
+        self.sender.push_request(Request::Stop);
         if self.thread.take().is_some_and(|thread| thread.join().is_err()) {
             tracing::error!("the network thread panicked");
         }

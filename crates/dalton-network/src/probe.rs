@@ -1,49 +1,56 @@
 //! Checking a peer's address without a session, which would replace that of a running validator.
 
-use std::io::{self, Read};
-use std::net::{TcpStream, ToSocketAddrs};
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
-use dalton_types::{ChainId, ValidatorIndex};
+use dalton_transport::{IdentityMismatch, PROBE_BYTES, Probe};
+use dalton_types::{ChainId, PublicKey, ValidatorIndex};
 
-use crate::error::CloseReason;
-use crate::preamble::{PREAMBLE_BYTES, decode_preamble};
+use crate::socket::connect_socket;
 
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const ATTEMPT_COUNT: usize = 3;
 
 #[derive(Debug, thiserror::Error)]
-#[error(transparent)]
-pub struct ProbeError(CloseReason);
+pub enum ProbeError {
+    #[error("no answer; check that the validator runs, and that firewalls pass UDP to this port")]
+    Timeout,
+    #[error("the remote end does not speak the Dalton peer protocol")]
+    WrongProtocol,
+    #[error(transparent)]
+    Mismatch(#[from] IdentityMismatch),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
 
-/// Returns the duration of the TCP handshake, if `address` then names a compatible protocol version,
-/// `chain_id` and `index`. The claim is not authenticated.
+/// Returns the round trip to `address`, if it names a compatible protocol version, `chain_id`,
+/// `index` and `public_key`. The claim is not authenticated.
 pub fn probe_peer(
     address: &str,
     chain_id: ChainId,
     index: ValidatorIndex,
+    public_key: PublicKey,
 ) -> Result<Duration, ProbeError> {
-    let probe_address = || {
-        let (mut stream, round_trip) = connect_stream(address)?;
-        let mut preamble = [0; PREAMBLE_BYTES];
-        stream.set_read_timeout(Some(PROBE_TIMEOUT))?;
-        stream.read_exact(&mut preamble).map_err(|error| match error.kind() {
-            io::ErrorKind::WouldBlock => CloseReason::HandshakeTimeout,
-            _ => CloseReason::WrongProtocol,
-        })?;
-        let claimed = decode_preamble(&preamble, chain_id)?;
-        (claimed == index).then_some(round_trip).ok_or(CloseReason::WrongIndex(claimed))
-    };
-    probe_address().map_err(ProbeError)
+    let request = Probe::create_request(chain_id, index, public_key).encode();
+    let mut result = Err(io::Error::from(ErrorKind::AddrNotAvailable).into());
+    for address in Vec::from_iter(address.to_socket_addrs()?).repeat(ATTEMPT_COUNT) {
+        result = result.or_else(|_| exchange_probes(address, &request));
+    }
+    let (answer, round_trip) = result?;
+    answer.check_identity(chain_id, index, public_key)?;
+    Ok(round_trip)
 }
 
-/// Tries each resolved address, as the dialer does, and times only the successful attempt.
-fn connect_stream(address: &str) -> io::Result<(TcpStream, Duration)> {
-    let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
-    for address in address.to_socket_addrs()? {
-        result = result.or_else(|_| {
-            let start = Instant::now();
-            Ok((TcpStream::connect_timeout(&address, PROBE_TIMEOUT)?, start.elapsed()))
-        });
-    }
-    result
+fn exchange_probes(address: SocketAddr, request: &[u8]) -> Result<(Probe, Duration), ProbeError> {
+    let (socket, mut packet) = (connect_socket(address)?, [0; PROBE_BYTES + 1]);
+    socket.set_read_timeout(Some(PROBE_TIMEOUT))?;
+    let sent_at = Instant::now();
+    socket.send(request)?;
+    let byte_count = socket.recv(&mut packet).map_err(|error| match error.kind() {
+        ErrorKind::WouldBlock => ProbeError::Timeout,
+        _ => error.into(),
+    })?;
+    let answer = Probe::decode(&packet[..byte_count]).filter(|probe| probe.is_answer);
+    Ok((answer.ok_or(ProbeError::WrongProtocol)?, sent_at.elapsed()))
 }

@@ -1,49 +1,55 @@
-//! The state shared with the I/O thread: send queues and inbound windows.
+//! The state shared with the I/O thread: requests, queue sizes and inbound windows.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use dalton_types::ValidatorIndex;
+use dalton_transport::{FrameLimits, FrameTooLarge, check_frame_length, get_accounted_bytes};
+use dalton_types::{MAX_VALIDATOR_COUNT, Priority, ValidatorIndex, ValidatorMask};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use crate::error::CloseReason;
-use crate::frame::get_accounted_bytes;
+use crate::InboundPermit;
 use crate::routes::Routes;
-use crate::{FrameTooLarge, InboundPermit, Priority};
 
-#[derive(Default)]
-struct SendQueue {
-    frames: VecDeque<Bytes>,
-    byte_count: usize,
+/// What another thread asks of the I/O thread.
+pub(crate) enum Request {
+    Send(ValidatorMask, Priority, Bytes),
+    Disconnect(ValidatorMask),
+    PauseReads(ValidatorIndex, Priority, Instant),
+    CheckWindow(ValidatorIndex, Priority),
+    SetRoutes(Routes),
+    Stop,
 }
 
-/// What other threads have asked of the I/O thread.
-#[derive(Default)]
-pub(crate) struct Requests {
-    /// Per priority, one bit for each peer whose connection has new frames or window space.
-    pub ready_masks: [u128; 2],
-    pub disconnects: Vec<(ValidatorIndex, CloseReason)>,
-    pub routes: Option<Routes>,
+#[derive(Clone, Copy, Default)]
+struct QueueSize {
+    requested_bytes: usize,
+    /// What the I/O thread has taken, and not yet reported as sent.
+    taken_bytes: usize,
+}
+
+/// How the I/O thread waits.
+#[derive(Clone, Copy)]
+enum WaitMode {
+    Condvar,
+    Poll,
 }
 
 struct Outbox {
-    /// `None` while the peer has no session.
-    sessions: Vec<Option<[SendQueue; 2]>>,
-    requests: Requests,
-    is_wake_pending: bool,
+    connected_peers: ValidatorMask,
+    /// The peers whose `queue_sizes` may not be zero.
+    backlogged_peers: ValidatorMask,
+    queue_sizes: Vec<[QueueSize; Priority::COUNT]>,
+    requests: Vec<Request>,
+    wait_mode: Option<WaitMode>,
 }
 
 struct Shared {
     outbox: Mutex<Outbox>,
     queue_shrunk: Condvar,
     request_added: Condvar,
-    inbound_bytes: Vec<[AtomicUsize; 2]>,
-    /// Per peer and priority, the end of the pause in reading.
-    paused_until: Vec<[Mutex<Option<Instant>>; 2]>,
-    is_stop_requested: AtomicBool,
+    inbound_bytes: Vec<[AtomicUsize; Priority::COUNT]>,
     waker: mio::Waker,
 }
 
@@ -52,33 +58,65 @@ struct Shared {
 pub struct NetworkSender(Arc<Shared>);
 
 impl NetworkSender {
-    /// Queues a frame. It is dropped if `peer` has no session, and ends the session if it does not
-    /// fit in the send queue.
+    /// Queues a frame. It is dropped if `peer` has no session. A reliable one ends the session if
+    /// it does not fit in the send queue.
     pub fn send_frame(
         &self,
         peer: ValidatorIndex,
         priority: Priority,
         payload: Bytes,
     ) -> Result<(), FrameTooLarge> {
-        self.queue_frame([peer], priority, &payload)
+        self.multicast_frame(peer.into(), priority, payload)
     }
 
-    /// Acts as [`Self::send_frame`] for every other validator. The queues share `payload`.
+    /// Acts as [`Self::send_frame`] for every other validator.
     pub fn broadcast_frame(&self, priority: Priority, payload: Bytes) -> Result<(), FrameTooLarge> {
-        let peers = (0..self.0.inbound_bytes.len() as u16).map(ValidatorIndex);
-        self.queue_frame(peers, priority, &payload)
+        self.multicast_frame(ValidatorMask::from_count(MAX_VALIDATOR_COUNT), priority, payload)
+    }
+
+    /// Acts as [`Self::send_frame`] for each of `peers`. The queues share `payload`.
+    pub fn multicast_frame(
+        &self,
+        peers: ValidatorMask,
+        priority: Priority,
+        payload: Bytes,
+    ) -> Result<(), FrameTooLarge> {
+        check_frame_length(priority, payload.len())?;
+        let frame_bytes = get_accounted_bytes(&payload);
+        let max_bytes = FrameLimits::from_priority(priority).send_queue_bytes;
+        let mut outbox = self.0.outbox.lock();
+        let (peers, mut recipients) = (peers & outbox.connected_peers, ValidatorMask::EMPTY);
+        for peer in peers.iter_indexes() {
+            let size = &mut outbox.queue_sizes[peer.to_usize()][priority as usize];
+            if size.requested_bytes + size.taken_bytes + frame_bytes <= max_bytes {
+                size.requested_bytes += frame_bytes;
+                recipients |= peer.into();
+            }
+        }
+        if !recipients.is_empty() {
+            outbox.backlogged_peers |= recipients;
+            outbox.requests.push(Request::Send(recipients, priority, payload));
+        }
+        if priority.is_reliable() && recipients != peers {
+            tracing::info!(peers = ?(peers - recipients), "the {priority:?} send queue is full");
+            outbox.abort_sessions(peers - recipients);
+        }
+        self.wake_io_thread(outbox);
+        Ok(())
     }
 
     /// Ends the current session with `peer`, if any. A new one starts by itself.
     pub fn disconnect_peer(&self, peer: ValidatorIndex) {
         let mut outbox = self.0.outbox.lock();
-        self.abort_session(&mut outbox, peer, CloseReason::Requested);
+        if outbox.connected_peers.contains(peer) {
+            outbox.abort_sessions(peer.into());
+        }
         self.wake_io_thread(outbox);
     }
 
     /// Returns the size of a send queue, or `None` if `peer` has no session.
     pub fn get_queued_bytes(&self, peer: ValidatorIndex, priority: Priority) -> Option<usize> {
-        self.0.outbox.lock().get_queue(peer, priority).map(|queue| queue.byte_count)
+        self.0.outbox.lock().get_queued_bytes(peer, priority)
     }
 
     /// Blocks until a send queue holds at most `max_queued_bytes`. Returns `false` if `timeout`
@@ -90,139 +128,110 @@ impl NetworkSender {
         max_queued_bytes: usize,
         timeout: Duration,
     ) -> bool {
-        let has_space = |outbox: &mut Outbox| {
-            outbox.get_queue(peer, priority).map(|queue| queue.byte_count <= max_queued_bytes)
+        let has_space = |outbox: &Outbox| {
+            outbox.get_queued_bytes(peer, priority).map(|byte_count| byte_count <= max_queued_bytes)
         };
         let mut outbox = self.0.outbox.lock();
         let is_full = |outbox: &mut Outbox| has_space(outbox) == Some(false);
         self.0.queue_shrunk.wait_while_for(&mut outbox, is_full, timeout);
-        has_space(&mut outbox) == Some(true)
+        has_space(&outbox) == Some(true)
     }
 
-    fn queue_frame(
-        &self,
-        peers: impl IntoIterator<Item = ValidatorIndex>,
-        priority: Priority,
-        payload: &Bytes,
-    ) -> Result<(), FrameTooLarge> {
-        priority.check_frame_length(payload.len())?;
-        let mut outbox = self.0.outbox.lock();
-        for peer in peers {
-            let Some(queue) = outbox.get_queue(peer, priority) else { continue };
-            queue.byte_count += get_accounted_bytes(payload);
-            if queue.byte_count > priority.get_send_queue_bytes() {
-                self.abort_session(&mut outbox, peer, CloseReason::Overflow(priority));
-            } else {
-                queue.frames.push_back(payload.clone());
-                outbox.requests.ready_masks[priority as usize] |= 1 << peer.0;
-            }
-        }
-        self.wake_io_thread(outbox);
-        Ok(())
-    }
-
-    /// Removes the queues at once, so that no frame can follow a dropped one in this session.
-    fn abort_session(&self, outbox: &mut Outbox, peer: ValidatorIndex, reason: CloseReason) {
-        if outbox.sessions.get_mut(peer.to_usize()).and_then(Option::take).is_some() {
-            outbox.requests.disconnects.push((peer, reason));
-            self.0.queue_shrunk.notify_all();
-        }
-    }
-
-    /// Makes at most one system call per [`Self::take_requests`].
-    fn wake_io_thread(&self, mut outbox: MutexGuard<Outbox>) {
-        if !std::mem::replace(&mut outbox.is_wake_pending, true) {
-            drop(outbox);
-            self.0.waker.wake().expect("writing to an open eventfd succeeds");
-            self.0.request_added.notify_one();
-        }
-    }
-
-    pub(crate) fn new(validator_count: usize, waker: mio::Waker) -> Self {
-        let sessions = (0..validator_count).map(|_| None).collect();
-        let outbox = Outbox { sessions, requests: Requests::default(), is_wake_pending: false };
+    pub(crate) fn new(waker: mio::Waker) -> Self {
         Self(Arc::new(Shared {
-            outbox: Mutex::new(outbox),
+            outbox: Mutex::new(Outbox {
+                connected_peers: ValidatorMask::EMPTY,
+                backlogged_peers: ValidatorMask::EMPTY,
+                queue_sizes: vec![Default::default(); MAX_VALIDATOR_COUNT],
+                requests: Vec::new(),
+                wait_mode: None,
+            }),
             queue_shrunk: Condvar::new(),
             request_added: Condvar::new(),
-            inbound_bytes: (0..validator_count).map(|_| Default::default()).collect(),
-            paused_until: (0..validator_count).map(|_| Default::default()).collect(),
-            is_stop_requested: AtomicBool::new(false),
+            inbound_bytes: (0..MAX_VALIDATOR_COUNT).map(|_| Default::default()).collect(),
             waker,
         }))
     }
 
-    pub(crate) fn request_routes(&self, routes: Routes) {
+    pub(crate) fn push_request(&self, request: Request) {
         let mut outbox = self.0.outbox.lock();
-        outbox.requests.routes = Some(routes);
+        outbox.requests.push(request);
         self.wake_io_thread(outbox);
     }
 
-    pub(crate) fn request_stop(&self) {
-        self.0.is_stop_requested.store(true, Ordering::Release);
-        self.wake_io_thread(self.0.outbox.lock());
-    }
-
-    pub(crate) fn is_stop_requested(&self) -> bool {
-        self.0.is_stop_requested.load(Ordering::Acquire)
+    /// Makes at most one system call per wait.
+    fn wake_io_thread(&self, mut outbox: MutexGuard<Outbox>) {
+        let has_requests = !outbox.requests.is_empty();
+        let wait_mode = outbox.wait_mode.take_if(|_| has_requests);
+        drop(outbox);
+        match wait_mode {
+            Some(WaitMode::Condvar) => _ = self.0.request_added.notify_one(),
+            Some(WaitMode::Poll) => self.0.waker.wake().expect("an open eventfd is writable"),
+            None => {}
+        }
     }
 
     /// Sleeps until `deadline` or the next request. Unlike a poll, no socket ends the sleep.
-    pub(crate) fn wait_for_request(&self, deadline: Instant) {
-        let is_idle = |outbox: &mut Outbox| !outbox.is_wake_pending;
-        self.0.request_added.wait_while_until(&mut self.0.outbox.lock(), is_idle, deadline);
+    /// Returns whether there is a request. If not, the next one triggers the waker.
+    pub(crate) fn wait_for_request(&self, deadline: Option<Instant>) -> bool {
+        let mut outbox = self.0.outbox.lock();
+        if let Some(deadline) = deadline {
+            outbox.wait_mode = Some(WaitMode::Condvar);
+            let is_idle = |outbox: &mut Outbox| outbox.requests.is_empty();
+            self.0.request_added.wait_while_until(&mut outbox, is_idle, deadline);
+        }
+        outbox.wait_mode = outbox.requests.is_empty().then_some(WaitMode::Poll);
+        !outbox.requests.is_empty()
     }
 
-    pub(crate) fn take_requests(&self) -> Requests {
+    pub(crate) fn take_requests(&self) -> Vec<Request> {
         let mut outbox = self.0.outbox.lock();
-        outbox.is_wake_pending = false;
+        outbox.wait_mode = None;
+        for peer in outbox.backlogged_peers.iter_indexes() {
+            for size in &mut outbox.queue_sizes[peer.to_usize()] {
+                size.taken_bytes += std::mem::take(&mut size.requested_bytes);
+            }
+        }
         std::mem::take(&mut outbox.requests)
     }
 
-    pub(crate) fn open_queues(&self, peer: ValidatorIndex) {
-        self.0.outbox.lock().sessions[peer.to_usize()] = Some(Default::default());
+    pub(crate) fn update_queue_sizes(&self, get_bytes: impl Fn(ValidatorIndex, Priority) -> usize) {
+        let outbox = &mut *self.0.outbox.lock();
+        for peer in std::mem::take(&mut outbox.backlogged_peers).iter_indexes() {
+            for priority in Priority::ALL {
+                let size = &mut outbox.queue_sizes[peer.to_usize()][priority as usize];
+                if size.taken_bytes > 0 {
+                    size.taken_bytes = get_bytes(peer, priority);
+                }
+                if size.taken_bytes + size.requested_bytes > 0 {
+                    outbox.backlogged_peers |= peer.into();
+                }
+            }
+        }
+        self.0.queue_shrunk.notify_all();
     }
 
+    pub(crate) fn open_queues(&self, peer: ValidatorIndex) {
+        self.0.outbox.lock().connected_peers |= peer.into();
+    }
+
+    /// Also cancels the requests for this session, which must not act on the next one.
     pub(crate) fn close_queues(&self, peer: ValidatorIndex) {
         let mut outbox = self.0.outbox.lock();
-        outbox.sessions[peer.to_usize()] = None;
-        // A request against this session must not end the next one.
-        outbox.requests.disconnects.retain(|(requested_peer, _)| *requested_peer != peer);
+        outbox.connected_peers = outbox.connected_peers - peer.into();
+        outbox.queue_sizes[peer.to_usize()] = Default::default();
+        for request in &mut outbox.requests {
+            if let Request::Send(peers, ..) | Request::Disconnect(peers) = request {
+                *peers = *peers - peer.into();
+            }
+        }
         self.0.queue_shrunk.notify_all();
-    }
-
-    pub(crate) fn pop_frame(&self, peer: ValidatorIndex, priority: Priority) -> Option<Bytes> {
-        let mut outbox = self.0.outbox.lock();
-        let queue = outbox.get_queue(peer, priority)?;
-        let payload = queue.frames.pop_front()?;
-        queue.byte_count -= get_accounted_bytes(&payload);
-        self.0.queue_shrunk.notify_all();
-        Some(payload)
     }
 
     /// The window outlives sessions, so that a peer cannot reset it by reconnecting.
-    pub(crate) fn is_inbound_window_open(&self, peer: ValidatorIndex, priority: Priority) -> bool {
+    pub(crate) fn is_inbound_window_full(&self, peer: ValidatorIndex, priority: Priority) -> bool {
         let byte_count = self.get_inbound_bytes(peer, priority).load(Ordering::Relaxed);
-        byte_count < priority.get_inbound_window_bytes()
-            && self.lock_pause(peer, priority).is_none()
-    }
-
-    pub(crate) fn pause_reads(&self, peer: ValidatorIndex, priority: Priority, duration: Duration) {
-        let mut paused_until = self.lock_pause(peer, priority);
-        *paused_until = paused_until.max(Some(Instant::now() + duration));
-    }
-
-    /// Ends a pause that is over, and returns whether it did.
-    pub(crate) fn resume_reads_if_due(&self, peer: ValidatorIndex, priority: Priority) -> bool {
-        self.lock_pause(peer, priority).take_if(|until| *until <= Instant::now()).is_some()
-    }
-
-    fn lock_pause(
-        &self,
-        peer: ValidatorIndex,
-        priority: Priority,
-    ) -> MutexGuard<'_, Option<Instant>> {
-        self.0.paused_until[peer.to_usize()][priority as usize].lock()
+        byte_count >= FrameLimits::from_priority(priority).inbound_window_bytes
     }
 
     pub(crate) fn create_permit(
@@ -244,11 +253,9 @@ impl NetworkSender {
     ) {
         let before =
             self.get_inbound_bytes(peer, priority).fetch_sub(byte_count, Ordering::Relaxed);
-        let window_bytes = priority.get_inbound_window_bytes();
+        let window_bytes = FrameLimits::from_priority(priority).inbound_window_bytes;
         if before >= window_bytes && before - byte_count < window_bytes {
-            let mut outbox = self.0.outbox.lock();
-            outbox.requests.ready_masks[priority as usize] |= 1 << peer.0;
-            self.wake_io_thread(outbox);
+            self.push_request(Request::CheckWindow(peer, priority));
         }
     }
 
@@ -258,7 +265,16 @@ impl NetworkSender {
 }
 
 impl Outbox {
-    fn get_queue(&mut self, peer: ValidatorIndex, priority: Priority) -> Option<&mut SendQueue> {
-        Some(&mut self.sessions.get_mut(peer.to_usize())?.as_mut()?[priority as usize])
+    fn get_queued_bytes(&self, peer: ValidatorIndex, priority: Priority) -> Option<usize> {
+        self.connected_peers.contains(peer).then(|| {
+            let size = self.queue_sizes[peer.to_usize()][priority as usize];
+            size.requested_bytes + size.taken_bytes
+        })
+    }
+
+    /// Refuses further frames at once, so that none can follow a dropped one in these sessions.
+    fn abort_sessions(&mut self, peers: ValidatorMask) {
+        self.connected_peers = self.connected_peers - peers;
+        self.requests.push(Request::Disconnect(peers));
     }
 }

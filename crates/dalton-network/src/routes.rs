@@ -1,20 +1,13 @@
 //! How to reach and authenticate each validator.
 
-use dalton_types::{MAX_VALIDATOR_COUNT, PublicKey, Signer, ValidatorIndex, ValidatorSet};
+use dalton_transport::{PeerConfig, TlsIdentity};
+use dalton_types::{MAX_VALIDATOR_COUNT, Signer, ValidatorIndex, ValidatorSet};
 
 use crate::address::PeerAddress;
-use crate::tls::{PeerTlsConfig, TlsIdentity};
 use crate::{NetworkConfig, StartError};
 
-pub(crate) struct Route {
-    pub public_key: PublicKey,
-    pub address_text: String,
-    pub address: PeerAddress,
-    pub tls_config: PeerTlsConfig,
-}
-
 /// One element per possible index, `None` for a vacant one and for the local validator.
-pub(crate) type Routes = Vec<Option<Route>>;
+pub(crate) type Routes = Vec<Option<(PeerConfig, PeerAddress)>>;
 
 pub(crate) struct RouteBuilder {
     pub local_index: ValidatorIndex,
@@ -44,17 +37,10 @@ impl RouteBuilder {
         for (index, entry) in validators.iter_entries().filter(|entry| entry.0 != self.local_index)
         {
             let (text, public_key) = (&addresses[index.to_usize()], entry.public_key);
-            routes[index.to_usize()] = Some(Route {
-                public_key,
-                address_text: text.clone(),
-                address: PeerAddress::parse_text(text)
-                    .ok_or_else(|| StartError::InvalidAddress(index, text.clone()))?,
-                tls_config: if index > self.local_index {
-                    self.identity.create_client_config(&public_key)?
-                } else {
-                    self.identity.create_server_config(&public_key)?
-                },
-            });
+            let address = PeerAddress::parse_text(text)
+                .ok_or_else(|| StartError::InvalidAddress(index, text.clone()))?;
+            let crypto = self.identity.create_peer_crypto(&public_key)?;
+            routes[index.to_usize()] = Some((PeerConfig { public_key, crypto }, address));
         }
         Ok(routes)
     }

@@ -1,81 +1,238 @@
-//! A TCP stream and its edge-triggered readiness.
+//! The UDP sockets of the peer port.
 
-use std::io::{self, IoSliceMut};
+use std::io::{self, ErrorKind, IoSliceMut};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
-use mio::net::TcpStream;
+use bytes::BytesMut;
+use dalton_transport::Transmit;
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
 use nix::errno::Errno;
-use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg};
+use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
+use socket2::{Domain, SockRef, Socket, Type};
 
-/// Bounds the effect of a step of the system clock, on which the kernel stamps packets.
-const MAX_TIMESTAMP_AGE: Duration = Duration::from_secs(1);
+/// Holds about 300 ms of the reference load, as the kernel counts it.
+const TOTAL_BUFFER_BYTES: usize = 8 << 20;
+pub const MAX_SOCKET_COUNT: usize = 20;
+/// Receive offload joins packets up to this size.
+const MAX_MESSAGE_BYTES: usize = 1 << 16;
+/// Covers a QUIC short header's connection id.
+const QUOTED_BYTES: usize = 32;
+const MAX_SEND_ATTEMPT_COUNT: usize = 4;
 
-pub(crate) struct Socket {
-    pub stream: TcpStream,
-    pub is_readable: bool,
-    pub is_writable: bool,
-    /// Set once the kernel reports the end of the stream, which raises no further event.
-    is_hung_up: bool,
-    has_read_end: bool,
+pub(crate) struct Packet {
+    pub remote: SocketAddr,
+    pub local_ip: Option<IpAddr>,
+    pub content: BytesMut,
+    /// Whether `content` is the start of a sent packet, quoted by an ICMP "port unreachable".
+    pub is_unreachable_error: bool,
+    /// The time since the kernel received it, by the system clock, which can step.
+    pub age: Duration,
 }
 
-impl Socket {
-    pub fn new(stream: TcpStream) -> Self {
-        Self {
-            stream,
-            is_readable: false,
-            is_writable: false,
-            is_hung_up: false,
-            has_read_end: false,
-        }
+struct Member {
+    socket: UdpSocket,
+    state: UdpSocketState,
+    is_readable: bool,
+    has_errors: bool,
+}
+
+/// Sockets that share one port. An unprivileged process often gets only 416 KB of buffer per
+/// socket, so it opens several, and the kernel assigns each peer to one.
+pub(crate) struct SocketGroup {
+    members: Vec<Member>,
+    buffers: [Vec<u8>; BATCH_SIZE],
+}
+
+impl SocketGroup {
+    /// Registers the sockets under tokens below [`MAX_SOCKET_COUNT`].
+    pub fn new(first: UdpSocket, registry: &Registry) -> io::Result<Self> {
+        // The kernel doubles the requested size.
+        Self::with_buffer_request(first, registry, TOTAL_BUFFER_BYTES / 2)
     }
 
-    /// Makes [`Self::read_chunk`] report when the kernel received the last byte. It is for
-    /// emulation only: after a step of the system clock the time can precede the real arrival.
-    pub fn enable_kernel_timestamps(&self) -> io::Result<()> {
-        Ok(setsockopt(&self.stream, sockopt::ReceiveTimestampns, &true)?)
+    fn with_buffer_request(
+        first: UdpSocket,
+        registry: &Registry,
+        request_bytes: usize,
+    ) -> io::Result<Self> {
+        let (address, options) = (first.local_addr()?, SockRef::from(&first));
+        options.set_recv_buffer_size(request_bytes)?;
+        let socket_count = TOTAL_BUFFER_BYTES.div_ceil(options.recv_buffer_size()?);
+        // `first` was bound without this option, so a second validator on the port still fails.
+        options.set_reuse_port(socket_count > 1)?;
+        let mut sockets = vec![first];
+        for _ in 1..socket_count.min(MAX_SOCKET_COUNT) {
+            let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+            socket.set_reuse_port(true)?;
+            socket.bind(&address.into())?;
+            sockets.push(socket.into());
+        }
+        let create_member = |(index, socket): (usize, UdpSocket)| {
+            let state = UdpSocketState::new((&socket).into())?;
+            state.set_recv_buffer_size((&socket).into(), request_bytes)?;
+            state.set_send_buffer_size((&socket).into(), request_bytes)?;
+            state.enable_transport_errors((&socket).into())?;
+            let descriptor = socket.as_raw_fd();
+            registry.register(&mut SourceFd(&descriptor), Token(index), Interest::READABLE)?;
+            Ok(Member { socket, state, is_readable: true, has_errors: true })
+        };
+        Ok(Self {
+            members: sockets
+                .into_iter()
+                .enumerate()
+                .map(create_member)
+                .collect::<io::Result<_>>()?,
+            buffers: std::array::from_fn(|_| vec![0; MAX_MESSAGE_BYTES]),
+        })
     }
 
     pub fn record_event(&mut self, event: &mio::event::Event) {
-        self.is_hung_up |= event.is_read_closed() || event.is_error();
-        self.is_readable |= !self.has_read_end && (event.is_readable() || self.is_hung_up);
-        self.is_writable |= event.is_writable();
-    }
-
-    /// Returns the available bytes and their arrival, and no bytes once at the end of the stream.
-    pub fn read_chunk<'a>(&mut self, buffer: &'a mut [u8]) -> Option<(&'a [u8], Instant)> {
-        if !self.is_readable {
-            return None;
+        if let Some(member) = self.members.get_mut(event.token().0) {
+            member.is_readable |= event.is_readable();
+            member.has_errors |= event.is_error();
         }
-        let (byte_count, age) = match self.receive_with_age(buffer) {
-            Ok(result) => result,
-            Err(Errno::EAGAIN) => {
-                self.is_readable = false;
-                return None;
-            }
-            // A reset ends the stream after the data that preceded it.
-            Err(_) => (0, Duration::ZERO),
-        };
-        self.has_read_end = byte_count == 0;
-        // A short read has drained the socket (see epoll(7)), which saves a call that would block.
-        self.is_readable = !self.has_read_end && (byte_count == buffer.len() || self.is_hung_up);
-        Some((&buffer[..byte_count], Instant::now() - age))
     }
 
-    /// The age is zero without a kernel timestamp.
-    fn receive_with_age(&self, buffer: &mut [u8]) -> nix::Result<(usize, Duration)> {
-        let mut slices = [IoSliceMut::new(buffer)];
-        let mut control = nix::cmsg_space!(nix::sys::time::TimeSpec);
-        let descriptor = self.stream.as_raw_fd();
-        let message =
-            recvmsg::<()>(descriptor, &mut slices, Some(&mut control), MsgFlags::empty())?;
-        let age = match message.cmsgs()?.next() {
-            Some(ControlMessageOwned::ScmTimestampns(timestamp)) => {
-                (SystemTime::UNIX_EPOCH + Duration::from(timestamp)).elapsed().unwrap_or_default()
+    /// Returns whether there may be input for which no further event will be raised.
+    pub fn has_unread_input(&self) -> bool {
+        self.members.iter().any(|member| member.is_readable || member.has_errors)
+    }
+
+    pub fn get_max_segment_count(&self) -> usize {
+        self.members.iter().map(|member| member.state.max_gso_segments()).min().unwrap_or(1)
+    }
+
+    /// Appends at most one batch of packets and one of errors from each socket.
+    pub fn receive_packets(&mut self, packets: &mut Vec<Packet>) {
+        for member in &mut self.members {
+            if member.is_readable {
+                member.receive_batch(&mut self.buffers, packets);
             }
-            _ => Duration::ZERO,
+            // A process's last packets must precede the error that reports its end.
+            if member.has_errors && !member.is_readable {
+                member.receive_errors(packets);
+            }
+        }
+    }
+
+    /// A full send buffer is an error, and congestion control sees it as packet loss.
+    pub fn send_packets(&self, transmit: &Transmit, contents: &[u8]) -> io::Result<()> {
+        let index = transmit.peer.map_or(0, |peer| peer.to_usize() % self.members.len());
+        let Member { socket, state, .. } = &self.members[index];
+        let message = quinn_udp::Transmit {
+            destination: transmit.destination,
+            ecn: None,
+            contents,
+            segment_size: transmit.segment_bytes,
+            src_ip: transmit.source_ip,
         };
-        Ok((message.bytes, age.min(MAX_TIMESTAMP_AGE)))
+        // After an ICMP error about any destination, the next call reports it and sends nothing.
+        let send_message = || state.try_send(socket.into(), &message);
+        (1..MAX_SEND_ATTEMPT_COUNT).fold(send_message(), |result, _| match result {
+            Err(error) if error.kind() != ErrorKind::WouldBlock => send_message(),
+            result => result,
+        })
+    }
+}
+
+impl Member {
+    fn receive_batch(&mut self, buffers: &mut [Vec<u8>; BATCH_SIZE], packets: &mut Vec<Packet>) {
+        let mut slices = buffers.each_mut().map(|buffer| IoSliceMut::new(buffer));
+        let mut messages = [RecvMeta::default(); BATCH_SIZE];
+        let result = self.state.recv((&self.socket).into(), &mut slices, &mut messages);
+        // An ICMP error also shortens a batch, but raises a new event.
+        self.is_readable = match &result {
+            Ok(message_count) => *message_count == BATCH_SIZE,
+            Err(error) => error.kind() != ErrorKind::WouldBlock,
+        };
+        let system_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        for (message, buffer) in messages.iter().zip(&slices).take(result.unwrap_or(0)) {
+            packets.extend(buffer[..message.len].chunks(message.stride.max(1)).map(|content| {
+                Packet {
+                    remote: canonicalize_address(message.addr),
+                    local_ip: message.dst_ip.map(|ip| ip.to_canonical()),
+                    content: content.into(),
+                    is_unreachable_error: false,
+                    age: system_time.saturating_sub(message.timestamp.unwrap_or(system_time)),
+                }
+            }));
+        }
+    }
+
+    fn receive_errors(&mut self, packets: &mut Vec<Packet>) {
+        self.has_errors = (0..BATCH_SIZE)
+            .all(|_| self.receive_error().map(|packet| packets.extend(packet)).is_ok());
+    }
+
+    /// `quinn-udp` reads this queue too, but omits the quoted packet.
+    fn receive_error(&self) -> nix::Result<Option<Packet>> {
+        let (mut quoted, mut control) = ([0; QUOTED_BYTES], vec![0; 512]);
+        let mut slices = [IoSliceMut::new(&mut quoted)];
+        let (descriptor, flags) = (self.socket.as_raw_fd(), MsgFlags::MSG_ERRQUEUE);
+        let message =
+            recvmsg::<SockaddrStorage>(descriptor, &mut slices, Some(&mut control), flags)?;
+        let is_port_closed = message.cmsgs()?.any(|control| match control {
+            ControlMessageOwned::Ipv4RecvErr(error, _)
+            | ControlMessageOwned::Ipv6RecvErr(error, _) => {
+                error.ee_errno == Errno::ECONNREFUSED as u32
+            }
+            _ => false,
+        });
+        let remote = message.address.filter(|_| is_port_closed).and_then(|address| {
+            let ipv4 = address.as_sockaddr_in().map(|&address| SocketAddr::V4(address.into()));
+            ipv4.or(address.as_sockaddr_in6().map(|&address| SocketAddr::V6(address.into())))
+        });
+        let byte_count = message.bytes;
+        Ok(remote.map(|remote| Packet {
+            remote: canonicalize_address(remote),
+            local_ip: None,
+            content: quoted[..byte_count].into(),
+            is_unreachable_error: true,
+            age: Duration::ZERO,
+        }))
+    }
+}
+
+/// Converts the IPv4 addresses that a dual-stack socket reports as IPv6.
+pub(crate) fn canonicalize_address(mut address: SocketAddr) -> SocketAddr {
+    address.set_ip(address.ip().to_canonical());
+    address
+}
+
+/// Returns a socket on an ephemeral port that exchanges packets with `address` only.
+pub(crate) fn connect_socket(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    socket.connect(&address.into())?;
+    Ok(socket.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn small_socket_buffers_together_hold_a_burst_and_keep_the_port_exclusive() {
+        let (mut poll, first) =
+            (mio::Poll::new().unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
+        let address = first.local_addr().unwrap();
+        let mut group = SocketGroup::with_buffer_request(first, poll.registry(), 212_992).unwrap();
+        assert_eq!(UdpSocket::bind(address).unwrap_err().kind(), ErrorKind::AddrInUse);
+        // One such buffer holds under 200 of these packets.
+        for peer in [(); 200].map(|()| connect_socket(address).unwrap()) {
+            (0..4).for_each(|_| assert_eq!(peer.send(&[0; 1400]).unwrap(), 1400));
+        }
+        let (mut packets, mut events) = (Vec::new(), mio::Events::with_capacity(64));
+        while packets.len() < 800 {
+            if !group.has_unread_input() {
+                poll.poll(&mut events, Some(Duration::from_secs(10))).unwrap();
+                assert!(!events.is_empty(), "only {} packets arrived", packets.len());
+                events.iter().for_each(|event| group.record_event(event));
+            }
+            group.receive_packets(&mut packets);
+        }
     }
 }

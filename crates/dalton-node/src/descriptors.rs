@@ -2,15 +2,15 @@
 //! take those that storage needs: without one, the node stops.
 
 use dalton_admission::EXTRA_DESCRIPTOR_COUNT;
-use dalton_network::DEFAULT_MAX_HANDSHAKE_COUNT;
+use dalton_network::MAX_SOCKET_COUNT;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::{Limits, NodeError, operator_port};
 
 /// For files, runtimes and requests to an object store.
 const BASE_DESCRIPTOR_COUNT: usize = 224;
-/// Redialing an unreachable peer holds this many sockets.
-const DESCRIPTORS_PER_PEER: usize = 24;
+/// A name lookup, and a query connection for configuration proofs.
+const DESCRIPTORS_PER_PEER: usize = 4;
 /// An archive node's query connection and stream.
 const ARCHIVE_DESCRIPTORS_PER_VALIDATOR: usize = 2;
 /// The client, HTTP and operator ports.
@@ -21,8 +21,7 @@ const MIN_CONNECTION_COUNT: usize = 16;
 pub struct ConnectionLimits {
     pub client_count: usize,
     pub http_count: usize,
-    pub peer_handshake_count: usize,
-    /// The sockets that this node opens to validators, and its sessions with them.
+    /// The sockets that this node opens to validators.
     validator_socket_count: usize,
 }
 
@@ -31,8 +30,7 @@ impl ConnectionLimits {
         Self {
             client_count: limits.max_client_connections as usize,
             http_count: limits.max_http_connections as usize * usize::from(has_http),
-            peer_handshake_count: DEFAULT_MAX_HANDSHAKE_COUNT,
-            validator_socket_count: DESCRIPTORS_PER_PEER * validator_count,
+            validator_socket_count: MAX_SOCKET_COUNT + DESCRIPTORS_PER_PEER * validator_count,
         }
     }
 
@@ -40,7 +38,6 @@ impl ConnectionLimits {
         Self {
             client_count: count_per_port,
             http_count: count_per_port * usize::from(has_http),
-            peer_handshake_count: 0,
             validator_socket_count: ARCHIVE_DESCRIPTORS_PER_VALIDATOR * validator_count,
         }
     }
@@ -66,7 +63,6 @@ impl ConnectionLimits {
     }
 
     fn fit_to_limit(mut self, descriptor_limit: usize) -> Result<Self, NodeError> {
-        self.peer_handshake_count = self.peer_handshake_count.min(descriptor_limit / 8);
         let reserved_count = self.count_descriptors() - self.client_count - self.http_count;
         let required_count = reserved_count + MIN_CONNECTION_COUNT;
         if descriptor_limit < required_count {
@@ -85,7 +81,6 @@ impl ConnectionLimits {
             + LISTENER_COUNT * EXTRA_DESCRIPTOR_COUNT
             + operator_port::MAX_CONNECTION_COUNT
             + self.validator_socket_count
-            + self.peer_handshake_count
             + self.client_count
             + self.http_count
     }
@@ -109,7 +104,7 @@ mod tests {
                 );
                 assert!(fitted.client_count.min(fitted.http_count) >= 64, "{fitted:?}");
             }
-            assert!(limits.fit_to_limit(512).is_err());
+            assert!(limits.fit_to_limit(BASE_DESCRIPTOR_COUNT + 100).is_err());
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::fmt::Display;
 use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -65,8 +65,8 @@ pub async fn diagnose_node(
     let identity = format!("validator {} of chain {}", membership.index, context.chain_id);
     let mut findings = vec![
         Severity::Ok.create_finding("identity", identity),
-        check_listener("peer_listen_address", config.peer_listen_address),
-        check_listener("client_listen_address", config.client_listen_address),
+        check_listener("peer_listen_address", config.peer_listen_address, UdpSocket::bind),
+        check_listener("client_listen_address", config.client_listen_address, TcpListener::bind),
     ];
     findings.extend(check_peers(&membership));
     findings.push(check_clock_source());
@@ -84,8 +84,12 @@ pub async fn diagnose_node(
     Ok(findings)
 }
 
-fn check_listener(name: &str, address: SocketAddr) -> Finding {
-    let (severity, state) = match TcpListener::bind(address) {
+fn check_listener<T>(
+    name: &str,
+    address: SocketAddr,
+    bind_socket: fn(SocketAddr) -> io::Result<T>,
+) -> Finding {
+    let (severity, state) = match bind_socket(address) {
         Err(error) if error.kind() != ErrorKind::AddrInUse => (Severity::Error, error.to_string()),
         _ if address.ip().is_loopback() => {
             (Severity::Warning, "only this machine can connect".into())
@@ -98,17 +102,17 @@ fn check_listener(name: &str, address: SocketAddr) -> Finding {
 
 fn check_peers(membership: &Membership) -> Vec<Finding> {
     let context = &membership.linked_context;
-    let indexes = context.validators.iter_entries().map(|(index, _)| index);
+    let peers = context.validators.iter_entries().map(|(index, entry)| (index, entry.public_key));
     let get_address = |index: ValidatorIndex| &membership.peer_addresses[index.to_usize()];
     let results: Vec<_> = std::thread::scope(|scope| {
-        let start_probe = |index| {
+        let start_probe = |(index, public_key)| {
             let address = get_address(index);
             scope.spawn(move || {
-                (index, dalton_network::probe_peer(address, context.chain_id, index))
+                (index, dalton_network::probe_peer(address, context.chain_id, index, public_key))
             })
         };
         let probes: Vec<_> =
-            indexes.filter(|&index| index != membership.index).map(start_probe).collect();
+            peers.filter(|&(index, _)| index != membership.index).map(start_probe).collect();
         probes.into_iter().map(|probe| probe.join().expect("a probe does not panic")).collect()
     });
     let reachable = results.iter().filter(|(_, result)| result.is_ok()).map(|(index, _)| *index);

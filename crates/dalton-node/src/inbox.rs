@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use dalton_network::InboundPermit;
-use dalton_types::{ValidatorIndex, ValidatorStatus};
+use dalton_types::{LinkStatus, ValidatorIndex, ValidatorStatus};
 use dalton_validator::{Event, Validator};
 
 use crate::admission::{Submission, VerifiedQueue};
@@ -49,6 +49,8 @@ struct PeerBacklog {
 struct State {
     queues: Queues,
     submissions: VerifiedQueue,
+    /// Only the latest are kept.
+    link_statuses: Option<Vec<LinkStatus>>,
     backlogs: BTreeMap<ValidatorIndex, PeerBacklog>,
 }
 
@@ -66,6 +68,9 @@ impl State {
 
     /// Returns the number of events moved to `round`, which must be empty.
     fn move_events(&mut self, round: &mut VecDeque<QueuedEvent>) -> usize {
+        self.queues.events.extend(
+            self.link_statuses.take().map(|statuses| (Event::LinkStatuses(statuses), None)),
+        );
         let event_count = move_items(&mut self.queues.events, round, MAX_ROUND_EVENTS);
         for peer in round.iter().filter_map(|(event, _)| find_limited_peer(event)) {
             let backlog = self.backlogs.entry(peer).or_default();
@@ -97,6 +102,10 @@ impl Inbox {
 
     pub fn push_event(&self, event: Event, permit: Option<InboundPermit>) {
         self.0.update_state(|state| state.push_event((event, permit)));
+    }
+
+    pub fn push_link_statuses(&self, statuses: Vec<LinkStatus>) {
+        self.0.update_state(|state| state.link_statuses = Some(statuses));
     }
 
     pub fn push_submissions(&self, submissions: Vec<Submission>) {

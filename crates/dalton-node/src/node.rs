@@ -1,12 +1,12 @@
 //! Initializing, starting and stopping a node.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use dalton_client::files;
 use dalton_client::tls::{TlsAcceptor, load_acceptor};
-use dalton_network::{LinkEmulator, Network, NetworkConfig};
+use dalton_network::{LinkEmulator, Network, NetworkConfig, TrafficCounters};
 use dalton_storage::{Storage, StorageConfig, StorageError, StorageEvent};
 use dalton_types::{Genesis, Nonce, PrivateKey, Signer};
 use dalton_validator::{Event, HANDOVER_TIMEOUT, Identity, StateMachine, Validator};
@@ -44,6 +44,7 @@ pub struct HookContext {
     pub clock: NodeClock,
     /// Present if the configuration has an `emulation.network` section.
     pub link_emulator: Option<LinkEmulator>,
+    pub traffic: TrafficCounters,
 }
 
 pub type WrapValidator = Box<dyn FnOnce(Validator, HookContext) -> Box<dyn StateMachine> + Send>;
@@ -54,7 +55,7 @@ pub struct NodeOptions {
     /// Returns the state machine that the node drives in place of the recovered validator.
     pub wrap_validator: Option<WrapValidator>,
     /// Replaces `peer_listen_address`, so that the operating system can choose the port.
-    pub peer_listener: Option<TcpListener>,
+    pub peer_socket: Option<UdpSocket>,
     /// Replaces `client_listen_address`.
     pub client_listener: Option<TcpListener>,
     /// Replaces `http_listen_address`, if that is set.
@@ -105,6 +106,7 @@ impl Node {
         let _span = tracing::info_span!("validator", index = %identity.index).entered();
 
         let emulation = config.emulation.clone().unwrap_or_default();
+        let traffic = TrafficCounters::default();
         let link_emulator = emulation.network.as_ref().map(LinkEmulator::new).transpose()?;
         let clock = NodeClock::new(emulation.source_clock);
         let mut threads = ThreadGroup::default();
@@ -149,18 +151,14 @@ impl Node {
         let machine = match options.wrap_validator {
             Some(wrap_validator) => {
                 let (clock, link_emulator) = (clock.clone(), link_emulator.clone());
-                let identity = identity.clone();
-                wrap_validator(validator, HookContext { identity, clock, link_emulator })
+                let (identity, traffic) = (identity.clone(), traffic.clone());
+                wrap_validator(validator, HookContext { identity, clock, link_emulator, traffic })
             }
             None => Box::new(validator),
         };
 
         // Binding follows recovery, so that nobody waits on a socket that is not served yet.
-        let peer_listener = bind_listener(
-            options.peer_listener,
-            "peer_listen_address",
-            config.peer_listen_address,
-        )?;
+        let peer_socket = bind_peer_socket(options.peer_socket, config.peer_listen_address)?;
         let client_listener = bind_listener(
             options.client_listener,
             "client_listen_address",
@@ -172,7 +170,7 @@ impl Node {
             ConnectionLimits::for_validator(&config.limits, has_http, validator_count)
                 .fit_to_process()?;
         let network_config = NetworkConfig {
-            max_handshake_count: connection_limits.peer_handshake_count,
+            traffic,
             emulator: link_emulator,
             ..NetworkConfig::new(
                 membership.linked_context.clone(),
@@ -182,7 +180,7 @@ impl Node {
         };
         let sync_inbox = SyncInbox::new(&threads);
         let handler = peers::create_event_handler(clock.clone(), inbox.clone(), sync_inbox.clone());
-        let network = Network::start(network_config, peer_listener, handler)?;
+        let network = Network::start(network_config, peer_socket, handler)?;
 
         membership.start_fetcher(&mut threads)?;
 
@@ -373,4 +371,12 @@ pub(crate) fn bind_listener(
     let listener = bound.map_or_else(|| TcpListener::bind(address), Ok).map_err(describe_error)?;
     tracing::info!("{name} is {}", listener.local_addr().map_err(describe_error)?);
     Ok(listener)
+}
+
+fn bind_peer_socket(bound: Option<UdpSocket>, address: SocketAddr) -> Result<UdpSocket, NodeError> {
+    let name = "peer_listen_address";
+    let describe_error = |cause| NodeError::Listen { name, address, cause };
+    let socket = bound.map_or_else(|| UdpSocket::bind(address), Ok).map_err(describe_error)?;
+    tracing::info!("{name} is {}", socket.local_addr().map_err(describe_error)?);
+    Ok(socket)
 }

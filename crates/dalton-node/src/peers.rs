@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use dalton_network::{NetworkEvent, NetworkSender, Priority};
+use dalton_network::{NetworkEvent, NetworkSender};
 use dalton_types::{MAX_VALIDATOR_COUNT, ValidatorIndex};
 use dalton_validator::{Event, PeerMessage};
 
@@ -21,10 +21,7 @@ pub fn send_message(
     recipient: Option<ValidatorIndex>,
     message: &PeerMessage,
 ) {
-    let priority = match message.get_priority() {
-        dalton_validator::Priority::Control => Priority::Control,
-        _ => Priority::Bulk,
-    };
+    let priority = message.get_priority();
     let payload = Bytes::from(dalton_types::encode(message));
     let result = match recipient {
         Some(recipient) => network.send_frame(recipient, priority, payload),
@@ -45,6 +42,7 @@ pub fn create_event_handler(
     move |event| match event {
         NetworkEvent::Connected(peer) => inbox.push_event(Event::PeerConnected(peer), None),
         NetworkEvent::Disconnected(peer) => inbox.push_event(Event::PeerDisconnected(peer), None),
+        NetworkEvent::LinkStatuses(statuses) => inbox.push_link_statuses(statuses),
         NetworkEvent::Frame(frame) => match dalton_types::decode(&frame.payload) {
             Ok(PeerMessage::Sync(message)) => {
                 sync_inbox.push_message(frame.sender, message, frame.permit)

@@ -5,7 +5,7 @@
 //! below that range. The block's first port is a lock: whoever listens on it owns the block.
 //! The HTTP ports are in a second block, half of the range away, which is reserved with it.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 
 use dalton_types::{MAX_VALIDATOR_COUNT, ValidatorIndex};
 use serde::{Deserialize, Serialize};
@@ -53,7 +53,8 @@ impl PortBlock {
     fn lock_ports(self) -> Option<TcpListener> {
         let listener = TcpListener::bind(self.get_address(0)).ok()?;
         (1..BLOCK_LENGTH)
-            .all(|offset| TcpListener::bind(self.get_address(offset)).is_ok())
+            .map(|offset| self.get_address(offset))
+            .all(|address| TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok())
             .then_some(listener)
     }
 

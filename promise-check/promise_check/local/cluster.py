@@ -1,6 +1,8 @@
 """Creates a chain with the `dalton` command, and starts and signals its validators and archives."""
 
+import contextlib
 import json
+import random
 import re
 import shutil
 import socket
@@ -17,6 +19,8 @@ STAKES = (3, 2, 3, 2, 1, 3, 2)
 SOURCE_OFFSETS_MS = (-18, 18, 5, -9, 12, 0, -14)
 # Short enough that restarts load snapshots and empty disks use state sync.
 SNAPSHOT_INTERVAL_BLOCKS = 128
+# Below the ephemeral range, so that no other socket takes one while its validator is down.
+PEER_PORTS = range(9000, 10_000)
 ARCHIVES = (-1, -2)
 ARCHIVE_WINDOW_MS = 2000
 # The chain starts this far in the past, so that even a short run has blocks to prune.
@@ -51,6 +55,15 @@ class Cluster:
         self.reservations.append(reservation)
         return int(reservation.getsockname()[1])
 
+    def reserve_peer_port(self) -> int:
+        """A TCP socket locks the same UDP port against other clusters."""
+        for port in random.sample(PEER_PORTS, len(PEER_PORTS)):
+            with socket.socket(type=socket.SOCK_DGRAM) as probe, contextlib.suppress(OSError):
+                self.reservations.append(socket.create_server(("127.0.0.1", port)))
+                probe.bind(("127.0.0.1", port))
+                return port
+        raise OSError(f"no free UDP port in {PEER_PORTS}")
+
     def create_genesis(self) -> list[str]:
         """Return the validators' public keys."""
         self.run_command("key", "generate", "--output", self.operator_key_path)
@@ -71,7 +84,7 @@ class Cluster:
 
     async def create_chain(self) -> None:
         public_keys = self.create_genesis()
-        peer_ports = [self.reserve_port() for _ in self.validators]
+        peer_ports = [self.reserve_peer_port() for _ in self.validators]
         endpoints = []
         for validator in self.validators:
             client_address = f"127.0.0.1:{self.reserve_port()}"
@@ -86,7 +99,7 @@ class Cluster:
                 f"{OFFSET_KEY} = {SOURCE_OFFSETS_MS[validator] + OLD_CLOCK_OFFSET_MS}",
             ]
             for peer, public_key in enumerate(public_keys):
-                port = await self.proxy.add_route(validator, peer, peer_ports[peer])
+                port = self.proxy.add_route(validator, peer, peer_ports[peer])
                 lines += ["[[peers]]", f'public_key = "{public_key}"']
                 lines += [f'address = "127.0.0.1:{port}"']
             config_path = self.get_node_path(validator, "config.toml")

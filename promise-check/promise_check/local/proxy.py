@@ -1,59 +1,41 @@
-"""Loopback TCP proxies between validators, which partition them without closing connections."""
+"""Loopback UDP proxies between validators, which partition them by dropping packets."""
 
 import asyncio
 import contextlib
-from collections import defaultdict
+import socket
 from collections.abc import Iterable
 
-READ_BYTES = 1 << 16
+MAX_PACKET_BYTES = 1 << 16
+RECEIVE_BUFFER_BYTES = 4 << 20
 
 Link = tuple[int, int]
 
 
 class PeerProxy:
     def __init__(self) -> None:
-        self.open_events: dict[Link, asyncio.Event] = defaultdict(asyncio.Event)
-        self.servers: list[asyncio.Server] = []
+        # By (sender, recipient): the socket that stands for the recipient in the sender's config.
+        self.sockets: dict[Link, socket.socket] = {}
+        self.dropping_links: set[Link] = set()
 
     def cut_links(self, links: Iterable[Link]) -> None:
-        """Hold all data on each (sender, recipient) link until `heal_links`."""
-        for link in links:
-            self.open_events[link].clear()
+        """Drop all packets on each (sender, recipient) link until `heal_links`."""
+        self.dropping_links.update(links)
 
     def heal_links(self) -> None:
-        for event in self.open_events.values():
-            event.set()
+        self.dropping_links.clear()
 
-    async def forward_data(
-        self, link: Link, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-    ) -> None:
-        with contextlib.closing(writer), contextlib.suppress(OSError):
-            while True:
-                data = await reader.read(READ_BYTES)
-                await self.open_events[link].wait()
-                if not data:
-                    return
-                writer.write(data)
-                await writer.drain()
+    def forward_packet(self, sender: int, recipient: int, recipient_port: int) -> None:
+        with contextlib.suppress(OSError):
+            packet = self.sockets[sender, recipient].recv(MAX_PACKET_BYTES)
+            if (sender, recipient) not in self.dropping_links:
+                self.sockets[recipient, sender].sendto(packet, ("127.0.0.1", recipient_port))
 
-    async def add_route(self, dialer: int, acceptor: int, acceptor_port: int) -> int:
-        """Return the port at which `dialer` reaches `acceptor`."""
-        forward, backward = (dialer, acceptor), (acceptor, dialer)
-
-        async def serve_dialer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            # asyncio logs a handler that ends by cancellation, as all do at exit.
-            with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
-                if not all(self.open_events[link].is_set() for link in (forward, backward)):
-                    while await reader.read(READ_BYTES):
-                        pass
-                    return
-                peer_reader, peer_writer = await asyncio.open_connection("127.0.0.1", acceptor_port)
-                await asyncio.gather(
-                    self.forward_data(forward, reader, peer_writer),
-                    self.forward_data(backward, peer_reader, writer),
-                )
-
-        self.open_events[forward].set()
-        self.open_events[backward].set()
-        self.servers.append(await asyncio.start_server(serve_dialer, "127.0.0.1", 0))
-        return int(self.servers[-1].sockets[0].getsockname()[1])
+    def add_route(self, sender: int, recipient: int, recipient_port: int) -> int:
+        """Return the port at which `sender` reaches `recipient`."""
+        inbound = self.sockets[sender, recipient] = socket.socket(type=socket.SOCK_DGRAM)
+        inbound.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+        inbound.setblocking(False)
+        inbound.bind(("127.0.0.1", 0))
+        loop = asyncio.get_running_loop()
+        loop.add_reader(inbound, self.forward_packet, sender, recipient, recipient_port)
+        return int(inbound.getsockname()[1])

@@ -9,9 +9,7 @@ use dalton_client::files;
 use dalton_network::{LinkConditions, LinkEmulator};
 use dalton_node::{HookContext, Node, NodeClock, NodeConfig, NodeOptions};
 use dalton_testnet::Layout;
-use dalton_types::{
-    MonotonicTime, NANOSECONDS_PER_MILLISECOND, PrivateKey, Signer, ValidatorIndex,
-};
+use dalton_types::{MonotonicTime, PrivateKey, Signer, ValidatorIndex};
 use dalton_validator::{StateMachine, Validator};
 
 use super::directory::RunFile;
@@ -55,7 +53,7 @@ pub fn run_node(config_file: &Path) -> Result<()> {
     });
 
     let wrap_validator = move |validator: Validator, hook: HookContext| -> Box<dyn StateMachine> {
-        let HookContext { identity, clock, link_emulator } = hook;
+        let HookContext { identity, clock, link_emulator, .. } = hook;
         if let Some(links) = link_emulator {
             let (plan, clock, index) = (plan.clone(), clock.clone(), identity.index);
             FaultFollower { plan, index, directory, links, clock, applied_count: None }.start();
@@ -185,17 +183,10 @@ impl FaultFollower {
             }
         }
         self.clock.set_source_step_ns(total_step_ns);
-        let network = &self.plan.scenario.network;
         for peer in (self.plan.get_all() - self.index.into()).iter_indexes() {
-            let extra_delay_ms = state.get_extra_delay_ns(peer, self.index) as f64
-                / NANOSECONDS_PER_MILLISECOND as f64;
             self.links.set_conditions(LinkConditions {
                 peer,
-                delay_ms: self.plan.get_one_way_delay_ms(peer, self.index) + extra_delay_ms,
-                jitter_ms: network.jitter_ms,
-                bandwidth_mbit_per_s: network.bandwidth_mbit_per_s,
-                loss_percent: self.plan.describe_link(&state, peer, self.index).loss_percent,
-                is_cut: state.is_link_blocked(peer, self.index),
+                ..self.plan.describe_link(&state, peer, self.index)
             })?;
         }
         Ok(control::write_applied_count(&self.directory, events.len())?)

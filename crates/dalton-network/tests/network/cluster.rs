@@ -1,6 +1,6 @@
 //! Endpoints on OS-chosen ports, and assertions on their events.
 
-use std::net::TcpListener;
+use std::net::UdpSocket;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
@@ -17,23 +17,23 @@ pub const SHORT_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 pub const DIALER: ValidatorIndex = ValidatorIndex(0);
 pub const ACCEPTOR: ValidatorIndex = ValidatorIndex(1);
 
-/// Keeps every listener bound, so that an endpoint can restart on its port.
+/// Keeps every socket bound, so that an endpoint can restart on its port.
 pub struct Cluster {
     pub chain: TestChain,
-    pub listeners: Vec<TcpListener>,
+    pub sockets: Vec<UdpSocket>,
 }
 
 impl Cluster {
     pub fn new(validator_count: usize) -> Self {
-        let bind_listener = |_| TcpListener::bind("127.0.0.1:0").unwrap();
+        let bind_socket = |_| UdpSocket::bind("127.0.0.1:0").unwrap();
         Self {
             chain: TestChain::new(&vec![1; validator_count], 1),
-            listeners: (0..validator_count).map(bind_listener).collect(),
+            sockets: (0..validator_count).map(bind_socket).collect(),
         }
     }
 
     pub fn get_address(&self, index: ValidatorIndex) -> String {
-        self.listeners[index.to_usize()].local_addr().unwrap().to_string()
+        self.sockets[index.to_usize()].local_addr().unwrap().to_string()
     }
 
     /// The silence timeout is long, so that a busy machine ends no session.
@@ -50,10 +50,14 @@ impl Cluster {
     }
 
     pub fn start_with_config(&self, index: ValidatorIndex, config: NetworkConfig) -> Endpoint {
-        let listener = self.listeners[index.to_usize()].try_clone().unwrap();
+        let socket = self.sockets[index.to_usize()].try_clone().unwrap();
         let (event_sender, events) = channel();
-        let handle_event = move |event| event_sender.send(event).unwrap();
-        Endpoint::new(Network::start(config, listener, handle_event).unwrap(), events)
+        let handle_event = move |event| {
+            if !matches!(event, NetworkEvent::LinkStatuses(_)) {
+                let _ = event_sender.send(event);
+            }
+        };
+        Endpoint::new(Network::start(config, socket, handle_event).unwrap(), events)
     }
 
     pub fn start_emulated(

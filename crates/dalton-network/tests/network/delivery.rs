@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use dalton_network::{FrameTooLarge, Priority};
+use dalton_network::{FrameLimits, FrameTooLarge, Priority};
 use dalton_types::ValidatorIndex;
 
 use crate::cluster::*;
@@ -21,7 +21,7 @@ fn broadcast_reaches_every_peer_in_order() {
     };
     for sequence in 0..20 {
         for (index, endpoint) in endpoints.iter().enumerate() {
-            for priority in Priority::ALL {
+            for priority in [Priority::Control, Priority::Bulk] {
                 let payload = get_payload(index, priority, sequence);
                 endpoint.sender.broadcast_frame(priority, payload).unwrap();
             }
@@ -43,7 +43,7 @@ fn broadcast_reaches_every_peer_in_order() {
 fn largest_frame_is_delivered_and_larger_one_is_refused() {
     let (dialer, acceptor) = Cluster::new(2).start_pair();
     for priority in Priority::ALL {
-        let length = priority.get_max_frame_bytes() + 1;
+        let length = FrameLimits::from_priority(priority).frame_bytes + 1;
         let payload = create_payload(0, length);
         let result = dialer.sender.send_frame(ACCEPTOR, priority, payload.clone());
         assert_eq!(result, Err(FrameTooLarge { priority, length }));
@@ -88,7 +88,8 @@ fn full_inbound_window_blocks_only_its_peer_and_priority() {
     let buffer = create_payload(0, FRAME_BYTES + FRAME_COUNT);
     let get_payload = |sequence: usize| buffer.slice(sequence..sequence + FRAME_BYTES);
     (0..FRAME_COUNT).for_each(|i| send_frame(&flooder, Priority::Bulk, get_payload(i)));
-    let window_frame_count = Priority::Bulk.get_inbound_window_bytes() / FRAME_BYTES;
+    let window_frame_count =
+        FrameLimits::from_priority(Priority::Bulk).inbound_window_bytes / FRAME_BYTES;
     let held_frames: Vec<_> = (0..window_frame_count).map(|_| receiver.expect_frame()).collect();
     assert!(receiver.events.recv_timeout(Duration::from_millis(300)).is_err());
 
@@ -104,7 +105,7 @@ fn full_inbound_window_blocks_only_its_peer_and_priority() {
 }
 
 #[test]
-fn a_pause_delays_only_its_connection_and_outlives_the_session() {
+fn a_pause_delays_only_its_priority_and_outlives_the_session() {
     const PAUSE: Duration = Duration::from_secs(2);
     let (dialer, acceptor) = Cluster::new(2).start_pair();
     let send_frame = |priority, payload: &'static str| {
@@ -130,7 +131,8 @@ fn a_pause_delays_only_its_connection_and_outlives_the_session() {
 fn sender_that_waits_for_queue_space_never_overflows() {
     let (dialer, acceptor) = Cluster::new(2).start_pair();
     let payload = create_payload(0, 1 << 20);
-    let frame_count = 3 * Priority::Bulk.get_send_queue_bytes() / payload.len();
+    let frame_count =
+        3 * FrameLimits::from_priority(Priority::Bulk).send_queue_bytes / payload.len();
     let sender = dialer.sender.clone();
     let producer = std::thread::spawn(move || {
         for _ in 0..frame_count {

@@ -19,7 +19,7 @@ fn set_delay(emulator: &LinkEmulator, peer: dalton_types::ValidatorIndex, delay:
 }
 
 #[test]
-fn session_set_up_takes_the_tcp_and_tls_round_trips() {
+fn session_set_up_takes_a_round_trip() {
     let cluster = Cluster::new(2);
     let started_at = Instant::now();
     let [dialer, acceptor] = [(DIALER, ACCEPTOR), (ACCEPTOR, DIALER)].map(|(index, peer)| {
@@ -29,9 +29,9 @@ fn session_set_up_takes_the_tcp_and_tls_round_trips() {
         cluster.start_with_config(index, config)
     });
     dialer.expect_connected();
-    assert!(started_at.elapsed() >= 4 * DELAY);
+    assert!(started_at.elapsed() >= 2 * DELAY);
     acceptor.expect_connected();
-    assert!(started_at.elapsed() >= 5 * DELAY);
+    assert!(started_at.elapsed() >= 3 * DELAY);
 }
 
 /// Returns a connected dialer and acceptor, and the acceptor's emulator.
@@ -79,6 +79,19 @@ fn bandwidth_limits_bulk_without_delaying_control() {
 }
 
 #[test]
+fn shared_bandwidth_limits_both_directions() {
+    let (dialer, acceptor, emulator) = start_emulated_pair();
+    emulator.set_shared_bandwidth(Some(8.0));
+    for (source, peer, destination) in
+        [(&dialer, ACCEPTOR, &acceptor), (&acceptor, DIALER, &dialer)]
+    {
+        let sent_at = RawInstant::now();
+        source.sender.send_frame(peer, Priority::Bulk, create_payload(0, 500_000)).unwrap();
+        assert!(destination.expect_frame().received_at >= sent_at + allow_for_slew(5 * DELAY));
+    }
+}
+
+#[test]
 fn frames_in_flight_from_a_stopped_peer_arrive_before_disconnected() {
     let (dialer, acceptor, emulator) = start_emulated_pair();
     // Long enough for the acceptor's keepalives to meet the closed sockets first.
@@ -89,7 +102,7 @@ fn frames_in_flight_from_a_stopped_peer_arrive_before_disconnected() {
     }
     let stopped_at = Instant::now();
     drop(dialer);
-    (0..2).for_each(|_| assert_eq!(acceptor.expect_frame().payload, "last"));
+    (0..Priority::COUNT).for_each(|_| assert_eq!(acceptor.expect_frame().payload, "last"));
     acceptor.expect_disconnected();
     assert!(stopped_at.elapsed() >= 8 * DELAY);
 }

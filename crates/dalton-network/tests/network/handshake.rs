@@ -1,14 +1,13 @@
 //! Authentication, mismatches and invalid input before a session.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::io::Write;
+use std::net::UdpSocket;
 use std::sync::{Arc, LazyLock, Mutex};
 use std::time::{Duration, Instant};
 
-use dalton_network::{Network, NetworkConfig};
+use dalton_network::{Network, NetworkConfig, probe_peer};
 use dalton_types::testing::{TestChain, derive_key};
 use dalton_types::{Signer, ValidatorIndex};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::cluster::*;
 
@@ -90,63 +89,53 @@ fn wrong_chain_is_logged_at_both_ends() {
     assert!(dialer.events.try_recv().is_err() && acceptor.events.try_recv().is_err());
 }
 
-fn connect_stream(cluster: &Cluster) -> TcpStream {
-    let stream = TcpStream::connect(cluster.get_address(ACCEPTOR)).unwrap();
-    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
-    stream
-}
-
-#[track_caller]
-fn expect_closed(mut stream: TcpStream) {
-    if let Err(error) = stream.read_to_end(&mut Vec::new()) {
-        assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
-    }
-}
-
 #[test]
-fn garbage_is_refused_with_its_cause_and_leaves_the_session_intact() {
-    let chain_id = Cluster::new(2).chain.context.chain_id.0;
-    let encode_preamble = |version: u16, index: u16| {
-        [&b"DALTONPR"[..], &version.to_le_bytes(), &chain_id, &index.to_le_bytes()].concat()
-    };
-    for (bytes, cause) in [
-        (b"GET / HTTP/1.1\r\n".repeat(4), "does not speak the Dalton peer protocol"),
-        (encode_preamble(1, 0), "protocol version 1, and this release needs at least 3"),
-        (encode_preamble(99, 0), "needs at least protocol version 99, and this release has 3"),
-        (encode_preamble(3, 1), "claims to be validator 1"),
-        (encode_preamble(3, u16::MAX), "claims to be validator 65535"),
-        ([encode_preamble(3, 0), vec![0xab; 1000]].concat(), "TLS failed"),
-    ] {
-        let cluster = create_logged_cluster();
-        let (dialer, acceptor) = cluster.start_pair();
-        let mut stream = connect_stream(&cluster);
-        stream.write_all(&bytes).unwrap();
-        wait_for_log_line(&[&format!("{} failed", stream.local_addr().unwrap()), cause]);
-        expect_closed(stream);
+fn garbage_is_not_answered_and_leaves_the_session_intact() {
+    let cluster = Cluster::new(2);
+    let (dialer, acceptor) = cluster.start_pair();
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    for (flags, length) in (0..=u8::MAX).zip([0, 1, 6, 40, 1200, 1500, 9000].into_iter().cycle()) {
+        socket.send_to(&vec![flags; length], cluster.get_address(ACCEPTOR)).unwrap();
         exchange_frames(&dialer, &acceptor);
     }
+    socket.set_nonblocking(true).unwrap();
+    assert_eq!(socket.recv(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
 }
 
 #[test]
-fn silent_connections_are_closed_and_do_not_exclude_a_peer() {
+fn a_probe_checks_the_identity_and_leaves_the_session_intact() {
     let cluster = Cluster::new(2);
-    let acceptor = cluster.start_endpoint(ACCEPTOR);
-    // More than the acceptor keeps. Both ends are in this process, which needs the descriptors.
-    let limit = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
-    let streams: Vec<_> = (0..600).map(|_| connect_stream(&cluster)).collect();
-    let dialer = cluster.start_endpoint(DIALER);
-    expect_session(&dialer, &acceptor);
-    streams.into_iter().for_each(expect_closed);
+    let (dialer, acceptor) = cluster.start_pair();
+    let probe_as = |index: ValidatorIndex| {
+        let key = cluster.chain.validator_keys[index.to_usize()].get_public_key();
+        probe_peer(&cluster.get_address(ACCEPTOR), cluster.chain.context.chain_id, index, key)
+    };
+    probe_as(ACCEPTOR).unwrap();
+    assert!(probe_as(DIALER).unwrap_err().to_string().contains("claims to be validator 1"));
     exchange_frames(&dialer, &acceptor);
+}
+
+#[test]
+fn one_correct_address_is_enough() {
+    for (index, peer) in [(DIALER, ACCEPTOR), (ACCEPTOR, DIALER)] {
+        let (cluster, unused) = (Cluster::new(2), UdpSocket::bind("127.0.0.1:0").unwrap());
+        let mut config = cluster.create_config(index);
+        config.addresses[peer.to_usize()] = unused.local_addr().unwrap().to_string();
+        let (endpoint, other) =
+            (cluster.start_with_config(index, config), cluster.start_endpoint(peer));
+        assert_eq!([endpoint.expect_connected(), other.expect_connected()], [peer, index]);
+    }
 }
 
 #[test]
 fn host_name_is_resolved() {
     let cluster = Cluster::new(2);
-    let mut config = cluster.create_config(DIALER);
-    config.addresses[1] = config.addresses[1].replace("127.0.0.1", "localhost");
-    expect_session(&cluster.start_with_config(DIALER, config), &cluster.start_endpoint(ACCEPTOR));
+    let [dialer, acceptor] = [DIALER, ACCEPTOR].map(|index| {
+        let mut config = cluster.create_config(index);
+        config.addresses.iter_mut().for_each(|text| *text = text.replace("127.0.0.1", "localhost"));
+        cluster.start_with_config(index, config)
+    });
+    expect_session(&dialer, &acceptor);
 }
 
 #[test]
@@ -155,8 +144,8 @@ fn invalid_configuration_is_refused() {
     let get_error = |change_config: fn(&mut NetworkConfig)| {
         let mut config = cluster.create_config(ValidatorIndex(0));
         change_config(&mut config);
-        let listener = cluster.listeners[0].try_clone().unwrap();
-        Network::start(config, listener, drop).err().unwrap().to_string()
+        let socket = cluster.sockets[0].try_clone().unwrap();
+        Network::start(config, socket, drop).err().unwrap().to_string()
     };
     assert_eq!(
         get_error(|config| config.addresses.truncate(1)),

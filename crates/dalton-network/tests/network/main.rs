@@ -5,6 +5,4 @@ mod delivery;
 mod emulation;
 mod handshake;
 mod membership;
-mod proxy;
 mod reconnection;
-mod replacement;

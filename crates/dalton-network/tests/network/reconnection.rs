@@ -1,13 +1,10 @@
 //! Every possible loss ends the session at both ends, and a new session follows.
 
-use std::net::{Shutdown, TcpStream};
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use dalton_network::{Network, NetworkConfig, NetworkEvent, Priority};
 
 use crate::cluster::*;
-use crate::proxy::{Proxy, Route};
 
 #[test]
 fn either_end_can_drop_the_session() {
@@ -34,16 +31,17 @@ fn either_end_can_restart() {
 }
 
 #[test]
-fn dialer_connects_after_its_syn_packets_were_dropped() {
-    let cluster = Cluster::new(2);
-    // The kernel silently drops SYN packets while the accept queue is full.
-    rustix::net::listen(&cluster.listeners[ACCEPTOR.to_usize()], 0).unwrap();
-    let _queued_stream = TcpStream::connect(cluster.get_address(ACCEPTOR)).unwrap();
-    let dialer = cluster.start_endpoint(DIALER);
-    assert!(dialer.events.recv_timeout(Duration::from_millis(1500)).is_err());
+fn a_closed_port_ends_the_session_before_the_silence_timeout() {
+    let mut cluster = Cluster::new(2);
+    let (dialer, emulator) = cluster.start_emulated(DIALER, 2 * TIMEOUT);
     let acceptor = cluster.start_endpoint(ACCEPTOR);
     expect_session(&dialer, &acceptor);
-    exchange_frames(&dialer, &acceptor);
+    // The cut drops the packet that announces the stop, as if the process had been killed.
+    emulator.set_cut(ACCEPTOR, true).unwrap();
+    drop((acceptor, cluster.sockets.pop()));
+    assert!(dialer.events.recv_timeout(Duration::from_secs(1)).is_err());
+    emulator.set_cut(ACCEPTOR, false).unwrap();
+    dialer.expect_disconnected();
 }
 
 #[test]
@@ -67,49 +65,6 @@ fn overflow_delivers_a_prefix_and_reconnects() {
         }
     }
     expect_session(&dialer, &acceptor);
-}
-
-/// Applies `inject_fault` to one connection of a session, for each of the two.
-fn expect_recovery_from_fault(silence_timeout: Duration, inject_fault: fn(&Route)) {
-    let run_case = |route_index: usize| {
-        let cluster = Cluster::new(2);
-        let proxy = Proxy::start(cluster.get_address(ACCEPTOR));
-        let create_config = |index| {
-            let mut config = NetworkConfig { silence_timeout, ..cluster.create_config(index) };
-            config.addresses[ACCEPTOR.to_usize()] = proxy.address.clone();
-            config
-        };
-        let acceptor = cluster.start_with_config(ACCEPTOR, create_config(ACCEPTOR));
-        let dialer = cluster.start_with_config(DIALER, create_config(DIALER));
-        expect_session(&dialer, &acceptor);
-        // The dialer opens connections in pairs, and more than one pair on a slow machine.
-        let routes = proxy.routes.lock().unwrap().clone();
-        let is_spared = |index: &usize| routes.len() == 2 && *index != route_index;
-        (0..routes.len()).filter(|i| !is_spared(i)).for_each(|i| inject_fault(&routes[i]));
-        expect_reconnection(&dialer, &acceptor);
-    };
-    std::thread::scope(|scope| (0..2).for_each(|index| _ = scope.spawn(move || run_case(index))));
-}
-
-#[test]
-fn closing_one_connection_ends_the_session() {
-    expect_recovery_from_fault(2 * TIMEOUT, |route| {
-        _ = route.dialer_stream.shutdown(Shutdown::Both);
-    });
-}
-
-#[test]
-fn silence_on_one_connection_ends_the_session() {
-    expect_recovery_from_fault(SHORT_SILENCE_TIMEOUT, |route| {
-        route.is_dropping.store(true, Ordering::SeqCst);
-    });
-}
-
-#[test]
-fn corruption_on_one_connection_ends_the_session() {
-    expect_recovery_from_fault(2 * TIMEOUT, |route| {
-        route.corrupts_next_chunk.store(true, Ordering::SeqCst);
-    });
 }
 
 #[test]
@@ -136,10 +91,12 @@ fn paused_endpoint_does_not_count_its_pause_as_silence() {
         if matches!(event, NetworkEvent::Connected(_)) {
             std::thread::sleep(silence_timeout * 3 / 2);
         }
-        event_sender.send(event).unwrap();
+        if !matches!(event, NetworkEvent::LinkStatuses(_)) {
+            event_sender.send(event).unwrap();
+        }
     };
-    let listener = cluster.listeners[ACCEPTOR.to_usize()].try_clone().unwrap();
-    let network = Network::start(config, listener, handle_event).unwrap();
+    let socket = cluster.sockets[ACCEPTOR.to_usize()].try_clone().unwrap();
+    let network = Network::start(config, socket, handle_event).unwrap();
     let acceptor = Endpoint::new(network, events);
     expect_session(&dialer, &acceptor);
     exchange_frames(&dialer, &acceptor);

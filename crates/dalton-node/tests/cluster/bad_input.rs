@@ -1,7 +1,6 @@
 //! Invalid input from clients and peers.
 
 use std::collections::HashMap;
-use std::io::Write;
 
 use dalton_client::protocol::{
     Hello, MAX_REQUEST_BYTES, ProtocolError, Query, QueryError, Reply, Request, Response,
@@ -138,13 +137,12 @@ async fn corrupted_peer_frames_stop_no_validator() {
     let key = cluster.chain.validator_keys[3].clone();
     let config = NetworkConfig::new(cluster.chain.context.clone(), key, addresses);
     let (event_sender, mut events) = mpsc::unbounded_channel();
-    let listener = cluster.peer_listeners[3].try_clone().unwrap();
+    let listener = cluster.peer_sockets[3].try_clone().unwrap();
     let network =
         Network::start(config, listener, move |event| drop(event_sender.send(event))).unwrap();
     cluster.start_nodes(0..3).await;
-    let mut unauthenticated =
-        std::net::TcpStream::connect(cluster.configs[0].peer_listen_address).unwrap();
-    unauthenticated.write_all(&[0xff; 1000]).unwrap();
+    let unauthenticated = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    unauthenticated.send_to(&[0xff; 1000], cluster.configs[0].peer_listen_address).unwrap();
 
     let sender = network.get_sender();
     let corruption = tokio::spawn(async move {

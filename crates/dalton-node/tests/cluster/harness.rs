@@ -1,6 +1,6 @@
 //! An in-process cluster, and a connection that exposes the client protocol's frames.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
@@ -32,7 +32,7 @@ pub struct Cluster {
     pub configs: Vec<NodeConfig>,
     pub nodes: Vec<Option<Node>>,
     /// Kept open, so that nothing else takes a stopped validator's ports.
-    pub peer_listeners: Vec<TcpListener>,
+    pub peer_sockets: Vec<UdpSocket>,
     pub client_listeners: Vec<TcpListener>,
     /// Empty unless the validators serve HTTP.
     pub http_listeners: Vec<TcpListener>,
@@ -93,16 +93,17 @@ impl Cluster {
     ) -> Self {
         let _ = tracing_subscriber::fmt().with_test_writer().try_init();
         let validator_count = configs.len();
-        let bind_listeners = || -> Vec<_> {
-            (0..validator_count).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect()
+        let bind_sockets = |_| {
+            (UdpSocket::bind("127.0.0.1:0").unwrap(), TcpListener::bind("127.0.0.1:0").unwrap())
         };
-        let (peer_listeners, client_listeners) = (bind_listeners(), bind_listeners());
-        let peers = chain.validator_keys.iter().zip(&peer_listeners).map(|(key, listener)| {
+        let (peer_sockets, client_listeners): (Vec<_>, Vec<_>) =
+            (0..validator_count).map(bind_sockets).unzip();
+        let peers = chain.validator_keys.iter().zip(&peer_sockets).map(|(key, listener)| {
             let address = listener.local_addr().unwrap().to_string();
             PeerConfig { public_key: key.get_public_key(), address }
         });
         for (index, config) in configs.iter_mut().enumerate() {
-            config.peer_listen_address = peer_listeners[index].local_addr().unwrap();
+            config.peer_listen_address = peer_sockets[index].local_addr().unwrap();
             config.client_listen_address = client_listeners[index].local_addr().unwrap();
             config.peers = peers.clone().collect();
             config.limits.min_free_disk_mib = 0;
@@ -114,7 +115,7 @@ impl Cluster {
             configurations,
             configs,
             nodes,
-            peer_listeners,
+            peer_sockets,
             client_listeners,
             http_listeners: Vec::new(),
             directory,
@@ -130,7 +131,7 @@ impl Cluster {
     pub fn start_node(&mut self, index: usize, wrap_validator: Option<WrapValidator>) {
         let options = NodeOptions {
             wrap_validator,
-            peer_listener: Some(self.peer_listeners[index].try_clone().unwrap()),
+            peer_socket: Some(self.peer_sockets[index].try_clone().unwrap()),
             http_listener: self
                 .http_listeners
                 .get(index)

@@ -1,7 +1,7 @@
 //! Changes of the validator set and the parameters, under load.
 
 use std::fs;
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 
 use dalton_client::{Client, files};
 use dalton_node::{Node, NodeError, NodeOptions};
@@ -49,7 +49,8 @@ impl Cluster {
     pub async fn add_standbys(&mut self, client: &Client, indexes: std::ops::Range<usize>) {
         let (endpoints, mut changes) = (self.list_running_endpoints(), Vec::new());
         for index in indexes.clone() {
-            let [peer, listener] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+            let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
             let (key, mut config) = (PrivateKey::generate(), self.configs[0].clone());
             config.peer_listen_address = peer.local_addr().unwrap();
             config.client_listen_address = listener.local_addr().unwrap();
@@ -65,7 +66,7 @@ impl Cluster {
             let replaced = index..self.nodes.len().min(index + 1);
             self.configs.splice(replaced.clone(), [config]);
             self.nodes.splice(replaced.clone(), [None]);
-            self.peer_listeners.splice(replaced.clone(), [peer]);
+            self.peer_sockets.splice(replaced.clone(), [peer]);
             self.client_listeners.splice(replaced.clone(), [listener]);
             self.chain.validator_keys.splice(replaced, [key.clone()]);
             self.replace_key(index, key);
@@ -91,9 +92,8 @@ impl Cluster {
             let error = self.wait_for_failure(index.into()).await;
             assert!(matches!(error, NodeError::Removed { .. }), "{error}");
             // Its ports must refuse connections, as those of a machine that is gone.
-            for listeners in [&mut self.peer_listeners, &mut self.client_listeners] {
-                listeners[usize::from(index)] = TcpListener::bind("127.0.0.1:0").unwrap();
-            }
+            self.peer_sockets[usize::from(index)] = UdpSocket::bind("127.0.0.1:0").unwrap();
+            self.client_listeners[usize::from(index)] = TcpListener::bind("127.0.0.1:0").unwrap();
         }
     }
 

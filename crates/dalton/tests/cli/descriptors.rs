@@ -55,12 +55,11 @@ fn more_idle_connections_than_descriptors_stop_neither_a_validator_nor_an_archiv
 
     let http_addresses =
         [node.http_listen_address, archive.http_listen_address].map(Option::unwrap);
-    let addresses =
-        [node.peer_listen_address, node.client_listen_address, archive.client_listen_address]
-            .into_iter()
-            .chain(http_addresses)
-            .chain(node.operator_listen_address)
-            .chain(archive.operator_listen_address);
+    let addresses = [node.client_listen_address, archive.client_listen_address]
+        .into_iter()
+        .chain(http_addresses)
+        .chain(node.operator_listen_address)
+        .chain(archive.operator_listen_address);
     let _idle_sockets: Vec<_> = addresses
         .flat_map(|address| {
             (0..DESCRIPTOR_LIMIT).map(move |_| TcpStream::connect(address).unwrap())
