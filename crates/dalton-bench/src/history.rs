@@ -175,6 +175,9 @@ pub enum Attack {
     DelayedProposal,
     SelectiveBatch,
     FloodBatch,
+    FloodChunk,
+    /// It has dropped, delayed or corrupted a chunk that it should pass on.
+    FaultyRelay,
     UnknownBatchVote,
     InvalidSignature,
     FalseHeight,

@@ -22,7 +22,6 @@ use crate::Identity;
 use crate::account_shares::{AccountShares, Headroom};
 use crate::allowance::{Allowance, LocalBucket};
 use crate::batch_pool::{MAX_UNCOMMITTED_BATCH_COUNT, get_listing_limit};
-use crate::late_flush::LateFlushPolicy;
 use crate::rate_limiter::RateLimiter;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +43,15 @@ pub struct NextCutoff {
 /// Stands for the cutoff of an auction that this validator has not committed yet.
 pub const UNKNOWN_CUTOFF_MS: Timestamp = Timestamp(u64::MAX);
 
+/// Which transactions a flush takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BatchContents {
+    /// It leaves the open batch open.
+    DueBids,
+    AllButDueBids,
+    All,
+}
+
 /// In order of priority.
 #[derive(Clone, Copy)]
 enum Lane {
@@ -60,6 +68,19 @@ struct Queue {
 }
 
 impl Queue {
+    /// Moves transactions to `target` until it would exceed `limit_bytes`, and returns whether all fit.
+    fn move_transactions(&mut self, target: &mut Self, limit_bytes: u64) -> bool {
+        while let Some(next) = self
+            .transactions
+            .pop_front_if(|it| target.size_bytes + get_size_bytes(it) <= limit_bytes)
+        {
+            self.size_bytes -= get_size_bytes(&next);
+            target.size_bytes += get_size_bytes(&next);
+            target.transactions.push_back(next);
+        }
+        self.transactions.is_empty()
+    }
+
     fn retain_transactions(&mut self, is_retained: impl Fn(&TransactionId) -> bool) {
         self.transactions.retain(|transaction| is_retained(&transaction.get_id()));
         self.size_bytes = self.transactions.iter().map(get_size_bytes).sum();
@@ -108,10 +129,12 @@ pub struct BatchBuilder {
     identity: Identity,
     /// By [`Lane`].
     unflushed: [Queue; 3],
+    /// The start of the next regular batch, which is being streamed. It counts as unflushed.
+    open_batch: Queue,
     flushed: BTreeMap<BatchId, Arc<[Transaction]>>,
     /// By whether the slot is a bid slot.
     flushed_bytes: [u64; 2],
-    /// Of the uncommitted transactions in `unflushed` and `flushed`.
+    /// Of the uncommitted transactions in `unflushed`, `open_batch` and `flushed`.
     ids: HashSet<TransactionId>,
     early_bids: EarlyBids,
     allowance: Allowance,
@@ -121,7 +144,6 @@ pub struct BatchBuilder {
     /// By [`AdmissionClass`], so that an account's transfers do not count against its bids.
     account_shares: [AccountShares; 2],
     pub rate_limiter: RateLimiter,
-    pub late_flush: LateFlushPolicy,
     inclusion_delay: Duration,
 }
 
@@ -133,6 +155,7 @@ impl BatchBuilder {
         Self {
             identity,
             unflushed: Default::default(),
+            open_batch: Queue::default(),
             flushed: BTreeMap::new(),
             flushed_bytes: [0; 2],
             ids: HashSet::new(),
@@ -142,7 +165,6 @@ impl BatchBuilder {
             bucket: LocalBucket::default(),
             account_shares: Default::default(),
             rate_limiter,
-            late_flush: LateFlushPolicy::default(),
             inclusion_delay: Duration::ZERO,
         }
     }
@@ -196,7 +218,8 @@ impl BatchBuilder {
 
     /// Yields each copy of an uncommitted transaction, with its batch's slot if it is flushed.
     pub fn iter_uncommitted(&self) -> impl Iterator<Item = (Option<Timestamp>, &Transaction)> {
-        let unflushed = self.unflushed.iter().flat_map(|queue| &queue.transactions);
+        let queues = self.unflushed.iter().chain([&self.open_batch]);
+        let unflushed = queues.flat_map(|queue| &queue.transactions);
         let flushed = self.flushed.iter().flat_map(|(id, transactions)| {
             transactions.iter().map(|transaction| (Some(id.flush_ms), transaction))
         });
@@ -341,9 +364,23 @@ impl BatchBuilder {
         }
     }
 
-    /// Returns whether enough is waiting that sending it now spreads the network and CPU load.
     pub fn is_batch_full(&self) -> bool {
-        self.sum_unflushed_bytes() >= self.get_max_batch_bytes() / 3
+        self.sum_unflushed_bytes() >= self.get_max_batch_bytes()
+    }
+
+    /// Moves transactions into the open batch as far as the bucket allows, and returns their bytes.
+    pub fn extend_open_batch(&mut self, now: MonotonicTime) -> Vec<u8> {
+        let limit_bytes =
+            self.bucket.refill(now).get_credit_bytes().min(self.get_max_batch_bytes());
+        let previous_count = self.open_batch.transactions.len();
+        let mut queues = self.unflushed[Lane::Reserved as usize..].iter_mut();
+        queues.all(|queue| queue.move_transactions(&mut self.open_batch, limit_bytes));
+        let mut bytes = Vec::new();
+        for transaction in self.open_batch.transactions.range(previous_count..) {
+            bytes.reserve(transaction.get_size_bytes());
+            borsh::to_writer(&mut bytes, transaction).expect("a Vec accepts all writes");
+        }
+        bytes
     }
 
     /// Returns whether a batch ahead of the deadline leaves room in time votes for the regular ones.
@@ -357,35 +394,27 @@ impl BatchBuilder {
     }
 
     /// Flushes the most urgent transactions that the slot and the bucket allow, if there is one.
-    /// With `has_bid_slot`, a regular slot leaves the due bids for that one.
+    /// Except for [`BatchContents::DueBids`], the batch starts with the open one and ends it.
     pub fn flush_batch(
         &mut self,
         now: MonotonicTime,
         slot_ms: Timestamp,
-        has_bid_slot: bool,
+        contents: BatchContents,
     ) -> Option<(Arc<Batch>, CheckedBatch)> {
-        let (lanes, limit_bytes) = match SlotKind::from_slot(slot_ms)? {
-            SlotKind::Bid => (0..1, u64::MAX),
-            SlotKind::Regular => (
-                usize::from(has_bid_slot)..self.unflushed.len(),
-                self.bucket.refill(now).get_credit_bytes(),
-            ),
+        let credit_bytes = match SlotKind::from_slot(slot_ms)? {
+            SlotKind::Bid => u64::MAX,
+            SlotKind::Regular => self.bucket.refill(now).get_credit_bytes(),
         };
-        let mut free_bytes = limit_bytes.min(self.get_max_batch_bytes());
-        let mut transactions = Vec::new();
-        for queue in &mut self.unflushed[lanes] {
-            while let Some(next) =
-                queue.transactions.pop_front_if(|it| get_size_bytes(it) <= free_bytes)
-            {
-                free_bytes -= get_size_bytes(&next);
-                queue.size_bytes -= get_size_bytes(&next);
-                transactions.push(next);
-            }
-            if queue.size_bytes > 0 {
-                break;
-            }
-        }
-        let transactions: Arc<[_]> = Some(transactions).filter(|all| !all.is_empty())?.into();
+        let limit_bytes = credit_bytes.min(self.get_max_batch_bytes());
+        let lane_count = self.unflushed.len();
+        let (mut selected, lanes) = match contents {
+            BatchContents::DueBids => (Queue::default(), 0..1),
+            BatchContents::AllButDueBids => (self.take_open_batch(credit_bytes)?, 1..lane_count),
+            BatchContents::All => (self.take_open_batch(credit_bytes)?, 0..lane_count),
+        };
+        self.unflushed[lanes].iter_mut().all(|it| it.move_transactions(&mut selected, limit_bytes));
+        let transactions: Arc<[_]> =
+            Some(selected.transactions).filter(|all| !all.is_empty())?.into_iter().collect();
         let batch = Batch::new(self.identity.index, slot_ms, &transactions);
         self.bucket.refill(now).charge_batch(&batch.id);
         self.flushed_bytes[usize::from(batch.id.is_in_bid_slot())] +=
@@ -395,14 +424,30 @@ impl BatchBuilder {
         Some((Arc::new(batch), checked))
     }
 
+    /// Returns `None` while `credit_bytes` does not cover the open batch. If the bucket has shrunk
+    /// below its size, only its start is taken, and the rest is queued again.
+    fn take_open_batch(&mut self, credit_bytes: u64) -> Option<Queue> {
+        if self.open_batch.size_bytes <= credit_bytes {
+            return Some(std::mem::take(&mut self.open_batch));
+        }
+        let limit_bytes = self.get_max_batch_bytes();
+        if self.open_batch.size_bytes <= self.bucket.get_size_bytes() || credit_bytes < limit_bytes
+        {
+            return None;
+        }
+        let (mut start, mut rest) = (Queue::default(), std::mem::take(&mut self.open_batch));
+        rest.move_transactions(&mut start, limit_bytes);
+        self.unflushed[Lane::Reserved as usize].move_transactions(&mut rest, u64::MAX);
+        self.unflushed[Lane::Reserved as usize] = rest;
+        Some(start)
+    }
+
     /// Forgets the block's batches, and queues the transactions of expired batches again.
     pub fn handle_commit(&mut self, record: &BlockRecord) {
         let (own_index, time_ms) = (self.identity.index, record.header.time_ms);
         let age_ms = self.flushed.keys().next().map_or(0, |id| time_ms.get_ms_since(id.flush_ms));
         let interval_ms = self.identity.context.parameters.block_interval_ms;
         self.inclusion_delay = Duration::from_millis(age_ms.saturating_sub(interval_ms));
-        self.late_flush
-            .handle_commit(time_ms, |id| record.batches.iter().any(|listed| listed.id == *id));
         for listed in record.batches.iter().filter(|listed| listed.id.owner == own_index) {
             self.rate_limiter.record_commit(listed.id.size_bytes.into());
             for transaction in self.remove_batch(&listed.id).iter().flat_map(|batch| batch.iter()) {
@@ -445,7 +490,7 @@ impl BatchBuilder {
     }
 
     pub fn sum_unflushed_bytes(&self) -> u64 {
-        self.unflushed.iter().map(|queue| queue.size_bytes).sum()
+        self.unflushed.iter().chain([&self.open_batch]).map(|queue| queue.size_bytes).sum()
     }
 
     /// A batch stays well below the bucket's size, which shrinks when other owners compete.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::cutoff::CutoffMessage;
+use crate::dissemination::StreamMessage;
 use dalton_types::{
     Batch, BatchId, BlockHeader, BlockVotes, ChainContext, CommitProof, Digest, Domain, Epoch,
     Height, Phase, Priority, Proposal, QuorumCertificate, Signable, Signature, SignedBatchId,
@@ -23,6 +24,7 @@ pub enum Message {
     /// From the leader, to everyone, at every tick. Only its arrival matters.
     Keepalive,
     /// From its owner, to everyone. The owner has verified the client signatures if it is among
+    /// A whole batch, from its owner. The owner has verified the client signatures if it is among
     /// `verifiers`, and asks the others for a [`Self::Attestation`].
     Batch {
         batch: Arc<Batch>,
@@ -67,6 +69,7 @@ pub enum Message {
     SignatureRequest(Vec<BatchId>),
     /// The answer to that request, or two ids of one slot, to everyone.
     BatchSignatures(Vec<SignedBatchId>),
+    Stream(StreamMessage),
 }
 
 impl Message {
@@ -80,6 +83,7 @@ impl Message {
             }
             Self::Batch { .. } | Self::FetchedBatch(_) | Self::Block(_) => Priority::Bulk,
             Self::Keepalive => Priority::UrgentDatagram,
+            Self::Stream(message) => message.get_priority(),
             _ => Priority::Control,
         }
     }

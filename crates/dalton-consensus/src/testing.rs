@@ -22,7 +22,7 @@ pub fn get_time(elapsed_ms: u64) -> Timestamp {
     GENESIS_TIME_MS.add_ms(elapsed_ms)
 }
 
-fn read_clock(elapsed_ms: u64) -> CorrectedReading {
+pub fn read_clock(elapsed_ms: u64) -> CorrectedReading {
     CorrectedReading {
         monotonic: MonotonicTime(elapsed_ms * 1_000_000),
         corrected: CorrectedTime::from_timestamp(get_time(elapsed_ms)),

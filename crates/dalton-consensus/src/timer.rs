@@ -10,6 +10,8 @@ pub enum Timer {
     Silence,
     Flush,
     FlushBids,
+    /// A chunk repair or the announcement of a last chunk is due.
+    Stream,
     /// A group of batches has waited long enough for more.
     Verify,
     /// A cutoff report is due, or cutoff messages have arrived.
@@ -22,11 +24,12 @@ pub enum Timer {
 }
 
 impl Timer {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Tick,
         Self::Silence,
         Self::FlushBids,
         Self::Flush,
+        Self::Stream,
         Self::Verify,
         Self::Cutoff,
         Self::Propose,

@@ -14,12 +14,18 @@ pub const FUTURE_BLOCK_TOLERANCE_MS: u64 = 50;
 
 // Flushing batches
 
-/// A batch that misses its close waits a whole block interval, so most transactions are flushed
-/// this long before the measured deadline, which covers clock error and a busy thread.
-pub const SAFE_FLUSH_MARGIN: Duration = Duration::from_millis(15);
-/// The rest are flushed just in time, while [`crate::late_flush`] allows it. They lose nothing by a
-/// miss: they would have waited anyway.
-pub const LAST_FLUSH_MARGIN: Duration = Duration::from_millis(3);
+/// How long before a close's measured deadline an owner ends a batch, in order of importance, and
+/// whether that deadline allows for late voters. A batch that misses its close waits a whole block
+/// interval. With several ends, a delay costs only the transactions that arrived last.
+pub const FLUSH_MARGINS: [(Duration, bool); 4] = [
+    (Duration::from_millis(20), true),
+    (Duration::from_millis(3), false),
+    (Duration::from_millis(40), true),
+    (Duration::from_millis(10), false),
+];
+/// Added to the round trip before a cutoff in which bids are flushed at once. It covers clock error
+/// and a busy thread.
+pub const BID_WINDOW_MARGIN: Duration = Duration::from_millis(15);
 /// How far ahead of its clock an owner may take a slot, so that four flushes can be close together.
 pub const MAX_SLOT_LEAD_MS: u64 = 150;
 /// The same on another honest validator's clock, or on that of the owner's next process.
@@ -58,6 +64,30 @@ pub const CUTOFF_LINK_DELAY_TARGET: Duration = Duration::from_millis(10);
 /// A bid is timely if it is admitted a one-way delay and this long before its cutoff. That is the
 /// safe lead's margin of 87 ms, less the largest error of a corrected clock.
 pub const TIMELY_BID_MARGIN_MS: u64 = 42;
+// Streaming batches
+
+/// Peers within this round trip count as one region.
+pub const NEAR_ROUND_TRIP: Duration = Duration::from_millis(20);
+/// A gap is first requested after a delay within these bounds. Each unnecessary request adds a step
+/// to its stream's delay, and four ticks remove one.
+pub const MIN_REORDER_DELAY: Duration = Duration::from_millis(3);
+pub const MAX_REORDER_DELAY: Duration = Duration::from_millis(15);
+pub const REORDER_DELAY_STEP: Duration = Duration::from_micros(400);
+/// A near peer has this long, plus a round trip, to answer a request for a chunk.
+pub const REPAIR_ALLOWANCE: Duration = Duration::from_millis(8);
+/// A relay has failed if its copy of a chunk arrives later than this after the gap was noticed.
+pub const MAX_RELAY_LATENESS: Duration = Duration::from_millis(30);
+pub const RELAY_EXCLUSION: Duration = Duration::from_secs(60);
+/// If no chunk follows a batch's last one for this long, the owner announces it reliably. That is
+/// longer than the pauses of a steady load.
+pub const LAST_CHUNK_DELAY: Duration = Duration::from_millis(160);
+/// For bids, and for `RECENT_LOSS_PERIOD` after a repair, it also does so in a datagram this early.
+pub const EARLY_LAST_CHUNK_DELAY: Duration = Duration::from_millis(11);
+pub const RECENT_LOSS_PERIOD: Duration = Duration::from_secs(10);
+/// The time constant of the send rate that decides whether an owner uses relays.
+pub const SEND_RATE_AVERAGING: Duration = Duration::from_millis(250);
+/// After an invalid stream, no chunk of its owner is accepted for this long.
+pub const INVALID_STREAM_BACKOFF: Duration = Duration::from_secs(1);
 
 // Verifying batches
 

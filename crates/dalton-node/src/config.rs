@@ -7,6 +7,7 @@ use std::{fs, io};
 
 use dalton_client::Endpoint;
 use dalton_types::{ConfigurationChain, PublicKey, ValidatorIndex};
+use dalton_validator::DisseminationConfig;
 use serde::{Deserialize, Serialize};
 
 use crate::SourceClockEmulation;
@@ -70,6 +71,8 @@ pub struct NodeConfig {
     pub limits: Limits,
     #[serde(default)]
     pub pruning: PruningConfig,
+    #[serde(default)]
+    pub dissemination: DisseminationConfig,
     /// Only for test networks.
     pub emulation: Option<EmulationConfig>,
 }
@@ -179,6 +182,7 @@ impl NodeConfig {
             tls: None,
             peers: Vec::new(),
             endpoints: Vec::new(),
+            dissemination: DisseminationConfig::default(),
             verify_all_signatures: get_default_verify_all_signatures(),
             limits: Limits::default(),
             pruning: PruningConfig::default(),

@@ -145,6 +145,7 @@ impl Node {
         let mut validator =
             Validator::new(identity.clone(), ledger, recovered, calibration, clock.read_clocks());
         validator.enable_sealing(secrets, &rand::random());
+        validator.set_dissemination_config(config.dissemination);
         if config.verify_all_signatures {
             validator.enable_full_verification();
         }

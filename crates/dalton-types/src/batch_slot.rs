@@ -37,6 +37,16 @@ impl SlotKind {
         }
     }
 
+    /// Returns the average number of slots of this kind in `span_ms`, rounded down.
+    pub const fn count_slots_in(self, span_ms: u64) -> usize {
+        match self {
+            Self::Regular => {
+                (span_ms * REGULAR_OFFSETS_MS.len() as u64 / REGULAR_PERIOD_MS) as usize
+            }
+            Self::Bid => (span_ms / BID_PERIOD_MS) as usize,
+        }
+    }
+
     /// Yields the slots of this kind that are after `after_ms` and at or before `last_ms`.
     pub fn iter_slots(
         self,

@@ -73,6 +73,7 @@ pub enum Domain {
     CutoffVote,
     CutoffReport,
     MissingBatches,
+    Chunk,
 }
 
 impl Domain {
@@ -93,6 +94,7 @@ impl Domain {
             Self::CutoffVote => b"dalton/1/close",
             Self::CutoffReport => b"dalton/1/cite",
             Self::MissingBatches => b"dalton/1/miss",
+            Self::Chunk => b"dalton/1/chunk",
         }
     }
 }

@@ -9,6 +9,7 @@ mod message;
 mod opening_scheduler;
 mod validator;
 
+pub use dalton_consensus::dissemination::DisseminationConfig;
 pub use dalton_consensus::{Identity, Priority};
 pub use dictionary_codec::{CompactMessage, DictionaryCodec};
 pub use interface::{Action, Event, RestoredState, StateMachine, Task};

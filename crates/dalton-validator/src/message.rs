@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_clock::Probe;
+use dalton_consensus::dissemination::StreamMessage;
 use dalton_consensus::{BatchReceipt, Message, Priority, Status, StoredBlock};
 use dalton_sealing::{Lane, SealingMessage};
 use dalton_sync::SyncMessage;
@@ -70,8 +71,16 @@ impl PeerMessage {
         }
     }
 
+    /// Returns whether it holds batch data, of which consensus limits each sender's rate.
     pub fn is_batch(&self) -> bool {
-        matches!(self, Self::Consensus(Message::Batch { .. } | Message::FetchedBatch(_)))
+        matches!(
+            self,
+            Self::Consensus(
+                Message::Batch { .. }
+                    | Message::FetchedBatch(_)
+                    | Message::Stream(StreamMessage::Chunk { .. })
+            )
+        )
     }
 
     /// Order matters only among messages of one priority.

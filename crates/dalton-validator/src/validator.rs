@@ -20,7 +20,7 @@ use dalton_types::{
 use crate::auditor::Auditor;
 use crate::bid_reserve::BidReserve;
 use crate::opening_scheduler::OpeningScheduler;
-use crate::{Action, Event, PeerMessage, RestoredState, StateMachine, Task};
+use crate::{Action, DisseminationConfig, Event, PeerMessage, RestoredState, StateMachine, Task};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a driver waits for [`Validator::is_ready_to_stop`]: a view change and a commit, twice.
@@ -86,6 +86,11 @@ impl Validator {
     /// Makes this validator verify every client signature itself, whatever its peers attest.
     pub fn enable_full_verification(&mut self) {
         self.replica.enable_full_verification();
+    }
+
+    /// Call this before the first event.
+    pub fn set_dissemination_config(&mut self, config: DisseminationConfig) {
+        self.replica.set_dissemination_config(config);
     }
 
     /// Its context is that of the current epoch.
@@ -385,8 +390,12 @@ impl StateMachine for Validator {
             Event::Persisted { sequence } => self.replica.handle_persisted(sequence),
             Event::Restore(restored) => self.restore_ledger(&restored),
             Event::SealingJobDone(outcome) => self.handle_sealing_outcome(now, *outcome),
-            Event::LinkStatuses(_) => {}
             Event::OpeningJobDone(job) => self.handle_opening_job(now, &job),
+            Event::LinkStatuses(links) => {
+                for link in links {
+                    self.replica.set_max_datagram_bytes(link.peer, link.max_datagram_bytes);
+                }
+            }
             Event::HistoryStart(height) => self.replica.set_history_start(height),
             Event::Configurations(proofs) => self.replica.set_configuration_proofs(proofs),
         }

@@ -18,6 +18,10 @@ use crate::history::Attack;
 pub struct FalseAttestations {}
 
 impl BehaviourConfig for FalseAttestations {
+    fn needs_whole_batches(&self) -> bool {
+        true
+    }
+
     fn create_interceptor(&self) -> Box<dyn Interceptor> {
         Box::new(*self)
     }

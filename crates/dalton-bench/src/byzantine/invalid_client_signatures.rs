@@ -2,9 +2,8 @@
 //!
 //! If a ledger dropped duplicates before invalid batches, the copy would delete the original.
 
-use dalton_consensus::Message;
 use dalton_types::{Nonce, Transaction, TransactionBody};
-use dalton_validator::{Event, PeerMessage};
+use dalton_validator::Action;
 use rand::RngExt;
 use serde::Deserialize;
 
@@ -22,13 +21,9 @@ impl BehaviourConfig for InvalidClientSignatures {
 }
 
 impl Interceptor for InvalidClientSignatures {
-    fn handle_event(&mut self, context: &mut Context<'_>, event: Event) {
-        if let Event::Message {
-            sender,
-            message: PeerMessage::Consensus(Message::Batch { batch, .. }),
-            ..
-        } = &event
-            && !context.is_accomplice(*sender)
+    fn handle_action(&mut self, context: &mut Context<'_>, action: Action) {
+        if let Action::StoreBatch(batch) = &action
+            && !context.is_accomplice(batch.id.owner)
             && let Some(copies) = batch.decode_transactions(context.get_chain().chain_id)
             && let Some(first) = copies.first()
         {
@@ -38,6 +33,6 @@ impl Interceptor for InvalidClientSignatures {
             context.record_attack(Attack::ForgedTransaction(forged.get_id().into()));
             context.publish_batch(batch.id.flush_ms, &[&copies[..], &[forged]].concat());
         }
-        context.deliver_event(event);
+        context.emit_action(action);
     }
 }

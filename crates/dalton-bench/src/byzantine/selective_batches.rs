@@ -19,6 +19,10 @@ pub struct SelectiveBatches {
 }
 
 impl BehaviourConfig for SelectiveBatches {
+    fn needs_whole_batches(&self) -> bool {
+        true
+    }
+
     fn create_interceptor(&self) -> Box<dyn Interceptor> {
         Box::new(*self)
     }

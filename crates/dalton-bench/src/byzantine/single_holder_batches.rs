@@ -37,6 +37,10 @@ impl BehaviourConfig for SingleHolderBatches {
         check_range("byzantine.transaction_count", self.transaction_count as f64, 0.0, 10_000.0)
     }
 
+    fn needs_whole_batches(&self) -> bool {
+        true
+    }
+
     fn create_interceptor(&self) -> Box<dyn Interceptor> {
         Box::new(SingleHolderInterceptor { config: *self, template: None, last_slot_ms: None })
     }

@@ -33,6 +33,8 @@ impl AttackChecker {
             Attack::DelayedProposal => increment_count(&mut figures.delayed_proposal_count),
             Attack::SelectiveBatch => increment_count(&mut figures.selective_batch_count),
             Attack::FloodBatch => increment_count(&mut figures.flood_batch_count),
+            Attack::FloodChunk => increment_count(&mut figures.flood_chunk_count),
+            Attack::FaultyRelay => increment_count(&mut figures.faulty_relay_count),
             Attack::UnknownBatchVote => increment_count(&mut figures.junk_vote_count),
             Attack::InvalidSignature => increment_count(&mut figures.invalid_signature_count),
             Attack::FalseHeight => increment_count(&mut figures.false_height_count),

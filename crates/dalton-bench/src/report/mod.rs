@@ -142,6 +142,8 @@ pub struct AttackFigures {
     pub delayed_proposal_count: Option<u64>,
     pub selective_batch_count: Option<u64>,
     pub flood_batch_count: Option<u64>,
+    pub flood_chunk_count: Option<u64>,
+    pub faulty_relay_count: Option<u64>,
     pub junk_vote_count: Option<u64>,
     pub invalid_signature_count: Option<u64>,
     pub false_height_count: Option<u64>,

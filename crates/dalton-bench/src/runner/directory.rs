@@ -101,6 +101,7 @@ impl RunFile {
         }
         spec.chain_name = find_chain_name(plan, spec.create_genesis());
         let layout = Layout::create(directory, &spec, |index, config| {
+            config.dissemination = scenario.dissemination;
             config.verify_all_signatures = scenario.validators.verify_all_signatures;
             config.pruning.retained_history_seconds = scenario
                 .archives

@@ -47,6 +47,8 @@ pub struct Scenario {
     pub batch_quota_bytes: Option<u32>,
     pub capacity: Option<dalton_types::Capacity>,
     pub validators: ValidatorsConfig,
+    /// The node configuration section of that name.
+    pub dissemination: dalton_validator::DisseminationConfig,
     pub archives: ArchivesConfig,
     pub network: NetworkConfig,
     pub clocks: Vec<ClockConfig>,
@@ -72,6 +74,7 @@ impl Default for Scenario {
             batch_quota_bytes: None,
             capacity: None,
             validators: ValidatorsConfig::default(),
+            dissemination: Default::default(),
             archives: ArchivesConfig::default(),
             network: NetworkConfig::default(),
             clocks: Vec::new(),

@@ -70,9 +70,11 @@ impl Fixture {
         kind: SlotKind,
     ) -> (Vec<Arc<Batch>>, Vec<Transaction>) {
         let now = get_time(elapsed_ms);
+        let contents =
+            if kind == SlotKind::Bid { BatchContents::DueBids } else { BatchContents::All };
         let slots = kind.iter_slots(now.to_timestamp(), now.to_timestamp().add_ms(1000));
         let (batches, checked): (_, Vec<_>) = slots
-            .map_while(|slot_ms| self.builder.flush_batch(now.monotonic, slot_ms, false))
+            .map_while(|slot_ms| self.builder.flush_batch(now.monotonic, slot_ms, contents))
             .unzip();
         (batches, dalton_types::iter_transactions(&checked).cloned().collect())
     }
@@ -185,4 +187,23 @@ fn unexpired_transactions_of_an_expired_batch_are_flushed_again() {
     assert!(
         ![lasting, expiring].iter().any(|it| fixture.builder.contains_transaction(&it.get_id()))
     );
+}
+
+#[test]
+fn a_batch_starts_with_the_streamed_bytes_even_if_the_bucket_has_shrunk() {
+    for (bucket_bytes, expected_bytes) in [(50_000, 20_000), (21_000, 16_384)] {
+        let mut fixture = Fixture::new();
+        let admitted = fixture.fill_limit(0, Ordinary, None);
+        let streamed = fixture.builder.extend_open_batch(MonotonicTime(0));
+        let mut allowance = fixture.builder.allowance;
+        allowance.rate.bucket_bytes = bucket_bytes;
+        fixture.builder.set_allowance(MonotonicTime(0), allowance, NextCutoff::default());
+        let (batches, mut flushed) = fixture.flush_all(0, SlotKind::Regular);
+        assert!(streamed.starts_with(&batches[0].payload));
+        assert!(batches[0].id.size_bytes.abs_diff(expected_bytes) < 250);
+        for elapsed_ms in [1000, 2000] {
+            flushed.extend(fixture.flush_all(elapsed_ms, SlotKind::Regular).1);
+        }
+        assert_eq!(flushed, admitted);
+    }
 }

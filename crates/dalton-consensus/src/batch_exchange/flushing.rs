@@ -9,15 +9,17 @@ use dalton_types::{
 };
 
 use super::BatchExchange;
+use crate::batch_builder::BatchContents;
 use crate::batch_pool::get_listing_limit;
 use crate::chain_state::ChainState;
+use crate::dissemination::{FlushedBatch, StreamKind};
 use crate::environment::Environment;
 use crate::timer::Timer;
 use crate::timing::{
-    CLOCK_SPREAD_MARGIN, LAST_FLUSH_MARGIN, MAX_SLOT_LEAD_MS, MAX_SLOT_WAIT_MS,
-    MIN_BID_RESERVATION_MS, SAFE_FLUSH_MARGIN,
+    BID_WINDOW_MARGIN, CLOCK_SPREAD_MARGIN, FLUSH_MARGINS, MAX_SLOT_LEAD_MS, MAX_SLOT_WAIT_MS,
+    MIN_BID_RESERVATION_MS,
 };
-use crate::{Action, AdmissionClass, Message};
+use crate::{Action, AdmissionClass};
 
 impl BatchExchange {
     /// Queues a transaction that the builder does not hold, and schedules its flush.
@@ -50,6 +52,7 @@ impl BatchExchange {
             self.flush_bids(env, chain);
             self.flush_batch(env, chain, SlotKind::Regular);
         }
+        self.stream_transactions(env);
         if is_bid {
             self.schedule_bid_flush(env, chain);
         }
@@ -109,7 +112,7 @@ impl BatchExchange {
             chain.application.find_next_cutoff(env.now.to_timestamp().add_ms(last_lead_ms));
         let Some(cutoff_ms) = next_cutoff else { return };
         let round_trips = env.peers.iter_reachable().map(|index| env.peers.get_round_trip(index));
-        let round_trip = round_trips.max().unwrap_or_default() + SAFE_FLUSH_MARGIN;
+        let round_trip = round_trips.max().unwrap_or_default() + BID_WINDOW_MARGIN;
         let lead = round_trip.max(round_trip / 2 + CLOCK_SPREAD_MARGIN);
         let window_ms = (CUTOFF_GUARD_MS + lead.as_millis() as u64).min(BID_SLOT_WINDOW_MS);
         let window_start = env.now.get_monotonic_time_at(cutoff_ms.subtract_ms(window_ms));
@@ -124,16 +127,22 @@ impl BatchExchange {
         chain: &ChainState<impl Application>,
     ) -> Option<MonotonicTime> {
         let now_ms = env.now.to_timestamp();
-        let can_flush_late = self.builder.late_flush.is_enabled()
-            && self.slots.get_used_lead_ms(env, SlotKind::Regular) <= MAX_SLOT_LEAD_MS / 2
-            && self.builder.can_flush_early(now_ms);
-        let lead_count = if can_flush_late { 2 } else { 1 };
-        let deadlines = self.flush_leads[..lead_count].iter().map(|lead| {
+        let interval_ms = env.identity.context.parameters.block_interval_ms;
+        let lead_count = match self.builder.can_flush_early(now_ms) {
+            true => SlotKind::Regular.count_slots_in(interval_ms).max(1),
+            false => 1,
+        };
+        // The other ends are skipped if they would leave no slot for the safe one.
+        let used_lead_ms = self.slots.get_used_lead_ms(env, SlotKind::Regular);
+        let spare_slot_ms = now_ms.add_ms(used_lead_ms.saturating_sub(MAX_SLOT_LEAD_MS / 2));
+        let find_deadline = |(index, lead): (usize, &Duration)| {
             let lead_ms = lead.as_millis() as u64;
-            let close_ms = chain.get_schedule().find_next_close(now_ms.add_ms(lead_ms));
-            env.now.get_monotonic_time_at(close_ms.subtract_ms(lead_ms))
-        });
-        deadlines.min().filter(|_| env.can_close())
+            let after_ms = if index == 0 { now_ms } else { spare_slot_ms };
+            chain.get_schedule().find_next_close(after_ms.add_ms(lead_ms)).subtract_ms(lead_ms)
+        };
+        let deadline_ms =
+            self.flush_leads.iter().take(lead_count).enumerate().map(find_deadline).min()?;
+        env.can_close().then(|| env.now.get_monotonic_time_at(deadline_ms))
     }
 
     pub fn schedule_flush(&mut self, env: &mut Environment, chain: &ChainState<impl Application>) {
@@ -147,6 +156,7 @@ impl BatchExchange {
     pub fn flush_batches(&mut self, env: &mut Environment, chain: &ChainState<impl Application>) {
         self.flush_bids(env, chain);
         while self.flush_batch(env, chain, SlotKind::Regular).is_some() {}
+        self.stream_transactions(env);
         if self.builder.has_unflushed() && env.can_close() {
             let delay = Duration::from_millis(SlotKind::Bid.get_spacing_ms());
             env.timers.schedule(Timer::Flush, env.now.monotonic + delay);
@@ -197,51 +207,37 @@ impl BatchExchange {
     ) -> Option<BatchId> {
         let slot_ms = self.find_open_slot(env, chain, kind)?;
         let has_bid_slot = self.find_open_slot(env, chain, SlotKind::Bid).is_some();
-        let (batch, checked) =
-            self.builder.flush_batch(env.now.monotonic, slot_ms, has_bid_slot)?;
+        let has_due_bids = self.builder.has_due_bids() && (kind == SlotKind::Bid || !has_bid_slot);
+        // Bids in a regular slot share it with the open batch, unless that depends on a relay.
+        let (contents, stream_kind) = if !has_due_bids {
+            (BatchContents::AllButDueBids, StreamKind::Regular)
+        } else if kind == SlotKind::Bid || self.dissemination.is_open_batch_relayed() {
+            (BatchContents::DueBids, StreamKind::Bids)
+        } else {
+            (BatchContents::All, StreamKind::Regular)
+        };
+        let (batch, checked) = self.builder.flush_batch(env.now.monotonic, slot_ms, contents)?;
         let id = batch.id;
         self.slots.record_slot(kind, slot_ms);
         self.delivery.record_flush(env.now.monotonic, &id);
         let signature = env.identity.context.sign_message(env.identity.signer.as_ref(), &id);
         self.record_signed_id(env, SignedBatchId { id, signature });
-        self.record_late_flush(chain, id, env.now.to_timestamp());
         let verifiers = self.select_verifiers(env);
-        env.outbox.broadcast_message(Message::Batch {
-            batch: Arc::clone(&batch),
-            signature,
-            verifiers,
-        });
+        let flushed =
+            FlushedBatch { batch: &batch, signature, verifiers, kind: stream_kind, has_due_bids };
+        self.send_batch(env, flushed);
         env.outbox.push_action(Action::StoreBatch(Arc::clone(&batch)));
         self.pool.insert_batch(batch, verifiers, env.now.monotonic).set_checked(checked);
         Some(id)
     }
 
-    /// Reports a batch that was flushed well after the safe deadline of a close and by its last
-    /// one.
-    fn record_late_flush(
-        &mut self,
-        chain: &ChainState<impl Application>,
-        id: BatchId,
-        now_ms: Timestamp,
-    ) {
-        let [safe_lead_ms, last_lead_ms] = self.flush_leads.map(|lead| lead.as_millis() as u64);
-        let delay_ms = last_lead_ms.saturating_sub(LAST_FLUSH_MARGIN.as_millis() as u64);
-        let close_ms = chain.get_schedule().find_next_close(now_ms.add_ms(delay_ms));
-        if close_ms.get_ms_since(now_ms) < safe_lead_ms.midpoint(last_lead_ms) {
-            self.builder.late_flush.record_attempt(id, close_ms);
-        }
-    }
-
     /// Estimates the delay until more than `f` stake among the next block's voters holds a batch,
-    /// from the voters of the last block. The safe lead has slack for a change among them.
+    /// from the voters of the last block. The safe leads have slack for a change among them.
     pub(super) fn update_flush_lead(&mut self, env: &Environment, time_votes: &TimeVoteSet) {
         let validators = &env.identity.context.validators;
         let voters = time_votes.iter_readings().map(|reading| reading.validator);
-        let slacks = [
-            (Stake(validators.get_total_stake().0 / 32), SAFE_FLUSH_MARGIN),
-            (Stake(0), LAST_FLUSH_MARGIN),
-        ];
-        for (lead, (slack, margin)) in self.flush_leads.iter_mut().zip(slacks) {
+        for (lead, (margin, has_slack)) in self.flush_leads.iter_mut().zip(FLUSH_MARGINS) {
+            let slack = Stake(if has_slack { validators.get_total_stake().0 / 32 } else { 0 });
             if let Some(round_trip) =
                 env.peers.find_round_trip(voters.clone(), validators.get_witness_stake() + slack)
             {

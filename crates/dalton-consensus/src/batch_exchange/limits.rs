@@ -52,6 +52,7 @@ impl BatchExchange {
         if let Some(&own) = allowances.get(env.identity.index.to_usize()) {
             self.builder.set_allowance(env.now.monotonic, own, next_cutoff);
         }
+        self.dissemination.set_allowances(env.now.monotonic, &allowances);
         self.pool.set_allowances(env.now.monotonic, allowances);
     }
 

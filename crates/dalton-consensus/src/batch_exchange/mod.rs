@@ -10,6 +10,7 @@ mod receiving;
 mod serving;
 mod signatures;
 mod slots;
+mod streaming;
 #[cfg(test)]
 mod tests;
 mod verification;
@@ -38,15 +39,17 @@ use crate::block_rule::Derivation;
 use crate::chain_state::ChainState;
 use crate::delivery::DeliveryMonitor;
 use crate::discard_limit::DiscardLimit;
+use crate::dissemination::Dissemination;
 use crate::environment::Environment;
 use crate::timely_bids::TimelyBids;
-use crate::timing::MAX_OBSERVED_SLOT_LEAD_MS;
+use crate::timing::{FLUSH_MARGINS, MAX_OBSERVED_SLOT_LEAD_MS};
 
 pub struct BatchExchange {
     pub builder: BatchBuilder,
-    /// How long before a close a batch must be flushed to enter that close's block: safely, and
-    /// at the last moment.
-    pub flush_leads: [Duration; 2],
+    /// How long before a close a batch must be flushed to enter that close's block, for each of
+    /// [`FLUSH_MARGINS`]. The first is safe, and the second is the last moment.
+    pub flush_leads: [Duration; FLUSH_MARGINS.len()],
+    pub dissemination: Dissemination,
     pub pool: BatchPool,
     pub fetcher: BatchFetcher,
     server: BatchServer,
@@ -72,7 +75,8 @@ impl BatchExchange {
     pub fn new(env: &Environment) -> Self {
         let mut exchange = Self {
             builder: BatchBuilder::new(env.identity.clone()),
-            flush_leads: [Duration::ZERO; 2],
+            flush_leads: [Duration::ZERO; FLUSH_MARGINS.len()],
+            dissemination: Dissemination::default(),
             pool: BatchPool::new(Arc::clone(&env.identity.context)),
             fetcher: BatchFetcher::default(),
             server: BatchServer::default(),

@@ -38,23 +38,50 @@ impl BatchExchange {
         received: ReceivedBatch,
     ) -> BatchArrival {
         let ReceivedBatch { batch, signature, verifiers, received_at } = received;
-        let id = batch.id;
-        if id.owner != sender {
+        if batch.id.owner != sender {
             log_invalid_message(sender, "a batch from another owner");
-            return self.discard_batch(env, chain, sender, &batch);
+        } else if self.admit_batch(env, chain, SignedBatchId { id: batch.id, signature }) {
+            return self.accept_batch(env, chain, sender, batch, verifiers, received_at);
         }
+        self.discard_batch(env, chain, sender, &batch)
+    }
+
+    /// Its chunks have been paid for and checked, so a discarded batch is charged to nobody.
+    pub(super) fn handle_assembled_batch(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        received: ReceivedBatch,
+    ) -> BatchArrival {
+        let ReceivedBatch { batch, signature, mut verifiers, received_at } = received;
+        let id = batch.id;
+        if !self.admit_batch(env, chain, SignedBatchId { id, signature })
+            || !self.pool.is_missing(&id)
+        {
+            return BatchArrival::NotAwaited;
+        }
+        // Only the signature shows that the current holder of the owner's index attests the batch.
+        if self.signatures.get_signed_id(&id).is_none() {
+            verifiers = ValidatorMask::EMPTY;
+        }
+        self.store_batch(env, chain, id.owner, batch, verifiers, received_at)
+    }
+
+    /// Records the signature of a batch that its owner pushed, and returns whether to keep the batch.
+    fn admit_batch(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        signed: SignedBatchId,
+    ) -> bool {
+        let id = signed.id;
         // Far behind the chain, new batches would only compete with catch-up for memory and CPU.
         let is_timely = chain.is_slot_current(env.now.to_timestamp(), &id)
             && chain.get_lag_blocks() <= MAX_EXECUTION_DEPTH;
         // A batch that was fetched or loaded from the store can be listed once its signature arrives.
-        let is_signed =
-            is_timely && self.accept_signed_id(env, chain, sender, SignedBatchId { id, signature });
-        if self.fetcher.is_requested(&id)
+        let is_signed = is_timely && self.accept_signed_id(env, chain, id.owner, signed);
+        self.fetcher.is_requested(&id)
             || (is_signed && self.pool.reserve_capacity(env.now.monotonic, &id))
-        {
-            return self.accept_batch(env, chain, sender, batch, verifiers, received_at);
-        }
-        self.discard_batch(env, chain, sender, &batch)
     }
 
     pub fn handle_fetched_batch(
@@ -78,16 +105,25 @@ impl BatchExchange {
         sender: ValidatorIndex,
         batch: &Batch,
     ) -> BatchArrival {
+        self.charge_discarded_bytes(env, chain, sender, batch.payload.len());
+        BatchArrival::NotAwaited
+    }
+
+    pub(super) fn charge_discarded_bytes(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        sender: ValidatorIndex,
+        size_bytes: usize,
+    ) {
         // Far behind the chain, every new batch is discarded and the allowances are outdated.
         if chain.get_lag_blocks() <= MAX_EXECUTION_DEPTH
             && let Some(allowance) = self.pool.get_allowance(sender)
             && let limit = self.discard_limits.entry(sender).or_default()
-            && let Some(pause) =
-                limit.charge_bytes(env.now.monotonic, allowance, batch.payload.len())
+            && let Some(pause) = limit.charge_bytes(env.now.monotonic, allowance, size_bytes)
         {
             env.outbox.push_action(Action::PauseReads(pause));
         }
-        BatchArrival::NotAwaited
     }
 
     fn accept_batch(
@@ -107,7 +143,19 @@ impl BatchExchange {
             log_invalid_message(sender, "a batch that does not match its id");
             return self.discard_batch(env, chain, sender, &batch);
         }
+        self.store_batch(env, chain, sender, batch, verifiers, received_at)
+    }
 
+    fn store_batch(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        sender: ValidatorIndex,
+        batch: Arc<Batch>,
+        verifiers: ValidatorMask,
+        received_at: MonotonicTime,
+    ) -> BatchArrival {
+        let id = batch.id;
         env.outbox.push_action(Action::StoreBatch(Arc::clone(&batch)));
         self.insert_batch(env, chain, batch, verifiers, received_at);
         if !self.fetcher.is_requested(&id) {

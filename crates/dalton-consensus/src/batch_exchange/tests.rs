@@ -2,6 +2,7 @@ use dalton_types::*;
 
 use super::*;
 use crate::AdmissionClass;
+use crate::dissemination::StreamMessage;
 use crate::slot_reservation::SlotReservation;
 use crate::testing::{Harness, get_time};
 
@@ -75,8 +76,10 @@ impl Fixture {
     fn flush_transfer(&mut self) -> Vec<u64> {
         self.admit_transaction(self.harness.keys.sign_transfer(0, get_time(30_000))).unwrap();
         self.batches.flush_batches(&mut self.harness.env, &self.harness.chain);
-        let get_slot = |(_, message)| match message {
-            Message::Batch { batch, .. } => Some(batch.id.flush_ms.get_ms_since(get_time(0))),
+        let get_slot = |sent| match sent {
+            (Some(1), Message::Stream(StreamMessage::Chunk { chunk, .. })) => {
+                Some(chunk.end?.signed_id.id.flush_ms.get_ms_since(get_time(0)))
+            }
             _ => None,
         };
         self.harness.take_messages().into_iter().filter_map(get_slot).collect()

@@ -10,6 +10,7 @@ use dalton_types::{
 use super::Replica;
 use crate::AdmissionClass;
 use crate::batch_exchange::BatchArrival;
+use crate::dissemination::DisseminationConfig;
 use crate::timer::Timer;
 
 impl<A: Application> Replica<A> {
@@ -78,6 +79,16 @@ impl<A: Application> Replica<A> {
     /// Makes this validator ignore attestations and request none. It still gives them.
     pub fn enable_full_verification(&mut self) {
         self.batches.enable_full_verification()
+    }
+
+    /// Call this before the first submission.
+    pub fn set_dissemination_config(&mut self, config: DisseminationConfig) {
+        self.batches.dissemination.set_config(config)
+    }
+
+    /// Sets the size of the largest encoded peer message that fits one packet to `peer`.
+    pub fn set_max_datagram_bytes(&mut self, peer: ValidatorIndex, size_bytes: usize) {
+        self.batches.dissemination.set_max_datagram_bytes(peer, size_bytes)
     }
 
     pub fn handle_checked_batches(&mut self, batches: Vec<CheckedBatch>) {

@@ -148,6 +148,12 @@ impl<A: Application> Replica<A> {
                     self.batches.handle_batch(&mut self.env, &self.chain, sender, received);
                 self.handle_batch_arrival(arrival);
             }
+            Message::Stream(message) => {
+                let (env, chain) = (&mut self.env, &self.chain);
+                let arrival =
+                    self.batches.handle_stream_message(env, chain, sender, message, received_at);
+                self.handle_batch_arrival(arrival);
+            }
             Message::Attestation(ids) => {
                 self.batches.handle_attestation(&mut self.env, &self.chain, sender, &ids)
             }
@@ -222,6 +228,7 @@ impl<A: Application> Replica<A> {
                     Timer::Silence => self.handle_peer_change(),
                     Timer::Flush => self.batches.flush_batches(&mut self.env, &self.chain),
                     Timer::FlushBids => self.batches.handle_bid_timer(&mut self.env, &self.chain),
+                    Timer::Stream => self.batches.dissemination.handle_timer(&mut self.env),
                     Timer::Verify => self.batches.handle_verification_timer(&mut self.env),
                     Timer::Cutoff => self.advance_cutoffs(),
                     Timer::Propose => self.propose_block(),
@@ -292,6 +299,7 @@ impl<A: Application> Replica<A> {
         self.env.timers.schedule(Timer::Tick, self.env.now.monotonic + TICK_INTERVAL);
         self.env.peers.expire_silent_peers(self.env.now.monotonic);
         self.batches.update_allowances(&mut self.env, &self.chain);
+        self.batches.dissemination.handle_tick(&mut self.env, self.chain.get_committed_height());
         self.update_admission_limit();
         self.batches.serve_batches(&mut self.env, &self.chain);
         self.views.update_placement(&self.env, &self.chain);

@@ -14,6 +14,7 @@ impl<A: Application> Replica<A> {
         self.batches.delivery.handle_peer_connected(peer);
         self.env.peers.record_connection(peer, self.env.now.monotonic);
         self.next_leader.take_if(|leader| *leader == peer);
+        self.batches.dissemination.handle_peer_connected(peer);
         self.env
             .outbox
             .send_message(peer, Message::Hello(Box::new(self.env.peers.create_hello(peer))));

@@ -6,7 +6,11 @@
 mod driver;
 mod mutation;
 
+use std::sync::Arc;
+
 use arbitrary::{Arbitrary, Unstructured};
+use borsh::BorshDeserialize;
+use dalton_consensus::dissemination::StreamMessage;
 use dalton_consensus::{Message, StoredBlock};
 use dalton_types::{
     CUTOFF_GUARD_MS, CommitProof, MIN_CUTOFF_NOTICE_MS, Nonce, Operation, Transaction, decode,
@@ -55,6 +59,12 @@ enum Step {
     ApproachCutoff,
     /// Sends any cutoff message about that close to every honest validator.
     SendCutoffMessage(Vec<u8>),
+    /// Sends any stream message. With `is_signed`, its chunk becomes one of the Byzantine validator.
+    SendStreamMessage {
+        recipient: u8,
+        is_signed: bool,
+        bytes: Vec<u8>,
+    },
     SetConnected {
         index: u8,
         is_connected: bool,
@@ -156,6 +166,21 @@ impl Cluster {
                 let message = PeerMessage::Consensus(Message::Cutoff { close_ms, content });
                 (0..BYZANTINE)
                     .for_each(|recipient| self.inject_message(recipient, message.clone()));
+            }
+            Step::SendStreamMessage { recipient, is_signed, bytes } => {
+                let Ok(mut message) = StreamMessage::deserialize(&mut &bytes[..]) else { return };
+                if let StreamMessage::Chunk { chunk, .. } | StreamMessage::ForwardedChunk(chunk) =
+                    &mut message
+                    && is_signed
+                {
+                    let (chunk, identity) =
+                        (Arc::make_mut(chunk), self.get_validator(BYZANTINE).get_identity());
+                    chunk.id.owner = identity.index;
+                    chunk.end.iter_mut().for_each(|end| end.signed_id.id.owner = identity.index);
+                    chunk.sign_content(&identity.context, identity.signer.as_ref());
+                }
+                let message = PeerMessage::Consensus(Message::Stream(message));
+                self.inject_message(usize::from(recipient) % BYZANTINE, message);
             }
             Step::EndEpoch => self.request_epoch_end(),
             Step::SetConnected { index, is_connected } => {

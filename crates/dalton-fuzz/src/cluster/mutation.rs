@@ -8,12 +8,14 @@ use dalton_types::{Digest, decode, encode};
 use dalton_validator::PeerMessage;
 
 const CUTOFF_KIND_COUNT: u8 = 8;
-pub const KIND_COUNT: u8 = CUTOFF_KIND_COUNT + 19;
+const STREAM_KIND_COUNT: u8 = 5;
+pub const KIND_COUNT: u8 = CUTOFF_KIND_COUNT + 20 + STREAM_KIND_COUNT;
 
 /// Returns a number below [`KIND_COUNT`] for the variant of `message`.
 pub fn get_kind(message: &PeerMessage) -> u8 {
     match message {
         PeerMessage::Consensus(Message::Cutoff { content, .. }) => encode(content)[0],
+        PeerMessage::Consensus(Message::Stream(message)) => KIND_COUNT - 2 - encode(message)[0],
         PeerMessage::Consensus(message) => (CUTOFF_KIND_COUNT + encode(message)[0]) % KIND_COUNT,
         _ => KIND_COUNT - 1,
     }

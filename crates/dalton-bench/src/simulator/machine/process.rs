@@ -77,6 +77,7 @@ impl Process {
         );
         let mut validator =
             Validator::new(identity, ledger, recovered, hardware.disk.calibration.clone(), reading);
+        validator.set_dissemination_config(world.plan.scenario.dissemination);
         if world.plan.scenario.validators.verify_all_signatures {
             validator.enable_full_verification();
         }

@@ -1,0 +1,68 @@
+//! The connection between the batch builder, the pool and [`crate::dissemination`].
+
+use std::sync::Arc;
+
+use dalton_types::{Application, MonotonicTime, ValidatorIndex};
+
+use super::{BatchArrival, BatchExchange};
+use crate::chain_state::{ChainState, MAX_EXECUTION_DEPTH};
+use crate::dissemination::{FlushedBatch, StreamEvent, StreamMessage};
+use crate::environment::Environment;
+use crate::{Message, Priority};
+
+impl BatchExchange {
+    pub fn handle_stream_message(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        sender: ValidatorIndex,
+        message: StreamMessage,
+        received_at: MonotonicTime,
+    ) -> BatchArrival {
+        let mut arrival = BatchArrival::NotAwaited;
+        // Far behind the chain every new batch is discarded, so none is worth a repair.
+        if !matches!(message, StreamMessage::AcceptedRelays(_) | StreamMessage::RepairRequest(_))
+            && chain.get_lag_blocks() > MAX_EXECUTION_DEPTH
+        {
+            return arrival;
+        }
+        self.dissemination.handle_message(env, sender, message, received_at);
+        while let Some(event) = self.dissemination.poll_event() {
+            match event {
+                StreamEvent::BatchEnded(signed) => {
+                    if chain.is_slot_current(env.now.to_timestamp(), &signed.id) {
+                        self.accept_signed_id(env, chain, signed.id.owner, signed);
+                    }
+                }
+                StreamEvent::BatchAssembled(received) => {
+                    arrival = self.handle_assembled_batch(env, chain, received);
+                }
+                StreamEvent::ChunkDiscarded { size_bytes } => {
+                    self.charge_discarded_bytes(env, chain, sender, size_bytes);
+                }
+            }
+        }
+        arrival
+    }
+
+    /// Adds the waiting transactions to the open batch, as far as it has room.
+    pub(super) fn stream_transactions(&mut self, env: &mut Environment) {
+        if self.dissemination.get_config().stream_batches && env.can_close() {
+            let bytes = self.builder.extend_open_batch(env.now.monotonic);
+            self.dissemination.append_payload(env, &bytes);
+        }
+    }
+
+    pub(super) fn send_batch(&mut self, env: &mut Environment, flushed: FlushedBatch) {
+        let FlushedBatch { batch, signature, verifiers, .. } = flushed;
+        let whole = Message::Batch { batch: Arc::clone(batch), signature, verifiers };
+        let is_streaming = self.dissemination.get_config().stream_batches;
+        // A small batch of bids also travels with the votes, where no transfer can delay it.
+        if !is_streaming || whole.get_priority() == Priority::Control {
+            env.outbox.broadcast_message(whole);
+        }
+        if is_streaming {
+            self.dissemination.end_batch(env, flushed);
+        }
+    }
+}
