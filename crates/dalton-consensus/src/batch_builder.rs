@@ -23,6 +23,7 @@ use crate::account_shares::{AccountShares, Headroom};
 use crate::allowance::{Allowance, LocalBucket};
 use crate::batch_pool::{MAX_UNCOMMITTED_BATCH_COUNT, get_listing_limit};
 use crate::rate_limiter::RateLimiter;
+use crate::send_window::SendWindow;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AdmissionClass {
@@ -68,12 +69,17 @@ struct Queue {
 }
 
 impl Queue {
-    /// Moves transactions to `target` until it would exceed `limit_bytes`, and returns whether all fit.
-    fn move_transactions(&mut self, target: &mut Self, limit_bytes: u64) -> bool {
-        while let Some(next) = self
-            .transactions
-            .pop_front_if(|it| target.size_bytes + get_size_bytes(it) <= limit_bytes)
-        {
+    /// Moves transactions to `target` while it stays within `limit_bytes` and `try_take` accepts their
+    /// sizes. Returns whether all were moved.
+    fn move_transactions(
+        &mut self,
+        target: &mut Self,
+        limit_bytes: u64,
+        mut try_take: impl FnMut(u64) -> bool,
+    ) -> bool {
+        while let Some(next) = self.transactions.pop_front_if(|it| {
+            target.size_bytes + get_size_bytes(it) <= limit_bytes && try_take(get_size_bytes(it))
+        }) {
             self.size_bytes -= get_size_bytes(&next);
             target.size_bytes += get_size_bytes(&next);
             target.transactions.push_back(next);
@@ -144,6 +150,7 @@ pub struct BatchBuilder {
     /// By [`AdmissionClass`], so that an account's transfers do not count against its bids.
     account_shares: [AccountShares; 2],
     pub rate_limiter: RateLimiter,
+    pub send_window: SendWindow,
     inclusion_delay: Duration,
 }
 
@@ -165,6 +172,7 @@ impl BatchBuilder {
             bucket: LocalBucket::default(),
             account_shares: Default::default(),
             rate_limiter,
+            send_window: SendWindow::default(),
             inclusion_delay: Duration::ZERO,
         }
     }
@@ -297,7 +305,7 @@ impl BatchBuilder {
         now: MonotonicTime,
         is_ordinary: bool,
         is_bid: bool,
-    ) -> [Option<Headroom>; 4] {
+    ) -> [Option<Headroom>; 5] {
         let bid_bytes = self.sum_bid_bytes(now);
         let (bucket, allowance) = (*self.bucket.refill(now), &self.allowance);
         let (unflushed_bytes, overdraft_bytes) =
@@ -311,14 +319,16 @@ impl BatchBuilder {
             let limit_bytes = allowance.get_max_backlog_bytes() + overdraft_bytes;
             let limit =
                 bid_limit.unwrap_or(Headroom::from_used_bytes(uncommitted_bytes, limit_bytes));
-            return [Some(limit), None, None, None];
+            return [Some(limit), None, None, None, None];
         }
+        let waiting_bytes = self.unflushed[Lane::Ordinary as usize].size_bytes;
         let free_bytes = bucket.get_credit_bytes().saturating_sub(unflushed_bytes);
         [
             bid_limit,
             Some(Headroom { free_bytes, capacity_bytes: self.bucket.get_size_bytes() }),
             Some(Headroom::from_used_bytes(uncommitted_bytes, allowance.committable_bytes)),
             self.rate_limiter.get_headroom(),
+            self.send_window.get_headroom(waiting_bytes).filter(|_| !is_bid),
         ]
     }
 
@@ -373,8 +383,8 @@ impl BatchBuilder {
         let limit_bytes =
             self.bucket.refill(now).get_credit_bytes().min(self.get_max_batch_bytes());
         let previous_count = self.open_batch.transactions.len();
-        let mut queues = self.unflushed[Lane::Reserved as usize..].iter_mut();
-        queues.all(|queue| queue.move_transactions(&mut self.open_batch, limit_bytes));
+        let open_batch = std::mem::take(&mut self.open_batch);
+        self.open_batch = self.fill_batch(open_batch, BatchContents::AllButDueBids, limit_bytes);
         let mut bytes = Vec::new();
         for transaction in self.open_batch.transactions.range(previous_count..) {
             bytes.reserve(transaction.get_size_bytes());
@@ -406,13 +416,11 @@ impl BatchBuilder {
             SlotKind::Regular => self.bucket.refill(now).get_credit_bytes(),
         };
         let limit_bytes = credit_bytes.min(self.get_max_batch_bytes());
-        let lane_count = self.unflushed.len();
-        let (mut selected, lanes) = match contents {
-            BatchContents::DueBids => (Queue::default(), 0..1),
-            BatchContents::AllButDueBids => (self.take_open_batch(credit_bytes)?, 1..lane_count),
-            BatchContents::All => (self.take_open_batch(credit_bytes)?, 0..lane_count),
+        let start = match contents {
+            BatchContents::DueBids => Queue::default(),
+            _ => self.take_open_batch(credit_bytes)?,
         };
-        self.unflushed[lanes].iter_mut().all(|it| it.move_transactions(&mut selected, limit_bytes));
+        let selected = self.fill_batch(start, contents, limit_bytes);
         let transactions: Arc<[_]> =
             Some(selected.transactions).filter(|all| !all.is_empty())?.into_iter().collect();
         let batch = Batch::new(self.identity.index, slot_ms, &transactions);
@@ -422,6 +430,24 @@ impl BatchBuilder {
         self.flushed.insert(batch.id, Arc::clone(&transactions));
         let checked = CheckedBatch { id: batch.id, transactions: Some(transactions) };
         Some((Arc::new(batch), checked))
+    }
+
+    /// Adds waiting transactions to `batch` in order of priority, up to the first that does not fit.
+    fn fill_batch(&mut self, mut batch: Queue, contents: BatchContents, limit_bytes: u64) -> Queue {
+        let lanes: &[Lane] = match contents {
+            BatchContents::DueBids => &[Lane::DueBids],
+            BatchContents::AllButDueBids => &[Lane::Reserved, Lane::Ordinary],
+            BatchContents::All => &[Lane::DueBids, Lane::Reserved, Lane::Ordinary],
+        };
+        for &lane in lanes {
+            let try_take = |size_bytes| {
+                !matches!(lane, Lane::Ordinary) || self.send_window.try_send(size_bytes)
+            };
+            if !self.unflushed[lane as usize].move_transactions(&mut batch, limit_bytes, try_take) {
+                break;
+            }
+        }
+        batch
     }
 
     /// Returns `None` while `credit_bytes` does not cover the open batch. If the bucket has shrunk
@@ -436,8 +462,8 @@ impl BatchBuilder {
             return None;
         }
         let (mut start, mut rest) = (Queue::default(), std::mem::take(&mut self.open_batch));
-        rest.move_transactions(&mut start, limit_bytes);
-        self.unflushed[Lane::Reserved as usize].move_transactions(&mut rest, u64::MAX);
+        rest.move_transactions(&mut start, limit_bytes, |_| true);
+        self.unflushed[Lane::Reserved as usize].move_transactions(&mut rest, u64::MAX, |_| true);
         self.unflushed[Lane::Reserved as usize] = rest;
         Some(start)
     }

@@ -106,8 +106,8 @@ impl DeliveryMonitor {
 
     pub fn record_flush(&mut self, now: MonotonicTime, id: &BatchId) {
         let (unflushed_bytes, opened_at) = self.unflushed.take().unwrap_or((0, now));
-        // A bid slot leaves the transfers, and may repeat bids that were flushed before.
-        if id.is_in_bid_slot() && unflushed_bytes > id.size_bytes.into() {
+        // A batch may leave transfers waiting, and may repeat bids that were flushed before.
+        if unflushed_bytes > id.size_bytes.into() {
             self.unflushed = Some((unflushed_bytes - u64::from(id.size_bytes), opened_at));
         }
         self.sent.push_back(SentBatch {

@@ -38,6 +38,7 @@ mod recovery_state;
 mod replica;
 pub mod safety;
 pub mod schedule;
+mod send_window;
 mod slot_reservation;
 mod tally;
 #[cfg(test)]

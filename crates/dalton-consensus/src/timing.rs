@@ -86,6 +86,8 @@ pub const EARLY_LAST_CHUNK_DELAY: Duration = Duration::from_millis(11);
 pub const RECENT_LOSS_PERIOD: Duration = Duration::from_secs(10);
 /// The time constant of the send rate that decides whether an owner uses relays.
 pub const SEND_RATE_AVERAGING: Duration = Duration::from_millis(250);
+/// A link is backlogged if it has unsent data and a longer queue delay than this.
+pub const BACKLOGGED_LINK_DELAY: Duration = Duration::from_millis(50);
 /// After an invalid stream, no chunk of its owner is accepted for this long.
 pub const INVALID_STREAM_BACKOFF: Duration = Duration::from_secs(1);
 

@@ -391,11 +391,7 @@ impl StateMachine for Validator {
             Event::Restore(restored) => self.restore_ledger(&restored),
             Event::SealingJobDone(outcome) => self.handle_sealing_outcome(now, *outcome),
             Event::OpeningJobDone(job) => self.handle_opening_job(now, &job),
-            Event::LinkStatuses(links) => {
-                for link in links {
-                    self.replica.set_max_datagram_bytes(link.peer, link.max_datagram_bytes);
-                }
-            }
+            Event::LinkStatuses(links) => self.replica.handle_link_statuses(&links),
             Event::HistoryStart(height) => self.replica.set_history_start(height),
             Event::Configurations(proofs) => self.replica.set_configuration_proofs(proofs),
         }

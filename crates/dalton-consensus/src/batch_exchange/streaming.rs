@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dalton_types::{Application, MonotonicTime, ValidatorIndex};
+use dalton_types::{Application, LinkStatus, MonotonicTime, ValidatorIndex};
 
 use super::{BatchArrival, BatchExchange};
 use crate::chain_state::{ChainState, MAX_EXECUTION_DEPTH};
@@ -43,6 +43,12 @@ impl BatchExchange {
             }
         }
         arrival
+    }
+
+    pub fn handle_link_statuses(&mut self, env: &mut Environment, links: &[LinkStatus]) {
+        let is_backlogged = self.dissemination.handle_link_statuses(env, links);
+        self.builder.send_window.start_interval(is_backlogged);
+        self.stream_transactions(env);
     }
 
     /// Adds the waiting transactions to the open batch, as far as it has room.

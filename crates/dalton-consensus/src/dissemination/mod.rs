@@ -20,7 +20,8 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use dalton_types::{
-    Height, MAX_VALIDATOR_COUNT, MonotonicTime, SignedBatchId, ValidatorIndex, ValidatorMask,
+    Height, LinkStatus, MAX_VALIDATOR_COUNT, MonotonicTime, SignedBatchId, ValidatorIndex,
+    ValidatorMask,
 };
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +36,7 @@ use crate::allowance::Allowance;
 use crate::batch_exchange::ReceivedBatch;
 use crate::chain_state::MAX_EXECUTION_DEPTH;
 use crate::environment::Environment;
-use crate::timing::RECENT_LOSS_PERIOD;
+use crate::timing::{BACKLOGGED_LINK_DELAY, RECENT_LOSS_PERIOD};
 
 /// How a validator sends and repairs batches. Validators with different settings interoperate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +84,7 @@ pub(crate) struct Dissemination {
     /// An element is obsolete unless its time is that of the chunk's next attempt.
     repair_queue: BinaryHeap<Reverse<(MonotonicTime, ChunkId)>>,
     distant_sources: ValidatorMask,
+    backlogged_peers: ValidatorMask,
     last_repair_at: Option<MonotonicTime>,
     events: VecDeque<StreamEvent>,
 }
@@ -99,6 +101,7 @@ impl Default for Dissemination {
             rejected_until: vec![MonotonicTime::default(); MAX_VALIDATOR_COUNT],
             repair_queue: BinaryHeap::new(),
             distant_sources: ValidatorMask::EMPTY,
+            backlogged_peers: ValidatorMask::EMPTY,
             last_repair_at: None,
             events: VecDeque::new(),
         }
@@ -123,8 +126,17 @@ impl Dissemination {
         }
     }
 
-    pub fn set_max_datagram_bytes(&mut self, peer: ValidatorIndex, size_bytes: usize) {
-        self.sender.set_max_datagram_bytes(peer, size_bytes);
+    /// Returns whether the links to a majority of the stake are backlogged. With a lower threshold,
+    /// the Byzantine validators and one slow honest one could throttle this one.
+    pub fn handle_link_statuses(&mut self, env: &Environment, links: &[LinkStatus]) -> bool {
+        self.sender.update_payload_size(links);
+        let backlogged = links.iter().filter(|link| {
+            link.queued_bytes > link.max_datagram_bytes && link.queue_delay > BACKLOGGED_LINK_DELAY
+        });
+        self.backlogged_peers = backlogged.map(|link| link.peer).collect();
+        let validators = &env.identity.context.validators;
+        validators.sum_stake(self.backlogged_peers.iter_indexes())
+            >= validators.get_majority_stake()
     }
 
     /// Adds `bytes` to the open batch of the regular stream, and sends each chunk that is full.
@@ -206,7 +218,6 @@ impl Dissemination {
         self.store.handle_tick(env.now.monotonic, get_chunk_lifetime(env));
         self.relays.update_relays(env);
         self.update_distant_sources(env);
-        self.sender.update_payload_size(env);
     }
 }
 

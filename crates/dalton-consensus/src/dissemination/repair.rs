@@ -72,7 +72,10 @@ impl Dissemination {
         }
         let capacity = env.identity.context.parameters.get_capacity();
         let is_near = self.relays.get_near_peers().contains(sender);
-        for &id in ids {
+        // A backlogged link is left to own chunks, for which there may be no other source.
+        let (is_backlogged, own_index) =
+            (self.backlogged_peers.contains(sender), env.identity.index);
+        for &id in ids.iter().filter(|id| !is_backlogged || id.owner == own_index) {
             let Some(stored) = self.store.get_chunk(id) else { continue };
             let (chunk, limits) = (Arc::clone(&stored.chunk), &mut self.limits[sender.to_usize()]);
             if !limits.try_charge_repair(env.now.monotonic, capacity, is_near, chunk.payload.len())

@@ -3,10 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_types::{
-    Batch, LinkStatus, MAX_VALIDATOR_COUNT, MonotonicTime, Signature, SignedBatchId,
-    ValidatorIndex, ValidatorMask,
-};
+use dalton_types::{Batch, LinkStatus, MonotonicTime, Signature, SignedBatchId, ValidatorMask};
 
 use super::message::{BATCH_END_BYTES, CHUNK_OVERHEAD_BYTES, MAX_PAYLOAD_BYTES};
 use super::routing::{Route, RoutingTable};
@@ -60,8 +57,6 @@ pub(super) struct ChunkSender {
     pub egress_budget_bytes_per_s: u64,
     /// They would discard new batches, and need their bandwidth to catch up.
     pub lagging_peers: ValidatorMask,
-    /// By peer.
-    max_datagram_bytes: Vec<usize>,
     payload_bytes: usize,
     /// By [`StreamKind`].
     streams: [OutgoingStream; 2],
@@ -78,7 +73,6 @@ impl ChunkSender {
             routing: RoutingTable::default(),
             egress_budget_bytes_per_s,
             lagging_peers: ValidatorMask::EMPTY,
-            max_datagram_bytes: vec![MIN_DATAGRAM_BYTES; MAX_VALIDATOR_COUNT],
             payload_bytes: MIN_DATAGRAM_BYTES - CHUNK_OVERHEAD_BYTES,
             streams: Default::default(),
             open_batch: OpenBatch::default(),
@@ -87,14 +81,9 @@ impl ChunkSender {
         }
     }
 
-    pub fn set_max_datagram_bytes(&mut self, peer: ValidatorIndex, size_bytes: usize) {
-        self.max_datagram_bytes[peer.to_usize()] = size_bytes;
-    }
-
     /// A chunk is signed and repaired as a whole, so it must fit the smallest path.
-    pub fn update_payload_size(&mut self, env: &Environment) {
-        let recipients = self.list_recipients(env).iter_indexes();
-        let smallest = recipients.map(|peer| self.max_datagram_bytes[peer.to_usize()]).min();
+    pub fn update_payload_size(&mut self, links: &[LinkStatus]) {
+        let smallest = links.iter().map(|link| link.max_datagram_bytes).min();
         self.payload_bytes = smallest.unwrap_or(0).clamp(MIN_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES)
             - CHUNK_OVERHEAD_BYTES;
     }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use dalton_types::{
-    Application, Batch, BatchId, CheckedBatch, MonotonicTime, Refusal, Timestamp, Transaction,
-    TransactionId, ValidatorIndex,
+    Application, Batch, BatchId, CheckedBatch, LinkStatus, MonotonicTime, Refusal, Timestamp,
+    Transaction, TransactionId, ValidatorIndex,
 };
 
 use super::Replica;
@@ -86,9 +86,9 @@ impl<A: Application> Replica<A> {
         self.batches.dissemination.set_config(config)
     }
 
-    /// Sets the size of the largest encoded peer message that fits one packet to `peer`.
-    pub fn set_max_datagram_bytes(&mut self, peer: ValidatorIndex, size_bytes: usize) {
-        self.batches.dissemination.set_max_datagram_bytes(peer, size_bytes)
+    /// Call this every [`dalton_types::LINK_STATUS_INTERVAL`], with all connected peers.
+    pub fn handle_link_statuses(&mut self, links: &[LinkStatus]) {
+        self.batches.handle_link_statuses(&mut self.env, links)
     }
 
     pub fn handle_checked_batches(&mut self, batches: Vec<CheckedBatch>) {

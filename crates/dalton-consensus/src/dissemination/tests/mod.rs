@@ -22,16 +22,24 @@ fn a_batch_of_any_size_arrives_in_one_delay_and_in_messages_of_one_packet() {
     assert_eq!(cluster.count_packets(|packet| packet.is_request()), 0);
     // A peer message adds two bytes of tags.
     let sizes = cluster.packets.iter().map(|packet| get_encoded_size(&packet.message) + 2);
-    assert_eq!(sizes.max(), Some(dalton_types::LinkStatus::MIN_DATAGRAM_BYTES));
+    assert_eq!(sizes.max(), Some(LinkStatus::MIN_DATAGRAM_BYTES));
 }
 
 #[test]
 fn full_chunks_leave_before_the_batch_ends_and_follow_the_smallest_path() {
     for (smallest_bytes, expected_count) in [(1150, 19), (10_100, 2), (60_000, 0)] {
         let mut cluster = Cluster::new(1, 3, DIRECT);
-        cluster.nodes[OWNER].dissemination.set_max_datagram_bytes(to_index(1), 60_000);
-        cluster.nodes[OWNER].dissemination.set_max_datagram_bytes(to_index(2), smallest_bytes);
-        cluster.run_for(50);
+        let links =
+            [(1, 60_000), (2, smallest_bytes)].map(|(peer, max_datagram_bytes)| LinkStatus {
+                peer: to_index(peer),
+                max_datagram_bytes,
+                round_trip: Duration::ZERO,
+                queue_delay: Duration::ZERO,
+                bulk_queue_delay: Duration::ZERO,
+                queued_bytes: 0,
+            });
+        let owner = &mut cluster.nodes[OWNER];
+        owner.dissemination.handle_link_statuses(&owner.env, &links);
         let batch = cluster.stream_batch(20_000);
         assert_eq!(cluster.count_packets(|packet| packet.recipient == 1), expected_count);
         cluster.wait_for_batch(&batch);

@@ -1,0 +1,106 @@
+//! Backpressure from the links to the batch builder.
+//!
+//! A link drops datagrams that wait too long. An owner that kept streaming into it would complete no
+//! batch, and would send each transaction again when its batch expired. So transfers stay in the
+//! builder while the links are backlogged. See `journal/streaming-batches.md`.
+
+use dalton_types::MAX_TRANSACTION_BYTES;
+
+use crate::account_shares::Headroom;
+
+const MIN_WINDOW_BYTES: u64 = 2048;
+/// The window ends after this many intervals in a row without a backlog in which it held nothing back.
+const RELEASE_INTERVAL_COUNT: u32 = 10;
+/// Transfers are refused while this many windows of them wait.
+const QUEUED_WINDOW_COUNT: u64 = 8;
+
+#[derive(Debug)]
+struct Window {
+    size_bytes: u64,
+    was_backlogged: bool,
+    unused_interval_count: u32,
+}
+
+/// Limits the bytes of transfers that are sent per [`dalton_types::LINK_STATUS_INTERVAL`].
+#[derive(Debug, Default)]
+pub struct SendWindow {
+    /// `None` while the links keep up.
+    window: Option<Window>,
+    sent_bytes: u64,
+    /// An exponential average of `sent_bytes` over the intervals.
+    average_sent_bytes: u64,
+}
+
+impl SendWindow {
+    /// `is_backlogged` is whether data waits in the links to a majority of the stake.
+    pub fn start_interval(&mut self, is_backlogged: bool) {
+        let sent_bytes = std::mem::take(&mut self.sent_bytes);
+        self.average_sent_bytes = (3 * self.average_sent_bytes + sent_bytes) / 4;
+        let size_bytes = match &self.window {
+            None if !is_backlogged => return,
+            None => self.average_sent_bytes,
+            Some(window) if window.was_backlogged => window.size_bytes,
+            Some(window) if is_backlogged => {
+                window.size_bytes.midpoint(self.average_sent_bytes) / 3 * 2
+            }
+            Some(window) if sent_bytes >= window.size_bytes => window.size_bytes / 4 * 5,
+            Some(window) => window.size_bytes,
+        };
+        let unused = self.window.take().filter(|it| !is_backlogged && sent_bytes < it.size_bytes);
+        let unused_interval_count = unused.map_or(0, |window| window.unused_interval_count + 1);
+        self.window = (unused_interval_count < RELEASE_INTERVAL_COUNT).then_some(Window {
+            size_bytes: size_bytes.max(MIN_WINDOW_BYTES),
+            was_backlogged: is_backlogged,
+            unused_interval_count,
+        });
+    }
+
+    /// Returns whether a transaction may be sent now, and counts it if so. It may overshoot the window.
+    pub fn try_send(&mut self, size_bytes: u64) -> bool {
+        let has_room =
+            |window: &Window| !window.was_backlogged && self.sent_bytes < window.size_bytes;
+        let is_allowed = self.window.as_ref().is_none_or(has_room);
+        self.sent_bytes += if is_allowed { size_bytes } else { 0 };
+        is_allowed
+    }
+
+    /// Returns the limit on admitting transfers while `waiting_bytes` of them wait, if there is one.
+    pub fn get_headroom(&self, waiting_bytes: u64) -> Option<Headroom> {
+        let limit_bytes = QUEUED_WINDOW_COUNT * self.window.as_ref()?.size_bytes;
+        Some(Headroom::from_used_bytes(waiting_bytes, limit_bytes + MAX_TRANSACTION_BYTES as u64))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Offers 100 KB per interval to a link that carries `link_bytes`. Returns the mean bytes carried
+    /// per interval and the longest queue, both without the first 2 s.
+    fn run_link(window: &mut SendWindow, link_bytes: u64) -> (u64, u64) {
+        let (mut queued_bytes, mut carried_bytes, mut max_queued_bytes) = (0, 0, 0);
+        for interval in 0..240 {
+            window.start_interval(queued_bytes > link_bytes);
+            queued_bytes += 250 * (0..400).filter(|_| window.try_send(250)).count() as u64;
+            if interval >= 40 {
+                carried_bytes += queued_bytes.min(link_bytes);
+                max_queued_bytes = max_queued_bytes.max(queued_bytes);
+            }
+            queued_bytes = queued_bytes.saturating_sub(link_bytes);
+        }
+        (carried_bytes / 200, max_queued_bytes)
+    }
+
+    #[test]
+    fn a_slow_link_stays_busy_with_a_short_queue_and_a_fast_one_has_no_window() {
+        let mut window = SendWindow::default();
+        for link_bytes in [60_000, 20_000] {
+            let (carried_bytes, max_queued_bytes) = run_link(&mut window, link_bytes);
+            assert!(carried_bytes >= link_bytes / 100 * 95, "{carried_bytes} of {link_bytes}");
+            assert!(max_queued_bytes <= 4 * link_bytes, "{max_queued_bytes} for {link_bytes}");
+            assert!(window.get_headroom(0).is_some());
+        }
+        assert_eq!(run_link(&mut window, 200_000).0, 100_000);
+        assert!(window.get_headroom(0).is_none());
+    }
+}
