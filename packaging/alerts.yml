@@ -56,6 +56,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The kernel does not bound the system clock's error by 20 ms.
+      - alert: DaltonSkewLimitHigh
+        expr: dalton_clock_skew_limit_seconds > 0.5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A validator attests no accurate clock, so smaller skews may go unpenalized.
       - alert: DaltonPenalized
         expr: dalton_penalized == 1
         labels: { severity: critical }

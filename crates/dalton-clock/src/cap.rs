@@ -10,6 +10,12 @@
 //! more than `f` stake of honest, undisputed sources near its own, and the ledger keeps the anchor
 //! among those.
 //!
+//! A lifted cap is wider only by the *drift bound*, by which one source can have drifted
+//! since all were accurate. It also extends to the corrected clocks that more than `f` stake is
+//! proven to have. Byzantine validators could otherwise move an isolated clock without limit, and the
+//! ledger's skew limit would not protect it. The cap is removed only for a *fault*:
+//! a disagreement, proven in either way above, of over 42 ms plus twice the drift bound.
+//!
 //! A *disciplined* source states an error bound within 20 ms. Only current hard intervals, which no
 //! change in a delay can falsify, widen or lift its cap.
 
@@ -24,6 +30,8 @@ use crate::survey::find_supported_bounds;
 pub(crate) const BASE_CAP: Nanoseconds = 25 * MILLISECOND;
 pub(crate) const MAX_SOURCE_ERROR: Nanoseconds =
     dalton_types::MAX_SOURCE_ERROR.as_nanos().cast_signed();
+/// Covers the drift between the attestations and the block that makes them the drift start.
+const FAULT_MARGIN: Nanoseconds = 2 * MILLISECOND;
 
 pub(crate) fn is_disciplined(reading: ClockReading) -> bool {
     Nanoseconds::from(reading.source_error_bound_ns) <= MAX_SOURCE_ERROR
@@ -38,10 +46,16 @@ pub(crate) fn proves_disagreement(source_bounds: Interval) -> bool {
 pub(crate) struct Cap {
     /// The offsets by which more than `f` stake of sources is proven to be behind and ahead.
     proven_offsets: Interval,
+    /// The same for corrected clocks.
+    proven_clock_offsets: Interval,
     pub is_lifted: bool,
     /// Two honest sources disagree, at least by calibrated intervals.
     pub has_disagreement: bool,
     pub dispute: Dispute,
+    drift_bound: Nanoseconds,
+    /// An honest source is further off than drift can explain, so no cap applies.
+    has_fault: bool,
+    pub fault_dispute: Dispute,
 }
 
 impl Cap {
@@ -51,6 +65,7 @@ impl Cap {
         sources: &[SourceRecord],
         measurements: &[(ValidatorIndex, Measurement)],
         is_disciplined: bool,
+        drift_bound: Nanoseconds,
     ) -> Self {
         let witness_stake = validators.get_witness_stake();
         let has_recorded_witness = |predicate: fn(&SourceRecord) -> bool| {
@@ -58,11 +73,12 @@ impl Cap {
                 validators.iter_indexes().filter(|peer| predicate(&sources[peer.to_usize()]));
             validators.sum_stake(peers) >= witness_stake
         };
-        let has_current_witness = |predicate: fn(&Measurement) -> bool| {
-            let peers = measurements.iter().filter(|(_, measurement)| predicate(measurement));
+        let has_current_witness = |predicate: &dyn Fn(&Measurement, &SourceRecord) -> bool| {
+            let peers = (measurements.iter())
+                .filter(|(peer, measurement)| predicate(measurement, &sources[peer.to_usize()]));
             validators.sum_stake(peers.map(|&(peer, _)| peer)) >= witness_stake
         };
-        let dispute = if has_current_witness(|peer| proves_disagreement(peer.source_bounds)) {
+        let dispute = if has_current_witness(&|peer, _| proves_disagreement(peer.source_bounds)) {
             Dispute::ByHardIntervals
         } else if has_recorded_witness(|source| source.is_disagreeing) {
             Dispute::ByCalibratedIntervals
@@ -71,32 +87,84 @@ impl Cap {
         };
         let has_disagreement =
             has_recorded_witness(|source| source.is_disagreeing || source.is_disputed);
-        let has_hard_disagreement = has_current_witness(|peer| {
+        let has_hard_disagreement = has_current_witness(&|peer, _| {
             proves_disagreement(peer.source_bounds) || peer.dispute == Dispute::ByHardIntervals
         });
+        let is_lifted = has_disagreement && (has_hard_disagreement || !is_disciplined);
 
-        let bounds = measurements.iter().map(|&(peer, Measurement { source_bounds, .. })| {
-            match is_disciplined {
-                true => (peer, source_bounds),
-                false => (peer, sources[peer.to_usize()].narrow_bounds(source_bounds)),
-            }
-        });
-        let Interval { lower: ahead, upper: behind } =
-            find_supported_bounds(validators, bounds, witness_stake).unwrap_or_default();
+        let proves_fault =
+            |bounds: Interval| bounds.get_proven_offset().abs() > get_fault_threshold(drift_bound);
+        let fault_dispute = if has_current_witness(&|peer, _| proves_fault(peer.source_bounds)) {
+            Dispute::ByHardIntervals
+        } else if has_current_witness(&|peer, source| {
+            proves_fault(source.narrow_bounds(peer.source_bounds))
+        }) {
+            Dispute::ByCalibratedIntervals
+        } else {
+            Dispute::None
+        };
+        let has_fault = is_lifted
+            && has_current_witness(&|peer, source| match is_disciplined {
+                true => {
+                    proves_fault(peer.source_bounds)
+                        || peer.fault_dispute == Dispute::ByHardIntervals
+                }
+                false => {
+                    proves_fault(source.narrow_bounds(peer.source_bounds))
+                        || peer.fault_dispute != Dispute::None
+                }
+            });
+
+        let find_proven_offsets = |get_bounds: fn(&Measurement) -> Option<Interval>| {
+            let bounds = measurements.iter().filter_map(|(peer, measurement)| {
+                let hard_bounds = get_bounds(measurement)?;
+                match is_disciplined {
+                    true => Some((*peer, hard_bounds)),
+                    false => Some((*peer, sources[peer.to_usize()].narrow_bounds(hard_bounds))),
+                }
+            });
+            let Interval { lower: ahead, upper: behind } =
+                find_supported_bounds(validators, bounds, witness_stake).unwrap_or_default();
+            Interval { lower: behind.min(0), upper: ahead.max(0) }
+        };
         Self {
-            proven_offsets: Interval { lower: behind.min(0), upper: ahead.max(0) },
-            is_lifted: has_disagreement && (has_hard_disagreement || !is_disciplined),
+            proven_offsets: find_proven_offsets(|peer| Some(peer.source_bounds)),
+            proven_clock_offsets: find_proven_offsets(|peer| {
+                peer.is_synchronized.then_some(peer.corrected_bounds)
+            }),
+            is_lifted,
             has_disagreement,
             dispute,
+            drift_bound,
+            has_fault,
+            fault_dispute,
         }
     }
 
     /// Returns the adjustments that keep the corrected clock within the cap. `source_offset` is
     /// source minus corrected time.
-    pub fn get_allowed_moves(&self, source_offset: Nanoseconds) -> Interval {
-        match self.is_lifted {
-            true => Interval { lower: Nanoseconds::MIN, upper: Nanoseconds::MAX },
-            false => self.proven_offsets.widen_by(BASE_CAP).shift_by(source_offset),
+    ///
+    /// A lifted cap only limits moves, because the proof behind an earlier one can be withdrawn. The
+    /// exception is a stored correction that drift can explain: it may predate a repair of the source.
+    pub fn get_allowed_moves(&self, source_offset: Nanoseconds, is_starting: bool) -> Interval {
+        if self.has_fault {
+            return Interval { lower: Nanoseconds::MIN, upper: Nanoseconds::MAX };
+        }
+        let moves = self.proven_offsets.widen_by(BASE_CAP).shift_by(source_offset);
+        if !self.is_lifted {
+            return moves;
+        }
+        let moves = moves.widen_by(self.drift_bound);
+        let max_correction = get_fault_threshold(self.drift_bound) + BASE_CAP + self.drift_bound;
+        let Interval { lower, upper } = self.proven_clock_offsets;
+        match is_starting && source_offset.abs() <= max_correction {
+            true => moves,
+            false => Interval { lower: moves.lower.min(lower), upper: moves.upper.max(upper) },
         }
     }
+}
+
+/// Returns how far apart two honest sources can be through drift alone.
+fn get_fault_threshold(drift_bound: Nanoseconds) -> Nanoseconds {
+    2 * (MAX_SOURCE_ERROR + drift_bound) + FAULT_MARGIN
 }

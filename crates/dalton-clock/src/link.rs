@@ -40,6 +40,7 @@ pub(crate) struct Measurement {
     pub round_trip_floor: Nanoseconds,
     pub is_synchronized: bool,
     pub dispute: Dispute,
+    pub fault_dispute: Dispute,
     /// What this validator's source and the peer's state.
     pub error_bounds: [Nanoseconds; 2],
     /// How far the estimate has just moved because a one-way delay fell below its earlier minimum.
@@ -65,6 +66,7 @@ impl Measurement {
             round_trip_floor: bounds.get_width(),
             is_synchronized: true,
             dispute: Dispute::None,
+            fault_dispute: Dispute::None,
             error_bounds: [error_bound_ms * MILLISECOND; 2],
             estimate_jump: 0,
         }
@@ -87,6 +89,7 @@ pub(crate) struct Link {
     peer_offsets: ClockOffsets,
     is_peer_synchronized: bool,
     peer_dispute: Dispute,
+    peer_fault_dispute: Dispute,
     /// Bounds on the monotonic offset, newest first.
     buckets: [Option<Interval>; BUCKET_COUNT],
     /// The shortest round trip that lasted a whole window. Unlike the minimum over all samples, it
@@ -146,6 +149,7 @@ impl Link {
         self.insert_sample(sample, received_at);
         self.is_peer_synchronized = probe.is_synchronized;
         self.peer_dispute = probe.source_dispute;
+        self.peer_fault_dispute = probe.fault_dispute;
         self.peer_offsets = ClockOffsets {
             source: Nanoseconds::from(probe.source.0) - sent_at,
             corrected: Nanoseconds::from(probe.corrected.0) - sent_at,
@@ -217,6 +221,7 @@ impl Link {
             round_trip_floor: self.round_trip_floor.unwrap_or(bounds.get_width()),
             is_synchronized: self.is_peer_synchronized,
             dispute: self.peer_dispute,
+            fault_dispute: self.peer_fault_dispute,
             error_bounds: [own.source_error_bound, self.peer_offsets.source_error_bound],
             estimate_jump: self.estimate_jump,
         })

@@ -16,6 +16,8 @@ pub struct Probe {
     /// If false, `corrected` is provisional and the sender signs nothing.
     pub is_synchronized: bool,
     pub source_dispute: Dispute,
+    /// The same, for a disagreement that drift cannot explain.
+    pub fault_dispute: Dispute,
     /// The sender has no fresh measurement of the recipient, and asks for a probe at once.
     pub needs_reply: bool,
     pub echo: Option<Echo>,

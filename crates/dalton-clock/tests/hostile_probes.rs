@@ -3,8 +3,8 @@
 use dalton_clock::{Calibration, Clock, Dispute, Echo, Probe};
 use dalton_types::testing::TestChain;
 use dalton_types::{
-    Anchor, ClockReading, CorrectedTime, MonotonicTime, SourceTime, Timestamp, ValidatorIndex,
-    decode, encode,
+    Anchor, ClockReading, CommittedClockState, CorrectedTime, MonotonicTime, SourceTime, Timestamp,
+    ValidatorIndex, decode, encode,
 };
 use proptest::prelude::*;
 
@@ -86,7 +86,9 @@ proptest! {
     ) {
         let chain = TestChain::new(&[7, 1, 1, 1], 1);
         let mut clock = Clock::new(chain.context.clone(), OBSERVER, None, read_clocks(0));
-        clock.set_anchor(Some(Anchor { offset_ns: 0, expiry_ms: Timestamp(u64::MAX) }));
+        let anchor = Some(Anchor { offset_ns: 0, expiry_ms: Timestamp(u64::MAX) });
+        let time_ms = Timestamp(0);
+        clock.set_committed_state(CommittedClockState { time_ms, anchor, drift_start_ms: time_ms });
         for (round, (selector, [sent_at, hold_ns, source, corrected, timestamp_ms])) in (1..).zip(forgeries) {
             let (now, peer) = (read_clocks(round * 200), ValidatorIndex(selector % 5));
             prop_assert!(!clock.update(now).has_stepped);
@@ -99,7 +101,8 @@ proptest! {
                 corrected: CorrectedTime(corrected.cast_signed()),
                 is_synchronized: true,
                 source_error_bound_ns: hold_ns,
-source_dispute: Dispute::ByHardIntervals,
+                source_dispute: Dispute::ByHardIntervals,
+                fault_dispute: Dispute::ByHardIntervals,
                 needs_reply: false,
                 echo: Some(Echo { session: own.session, sent_at: own.sent_at, received_at }),
             };

@@ -94,7 +94,7 @@ pub(crate) fn execute_block(
         market,
         unusable_keys: (input.rules_version >= RulesVersion::V2).then_some(&parent.unusable_keys),
     };
-    block.penalties.begin_block(parent.time_ms, input);
+    block.penalties.begin_block(context, parent.time_ms, input);
 
     let execute_transaction = |index: usize| {
         let transaction = transactions[index];

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use dalton_types::{
     Account, Anchor, Application, AuctionId, AuctionSummary, BlockInput, BlockOutput, ChainContext,
-    CommittedBlock, Evidence, Genesis, Height, OwnerBudgets, PublicKey, Refusal, SealingState,
-    Standing, Timestamp, Transaction, TransactionId, ValidatorIndex,
+    CommittedBlock, CommittedClockState, Evidence, Genesis, Height, OwnerBudgets, PublicKey,
+    Refusal, SealingState, Standing, Timestamp, Transaction, TransactionId, ValidatorIndex,
 };
 
 use crate::accounts::AccountTableError;
@@ -137,6 +137,21 @@ impl Ledger {
     pub fn find_anchor(&self) -> Option<Anchor> {
         let (head, validators) = (&self.state.head, &self.state.context.validators);
         head.penalties.find_anchor(validators, self.get_time_ms(), head.rules_version)
+    }
+
+    pub fn get_clock_state(&self) -> CommittedClockState {
+        let drift_starts = self.state.head.penalties.drift_starts;
+        let genesis_ms = self.state.context.genesis_header.time_ms;
+        CommittedClockState {
+            time_ms: self.get_time_ms(),
+            anchor: self.find_anchor(),
+            drift_start_ms: drift_starts.map_or(genesis_ms, |starts| starts.latest_ms),
+        }
+    }
+
+    /// Returns the proven skew beyond which any clock is penalized.
+    pub fn get_skew_limit_ms(&self) -> u64 {
+        self.state.head.penalties.get_skew_limit_ms(self.get_time_ms())
     }
 
     /// Returns one element per validator index, vacant ones included.

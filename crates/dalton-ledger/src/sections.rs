@@ -8,6 +8,7 @@ use dalton_types::{AuctionId, OwnerBudgets, RulesVersion, SealingState};
 use crate::archives::Archives;
 use crate::collections::PersistentMap;
 use crate::market::{Collection, KeySource, Market};
+use crate::penalties::DriftStarts;
 use crate::state::Head;
 use crate::unusable_keys::UnusableKeys;
 
@@ -48,6 +49,7 @@ pub(crate) struct Version3Sections {
     collection: Collection,
     owner_budgets: Arc<OwnerBudgets>,
     key_sources: PersistentMap<AuctionId, KeySource>,
+    drift_starts: Option<DriftStarts>,
 }
 
 impl Version3Sections {
@@ -57,6 +59,7 @@ impl Version3Sections {
             collection: head.market.collection.clone(),
             owner_budgets: Arc::clone(&head.owner_budgets),
             key_sources: head.market.key_sources.clone(),
+            drift_starts: head.penalties.drift_starts,
         }
     }
 
@@ -66,5 +69,6 @@ impl Version3Sections {
         head.market.collection = self.collection;
         head.owner_budgets = self.owner_budgets;
         head.market.key_sources = self.key_sources;
+        Arc::make_mut(&mut head.penalties).drift_starts = self.drift_starts;
     }
 }

@@ -100,6 +100,9 @@ fn register_clock_metrics(registry: &mut Registry, validator: &Validator) {
     let bound_ns = validator.get_clock().get_last_reading().source_error_bound_ns;
     let help = "The largest error that the source clock states for itself";
     registry.register("clock_error_bound_seconds", help, ConstGauge::new(bound_ns as f64 / 1e9));
+    let limit_ms = validator.get_ledger().get_skew_limit_ms();
+    let help = "The proven skew beyond which any clock is penalized";
+    registry.register("clock_skew_limit_seconds", help, ConstGauge::new(limit_ms as f64 / 1e3));
     if let Some(own) = status.validators.iter().find(|entry| entry.validator == status.observer) {
         let standing = &own.standing;
         let is_suspected = standing.state == StandingState::Suspected;

@@ -17,7 +17,8 @@ pub struct ClockReport {
     pub source_offset_ns: i64,
     /// More than `f` stake of sources disagrees with the reporter's source.
     pub is_source_disputed: bool,
-    /// One element per validator; zero for one that the reporter has not measured.
+    /// One element per validator; zero for one that the reporter has not measured. Its own is
+    /// zero or [`Skew::ACCURACY_ATTESTATION`].
     pub skews: Vec<Skew>,
 }
 
@@ -41,6 +42,21 @@ pub struct Skew {
     pub estimate_ms: i16,
     /// The part of the skew that no network delay can explain.
     pub proven_ms: i16,
+}
+
+impl Skew {
+    /// As a reporter's own entry: for the last 60 s its source was disciplined and its corrected
+    /// clock within 45 ms of the reference, and its last committed block is under 5 s old.
+    pub const ACCURACY_ATTESTATION: Self = Self { estimate_ms: 0, proven_ms: 1 };
+}
+
+/// What a corrected clock needs of the last committed block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CommittedClockState {
+    pub time_ms: Timestamp,
+    pub anchor: Option<Anchor>,
+    /// The last block time at which every validator attested accuracy, or the chain's start.
+    pub drift_start_ms: Timestamp,
 }
 
 /// The committed weighted median of source minus corrected time.

@@ -57,7 +57,9 @@ impl Validator {
         calibration: Option<Calibration>,
         now: ClockReading,
     ) -> Self {
-        let clock = Clock::new(Arc::clone(ledger.get_context()), identity.index, calibration, now);
+        let mut clock =
+            Clock::new(Arc::clone(ledger.get_context()), identity.index, calibration, now);
+        clock.set_committed_state(ledger.get_clock_state());
         let replica = Replica::new(identity, ledger, recovered, clock.read(now));
         assert_eq!(
             replica.get_application().get_height(),
@@ -196,7 +198,7 @@ impl Validator {
             tracing::info!(%previous_height, %height, "continuing from a restored ledger");
             let ledger = self.replica.get_application();
             self.clock.set_context(Arc::clone(ledger.get_context()));
-            self.clock.set_anchor(ledger.find_anchor());
+            self.clock.set_committed_state(ledger.get_clock_state());
             self.schedule_opening_jobs();
         }
     }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_types::{
-    Anchor, ChainContext, ClockReading, CorrectedReading, CorrectedTime, MonotonicTime,
-    ValidatorIndex,
+    ChainContext, ClockReading, CommittedClockState, CorrectedReading, CorrectedTime,
+    MonotonicTime, ValidatorIndex,
 };
 
 use crate::calibration::{Calibration, CalibrationState};
@@ -48,6 +48,8 @@ const MAX_SOURCE_JUMP: Nanoseconds = 50 * MILLISECOND;
 /// After a larger gain the samples are discarded. Across a stop of the monotonic clock they would
 /// show drift between the sources, which lifts the cap.
 const MAX_SAMPLED_SOURCE_JUMP: Nanoseconds = 5 * MILLISECOND;
+/// A source drifts by at most the elapsed time divided by this: 50 ppm.
+const DRIFT_BOUND_DIVISOR: Nanoseconds = 20_000;
 /// A restart applies the stored correction to the source, so a step of the source must be stored soon.
 const MIN_CALIBRATION_INTERVAL: Duration = Duration::from_secs(1);
 /// A smaller change in corrected minus source time is not worth a write.
@@ -85,7 +87,8 @@ enum State {
 ///   is the same for everyone and ties the cluster to the honest sources. Without a live anchor the
 ///   peer term is off too, because Byzantine validators could drag the cluster through it without limit.
 /// - **Cap.** No rule moves it more than 25 ms beyond its own source and those that more than `f`
-///   stake is proven to have, unless two honest sources are proven to be over 40 ms apart.
+///   stake is proven to have, unless two honest sources are proven to be over 40 ms apart. Then it
+///   may move as much further as sources can have drifted, or any distance if one has a fault.
 /// - **Holdover.** Without a quorum it runs on the monotonic clock, and signs for at most 10 s
 ///   unless its source is known to be accurate.
 #[derive(Debug)]
@@ -103,7 +106,9 @@ pub struct Clock {
     source_slew: SourceSlew,
     /// The last evaluation at which a quorum had fresh links.
     last_quorum_at: MonotonicTime,
-    anchor: Option<Anchor>,
+    committed: CommittedClockState,
+    /// Every later reading was within 45 ms of the reference. `None` until the first alignment.
+    accurate_since: Option<CorrectedTime>,
     /// Per validator, the furthest that a timestamp was ahead of its arrival since the last report.
     timestamp_leads_ms: Vec<i16>,
     next_report: MonotonicTime,
@@ -138,6 +143,7 @@ impl Clock {
             None => (0, vec![SourceRecord::default(); validator_count]),
         };
         let offset = get_source_offset(now) + Nanoseconds::from(correction_ns);
+        let genesis_ms = context.genesis_header.time_ms;
         let mut clock = Self {
             context,
             index,
@@ -150,7 +156,12 @@ impl Clock {
             cap: Cap::default(),
             source_slew: SourceSlew::new(now),
             last_quorum_at: now.monotonic,
-            anchor: None,
+            committed: CommittedClockState {
+                time_ms: genesis_ms,
+                anchor: None,
+                drift_start_ms: genesis_ms,
+            },
+            accurate_since: None,
             timestamp_leads_ms: vec![0; validator_count],
             next_report: now.monotonic,
             last_update: now,
@@ -211,6 +222,8 @@ impl Clock {
     pub fn create_probe(&mut self, peer: ValidatorIndex, now: ClockReading) -> Probe {
         let link = self.links.get(peer.to_usize());
         let corrected = Nanoseconds::from(self.read(now).corrected.0) + self.get_source_jump();
+        // Before the first alignment, a dispute rests on what was stored.
+        let cap = if self.state == State::Starting { Cap::default() } else { self.cap };
         Probe {
             session: self.session,
             sent_at: now.monotonic,
@@ -218,12 +231,8 @@ impl Clock {
             source_error_bound_ns: now.source_error_bound_ns,
             corrected: CorrectedTime(saturate_to_i64(corrected)),
             is_synchronized: self.is_synchronized(),
-            // Before the first alignment, a dispute rests on what was stored.
-            source_dispute: if self.state == State::Starting {
-                Dispute::None
-            } else {
-                self.cap.dispute
-            },
+            source_dispute: cap.dispute,
+            fault_dispute: cap.fault_dispute,
             needs_reply: link.is_some_and(|link| !link.is_fresh(now.monotonic)),
             echo: link.and_then(|link| link.echo),
         }
@@ -255,9 +264,8 @@ impl Clock {
         }
     }
 
-    /// Sets the anchor of the last committed block.
-    pub fn set_anchor(&mut self, anchor: Option<Anchor>) {
-        self.anchor = anchor;
+    pub fn set_committed_state(&mut self, committed: CommittedClockState) {
+        self.committed = committed;
     }
 
     /// Must be called before every event, and at least every 200 ms.
@@ -301,6 +309,7 @@ impl Clock {
             self.next_evaluation = MonotonicTime(0);
         }
         let has_stepped = now.monotonic >= self.next_evaluation && self.evaluate_rules(now);
+        self.track_accuracy(now);
         ClockUpdate { has_stepped: has_stepped || follows_cap, needs_probes }
     }
 
@@ -374,7 +383,8 @@ impl Clock {
             Survey { validators: &context.validators, offsets: self.list_offsets(&measurements) };
         self.update_cap(&measurements, survey.has_quorum(), now);
         let own = self.get_own_offsets(now);
-        let allowed_moves = self.cap.get_allowed_moves(own.source - own.corrected);
+        let allowed_moves =
+            self.cap.get_allowed_moves(own.source - own.corrected, self.state == State::Starting);
 
         if !survey.has_quorum() {
             self.max_alignment_deadline = None;
@@ -443,7 +453,16 @@ impl Clock {
             }
         }
         let validators = &self.context.validators;
-        let cap = Cap::compute_from(validators, &self.sources, measurements, is_disciplined(now));
+        let drift_duration_ms =
+            self.read(now).to_timestamp().get_ms_since(self.committed.drift_start_ms);
+        let drift_bound = Nanoseconds::from(drift_duration_ms) * MILLISECOND / DRIFT_BOUND_DIVISOR;
+        let cap = Cap::compute_from(
+            validators,
+            &self.sources,
+            measurements,
+            is_disciplined(now),
+            drift_bound,
+        );
         if self.cap.dispute == Dispute::None && cap.dispute != Dispute::None {
             tracing::warn!("more than a third of the stake disagrees with the source clock");
         }
@@ -453,7 +472,7 @@ impl Clock {
     /// Returns the sum of the peer and anchor terms.
     fn compute_slew(&self, survey: &Survey, now: ClockReading) -> Nanoseconds {
         let now_ms = self.read(now).to_timestamp();
-        let Some(anchor) = self.anchor.filter(|anchor| now_ms < anchor.expiry_ms) else {
+        let Some(anchor) = self.committed.anchor.filter(|anchor| now_ms < anchor.expiry_ms) else {
             return 0;
         };
         let peer_error = if survey.has_quorum() { survey.find_trimmed_midpoint() } else { 0 };

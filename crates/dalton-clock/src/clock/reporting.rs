@@ -7,13 +7,39 @@ use dalton_types::{
 };
 
 use super::{Clock, State};
+use crate::cap::{BASE_CAP, MAX_SOURCE_ERROR, is_disciplined};
 use crate::interval::{MILLISECOND, Nanoseconds, SECOND, saturate_to_i64};
 use crate::probe::Dispute;
 
 /// Over a shorter time, measurement noise dominates the drift rate.
 const MIN_DRIFT_DURATION: Nanoseconds = 10 * SECOND;
+/// The time that [`Skew::ACCURACY_ATTESTATION`] covers.
+const ATTESTED_DURATION_MS: u64 = 60_000;
+/// The most by which the last committed block precedes an attestation.
+const MAX_ATTESTED_BLOCK_AGE_MS: u64 = 5000;
 
 impl Clock {
+    /// A clock that was ahead stays inaccurate until it passes the timestamps that it signed.
+    pub(super) fn track_accuracy(&mut self, now: ClockReading) {
+        let (own, corrected) = (self.get_own_offsets(now), self.read(now).corrected);
+        let error_bound = own.source_error_bound + (own.corrected - own.source).abs();
+        if self.state == State::Starting {
+            self.accurate_since = None;
+        } else if !is_disciplined(now) || error_bound > MAX_SOURCE_ERROR + BASE_CAP {
+            self.accurate_since = self.accurate_since.max(Some(corrected));
+        } else {
+            self.accurate_since.get_or_insert(corrected);
+        }
+    }
+
+    fn can_attest_accuracy(&self) -> bool {
+        let now_ms = self.read(self.last_update).to_timestamp();
+        now_ms.get_ms_since(self.committed.time_ms) < MAX_ATTESTED_BLOCK_AGE_MS
+            && (self.accurate_since).is_some_and(|since| {
+                now_ms.get_ms_since(since.to_timestamp()) > ATTESTED_DURATION_MS
+            })
+    }
+
     /// Records a timestamp that `signer` is known to have signed before `received_at`.
     ///
     /// Delay only makes a timestamp look older, so one from the future proves that the signer is
@@ -41,8 +67,12 @@ impl Clock {
         }
         self.next_report = now.monotonic + Duration::from_millis(CLOCK_REPORT_INTERVAL_MS);
         let own = self.get_own_offsets(now);
+        let attested_index = self.can_attest_accuracy().then_some(self.index.to_usize());
         let links = self.links.iter().zip(&mut self.timestamp_leads_ms);
-        let skews = links.map(|(link, lead_ms)| {
+        let skews = links.enumerate().map(|(index, (link, lead_ms))| {
+            if attested_index == Some(index) {
+                return Skew::ACCURACY_ATTESTATION;
+            }
             // An unsynchronized peer signs nothing, so its clock cannot do harm.
             let measured =
                 link.measure_offsets(own, now.monotonic).filter(|peer| peer.is_synchronized);

@@ -24,6 +24,11 @@ pub enum Behavior {
     ShiftedAndDrifting(i64),
     /// Sends honest probes, and signs timestamps that are ahead by nanoseconds.
     ByzantineVotes(i64),
+    /// Shows each validator below `victim_count` its own clocks, and is 2 s behind for the others.
+    /// It also claims a disputed source to validator 1, to lift its cap.
+    Mirroring {
+        victim_count: usize,
+    },
     /// Sends the largest and smallest integers.
     Extreme,
 }
@@ -88,7 +93,7 @@ impl Behavior {
         self,
         probe: &mut Probe,
         recipient: usize,
-        recipient_source: SourceTime,
+        (recipient_source, recipient_corrected): (SourceTime, Option<CorrectedTime>),
         is_recipient_fast: bool,
     ) {
         let sign = if is_recipient_fast { 1 } else { -1 };
@@ -101,7 +106,7 @@ impl Behavior {
             Self::ShiftedAndDrifting(shift_ns) => {
                 probe.corrected.0 += shift_ns;
                 probe.source.0 += (probe.source.0 - START_NS) / 100;
-                probe.source_dispute = Dispute::ByHardIntervals;
+                [probe.source_dispute, probe.fault_dispute] = [Dispute::ByHardIntervals; 2];
             }
             Self::SelectivelyEquivocating(first_index) if recipient >= first_index => {
                 probe.corrected.0 += sign * 2 * SECOND;
@@ -110,8 +115,16 @@ impl Behavior {
             Self::Equivocating | Self::SelectivelyEquivocating(_) => {
                 probe.corrected.0 += sign * 2 * SECOND;
                 probe.source = recipient_source;
-                probe.source_dispute = Dispute::None;
+                [probe.source_dispute, probe.fault_dispute] = [Dispute::None; 2];
             }
+            Self::Mirroring { victim_count } if recipient < victim_count => {
+                probe.corrected = recipient_corrected.unwrap_or(probe.corrected);
+                probe.source = recipient_source;
+                probe.source_dispute =
+                    if recipient == 1 { Dispute::ByHardIntervals } else { Dispute::None };
+                probe.fault_dispute = probe.source_dispute;
+            }
+            Self::Mirroring { .. } => probe.corrected.0 -= 2 * SECOND,
             Self::Extreme => {
                 probe.corrected.0 = if is_recipient_fast { i64::MAX } else { i64::MIN };
                 probe.source.0 = !probe.corrected.0;
@@ -119,17 +132,21 @@ impl Behavior {
         }
     }
 
-    /// Every Byzantine validator also accuses every validator, and pulls the anchor.
-    pub fn forge_report(self, report: &mut ClockReport) {
+    /// Every Byzantine validator also accuses every other validator, and pulls the anchor.
+    pub fn forge_report(self, reporter: usize, report: &mut ClockReport) {
         report.source_offset_ns = match self {
             Self::Honest => return,
             Self::Shifted(shift_ns)
             | Self::ShiftedAndDrifting(shift_ns)
             | Self::ByzantineVotes(shift_ns) => shift_ns,
-            Self::Equivocating | Self::SelectivelyEquivocating(_) => 2 * SECOND,
+            Self::Equivocating | Self::SelectivelyEquivocating(_) | Self::Mirroring { .. } => {
+                2 * SECOND
+            }
             Self::Extreme => i64::MIN,
         };
         report.is_source_disputed = false;
+        let own_entry = report.skews[reporter];
         report.skews.fill(Skew { estimate_ms: i16::MIN, proven_ms: i16::MIN });
+        report.skews[reporter] = own_entry;
     }
 }

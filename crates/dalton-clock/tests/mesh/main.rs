@@ -5,6 +5,7 @@ mod attacks;
 mod cap;
 mod drift;
 mod faults;
+mod hidden_drift;
 mod holdover;
 mod machine;
 mod measurements;

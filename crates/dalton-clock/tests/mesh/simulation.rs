@@ -182,7 +182,7 @@ impl Mesh {
         let clock = machine.clock.as_mut().expect("the process is running");
         machine.calibration = clock.take_calibration().or(machine.calibration.take());
         if let Some(mut report) = clock.take_report() {
-            machine.behavior.forge_report(&mut report);
+            machine.behavior.forge_report(index, &mut report);
             let body = TransactionBody {
                 version: TRANSACTION_VERSION,
                 chain_id: self.chain.context.chain_id,
@@ -210,12 +210,9 @@ impl Mesh {
             let victim = &self.machines[recipient];
             let median_ns = self.errors_ns.get(self.errors_ns.len() / 2).copied();
             let is_fast = victim.get_error_ns(self.now_ns) >= median_ns;
-            behavior.forge_probe(
-                &mut probe,
-                recipient,
-                victim.read_clocks(self.now_ns).source,
-                is_fast,
-            );
+            let reading = victim.read_clocks(self.now_ns);
+            let corrected = victim.clock.as_ref().map(|clock| clock.read(reading).corrected);
+            behavior.forge_probe(&mut probe, recipient, (reading.source, corrected), is_fast);
         }
         self.network.send_probe(sender, recipient, probe, self.now_ns);
     }
@@ -279,13 +276,13 @@ impl Mesh {
             BlockInput::new(self.ledger.get_height().add_blocks(1), time_ms, &time_votes, batches);
         let (_, overlay) = self.ledger.execute_block(&[], &input);
         self.ledger.commit_block(overlay);
-        let anchor = self.ledger.find_anchor();
+        let committed = self.ledger.get_clock_state();
         for (index, machine) in self.machines.iter_mut().enumerate() {
             let mut paths = self.network.paths.iter().enumerate();
             let is_reachable =
                 paths.any(|(sender, paths)| sender != index && paths[index].is_connected);
             if let Some(clock) = machine.get_running_clock().filter(|_| is_reachable) {
-                clock.set_anchor(anchor);
+                clock.set_committed_state(committed);
             }
         }
     }

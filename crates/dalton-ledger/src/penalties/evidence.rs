@@ -32,7 +32,8 @@ pub(super) struct FutureVotes {
 /// How long a validator has gone without reporting, and so perhaps without correction.
 ///
 /// A validator votes as soon as it reconnects, one round trip before it can step its clock. Those
-/// votes carry all the drift of its absence, and must neither convict it nor anyone else.
+/// votes carry all the drift of its absence, and must neither convict it nor anyone else. Only
+/// rules version 1 uses it, because the skew limit of version 2 covers that drift.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct Silence {
     start_ms: Timestamp,
@@ -164,7 +165,8 @@ impl Penalties {
             return Vec::new();
         }
         let get_allowance_ms = |validator: ValidatorIndex| {
-            let record = self.records.get(validator.to_usize());
+            let record =
+                self.records.get(validator.to_usize()).filter(|_| self.drift_starts.is_none());
             record.map_or(0, |record| record.silence.get_allowance_ms(block))
         };
         let dates = commit_votes.signers.iter().map(|signer| {
@@ -178,7 +180,7 @@ impl Penalties {
         let mut offences = Vec::new();
         for FutureVotes { height, timestamps } in &self.future_votes {
             for &(validator, timestamp_ms) in timestamps.iter() {
-                let limit_ms = u64::from(MAX_SKEW_MS) + get_allowance_ms(validator);
+                let limit_ms = self.get_skew_limit_ms(block.time_ms) + get_allowance_ms(validator);
                 if *height <= target.height
                     && timestamp_ms.get_ms_since(date_ms) > limit_ms
                     && self.is_punishable(validator, *height, block)

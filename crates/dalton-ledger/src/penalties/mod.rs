@@ -7,26 +7,28 @@
 mod evidence;
 mod rejoins;
 mod reports;
+mod skew_limit;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    BlockInput, Genesis, Height, MAX_FLUSH_LEAD_MS, Offence, Penalty, Standing, StandingState,
-    Timestamp, ValidatorIndex, ValidatorSet,
+    BlockInput, ChainContext, Genesis, Height, MAX_FLUSH_LEAD_MS, Offence, Penalty, RulesVersion,
+    Standing, StandingState, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 pub use self::evidence::EVIDENCE_WINDOW_BLOCKS;
 use self::evidence::{FutureVotes, Silence};
 use self::rejoins::RejoinLimit;
 use self::reports::StoredReport;
+pub(crate) use self::skew_limit::DriftStarts;
 
 /// How long a penalty lasts, in block time.
 pub const PENALTY_DURATION_MS: u64 = 600_000;
 /// A penalty deducts the initial bond divided by this, rounded up.
 const DEDUCTION_DIVISOR: u64 = 10;
-/// A clock must be proven further off than this. Two honest clocks differ by at most 90 ms while
+/// The least value of the [`skew_limit`]. Two honest clocks differ by at most 90 ms while
 /// their sources are within 20 ms of the reference, because each is within 25 ms of its source.
 const MAX_SKEW_MS: u16 = 100;
 /// A longer distance between block times is a commit gap, in which clocks drift uncorrected.
@@ -46,6 +48,9 @@ pub(crate) struct Penalties {
     suspension_end_ms: Timestamp,
     /// From oldest to newest block.
     future_votes: VecDeque<FutureVotes>,
+    /// `None` under rules version 1. In [`crate::sections::Version3Sections`].
+    #[borsh(skip)]
+    pub drift_starts: Option<DriftStarts>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -100,6 +105,7 @@ impl Penalties {
             forfeited_cents: 0,
             suspension_end_ms: Timestamp(0),
             future_votes: VecDeque::new(),
+            drift_starts: None,
         }
     }
 
@@ -174,7 +180,12 @@ impl Penalties {
     }
 
     /// Applies what follows from the block's time, time votes and batches, before its transactions.
-    pub fn begin_block(&mut self, parent_time_ms: Timestamp, input: &BlockInput<'_>) {
+    pub fn begin_block(
+        &mut self,
+        context: &ChainContext,
+        parent_time_ms: Timestamp,
+        input: &BlockInput<'_>,
+    ) {
         let block = BlockPosition { height: input.height, time_ms: input.time_ms };
         let gap_ms = block.time_ms.get_ms_since(parent_time_ms);
         // The distance from the genesis time is not a gap, because no clock ran before the start.
@@ -185,6 +196,9 @@ impl Penalties {
         } else if gap_ms > MAX_BLOCK_GAP_MS {
             let end_ms = block.time_ms.add_ms(gap_ms / SUSPENSION_DIVISOR);
             self.suspension_end_ms = self.suspension_end_ms.max(end_ms);
+        }
+        if input.rules_version >= RulesVersion::V2 {
+            self.advance_drift_starts(context, block);
         }
         self.record_future_votes(input.time_votes, block);
         for batch in input.batches.iter().filter(|batch| batch.transactions.is_none()) {
@@ -199,7 +213,7 @@ impl Penalties {
         }
     }
 
-    /// Returns what `state_changes_hash` covers. The rest follows from the headers.
+    /// Returns what `state_changes_hash` covers. The rest follows from that and the headers.
     pub fn list_changes(&self, parent: &Self) -> impl BorshSerialize + use<> {
         let changed = (0_u16..).zip(&self.records).filter(|(index, record)| {
             parent

@@ -24,6 +24,9 @@ const MAX_CENTERING_NS: i64 = 20 * NANOSECONDS_PER_MILLISECOND;
 const SUSPICION_THRESHOLD_MS: i16 = 25;
 /// The number of consecutive reports in which a reporter must prove a skew.
 const MIN_STREAK: u8 = 3;
+/// Every unexpired attestation covers the time from 55 s to 15 s before the block. A streak of this
+/// length has a report whose measurements are all from that time.
+const MIN_ATTESTED_STREAK: u8 = 9;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct StoredReport {
@@ -149,21 +152,38 @@ impl Penalties {
     /// A majority includes an honest witness, whose proof no network delay can have caused. The
     /// witnesses need not agree on the direction, or an equivocating Byzantine validator would
     /// escape.
+    ///
+    /// Drift is no excuse between two clocks that attest accuracy, so the skew limit does not apply.
     fn check_witnesses(
         &mut self,
         validators: &ValidatorSet,
         subject: ValidatorIndex,
         block: BlockPosition,
     ) {
+        let limit_ms = self.get_skew_limit_ms(block.time_ms);
+        let is_witness = |&(reporter, entry): &(ValidatorIndex, &Entry)| {
+            let exceeds_limit = u64::from(entry.skew.proven_ms.unsigned_abs()) > limit_ms;
+            let are_attested = [subject, reporter]
+                .iter()
+                .all(|&index| self.attests_accuracy(index, block.time_ms));
+            (exceeds_limit && entry.streak >= MIN_STREAK)
+                || (are_attested && entry.streak >= MIN_ATTESTED_STREAK)
+        };
         let witnesses: Vec<SkewWitness> = self
             .iter_entries(subject, block.time_ms)
-            .filter(|(_, entry)| entry.streak >= MIN_STREAK)
+            .filter(is_witness)
             .map(|(reporter, entry)| SkewWitness { reporter, proven_ms: entry.skew.proven_ms })
             .collect();
         let stake = validators.sum_stake(witnesses.iter().map(|witness| witness.reporter));
         if stake >= validators.get_majority_stake() {
             self.impose_penalty(subject, Offence::ClockSkew { witnesses }, block);
         }
+    }
+
+    pub(super) fn attests_accuracy(&self, validator: ValidatorIndex, time_ms: Timestamp) -> bool {
+        let report = self.find_report(validator, time_ms);
+        let own_entry = report.and_then(|report| report.entries.get(validator.to_usize()));
+        own_entry.is_some_and(|entry| entry.skew == Skew::ACCURACY_ATTESTATION)
     }
 
     /// Returns the reporter's last report, unless it has expired.

@@ -49,7 +49,7 @@ impl Fixture {
     }
 
     /// Commits a block whose time votes, from validator 0 on, are `leads_ms` after its time.
-    fn commit_time_votes(&mut self, leads_ms: &[u64]) {
+    pub fn commit_time_votes(&mut self, leads_ms: &[u64]) {
         let block = self.create_validator_block(150, []);
         let timestamps: Vec<_> =
             leads_ms.iter().map(|&lead_ms| block.time_ms.add_ms(lead_ms)).collect();
@@ -70,7 +70,7 @@ impl Fixture {
     }
 
     /// Signs commit votes for the last committed block, and submits them.
-    fn submit_commit_votes(&mut self, offsets_ms: &[i64]) -> TransactionResult {
+    pub fn submit_commit_votes(&mut self, offsets_ms: &[i64]) -> TransactionResult {
         self.submit_certificate(0, self.sign_certificate(offsets_ms, |_| {}))
     }
 }
@@ -156,26 +156,32 @@ fn time_vote_is_forgotten_after_the_evidence_window() {
 
 #[test]
 fn drift_during_an_absence_convicts_nobody() {
-    let mut fixture = Fixture::with_stakes(&[1; 4]);
-    // Validator 2 is cut off for an hour, which allows it 720 ms.
-    for _ in 0..1200 {
-        fixture.commit_reports(0..2, |_, _| {});
+    for rules_version in [RulesVersion::V1, RulesVersion::V2] {
+        let mut fixture = Fixture::with_stakes(&[1; 4]);
+        fixture.rules_version = rules_version;
+        // Validator 2 is cut off for an hour, which allows it 720 ms.
+        for _ in 0..1200 {
+            fixture.commit_reports(0..2, |_, _| {});
+        }
+        fixture.commit_time_votes(&[0, 0, 400]);
+        assert_eq!(fixture.submit_commit_votes(&[0; 3]), NoNewOffence);
+        fixture.commit_reports(0..3, |_, _| {});
+        assert_eq!(fixture.submit_commit_votes(&[-5000; 3]), Applied, "the allowance is finite");
     }
-    fixture.commit_time_votes(&[0, 0, 400]);
-    assert_eq!(fixture.submit_commit_votes(&[0; 3]), NoNewOffence);
-    fixture.commit_reports(0..3, |_, _| {});
-    assert_eq!(fixture.submit_commit_votes(&[-5000; 3]), Applied, "the allowance is finite");
 }
 
 #[test]
 fn slow_clock_after_an_absence_is_no_witness_until_the_window_has_passed() {
-    let mut fixture = Fixture::with_stakes(&[1; 4]);
-    (0..1200).for_each(|_| fixture.commit_reports(0..2, |_, _| {}));
-    fixture.commit_reports(0..4, |_, _| {});
-    for expected in [NoNewOffence, Applied] {
-        fixture.commit_time_votes(&[150, 0, 0]);
-        assert_eq!(fixture.submit_commit_votes(&[-2000, -2000, -200]), expected);
-        (0..2 * EVIDENCE_WINDOW_BLOCKS).for_each(|_| fixture.commit_reports(0..4, |_, _| {}));
+    for rules_version in [RulesVersion::V1, RulesVersion::V2] {
+        let mut fixture = Fixture::with_stakes(&[1; 4]);
+        fixture.rules_version = rules_version;
+        (0..1200).for_each(|_| fixture.commit_reports(0..2, |_, _| {}));
+        fixture.commit_reports(0..4, |_, _| {});
+        for expected in [NoNewOffence, Applied] {
+            fixture.commit_time_votes(&[150, 0, 0]);
+            assert_eq!(fixture.submit_commit_votes(&[-2000, -2000, -200]), expected);
+            (0..2 * EVIDENCE_WINDOW_BLOCKS).for_each(|_| fixture.commit_reports(0..4, |_, _| {}));
+        }
     }
 }
 

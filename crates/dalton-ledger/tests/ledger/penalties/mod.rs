@@ -2,6 +2,7 @@
 
 mod evidence;
 mod reports;
+mod skew_limit;
 
 use std::ops::Range;
 
@@ -59,6 +60,7 @@ impl Fixture {
                 is_source_disputed: false,
                 skews: skews.clone(),
             };
+            report.skews[reporter] = Skew::ACCURACY_ATTESTATION;
             change_report(reporter, &mut report);
             (reporter, Operation::ReportClock { report })
         });
@@ -145,7 +147,8 @@ fn snapshot_keeps_penalties_reports_and_streaks() {
     fixture.ledger.take_pending_snapshot().unwrap().write_to(&mut bytes).unwrap();
     let restored = Ledger::from_snapshot(fixture.chain.context.clone(), &bytes[..]).unwrap();
     assert_eq!(restored.list_standings(), fixture.ledger.list_standings());
-    assert_eq!(restored.find_anchor().unwrap(), fixture.ledger.find_anchor().unwrap());
+    assert!(restored.find_anchor().is_some());
+    assert_eq!(restored.get_clock_state(), fixture.ledger.get_clock_state());
 
     fixture.ledger = restored;
     assert_eq!(fixture.list_penalized(), [0]);

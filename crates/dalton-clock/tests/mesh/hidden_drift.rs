@@ -1,0 +1,71 @@
+//! Validators whose quorum depends on Byzantine validators, which hide the cluster's time from them.
+
+use crate::machine::{Behavior, HOUR, MILLISECOND, SECOND};
+use crate::simulation::Mesh;
+
+/// Returns 7 validators, of which those below `victim_count` reach only the honest validators 2
+/// and 3 and the Byzantine ones. `drifts_ppm` is for validator 0, validator 1 and the others.
+fn start_partitioned_mesh(victim_count: usize, drifts_ppm: [i64; 3], is_disciplined: bool) -> Mesh {
+    let mut mesh = Mesh::new(&[1; 7], 1);
+    for (index, machine) in mesh.machines.iter_mut().enumerate() {
+        machine.drift_ppm = drifts_ppm[index.min(2)];
+    }
+    if is_disciplined {
+        mesh.machines[0].discipline_interval_ns = 16 * SECOND;
+    }
+    let behavior = Behavior::Mirroring { victim_count };
+    let mut mesh = mesh.with_byzantine_validators(5..7, behavior).start_all();
+    mesh.run_for(60 * SECOND);
+    mesh.network.change_paths(|sender, recipient, path| {
+        path.is_connected =
+            sender.min(recipient) >= victim_count || [2, 3, 5, 6].contains(&sender.max(recipient));
+    });
+    mesh
+}
+
+#[test]
+fn drift_that_byzantine_validators_hide_convicts_nobody() {
+    for (drifts_ppm, is_disciplined) in
+        [([50, -50, -50], false), ([-50, 50, 50], false), ([50, -50, -50], true)]
+    {
+        let mut mesh = start_partitioned_mesh(1, drifts_ppm, is_disciplined);
+        assert!(mesh.run_for(2 * HOUR).spread_ms > 250.0);
+        mesh.network.change_paths(|_, _, path| path.is_connected = true);
+        mesh.run_for(60 * SECOND);
+        assert!(mesh.are_honest_synchronized());
+        assert_eq!(
+            mesh.list_penalized(),
+            [5, 6],
+            "{drifts_ppm:?} ppm, disciplined: {is_disciplined}"
+        );
+    }
+}
+
+/// Validator 0 and the Byzantine ones pull the cluster back by 1 ms per second, so the anchor
+/// stays positive. Validator 1 has a lifted cap, applies that anchor, and is pulled by nobody.
+#[test]
+fn anchor_does_not_move_a_clock_with_a_lifted_cap_beyond_the_drift_bound() {
+    let mut mesh = start_partitioned_mesh(2, [-50, 50, 0], false);
+    mesh.run_for(2 * HOUR);
+    assert!(mesh.get_clock(1).is_cap_lifted());
+    // Its source is 363 ms ahead, and its cap is 25 ms + 363 ms.
+    let error_ms = mesh.machines[1].read_error_ns(mesh.now_ns) / MILLISECOND;
+    assert!((700..=752).contains(&error_ms), "{error_ms} ms");
+    assert_eq!(mesh.count_penalized_honest(), 0);
+}
+
+/// While validator 4 is down, the skew limit grows to 2 s, which is more than the witnesses can prove.
+#[test]
+fn validator_that_is_2_s_ahead_is_penalized_on_an_old_chain() {
+    for (is_validator_down, timeout_s) in [(false, 15), (true, 35)] {
+        let mut mesh = Mesh::new(&[1; 7], 2).with_sources(5, 50);
+        mesh.machines.iter_mut().for_each(|machine| machine.discipline_interval_ns = 16 * SECOND);
+        let mut mesh = mesh.start_all();
+        mesh.machines[4].is_paused = is_validator_down;
+        mesh.run_for(5 * HOUR / 2);
+        assert_eq!(mesh.ledger.get_skew_limit_ms() > 1900, is_validator_down);
+        let mut mesh = mesh.with_byzantine_validators(5..7, Behavior::Shifted(2 * SECOND));
+        mesh.run_for(timeout_s * SECOND);
+        assert_eq!(mesh.list_penalized(), [5, 6], "is_validator_down: {is_validator_down}");
+    }
+}

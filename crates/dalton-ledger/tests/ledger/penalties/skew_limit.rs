@@ -1,0 +1,82 @@
+//! The growth of the skew limit while a validator attests no accuracy.
+
+use dalton_types::TransactionResult::{Applied, NoNewOffence};
+use dalton_types::*;
+
+use crate::fixture::Fixture;
+
+/// Commits an hour of reports from all 4 validators, in which those below `attester_count` attest.
+fn commit_hour_of_reports(rules_version: RulesVersion, attester_count: usize) -> Fixture {
+    let mut fixture = Fixture::with_stakes(&[1; 4]);
+    fixture.rules_version = rules_version;
+    (0..1200).for_each(|_| fixture.commit_accusations(attester_count, 0));
+    fixture
+}
+
+impl Fixture {
+    /// Commits a report from each validator. All but validator 0 prove it `proven_ms` off.
+    fn commit_accusations(&mut self, attester_count: usize, proven_ms: i16) {
+        self.commit_reports(0..4, |reporter, report| {
+            report.skews[0].proven_ms = proven_ms;
+            report.skews[reporter] = if reporter < attester_count {
+                Skew::ACCURACY_ATTESTATION
+            } else {
+                Skew::default()
+            };
+        });
+    }
+}
+
+#[test]
+fn skew_limit_grows_unless_every_validator_attests_accuracy() {
+    use RulesVersion::{V1, V2};
+    for (rules_version, attester_count, expected_ms) in [(V1, 0, 100), (V2, 3, 841), (V2, 4, 100)] {
+        let mut fixture = commit_hour_of_reports(rules_version, attester_count);
+        assert_eq!(fixture.ledger.get_skew_limit_ms(), expected_ms);
+        (0..10).for_each(|_| fixture.commit_accusations(4, 0));
+        assert_eq!(fixture.ledger.get_skew_limit_ms(), 100);
+    }
+}
+
+#[test]
+fn skew_limit_of_an_upgraded_chain_covers_the_drift_since_its_genesis() {
+    let mut fixture = commit_hour_of_reports(RulesVersion::V1, 0);
+    fixture.rules_version = RulesVersion::V2;
+    fixture.commit_accusations(0, 0);
+    assert_eq!(fixture.ledger.get_skew_limit_ms(), 842);
+}
+
+#[test]
+fn time_vote_of_a_reporting_validator_is_penalized_only_beyond_the_skew_limit() {
+    let mut fixture = commit_hour_of_reports(RulesVersion::V2, 3);
+    for (lead_ms, expected) in [(360, NoNewOffence), (841, NoNewOffence), (842, Applied)] {
+        fixture.commit_time_votes(&[0, 0, lead_ms]);
+        assert_eq!(fixture.submit_commit_votes(&[0; 3]), expected, "{lead_ms} ms");
+    }
+}
+
+#[test]
+fn skew_within_the_limit_is_penalized_only_between_clocks_that_attest_accuracy() {
+    for (attester_count, proven_ms, expected_count) in
+        [(0, 840, None), (3, 840, None), (4, 100, None), (4, 101, Some(9)), (0, 850, Some(3))]
+    {
+        let mut fixture = commit_hour_of_reports(RulesVersion::V2, 0);
+        let report_count = (1..=20).find(|&round| {
+            // Attesting from the first round on would lower the limit.
+            fixture.commit_accusations(if round < 5 { 0 } else { attester_count }, proven_ms);
+            fixture.list_penalized() == [0]
+        });
+        assert_eq!(report_count, expected_count, "{attester_count} attesters, {proven_ms} ms");
+    }
+}
+
+#[test]
+fn accurate_witnesses_do_not_convict_a_drifted_validator() {
+    let mut fixture = commit_hour_of_reports(RulesVersion::V2, 3);
+    for _ in 0..20 {
+        fixture.commit_reports(0..4, |reporter, report| {
+            report.skews[3].proven_ms = if reporter < 3 { 360 } else { 0 };
+        });
+    }
+    assert_eq!(fixture.list_penalized(), [0; 0]);
+}
