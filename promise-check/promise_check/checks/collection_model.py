@@ -142,6 +142,12 @@ class Round:
                 self.network.waiting.add(index)
         return step_count
 
+    def add_defaulters(self, lender: bytes) -> Iterator[int]:
+        debts = self.loans.list_debts(LoanStatus.DEFAULTED, self.model.time_ms)
+        for borrower in {debt.loan.borrower for debt in debts if debt.loan.lender == lender}:
+            self.accounts.add(borrower)
+            yield 1
+
     def pay_debt(self, debt: Debt) -> int:
         loan, due_cents, network = debt.loan, debt.get_due_cents(), self.network
         borrower, lender = key = self.indexes[loan.borrower], self.indexes[loan.lender]
@@ -189,6 +195,8 @@ class Round:
             account = min(unfunded, key=self.indexes.__getitem__)
             yield from self.load_debts(self.loans.list_arrears(account))
             yield self.take_cash(account)
+            if self.maturity_ms and self.model.uncovered_cents[account]:
+                yield from self.add_defaulters(account)
         yield 1
         yield from self.network.solve_payments()
         yield from (self.pay_debt(self.debts[loan_id]) for loan_id in sorted(self.debts))

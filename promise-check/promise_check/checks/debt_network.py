@@ -3,10 +3,9 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from .linear_system import LinearSystem, OperationLimitError
+from .linear_system import LinearSystem
 
 MAX_REVISIONS = 256
-MAX_SOLUTIONS = 32
 
 
 class DebtNetwork:
@@ -19,7 +18,7 @@ class DebtNetwork:
         self.waiting: set[int] = set()
         self.postponed: set[int] = set()
         self.revision_counts: Counter[int] = Counter()
-        self.solution_counts: Counter[int] = Counter()
+        self.revised: set[int] = set()
 
     def get_uncovered_cents(self, account: int) -> int:
         return self.claims[account].total() - self.cash[account]
@@ -47,35 +46,26 @@ class DebtNetwork:
                 lenders.add(lender)
         return lenders
 
-    def can_be_member(self, account: int) -> bool:
-        is_short = self.losses[account].total() > 0 and account not in self.postponed
-        return is_short and self.solution_counts[account] < MAX_SOLUTIONS
-
     def run_direct_solution(self, account: int, system: LinearSystem) -> set[int]:
         """Return the accounts to visit again."""
         members = [account]
-        try:
-            for borrower in members:
-                system.claims[borrower] = +self.claims[borrower]
-                for lender, cents in sorted(self.claims[borrower].items()):
-                    system.add_operations(1)
-                    if cents and self.can_be_member(lender):
-                        system.funds[lender] -= cents - self.losses[borrower][lender]
-                        if lender not in members:
-                            members.append(lender)
-                owed_cents = self.claims[borrower].total()
-                system.funds[borrower] += owed_cents - self.get_missing_cents(borrower)
-            payments = system.solve_payments()
-        except OperationLimitError:
-            for member in members:
-                self.solution_counts[member] = MAX_SOLUTIONS
-            return set(members)
+        for borrower in members:
+            system.claims[borrower] = +self.claims[borrower]
+            system.step_count += len(self.claims[borrower])
+            for lender, cents in system.claims[borrower].items():
+                if lender in self.revised - self.postponed:
+                    system.funds[lender] -= cents - self.losses[borrower][lender]
+                    if lender not in members:
+                        members.append(lender)
+            owed_cents = self.claims[borrower].total()
+            system.funds[borrower] += owed_cents - self.get_missing_cents(borrower)
+        system.short = {member for member in members if self.losses[member].total()}
+        payments = system.solve_payments()
         for member in members:
             self.revision_counts[member] = 0
-            self.solution_counts[member] += 1
-            for lender, cents in self.claims[member].items():
+            for lender, cents in system.claims[member].items():
                 self.losses[member][lender] = cents - payments.get((member, lender), cents)
-        return set(members).union(*(self.claims[member] for member in members))
+        return set(members).union(*system.claims.values())
 
     def solve_payments(self) -> Iterator[int]:
         """Yield 1 for each step."""
@@ -92,13 +82,12 @@ class DebtNetwork:
                 unchecked.update(self.claims[account])
             elif shortfall_cents > self.losses[account].total():
                 self.revision_counts[account] += 1
+                self.revised.add(account)
                 if self.revision_counts[account] > MAX_REVISIONS:
-                    if self.solution_counts[account] < MAX_SOLUTIONS:
-                        system = LinearSystem()
-                        unchecked |= self.run_direct_solution(account, system)
-                        yield from [1] * system.operation_count
-                        continue
-                    shortfall_cents = self.get_uncovered_cents(account)
+                    system = LinearSystem()
+                    unchecked |= self.run_direct_solution(account, system)
+                    yield from [1] * system.step_count
+                    continue
             else:
                 continue
             unchecked |= self.share_shortfall(account, shortfall_cents)

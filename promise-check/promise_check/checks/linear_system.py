@@ -3,16 +3,11 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
-MAX_OPERATIONS = 2**17
 ONE = 1 << 192
 TOLERANCE = 1 << 128
 OUTSIDE = -1
 
 Vertex = tuple[str, int]
-
-
-class OperationLimitError(Exception):
-    """The solution needs more than MAX_OPERATIONS."""
 
 
 @dataclass
@@ -31,45 +26,54 @@ class LinearSystem:
     def __init__(self) -> None:
         self.claims: dict[int, Counter[int]] = {}
         self.funds: Counter[int] = Counter()
-        self.operation_count = 0
-
-    def add_operations(self, count: int) -> None:
-        self.operation_count += count
-        if self.operation_count > MAX_OPERATIONS:
-            self.operation_count = MAX_OPERATIONS
-            raise OperationLimitError
+        self.short: set[int] = set()
+        # The ends of the loading and of the rounding.
+        self.step_count = 2
 
     def solve_payments(self) -> dict[tuple[int, int], int]:
         """Return cents by borrower and lender. A member that pays in full has no entry."""
+        amount_count = sum(1 + len(claims) for claims in self.claims.values())
+        added: set[int] = set()
         while True:
             totals = self.solve_totals()
-            covered = [key for key, own in self.claims.items() if totals[key] > own.total() * ONE]
-            if not covered:
+            self.step_count += 2 * amount_count + len(self.claims) + 4
+            covered = {key for key in self.short if totals[key] > self.claims[key].total() * ONE}
+            uncovered = {
+                key
+                for key in self.claims.keys() - self.short - added
+                if self.sum_funds(key, totals) + TOLERANCE < self.claims[key].total() * ONE
+            }
+            if not covered | uncovered:
                 break
-            for account in covered:
-                self.funds.update(self.claims.pop(account))
+            self.short, added = self.short - covered | uncovered, added | uncovered
         edges = self.list_edges(totals)
         self.round_flows(edges)
+        self.step_count += amount_count
         payments = [edge for edge in edges if edge.tail[0] == "borrower"]
         return {(edge.tail[1], edge.head[1]): (edge.flow + ONE // 2) // ONE for edge in payments}
 
+    def sum_funds(self, account: int, totals: dict[int, int]) -> int:
+        return self.funds[account] * ONE + sum(
+            totals.get(borrower, claims.total() * ONE) * claims[account] // claims.total()
+            for borrower, claims in self.claims.items()
+        )
+
     def solve_totals(self) -> dict[int, int]:
         rows: dict[int, Counter[int]] = defaultdict(Counter)
-        for account, claims in self.claims.items():
-            self.add_operations(len(claims))
-            rows[OUTSIDE][account] = self.funds[account] * ONE
-            for lender, cents in claims.items():
-                share = cents * ONE // claims.total()
-                rows[account][lender if lender in self.claims else OUTSIDE] += share
+        for account in self.short:
+            rows[OUTSIDE][account] = self.sum_funds(account, dict.fromkeys(self.short, 0))
+            for lender, cents in self.claims[account].items():
+                share = cents * ONE // self.claims[account].total()
+                rows[account][lender if lender in self.short else OUTSIDE] += share
         column_sizes = Counter(lender for row in rows.values() for lender in row)
-        order = sorted(self.claims, key=lambda key: (len(rows[key]) * column_sizes[key], key))
+        order = sorted(self.short, key=lambda key: (len(rows[key]) * column_sizes[key], key))
         equations = []
         for account in order:
             row = rows.pop(account)
             row.pop(account, 0)
             pivot = max(1, row.total())
             column = {key: other.pop(account) for key, other in rows.items() if account in other}
-            self.add_operations(len(row) * len(column))
+            self.step_count += (len(row) + 2) * (len(column) + 1) + 2
             for borrower, weight in column.items():
                 for lender, share in row.items():
                     rows[borrower][lender] += weight * share // pivot
@@ -81,20 +85,21 @@ class LinearSystem:
 
     def list_edges(self, totals: dict[int, int]) -> list[Edge]:
         receipts: Counter[int] = Counter()
-        outer_edges, inner_edges = [], []
-        for account, claims in sorted(self.claims.items()):
-            inner_edges.append(Edge(("lender", account), ("borrower", account), totals[account]))
+        outer_edges, total_edges, inner_edges = [], [], []
+        for account in sorted(self.short):
+            claims = self.claims[account]
+            total_edges.append(Edge(("lender", account), ("borrower", account), totals[account]))
             for lender, cents in sorted(claims.items()):
                 flow = totals[account] * cents // claims.total()
                 edge = Edge(("borrower", account), ("lender", lender), flow)
-                if lender in self.claims:
+                if lender in self.short:
                     inner_edges.append(edge)
                 else:
                     receipts[lender] += flow
                     outer_edges.append(edge)
         sink = ("borrower", OUTSIDE)
         sink_edges = [Edge(("lender", key), sink, flow) for key, flow in sorted(receipts.items())]
-        return sink_edges + outer_edges + inner_edges
+        return sink_edges + outer_edges + total_edges + inner_edges
 
     def round_flows(self, edges: list[Edge]) -> None:
         incident_edges: dict[Vertex, list[Edge]] = defaultdict(list)
@@ -118,7 +123,7 @@ class LinearSystem:
         """Return fractional edges with their directions: a cycle, or one without a successor."""
         vertices, path = [edge.tail], []
         while True:
-            self.add_operations(1)
+            self.step_count += 1
             vertex, sign = (edge.head, 1) if edge.tail == vertices[-1] else (edge.tail, -1)
             path.append((edge, sign))
             if vertex in vertices:

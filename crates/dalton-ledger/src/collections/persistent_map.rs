@@ -1,7 +1,7 @@
 //! An ordered map whose clones share every node that neither has written since.
 
 use std::io;
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, RangeBounds};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::OrdMap;
@@ -17,6 +17,10 @@ impl<K, V> Default for PersistentMap<K, V> {
 }
 
 impl<K: Ord + Copy, V: Clone> PersistentMap<K, V> {
+    pub fn find_first_key(&self, keys: impl RangeBounds<K>) -> Option<K> {
+        self.range(keys).next().map(|(key, _)| *key)
+    }
+
     pub fn pop_first(&mut self) -> Option<(K, V)> {
         let key = self.get_min()?.0;
         self.remove_with_key(&key)

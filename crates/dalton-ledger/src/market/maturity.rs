@@ -103,8 +103,13 @@ impl MarketExecution<'_> {
             if loan.record.status != LoanStatus::Repaid || self.time_ms < end_ms {
                 return Some(self.time_ms.add_ms(REPAID_LOAN_RETENTION_MS));
             }
-        } else if loan.record.status == LoanStatus::Active {
-            self.collect_loan(&mut loan, balances);
+        } else {
+            if loan.record.status == LoanStatus::Active {
+                self.collect_loan(&mut loan, balances);
+            }
+            if self.rules_version >= RulesVersion::V2 {
+                self.market.collection.record_version_1_visit(&loan);
+            }
         }
         let end_ms = loan.terms.maturity_ms.add_ms(match loan.record.status {
             LoanStatus::Active => return Some(self.time_ms.add_ms(COLLECTION_RETRY_MS)),

@@ -8,7 +8,7 @@ use dalton_types::{AuctionId, LoanId, LoanStatus, Timestamp};
 use crate::collections::{IndexSet, PersistentMap};
 use crate::market::loans::AccruedLoan;
 
-const FIRST_LOAN_ID: LoanId = LoanId { auction_id: AuctionId::ZERO, index: 0 };
+pub(super) const FIRST_LOAN_ID: LoanId = LoanId { auction_id: AuctionId::ZERO, index: 0 };
 
 /// Sums by account and maturity. No value is 0.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -40,6 +40,8 @@ pub(in crate::market) struct Debts {
     receivable_counts: Totals,
     /// By borrower, with the interest that has been paid.
     defaulted_ids: PersistentMap<(u32, LoanId), u128>,
+    /// The numbers of defaulted loans, by lender and borrower. No value is 0.
+    defaulted_counts: PersistentMap<(u32, u32), u32>,
     /// The accounts in `payable_cents`.
     borrowers: IndexSet,
     /// The accounts in `defaulted_ids`.
@@ -55,6 +57,12 @@ fn iter_ids_after<K: Copy + Ord, V>(
         after.map_or(Bound::Included((group, FIRST_LOAN_ID)), |id| Bound::Excluded((group, id)));
     let entries = ids.range::<_, (K, LoanId)>((start, Bound::Unbounded));
     entries.take_while(move |(key, _)| key.0 == group).map(|(key, _)| key.1)
+}
+
+/// Returns the account indexes of the lender and the borrower.
+fn get_party_indexes(loan: &AccruedLoan) -> (u32, u32) {
+    let (lender, borrower) = loan.get_parties();
+    (lender.index, borrower.index)
 }
 
 impl Debts {
@@ -89,6 +97,12 @@ impl Debts {
         after: Option<LoanId>,
     ) -> impl Iterator<Item = LoanId> {
         iter_ids_after(&self.defaulted_ids, borrower, after)
+    }
+
+    /// Returns the first account, from `first_borrower` on, that is in arrears to `lender`.
+    pub fn find_defaulter(&self, lender: u32, first_borrower: u32) -> Option<u32> {
+        let keys = (lender, first_borrower)..=(lender, u32::MAX);
+        self.defaulted_counts.find_first_key(keys).map(|(_, borrower)| borrower)
     }
 
     /// Returns what the account owes at each maturity up to `last_ms`.
@@ -143,7 +157,10 @@ impl Debts {
 
     /// Adds the loan to its borrower's arrears, if it is not there, and records a payment of interest.
     pub fn record_arrears(&mut self, loan: &AccruedLoan, paid_interest_cents: u64) {
-        let borrower = loan.get_parties().1.index;
+        let key @ (_, borrower) = get_party_indexes(loan);
+        if !self.defaulted_ids.contains_key(&(borrower, loan.id)) {
+            *self.defaulted_counts.entry(key).or_default() += 1;
+        }
         *self.defaulted_ids.entry((borrower, loan.id)).or_default() +=
             u128::from(paid_interest_cents);
         self.defaulters.set_membership(borrower, true);
@@ -151,8 +168,14 @@ impl Debts {
 
     /// Returns the sum of the interest that [`Self::record_arrears`] was given.
     pub fn remove_defaulted_loan(&mut self, loan: &AccruedLoan) -> u128 {
-        let borrower = loan.get_parties().1.index;
-        let paid_interest_cents = self.defaulted_ids.remove(&(borrower, loan.id)).unwrap_or(0);
+        let key @ (_, borrower) = get_party_indexes(loan);
+        let Some(paid_interest_cents) = self.defaulted_ids.remove(&(borrower, loan.id)) else {
+            return 0;
+        };
+        self.defaulted_counts[&key] -= 1;
+        if self.defaulted_counts[&key] == 0 {
+            self.defaulted_counts.remove(&key);
+        }
         let is_defaulter = self.iter_defaulted_ids(borrower, None).next().is_some();
         self.defaulters.set_membership(borrower, is_defaulter);
         paid_interest_cents

@@ -1,230 +1,141 @@
-//! Computes directly what short accounts pay if each pays all its funds pro rata. The cost depends
-//! on the number of claims and not on their amounts.
+//! Solves `total payment = funds + receipts` for a set of accounts, one coefficient per step.
 //!
-//! Gaussian elimination solves `payment = funds + receipts` in fixed point. Each pivot is a sum and
-//! not a difference (the Grassmann-Taksar-Heyman form), so a nearly closed cycle loses no precision.
-//! The payments are then rounded as one flow, so that every account still balances.
+//! The method is Gaussian elimination in fixed point. Each pivot is a sum and not a difference (the
+//! Grassmann-Taksar-Heyman form), so a nearly closed cycle loses no precision.
 
-use std::collections::{BTreeMap, BTreeSet};
-
+use borsh::{BorshDeserialize, BorshSerialize};
 use num_bigint::BigUint;
 
-/// The limit on the operations of one solution, all of which run in one block.
-pub(super) const MAX_OPERATIONS: usize = 1 << 17;
-const FRACTION_BITS: usize = 192;
-/// A flow within `2^TOLERANCE_BITS` units of fixed point of a whole cent counts as whole.
-const TOLERANCE_BITS: usize = 128;
+use super::fixed_point::{FixedPoint, to_fixed_point};
+use crate::collections::PersistentMap;
+
 /// Stands for all accounts outside the system: the source of its funds and the sink of its payments.
-const OUTSIDE: u32 = u32::MAX;
+/// Its total payment is 1.
+pub(super) const OUTSIDE: u32 = u32::MAX;
 
-/// A short account.
-#[derive(Default)]
-pub(super) struct Member {
-    /// Its cash, and its receipts from accounts that are not members.
-    pub funds_cents: u128,
-    pub owed_cents: u128,
-    /// By lender. No value is 0.
-    pub due_cents: BTreeMap<u32, u128>,
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct LinearSystem {
+    /// By borrower and lender, the lender's share of the borrower's total.
+    shares: PersistentMap<(u32, u32), FixedPoint>,
+    /// The keys of `shares`, by lender and borrower.
+    columns: PersistentMap<(u32, u32), ()>,
+    /// The initial lengths of the row and the column of each account that is not in `order` yet.
+    lengths: PersistentMap<u32, [u64; 2]>,
+    /// By the product of those lengths. Every loan has an auctioneer as one party, and eliminating
+    /// those last keeps the rows sparse.
+    order: PersistentMap<(u64, u32), ()>,
+    elimination: Option<Elimination>,
+    /// In the order of elimination.
+    equations: PersistentMap<u32, Equation>,
+    totals: PersistentMap<u32, FixedPoint>,
 }
 
-#[derive(Default)]
-pub(super) struct OperationCounter(pub usize);
-
-impl OperationCounter {
-    /// Returns `None` beyond [`MAX_OPERATIONS`].
-    pub fn add_operations(&mut self, count: usize) -> Option<()> {
-        self.0 += count;
-        (self.0 <= MAX_OPERATIONS).then_some(())
-    }
+/// The account's total, times `pivot`, is the weighted sum of its borrowers' totals.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Equation {
+    account: u32,
+    pivot: FixedPoint,
+    /// By borrower.
+    weights: PersistentMap<u32, FixedPoint>,
 }
 
-/// An account is two vertices, so that its total is an edge and is rounded by under one cent too.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Vertex {
-    Lender(u32),
-    Borrower(u32),
+/// The progress of one account's elimination.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Elimination {
+    equation: Equation,
+    /// The account's shares, by lender.
+    row: PersistentMap<u32, FixedPoint>,
+    /// The next lender in `row` to add to the row of the last borrower in `equation`.
+    next_lender: Option<u32>,
 }
 
-struct Edge {
-    tail: Vertex,
-    head: Vertex,
-    flow: BigUint,
-}
-
-fn to_fixed_point(value: u128) -> BigUint {
-    BigUint::from(value) << FRACTION_BITS
-}
-
-/// Returns the payments in cents, by borrower and lender. A member that pays in full has none.
-pub(super) fn solve_payments(
-    mut members: BTreeMap<u32, Member>,
-    counter: &mut OperationCounter,
-) -> Option<BTreeMap<(u32, u32), u128>> {
-    let totals = loop {
-        let totals = solve_totals(&members, counter)?;
-        // Such an account was short only through the rounding of earlier revisions.
-        let is_covered = |account: &u32, member: &mut Member| {
-            totals[account] > to_fixed_point(member.owed_cents)
-        };
-        let covered: Vec<_> = members.extract_if(.., is_covered).collect();
-        if covered.is_empty() {
-            break totals;
-        }
-        for (lender, due_cents) in covered.into_iter().flat_map(|(_, member)| member.due_cents) {
-            members.entry(lender).and_modify(|member| member.funds_cents += due_cents);
-        }
-    };
-    let mut edges = list_edges(&members, &totals);
-    round_flows(&mut edges, counter)?;
-    let get_payment = |Edge { tail, head, flow }| match (tail, head) {
-        (Vertex::Borrower(borrower), Vertex::Lender(lender)) => {
-            let cents = ((flow + to_fixed_point(1) / 2u8) >> FRACTION_BITS)
-                .try_into()
-                .expect("it is at most `due_cents`");
-            Some(((borrower, lender), cents))
-        }
-        _ => None,
-    };
-    Some(edges.into_iter().filter_map(get_payment).collect())
-}
-
-/// Returns each member's total payment in fixed point, without limiting it to `owed_cents`.
-fn solve_totals(
-    members: &BTreeMap<u32, Member>,
-    counter: &mut OperationCounter,
-) -> Option<BTreeMap<u32, BigUint>> {
-    // `rows[borrower][lender]` is the lender's share of the borrower's total. That of `OUTSIDE` is 1.
-    let mut rows = BTreeMap::<u32, BTreeMap<u32, BigUint>>::new();
-    let mut borrowers = BTreeMap::<u32, BTreeSet<u32>>::new();
-    for (&account, member) in members {
-        counter.add_operations(member.due_cents.len())?;
-        rows.entry(OUTSIDE).or_default().insert(account, to_fixed_point(member.funds_cents));
-        borrowers.entry(account).or_default().insert(OUTSIDE);
-        for (&lender, &due_cents) in &member.due_cents {
-            let lender = if members.contains_key(&lender) { lender } else { OUTSIDE };
-            *rows.entry(account).or_default().entry(lender).or_default() +=
-                to_fixed_point(due_cents) / member.owed_cents;
-            borrowers.entry(lender).or_default().insert(account);
-        }
-    }
-    // Every loan has an auctioneer as one party. Eliminating those last keeps the rows sparse.
-    let mut order = Vec::from_iter(members.keys().copied());
-    order.sort_by_cached_key(|account| rows[account].len() * borrowers[account].len());
-    let mut equations = Vec::new();
-    for account in order {
-        let mut row = rows.remove(&account).expect("each member has a row");
-        row.remove(&account);
-        let pivot = row.values().sum::<BigUint>().max(1u8.into());
-        let mut column = Vec::new();
-        for borrower in borrowers.remove(&account).unwrap_or_default() {
-            let Some(other_row) = rows.get_mut(&borrower) else { continue };
-            counter.add_operations(row.len())?;
-            let weight = other_row.remove(&account).unwrap_or_default();
-            for (&lender, share) in &row {
-                *other_row.entry(lender).or_default() += &weight * share / &pivot;
-                borrowers.entry(lender).or_default().insert(borrower);
-            }
-            column.push((borrower, weight));
-        }
-        equations.push((account, pivot, column));
-    }
-    let mut totals = BTreeMap::from([(OUTSIDE, to_fixed_point(1))]);
-    for (account, pivot, column) in equations.into_iter().rev() {
-        let terms = column.into_iter().map(|(borrower, weight)| weight * &totals[&borrower]);
-        totals.insert(account, terms.sum::<BigUint>() / pivot);
-    }
-    Some(totals)
-}
-
-/// The edges that leave the system come first, which keeps the cycles of [`round_flows`] short.
-fn list_edges(members: &BTreeMap<u32, Member>, totals: &BTreeMap<u32, BigUint>) -> Vec<Edge> {
-    use Vertex::{Borrower, Lender};
-    let (mut outer_edges, mut inner_edges) = (Vec::new(), Vec::new());
-    let mut receipts = BTreeMap::<u32, BigUint>::new();
-    for (&account, member) in members {
-        let total = &totals[&account];
-        inner_edges.push(Edge {
-            tail: Lender(account),
-            head: Borrower(account),
-            flow: total.clone(),
-        });
-        for (&lender, &due_cents) in &member.due_cents {
-            let flow = total * due_cents / member.owed_cents;
-            let edge = Edge { tail: Borrower(account), head: Lender(lender), flow };
-            if members.contains_key(&lender) {
-                inner_edges.push(edge);
-            } else {
-                *receipts.entry(lender).or_default() += &edge.flow;
-                outer_edges.push(edge);
+impl LinearSystem {
+    /// Must not be called after [`Self::advance_solution`].
+    pub fn add_share(&mut self, borrower: u32, lender: u32, share: BigUint) {
+        if self.increase_share(borrower, lender, share) {
+            for (index, account) in [borrower, lender].into_iter().enumerate() {
+                if account != OUTSIDE {
+                    self.lengths.entry(account).or_default()[index] += 1;
+                }
             }
         }
     }
-    let create_edge = |(lender, flow)| Edge { tail: Lender(lender), head: Borrower(OUTSIDE), flow };
-    receipts.into_iter().map(create_edge).chain(outer_edges).chain(inner_edges).collect()
-}
 
-/// Rounds each flow up or down to whole cents, and keeps the net flow of every vertex.
-///
-/// Net flows are whole, so the fractional edges form cycles. Each cycle is shifted by the least
-/// amount that makes one of its edges whole.
-fn round_flows(edges: &mut [Edge], counter: &mut OperationCounter) -> Option<()> {
-    let (one, mask) = (to_fixed_point(1), to_fixed_point(1) - 1u8);
-    let tolerance = BigUint::from(1u8) << TOLERANCE_BITS;
-    let fractions = tolerance.clone()..&one - tolerance;
-    let is_fractional = |edge: &Edge| fractions.contains(&(&edge.flow & &mask));
-    let fractional_edges = edges.iter().enumerate().filter(|(_, edge)| is_fractional(edge));
-    let mut incidences: BTreeSet<_> = fractional_edges
-        .flat_map(|(index, edge)| [(edge.tail, index), (edge.head, index)])
-        .collect();
-    for first_index in 0..edges.len() {
-        while is_fractional(&edges[first_index]) {
-            let cycle = find_cycle(edges, &incidences, first_index, counter)?;
-            let list_shifts = |&(index, is_forward): &(usize, bool)| {
-                let fraction = &edges[index].flow & &mask;
-                [(&one - &fraction, is_forward), (fraction, !is_forward)]
+    /// The solution must be complete. The total can exceed what the account owes.
+    pub fn get_total(&self, account: u32) -> &BigUint {
+        &self.totals[&account].0
+    }
+
+    /// Takes one step. Returns `false` if none was left.
+    pub fn advance_solution(&mut self) -> bool {
+        if let Some((account, [row_length, column_length])) = self.lengths.pop_first() {
+            self.order.insert((row_length * column_length, account), ());
+        } else if let Some(elimination) = self.elimination.take() {
+            self.advance_elimination(elimination);
+        } else if let Some(((_, account), ())) = self.order.pop_first() {
+            self.take_share(account, account);
+            let equation = Equation { account, ..Equation::default() };
+            self.elimination = Some(Elimination { equation, ..Elimination::default() });
+        } else {
+            return self.advance_substitution();
+        }
+        true
+    }
+
+    fn advance_elimination(&mut self, mut elimination: Elimination) {
+        let Elimination { equation: Equation { account, pivot, weights }, row, next_lender } =
+            &mut elimination;
+        let keys = (*account, 0)..=(*account, OUTSIDE);
+        if let Some((&lender, share)) = next_lender.and_then(|first| row.range(first..).next()) {
+            let (borrower, weight) = weights.get_max().expect("`next_lender` follows a weight");
+            self.increase_share(*borrower, lender, divide_by_pivot(&weight.0 * &share.0, pivot));
+            *next_lender = lender.checked_add(1);
+        } else if let Some((_, lender)) = self.shares.find_first_key(keys.clone()) {
+            let share = self.take_share(*account, lender);
+            pivot.0 += &share.0;
+            row.insert(lender, share);
+        } else if let Some((_, borrower)) = self.columns.find_first_key(keys) {
+            weights.insert(borrower, self.take_share(borrower, *account));
+            *next_lender = Some(0);
+        } else {
+            let index = self.equations.len() as u32;
+            self.equations.insert(index, elimination.equation);
+            return;
+        }
+        self.elimination = Some(elimination);
+    }
+
+    fn advance_substitution(&mut self) -> bool {
+        let Some(index) = (self.equations.len() as u32).checked_sub(1) else { return false };
+        let Equation { account, pivot, weights } = &mut self.equations[&index];
+        if let Some((borrower, weight)) = weights.pop_first() {
+            let term = match borrower {
+                OUTSIDE => weight.0 * to_fixed_point(1),
+                _ => weight.0 * &self.totals[&borrower].0,
             };
-            let shifts = cycle.iter().flat_map(list_shifts);
-            let (amount, raises_forward_edges) = shifts.min().expect("a cycle has an edge");
-            for (index, is_forward) in cycle {
-                let edge = &mut edges[index];
-                match is_forward == raises_forward_edges {
-                    true => edge.flow += &amount,
-                    false => edge.flow -= &amount,
-                }
-                if !is_fractional(edge) {
-                    incidences.remove(&(edge.tail, index));
-                    incidences.remove(&(edge.head, index));
-                }
-            }
+            self.totals.entry(*account).or_default().0 += term;
+        } else {
+            let total = &mut self.totals.entry(*account).or_default().0;
+            *total = divide_by_pivot(std::mem::take(total), pivot);
+            self.equations.remove(&index);
         }
+        true
     }
-    Some(())
+
+    /// Returns whether the share is new.
+    fn increase_share(&mut self, borrower: u32, lender: u32, share: BigUint) -> bool {
+        let previous_count = self.shares.len();
+        self.shares.entry((borrower, lender)).or_default().0 += share;
+        self.shares.len() > previous_count && self.columns.insert((lender, borrower), ()).is_none()
+    }
+
+    fn take_share(&mut self, borrower: u32, lender: u32) -> FixedPoint {
+        self.columns.remove(&(lender, borrower));
+        self.shares.remove(&(borrower, lender)).unwrap_or_default()
+    }
 }
 
-/// Follows fractional edges from `first_index`, and returns the first cycle: each edge's index, and
-/// whether it is traversed from tail to head. An edge without a successor is fractional only by the
-/// error of fixed point, and is returned alone.
-fn find_cycle(
-    edges: &[Edge],
-    incidences: &BTreeSet<(Vertex, usize)>,
-    first_index: usize,
-    counter: &mut OperationCounter,
-) -> Option<Vec<(usize, bool)>> {
-    let (mut vertex, mut index) = (edges[first_index].tail, first_index);
-    let (mut path, mut path_indexes) = (Vec::new(), BTreeMap::new());
-    loop {
-        counter.add_operations(1)?;
-        let is_forward = edges[index].tail == vertex;
-        path_indexes.insert(vertex, path.len());
-        path.push((index, is_forward));
-        vertex = if is_forward { edges[index].head } else { edges[index].tail };
-        if let Some(&start) = path_indexes.get(&vertex) {
-            return Some(path.split_off(start));
-        }
-        let mut incident = incidences.range((vertex, 0)..=(vertex, usize::MAX));
-        match incident.find(|&&(_, other)| other != index) {
-            Some(&(_, next_index)) => index = next_index,
-            None => return Some(vec![(index, is_forward)]),
-        }
-    }
+/// A pivot of 0 counts as one unit.
+fn divide_by_pivot(value: BigUint, pivot: &FixedPoint) -> BigUint {
+    if pivot.0 == BigUint::ZERO { value } else { value / &pivot.0 }
 }

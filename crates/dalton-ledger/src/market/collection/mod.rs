@@ -13,15 +13,19 @@
 //! because every closed auction times out or gets a part of each block's budgets.
 
 mod debts;
+mod direct_solution;
+mod fixed_point;
+mod flow_rounding;
 mod linear_system;
 mod network;
 mod round;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{AuctionId, LoanId, Operation, RulesVersion, Timestamp};
+use dalton_types::{AuctionId, LoanId, LoanStatus, Operation, RulesVersion, Timestamp};
 
-use self::debts::Debts;
+use self::debts::{Debts, FIRST_LOAN_ID};
 use self::round::Round;
+use super::loans::AccruedLoan;
 use super::{LOANS_PER_BLOCK, Market, MarketExecution};
 use crate::balances::Balances;
 use crate::collections::PersistentMap;
@@ -39,12 +43,15 @@ pub(crate) struct Collection {
     pub(super) debts: Debts,
     /// The defaulters with funds that no round has taken yet.
     funded_defaulters: PersistentMap<u32, ()>,
+    /// The postponed loans of rules version 1, by lender and maturity.
+    postponed_version_1_ids: PersistentMap<(u32, Timestamp, LoanId), ()>,
     round: Option<Round>,
     /// The loans that are still active at an earlier maturity are postponed.
     next_maturity_ms: Timestamp,
     /// The time of the block in which the current pass began, or 0 between passes.
     pass_start_ms: Timestamp,
-    /// Whether the next pass repeats the postponed maturities, because an auction has finished.
+    /// Whether the next pass repeats the postponed maturities, because something that they may
+    /// wait for has finished.
     pub(super) needs_retry: bool,
 }
 
@@ -64,6 +71,22 @@ impl Collection {
         let current_ms = self.round.as_ref().and_then(|round| round.maturity_ms);
         let first_ms = current_ms.or_else(|| self.debts.find_maturity(self.next_maturity_ms));
         first_ms.is_some_and(|maturity_ms| maturity_ms < time_ms)
+    }
+
+    /// Must be called after each visit to a loan of rules version 1.
+    pub(super) fn record_version_1_visit(&mut self, loan: &AccruedLoan) {
+        let key = (loan.get_parties().0.index, loan.terms.maturity_ms, loan.id);
+        if loan.record.status == LoanStatus::Active {
+            self.postponed_version_1_ids.insert(key, ());
+        } else {
+            self.needs_retry |= self.postponed_version_1_ids.remove(&key).is_some();
+        }
+    }
+
+    fn expects_version_1_receipt(&self, lender: u32, maturity_ms: Timestamp) -> bool {
+        let first =
+            self.postponed_version_1_ids.find_first_key((lender, Timestamp(0), FIRST_LOAN_ID)..);
+        first.is_some_and(|key| key.0 == lender && key.1 <= maturity_ms)
     }
 
     /// Schedules a round for the defaulters in `balances_cents` whose balance is positive.

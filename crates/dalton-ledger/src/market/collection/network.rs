@@ -8,23 +8,18 @@
 //! depends on the ids or the order of loans.
 //!
 //! In a cycle of short accounts that owe little outside of it, a revision can add as little as one
-//! cent. [`solve_payments`] then computes the limit of the revisions, and replaces their rounding.
+//! cent. A [`DirectSolution`] then computes the limit of the revisions, and replaces their rounding.
 //!
 //! Invariant, once no account needs a revision: `cash + receipts >= owed - shortfall` for each.
-
-use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use num_bigint::BigUint;
 
-use super::linear_system::{MAX_OPERATIONS, Member, OperationCounter, solve_payments};
+use super::direct_solution::DirectSolution;
 use crate::collections::PersistentMap;
 
 /// An account that needs more revisions than this starts a direct solution.
 const MAX_REVISIONS: u32 = 256;
-/// The direct solutions that can include one account, which bounds a round's steps. Instead of
-/// starting another, the account pays only its cash, and the next pass collects its receipts.
-const MAX_SOLUTIONS: u32 = 32;
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Node {
@@ -37,26 +32,30 @@ pub(super) struct Node {
     pub can_wait: bool,
     pub is_postponed: bool,
     receipt_cents: u128,
-    shortfall_cents: u128,
+    pub shortfall_cents: u128,
+    /// Whether the account has had a revision, even if a direct solution has undone its shortfall.
+    pub was_short: bool,
     /// Since the last direct solution that included the account.
     revision_count: u32,
-    solution_count: u32,
 }
 
 impl Node {
+    pub fn get_funds_cents(&self) -> u128 {
+        u128::from(self.cash_cents) + self.receipt_cents
+    }
+
     /// Returns what is left of the cash and the receipts after the payments.
     pub fn get_payout_cents(&self) -> u64 {
-        let funds_cents = u128::from(self.cash_cents) + self.receipt_cents;
-        let payout_cents = funds_cents - (self.owed_cents - self.shortfall_cents);
+        let payout_cents = self.get_funds_cents() - (self.owed_cents - self.shortfall_cents);
         payout_cents.try_into().expect("the payouts sum to the cash, which is within the supply")
     }
 }
 
 /// All that one borrower owes one lender.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-struct Claim {
-    due_cents: u128,
-    loss_cents: u128,
+pub(super) struct Claim {
+    pub due_cents: u128,
+    pub loss_cents: u128,
     /// The part of `due_cents` whose loans have had their share of the loss.
     allocated_cents: u128,
 }
@@ -77,12 +76,13 @@ struct Revision {
 pub(super) struct Network {
     pub nodes: PersistentMap<u32, Node>,
     /// By borrower and lender.
-    claims: PersistentMap<(u32, u32), Claim>,
+    pub claims: PersistentMap<(u32, u32), Claim>,
     /// The accounts that may need a revision. They are visited cyclically, from `next_account` on.
     unchecked_accounts: PersistentMap<u32, ()>,
     next_account: u32,
-    /// The steps that remain to be charged for the operations of the last direct solution.
+    /// The steps that remain to be charged for the last advance of `solution`.
     uncharged_step_count: u32,
+    solution: Option<Box<DirectSolution>>,
     revision: Option<Revision>,
 }
 
@@ -113,10 +113,16 @@ impl Network {
         }
     }
 
-    /// Checks one account or revises one claim. Returns `false` if the payments are final.
+    /// Takes one step. Returns `false` if the payments are final.
     pub fn advance_solution(&mut self) -> bool {
         if self.uncharged_step_count > 0 {
             self.uncharged_step_count -= 1;
+            return true;
+        }
+        if let Some(mut solution) = self.solution.take()
+            && let Some(step_count) = solution.advance_solution(self)
+        {
+            (self.solution, self.uncharged_step_count) = (Some(solution), step_count as u32 - 1);
             return true;
         }
         if let Some(revision) = self.revision.take()
@@ -139,14 +145,12 @@ impl Network {
             node.is_postponed = true;
             node.owed_cents
         } else if missing_cents > node.shortfall_cents {
-            node.revision_count += 1;
-            if node.revision_count <= MAX_REVISIONS {
-                missing_cents
-            } else if node.solution_count < MAX_SOLUTIONS {
-                return self.run_direct_solution(account);
-            } else {
-                uncovered_cents
+            if node.revision_count == MAX_REVISIONS {
+                self.solution = Some(Box::new(DirectSolution::new(self, account)));
+                return;
             }
+            (node.revision_count, node.was_short) = (node.revision_count + 1, true);
+            missing_cents
         } else {
             return;
         };
@@ -156,79 +160,21 @@ impl Network {
             Some(Revision { borrower: account, unassigned_cents, ..Revision::default() });
     }
 
-    /// Sets the payments of `account` and of the short accounts that its losses reach.
-    fn run_direct_solution(&mut self, account: u32) {
-        let (mut members, mut counter) = (BTreeMap::new(), OperationCounter::default());
-        let loaded = self.load_members(account, &mut members, &mut counter);
-        let accounts = Vec::from_iter(members.keys().copied());
-        let payments = loaded.and_then(|()| solve_payments(members, &mut counter));
-        self.uncharged_step_count = counter.0.min(MAX_OPERATIONS) as u32;
-        for borrower in accounts {
-            self.unchecked_accounts.insert(borrower, ());
-            let node = &mut self.nodes[&borrower];
-            match &payments {
-                Some(payments) => {
-                    (node.revision_count, node.solution_count) = (0, node.solution_count + 1);
-                    self.set_payments(borrower, payments);
-                }
-                None => node.solution_count = MAX_SOLUTIONS,
-            }
-        }
+    pub fn restart_revisions(&mut self, account: u32) {
+        self.nodes[&account].revision_count = 0;
+        self.unchecked_accounts.insert(account, ());
     }
 
-    /// Adds `account` to `members`, and breadth first each short lender of a member.
-    fn load_members(
-        &self,
-        account: u32,
-        members: &mut BTreeMap<u32, Member>,
-        counter: &mut OperationCounter,
-    ) -> Option<()> {
-        let create_member = |node: &Node| Member {
-            funds_cents: u128::from(node.cash_cents) + node.receipt_cents,
-            owed_cents: node.owed_cents,
-            due_cents: BTreeMap::new(),
-        };
-        members.insert(account, create_member(&self.nodes[&account]));
-        let mut queue = VecDeque::from([account]);
-        while let Some(borrower) = queue.pop_front() {
-            for (&(_, lender), claim) in self.claims.range((borrower, 0)..=(borrower, u32::MAX)) {
-                counter.add_operations(1)?;
-                if claim.due_cents == 0 {
-                    continue;
-                }
-                members.entry(borrower).or_default().due_cents.insert(lender, claim.due_cents);
-                let node = &self.nodes[&lender];
-                if node.shortfall_cents > 0
-                    && !node.is_postponed
-                    && node.solution_count < MAX_SOLUTIONS
-                {
-                    let member = members.entry(lender).or_insert_with(|| {
-                        queue.push_back(lender);
-                        create_member(node)
-                    });
-                    member.funds_cents -= claim.due_cents - claim.loss_cents;
-                }
-            }
+    /// Unlike a revision, this can reduce the loss.
+    pub fn set_loss(&mut self, key @ (borrower, lender): (u32, u32), loss_cents: u128) {
+        let previous_cents = std::mem::replace(&mut self.claims[&key].loss_cents, loss_cents);
+        let debtor = &mut self.nodes[&borrower];
+        debtor.shortfall_cents = debtor.shortfall_cents + loss_cents - previous_cents;
+        let creditor = &mut self.nodes[&lender];
+        creditor.receipt_cents = creditor.receipt_cents + previous_cents - loss_cents;
+        if u128::from(creditor.cash_cents) < creditor.owed_cents {
+            self.unchecked_accounts.insert(lender, ());
         }
-        Some(())
-    }
-
-    /// A claim on `borrower` that is not in `payments` is paid in full.
-    fn set_payments(&mut self, borrower: u32, payments: &BTreeMap<(u32, u32), u128>) {
-        let claims = self.claims.range((borrower, 0)..=(borrower, u32::MAX));
-        let mut shortfall_cents = 0;
-        for key @ (_, lender) in Vec::from_iter(claims.map(|(&key, _)| key)) {
-            let (claim, creditor) = (&mut self.claims[&key], &mut self.nodes[&lender]);
-            let loss_cents =
-                payments.get(&key).map_or(0, |paid_cents| claim.due_cents - paid_cents);
-            creditor.receipt_cents = creditor.receipt_cents + claim.loss_cents - loss_cents;
-            claim.loss_cents = loss_cents;
-            shortfall_cents += loss_cents;
-            if u128::from(creditor.cash_cents) < creditor.owed_cents {
-                self.unchecked_accounts.insert(lender, ());
-            }
-        }
-        self.nodes[&borrower].shortfall_cents = shortfall_cents;
     }
 
     /// The lenders up to this one together lose their share of the shortfall, rounded down, except

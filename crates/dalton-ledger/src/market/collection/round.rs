@@ -7,6 +7,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{LoanId, LoanStatus, Timestamp};
 
+use super::debts::Debts;
 use super::network::{Network, Node};
 use crate::balances::Balances;
 use crate::collections::PersistentMap;
@@ -25,10 +26,25 @@ enum Phase {
     LoadAccounts {
         arrears: Option<(u32, LoanId)>,
     },
+    /// `borrower` is the next account in arrears to `lender`, whose cash does not cover its debts.
+    /// What the borrower has or awaits can still cover them.
+    AddDefaulter {
+        lender: u32,
+        borrower: u32,
+    },
     Solve,
     PayLoans,
     ReleaseAccounts,
     Finished,
+}
+
+impl Phase {
+    fn for_next_defaulter(debts: &Debts, lender: u32, first_borrower: u32) -> Self {
+        match debts.find_defaulter(lender, first_borrower) {
+            Some(borrower) => Self::AddDefaulter { lender, borrower },
+            None => Self::LoadAccounts { arrears: None },
+        }
+    }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -76,14 +92,17 @@ impl Round {
         market.loans.find_loan(id, self.start_ms).expect("an unpaid loan is retained")
     }
 
+    fn add_account(&mut self, account: u32) {
+        if !self.network.nodes.contains_key(&account) {
+            self.unfunded_accounts.insert(account, ());
+        }
+    }
+
     fn load_loan(&mut self, market: &Market, id: LoanId) {
         let loan = self.read_loan(market, id);
         let (lender, borrower) = loan.get_parties();
-        for account in [lender.index, borrower.index] {
-            if !self.network.nodes.contains_key(&account) {
-                self.unfunded_accounts.insert(account, ());
-            }
-        }
+        self.add_account(lender.index);
+        self.add_account(borrower.index);
         let is_maturing = loan.record.status == LoanStatus::Active;
         self.network.add_debt(borrower.index, lender.index, loan.get_due_cents(), is_maturing);
         self.loan_ids.insert(id, ());
@@ -134,6 +153,10 @@ impl MarketExecution<'_> {
                     Some(account) => return self.load_account(round, account, after, balances),
                     None => Phase::Solve,
                 }
+            }
+            Phase::AddDefaulter { lender, borrower } => {
+                round.add_account(borrower);
+                Phase::for_next_defaulter(debts, lender, borrower + 1)
             }
             Phase::Solve if round.network.advance_solution() => Phase::Solve,
             Phase::Solve | Phase::PayLoans => match round.loan_ids.pop_first() {
@@ -189,7 +212,9 @@ impl MarketExecution<'_> {
         let can_wait =
             round.maturity_ms.filter(|_| cash_cents < owed_cents).is_some_and(|time_ms| {
                 step_count += market.queue.len() / 8;
+                round.phase = Phase::for_next_defaulter(debts, account, 0);
                 debts.has_active_loan(account, earlier_ms)
+                    || market.collection.expects_version_1_receipt(account, time_ms)
                     || market.expects_auction_funds(account, time_ms)
             });
         *balance_cents -= cash_cents as u64;

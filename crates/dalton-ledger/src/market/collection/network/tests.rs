@@ -6,8 +6,8 @@ use super::*;
 /// A borrower, its lender and the cents due.
 type Debt = (u32, u32, u64);
 
-/// Returns the final network and its step count. Accounts beyond `cash_cents` have no cash.
-fn solve_network(debts: &[Debt], cash_cents: &[u64]) -> (Network, usize) {
+/// Accounts beyond `cash_cents` have no cash.
+fn create_network(debts: &[Debt], cash_cents: &[u64]) -> Network {
     let mut network = Network::default();
     for &(borrower, lender, cents) in debts {
         network.add_debt(borrower, lender, cents, true);
@@ -16,6 +16,12 @@ fn solve_network(debts: &[Debt], cash_cents: &[u64]) -> (Network, usize) {
         let cents = u128::from(cash_cents.get(account as usize).copied().unwrap_or(0));
         network.fund_account(account, cents.min(node.owed_cents) as u64, false);
     }
+    network
+}
+
+/// Returns the final network and its step count.
+fn solve_network(debts: &[Debt], cash_cents: &[u64]) -> (Network, usize) {
+    let mut network = create_network(debts, cash_cents);
     let step_count = (0..).take_while(|_| network.advance_solution()).count();
     let sum_cents =
         |get_cents: fn(&Node) -> u64| network.nodes.values().map(get_cents).sum::<u64>();
@@ -81,7 +87,9 @@ fn random_networks_with_debts_of_all_magnitudes_reach_a_clearing_vector() {
             Vec::from_iter((0..account_count).map(|_| rng.random_range(0..4u64).pow(5)));
         let (network, _) = solve_network(&debts, &cash_cents);
         assert_clearing_vector(&network);
-        solved_count += usize::from(network.nodes.values().any(|node| node.solution_count > 0));
+        solved_count += usize::from(
+            network.nodes.values().any(|node| node.was_short && node.revision_count == 0),
+        );
     }
     assert!(solved_count > 500, "only {solved_count} networks need a direct solution");
 }
@@ -95,19 +103,49 @@ fn slow_cycles_through_one_auctioneer_with_3200_bidders_reach_a_clearing_vector(
 }
 
 #[test]
-fn complete_graph_is_solved_within_the_operation_limit_and_conserves_its_cash_beyond_it() {
-    for (account_count, expected_solution_count) in [(50, 1), (80, MAX_SOLUTIONS)] {
-        let mut debts = Vec::new();
-        for borrower in 0..account_count {
-            let lenders = (0..account_count).filter(|&lender| lender != borrower);
-            debts.extend(lenders.map(|lender| (borrower, lender, 1 << 40)));
-            debts.push((borrower, account_count, 1000));
-        }
-        let (network, step_count) = solve_network(&debts, &[777]);
-        assert_eq!(network.nodes[&0].solution_count, expected_solution_count);
-        assert!(step_count < 2 * debts.len() * MAX_REVISIONS as usize, "{step_count} steps");
-        if expected_solution_count == 1 {
-            assert_clearing_vector(&network);
-        }
+fn lender_that_a_complete_graph_of_short_accounts_covers_exactly_is_not_short() {
+    let (account_count, lender) = (80, 80);
+    let mut debts = vec![(lender, 81, 777)];
+    for borrower in 0..account_count {
+        let lenders = (0..account_count).filter(|&other| other != borrower);
+        debts.extend(lenders.map(|other| (borrower, other, 1 << 40)));
+        debts.push((borrower, lender, 1000));
     }
+    let (network, step_count) = solve_network(&debts, &[777]);
+    assert_eq!(network.nodes[&lender].shortfall_cents, 0);
+    assert_clearing_vector(&network);
+    assert!(step_count < 2 * debts.len() * MAX_REVISIONS as usize, "{step_count} steps");
+}
+
+/// Each of the slow cycles becomes short only through the direct solution of the previous one, and
+/// then sends a loss back to the first.
+#[test]
+fn lender_is_not_short_after_40_direct_solutions_of_one_account() {
+    let (mut debts, mut cash_cents) = (vec![(0, 100, 80_000), (100, 101, 40_000)], Vec::new());
+    for first in (0..80).step_by(2) {
+        debts.extend([(first, first + 1, 1 << 60), (first + 1, first, 1 << 60)]);
+        if first > 0 {
+            debts.extend([(first - 2, first, 1 << 30), (first, first - 2, 1 << 30)]);
+        }
+        cash_cents.extend([1000, 0]);
+    }
+    let (network, _) = solve_network(&debts, &cash_cents);
+    assert_eq!(network.nodes[&100].shortfall_cents, 0);
+    assert_clearing_vector(&network);
+}
+
+#[test]
+fn direct_solution_resumes_from_its_encoding_after_every_step() {
+    let debts = [(0, 1, 1 << 40), (1, 2, 1 << 40), (2, 0, 1 << 40), (0, 3, 9000), (1, 4, 7000)];
+    let (expected, expected_step_count) = solve_network(&debts, &[101]);
+    let (mut network, mut step_count) = (create_network(&debts, &[101]), 0);
+    let mut has_direct_solution = false;
+    while network.advance_solution() {
+        network = borsh::from_slice(&borsh::to_vec(&network).unwrap()).unwrap();
+        has_direct_solution |= network.solution.is_some();
+        step_count += 1;
+    }
+    assert!(has_direct_solution);
+    assert_eq!(step_count, expected_step_count);
+    assert_eq!(borsh::to_vec(&network).unwrap(), borsh::to_vec(&expected).unwrap());
 }

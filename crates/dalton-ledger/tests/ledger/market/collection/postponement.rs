@@ -234,3 +234,56 @@ fn backlog_of_another_auctioneer_does_not_default_a_roll_over() {
     scenario.harness.settle_auction(id);
     assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid], 0));
 }
+
+/// The borrower of the older loan has its funds in the hold of an auction, in which it wins `award_cents`.
+#[test]
+fn collection_waits_for_a_postponed_version_1_receipt() {
+    let [a, b, c, ..] = MEMBERS;
+    for (award_cents, expected_status) in [(1, Repaid), (2, Defaulted)] {
+        let mut harness = Harness::with_rules(RulesVersion::V1);
+        harness.set_credit_limit(2, 1000);
+        let terms = harness.create_lending_terms();
+        let auction_id = harness.create_auction(terms);
+        harness.queue_bid(auction_id, 2, 0, 1000, 0);
+        harness.close_auction(auction_id);
+        harness.settle_auction(auction_id);
+        harness.fixture.rules_version = RulesVersion::V2;
+
+        let debts = [create_debt(AUCTIONEER, a, 1000), create_debt(a, b, 1000)];
+        let mut scenario = Scenario::from_harness(harness, terms.maturity_ms, &debts, [0; 5]);
+        let id =
+            scenario.create_auction(c, scenario.create_terms(LowestRateFirst, terms.maturity_ms));
+        scenario.harness.queue_operation(AUCTIONEER, create_transfer(TREASURY, 1_000_000));
+        scenario.harness.queue_operation(TREASURY, create_transfer(2, 1));
+        scenario.harness.queue_bid(id, 2, 0, award_cents, 0);
+        scenario.harness.close_auction(id);
+        scenario.commit_blocks(20);
+        assert_eq!(scenario.list_statuses(), [Active; 2]);
+        scenario.harness.settle_auction(id);
+        scenario.commit_blocks(10);
+        assert_eq!(scenario.list_statuses(), [expected_status; 2]);
+        scenario.check_replay();
+    }
+}
+
+/// The escrow that the auction returns pays the arrears, which pay the later loan.
+#[test]
+fn delay_of_a_defaulters_auction_does_not_default_its_lender() {
+    let [a, b, c, ..] = MEMBERS;
+    for opening_delay_ms in [1, 3000] {
+        let debts = [create_debt(a, b, 500), Debt { delay_ms: 2000, ..create_debt(b, c, 500) }];
+        let mut scenario = Scenario::new(&debts, [600_000, 0, 0, 0, 0]);
+        let limits = vec![CreditLimit { bidder: get_key(c), limit_cents: 1 }];
+        scenario.harness.queue_operation(a, Operation::SetCreditLimits { bidder_list: 0, limits });
+        let terms = scenario.create_terms(HighestRateFirst, scenario.maturity_ms.add_ms(1000));
+        let id = scenario.create_auction(a, terms);
+        scenario.commit_maturity();
+        scenario.harness.close_auction(id);
+        scenario.harness.commit_after(opening_delay_ms);
+        assert_eq!(scenario.list_statuses(), [Defaulted, Active]);
+        scenario.harness.settle_auction(id);
+        scenario.commit_blocks(10);
+        assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid; 2], 1));
+        scenario.check_replay();
+    }
+}
