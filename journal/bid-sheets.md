@@ -34,4 +34,6 @@ Six sample files were rewritten in other encodings, delimiters, number formats a
 No number was misread. These refused variants had unchanged content: full-width brackets in a heading, now accepted; exponents, still refused because a
 spreadsheet rounds them; `1,500` with no other amount to show the separator; and a matrix with its name column moved or with an extra column.
 
-**Not detected.** An unlabelled total directly below its rows, whose rate is neither their sum nor within their range, is identical to a bid.
+**The sum alone is now refused.** With the rule in the table, an unlabelled total directly below its rows became a bid if its rate was outside their range, for
+example 0%. That doubled the amount at the worst rate. Refusing 100, 100, 200 costs its bidder one option, which the error names. No rule can do better, because such a total
+is identical to a bid.

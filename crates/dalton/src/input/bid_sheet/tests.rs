@@ -85,8 +85,11 @@ fn total_rows_are_refused() {
 }
 
 #[test]
-fn sum_at_a_rate_within_the_range_of_its_rows_needs_has_no_total() {
+fn sum_at_any_rate_needs_has_no_total() {
     for text in [
+        "amount,rate\n100,4.1%\n100,4.2%\n200,4.3%\n",
+        "amount,rate\n100,4.1%\n300,4.2%\n400,0%\n",
+        "amount,rate\n100,4.1%\n300,4.2%\n400,NC\n",
         "bid_id,amount,rate\n1,100,4.1%\n2,100,4.3%\n3,200,4.2%\n",
         "amount,rate\n100,4.1%\n100,4.3%\n200,4.3%\n",
         "amount,rate\n100,4.1%\n100,4.3%\n200,4.1%\n",
@@ -102,8 +105,8 @@ fn sum_at_a_rate_within_the_range_of_its_rows_needs_has_no_total() {
 #[test]
 fn bids_that_resemble_a_total_are_accepted() {
     for text in [
-        "amount,rate\n100,4.1%\n100,4.2%\n200,4.3%\n",
-        "amount,rate\n\n100,4.1%\n\n100,4.2%\n\n200,4.3%\n",
+        "amount,rate\n100,4.1%\n100,4.2%\n100,4.3%\n",
+        "amount,rate\n100,4.1%\n100,4.2%\n\n300,4.15%\n",
         "amount,rate,note\n100,4.1%\n200,4.2%\n400,4.3%,total return fund\n",
     ] {
         assert_eq!(parse_contents(text).len(), 3);
