@@ -41,8 +41,15 @@ impl Cutoff {
 
 struct Auction {
     cutoff: ReferenceTime,
-    /// From the submission of a creation that was applied, to the client's outcome.
+    /// From the submission of the creation to the client's outcome.
     creation: Option<Range<ReferenceTime>>,
+    creation_result: Option<TransactionResult>,
+}
+
+impl Auction {
+    fn is_created(&self) -> bool {
+        self.creation_result == Some(TransactionResult::Applied)
+    }
 }
 
 pub(super) struct AuctionChecker {
@@ -58,7 +65,9 @@ pub(super) struct AuctionChecker {
 impl AuctionChecker {
     pub(super) fn new(context: &Context) -> Self {
         let auctions: BTreeMap<_, _> = iter_cutoffs(&context.plan, context.measured.start)
-            .map(|(index, cutoff)| (index, Auction { cutoff, creation: None }))
+            .map(|(index, cutoff)| {
+                (index, Auction { cutoff, creation: None, creation_result: None })
+            })
             .collect();
         Self {
             cutoffs: auctions.values().map(|auction| (auction.cutoff, Cutoff::default())).collect(),
@@ -123,9 +132,8 @@ impl AuctionChecker {
                 Purpose::Announcement { .. } | Purpose::SealedAuction { .. }
             ) {
                 bids.push((index, record));
-            } else if transactions.find_result(record.key) == Some(TransactionResult::Applied)
-                && let Some(auction) = self.auctions.get_mut(&index)
-            {
+            } else if let Some(auction) = self.auctions.get_mut(&index) {
+                auction.creation_result = transactions.find_result(record.key);
                 auction.creation = Some(record.sent_at..record.finished_at);
             }
         }
@@ -142,7 +150,7 @@ impl AuctionChecker {
             let timely = self.find_timely_validators(context, clocks, auction, auction.cutoff);
             let (report, cutoff) = (&mut context.report, &self.cutoffs[&auction.cutoff]);
             report.untimely_auction_count += u64::from(timely.is_empty());
-            if auction.creation.is_some() {
+            if auction.is_created() {
                 report.auction_count += 1;
                 report.missed_cutoff_close_count += u64::from(!cutoff.has_block);
                 match cutoff.status {
@@ -162,12 +170,12 @@ impl AuctionChecker {
         &self,
         context: &Context,
         clocks: &ClockChecker,
-        &Auction { cutoff, ref creation }: &Auction,
+        auction @ &Auction { cutoff, ref creation, .. }: &Auction,
         arrival: ReferenceTime,
     ) -> ValidatorMask {
         let timeline = &context.timeline;
         let is_known = creation.clone().is_some_and(|creation| {
-            cutoff.get_ms_since(creation.end) >= MIN_CREATION_LEAD_MS
+            (auction.is_created() && cutoff.get_ms_since(creation.end) >= MIN_CREATION_LEAD_MS)
                 || timeline.find_effects(creation).is_empty()
         });
         let (plan, effects) =
@@ -217,17 +225,19 @@ impl AuctionChecker {
             })
         });
         context.report.cases.add_case(Guarantee::TimelyInclusion, timely_arrival.is_some());
-        if let Some((validator, at)) = timely_arrival.filter(|_| is_missed(bid.purpose, result)) {
+        let is_missed = !auction.is_created() || is_missed(bid.purpose, result);
+        if let Some((validator, at)) = timely_arrival.filter(|_| is_missed) {
             let first_acceptance = self.acceptances.get(&bid.key).and_then(|all| all.first());
             let accepted_lead_ms = first_acceptance.map(|&(_, at)| auction.cutoff.get_ms_since(at));
             let detail = format_args!(
                 "bid {} reached validator {validator} {:.0} ms before the cutoff at {:.3} s, and was \
                  first accepted {accepted_lead_ms:.0?} ms before it; the safe lead is {:.1} ms, but \
-                 the result is {result:?}, and the close is {:?}",
+                 the result is {result:?}, the creation's is {:?}, and the close is {:?}",
                 bid.key,
                 auction.cutoff.get_ms_since(at),
                 context.convert_to_seconds(auction.cutoff),
                 self.safe_lead_ms,
+                auction.creation_result,
                 self.cutoffs[&auction.cutoff].status,
             );
             let period = at..auction.cutoff;
@@ -247,7 +257,8 @@ impl AuctionChecker {
             let (cutoff, position) =
                 (self.auctions[&index].cutoff, transactions.find_position(bid.key));
             if cutoff.get_ms_since(bid.sent_at) >= self.safe_lead_ms {
-                let is_missed = is_missed(bid.purpose, position.map(|position| position.result));
+                let is_missed = !self.auctions[&index].is_created()
+                    || is_missed(bid.purpose, position.map(|position| position.result));
                 *report.missed_bid_count.get_or_insert(0) += u64::from(is_missed);
                 let mut acceptances = self.acceptances.get(&bid.key).into_iter().flatten();
                 let is_accepted =

@@ -163,6 +163,23 @@ impl BlockTimeChecker {
             report.missed_close_count += count_closes(previous_close_ms, close_ms, interval_ms);
             self.time_span_ms += time_ms.get_ms_since(parent_time_ms);
             update_maximum(&mut report.time_error_max_ms, time.get_ms_since(read_at).abs());
+            let cutoff_ms = close_ms.add_ms(CUTOFF_GUARD_MS);
+            if context.cutoffs.contains(&ReferenceTime::from_timestamp(cutoff_ms)) {
+                update_maximum(
+                    &mut report.cutoff_time_error_max_ms,
+                    time.get_ms_since(read_at).abs(),
+                );
+                update_maximum(
+                    &mut report.cutoff_influence_max_ms,
+                    time_ms.0.abs_diff(close_ms.0) as f64,
+                );
+                let cutoff_votes =
+                    for_close.clone().filter(|vote| vote.reading.timestamp_ms < cutoff_ms);
+                if let Some((earliest, latest)) = find_range(cutoff_votes.map(|vote| vote.read_at))
+                {
+                    update_maximum(&mut report.cutoff_spread_max_ms, latest.get_ms_since(earliest));
+                }
+            }
             // In a timely cluster a paused validator is one of the tolerated faults, like a
             // Byzantine validator.
             let for_close = for_close.filter(|vote| !(is_timely && vote.was_paused));

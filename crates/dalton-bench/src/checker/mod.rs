@@ -19,8 +19,10 @@ mod stalls;
 #[cfg(test)]
 mod tests;
 mod transactions;
+mod view_timeout;
 mod votes;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -44,6 +46,7 @@ use crate::faults::{FaultEvent, FaultState, SimulatedFault};
 use crate::history::{CommitObservation, Observation, ReferenceTime, TransactionRecord};
 use crate::plan::Plan;
 use crate::report::{Report, Resources, update_maximum};
+use crate::workload::iter_cutoffs;
 
 /// What all parts of the checker share.
 struct Context {
@@ -56,6 +59,7 @@ struct Context {
     timeline: FaultTimeline,
     /// The longest one-way delay of the topology, jitter included.
     max_delay_ms: f64,
+    cutoffs: BTreeSet<ReferenceTime>,
     report: Report,
 }
 
@@ -99,6 +103,7 @@ impl Checker {
             faults: FaultState { down: plan.get_all(), ..FaultState::default() },
             damaged: ValidatorMask::EMPTY,
             max_delay_ms: plan.get_max_delay_ms(),
+            cutoffs: iter_cutoffs(&plan, origin).map(|(_, cutoff)| cutoff).collect(),
             timeline: FaultTimeline::new(&plan),
             report: Report {
                 seed: plan.scenario.seed,

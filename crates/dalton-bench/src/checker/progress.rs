@@ -6,13 +6,12 @@ use dalton_types::{Epoch, ValidatorIndex, ValidatorMask, View};
 
 use super::Context;
 use super::block_time::BlockClose;
+use super::view_timeout::compute_view_timeout_ms;
 use crate::faults::LinkFault;
 use crate::history::{CommitObservation, ReferenceTime};
 use crate::report::{Guarantee, Samples, update_maximum};
 
 const RECOVERY_LIMIT_MS: f64 = 2000.0;
-/// What each Byzantine leader may add.
-const VIEW_TIMEOUT_MS: f64 = 2000.0;
 /// The 2 s limit assumes one-way delays up to those of the reference topology, with some jitter.
 const MAX_ASSUMED_DELAY_MS: f64 = 175.0;
 /// The limit on any wait for a commit with a connected quorum, whatever the other faults.
@@ -30,9 +29,11 @@ struct CommitWait {
     has_backlog: bool,
     /// Whether a slow link or a further fault has broken the timing assumptions.
     is_disturbed: bool,
-    /// The reachable ones.
-    byzantine_leader_count: u32,
-    /// The last view that counts in `byzantine_leader_count`.
+    /// The views of the wait, with the one in which it began.
+    view_count: u32,
+    /// The timeouts of the views with a reachable Byzantine leader.
+    allowance_ms: f64,
+    /// The last view that counts in `allowance_ms`.
     extended_view: Option<(Epoch, View)>,
     /// The end of the limit under the timing assumptions. No later event excuses a violation.
     deadline: ReferenceTime,
@@ -100,6 +101,9 @@ impl ProgressChecker {
         }
         self.view = view;
         self.leader = leader.into();
+        if let Some(wait) = &mut self.wait {
+            wait.view_count += 1;
+        }
         context.report.view_change_count += u64::from(context.measured.contains(&at));
         self.extend_wait(context, at);
     }
@@ -112,9 +116,11 @@ impl ProgressChecker {
             && !(self.leader & plan.byzantine & reachable).is_empty()
             && wait.extended_view.replace(self.view) != Some(self.view)
         {
-            wait.byzantine_leader_count += 1;
+            let last_close = self.last_commit.map_or(wait.since, |(at, lag_ms)| at.add_ms(-lag_ms));
+            let timeout_ms = compute_view_timeout_ms(context, wait.view_count, last_close..at);
+            wait.allowance_ms += timeout_ms;
             if at <= wait.deadline {
-                wait.deadline = wait.deadline.add_ms(VIEW_TIMEOUT_MS);
+                wait.deadline = wait.deadline.add_ms(timeout_ms);
             }
         }
     }
@@ -168,7 +174,8 @@ impl ProgressChecker {
             is_recovery,
             has_backlog: false,
             is_disturbed: has_extra_delay || context.max_delay_ms > MAX_ASSUMED_DELAY_MS,
-            byzantine_leader_count: 0,
+            view_count: 1,
+            allowance_ms: 0.0,
             extended_view: None,
             deadline: since.add_ms(RECOVERY_LIMIT_MS),
         });
@@ -186,7 +193,7 @@ impl ProgressChecker {
             false => (Guarantee::FairCapacity, timeline.is_settled(judged)),
         };
         let is_strict = are_assumptions_kept && !wait.is_disturbed;
-        let allowance_ms = VIEW_TIMEOUT_MS * f64::from(wait.byzantine_leader_count);
+        let allowance_ms = wait.allowance_ms;
         let limit_ms = if is_strict { RECOVERY_LIMIT_MS } else { LIVENESS_LIMIT_MS } + allowance_ms;
         let (waited_ms, since_s) =
             (at.get_ms_since(wait.since), context.convert_to_seconds(wait.since));
@@ -201,7 +208,7 @@ impl ProgressChecker {
         if waited_ms > limit_ms {
             let detail = format_args!(
                 "from {since_s:.3} s, a connected quorum committed no new block for \
-                 {waited_ms:.0} ms; the limit is {limit_ms} ms"
+                 {waited_ms:.0} ms; the limit is {limit_ms:.0} ms"
             );
             context.report.add_timing_violation(guarantee, period, detail);
         }

@@ -57,6 +57,19 @@ fn late_certificate_of_the_announcement_excuses_a_bid_only_with_a_fault() {
 }
 
 #[test]
+fn failed_creation_excuses_a_bid_only_with_a_fault() {
+    let mut history = History::new();
+    history.scenario += "\n[[auctions]]\ncutoff_s = 4.825";
+    history.certify(Purpose::Announcement { auction: 1 }, 2100, TransactionResult::LimitExceeded);
+    history.commit_until(4500);
+    history.certify(Purpose::Bid { auction: 1 }, 4400, TransactionResult::UnknownAuction);
+    assert_eq!(history.assert_violations(VIOLATED).missed_bid_count, Some(1));
+    let fault = SimulatedFault::SlowDisk { validators: create_mask(&[1]), latency_ns: 1 << 30 };
+    history.inject(2200, FaultEvent::Simulated(fault));
+    assert_eq!(get_cases(&history.assert_violations(&[]), Guarantee::TimelyInclusion), (0, 1));
+}
+
+#[test]
 fn sealed_bid_must_count_whatever_its_lead_and_the_status_of_the_close() {
     for (sent_ms, result, expected) in [
         (4400, TransactionResult::BidInTime, &[][..]),

@@ -38,6 +38,30 @@ fn late_time_vote_violates_bounded_influence_unless_a_fault_caused_it() {
 }
 
 #[test]
+fn cutoff_figures_cover_only_cutoff_blocks_and_votes_before_the_cutoff() {
+    let mut history = History::new();
+    history.commit_block(
+        3150,
+        Deviation { time_shift_ms: 80, lateness_ms: [0, 0, 80], clock_error_ms: 0 },
+    );
+    history.commit_until(4350);
+    assert_eq!(history.create_report().cutoff_influence_max_ms, None);
+    history.commit_block(
+        4500,
+        Deviation { time_shift_ms: 9, lateness_ms: [0, 7, 80], clock_error_ms: 0 },
+    );
+    let report = history.create_report();
+    assert_eq!(
+        [
+            report.cutoff_influence_max_ms,
+            report.cutoff_spread_max_ms,
+            report.cutoff_time_error_max_ms
+        ],
+        [9.0, 7.0, 2.0].map(Some)
+    );
+}
+
+#[test]
 fn bounded_influence_permits_one_late_block_in_a_hundred() {
     for (block_count, expected) in [(99, &[Guarantee::BoundedInfluence][..]), (100, &[])] {
         let mut history = History::new();
@@ -81,15 +105,34 @@ fn slow_resumption_violates_recovery() {
 fn reachable_byzantine_leader_extends_the_recovery_limit_by_one_view_timeout() {
     let (epoch, leader) = (dalton_types::Epoch(0), BYZANTINE_VALIDATOR);
     for (is_running, commit_ms, expected) in [
-        (true, 14_000, &[][..]),
-        (true, 14_001, &[Guarantee::Recovery]),
+        (true, 12_400, &[][..]),
+        (true, 12_401, &[Guarantee::Recovery]),
         (false, 12_001, &[Guarantee::Recovery]),
     ] {
         let mut history = create_recovery(commit_ms);
+        history.scenario = history.scenario.replace("4.525", "24.525");
         if is_running {
             history.observe(10_000, leader.0, Observation::Started);
         }
         history.observe(10_500, 0, Observation::ViewEntered { epoch, view: View(2), leader });
+        history.assert_violations(expected);
+    }
+}
+
+#[test]
+fn view_timeout_grows_from_the_fifth_view_and_covers_an_uncommitted_cutoff() {
+    let (epoch, leader) = (dalton_types::Epoch(0), BYZANTINE_VALIDATOR);
+    // The second to fifth views have 400, 400, 400 and 600 ms, and each 400 ms for the cutoff.
+    for (commit_ms, expected) in [(15_400, &[][..]), (15_401, &[Guarantee::Recovery])] {
+        let mut history = create_recovery(commit_ms);
+        history.observe(10_000, leader.0, Observation::Started);
+        for view in (2..6).map(View) {
+            history.observe(
+                10_000 + 400 * view.0,
+                0,
+                Observation::ViewEntered { epoch, view, leader },
+            );
+        }
         history.assert_violations(expected);
     }
 }
