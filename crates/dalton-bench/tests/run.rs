@@ -163,7 +163,9 @@ fn load_and_check_run_against_validators_that_were_started_separately() {
         NodeProcess(command.stderr(Stdio::null()).spawn().unwrap())
     });
     assert_exit_code(&run(&["load", "data"]), 0);
-    assert_all_certified(&run(&["check", "data", "--json"]));
+    let report = assert_all_certified(&run(&["check", "data", "--json"]));
+    assert!(report["validator_sent_mb_per_s"].as_f64() > Some(0.0), "{report:#}");
+    assert_eq!(report["wide_area_sent_mb_per_s"], 0.0, "{report:#}");
 }
 
 #[test]

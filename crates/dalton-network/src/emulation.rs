@@ -17,8 +17,15 @@ use crate::socket::Packet;
 const MAX_PACKET_AGE: Duration = Duration::from_secs(1);
 const MAX_DELAYED_PACKET_COUNT: usize = 1 << 18;
 
+/// A queue in front of the inbound links, which the links of other processes share.
+pub trait UpstreamQueue: std::fmt::Debug + Send {
+    /// Returns how long a packet from `peer` waits, or `None` if it is dropped.
+    fn enqueue_packet(&mut self, peer: ValidatorIndex, size_bytes: usize) -> Option<Duration>;
+}
+
 #[derive(Debug)]
 struct Model {
+    upstream_queue: Option<Box<dyn UpstreamQueue>>,
     links: Links,
     shared_bandwidth_mbit_per_s: Option<f64>,
 }
@@ -30,7 +37,8 @@ pub struct LinkEmulator(Arc<Mutex<Model>>);
 impl LinkEmulator {
     pub fn new(config: &EmulationConfig) -> Result<Self, EmulationError> {
         let links = Links::new(config, rand::random())?;
-        Ok(Self(Arc::new(Mutex::new(Model { links, shared_bandwidth_mbit_per_s: None }))))
+        let model = Model { upstream_queue: None, links, shared_bandwidth_mbit_per_s: None };
+        Ok(Self(Arc::new(Mutex::new(model))))
     }
 
     /// Replaces the conditions of one inbound link. Packets in flight keep their delay.
@@ -53,6 +61,10 @@ impl LinkEmulator {
         let mut conditions = links.get_conditions(peer);
         update(&mut conditions);
         links.set_conditions(conditions)
+    }
+
+    pub fn set_upstream_queue(&self, queue: impl UpstreamQueue + 'static) {
+        self.0.lock().upstream_queue = Some(Box::new(queue));
     }
 
     /// Limits all links together, in each direction. The rate must be positive.
@@ -81,8 +93,12 @@ impl DelayQueues {
     }
 
     pub fn push_inbound(&mut self, now: Instant, peer: ValidatorIndex, packet: Packet) {
-        let links = &mut self.emulator.0.lock().links;
+        let Model { upstream_queue, links, .. } = &mut *self.emulator.0.lock();
         let mut sent_at = (now - self.origin).saturating_sub(packet.age.min(MAX_PACKET_AGE));
+        if let Some(queue) = upstream_queue {
+            let Some(delay) = queue.enqueue_packet(peer, packet.content.len()) else { return };
+            sent_at += delay;
+        }
         if packet.is_unreachable_error {
             // No receiver has delayed the packet that caused the error.
             sent_at += Duration::from_secs_f64(links.get_conditions(peer).delay_ms / 1e3);

@@ -25,7 +25,7 @@ pub use config::NetworkConfig;
 pub use dalton_emulation::{EmulationConfig, EmulationError, LinkConditions};
 pub use dalton_transport::{DEFAULT_SILENCE_TIMEOUT, FrameLimits, FrameTooLarge};
 pub use dalton_types::Priority;
-pub use emulation::LinkEmulator;
+pub use emulation::{LinkEmulator, UpstreamQueue};
 pub use error::StartError;
 pub use frame::{Frame, InboundPermit};
 pub use probe::{ProbeError, probe_peer};

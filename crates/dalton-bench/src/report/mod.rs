@@ -171,8 +171,8 @@ pub struct Resources {
     pub validator_rss_max_mb: Option<f64>,
     pub validator_sent_mb_per_s: Option<f64>,
     pub wide_area_sent_mb_per_s: Option<f64>,
-    /// Only a simulation has this figure and the next two.
     pub validator_sent_max_mb_per_s: Option<f64>,
+    /// Only a simulation has this figure and the next.
     pub validator_sent_packets_per_s: Option<f64>,
     pub dropped_packet_percent: Option<f64>,
     pub validator_written_mb_per_s: Option<f64>,

@@ -1,7 +1,7 @@
 //! The directory of a run: a testnet's layout, plus the scenario and the records.
 //!
 //! ```text
-//! run.json  faults.bin  REGION.load
+//! run.json  faults.bin  uplinks.bin  REGION.load
 //! validator-N/  START.observations  START.usage  applied-fault-count
 //! ```
 
@@ -21,7 +21,7 @@ use crate::scenario::Scenario;
 
 const RUN_FILE: &str = "run.json";
 /// Covers every file that this crate adds to the layout.
-const DIRECTORY_VERSION: u8 = 1;
+const DIRECTORY_VERSION: u8 = 2;
 
 /// A scenario's text and its seed, from which every process of a run derives the same plan.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -146,7 +146,7 @@ async fn run_testnet(
     let mut checker = run.read_chain(transactions?).await?;
     run.replay_logs(&mut checker, end)?;
     let mut resources = measure_validators(run.layout, &measured)?;
-    measure_host(&mut resources, host_usage, plan.validators.len());
+    measure_host(&mut resources, host_usage);
     testnet.check_processes()?;
     Ok(checker.finish(end, resources))
 }

@@ -15,6 +15,7 @@ use dalton_validator::{StateMachine, Validator};
 use super::directory::RunFile;
 use super::evaluation::{LoggedObservation, OBSERVATIONS_EXTENSION};
 use super::record_file::RecordWriter;
+use super::uplinks::RegionUplinks;
 use super::usage::{USAGE_EXTENSION, Usage};
 use super::{control, read_reference_clock};
 use crate::byzantine::{Coalition, apply_behaviours};
@@ -48,14 +49,22 @@ pub fn run_node(config_file: &Path) -> Result<()> {
     let log = RecordWriter::create(&stem.with_extension(OBSERVATIONS_EXTENSION))?;
     let mut usage_log = RecordWriter::create(&stem.with_extension(USAGE_EXTENSION))?;
     let data_directory = config.data_directory.clone();
-    spawn_poller(USAGE_INTERVAL, move || {
-        Ok(usage_log.append_record(&Usage::read_with_disk(&data_directory))?)
-    });
 
     let wrap_validator = move |validator: Validator, hook: HookContext| -> Box<dyn StateMachine> {
-        let HookContext { identity, clock, link_emulator, .. } = hook;
+        let HookContext { identity, clock, link_emulator, traffic } = hook;
+        let (index, usage_plan) = (identity.index, plan.clone());
+        spawn_poller(USAGE_INTERVAL, move || {
+            let usage = Usage::read_validator(&usage_plan, index, &data_directory, &traffic);
+            Ok(usage_log.append_record(&usage)?)
+        });
         if let Some(links) = link_emulator {
-            let (plan, clock, index) = (plan.clone(), clock.clone(), identity.index);
+            links.set_shared_bandwidth(plan.scenario.validators.bandwidth_mbit_per_s);
+            if !plan.scenario.network.uplink_mbit_per_s.is_empty() {
+                let uplinks = RegionUplinks::open(&directory.join(".."), plan.clone(), index);
+                let result = uplinks.map(|uplinks| links.set_upstream_queue(uplinks));
+                exit_on_error(result.context("cannot open the file of the regions' uplinks"));
+            }
+            let (plan, clock) = (plan.clone(), clock.clone());
             FaultFollower { plan, index, directory, links, clock, applied_count: None }.start();
         }
         let now = clock.read_clocks();

@@ -7,13 +7,16 @@ use std::path::Path;
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
+use dalton_network::TrafficCounters;
 use dalton_testnet::Layout;
+use dalton_types::ValidatorIndex;
 
 use super::archives::measure_archives;
 use super::directory::list_files;
 use super::read_reference_clock;
 use super::record_file::RecordReader;
 use crate::history::ReferenceTime;
+use crate::plan::Plan;
 use crate::report::{Resources, update_maximum};
 
 pub(super) const USAGE_EXTENSION: &str = "usage";
@@ -38,7 +41,9 @@ pub(super) struct Usage {
     peak_rss_kib: Option<u64>,
     written_bytes: Option<u64>,
     host_cpu_ticks: Option<u64>,
-    loopback_bytes: Option<u64>,
+    /// What a validator has sent to its peers, and to those in other regions.
+    sent_bytes: Option<u64>,
+    wide_area_sent_bytes: Option<u64>,
     /// The space that a validator's data directory takes.
     disk_bytes: Option<u64>,
 }
@@ -51,13 +56,26 @@ impl Usage {
             peak_rss_kib: read_columns("/proc/self/status", "VmHWM:", &[0]),
             written_bytes: read_columns("/proc/self/io", "write_bytes:", &[0]),
             host_cpu_ticks: read_columns("/proc/stat", "cpu ", &[0, 1, 2, 5, 6]),
-            loopback_bytes: read_columns("/proc/net/dev", "lo:", &[8]),
+            sent_bytes: None,
+            wide_area_sent_bytes: None,
             disk_bytes: None,
         }
     }
 
-    pub(super) fn read_with_disk(data_directory: &Path) -> Self {
-        Self { disk_bytes: Some(sum_disk_bytes(data_directory)), ..Self::read() }
+    pub(super) fn read_validator(
+        plan: &Plan,
+        index: ValidatorIndex,
+        data_directory: &Path,
+        traffic: &TrafficCounters,
+    ) -> Self {
+        let peers = plan.get_all().iter_indexes();
+        let remote_peers = peers.clone().filter(|&peer| plan.is_wide_area(index, peer));
+        Self {
+            sent_bytes: Some(peers.map(|peer| traffic.get_sent_bytes(peer)).sum()),
+            wide_area_sent_bytes: Some(remote_peers.map(|peer| traffic.get_sent_bytes(peer)).sum()),
+            disk_bytes: Some(sum_disk_bytes(data_directory)),
+            ..Self::read()
+        }
     }
 }
 
@@ -117,17 +135,22 @@ pub(super) fn measure_validators(
         }
     }
     resources.validator_cpu_cores = compute_cpu_cores(&spans);
-    resources.validator_written_mb_per_s =
-        compute_rate(&spans, |usage| usage.written_bytes).map(|rate| rate / BYTES_PER_MB);
+    let compute_mb_per_s =
+        |spans: &[_], get_counter| Some(compute_rate(spans, get_counter)? / BYTES_PER_MB);
+    resources.validator_written_mb_per_s = compute_mb_per_s(&spans, |usage| usage.written_bytes);
+    resources.validator_sent_mb_per_s = compute_mb_per_s(&spans, |usage| usage.sent_bytes);
+    resources.wide_area_sent_mb_per_s =
+        compute_mb_per_s(&spans, |usage| usage.wide_area_sent_bytes);
+    let sent_rates =
+        spans.chunks(1).filter_map(|span| compute_mb_per_s(span, |usage| usage.sent_bytes));
+    resources.validator_sent_max_mb_per_s = sent_rates.reduce(f64::max);
     measure_archives(&mut resources, layout, measured)?;
     Ok(resources)
 }
 
 /// Adds the figures from the runner's own samples at the ends of the measured period.
-pub(super) fn measure_host(resources: &mut Resources, span: [Usage; 2], validator_count: usize) {
+pub(super) fn measure_host(resources: &mut Resources, span: [Usage; 2]) {
     let get_rate = |get_counter, unit: f64| Some(compute_rate(&[span], get_counter)? / unit);
     resources.generator_cpu_cores = get_rate(|usage| usage.cpu_ticks, TICKS_PER_SECOND);
     resources.host_cpu_cores = get_rate(|usage| usage.host_cpu_ticks, TICKS_PER_SECOND);
-    resources.validator_sent_mb_per_s =
-        get_rate(|usage| usage.loopback_bytes, BYTES_PER_MB * validator_count as f64);
 }
