@@ -7,6 +7,7 @@
 
 pub mod byzantine;
 pub mod checker;
+mod client_routes;
 pub mod faults;
 pub mod history;
 mod links;

@@ -4,6 +4,8 @@
 //! if [`Hello::check_peer`] fails. After it, the client sends [`Request`]s, pipelined, and the
 //! validator sends [`Response`]s. Responses to different requests can come in any order.
 //!
+//! [`submitter`] decides where and when a client sends its transactions.
+//!
 //! A variant's position is its encoding: add variants only at the end.
 
 mod archive;
@@ -12,6 +14,7 @@ mod handshake;
 mod history;
 mod message;
 mod state;
+pub mod submitter;
 
 pub use archive::*;
 pub use frame::*;

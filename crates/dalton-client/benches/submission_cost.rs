@@ -73,7 +73,11 @@ async fn main() {
         std::thread::spawn(move || serve_blocks(listener, hello, submission_count, frames));
         let create_endpoint =
             |index| Endpoint { validator: ValidatorIndex(index), address: address.clone() };
-        let config = ClientConfig::new((0..VALIDATOR_COUNT).map(create_endpoint).collect());
+        let mut config = ClientConfig::new((0..VALIDATOR_COUNT).map(create_endpoint).collect());
+        // The server acknowledges nothing, which must not cause a resend.
+        config.round_trips = (0..VALIDATOR_COUNT)
+            .map(|index| (ValidatorIndex(index), Duration::from_secs(1)))
+            .collect();
         let client = Client::new(chain.context.clone(), config).unwrap();
         let (sender, mut results) = tokio::sync::mpsc::unbounded_channel();
         let start_time = read_thread_cpu_time();

@@ -6,7 +6,9 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use dalton_types::{ArchiveEntry, BlockHeader, MAX_EXPIRY_MS, Signer, Timestamp, TransactionId};
+use dalton_types::{
+    ArchiveEntry, BlockHeader, MAX_EXPIRY_MS, Signer, Timestamp, TransactionId, ValidatorMask,
+};
 use rand::seq::SliceRandom;
 
 use tokio::time::{Instant, timeout};
@@ -18,7 +20,7 @@ use crate::protocol::{
     ARCHIVE_INDEX, ArchiveStatus, Block, DataSelection, Query, QueryError, Reply, Request,
     Response, encode_frame,
 };
-use crate::validators::{LinkSet, Validators};
+use crate::validators::Validators;
 use crate::verifier::{VerifyError, require_condition};
 use crate::{
     BlockStream, Client, DataStream, DataStreamError, Endpoint, LookupError, TransactionState,
@@ -84,7 +86,7 @@ impl Client {
     /// Returns where an archive node can read new blocks: the validators' addresses.
     pub fn list_validator_endpoints(&self) -> Vec<Endpoint> {
         let validators = &self.0.validators;
-        validators.links.iter().filter_map(|link| validators.find_endpoint(link).ok()).collect()
+        validators.iter_links().filter_map(|link| validators.find_endpoint(link).ok()).collect()
     }
 
     /// Returns a handle to the configurations that this client learns of.
@@ -110,17 +112,17 @@ impl Validators {
     pub async fn look_up_archives(self: &Arc<Self>) -> Attempt<Vec<ArchiveEntry>> {
         // A status brings the sender's configuration proofs. Without them, the client would accept
         // from an archive any fork that a retired validator set has signed.
-        let mut senders = LinkSet::default();
+        let mut senders = ValidatorMask::EMPTY;
         let count_status = |index, reply| {
             let Reply::Status(_) = reply else { return Err(UNEXPECTED_REPLY) };
-            senders.insert(index);
+            senders |= ValidatorMask::from(index);
             Ok(self.has_witness_stake(senders).then_some(()))
         };
         if let Err(error) = self.query_validators(Query::Status, false, count_status).await? {
             return Some(Err(error));
         }
 
-        let mut lists: Vec<(Vec<ArchiveEntry>, LinkSet)> = Vec::new();
+        let mut lists: Vec<(Vec<ArchiveEntry>, ValidatorMask)> = Vec::new();
         let verify_reply = |index, reply| {
             let Reply::Archives(entries) = reply else { return Err(UNEXPECTED_REPLY) };
             let is_same_archive = |(left, right): (&ArchiveEntry, &ArchiveEntry)| {
@@ -130,7 +132,7 @@ impl Validators {
                 known.len() == entries.len() && known.iter().zip(&entries).all(is_same_archive)
             });
             let position = position.unwrap_or_else(|| {
-                lists.push((entries.clone(), LinkSet::default()));
+                lists.push((entries.clone(), ValidatorMask::EMPTY));
                 lists.len() - 1
             });
             let (known, senders) = &mut lists[position];
@@ -140,7 +142,7 @@ impl Validators {
                     *known = entry;
                 }
             }
-            senders.insert(index);
+            *senders |= ValidatorMask::from(index);
             Ok(self.has_witness_stake(*senders).then(|| known.clone()))
         };
         self.query_validators(Query::Archives, false, verify_reply).await

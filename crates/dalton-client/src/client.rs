@@ -1,31 +1,30 @@
 //! The public interface.
 
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use dalton_types::{
     Account, AuctionId, AuctionSummary, ChainContext, ClockStatus, ConfigurationChain,
     DEFAULT_EXPIRY_MS, Height, Operation, PublicKey, Signer, Timestamp, Transaction, TransactionId,
     ValidatorIndex, ValidatorStatus,
 };
-use tokio::sync::{Mutex, Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::clock::{ClusterClock, MAX_COARSE_SAMPLE_AGE, MAX_SAMPLE_AGE};
 use crate::dispatch::run_links;
 use crate::lookup::Attempt;
 use crate::protocol::{Block, Query, Reply, Statement};
-use crate::retry::compute_backoff;
 use crate::tracker::{Tracker, Waiter};
-use crate::validators::Validators;
+use crate::validators::{Validators, compute_backoff};
 use crate::{
     BlockStream, ClientConfig, ConfigError, InFlightLimitReached, LookupError, StateAtHeight,
-    SubmitOptions, SubmitResult, TransactionState, Undetermined, UndeterminedCause,
+    SubmitOptions, SubmitResult, SubmitterStatistics, TransactionState, Undetermined,
+    UndeterminedCause,
 };
 
-/// The difference up to which the clocks of validators agree, differences in delay included.
-const CLOCK_TOLERANCE_MS: u64 = 500;
-const CLOCK_SAMPLE_LIFETIME: Duration = Duration::from_secs(60);
 const MIN_LOOKUP_DELAY: Duration = Duration::from_millis(50);
 const MAX_LOOKUP_DELAY: Duration = Duration::from_secs(1);
 
@@ -40,7 +39,7 @@ pub(crate) struct ClientState {
     tracker: Arc<Tracker>,
     in_flight_permits: Arc<Semaphore>,
     lookup_timeout: Duration,
-    clock_sample: Mutex<Option<ClockSample>>,
+    pub clock: Arc<ClusterClock>,
     _tasks: JoinSet<()>,
 }
 
@@ -50,41 +49,24 @@ impl Drop for ClientState {
     }
 }
 
-/// The cluster time at one instant.
-#[derive(Clone, Copy)]
-struct ClockSample {
-    cluster_time_ms: Timestamp,
-    taken_at: Instant,
-    /// Reveals a suspension of the machine, during which the monotonic clock stops.
-    system_time: SystemTime,
-}
-
-impl ClockSample {
-    fn is_fresh(&self) -> bool {
-        self.taken_at.elapsed() < CLOCK_SAMPLE_LIFETIME
-            && self.system_time.elapsed().is_ok_and(|elapsed| {
-                elapsed.abs_diff(self.taken_at.elapsed())
-                    < Duration::from_millis(CLOCK_TOLERANCE_MS)
-            })
-    }
-}
-
 impl Client {
     /// `context` is that of the genesis file. Connects to no validator yet. Must be called inside
     /// a tokio runtime.
     pub fn new(context: Arc<ChainContext>, config: ClientConfig) -> Result<Self, ConfigError> {
         config.check(&context)?;
         let validators = Arc::new(Validators::new(context, &config));
-        let tracker = Arc::new(Tracker::new(validators.clone(), &config));
+        let tracker = Arc::new(Tracker::new(validators.clone()));
+        let clock = Arc::new(ClusterClock::default());
         let mut tasks = JoinSet::new();
         tasks.spawn(tracker.clone().run_timers());
+        tasks.spawn(clock.clone().refresh_samples(validators.clone()));
         tasks.spawn(run_links(tracker.clone()));
         Ok(Self(Arc::new(ClientState {
             validators,
             tracker,
             in_flight_permits: Arc::new(Semaphore::new(config.max_in_flight_count)),
             lookup_timeout: config.lookup_timeout,
-            clock_sample: Mutex::new(None),
+            clock,
             _tasks: tasks,
         })))
     }
@@ -106,13 +88,13 @@ impl Client {
         Ok(self.get_known_configurations())
     }
 
-    /// Signs `operation` with the default expiry, measured in cluster time.
+    /// Signs `operation` with the default expiry, measured by [`Self::estimate_cluster_time`].
     pub async fn create_transaction(
         &self,
         signer: &dyn Signer,
         operation: Operation,
     ) -> Result<Transaction, LookupError> {
-        let expiry_ms = self.get_cluster_time().await?.add_ms(DEFAULT_EXPIRY_MS);
+        let expiry_ms = self.estimate_cluster_time().await?.add_ms(DEFAULT_EXPIRY_MS);
         Ok(Transaction::create(signer, self.get_context().chain_id, expiry_ms, operation))
     }
 
@@ -167,25 +149,30 @@ impl Client {
     /// Returns a time within 250 ms plus a one-way delay of an honest validator's clock, whatever
     /// the local clock shows. It asks the validators at most once a minute.
     pub async fn get_cluster_time(&self) -> Result<Timestamp, LookupError> {
-        let sample = self.retry_lookup(|| async {
-            let mut sample = self.0.clock_sample.lock().await;
-            if !sample.is_some_and(|sample| sample.is_fresh()) {
-                *sample = self.sample_cluster_clock().await;
-            }
-            sample.map(Ok)
-        });
-        let ClockSample { cluster_time_ms, taken_at, .. } = sample.await?;
-        Ok(cluster_time_ms.add_ms(taken_at.elapsed().as_millis() as u64))
+        self.read_clock(MAX_SAMPLE_AGE).await
     }
 
-    async fn sample_cluster_clock(&self) -> Option<ClockSample> {
-        let (taken_at, system_time) = (Instant::now(), SystemTime::now());
-        let get_start_time = |status: &ValidatorStatus| {
-            status.cluster_time_ms.subtract_ms(taken_at.elapsed().as_millis() as u64).0
-        };
-        let range = self.0.validators.find_agreed_range(CLOCK_TOLERANCE_MS, get_start_time).await?;
-        let cluster_time_ms = Timestamp(range.start().midpoint(*range.end()));
-        Some(ClockSample { cluster_time_ms, taken_at, system_time })
+    /// As [`Self::get_cluster_time`], but up to 2 s less accurate. It waits for a lookup only on
+    /// first use, and within seconds of a step of the local clock or a suspension.
+    pub async fn estimate_cluster_time(&self) -> Result<Timestamp, LookupError> {
+        self.read_clock(MAX_COARSE_SAMPLE_AGE).await
+    }
+
+    async fn read_clock(&self, max_age: Duration) -> Result<Timestamp, LookupError> {
+        let ClientState { clock, validators, .. } = &*self.0;
+        self.retry_lookup(|| async { clock.read_time(validators, max_age).await.map(Ok) }).await
+    }
+
+    /// Returns how often this client has left its entry validator and has resent.
+    pub fn get_statistics(&self) -> SubmitterStatistics {
+        self.0.validators.lock_submitter().0.get_statistics()
+    }
+
+    /// Returns the known round trips, for [`ClientConfig::round_trips`] of a later client.
+    pub fn get_round_trips(&self) -> HashMap<ValidatorIndex, Duration> {
+        let selector = &self.0.validators.lock_submitter().0.selector;
+        let find_round_trip = |&validator| Some((validator, selector.get_round_trip(validator)?));
+        selector.get_ranking().iter().filter_map(find_round_trip).collect()
     }
 
     /// Returns what one validator claims about itself, unverified, in a single attempt.
@@ -218,7 +205,7 @@ impl Client {
         query: Query,
         unwrap_reply: fn(Reply) -> Option<T>,
     ) -> Result<T, LookupError> {
-        let link = self.0.validators.links.iter().find(|link| link.validator == validator);
+        let link = self.0.validators.iter_links().find(|link| link.validator == validator);
         let link = link.ok_or(LookupError::NoEndpoint(validator))?;
         let endpoint = self.0.validators.find_endpoint(link);
         let address = endpoint.map_err(|_| LookupError::NoEndpoint(validator))?.address;

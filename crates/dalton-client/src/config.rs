@@ -5,15 +5,17 @@ use std::time::{Duration, Instant};
 
 use dalton_types::{ChainContext, MAX_VALIDATOR_COUNT, Stake, ValidatorIndex};
 
-use crate::Endpoint;
 use crate::protocol::MAX_AWAITED_TRANSACTIONS;
+use crate::protocol::submitter::SubmitterConfig;
 use crate::tls::ClientTls;
+use crate::{Endpoint, Fanout};
 
 #[derive(Clone, Debug)]
 pub struct ClientConfig {
-    /// In order of preference: the first is the entry validator. They must hold more than `f`
-    /// stake, and should include every genesis validator. An address on the ledger replaces the
-    /// one given here, and validators that were added later need none.
+    /// The order decides between validators at about the same distance, and the first gets a copy
+    /// of every bid. They must hold more than `f` stake, and should include every genesis
+    /// validator. An address on the ledger replaces the one given here, and validators that were
+    /// added later need none.
     pub endpoints: Vec<Endpoint>,
     /// If not empty, lookups of history ask only these archive nodes, each a `HOST:PORT`, and need
     /// no `endpoints`. They fail for blocks that are not archived yet.
@@ -29,6 +31,9 @@ pub struct ClientConfig {
     pub overload_timeout: Option<Duration>,
     /// Encrypts and authenticates every connection. A validator without TLS is then unreachable.
     pub tls: Option<ClientTls>,
+    /// The round trips that the client uses instead of measuring them. With one for every endpoint
+    /// it connects only on demand, and with equal ones it keeps the order of `endpoints`.
+    pub round_trips: HashMap<ValidatorIndex, Duration>,
     /// A one-way delay added in each direction of a validator's connections. It lets a benchmark
     /// on one machine place a client in another region; leave it empty otherwise.
     pub emulated_delays: HashMap<ValidatorIndex, Duration>,
@@ -53,9 +58,10 @@ impl ClientConfig {
             archive_addresses: Vec::new(),
             max_in_flight_count: 1 << 16,
             lookup_timeout: Duration::from_secs(30),
-            initial_resend_timeout: Duration::from_secs(2),
+            initial_resend_timeout: SubmitterConfig::default().initial_resend_timeout,
             overload_timeout: None,
             tls: None,
+            round_trips: HashMap::new(),
             emulated_delays: HashMap::new(),
         }
     }
@@ -84,18 +90,6 @@ impl ClientConfig {
         }
         Ok(())
     }
-}
-
-/// The validators to which a transaction is sent at once.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Fanout {
-    /// Three validators for a bid, which has no time for a resend, and one otherwise.
-    #[default]
-    ByOperation,
-    /// This many validators, and at least one.
-    Count(usize),
-    /// Validators with more than `f` stake, so that at least one is honest.
-    WitnessStake,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -31,6 +31,8 @@ pub(crate) enum ConnectionError {
     Io(#[from] std::io::Error),
     #[error("it has left the validator set")]
     Removed,
+    #[error("the connection is idle")]
+    Idle,
     #[error("no response within {0:.1?}")]
     TimedOut(Duration),
     /// The reason is untrusted text, so it is printed escaped.
@@ -62,6 +64,11 @@ pub(crate) async fn write_frames(
     writer.flush().await
 }
 
+pub(crate) async fn read_hello(reader: &mut Reader, hello: &Hello) -> Result<(), ConnectionError> {
+    let result = timeout(CONNECT_TIMEOUT, reader.read_hello(hello)).await;
+    Ok(result.map_err(|_| ConnectionError::TimedOut(CONNECT_TIMEOUT))??)
+}
+
 pub(crate) struct Connection {
     pub reader: Reader,
     pub writer: Writer,
@@ -75,15 +82,22 @@ impl Connection {
         endpoint: &Endpoint,
         transport: &Transport,
     ) -> Result<Self, ConnectionError> {
-        let handshake = async {
-            let mut connection = Self::connect_socket(&endpoint.address, transport).await?;
-            let hello = Hello::new(chain_id, endpoint.validator);
-            write_frames(&mut connection.writer, &encode_frame(&hello)).await?;
-            connection.reader.read_hello(&hello).await?;
-            Ok(connection)
-        };
-        let result = timeout(CONNECT_TIMEOUT, handshake).await;
-        result.unwrap_or(Err(ConnectionError::TimedOut(CONNECT_TIMEOUT)))
+        let hello = Hello::new(chain_id, endpoint.validator);
+        let mut connection = Self::send_hello(&hello, &endpoint.address, transport).await?;
+        read_hello(&mut connection.reader, &hello).await?;
+        Ok(connection)
+    }
+
+    /// Connects and sends `hello`. The caller may write at once, and must [`read_hello`] first.
+    pub async fn send_hello(
+        hello: &Hello,
+        address: &str,
+        transport: &Transport,
+    ) -> Result<Self, ConnectionError> {
+        let result = timeout(CONNECT_TIMEOUT, Self::connect_socket(address, transport)).await;
+        let mut connection = result.map_err(|_| ConnectionError::TimedOut(CONNECT_TIMEOUT))??;
+        write_frames(&mut connection.writer, &encode_frame(hello)).await?;
+        Ok(connection)
     }
 
     async fn connect_socket(address: &str, transport: &Transport) -> std::io::Result<Self> {

@@ -4,71 +4,105 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_types::{CERTIFICATE_VERSION, TransactionCertificate};
+use dalton_types::{CERTIFICATE_VERSION, TransactionCertificate, ValidatorIndex, ValidatorMask};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::connection::{Connection, ConnectionError, Reader, Writer, write_frames};
-use crate::link::Link;
-use crate::protocol::Response;
-use crate::retry::compute_backoff;
+use crate::connection::{Connection, ConnectionError, Reader, Writer, read_hello, write_frames};
+use crate::link::{Link, PROBE_REQUEST_ID};
+use crate::protocol::submitter::{DisconnectCause, get_commit_age};
+use crate::protocol::{Hello, Reply, Response};
 use crate::tracker::Tracker;
-use crate::validators::{LinkIndex, LinkSet};
+use crate::validators::compute_backoff;
 use crate::verifier::VerifyError;
 
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
+/// Replaces the delays above while the client has no submission and no query for the validator.
+const IDLE_RECONNECT_DELAY: Duration = Duration::from_secs(5);
 /// After this silence the client sends a status query, and after twice this it disconnects: TCP
 /// alone takes minutes to notice a lost peer.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// A connection to a validator that is not on standby closes after this long without a request.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Starts the task of each link once it has an address.
 pub(crate) async fn run_links(tracker: Arc<Tracker>) {
     let mut changes = tracker.validators.configurations.subscribe_to_changes();
-    let (mut tasks, mut started) = (JoinSet::new(), LinkSet::default());
+    let (mut tasks, mut started) = (JoinSet::new(), ValidatorMask::EMPTY);
     loop {
-        let active = tracker.validators.list_active_links();
-        for index in active.iter().filter(|&index| !started.contains(index)) {
-            tasks.spawn(run_link(tracker.clone(), index));
+        for validator in (tracker.validators.update_members() - started).iter_indexes() {
+            tasks.spawn(run_link(tracker.clone(), validator));
+            started |= validator.into();
         }
-        started = started.union(active);
         changes.changed().await.expect("the tracker holds the sender");
     }
 }
 
-async fn run_link(tracker: Arc<Tracker>, index: LinkIndex) {
-    let link = &tracker.validators.links[index];
-    let chain_id = tracker.validators.genesis_context.chain_id;
+async fn run_link(tracker: Arc<Tracker>, validator: ValidatorIndex) {
+    let link = tracker.validators.get_link(validator);
     let mut failure_count = 0;
+    link.demand.notified().await;
     loop {
-        link.demand.notified().await;
-        let opened = match tracker.validators.find_endpoint(link) {
-            Ok(endpoint) => Connection::open(chain_id, &endpoint, &link.transport).await,
-            Err(error) => Err(error),
-        };
-        let (opened_at, was_connected) = (Instant::now(), opened.is_ok());
-        let Err(error) = match opened {
-            Err(error) => Err(error),
-            Ok(mut connection) => {
-                link.handle_connect();
-                tokio::select! {
-                    result = write_requests(link, &mut connection.writer) => result,
-                    result = read_responses(&tracker, index, &mut connection.reader) => result,
-                }
-            }
-        };
-        tracing::debug!(validator = %link.validator, %error, "connection failed");
-        if matches!(error, ConnectionError::Invalid(_)) {
-            link.demote_validator(Instant::now(), &error);
+        let (started_at, mut cause) = (Instant::now(), DisconnectCause::Unreachable);
+        let Err(error) = run_connection(&tracker, link, &mut cause).await;
+        tracing::debug!(%validator, %error, "connection ended");
+        match error {
+            ConnectionError::Idle => cause = DisconnectCause::Idle,
+            ConnectionError::Invalid(_) => tracker.validators.demote_validator(validator, error),
+            _ => link.record_failure(error),
         }
-        // In this order, so that no submission is queued on the link after the tracker's scan.
-        link.handle_disconnect(error.to_string());
-        tracker.handle_disconnect(index, was_connected);
-        if opened_at.elapsed() > MAX_RECONNECT_DELAY {
+        // Under the tracker's lock, so that no submission is queued between the two steps.
+        tracker.update_submitter(|submitter, now| {
+            link.handle_disconnect();
+            submitter.handle_disconnect(now, validator, cause);
+        });
+        if started_at.elapsed() > MAX_RECONNECT_DELAY {
             failure_count = 0;
+        }
+        if cause == DisconnectCause::Idle {
+            link.demand.notified().await;
+            continue;
         }
         sleep(compute_backoff(MIN_RECONNECT_DELAY, failure_count, MAX_RECONNECT_DELAY)).await;
         failure_count = failure_count.saturating_add(1);
+        let wait_for_demand = async {
+            while !tracker.has_submissions()
+                && timeout(MIN_RECONNECT_DELAY, link.demand.notified()).await.is_err()
+            {}
+        };
+        let _ = timeout(IDLE_RECONNECT_DELAY, wait_for_demand).await;
+    }
+}
+
+/// Writes requests without waiting for the validator's `Hello`, which saves a round trip.
+async fn run_connection(
+    tracker: &Tracker,
+    link: &Link,
+    cause: &mut DisconnectCause,
+) -> Result<Infallible, ConnectionError> {
+    let hello = Hello::new(tracker.validators.genesis_context.chain_id, link.validator);
+    let (endpoint, started_at) = (tracker.validators.find_endpoint(link)?, Instant::now());
+    let mut connection = Connection::send_hello(&hello, &endpoint.address, &link.transport).await?;
+    *cause = DisconnectCause::Failed;
+    let read_frames = async {
+        read_hello(&mut connection.reader, &hello).await?;
+        let round_trip_count = if link.transport.tls.is_some() { 3 } else { 2 };
+        record_frame(tracker, link, Some(started_at.elapsed() / round_trip_count));
+        link.clear_failure();
+        read_responses(tracker, link, &mut connection.reader).await
+    };
+    tokio::select! {
+        result = read_frames => result,
+        result = write_requests(link, &mut connection.writer) => result,
+    }
+}
+
+fn record_frame(tracker: &Tracker, link: &Link, round_trip: Option<Duration>) {
+    let (mut submitter, now) = tracker.validators.lock_submitter();
+    submitter.selector.handle_frame(now, link.validator);
+    if let Some(round_trip) = round_trip.filter(|_| link.measures_round_trip) {
+        submitter.selector.record_round_trip(link.validator, round_trip);
     }
 }
 
@@ -84,21 +118,22 @@ async fn write_requests(link: &Link, writer: &mut Writer) -> Result<Infallible, 
 
 async fn read_responses(
     tracker: &Tracker,
-    index: LinkIndex,
+    link: &Link,
     reader: &mut Reader,
 ) -> Result<Infallible, ConnectionError> {
-    let link = &tracker.validators.links[index];
-    let mut latest_block = None;
+    let (validator, mut latest_block) = (link.validator, None);
+    let mut last_use = (link.get_request_count(), Instant::now());
     loop {
         let response = match reader.take_buffered_frame()? {
             Some(response) => response,
-            None => wait_for_response(link, reader).await?,
+            None => wait_for_response(tracker, link, reader, &mut last_use).await?,
         };
         tracker.validators.follow_response(link, &response).await?;
         match response {
             Response::Header(certified) => {
                 let block = tracker.validators.verifier.verify_header(certified)?;
                 latest_block = Some((tracker.validators.verifier.find_proofs(&block)?, block));
+                link.clear_failure();
             }
             Response::Included(inclusion) => {
                 let block = latest_block.clone();
@@ -107,27 +142,57 @@ async fn read_responses(
                 inclusion.verify(&block.header).map_err(VerifyError::from)?;
                 let version = CERTIFICATE_VERSION;
                 tracker.handle_commit(
-                    index,
+                    validator,
                     TransactionCertificate { version, configurations, block, inclusion },
                 );
             }
             Response::Refused { request_id, refusal } => {
-                tracker.handle_refusal(index, request_id, refusal);
+                tracker.handle_refusal(validator, request_id, refusal);
+            }
+            Response::Reply { request_id: PROBE_REQUEST_ID, reply } => {
+                handle_probe_reply(tracker, link, reply);
             }
             Response::Reply { request_id, reply } => link.handle_reply(request_id, reply),
             Response::Accepted { .. } => {
-                Err(VerifyError::Response("an acknowledgement was not requested"))?
+                tracker
+                    .update_submitter(|submitter, now| submitter.handle_acceptance(now, validator));
             }
             Response::Closing { reason } => return Err(ConnectionError::from_closing(&reason)),
         }
     }
 }
 
-async fn wait_for_response(link: &Link, reader: &mut Reader) -> Result<Response, ConnectionError> {
-    if let Ok(response) = timeout(KEEPALIVE_INTERVAL, reader.read_frame()).await {
-        return Ok(response?);
+fn handle_probe_reply(tracker: &Tracker, link: &Link, reply: Reply) {
+    let Some(probe) = link.take_probe() else { return };
+    record_frame(tracker, link, Some(probe.queued_at.elapsed()));
+    if let (true, Reply::Status(status)) = (probe.is_for_submitter, reply) {
+        tracker.update_submitter(|submitter, now| {
+            submitter.handle_status(now, link.validator, get_commit_age(&status));
+        });
     }
-    link.queue_keepalive();
-    let response = timeout(KEEPALIVE_INTERVAL, reader.read_frame()).await;
-    Ok(response.map_err(|_| ConnectionError::TimedOut(2 * KEEPALIVE_INTERVAL))??)
+}
+
+/// `last_use` is the link's request count, and when that value was first seen.
+async fn wait_for_response(
+    tracker: &Tracker,
+    link: &Link,
+    reader: &mut Reader,
+    last_use: &mut (u64, Instant),
+) -> Result<Response, ConnectionError> {
+    let mut response = timeout(KEEPALIVE_INTERVAL, reader.read_frame()).await;
+    if response.is_err() {
+        if last_use.0 != link.get_request_count() {
+            *last_use = (link.get_request_count(), Instant::now());
+        } else if last_use.1.elapsed() >= IDLE_TIMEOUT {
+            let (submitter, now) = tracker.validators.lock_submitter();
+            if !submitter.selector.list_standby_validators(now).contains(link.validator) {
+                return Err(ConnectionError::Idle);
+            }
+        }
+        link.queue_probe(false);
+        response = timeout(KEEPALIVE_INTERVAL, reader.read_frame()).await;
+    }
+    let response = response.map_err(|_| ConnectionError::TimedOut(2 * KEEPALIVE_INTERVAL))??;
+    record_frame(tracker, link, None);
+    Ok(response)
 }

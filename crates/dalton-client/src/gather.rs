@@ -3,17 +3,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use dalton_types::{ValidatorIndex, ValidatorMask};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::LookupError;
 use crate::archives::ArchiveAnswer;
 use crate::link::Link;
-use crate::protocol::{Query, QueryError, Reply};
-use crate::validators::{LinkIndex, LinkSet, Validators};
+use crate::protocol::submitter::Health;
+use crate::protocol::{ARCHIVE_INDEX, Query, QueryError, Reply};
+use crate::validators::Validators;
 use crate::verifier::VerifyError;
 
-/// How long the client waits for the validators that it asked before it asks more.
+/// How long the client waits for the validators that it asked before it asks more, if they
+/// may have to read a disk. Otherwise it waits for their response timeout, at most this long.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// How long it waits after it has asked all.
 const FINAL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -25,7 +28,7 @@ impl Validators {
     pub async fn gather_replies<T>(
         self: &Arc<Self>,
         query: Query,
-        mut verify_reply: impl FnMut(LinkIndex, Reply) -> Result<Option<T>, VerifyError>,
+        mut verify_reply: impl FnMut(ValidatorIndex, Reply) -> Result<Option<T>, VerifyError>,
     ) -> Option<Result<T, LookupError>> {
         if !self.archives.are_sole_source() {
             let attempt = self.query_validators(query, true, &mut verify_reply).await;
@@ -34,12 +37,12 @@ impl Validators {
             }
         }
         // A reply with a certificate does not depend on the link that it came from.
-        let may_be_archived = match self.query_archives(query, |reply| verify_reply(0, reply)).await
-        {
-            ArchiveAnswer::Verified(answer) => return Some(Ok(answer)),
-            ArchiveAnswer::NotHeld => false,
-            ArchiveAnswer::Unknown => true,
-        };
+        let may_be_archived =
+            match self.query_archives(query, |reply| verify_reply(ARCHIVE_INDEX, reply)).await {
+                ArchiveAnswer::Verified(answer) => return Some(Ok(answer)),
+                ArchiveAnswer::NotHeld => false,
+                ArchiveAnswer::Unknown => true,
+            };
         let attempt = match self.archives.are_sole_source() {
             true => Some(Err(LookupError::NotRetained)),
             false => self.query_validators(query, false, verify_reply).await,
@@ -55,17 +58,23 @@ impl Validators {
         self: &Arc<Self>,
         query: Query,
         stops_at_gap: bool,
-        mut verify_reply: impl FnMut(LinkIndex, Reply) -> Result<Option<T>, VerifyError>,
+        mut verify_reply: impl FnMut(ValidatorIndex, Reply) -> Result<Option<T>, VerifyError>,
     ) -> Option<Result<T, LookupError>> {
+        self.start_survey();
         let configuration_number = self.get_context().configuration_number;
         let mut replies = JoinSet::new();
-        let [mut asked, mut not_retained, mut not_reached] = [LinkSet::default(); 3];
+        let [mut asked, mut not_retained, mut not_reached] = [ValidatorMask::EMPTY; 3];
         let mut query_next = |replies: &mut JoinSet<_>| {
-            let (_, index) = self.select_link(asked, 0, false, Instant::now())?;
-            asked.insert(index);
+            let index = self.rank_validators().into_iter().find(|&index| !asked.contains(index))?;
+            asked |= index.into();
+            if query == Query::Status {
+                let (mut submitter, now) = self.lock_submitter();
+                submitter.selector.expect_response(now, index);
+            }
             let validators = self.clone();
-            replies
-                .spawn(async move { (index, fetch_reply(&validators.links[index], query).await) });
+            replies.spawn(
+                async move { (index, fetch_reply(validators.get_link(index), query).await) },
+            );
             Some(index)
         };
         // One validator suffices for an answer that has a certificate.
@@ -78,22 +87,37 @@ impl Validators {
                 | Query::AuctionHistory { .. }
         );
         loop {
-            let mut group = LinkSet::default();
+            let [mut group, mut reliable] = [ValidatorMask::EMPTY; 2];
+            let mut hedge_delay = if reads_memory(query) { Duration::ZERO } else { HEDGE_DELAY };
             while let Some(index) = query_next(&mut replies) {
-                group.insert(index);
-                if std::mem::take(&mut is_one_enough) || self.has_witness_stake(group) {
+                group |= index.into();
+                let (submitter, now) = self.lock_submitter();
+                let selector = &submitter.selector;
+                hedge_delay =
+                    hedge_delay.max(selector.get_response_timeout(index)).min(HEDGE_DELAY);
+                let is_complete = match reads_memory(query) {
+                    // It has one validator to spare, so that one that has frozen costs nothing.
+                    true => self.has_witness_stake(reliable),
+                    false => std::mem::take(&mut is_one_enough) || self.has_witness_stake(group),
+                };
+                if is_complete {
                     break;
+                }
+                // A new client therefore asks all, and uses the replies of the nearest.
+                if selector.get_round_trip(index).is_some()
+                    && selector.get_health(now, index) < Health::Unresponsive
+                {
+                    reliable |= index.into();
                 }
             }
             let deadline =
-                Instant::now() + if group.is_empty() { FINAL_TIMEOUT } else { HEDGE_DELAY };
+                Instant::now() + if group.is_empty() { FINAL_TIMEOUT } else { hedge_delay };
             while let Ok(Some(Ok((index, reply)))) = timeout_at(deadline, replies.join_next()).await
             {
                 // Earlier replies may be from validators whose index has changed hands since.
                 if self.get_context().configuration_number != configuration_number {
                     return None;
                 }
-                let link = &self.links[index];
                 match reply {
                     None => {}
                     Some(Reply::Failed(error)) => {
@@ -101,18 +125,20 @@ impl Validators {
                             QueryError::NotRetained if stops_at_gap => {
                                 return Some(Err(LookupError::NotRetained));
                             }
-                            QueryError::NotRetained => not_retained.insert(index),
-                            QueryError::HeightNotReached { .. } => not_reached.insert(index),
+                            QueryError::NotRetained => not_retained |= ValidatorMask::from(index),
+                            QueryError::HeightNotReached { .. } => {
+                                not_reached |= ValidatorMask::from(index)
+                            }
                             QueryError::Overloaded
                             | QueryError::Unavailable
                             | QueryError::UnknownArchive => {}
                         }
-                        link.record_failure(error);
+                        self.get_link(index).record_failure(error);
                     }
                     Some(reply) => match verify_reply(index, reply) {
                         Ok(Some(answer)) => return Some(Ok(answer)),
                         Ok(None) => continue,
-                        Err(error) => link.demote_validator(Instant::now(), error),
+                        Err(error) => self.demote_validator(index, error),
                     },
                 }
                 query_next(&mut replies);
@@ -133,13 +159,20 @@ impl Validators {
     }
 }
 
+fn is_state_query(query: Query) -> bool {
+    matches!(query, Query::Account { .. } | Query::Auction { .. } | Query::State { .. })
+}
+
+/// Returns whether a validator answers `query` from memory, with a small reply.
+fn reads_memory(query: Query) -> bool {
+    query == Query::Status || is_state_query(query)
+}
+
 /// A state query names the newest height that any validator reported, so it waits for the others.
 async fn fetch_reply(link: &Link, query: Query) -> Option<Reply> {
-    let is_state_query =
-        matches!(query, Query::Account { .. } | Query::Auction { .. } | Query::State { .. });
     for _ in 0..MAX_HEIGHT_POLL_COUNT {
         match link.send_query(query).await? {
-            Reply::Failed(QueryError::HeightNotReached { .. }) if is_state_query => {
+            Reply::Failed(QueryError::HeightNotReached { .. }) if is_state_query(query) => {
                 sleep(HEIGHT_POLL_INTERVAL).await;
             }
             reply => return Some(reply),

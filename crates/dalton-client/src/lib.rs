@@ -7,6 +7,7 @@ mod archives;
 mod auctions;
 pub mod ceremony;
 mod client;
+mod clock;
 mod config;
 mod configurations;
 mod connection;
@@ -19,9 +20,7 @@ mod http_answer;
 mod link;
 mod lookup;
 mod outcome;
-mod retry;
 mod stream;
-mod submission;
 pub mod tls;
 mod tracker;
 mod validators;
@@ -29,12 +28,13 @@ mod verifier;
 
 pub use auctions::{Bid, Page, SAFE_LEAD, seal_bids};
 pub use client::Client;
-pub use config::{ClientConfig, ConfigError, Fanout, SubmitOptions};
+pub use config::{ClientConfig, ConfigError, SubmitOptions};
 pub use configurations::SharedConfigurations;
 pub use dalton_client_protocol as protocol;
 pub use data_stream::{DataStream, DataStreamError};
 pub use files::Endpoint;
 pub use outcome::*;
+pub use protocol::submitter::{Fanout, SubmitterStatistics};
 pub use stream::BlockStream;
 
 /// Compiles the example in the manual.

@@ -1,84 +1,67 @@
-//! What the client knows about one validator, and what it has queued for it.
+//! What the client has queued for one validator.
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
 
 use dalton_types::{ValidatorIndex, ValidatorSet};
 use foldhash::HashMap;
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::Instant;
 
-use crate::Endpoint;
 use crate::connection::Transport;
 use crate::protocol::{MAX_PENDING_QUERIES, Query, Reply, Request, RequestId, append_frame};
-use crate::retry::compute_backoff;
+use crate::{ClientConfig, Endpoint};
 
 /// With this much unsent, a link takes no further submission or query.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
-const MIN_DEMOTION: Duration = Duration::from_secs(4);
-const MAX_DEMOTION: Duration = Duration::from_secs(60);
-/// How long a validator that refused as overloaded or unavailable is avoided.
-const SUSPENSION: Duration = Duration::from_millis(200);
-/// No query has this id, so its reply is ignored.
-const KEEPALIVE_REQUEST_ID: RequestId = 0;
+/// No other query has this id.
+pub(crate) const PROBE_REQUEST_ID: RequestId = 0;
 
 /// No caller's code runs under a lock, so a poisoned lock follows a panic that is already reported.
 pub(crate) fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// From the most to the least preferred.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Health {
-    /// Connected, or never tried.
-    Normal,
-    Suspended,
-    Demoted,
-    /// Not connected since a failure, or with a full queue.
-    Unusable,
-}
-
 pub(crate) struct Link {
     pub validator: ValidatorIndex,
     configured_address: Option<String>,
     pub transport: Transport,
+    /// False if the configuration states the round trip.
+    pub measures_round_trip: bool,
     /// Wakes the link's task, to connect or to write.
     pub demand: Notify,
     query_permits: Semaphore,
     state: Mutex<LinkState>,
 }
 
+/// A status query that no lookup awaits. A link has at most one.
+pub(crate) struct Probe {
+    pub queued_at: Instant,
+    /// False for a keepalive.
+    pub is_for_submitter: bool,
+}
+
 #[derive(Default)]
 struct LinkState {
     queued_frames: Vec<u8>,
     queries: HashMap<RequestId, oneshot::Sender<Reply>>,
-    last_request_id: RequestId,
-    is_disconnected: bool,
-    suspended_until: Option<Instant>,
-    demoted_until: Option<Instant>,
-    demotion_count: u32,
+    /// The submissions and queries so far, without probes.
+    request_count: u64,
+    probe: Option<Probe>,
     last_failure: Option<String>,
 }
 
-impl LinkState {
-    fn is_usable(&self) -> bool {
-        !self.is_disconnected && self.queued_frames.len() < MAX_QUEUED_BYTES
-    }
-}
-
 impl Link {
-    pub fn new(
-        validator: ValidatorIndex,
-        configured_address: Option<String>,
-        transport: Transport,
-    ) -> Self {
-        let query_permits = Semaphore::new(MAX_PENDING_QUERIES - 1);
+    pub fn new(validator: ValidatorIndex, config: &ClientConfig) -> Self {
+        let endpoint = config.endpoints.iter().find(|endpoint| endpoint.validator == validator);
+        let emulated_delay = config.emulated_delays.get(&validator).copied();
+        let emulated_delay = emulated_delay.filter(|delay| !delay.is_zero());
         Self {
             validator,
-            configured_address,
-            transport,
+            configured_address: endpoint.map(|endpoint| endpoint.address.clone()),
+            transport: Transport { tls: config.tls.clone(), emulated_delay },
+            measures_round_trip: !config.round_trips.contains_key(&validator),
             demand: Notify::new(),
-            query_permits,
+            query_permits: Semaphore::new(MAX_PENDING_QUERIES - 1),
             state: <_>::default(),
         }
     }
@@ -98,35 +81,30 @@ impl Link {
         Some(Endpoint { validator: self.validator, address })
     }
 
-    /// Also starts a reconnection if one is needed, so that a validator is used again only after
-    /// a handshake has succeeded and no transaction waits for a connection attempt that hangs.
-    pub fn probe_health(&self, now: Instant) -> Health {
-        let state = lock_mutex(&self.state);
-        if !state.is_usable() {
-            self.demand.notify_one();
-            Health::Unusable
-        } else if state.demoted_until > Some(now) {
-            Health::Demoted
-        } else if state.suspended_until > Some(now) {
-            Health::Suspended
-        } else {
-            Health::Normal
-        }
-    }
-
-    /// Returns `false`, and queues nothing, if the link is unusable.
+    /// Returns `false`, and queues nothing, if the queue is full.
     pub fn queue_submission(&self, request: &Request) -> bool {
         let mut state = lock_mutex(&self.state);
-        let is_usable = state.is_usable();
-        if is_usable {
+        let has_space = state.queued_frames.len() < MAX_QUEUED_BYTES;
+        if has_space {
+            state.request_count += 1;
             self.queue_frame(&mut state, request);
         }
-        is_usable
+        has_space
     }
 
-    pub fn queue_keepalive(&self) {
-        let request = Request::Query { request_id: KEEPALIVE_REQUEST_ID, query: Query::Status };
-        self.queue_frame(&mut lock_mutex(&self.state), &request);
+    pub fn queue_probe(&self, is_for_submitter: bool) {
+        let mut state = lock_mutex(&self.state);
+        if let Some(probe) = &mut state.probe {
+            probe.is_for_submitter |= is_for_submitter;
+        } else {
+            state.probe = Some(Probe { queued_at: Instant::now(), is_for_submitter });
+            let request = Request::Query { request_id: PROBE_REQUEST_ID, query: Query::Status };
+            self.queue_frame(&mut state, &request);
+        }
+    }
+
+    pub fn take_probe(&self) -> Option<Probe> {
+        lock_mutex(&self.state).probe.take()
     }
 
     /// Returns `None` if the connection fails first.
@@ -139,8 +117,8 @@ impl Link {
                 return None;
             }
             state.queries.retain(|_, sender| !sender.is_closed());
-            state.last_request_id += 1;
-            let request_id = state.last_request_id;
+            state.request_count += 1;
+            let request_id = state.request_count;
             state.queries.insert(request_id, sender);
             self.queue_frame(&mut state, &Request::Query { request_id, query });
         }
@@ -152,6 +130,10 @@ impl Link {
             self.demand.notify_one();
         }
         append_frame(&mut state.queued_frames, request);
+    }
+
+    pub fn get_request_count(&self) -> u64 {
+        lock_mutex(&self.state).request_count
     }
 
     /// Replaces the content of `buffer` with the queued frames.
@@ -167,50 +149,19 @@ impl Link {
         }
     }
 
-    pub fn handle_connect(&self) {
-        let mut state = lock_mutex(&self.state);
-        state.is_disconnected = false;
-        state.last_failure = None;
-    }
-
     /// Drops the queued frames and fails the pending queries.
-    pub fn handle_disconnect(&self, failure: String) {
+    pub fn handle_disconnect(&self) {
         let mut state = lock_mutex(&self.state);
-        state.is_disconnected = true;
-        state.last_failure = Some(failure);
-        state.queued_frames = Vec::new();
+        (state.queued_frames, state.probe) = (Vec::new(), None);
         state.queries.clear();
-    }
-
-    /// Records that the validator delivered a proof before the resend timeout.
-    pub fn handle_timely_commit(&self) {
-        let mut state = lock_mutex(&self.state);
-        state.demotion_count = 0;
-        state.last_failure = None;
-    }
-
-    pub fn suspend_validator(&self, now: Instant) {
-        lock_mutex(&self.state).suspended_until = Some(now + SUSPENSION);
-    }
-
-    /// Prefers all other validators for a time that doubles until the next timely commit.
-    pub fn demote_validator(&self, now: Instant, failure: impl std::fmt::Display) {
-        let mut state = lock_mutex(&self.state);
-        if state.demoted_until <= Some(now) {
-            let duration = compute_backoff(MIN_DEMOTION, state.demotion_count, MAX_DEMOTION);
-            state.demoted_until = Some(now + duration);
-            state.demotion_count = state.demotion_count.saturating_add(1);
-            state.last_failure = Some(failure.to_string());
-            tracing::debug!(validator = %self.validator, %failure, "validator demoted");
-        }
-    }
-
-    pub fn end_demotion(&self) {
-        lock_mutex(&self.state).demoted_until = None;
     }
 
     pub fn record_failure(&self, failure: impl std::fmt::Display) {
         lock_mutex(&self.state).last_failure = Some(failure.to_string());
+    }
+
+    pub fn clear_failure(&self) {
+        lock_mutex(&self.state).last_failure = None;
     }
 
     pub fn get_last_failure(&self) -> Option<String> {

@@ -3,10 +3,12 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use dalton_types::{ChainContext, Height, TransactionId, ValidatorStatus};
+use dalton_types::{
+    ChainContext, Height, TransactionId, ValidatorIndex, ValidatorMask, ValidatorStatus,
+};
 
 use crate::protocol::{Block, Query, Reply, SignedStatement, Statement};
-use crate::validators::{LinkIndex, LinkSet, Validators};
+use crate::validators::Validators;
 use crate::verifier::{VerifyError, require_condition};
 use crate::{LookupError, TransactionState};
 
@@ -22,7 +24,7 @@ pub(crate) const UNEXPECTED_REPLY: VerifyError =
 struct StatementTally {
     /// Keys and stakes must come from one configuration.
     context: Arc<ChainContext>,
-    statements: Vec<(Statement, LinkSet)>,
+    statements: Vec<(Statement, ValidatorMask)>,
 }
 
 impl StatementTally {
@@ -33,8 +35,7 @@ impl StatementTally {
     /// Returns the statement once more than `f` stake has signed it.
     fn add_statement(
         &mut self,
-        validators: &Validators,
-        (index, query): (LinkIndex, Query),
+        (index, query): (ValidatorIndex, Query),
         SignedStatement { statement, signature, .. }: SignedStatement,
     ) -> Result<Option<Statement>, VerifyError> {
         let answered_query = match statement {
@@ -44,16 +45,15 @@ impl StatementTally {
             Statement::State { query, height, .. } => Query::State { query, height },
         };
         require_condition(answered_query == query, "the statement answers another query")?;
-        let signer = validators.links[index].validator;
-        let is_authentic = self.context.verify_message(signer, &statement, signature);
+        let is_authentic = self.context.verify_message(index, &statement, signature);
         require_condition(is_authentic, "the statement's signature is invalid")?;
         let known = self.statements.iter().position(|(known, _)| *known == statement);
         let (statement, mut signers) = known
-            .map_or((statement, LinkSet::default()), |known| self.statements.swap_remove(known));
-        signers.insert(index);
+            .map_or((statement, ValidatorMask::EMPTY), |known| self.statements.swap_remove(known));
+        signers |= ValidatorMask::from(index);
         self.statements.push((statement.clone(), signers));
         let set = &self.context.validators;
-        let stake = set.sum_stake(signers.iter().map(|index| validators.links[index].validator));
+        let stake = set.sum_stake(signers.iter_indexes());
         Ok((stake >= set.get_witness_stake()).then_some(statement))
     }
 }
@@ -64,18 +64,18 @@ impl Validators {
         id: TransactionId,
     ) -> Attempt<TransactionState> {
         let query = Query::Transaction(id);
-        let (mut tally, mut pending) = (StatementTally::new(self), LinkSet::default());
+        let (mut tally, mut pending) = (StatementTally::new(self), ValidatorMask::EMPTY);
         let verify_reply = |index, reply| match reply {
             Reply::Committed(committed) => {
                 let committed = self.verifier.verify_transaction(id, committed)?;
                 Ok(Some(TransactionState::Committed(committed)))
             }
             Reply::Pending => {
-                pending.insert(index);
+                pending |= ValidatorMask::from(index);
                 Ok(self.has_witness_stake(pending).then_some(TransactionState::Pending))
             }
             Reply::Signed(signed) => {
-                let statement = tally.add_statement(self, (index, query), *signed)?;
+                let statement = tally.add_statement((index, query), *signed)?;
                 Ok(statement.map(|_| TransactionState::Expired))
             }
             _ => Err(UNEXPECTED_REPLY),
@@ -117,7 +117,7 @@ impl Validators {
         let query = create_query(*self.find_recent_heights().await?.end());
         let mut tally = StatementTally::new(self);
         let verify_reply = |index, reply| match reply {
-            Reply::Signed(signed) => tally.add_statement(self, (index, query), *signed),
+            Reply::Signed(signed) => tally.add_statement((index, query), *signed),
             _ => Err(UNEXPECTED_REPLY),
         };
         // A height that is no longer retained only means that this attempt was slow.
@@ -141,20 +141,20 @@ impl Validators {
         tolerance: u64,
         get_value: impl Fn(&ValidatorStatus) -> u64,
     ) -> Option<RangeInclusive<u64>> {
-        let mut values: Vec<(u64, LinkIndex)> = Vec::new();
-        let verify_reply = |index: LinkIndex, reply| {
+        let mut values: Vec<(u64, ValidatorIndex)> = Vec::new();
+        let verify_reply = |index: ValidatorIndex, reply| {
             let Reply::Status(status) = reply else { return Err(UNEXPECTED_REPLY) };
             if !status.is_current {
-                self.links[index].record_failure("it is catching up or has no recent commit");
+                self.get_link(index).record_failure("it is catching up or has no recent commit");
                 return Ok(None);
             }
             values.push((get_value(&status), index));
             values.sort_unstable();
             let find_range_from = |start: usize| {
-                let (lowest, mut agreeing) = (values[start].0, LinkSet::default());
+                let (lowest, mut agreeing) = (values[start].0, ValidatorMask::EMPTY);
                 let near = values[start..].iter().take_while(|entry| entry.0 - lowest <= tolerance);
                 near.copied().find_map(|(value, index)| {
-                    agreeing.insert(index);
+                    agreeing |= ValidatorMask::from(index);
                     self.has_witness_stake(agreeing).then_some(lowest..=value)
                 })
             };

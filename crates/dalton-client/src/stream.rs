@@ -4,15 +4,14 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_types::{BlockHeader, Height};
+use dalton_types::{BlockHeader, Height, ValidatorMask};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::connection::{Connection, ConnectionError, Transport, write_frames};
 use crate::protocol::{Block, QueryError, Reply, Request, Response, encode_frame};
-use crate::retry::compute_backoff;
-use crate::validators::{LinkSet, Validators};
+use crate::validators::{Validators, compute_backoff};
 use crate::verifier::{VerifyError, require_condition};
 use crate::{Endpoint, LookupError};
 
@@ -82,18 +81,18 @@ impl Follower {
         // The passes over all validators since the last block.
         let mut pass_count = 0;
         loop {
-            let (pass_height, mut not_retained) = (self.next_height, LinkSet::default());
+            let (pass_height, mut not_retained) = (self.next_height, ValidatorMask::EMPTY);
             let lag_limit = compute_backoff(MIN_LAG_LIMIT, pass_count, MAX_LAG_LIMIT);
             let is_archive_only = validators.archives.are_sole_source();
             let mut may_be_archived = is_archive_only && self.follow_archives(lag_limit).await;
-            for index in validators.list_active_links().iter().filter(|_| !is_archive_only) {
-                let link = &validators.links[index];
+            for index in validators.rank_validators().into_iter().filter(|_| !is_archive_only) {
+                let link = validators.get_link(index);
                 let Ok(endpoint) = validators.find_endpoint(link) else { continue };
                 let Err(error) = self.follow_endpoint(&endpoint, &link.transport, lag_limit).await;
                 tracing::debug!(validator = %link.validator, %error, "block stream failed");
                 if matches!(error, StreamError::Query(QueryError::NotRetained)) {
-                    not_retained.insert(index);
-                    if not_retained.len() == 1 {
+                    not_retained |= ValidatorMask::from(index);
+                    if not_retained.get_count() == 1 {
                         may_be_archived = self.follow_archives(lag_limit).await;
                     }
                 }

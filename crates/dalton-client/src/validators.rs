@@ -1,95 +1,130 @@
-//! The client's view of all validators: their links, in order of preference, and their stake.
+//! The client's view of all validators: their links, their stake and their health.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, Once};
+use std::time::Duration;
 
-use dalton_types::{ChainContext, MAX_VALIDATOR_COUNT, Stake, ValidatorIndex};
+use dalton_types::{
+    ChainContext, MAX_VALIDATOR_COUNT, MonotonicTime, ValidatorIndex, ValidatorMask, ValidatorSet,
+};
 use tokio::time::Instant;
 
 use crate::archives::Archives;
 use crate::connection::{ConnectionError, Transport};
-use crate::link::{Health, Link, lock_mutex};
+use crate::link::{Link, lock_mutex};
 use crate::protocol::Response;
+use crate::protocol::submitter::{self, Members, Submitter, SubmitterConfig};
 use crate::verifier::Verifier;
 use crate::{ClientConfig, Endpoint, SharedConfigurations};
 
 const MAX_DESCRIBED_FAILURES: usize = 3;
-const _: () = assert!(MAX_VALIDATOR_COUNT <= u128::BITS as usize);
 
-/// An index into [`Validators::links`]. Each link is a different validator.
-pub(crate) type LinkIndex = usize;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct LinkSet(u128);
-
-impl LinkSet {
-    pub fn insert(&mut self, index: LinkIndex) {
-        self.0 |= 1 << index;
-    }
-
-    pub fn remove(&mut self, index: LinkIndex) {
-        self.0 &= !(1 << index);
-    }
-
-    pub fn contains(self, index: LinkIndex) -> bool {
-        self.0 >> index & 1 == 1
-    }
-
-    pub fn union(self, other: Self) -> Self {
-        Self(self.0 | other.0)
-    }
-
-    pub fn len(self) -> usize {
-        self.0.count_ones() as usize
-    }
-
-    pub fn is_empty(self) -> bool {
-        self.0 == 0
-    }
-
-    pub fn iter(self) -> impl Iterator<Item = LinkIndex> {
-        (0..(u128::BITS - self.0.leading_zeros()) as usize)
-            .filter(move |&index| self.contains(index))
-    }
+/// As [`submitter::compute_backoff`], with the thread's random numbers.
+pub(crate) fn compute_backoff(base: Duration, exponent: u32, limit: Duration) -> Duration {
+    submitter::compute_backoff(&mut rand::rng(), base, exponent, limit)
 }
 
 pub(crate) struct Validators {
     pub genesis_context: Arc<ChainContext>,
     pub configurations: SharedConfigurations,
-    /// One per possible index: the configured endpoints in their order, then the others. Only
-    /// those with an address in the latest configuration are used.
-    pub links: Vec<Link>,
+    /// One per possible index. Only those with an address in the latest configuration are used.
+    links: Vec<Link>,
+    /// Every index: the configured endpoints in their order, then the others.
+    preference: Vec<ValidatorIndex>,
+    submitter: Mutex<Submitter>,
+    /// The origin of the submitter's clock.
+    created_at: Instant,
+    survey: Once,
     pub verifier: Verifier,
     pub archives: Archives,
     /// For connections that belong to no link.
     pub transport: Transport,
 }
 
+fn list_members(links: &[Link], preference: &[ValidatorIndex], set: &ValidatorSet) -> Members {
+    let active =
+        preference.iter().filter(|index| links[index.to_usize()].find_address(set).is_some());
+    Members {
+        stakes: active.map(|&index| (index, set.get_stake(index))).collect(),
+        witness_stake: set.get_witness_stake(),
+        quorum_stake: set.get_quorum_stake(),
+    }
+}
+
 impl Validators {
     /// `config` must have passed its check.
     pub fn new(context: Arc<ChainContext>, config: &ClientConfig) -> Self {
-        let create_link = |(validator, address)| {
-            let delay = config.emulated_delays.get(&validator).copied();
-            let emulated_delay = delay.filter(|delay| !delay.is_zero());
-            Link::new(validator, address, Transport { tls: config.tls.clone(), emulated_delay })
-        };
-        let configured = config
-            .endpoints
-            .iter()
-            .map(|endpoint| (endpoint.validator, Some(endpoint.address.clone())));
-        let others = (0..MAX_VALIDATOR_COUNT as u16)
-            .map(ValidatorIndex)
-            .filter(|&index| config.endpoints.iter().all(|endpoint| endpoint.validator != index));
-        let links = configured.chain(others.map(|index| (index, None))).map(create_link).collect();
+        let all = ValidatorMask::from_count(MAX_VALIDATOR_COUNT);
+        let links: Vec<_> = all.iter_indexes().map(|index| Link::new(index, config)).collect();
+        let configured = config.endpoints.iter().map(|endpoint| endpoint.validator);
+        let others = all - configured.clone().collect();
+        let preference: Vec<_> = configured.chain(others.iter_indexes()).collect();
+        let ClientConfig { initial_resend_timeout, overload_timeout, .. } = *config;
+        let submitter = Submitter::new(
+            SubmitterConfig { initial_resend_timeout, overload_timeout },
+            list_members(&links, &preference, &context.validators),
+            rand::random(),
+        );
         let configurations = SharedConfigurations::new(context.clone());
-        let verifier = Verifier::new(configurations.clone());
         Self {
             genesis_context: context,
+            verifier: Verifier::new(configurations.clone()),
             configurations,
             links,
-            verifier,
+            preference,
+            submitter: Mutex::new(submitter),
+            created_at: Instant::now(),
+            survey: Once::new(),
             archives: Archives::new(config.archive_addresses.clone()),
             transport: Transport { tls: config.tls.clone(), emulated_delay: None },
         }
+    }
+
+    /// Returns the submitter and its clock. A caller other than the tracker must cause no action.
+    pub fn lock_submitter(&self) -> (MutexGuard<'_, Submitter>, MonotonicTime) {
+        (lock_mutex(&self.submitter), MonotonicTime(0) + self.created_at.elapsed())
+    }
+
+    pub fn convert_to_instant(&self, time: MonotonicTime) -> Instant {
+        self.created_at + Duration::from_nanos(time.0)
+    }
+
+    /// Connects to every validator whose distance is unknown. Only the first call has an effect.
+    pub fn start_survey(&self) {
+        self.survey.call_once(|| {
+            let links = self.links.iter().filter(|link| link.measures_round_trip);
+            links.for_each(|link| link.demand.notify_one());
+        });
+    }
+
+    /// Passes the latest configuration to the submitter, and returns the validators with an address.
+    pub fn update_members(&self) -> ValidatorMask {
+        let (mut submitter, _) = self.lock_submitter();
+        let members = list_members(&self.links, &self.preference, &self.get_context().validators);
+        let active = members.stakes.iter().map(|member| member.0).collect();
+        submitter.selector.set_members(members);
+        active
+    }
+
+    /// Returns the validators with an address, in the order in which to query them.
+    pub fn rank_validators(&self) -> Vec<ValidatorIndex> {
+        let (submitter, now) = self.lock_submitter();
+        submitter.selector.rank_for_query(now)
+    }
+
+    pub fn demote_validator(&self, validator: ValidatorIndex, failure: impl std::fmt::Display) {
+        tracing::debug!(%validator, %failure, "validator demoted");
+        self.get_link(validator).record_failure(failure);
+        let (mut submitter, now) = self.lock_submitter();
+        submitter.selector.demote_validator(now, validator);
+    }
+
+    pub fn get_link(&self, validator: ValidatorIndex) -> &Link {
+        &self.links[validator.to_usize()]
+    }
+
+    /// Yields every link, the configured ones first and in their order.
+    pub fn iter_links(&self) -> impl Iterator<Item = &Link> {
+        self.preference.iter().map(|&validator| self.get_link(validator))
     }
 
     /// Returns the latest known configuration, in which stake is counted.
@@ -101,15 +136,6 @@ impl Validators {
         link.find_endpoint(&self.get_context().validators).ok_or(ConnectionError::Removed)
     }
 
-    /// Returns the links that have an address.
-    pub fn list_active_links(&self) -> LinkSet {
-        let (context, mut active) = (self.get_context(), LinkSet::default());
-        let indexes = (0..self.links.len())
-            .filter(|&index| self.links[index].find_address(&context.validators).is_some());
-        indexes.for_each(|index| active.insert(index));
-        active
-    }
-
     /// Fetches from the sender of `response` the proofs that it depends on, if any is missing.
     pub async fn follow_response(
         &self,
@@ -119,43 +145,15 @@ impl Validators {
         if !self.configurations.covers_response(response) {
             let endpoint = self.find_endpoint(link)?;
             self.configurations.follow_response(&endpoint, &link.transport, response).await?;
+            self.update_members();
         }
         Ok(())
     }
 
-    pub fn sum_stake(&self, set: LinkSet) -> Stake {
-        let validators = set.iter().map(|index| self.links[index].validator);
-        self.get_context().validators.sum_stake(validators)
-    }
-
     /// Returns whether `set` holds more than `f` stake, and so an honest validator.
-    pub fn has_witness_stake(&self, set: LinkSet) -> bool {
-        self.sum_stake(set) >= self.get_context().validators.get_witness_stake()
-    }
-
-    /// Returns the first of the healthiest links outside `excluded`, counting from `first_index`.
-    pub fn select_link(
-        &self,
-        excluded: LinkSet,
-        first_index: LinkIndex,
-        ignores_suspension: bool,
-        now: Instant,
-    ) -> Option<(Health, LinkIndex)> {
-        let indexes = (first_index..self.links.len()).chain(0..first_index);
-        let mut best: Option<(Health, LinkIndex)> = None;
-        let context = self.get_context();
-        let is_active =
-            |index: LinkIndex| self.links[index].find_address(&context.validators).is_some();
-        for index in indexes.filter(|&index| !excluded.contains(index) && is_active(index)) {
-            let health = self.links[index].probe_health(now);
-            if health == Health::Normal || (ignores_suspension && health == Health::Suspended) {
-                return Some((health, index));
-            }
-            if best.is_none_or(|(best_health, _)| health < best_health) {
-                best = Some((health, index));
-            }
-        }
-        best
+    pub fn has_witness_stake(&self, set: ValidatorMask) -> bool {
+        let validators = &self.get_context().validators;
+        validators.sum_stake(set.iter_indexes()) >= validators.get_witness_stake()
     }
 
     /// Explains to a user why no answer came.
@@ -167,7 +165,7 @@ impl Validators {
         let archive_failure = lock_mutex(&self.archives.last_failure).clone();
         let failures: Vec<_> = archive_failure
             .into_iter()
-            .chain(self.links.iter().filter_map(describe_failure))
+            .chain(self.iter_links().filter_map(describe_failure))
             .take(MAX_DESCRIBED_FAILURES)
             .collect();
         if failures.is_empty() { "no validator failed".to_owned() } else { failures.join("; ") }

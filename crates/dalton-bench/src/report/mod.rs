@@ -187,6 +187,16 @@ pub struct Resources {
     /// The signatures in peers' batches that an honest validator verified, in a simulation.
     pub verified_mean_per_s: Option<f64>,
     pub verified_max_per_s: Option<f64>,
+    /// See [`dalton_client::SubmitterStatistics`]. These include the warm-up.
+    pub client_resend_count: Option<u64>,
+    pub client_diverted_count: Option<u64>,
+}
+
+impl Resources {
+    pub fn set_client_statistics(&mut self, statistics: dalton_client::SubmitterStatistics) {
+        self.client_resend_count = Some(statistics.resend_count);
+        self.client_diverted_count = Some(statistics.diverted_count);
+    }
 }
 
 impl Report {

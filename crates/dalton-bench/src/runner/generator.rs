@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 
 use super::passive_clients::open_passive_connections;
 use super::{get_duration_until, read_reference_clock};
+use crate::client_routes::list_routes;
 use crate::history::{Outcome, Position, Purpose, ReferenceTime, TransactionRecord};
 use crate::plan::Plan;
 use crate::scenario::SealedAuctionConfig;
@@ -51,7 +52,7 @@ pub(super) struct Generator {
 }
 
 impl Generator {
-    /// Creates the clients of `region`, or all, and connects each to its entry validator.
+    /// Creates the clients of `region`, or all, and connects each to the recipients of its bids.
     pub(super) async fn connect(
         plan: Arc<Plan>,
         context: Arc<ChainContext>,
@@ -68,11 +69,17 @@ impl Generator {
             let config = create_client_config(&plan, endpoints, entry, emulates_delays);
             let client = Client::new(context.clone(), config)?;
             clients.push(Some(client.clone()));
-            connections.spawn(async move { client.get_status(entry).await });
+            let routes = list_routes(&plan, entry).into_iter().map(|route| route.0);
+            let remote =
+                routes.clone().find(|&index| plan.get_region(index) != plan.get_region(entry));
+            for validator in routes.take(3).chain(remote) {
+                let client = client.clone();
+                connections.spawn(async move { client.get_status(validator).await });
+            }
         }
         // A client whose entry validator is down fails over by itself.
         for error in connections.join_all().await.into_iter().filter_map(Result::err) {
-            tracing::warn!(%error, "a client cannot reach its entry validator");
+            tracing::warn!(%error, "a client cannot reach a validator");
         }
         let (load, endpoint) = (&plan.scenario.load, &endpoints[0]);
         let mut passive_connections = Vec::new();
@@ -81,6 +88,10 @@ impl Generator {
                 open_passive_connections(load, context.chain_id, endpoint).await?;
         }
         Ok(Self { plan, context, clients, passive_connections })
+    }
+
+    pub(super) fn list_clients(&self) -> Vec<Client> {
+        self.clients.iter().flatten().cloned().collect()
     }
 
     /// Sends the workload, and returns when every transaction has an outcome or has timed out.
@@ -202,26 +213,24 @@ fn convert_result(result: SubmitResult) -> Outcome {
     }
 }
 
-/// Prefers `entry`, then the nearest validators. Ties go in index order from `entry`, so that the
-/// clients of failed validators spread over the others.
+/// States the round trips, so that no noise in a measurement moves load away from `entry`.
 fn create_client_config(
     plan: &Plan,
     endpoints: &[Endpoint],
     entry: ValidatorIndex,
     emulates_delays: bool,
 ) -> ClientConfig {
-    let get_delay = |endpoint: &Endpoint| {
-        let is_same_region = plan.get_region(endpoint.validator) == plan.get_region(entry);
-        let delay_ms = plan.get_one_way_delay_ms(entry, endpoint.validator);
-        Duration::from_secs_f64(if is_same_region { 0.0 } else { delay_ms / 1e3 })
-    };
+    let routes = list_routes(plan, entry);
     let mut config = ClientConfig::new(endpoints.to_vec());
     config.overload_timeout = plan.scenario.load.overload_timeout_ms.map(Duration::from_millis);
-    let get_rank = |endpoint: &Endpoint| endpoint.validator.0.wrapping_sub(entry.0);
-    config.endpoints.sort_by_key(|endpoint| (get_delay(endpoint), get_rank(endpoint)));
+    config
+        .endpoints
+        .sort_by_key(|endpoint| routes.iter().position(|route| route.0 == endpoint.validator));
+    config.round_trips = routes.iter().map(|&(validator, delay)| (validator, 2 * delay)).collect();
     if emulates_delays {
-        let delays = endpoints.iter().map(|endpoint| (endpoint.validator, get_delay(endpoint)));
-        config.emulated_delays = delays.filter(|(_, delay)| !delay.is_zero()).collect();
+        let is_remote =
+            |route: &(ValidatorIndex, Duration)| plan.get_region(route.0) != plan.get_region(entry);
+        config.emulated_delays = routes.into_iter().filter(is_remote).collect();
     }
     config
 }

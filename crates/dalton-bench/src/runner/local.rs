@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use dalton_client::{Client, ClientConfig};
+use dalton_client::{Client, ClientConfig, SubmitterStatistics};
 use dalton_node::{Limits, PruningConfig};
 use dalton_testnet::{Launcher, Lifetime, Testnet};
 use dalton_types::PrivateKey;
@@ -121,6 +121,7 @@ async fn run_testnet(
         schedule: FaultSchedule::new(plan.clone(), origin),
         applied: Vec::new(),
     };
+    let load_clients = generator.list_clients();
     let load = tokio::spawn(generator.send_workload(origin, accounts));
     injector.apply_schedule().await?;
     if let Some(start_s) = plan.scenario.archives.start_s {
@@ -132,6 +133,8 @@ async fn run_testnet(
         error = injector.watch_processes() => return Err(error),
     };
     let faults = injector.applied;
+    let statistics: SubmitterStatistics =
+        load_clients.into_iter().map(|client| client.get_statistics()).sum();
 
     tracing::info!("reading the chain back");
     let run = FinishedRun {
@@ -147,6 +150,7 @@ async fn run_testnet(
     run.replay_logs(&mut checker, end)?;
     let mut resources = measure_validators(run.layout, &measured)?;
     measure_host(&mut resources, host_usage);
+    resources.set_client_statistics(statistics);
     testnet.check_processes()?;
     Ok(checker.finish(end, resources))
 }

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use dalton_client::{Endpoint, files};
+use dalton_client::{Client, Endpoint, SubmitterStatistics, files};
 use dalton_testnet::{Layout, raise_descriptor_limit};
 use dalton_types::{PrivateKey, Timestamp, ValidatorIndex};
 
@@ -127,7 +127,11 @@ pub fn send_load(directory: &Path, region: Option<&str>, start_unix_s: Option<u3
         let late_ms = now.get_ms_since(start);
         ensure!(late_ms <= 0.0, "--start-unix-s passed {late_ms:.0} ms before the load was ready");
         let origin = start.add_seconds(plan.scenario.warm_up_s);
-        Ok((origin, generator.send_workload(origin, accounts).await?))
+        let clients = generator.list_clients();
+        let records = generator.send_workload(origin, accounts).await?;
+        let statistics: SubmitterStatistics = clients.iter().map(Client::get_statistics).sum();
+        tracing::info!(?statistics, "the load has ended");
+        Ok((origin, records))
     })?;
     let mut writer = RecordWriter::<LoadChunk>::create(&path)?;
     // The empty chunk carries the origin even if there is no transaction.

@@ -1,48 +1,99 @@
-//! Simulated clients. Like the real one, each resends elsewhere after a refusal or a timeout, and
-//! sends a bid to several validators at once. Partitions do not cut clients off.
+//! Simulated clients, each of which drives the real client's [`Submitter`].
+//!
+//! Their links have a fixed delay and no loss, and partitions do not cut them. A client learns that
+//! a process has ended only from its next request, as after a power loss. Proofs are not verified,
+//! and the lookup of an expired transaction takes no time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::iter::Peekable;
 use std::sync::Arc;
+use std::time::Duration;
 
-use dalton_types::{CommittedBlock, LedgerEvent, Transaction, TransactionId, ValidatorIndex};
+use dalton_client::protocol::RequestId;
+use dalton_client::protocol::submitter::{
+    Action, DisconnectCause, Members, SubmissionRequest, Submitter, SubmitterConfig,
+    SubmitterStatistics,
+};
+use dalton_types::{
+    CommittedBlock, LedgerEvent, MonotonicTime, Refusal, Transaction, TransactionId,
+    ValidatorIndex, ValidatorMask,
+};
+use rand::RngExt;
 
 use super::ORIGIN;
 use super::machine::{Input, TimedInput};
 use super::signature::SimulatedKey;
 use super::world::World;
 use crate::checker::Checker;
-use crate::history::{Outcome, Position, ReferenceTime, TransactionRecord, convert_ms_to_ns};
+use crate::client_routes::list_routes;
+use crate::history::{Outcome, Position, ReferenceTime, TransactionRecord};
+use crate::plan::create_rng;
 use crate::workload::{Accounts, Request, TransactionFactory, Workload};
 
-const BID_FANOUT_COUNT: usize = 3;
-const RESEND_TIMEOUT_MS: f64 = 2000.0;
-/// The delay after a refusal grows by this with each attempt, up to the timeout.
-const REFUSAL_DELAY_STEP_MS: f64 = 25.0;
+/// The real client's longest delay between two connection attempts.
+const RECONNECT_DELAY_MS: f64 = 500.0;
+/// Marks the status query that stands for a connection attempt.
+const REDIAL_REQUEST_ID: RequestId = RequestId::MAX;
+
+/// Where a validator sends the replies to one request.
+#[derive(Clone, Copy, Debug)]
+pub struct ReplyAddress {
+    client: u16,
+    validator: ValidatorIndex,
+    request_id: RequestId,
+    delay_ns: i64,
+}
+
+impl ReplyAddress {
+    /// For a request whose replies nobody reads.
+    pub const NONE: Self =
+        Self { client: u16::MAX, validator: ValidatorIndex(0), request_id: 0, delay_ns: 0 };
+
+    pub fn create_reply(self, sent_at: ReferenceTime, content: ReplyContent) -> Reply {
+        Reply { at: ReferenceTime(sent_at.0 + self.delay_ns), address: self, content }
+    }
+}
 
 pub struct Reply {
     pub at: ReferenceTime,
-    id: TransactionId,
-    /// `None` is a refusal.
-    position: Option<Position>,
+    address: ReplyAddress,
+    content: ReplyContent,
 }
 
-impl Reply {
-    pub fn new(
-        sent_at: ReferenceTime,
-        delay_ns: i64,
-        id: TransactionId,
-        position: Option<Position>,
-    ) -> Self {
-        Self { at: ReferenceTime(sent_at.0 + delay_ns), id, position }
-    }
+pub enum ReplyContent {
+    Accepted,
+    Refused(Refusal),
+    Included(Position),
+    Status {
+        commit_age: Option<Duration>,
+    },
+    /// The machine runs no process.
+    ConnectionReset,
+}
+
+#[derive(Clone, Debug)]
+pub enum ClientRequest {
+    Submit { transaction: Box<Transaction>, is_acknowledged: bool },
+    QueryStatus,
 }
 
 struct Submission {
     request: Request,
     transaction: Transaction,
-    attempt_count: usize,
-    resend_at: ReferenceTime,
+}
+
+struct Client {
+    submitter: Submitter,
+    submissions: BTreeMap<RequestId, Submission>,
+    /// By validator.
+    delays_ns: Vec<i64>,
+    /// The validators to which a connection attempt is scheduled.
+    redialled: ValidatorMask,
+}
+
+struct PendingTransaction {
+    client: u16,
+    request_id: RequestId,
     /// What a lookup at expiry would find.
     committed_position: Option<Position>,
 }
@@ -50,24 +101,50 @@ struct Submission {
 pub struct Clients {
     workload: Peekable<Workload>,
     factory: TransactionFactory<SimulatedKey>,
-    /// By client: every validator and the delay to it, the entry first and then the nearest.
-    routes: Vec<Vec<(ValidatorIndex, i64)>>,
+    clients: Vec<Client>,
     /// In order of expiry.
-    submissions: BTreeMap<TransactionId, Submission>,
-    resends: BTreeSet<(ReferenceTime, TransactionId)>,
+    pending: BTreeMap<TransactionId, PendingTransaction>,
+    /// Sent, and not yet received.
+    replies: Vec<Reply>,
+    /// Where the validators have got to. No request can leave earlier.
+    window_start: ReferenceTime,
+    inputs: Vec<TimedInput>,
+    /// Finished, and not yet passed to the checker.
+    records: Vec<TransactionRecord>,
+}
+
+fn convert_to_monotonic(time: ReferenceTime) -> MonotonicTime {
+    MonotonicTime(time.0 as u64)
 }
 
 impl Clients {
     pub fn new(world: &World, accounts: Accounts<SimulatedKey>) -> Self {
-        let plan = &world.plan;
-        let list_routes = |&entry: &ValidatorIndex| {
-            let create_route =
-                |index| (index, convert_ms_to_ns(plan.get_one_way_delay_ms(entry, index)));
-            let mut routes: Vec<_> = plan.get_all().iter_indexes().map(create_route).collect();
-            routes.sort_by_key(|&(index, delay_ns)| {
-                (index != entry, delay_ns, index.0.wrapping_sub(entry.0))
-            });
-            routes
+        let (plan, validators) = (&world.plan, &world.context.validators);
+        let mut rng = create_rng(plan.scenario.seed, "clients");
+        let overload_timeout = plan.scenario.load.overload_timeout_ms.map(Duration::from_millis);
+        let config = SubmitterConfig { overload_timeout, ..SubmitterConfig::default() };
+        let create_client = |&entry: &ValidatorIndex| {
+            let routes = list_routes(plan, entry);
+            let members = Members {
+                stakes: routes
+                    .iter()
+                    .map(|route| (route.0, validators.get_stake(route.0)))
+                    .collect(),
+                witness_stake: validators.get_witness_stake(),
+                quorum_stake: validators.get_quorum_stake(),
+            };
+            let mut submitter = Submitter::new(config, members, rng.random());
+            let mut delays_ns = vec![0; routes.len()];
+            for (validator, delay) in routes {
+                submitter.selector.record_round_trip(validator, 2 * delay);
+                delays_ns[validator.to_usize()] = delay.as_nanos() as i64;
+            }
+            Client {
+                submitter,
+                submissions: BTreeMap::new(),
+                delays_ns,
+                redialled: ValidatorMask::EMPTY,
+            }
         };
         Self {
             workload: Workload::new(Arc::clone(plan), ORIGIN).peekable(),
@@ -77,69 +154,157 @@ impl Clients {
                 world.context.chain_id,
                 accounts,
             ),
-            routes: plan.client_entries.iter().map(list_routes).collect(),
-            submissions: BTreeMap::new(),
-            resends: BTreeSet::new(),
+            clients: plan.client_entries.iter().map(create_client).collect(),
+            pending: BTreeMap::new(),
+            replies: Vec::new(),
+            window_start: ReferenceTime(0),
+            inputs: Vec::new(),
+            records: Vec::new(),
         }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.submissions.is_empty()
+        self.pending.is_empty()
     }
 
-    /// Returns the submissions of the window from `start` to `end`.
+    pub fn sum_statistics(&self) -> SubmitterStatistics {
+        self.clients.iter().map(|client| client.submitter.get_statistics()).sum()
+    }
+
+    /// Returns the requests of the window from `start` to `end`.
+    ///
+    /// Replies are known only up to `start`, so timers run there, and a reaction to a reply or a
+    /// timeout is up to one window late.
     pub fn send_transactions(
         &mut self,
         start: ReferenceTime,
         end: ReferenceTime,
     ) -> Vec<TimedInput> {
-        while let Some(request) = self.workload.next_if(|request| request.send_at < end) {
-            let transaction = self.factory.create_transaction(&request);
-            let (id, resend_at) = (transaction.get_id(), request.send_at);
-            self.resends.insert((resend_at, id));
-            self.submissions.insert(
-                id,
-                Submission {
-                    request,
-                    transaction,
-                    attempt_count: 0,
-                    resend_at,
-                    committed_position: None,
-                },
-            );
-        }
-        let mut inputs = Vec::new();
-        while let Some(&(due_at, id)) = self.resends.first().filter(|(due_at, _)| *due_at < end) {
-            let sent_at = due_at.max(start);
-            self.schedule_resend(id, sent_at.add_ms(RESEND_TIMEOUT_MS));
-            let submission = self.submissions.get_mut(&id).expect("a resend has a submission");
-            let is_first_bid = submission.attempt_count == 0
-                && submission.transaction.get_body().operation.is_bid();
-            let routes = &self.routes[usize::from(submission.request.client)];
-            for _ in 0..if is_first_bid { BID_FANOUT_COUNT } else { 1 } {
-                let (validator, delay_ns) = routes[submission.attempt_count % routes.len()];
-                let input = Input::Submit {
-                    transaction: Box::new(submission.transaction.clone()),
-                    reply_delay_ns: delay_ns,
-                };
-                inputs.push((ReferenceTime(sent_at.0 + delay_ns), validator, input));
-                submission.attempt_count += 1;
+        self.window_start = start;
+        let now = convert_to_monotonic(start);
+        for index in 0..self.clients.len() as u16 {
+            let submitter = &mut self.clients[usize::from(index)].submitter;
+            if submitter.get_timer_deadline().is_some_and(|deadline| deadline <= now) {
+                submitter.handle_timer(now);
+                self.perform_actions(index, start);
             }
         }
-        inputs
+        while let Some(request) = self.workload.next_if(|request| request.send_at < end) {
+            self.start_submission(request);
+        }
+        std::mem::take(&mut self.inputs)
     }
 
-    pub fn handle_reply(&mut self, reply: Reply, checker: &mut Checker) {
-        let Some(submission) = self.submissions.get(&reply.id) else { return };
-        match reply.position {
-            Some(position) => {
-                self.finish_submission(reply.id, reply.at, Outcome::Certified(position), checker)
-            }
-            None => {
-                let delay_ms = REFUSAL_DELAY_STEP_MS * (submission.attempt_count - 1) as f64;
-                self.schedule_resend(reply.id, reply.at.add_ms(delay_ms).min(submission.resend_at));
+    fn start_submission(&mut self, request: Request) {
+        let Request { client: index, send_at, .. } = request;
+        let (client, transaction) =
+            (&mut self.clients[usize::from(index)], self.factory.create_transaction(&request));
+        let id = transaction.get_id();
+        let submission_request = SubmissionRequest {
+            is_bid: transaction.get_body().operation.is_bid(),
+            lifetime: Duration::from_millis(
+                id.get_expiry_ms().get_ms_since(send_at.to_timestamp()),
+            ),
+            ..SubmissionRequest::default()
+        };
+        let request_id =
+            client.submitter.start_submission(convert_to_monotonic(send_at), submission_request);
+        client.submissions.insert(request_id, Submission { request, transaction });
+        self.pending
+            .insert(id, PendingTransaction { client: index, request_id, committed_position: None });
+        self.perform_actions(index, send_at);
+    }
+
+    fn perform_actions(&mut self, index: u16, now: ReferenceTime) {
+        while let Some(action) = self.clients[usize::from(index)].submitter.poll_action() {
+            match action {
+                Action::Send { request_id, validator, is_acknowledged } => {
+                    let submission = &self.clients[usize::from(index)].submissions[&request_id];
+                    let transaction = Box::new(submission.transaction.clone());
+                    let request = ClientRequest::Submit { transaction, is_acknowledged };
+                    self.send_request(index, now, validator, request_id, request);
+                }
+                Action::QueryStatus(validator) => {
+                    self.send_request(index, now, validator, 0, ClientRequest::QueryStatus);
+                }
+                Action::Refuse { request_id, .. } => {
+                    self.finish_submission(index, request_id, now, Outcome::Refused);
+                }
+                Action::ReportFailure { validator, description } => {
+                    let time_s = now.get_ms_since(ORIGIN) / 1e3;
+                    tracing::debug!(time_s, client = index, %validator, description, "validator failed");
+                }
+                Action::LookUp(_) => {}
             }
         }
+    }
+
+    fn send_request(
+        &mut self,
+        client: u16,
+        sent_at: ReferenceTime,
+        validator: ValidatorIndex,
+        request_id: RequestId,
+        request: ClientRequest,
+    ) {
+        let delay_ns = self.clients[usize::from(client)].delays_ns[validator.to_usize()];
+        let address = ReplyAddress { client, validator, request_id, delay_ns };
+        let arrives_at = ReferenceTime(sent_at.max(self.window_start).0 + delay_ns);
+        self.inputs.push((arrives_at, validator, Input::Client { request, address }));
+    }
+
+    /// Takes the replies of the window that ended at `now`, and handles all that have arrived.
+    pub fn handle_replies(
+        &mut self,
+        now: ReferenceTime,
+        replies: Vec<Reply>,
+        checker: &mut Checker,
+    ) {
+        self.window_start = now;
+        self.replies.extend(replies);
+        let mut arrived: Vec<_> = self.replies.extract_if(.., |reply| reply.at <= now).collect();
+        arrived.sort_by_key(|reply| reply.at);
+        arrived.into_iter().for_each(|reply| self.handle_reply(reply));
+        self.records.drain(..).for_each(|record| checker.add_transaction(record));
+    }
+
+    fn handle_reply(&mut self, Reply { at, address, content }: Reply) {
+        let ReplyAddress { client: index, validator, request_id, .. } = address;
+        let Some(client) = self.clients.get_mut(usize::from(index)) else { return };
+        let (submitter, now) = (&mut client.submitter, convert_to_monotonic(at));
+        submitter.selector.handle_frame(now, validator);
+        if request_id == REDIAL_REQUEST_ID {
+            client.redialled = client.redialled - validator.into();
+        }
+        match content {
+            ReplyContent::Accepted => submitter.handle_acceptance(now, validator),
+            ReplyContent::Refused(refusal) => {
+                submitter.handle_refusal(now, validator, request_id, refusal)
+            }
+            ReplyContent::Included(position) => {
+                submitter.handle_proof(now, validator, request_id);
+                self.finish_submission(index, request_id, at, Outcome::Certified(position));
+            }
+            ReplyContent::Status { .. } if request_id == REDIAL_REQUEST_ID => {}
+            ReplyContent::Status { commit_age } => {
+                submitter.handle_status(now, validator, commit_age)
+            }
+            ReplyContent::ConnectionReset => {
+                submitter.handle_disconnect(now, validator, DisconnectCause::Failed);
+                if !client.redialled.contains(validator) {
+                    client.redialled |= validator.into();
+                    let redial_at = at.add_ms(RECONNECT_DELAY_MS);
+                    self.send_request(
+                        index,
+                        redial_at,
+                        validator,
+                        REDIAL_REQUEST_ID,
+                        ClientRequest::QueryStatus,
+                    );
+                }
+            }
+        }
+        self.perform_actions(index, at);
     }
 
     /// Ends the submissions that the first commit of `block` expires.
@@ -156,8 +321,8 @@ impl Clients {
             }
         }
         for (index, entry) in (0..).zip(&block.body.entries) {
-            if let Some(submission) = self.submissions.get_mut(&entry.id) {
-                submission.committed_position = Some(Position {
+            if let Some(pending) = self.pending.get_mut(&entry.id) {
+                pending.committed_position = Some(Position {
                     height: header.height,
                     index,
                     time_ms: header.time_ms,
@@ -165,44 +330,45 @@ impl Clients {
                 });
             }
         }
-        while let Some((&id, submission)) = self.submissions.first_key_value()
+        while let Some((id, &PendingTransaction { client, request_id, committed_position })) =
+            self.pending.first_key_value()
             && id.is_expired_at(header.time_ms)
         {
-            let outcome =
-                submission.committed_position.map_or(Outcome::Expired, Outcome::Certified);
-            self.finish_submission(id, now, outcome, checker);
+            let outcome = committed_position.map_or(Outcome::Expired, Outcome::Certified);
+            self.finish_submission(client, request_id, now, outcome);
         }
+        self.records.drain(..).for_each(|record| checker.add_transaction(record));
     }
 
     pub fn abandon_transactions(&mut self, now: ReferenceTime, checker: &mut Checker) {
-        while let Some(&id) = self.submissions.keys().next() {
-            self.finish_submission(id, now, Outcome::Unanswered, checker);
+        while let Some(&PendingTransaction { client, request_id, .. }) =
+            self.pending.values().next()
+        {
+            self.finish_submission(client, request_id, now, Outcome::Unanswered);
         }
-    }
-
-    fn schedule_resend(&mut self, id: TransactionId, at: ReferenceTime) {
-        let submission = self.submissions.get_mut(&id).expect("a resend has a submission");
-        self.resends.remove(&(std::mem::replace(&mut submission.resend_at, at), id));
-        self.resends.insert((at, id));
+        self.records.drain(..).for_each(|record| checker.add_transaction(record));
     }
 
     fn finish_submission(
         &mut self,
-        id: TransactionId,
+        index: u16,
+        request_id: RequestId,
         finished_at: ReferenceTime,
         outcome: Outcome,
-        checker: &mut Checker,
     ) {
-        let Submission { request, resend_at, .. } =
-            self.submissions.remove(&id).expect("a submission ends once");
-        self.resends.remove(&(resend_at, id));
-        let Request { purpose, client, send_at, .. } = request;
-        checker.add_transaction(TransactionRecord {
-            key: id.into(),
-            purpose,
-            client,
-            scheduled_at: send_at,
-            sent_at: send_at,
+        let client = &mut self.clients[usize::from(index)];
+        let Some(Submission { request, transaction }) = client.submissions.remove(&request_id)
+        else {
+            return;
+        };
+        client.submitter.cancel_submission(request_id);
+        self.pending.remove(&transaction.get_id());
+        self.records.push(TransactionRecord {
+            key: transaction.get_id().into(),
+            purpose: request.purpose,
+            client: index,
+            scheduled_at: request.send_at,
+            sent_at: request.send_at,
             finished_at,
             outcome,
         });

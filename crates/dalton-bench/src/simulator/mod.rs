@@ -20,7 +20,7 @@ use std::sync::{Arc, Mutex};
 
 use dalton_types::{ConfigurationChange, ValidatorIndex};
 
-use self::clients::Clients;
+use self::clients::{ClientRequest, Clients, ReplyAddress};
 use self::configurations::Configurations;
 use self::machine::{Input, Machine};
 use self::network::TrafficCounts;
@@ -122,7 +122,8 @@ impl<'a> Simulation<'a> {
             }
         }
         self.clients.abandon_transactions(self.now, &mut self.checker);
-        let resources = self.measure_resources();
+        let mut resources = self.measure_resources();
+        resources.set_client_statistics(self.clients.sum_statistics());
         self.checker.finish(self.now, resources)
     }
 
@@ -230,8 +231,7 @@ impl<'a> Simulation<'a> {
             (self.observer)(*at, *validator, observation);
             self.checker.add_observation(*at, *validator, observation);
         }
-        replies.sort_by_key(|reply| reply.at);
-        replies.into_iter().for_each(|reply| self.clients.handle_reply(reply, &mut self.checker));
+        self.clients.handle_replies(self.now, replies, &mut self.checker);
         for block in blocks {
             if self.world.chain.append_block(&block) {
                 if let Err(failure) = self.configurations.verify_block(&block.record) {
@@ -280,7 +280,13 @@ impl<'a> Simulation<'a> {
                 {
                     Ok(transaction) => (
                         self.world.plan.get_honest(),
-                        Input::Submit { transaction: Box::new(transaction), reply_delay_ns: 0 },
+                        Input::Client {
+                            request: ClientRequest::Submit {
+                                transaction: Box::new(transaction),
+                                is_acknowledged: false,
+                            },
+                            address: ReplyAddress::NONE,
+                        },
                     ),
                     Err(failure) => return self.checker.add_failure(failure),
                 }

@@ -283,13 +283,16 @@ impl Mock {
             let fault = self.fault.lock().unwrap().clone();
             let (mut responses, mut submissions) = (Vec::new(), Vec::new());
             while let Some(current) = request {
+                if let Request::SubmitAcknowledged { request_id, .. } = current
+                    && !matches!(fault, Fault::Refuse(_))
+                {
+                    responses.push(Response::Accepted { request_id });
+                }
                 match current {
-                    Request::Submit { request_id, transaction } => {
+                    Request::Submit { request_id, transaction }
+                    | Request::SubmitAcknowledged { request_id, transaction } => {
                         self.submissions.lock().unwrap().push(transaction.to_vec());
                         submissions.push((request_id, decode_submission(&transaction).unwrap()));
-                    }
-                    Request::SubmitAcknowledged { .. } => {
-                        panic!("only the HTTP gateway sends this")
                     }
                     Request::Query { request_id, query } => {
                         responses
@@ -362,7 +365,9 @@ impl Cluster {
                 }
             });
         }
-        Self { ledger, mocks, config: ClientConfig::new(endpoints) }
+        // Equal round trips keep the order of the endpoints.
+        let round_trips = mocks.iter().map(|mock| (mock.index, Duration::ZERO)).collect();
+        Self { ledger, mocks, config: ClientConfig { round_trips, ..ClientConfig::new(endpoints) } }
     }
 
     /// Starts four validators, of which the client's entry validator has `fault`.
@@ -376,6 +381,7 @@ impl Cluster {
     /// Leaves refusals and disconnections as the only causes of a resend.
     pub fn disable_resend_timeout(&mut self) {
         self.config.initial_resend_timeout = TEST_TIMEOUT;
+        self.config.round_trips.values_mut().for_each(|round_trip| *round_trip = TEST_TIMEOUT);
     }
 
     pub fn set_all_faults(&self, fault: Fault) {

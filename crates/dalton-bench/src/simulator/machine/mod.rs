@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use dalton_types::{
-    CheckedBatch, CommittedBlock, Height, MonotonicTime, Timestamp, Transaction, ValidatorIndex,
+    CheckedBatch, CommittedBlock, Height, MonotonicTime, Timestamp, ValidatorIndex,
 };
 use rand::RngExt;
 
@@ -18,7 +18,7 @@ use self::process::Process;
 use self::socket::Socket;
 use self::workers::Workers;
 use super::ORIGIN;
-use super::clients::Reply;
+use super::clients::{ClientRequest, Reply, ReplyAddress, ReplyContent};
 use super::clock::{MachineClock, MonotonicClock};
 use super::disk::Disk;
 use super::network::{Endpoint, LinkEvent, LinkRequest, NetworkInterface, Packet};
@@ -55,10 +55,9 @@ pub enum Input {
     ReceivedPacket(Packet),
     NetworkTimer,
     Link(LinkEvent),
-    /// `reply_delay_ns` is the delay to the client.
-    Submit {
-        transaction: Box<Transaction>,
-        reply_delay_ns: i64,
+    Client {
+        request: ClientRequest,
+        address: ReplyAddress,
     },
     /// Scheduled by the process that started at `started_at`, and ignored by any other.
     Local {
@@ -262,13 +261,10 @@ impl Machine {
                 process.handle_input(now, input, &mut self.hardware, world, scheduled)
             }
             (None, None) => {
-                if let Input::Submit { transaction, reply_delay_ns } = input {
-                    self.hardware.replies.push(Reply::new(
-                        now,
-                        reply_delay_ns,
-                        transaction.get_id(),
-                        None,
-                    ));
+                if let Input::Client { address, .. } = input {
+                    self.hardware
+                        .replies
+                        .push(address.create_reply(now, ReplyContent::ConnectionReset));
                 }
             }
         }

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use dalton_client::protocol::submitter::get_commit_age;
 use dalton_consensus::Message;
 use dalton_sealing::{Lane, Secrets};
 use dalton_sync::SyncMessage;
 use dalton_types::{
-    CertifiedHeader, ConfigurationProof, Height, MonotonicTime, Priority, Timestamp, Transaction,
-    TransactionId, ValidatorIndex, decode_and_check_batches,
+    CertifiedHeader, ConfigurationProof, Height, MonotonicTime, Priority, Refusal, Timestamp,
+    Transaction, TransactionId, ValidatorIndex, decode_and_check_batches,
 };
 use dalton_validator::{
     Action, DictionaryCodec, Event, HANDOVER_TIMEOUT, Identity, PeerMessage, StateMachine, Task,
@@ -22,7 +23,7 @@ use super::{Hardware, Input, LocalInput, Sink, TimedInput};
 use crate::byzantine::apply_behaviours;
 use crate::history::{Position, ReferenceTime};
 use crate::recorder::Recorder;
-use crate::simulator::clients::Reply;
+use crate::simulator::clients::{ClientRequest, ReplyAddress, ReplyContent};
 use crate::simulator::clock::MonotonicClock;
 use crate::simulator::disk::StoredSnapshot;
 use crate::simulator::network::{LinkEvent, LinkOperation, LinkRequest};
@@ -46,8 +47,8 @@ pub struct Process {
     synced_until: ReferenceTime,
     /// The deadline of a handover in progress, and the time from the exit to the restart.
     handover: Option<(ReferenceTime, Option<i64>)>,
-    /// The delay to the client of each awaited transaction.
-    waiters: HashMap<TransactionId, i64>,
+    /// The client of each awaited transaction.
+    waiters: HashMap<TransactionId, ReplyAddress>,
 }
 
 impl Process {
@@ -156,8 +157,20 @@ impl Process {
                     Some((now.add_seconds(HANDOVER_TIMEOUT.as_secs_f64()), duration_ns));
                 Some(Event::Stopping)
             }
-            Input::Submit { transaction, reply_delay_ns } => {
-                self.submit_transaction(now, *transaction, reply_delay_ns, hardware, world);
+            Input::Client { request, address } => {
+                let content = match request {
+                    ClientRequest::Submit { transaction, is_acknowledged } => {
+                        let content =
+                            self.submit_transaction(now, *transaction, address, hardware, world);
+                        (is_acknowledged || !matches!(content, ReplyContent::Accepted))
+                            .then_some(content)
+                    }
+                    ClientRequest::QueryStatus => {
+                        let status = self.state_machine.get_validator().get_status(reading);
+                        Some(ReplyContent::Status { commit_age: get_commit_age(&status) })
+                    }
+                };
+                hardware.replies.extend(content.map(|content| address.create_reply(now, content)));
                 None
             }
             Input::Local { started_at, input } if started_at == self.started_at => match input {
@@ -229,10 +242,10 @@ impl Process {
         &mut self,
         now: ReferenceTime,
         transaction: Transaction,
-        reply_delay_ns: i64,
+        address: ReplyAddress,
         hardware: &mut Hardware,
         world: &World,
-    ) {
+    ) -> ReplyContent {
         let id = transaction.get_id();
         if let Some((height, index)) =
             self.state_machine.get_validator().get_ledger().find_position(&id)
@@ -241,15 +254,15 @@ impl Process {
             let position = block.and_then(|block| {
                 Some(Position::new(&block.record.header, &block.body.prove_entry(index)?))
             });
-            hardware.replies.push(Reply::new(now, reply_delay_ns, id, position));
-        } else if self
-            .state_machine
-            .submit_transaction(hardware.clock.read(now), transaction)
-            .is_ok()
-        {
-            self.waiters.insert(id, reply_delay_ns);
-        } else {
-            hardware.replies.push(Reply::new(now, reply_delay_ns, id, None));
+            return position
+                .map_or(ReplyContent::Refused(Refusal::Unavailable), ReplyContent::Included);
+        }
+        match self.state_machine.submit_transaction(hardware.clock.read(now), transaction) {
+            Ok(()) => {
+                self.waiters.insert(id, address);
+                ReplyContent::Accepted
+            }
+            Err(refusal) => ReplyContent::Refused(refusal),
         }
     }
 
@@ -351,14 +364,16 @@ impl Process {
             Action::Commit(block) => {
                 let header = &block.record.header;
                 for (index, entry) in (0..).zip(&block.body.entries) {
-                    if let Some(delay_ns) = self.waiters.remove(&entry.id) {
+                    if let Some(address) = self.waiters.remove(&entry.id) {
                         let position = Position {
                             height: header.height,
                             index,
                             time_ms: header.time_ms,
                             result: entry.result,
                         };
-                        hardware.replies.push(Reply::new(now, delay_ns, entry.id, Some(position)));
+                        hardware
+                            .replies
+                            .push(address.create_reply(now, ReplyContent::Included(position)));
                     }
                 }
                 self.waiters.retain(|id, _| !id.is_expired_at(header.time_ms));

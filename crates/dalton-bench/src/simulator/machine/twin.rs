@@ -44,7 +44,7 @@ impl Machine {
         let (index, mut outputs) = (self.index, Vec::new());
         let wrap_input = |input| Input::Twin(Box::new(input));
         match &input {
-            Input::Twin(_) | Input::Local { .. } | Input::Submit { .. } => {}
+            Input::Twin(_) | Input::Local { .. } | Input::Client { .. } => {}
             Input::Packet(_) | Input::ReceivedPacket(_) | Input::NetworkTimer => {}
             _ => scheduled.push((now, index, wrap_input(input.clone()))),
         }

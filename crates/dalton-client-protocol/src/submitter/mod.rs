@@ -1,0 +1,363 @@
+//! A client's policy for submissions, as a state machine without I/O: which validator gets a
+//! transaction, when another one gets a copy, and which validators to avoid.
+//!
+//! The driver holds the transactions and the connections, and verifies every proof. After each call
+//! it must call [`Submitter::handle_timer`] if [`Submitter::get_timer_deadline`] has passed, and
+//! perform every action of [`Submitter::poll_action`]. Each validator index that it passes must be
+//! below [`MAX_VALIDATOR_COUNT`].
+//!
+//! Sending a transaction again is always safe, so nothing here affects what commits. Only
+//! [`Action::Refuse`] is a conclusion.
+
+mod budget;
+mod health;
+mod progress;
+mod selector;
+mod submission;
+mod timers;
+mod timing;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use dalton_types::{
+    MAX_VALIDATOR_COUNT, MonotonicTime, Refusal, ValidatorIndex, ValidatorMask, ValidatorStatus,
+};
+use foldhash::HashMap;
+
+use self::budget::{BacklogPacer, ResendBudget};
+use self::health::ConnectionState;
+pub use self::health::Health;
+use self::progress::ProgressMonitor;
+pub use self::selector::{Members, Selector};
+use self::submission::Submission;
+use self::timers::Priority;
+pub use self::timing::compute_backoff;
+use crate::RequestId;
+
+/// The validators to which a transaction is sent at once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Fanout {
+    /// Three validators for a bid, which has no time for a resend, and one otherwise.
+    #[default]
+    ByOperation,
+    /// This many validators, and at least one.
+    Count(usize),
+    /// Validators with more than `f` stake, so that at least one is honest.
+    WitnessStake,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct SubmitterConfig {
+    /// The proof timeout until the commit latency is measured.
+    pub initial_resend_timeout: Duration,
+    /// A submission of this age ends as refused if every validator that it was sent to has refused
+    /// it, the last one as overloaded. `None` resends it until it expires.
+    pub overload_timeout: Option<Duration>,
+}
+
+impl Default for SubmitterConfig {
+    fn default() -> Self {
+        Self { initial_resend_timeout: Duration::from_millis(700), overload_timeout: None }
+    }
+}
+
+/// What the policy needs to know about a transaction.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SubmissionRequest {
+    /// Also true for a withdrawal.
+    pub is_bid: bool,
+    pub fanout: Fanout,
+    /// The time until its expiry, by any clock.
+    pub lifetime: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Send the transaction, as [`crate::Request::SubmitAcknowledged`] if `is_acknowledged`.
+    Send { request_id: RequestId, validator: ValidatorIndex, is_acknowledged: bool },
+    /// Ask for the validator's status, for [`Submitter::handle_status`].
+    QueryStatus(ValidatorIndex),
+    /// The transaction may have expired, which only a lookup decides. Resends continue meanwhile.
+    LookUp(RequestId),
+    /// The submission has ended with this refusal.
+    Refuse { request_id: RequestId, refusal: Refusal },
+    /// For error messages and logs only.
+    ReportFailure { validator: ValidatorIndex, description: &'static str },
+}
+
+/// Why a connection has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DisconnectCause {
+    /// It could not be opened, so the validator received nothing.
+    Unreachable,
+    Failed,
+    /// The client closed it, and opens it again on demand.
+    Idle,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SubmitterStatistics {
+    /// The transactions whose first send left out the entry validator.
+    pub diverted_count: u64,
+    /// The copies that were sent after a transaction's first send.
+    pub resend_count: u64,
+}
+
+impl std::iter::Sum for SubmitterStatistics {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |sum, next| Self {
+            diverted_count: sum.diverted_count + next.diverted_count,
+            resend_count: sum.resend_count + next.resend_count,
+        })
+    }
+}
+
+/// Returns the age of a validator's latest block, for [`Submitter::handle_status`].
+pub fn get_commit_age(status: &ValidatorStatus) -> Option<Duration> {
+    let age_ms = status.cluster_time_ms.get_ms_since(status.committed_time_ms);
+    status.is_available.then_some(Duration::from_millis(age_ms))
+}
+
+pub struct Submitter {
+    pub selector: Selector,
+    overload_timeout: Option<Duration>,
+    /// Never iterated, so that a seed determines every action.
+    submissions: HashMap<RequestId, Submission>,
+    last_request_id: RequestId,
+    /// By validator, its sends in order. One that is no longer awaited is dropped at the front.
+    sends: Vec<VecDeque<(MonotonicTime, RequestId)>>,
+    /// The validators with an entry in `sends`.
+    active_validators: ValidatorMask,
+    /// No send times out before this.
+    next_check_at: Option<MonotonicTime>,
+    timers: BTreeSet<(MonotonicTime, RequestId)>,
+    /// The resends that wait for the budget.
+    queued_resends: BTreeSet<(Priority, RequestId)>,
+    next_resend_at: Option<MonotonicTime>,
+    progress: ProgressMonitor,
+    budget: ResendBudget,
+    backlog_pacer: BacklogPacer,
+    statistics: SubmitterStatistics,
+    actions: VecDeque<Action>,
+}
+
+impl Submitter {
+    /// Clients must differ in `seed`, or they would all move to the same validators.
+    pub fn new(config: SubmitterConfig, members: Members, seed: u64) -> Self {
+        Self {
+            selector: Selector::new(members, seed),
+            overload_timeout: config.overload_timeout,
+            submissions: HashMap::default(),
+            last_request_id: 0,
+            sends: vec![VecDeque::new(); MAX_VALIDATOR_COUNT],
+            active_validators: ValidatorMask::EMPTY,
+            next_check_at: None,
+            timers: BTreeSet::new(),
+            queued_resends: BTreeSet::new(),
+            next_resend_at: None,
+            progress: ProgressMonitor::new(config.initial_resend_timeout),
+            budget: ResendBudget::default(),
+            backlog_pacer: BacklogPacer::default(),
+            statistics: SubmitterStatistics::default(),
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    pub fn get_statistics(&self) -> SubmitterStatistics {
+        self.statistics
+    }
+
+    /// Returns the submission's id. Ids count from 1.
+    pub fn start_submission(
+        &mut self,
+        now: MonotonicTime,
+        request: SubmissionRequest,
+    ) -> RequestId {
+        self.last_request_id += 1;
+        let request_id = self.last_request_id;
+        self.submissions.insert(request_id, Submission::new(now, request));
+        self.backlog_pacer.record_submission(now);
+        let recipients = self.send_transaction(now, request_id, false);
+        let entry = self.selector.get_ranking().first();
+        self.statistics.diverted_count +=
+            u64::from(!entry.is_some_and(|&it| recipients.contains(it)));
+        request_id
+    }
+
+    /// Ends a submission for which `validator` has sent a valid proof.
+    pub fn handle_proof(
+        &mut self,
+        now: MonotonicTime,
+        validator: ValidatorIndex,
+        request_id: RequestId,
+    ) {
+        let Some(submission) = self.submissions.get(&request_id) else { return };
+        if let Some(sent_at) = submission.find_send_time(validator) {
+            self.selector.record_timely_proof(now, validator);
+            // After a resend to a second holder, it is unknown which copy was committed.
+            if submission.attempt_count == 1 || submission.possible_holders.get_count() == 1 {
+                let round_trip = self.selector.get_round_trip(validator).unwrap_or_default();
+                self.progress.record_proof(now, sent_at, round_trip);
+            }
+        }
+        for refuser in submission.get_refusers().iter_indexes() {
+            self.demote_validator(now, refuser, "it refused a committed transaction");
+        }
+        self.finish_submission(now, request_id);
+    }
+
+    /// Ends a submission that the driver has decided otherwise, such as by a lookup.
+    pub fn finish_submission(&mut self, now: MonotonicTime, request_id: RequestId) {
+        self.budget.record_outcome(now, self.submissions.len());
+        self.cancel_submission(request_id);
+    }
+
+    /// Ends a submission without an outcome.
+    pub fn cancel_submission(&mut self, request_id: RequestId) {
+        if let Some(submission) = self.submissions.remove(&request_id) {
+            if let Some(timer_at) = submission.timer_at {
+                self.timers.remove(&(timer_at, request_id));
+            }
+            for priority in Priority::ALL {
+                self.queued_resends.remove(&(priority, request_id));
+            }
+        }
+    }
+
+    /// Handles [`crate::Response::Accepted`].
+    pub fn handle_acceptance(&mut self, now: MonotonicTime, validator: ValidatorIndex) {
+        self.selector.record_acceptance(now, validator);
+    }
+
+    /// The driver must check a refusal of the format or signature itself, and pass it only if it
+    /// is false.
+    pub fn handle_refusal(
+        &mut self,
+        now: MonotonicTime,
+        validator: ValidatorIndex,
+        request_id: RequestId,
+        refusal: Refusal,
+    ) {
+        let submission = self.submissions.get_mut(&request_id);
+        let Some(submission) = submission.filter(|it| it.possible_holders.contains(validator))
+        else {
+            return;
+        };
+        submission.possible_holders = submission.possible_holders - validator.into();
+        if submission.stop_awaiting(validator) {
+            submission.delay_resend(&mut self.selector, now);
+        }
+        match refusal {
+            Refusal::UnknownSender | Refusal::ExpiryTooFar { .. } => {
+                if submission.add_refuser(&self.selector, validator, &refusal) {
+                    self.finish_submission(now, request_id);
+                    self.actions.push_back(Action::Refuse { request_id, refusal });
+                }
+            }
+            // It may have been committed before it expired, so only a lookup decides.
+            Refusal::Expired { .. } => submission.refused_as_expired |= validator.into(),
+            Refusal::Overloaded | Refusal::RateLimited { .. } | Refusal::Unavailable => {
+                let is_overloaded = refusal != Refusal::Unavailable;
+                if is_overloaded {
+                    submission.set_overload_timeout(self.overload_timeout);
+                }
+                self.selector.suspend_validator(now, validator, is_overloaded);
+                self.detect_congestion(now);
+            }
+            Refusal::Malformed { .. }
+            | Refusal::Oversized { .. }
+            | Refusal::UnsupportedVersion { .. }
+            | Refusal::WrongChain { .. }
+            | Refusal::InvalidSignature => {
+                self.demote_validator(now, validator, "it refused a valid transaction as invalid");
+            }
+        }
+        self.reschedule_timer(request_id);
+    }
+
+    /// Handles the answer to [`Action::QueryStatus`]. See [`get_commit_age`].
+    pub fn handle_status(
+        &mut self,
+        now: MonotonicTime,
+        validator: ValidatorIndex,
+        commit_age: Option<Duration>,
+    ) {
+        let one_way_delay = self.selector.get_round_trip(validator).unwrap_or_default() / 2;
+        self.progress.record_status(now, commit_age.map(|age| age.saturating_add(one_way_delay)));
+        self.next_check_at = self.next_check_at.map(|check_at| check_at.min(now));
+    }
+
+    /// Resends at once and outside the budget. Unless `cause` is [`DisconnectCause::Idle`], the
+    /// driver must reconnect, with a backoff: `validator` gets nothing until its next frame.
+    pub fn handle_disconnect(
+        &mut self,
+        now: MonotonicTime,
+        validator: ValidatorIndex,
+        cause: DisconnectCause,
+    ) {
+        let state = match cause {
+            DisconnectCause::Idle => ConnectionState::Closed,
+            _ => ConnectionState::Failed,
+        };
+        self.selector.set_connection_state(validator, state);
+        for (_, request_id) in std::mem::take(&mut self.sends[validator.to_usize()]) {
+            if let Some(submission) = self.submissions.get_mut(&request_id)
+                && submission.stop_awaiting(validator)
+            {
+                if cause == DisconnectCause::Unreachable {
+                    submission.possible_holders = submission.possible_holders - validator.into();
+                }
+                self.send_transaction(now, request_id, false);
+            }
+        }
+    }
+
+    /// Returns the new recipients.
+    fn send_transaction(
+        &mut self,
+        now: MonotonicTime,
+        request_id: RequestId,
+        has_spare_budget: bool,
+    ) -> ValidatorMask {
+        let Some(submission) = self.submissions.get_mut(&request_id) else {
+            return ValidatorMask::EMPTY;
+        };
+        let recipients = submission.select_recipients(&mut self.selector, now, has_spare_budget);
+        if submission.attempt_count > 1 {
+            self.statistics.resend_count += recipients.get_count() as u64;
+        }
+        if submission.timer_at.is_some() || submission.resend_at.is_some() {
+            self.reschedule_timer(request_id);
+        }
+        for validator in recipients.iter_indexes() {
+            let is_acknowledged = self.selector.record_send(now, validator);
+            self.actions.push_back(Action::Send { request_id, validator, is_acknowledged });
+            self.sends[validator.to_usize()].push_back((now, request_id));
+            self.active_validators |= validator.into();
+            self.schedule_check(now, validator);
+        }
+        recipients
+    }
+
+    fn demote_validator(
+        &mut self,
+        now: MonotonicTime,
+        validator: ValidatorIndex,
+        description: &'static str,
+    ) {
+        self.selector.demote_validator(now, validator);
+        self.actions.push_back(Action::ReportFailure { validator, description });
+        self.detect_congestion(now);
+    }
+
+    fn detect_congestion(&mut self, now: MonotonicTime) {
+        if self.selector.is_cluster_failing(now) {
+            self.budget.record_congestion(now);
+        }
+    }
+}
