@@ -60,10 +60,14 @@ impl<T> Page<T> {
 impl Client {
     /// Returns the terms, phase and sealing key, as more than `f` stake signed them. The height is
     /// chosen as in [`Self::get_account`].
+    ///
+    /// It also measures the cluster time, so that sealing, signing and submitting a bid with the
+    /// result need no further lookup.
     pub async fn get_sealed_auction(
         &self,
         auction_id: AuctionId,
     ) -> Result<StateAtHeight<SealedAuction>, LookupError> {
+        self.0.clock.start_refreshing();
         Ok(self.query_auctions(StateQuery::SealedAuction(auction_id)).await?.into_state())
     }
 
@@ -111,6 +115,7 @@ impl Client {
         bidder: PublicKey,
         bid_id: u32,
     ) -> Result<Option<Operation>, LookupError> {
+        self.0.clock.start_refreshing();
         let has_bid =
             |bids: Vec<OpenBid>| bids.iter().any(|bid| bid.bid_id == bid_id && !bid.is_withdrawn);
         let is_in_force = has_bid(self.list_open_bids(auction_id, bidder).await?)

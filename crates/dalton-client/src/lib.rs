@@ -20,6 +20,7 @@ mod http_answer;
 mod link;
 mod lookup;
 mod outcome;
+pub mod prepared;
 mod stream;
 pub mod tls;
 mod tracker;

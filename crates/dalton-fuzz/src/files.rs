@@ -6,6 +6,7 @@ use std::{fmt, fs};
 
 use dalton_client::ceremony::{Contribution, ContributionFile, assemble_genesis};
 use dalton_client::files::*;
+use dalton_client::prepared::{PREPARED_FILE_VERSION, PreparedFile};
 use dalton_ledger::Ledger;
 use dalton_network::LinkEmulator;
 use dalton_node::NodeConfig;
@@ -46,7 +47,15 @@ pub fn create_json_files() -> Vec<Vec<u8>> {
         addresses: ValidatorAddresses { peer: "localhost:1".into(), client: "localhost:2".into() },
         accounts: CHAIN.genesis.accounts.clone(),
     };
+    let prepared = PreparedFile {
+        version: PREPARED_FILE_VERSION,
+        cutoff_ms: CHAIN.genesis.time_ms,
+        clock_offset_ms: -3,
+        round_trips_ms: [(0, 70)].into(),
+        transactions: create_transactions(),
+    };
     let mut files = vec![
+        capture_file(|path| prepared.save(path)),
         capture_file(|path| {
             ContributionFile::sign(&CHAIN.validator_keys[0], contribution).save(path)
         }),
@@ -77,6 +86,12 @@ pub fn check_json_file(input: &[u8]) {
     }
     if let Ok(file) = load_certificate(path) {
         check_certificate(&file.certificate);
+    }
+    if let Ok(file) = PreparedFile::load(path) {
+        let _ = (
+            file.get_round_trips(),
+            file.verify_operations(&CHAIN.context, &CHAIN.account_keys[0]),
+        );
     }
     if let Ok(proposal) = load_proposal(path) {
         let _ = CHAIN.context.apply_update(&proposal.update);

@@ -1,5 +1,6 @@
 //! The options of every command that talks to a cluster.
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,7 +44,7 @@ pub struct HistoryArguments {
 
 impl HistoryArguments {
     pub fn create_client(&self) -> Result<Client> {
-        self.connection.create_client_with_archives(self.archive_addresses.clone())
+        self.connection.create_client_with(self.archive_addresses.clone(), HashMap::new())
     }
 }
 
@@ -68,10 +69,14 @@ impl TlsArguments {
 
 impl ConnectionArguments {
     pub fn create_client(&self) -> Result<Client> {
-        self.create_client_with_archives(Vec::new())
+        self.create_client_with(Vec::new(), HashMap::new())
     }
 
-    fn create_client_with_archives(&self, archive_addresses: Vec<String>) -> Result<Client> {
+    pub fn create_client_with(
+        &self,
+        archive_addresses: Vec<String>,
+        round_trips: HashMap<ValidatorIndex, Duration>,
+    ) -> Result<Client> {
         let (_, context) = files::load_genesis(&self.genesis)?;
         let endpoints = match (&self.endpoint[..], &self.endpoints) {
             _ if !archive_addresses.is_empty() => Vec::new(),
@@ -81,8 +86,13 @@ impl ConnectionArguments {
             (endpoints, _) => endpoints.to_vec(),
         };
         let (tls, lookup_timeout) = (self.tls.load_roots()?, self.timeout);
-        let config =
-            ClientConfig { archive_addresses, lookup_timeout, tls, ..ClientConfig::new(endpoints) };
+        let config = ClientConfig {
+            archive_addresses,
+            lookup_timeout,
+            tls,
+            round_trips,
+            ..ClientConfig::new(endpoints)
+        };
         Ok(Client::new(Arc::new(context), config)?)
     }
 

@@ -1,14 +1,15 @@
 //! Submitting a transaction, and reporting every outcome with the transaction's id.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use dalton_client::files::{self, CertificateFile};
 use dalton_client::{Client, Fanout, Outcome, SubmitOptions, SubmitResult};
 use dalton_types::{
     AuctionId, DEFAULT_EXPIRY_MS, Operation, PrivateKey, Refusal, Timestamp, Transaction,
-    TransactionCertificate, TransactionId,
+    TransactionCertificate, TransactionId, ValidatorIndex,
 };
 use serde_json::json;
 use tokio::task::JoinSet;
@@ -38,6 +39,8 @@ pub struct SubmissionArguments {
 pub struct Session {
     pub key: PrivateKey,
     pub client: Client,
+    /// Replaces the lookup of the cluster time, from which the expiry counts.
+    pub assumed_time_ms: Option<Timestamp>,
     arguments: SubmissionArguments,
     output: Output,
     interrupts: Interrupts,
@@ -90,8 +93,18 @@ impl SubmissionArguments {
     }
 
     pub fn open_session(self, output: Output) -> Result<Session> {
-        let (key, client) = (files::load_private_key(&self.key)?, self.connection.create_client()?);
-        Ok(Session { key, client, arguments: self, output, interrupts: Interrupts::register()? })
+        self.open_session_with_round_trips(output, HashMap::new())
+    }
+
+    pub fn open_session_with_round_trips(
+        self,
+        output: Output,
+        round_trips: HashMap<ValidatorIndex, Duration>,
+    ) -> Result<Session> {
+        let key = files::load_private_key(&self.key)?;
+        let client = self.connection.create_client_with(Vec::new(), round_trips)?;
+        let interrupts = Interrupts::register()?;
+        Ok(Session { key, client, assumed_time_ms: None, arguments: self, output, interrupts })
     }
 }
 
@@ -159,15 +172,17 @@ impl Session {
     }
 
     async fn send_operations(&mut self, operations: Vec<Operation>) -> Result<Vec<Submission>> {
-        let expiry_ms = self.get_cluster_time().await?.add_ms(DEFAULT_EXPIRY_MS);
+        let now_ms = match self.assumed_time_ms {
+            Some(time_ms) => time_ms,
+            None => self.get_cluster_time().await?,
+        };
+        let expiry_ms = now_ms.add_ms(DEFAULT_EXPIRY_MS);
         let (chain_id, is_group) = (self.client.get_context().chain_id, operations.len() > 1);
         let mut submissions = Vec::new();
         for (number, operation) in (1..).zip(operations) {
             let transaction = Transaction::create(&self.key, chain_id, expiry_ms, operation);
             let path =
-                self.choose_certificate_path(transaction.get_id(), is_group.then_some(number));
-            check_creatable(&path)
-                .with_context(|| format!("certificate file {}", path.display()))?;
+                self.choose_certificate_path(transaction.get_id(), is_group.then_some(number))?;
             submissions.push(Submission { transaction, certificate_path: path, result: None });
         }
 
@@ -196,15 +211,28 @@ impl Session {
         Ok(submissions)
     }
 
+    /// Finds before a wait what would otherwise stop `transaction_count` transactions after it.
+    pub fn check_certificate_paths(&self, transaction_count: usize) -> Result<()> {
+        (1..=transaction_count as u32).try_for_each(|number| {
+            self.choose_certificate_path(
+                TransactionId::ZERO,
+                (transaction_count > 1).then_some(number),
+            )
+            .map(drop)
+        })
+    }
+
     /// `number` is the transaction's position in a group, from 1.
-    fn choose_certificate_path(&self, id: TransactionId, number: Option<u32>) -> PathBuf {
-        match (&self.arguments.certificate, number) {
+    fn choose_certificate_path(&self, id: TransactionId, number: Option<u32>) -> Result<PathBuf> {
+        let path = match (&self.arguments.certificate, number) {
             (None, _) => {
                 format!("certificate-{}.json", hex::encode(&id.get_body_hash().0[..8])).into()
             }
             (Some(path), None) => path.clone(),
             (Some(path), Some(number)) => path.with_extension(format!("{number}.json")),
-        }
+        };
+        check_creatable(&path).with_context(|| format!("certificate file {}", path.display()))?;
+        Ok(path)
     }
 }
 

@@ -9,6 +9,7 @@ use dalton_types::{
 };
 
 use super::amendments::{check_amendments, depends_on_placed_bids, list_remaining_ids};
+use super::prepared::save_operations;
 use crate::connection::wait_for_block_time;
 use crate::format::{format_amount, format_bid_content, format_deadline, format_name, format_rate};
 use crate::input::amount::parse_amount;
@@ -46,6 +47,9 @@ pub struct BidArguments {
     /// A higher version replaces the sender's bid with the same id
     #[arg(long, value_name = "NUMBER", default_value_t = 1)]
     bid_version: u32,
+    /// Check and seal the bids, and save to this file for `auction send` instead of sending
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["certificate", "broadcast"])]
+    prepare: Option<PathBuf>,
     #[command(flatten)]
     submission: SubmissionArguments,
 }
@@ -88,6 +92,10 @@ impl BidArguments {
         let operations = seal_bids(&session.key, client.get_context().chain_id, &auction, &bids)?;
         let now_ms = session.get_cluster_time().await?;
         output.print_notice(&format_deadline(now_ms, auction.summary.cutoff_ms, safe_lead));
+        if let Some(path) = &self.prepare {
+            return save_operations(&mut session, path, auction.summary.cutoff_ms, operations)
+                .await;
+        }
         if sheet.is_none() {
             let (operation, content) = (operations[0].clone(), bids[0].content);
             let mut report = session.submit_operation(operation).await?;

@@ -4,6 +4,7 @@ mod bid;
 mod clear;
 mod create;
 mod credit;
+mod prepared;
 mod show;
 mod withdraw;
 
@@ -28,6 +29,8 @@ pub enum Command {
     Bid(bid::BidArguments),
     /// Withdraw a bid before the cutoff
     Withdraw(withdraw::Arguments),
+    /// Send the bids or the withdrawal that `--prepare` saved, without a lookup
+    Send(prepared::SendArguments),
     /// Show an auction's terms, state and result, or one bidder's awards
     Show(show::Arguments),
     /// List the sealed auctions that the ledger holds, latest cutoff first
@@ -45,6 +48,7 @@ impl Command {
             Self::Credit(arguments) => arguments.run(output).await,
             Self::Bid(arguments) => arguments.run(output).await,
             Self::Withdraw(arguments) => arguments.run(output).await,
+            Self::Send(arguments) => arguments.run(output).await,
             Self::Show(arguments) => arguments.run().await,
             Self::List(connection) => show::list_auctions(&connection).await,
             Self::Clear(arguments) => arguments.run(output),

@@ -1,0 +1,135 @@
+//! Bids and withdrawals that are checked and sealed now, and sent later without a lookup.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use dalton_client::Client;
+use dalton_client::prepared::PreparedFile;
+use dalton_types::{Operation, Timestamp};
+use serde_json::json;
+
+use crate::format::{format_path, format_time};
+use crate::input::time::parse_duration_ms;
+use crate::output::{Output, Report, format_field};
+use crate::submission::{Session, SubmissionArguments};
+
+/// The error of a measured cluster time. A local clock that is further ahead of it is wrong.
+const CLOCK_TOLERANCE_MS: u64 = 500;
+/// The cluster time is measured again after a sleep of this length.
+const MAX_SLEEP: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct SendArguments {
+    /// The file that `--prepare` created
+    file: PathBuf,
+    /// Connect now, and send this long before the cutoff, like 800ms; at once if that has passed
+    #[arg(long, value_name = "DURATION", value_parser = parse_lead_ms)]
+    lead: Option<u64>,
+    #[command(flatten)]
+    submission: SubmissionArguments,
+}
+
+fn parse_lead_ms(text: &str) -> Result<u64> {
+    let lead_ms = parse_duration_ms(text)?;
+    ensure!(lead_ms > 0, "a lead must be at least 1ms, or the bid is late");
+    Ok(lead_ms)
+}
+
+fn read_local_time() -> Timestamp {
+    Timestamp(SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64))
+}
+
+/// Saves `operations`, which are bids or withdrawals in one auction, and sends nothing.
+pub async fn save_operations(
+    session: &mut Session,
+    path: &Path,
+    cutoff_ms: Timestamp,
+    operations: Vec<Operation>,
+) -> Result<Report> {
+    let now_ms = session.get_cluster_time().await?;
+    ensure!(
+        now_ms < cutoff_ms,
+        "nothing was prepared: the cutoff {} has passed",
+        format_time(cutoff_ms)
+    );
+    let clock_offset_ms = now_ms.0.wrapping_sub(read_local_time().0) as i64;
+    let labels: Vec<_> = operations.iter().map(describe_operation).collect();
+    PreparedFile::sign(&session.client, &session.key, cutoff_ms, clock_offset_ms, operations)
+        .save(path)?;
+    let mut report = Report::new("", json!({ "status": "prepared" }));
+    report.add_field("Prepared", labels.join(", "), "operation_count", labels.len());
+    report.add_field("Cutoff", format_time(cutoff_ms), "cutoff_ms", cutoff_ms);
+    report.add_field("File", path.display(), "prepared_file", format_path(path));
+    report.text += "\nNOTHING WAS SENT. Send the file with `dalton auction send`.";
+    Ok(report)
+}
+
+fn describe_operation(operation: &Operation) -> String {
+    match operation {
+        Operation::Bid { bid_id, version, .. } => format!("bid {bid_id} version {version}"),
+        Operation::WithdrawBid { bid_id, .. } => format!("withdrawal of bid {bid_id}"),
+        _ => unreachable!("a prepared file holds only bids and withdrawals"),
+    }
+}
+
+impl SendArguments {
+    pub async fn run(self, output: Output) -> Result<Report> {
+        let file = PreparedFile::load(&self.file).context("nothing was submitted")?;
+        // With a lead there is time to measure the round trips again.
+        let round_trips = if self.lead.is_none() { file.get_round_trips() } else { <_>::default() };
+        let mut session = self.submission.open_session_with_round_trips(output, round_trips)?;
+        let client = session.client.clone();
+        let operations =
+            file.verify_operations(client.get_context(), &session.key).with_context(|| {
+                format!("nothing was submitted: prepared file {}", self.file.display())
+            })?;
+        let mut clock = SendClock { offset_ms: file.clock_offset_ms };
+        if let Some(lead_ms) = self.lead {
+            session.check_certificate_paths(operations.len())?;
+            let send_at_ms = file.cutoff_ms.subtract_ms(lead_ms);
+            output.print_notice(&format_field("Sending at", format_time(send_at_ms)));
+            session.run_lookup(clock.wait_until(&client, send_at_ms)).await?;
+        }
+        session.assumed_time_ms = Some(clock.read_time());
+        match <[Operation; 1]>::try_from(operations) {
+            Ok([operation]) => session.submit_operation(operation).await,
+            Err(operations) => {
+                let add_label = |operation| (describe_operation(&operation), operation);
+                session.submit_group(operations.into_iter().map(add_label).collect()).await
+            }
+        }
+    }
+}
+
+/// The cluster's time as an offset from the local clock, so that reading it never waits.
+struct SendClock {
+    offset_ms: i64,
+}
+
+impl SendClock {
+    fn read_time(&self) -> Timestamp {
+        let local_ms = read_local_time();
+        // The measurement can be late, by a one-way delay or through a Byzantine validator. Of two
+        // plausible clocks, the one that is ahead is safe.
+        let is_local_plausible = self.offset_ms.unsigned_abs() <= CLOCK_TOLERANCE_MS;
+        let offset_ms = if is_local_plausible { self.offset_ms.max(0) } else { self.offset_ms };
+        Timestamp(local_ms.0.saturating_add_signed(offset_ms))
+    }
+
+    /// Measures the offset meanwhile, which also opens the connections. An unreachable cluster
+    /// leaves the last offset in use, and never delays the return.
+    async fn wait_until(&mut self, client: &Client, time_ms: Timestamp) -> Result<()> {
+        let get_remaining =
+            |clock: &Self| Duration::from_millis(time_ms.get_ms_since(clock.read_time()));
+        while !get_remaining(self).is_zero() {
+            if let Ok(Ok(now_ms)) =
+                tokio::time::timeout(get_remaining(self), client.get_cluster_time()).await
+            {
+                self.offset_ms = now_ms.0.wrapping_sub(read_local_time().0) as i64;
+            }
+            tokio::time::sleep(get_remaining(self).min(MAX_SLEEP)).await;
+        }
+        Ok(())
+    }
+}
