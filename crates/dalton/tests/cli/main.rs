@@ -11,6 +11,7 @@ mod demo;
 mod descriptors;
 mod files;
 mod node;
+mod prepared;
 mod store_proxy;
 mod support;
 mod testnet;

@@ -1,0 +1,86 @@
+use std::time::{Duration, SystemTime};
+
+use serde_json::{Value, json};
+
+use crate::support::{Workspace, get_text};
+
+const CREATE: &str = "auction create --key operator.key --offering 60.00 --lot 10.00 --maturity +30d \
+                      --cutoff +1h --direction borrow --no-reserve-rate";
+
+fn read_json(workspace: &Workspace, name: &str) -> Value {
+    serde_json::from_str(&workspace.read_file(name)).unwrap()
+}
+
+fn assert_changed_files_are_refused(workspace: &Workspace) {
+    workspace.run_json(
+        0,
+        "transfer --key alice.key --to operator.key --amount 1 --certificate paid.json",
+    );
+    let transfer = read_json(workspace, "paid.json")["transaction"].clone();
+    for (pointer, value, expected_cause) in [
+        ("/version", json!(2), "version is 2, but this release reads version 1"),
+        ("/cutoff_ms", json!([]), "invalid JSON content"),
+        ("/transactions", json!([]), "it has 0 transactions"),
+        ("/transactions/1", transfer, "transactions[1] is neither a bid nor a withdrawal"),
+        ("/transactions/0/body/operation/bid_id", json!(9), "transactions[0] was changed"),
+        ("/transactions/0/body/chain_id", json!("00".repeat(32)), "another chain"),
+    ] {
+        let mut file = read_json(workspace, "bids.json");
+        *file.pointer_mut(pointer).unwrap() = value;
+        workspace.write_file("changed.json", file.to_string());
+        workspace.assert_error(1, "auction send changed.json --key alice.key", expected_cause);
+    }
+    workspace.assert_error(1, "auction send bids.json --key operator.key", "prepared by account");
+    workspace.assert_error(2, "auction send bids.json --key alice.key --lead 0s", "at least 1ms");
+    workspace.assert_error(
+        2,
+        "auction send bids.json --key alice.key --lead 800",
+        "not a duration",
+    );
+    let send = "auction send bids.json --key alice.key --lead 1s --certificate missing/bid.json";
+    workspace.assert_error(1, send, "certificate file");
+}
+
+#[test]
+fn prepared_bids_and_withdrawal_are_checked_and_sent_at_a_lead_or_without_a_lookup() {
+    let workspace = Workspace::new();
+    let _testnet = workspace.start_testnet(4);
+    let id = get_text(&workspace.run_json(0, CREATE)["auction_id"]);
+    workspace.write_file("bids.csv", "amount,rate\n40,4.215%\n10,5%\n");
+    let bid = format!("auction bid --key alice.key --auction {id}");
+    workspace.assert_error(
+        1,
+        &format!("{bid} --amount 15 --rate 4% --prepare bids.json"),
+        "multiple",
+    );
+    let prepared = workspace.run_json(0, &format!("{bid} --sheet bids.csv --prepare bids.json"));
+    assert_eq!(prepared["status"], "prepared");
+    assert_changed_files_are_refused(&workspace);
+    let withdraw = format!(
+        "auction withdraw --key alice.key --auction {id} --bid-id 2 --prepare withdrawal.json"
+    );
+    workspace.assert_error(7, &withdraw, "no bid 2 in force");
+
+    let send_at = SystemTime::UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(2);
+    let send_at_ms = send_at.as_millis() as u64;
+    let lead_ms = prepared["cutoff_ms"].as_u64().unwrap() - send_at_ms;
+    let sent = workspace
+        .run_json(0, &format!("auction send bids.json --key alice.key --lead {lead_ms}ms"));
+    assert_eq!(sent["success_count"], 2);
+    assert!(
+        sent["transactions"][0]["block_time_ms"].as_u64().unwrap() + 100 >= send_at_ms,
+        "{sent}"
+    );
+
+    // The only reachable validator has too little stake for any lookup.
+    workspace.run_json(0, &withdraw);
+    let mut endpoints = read_json(&workspace, "testnet/endpoints.json");
+    let frozen = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    for index in 0..3 {
+        endpoints["endpoints"][index]["address"] = json!(frozen.local_addr().unwrap());
+    }
+    workspace.write_file("frozen.json", endpoints.to_string());
+    let send = "auction send withdrawal.json --key alice.key --endpoints frozen.json";
+    assert_eq!(workspace.run_json(0, send)["result"], "withdrawal_applied");
+    assert_eq!(workspace.run_json(3, send)["result"], "stale_bid_version");
+}
