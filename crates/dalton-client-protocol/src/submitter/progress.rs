@@ -14,8 +14,6 @@ const MIN_PROOF_TIMEOUT: Duration = Duration::from_millis(400);
 const MAX_PROOF_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// A shorter stall may be the claim of one faulty validator that answered first.
-const MIN_STALL_DURATION: Duration = Duration::from_millis(100);
 
 pub(super) struct ProgressMonitor {
     initial_timeout: Duration,
@@ -27,6 +25,9 @@ pub(super) struct ProgressMonitor {
     committed_until: Option<MonotonicTime>,
     stalled_since: Option<MonotonicTime>,
     resumed_at: MonotonicTime,
+    /// Validators need time after a stall to get their transactions into blocks. It is no longer than
+    /// the stall, because a false claim of one lasts until the first honest status.
+    grace_ends_at: MonotonicTime,
     next_poll_at: MonotonicTime,
 }
 
@@ -39,22 +40,24 @@ impl ProgressMonitor {
             committed_until: None,
             stalled_since: None,
             resumed_at: MonotonicTime(0),
+            grace_ends_at: MonotonicTime(0),
             next_poll_at: MonotonicTime(0),
         }
     }
 
-    /// A resent transaction gives no sample, so the timeout doubles while all are resent.
+    /// A resent transaction gives no sample, so the timeout doubles from the third round in
+    /// which all are resent.
     pub fn get_proof_timeout(&self) -> Duration {
         let timeout = self.commit_latency.get_peak().map_or(self.initial_timeout, |peak| {
             (peak + peak / 10).clamp(MIN_PROOF_TIMEOUT, MAX_PROOF_TIMEOUT)
         });
-        let factor = 1 << self.timeout_round.0.saturating_sub(1).min(4);
+        let factor = 1 << self.timeout_round.0.saturating_sub(2).min(4);
         timeout.saturating_mul(factor).min(MAX_PROOF_TIMEOUT).max(timeout)
     }
 
-    /// Returns when the timeout of a send starts. A stall restarts it.
-    pub fn get_timeout_start(&self, sent_at: MonotonicTime) -> MonotonicTime {
-        sent_at.max(self.resumed_at)
+    /// No send times out before this.
+    pub fn get_grace_end(&self) -> MonotonicTime {
+        self.grace_ends_at
     }
 
     pub fn has_committed_after(&self, time: MonotonicTime) -> bool {
@@ -96,7 +99,11 @@ impl ProgressMonitor {
     }
 
     fn end_stall(&mut self, now: MonotonicTime) {
-        if self.stalled_since.take().is_some_and(|since| now >= since + MIN_STALL_DURATION) {
+        if let Some(stalled_since) = self.stalled_since.take() {
+            let grace = now
+                .get_duration_since(stalled_since)
+                .min(self.get_proof_timeout().saturating_mul(2));
+            self.grace_ends_at = self.grace_ends_at.max(now + grace);
             self.resumed_at = now;
         }
     }

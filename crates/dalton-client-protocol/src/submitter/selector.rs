@@ -181,7 +181,10 @@ impl Selector {
         is_overloaded: bool,
     ) {
         let record = &mut self.records[validator.to_usize()];
-        record.suspension.start_period(&mut self.rng, now, SUSPENSION_RANGE);
+        // Spreading lowers the share of an overloaded validator, whose capacity is still needed.
+        let range =
+            if is_overloaded { (SUSPENSION_RANGE.0, SUSPENSION_RANGE.0) } else { SUSPENSION_RANGE };
+        record.suspension.start_period(&mut self.rng, now, range);
         (record.needs_acceptance, record.failed_at, record.trial_ends_at) = (true, Some(now), now);
         if is_overloaded {
             self.spreading.start_period(&mut self.rng, now, SPREADING_RANGE);
@@ -198,6 +201,7 @@ impl Selector {
     pub(super) fn record_timely_proof(&mut self, now: MonotonicTime, validator: ValidatorIndex) {
         let record = &mut self.records[validator.to_usize()];
         record.needs_proof &= record.demotion.is_active(now);
+        self.record_acceptance(now, validator);
     }
 
     pub(super) fn set_connection_state(

@@ -131,11 +131,11 @@ impl Submitter {
             self.progress.get_proof_timeout().saturating_mul(factor).saturating_add(round_trip);
         loop {
             let sent_at = self.find_oldest_send(validator)?;
-            let timeout_start = self.progress.get_timeout_start(sent_at);
-            if now < timeout_start + timeout {
-                return Some(timeout_start + timeout);
+            let deadline = self.progress.get_grace_end().max(sent_at + timeout);
+            if now < deadline {
+                return Some(deadline);
             }
-            if self.progress.has_committed_after(timeout_start + round_trip / 2 + INCLUSION_DELAY) {
+            if self.progress.has_committed_after(sent_at + round_trip / 2 + INCLUSION_DELAY) {
                 self.progress.record_timeout(now);
                 self.demote_validator(now, validator, "no proof before the resend timeout");
                 self.abandon_sends(now, validator, true, |_| true);

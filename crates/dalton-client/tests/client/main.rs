@@ -5,5 +5,6 @@ mod files;
 mod lookups;
 mod mock;
 mod protocol;
+mod routing;
 mod streams;
 mod submissions;

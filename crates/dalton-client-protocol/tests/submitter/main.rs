@@ -1,0 +1,134 @@
+mod network;
+
+use dalton_client_protocol::submitter::{Health, SubmitterStatistics};
+use dalton_types::{Refusal, ValidatorIndex};
+
+use self::network::{Behaviour, COMMIT_LATENCY_MS, Network};
+
+/// Through a validator in the client's region.
+const NORMAL_LATENCY_MS: u64 = COMMIT_LATENCY_MS + 2;
+
+fn create_warm_network() -> Network {
+    let mut network = Network::new(0);
+    network.run_load(3000);
+    network
+}
+
+fn get_max_latency(network: &Network, start_ms: u64) -> u64 {
+    *network.list_latencies(start_ms).last().unwrap()
+}
+
+fn list_recipients(network: &Network) -> Vec<usize> {
+    network.sends.iter().map(|send| send.1).collect()
+}
+
+#[test]
+fn healthy_cluster_gets_one_copy_at_the_first_near_validator_and_no_query() {
+    for (first_listed, expected_entry) in [(2, 2), (9, 0)] {
+        let mut network = Network::new(first_listed);
+        network.run_load(5000);
+        network.wait_until_idle();
+        assert_eq!(list_recipients(&network), [expected_entry; 5000]);
+        assert_eq!(network.status_query_count, 0);
+    }
+}
+
+#[test]
+fn bid_goes_to_the_first_listed_and_the_nearest_validators_in_two_regions() {
+    for (first_listed, expected) in [(2, [2, 3, 4]), (9, [0, 1, 9])] {
+        let mut network = Network::new(first_listed);
+        network.submit_transaction(true);
+        network.wait_until_idle();
+        assert_eq!(list_recipients(&network), expected);
+    }
+}
+
+#[test]
+fn frozen_entry_costs_one_response_timeout() {
+    let mut network = create_warm_network();
+    network.behaviours[0] = Behaviour::Freeze;
+    network.run_load(3000);
+    network.wait_until_idle();
+    assert!(get_max_latency(&network, 3000) <= NORMAL_LATENCY_MS + 260);
+    assert_eq!(get_max_latency(&network, 3110), NORMAL_LATENCY_MS);
+
+    let mut network = Network::new(0);
+    network.behaviours[0] = Behaviour::Freeze;
+    network.submit_transaction(false);
+    network.wait_until_idle();
+    assert!(get_max_latency(&network, 0) <= NORMAL_LATENCY_MS + 60);
+}
+
+#[test]
+fn discarding_neighbours_that_claim_a_stall_are_found_and_then_get_only_trials() {
+    let mut network = create_warm_network();
+    network.behaviours[..5].fill(Behaviour::Discard);
+    network.run_load(60_000);
+    network.wait_until_idle();
+    assert!(get_max_latency(&network, 0) <= 3000, "{}", get_max_latency(&network, 0));
+    let late_sends = network.sends.iter().filter(|send| send.0 > 6000 && send.1 < 5);
+    assert!((5..=20).contains(&late_sends.count()));
+}
+
+#[test]
+fn entry_is_used_again_after_a_successful_trial() {
+    for behaviour in [Behaviour::Discard, Behaviour::Refuse(Refusal::Unavailable)] {
+        let mut network = create_warm_network();
+        network.behaviours[0] = behaviour;
+        network.run_load(1000);
+        let health = network.submitter.selector.get_health(network.get_time(), ValidatorIndex(0));
+        assert!(health > Health::Probation);
+        network.behaviours[0] = Behaviour::Honest;
+        network.run_load(7000);
+        assert!(list_recipients(&network).ends_with(&[0; 1000]));
+    }
+}
+
+#[test]
+fn stall_causes_no_resend_and_few_queries() {
+    for duration_ms in [300, 600, 1200, 5000] {
+        let mut network = create_warm_network();
+        network.stall_chain(duration_ms);
+        network.run_load(7000);
+        network.wait_until_idle();
+        assert_eq!(network.submitter.get_statistics(), SubmitterStatistics::default());
+        assert!((1..=50).contains(&network.status_query_count));
+    }
+}
+
+#[test]
+fn load_above_the_capacity_of_the_entry_spreads_over_its_region() {
+    let mut network = Network::new(0);
+    network.behaviours.fill(Behaviour::LimitRate(3));
+    network.run_load(20_000);
+    network.wait_until_idle();
+    assert!(network.submitter.get_statistics().resend_count <= 200);
+    let remote_count = list_recipients(&network).into_iter().filter(|&index| index >= 4).count();
+    assert!(remote_count <= 1000, "remote_count is {remote_count}");
+}
+
+#[test]
+fn overloaded_cluster_gets_few_resends() {
+    let mut network = create_warm_network();
+    network.behaviours.fill(Behaviour::LimitRate(32));
+    network.run_load(10_000);
+    let resend_count = network.submitter.get_statistics().resend_count;
+    assert!(resend_count <= 2000, "resend_count is {resend_count}");
+}
+
+#[test]
+fn backlog_of_an_outage_adds_at_most_half_of_the_load() {
+    let mut network = create_warm_network();
+    network.behaviours.fill(Behaviour::Refuse(Refusal::Unavailable));
+    network.run_load(10_000);
+    assert!(network.submitter.get_statistics().resend_count <= 1300);
+    network.behaviours.fill(Behaviour::Honest);
+    network.run_load(20_000);
+    for second in 16..33 {
+        let send_count = network.sends.iter().filter(|send| send.0 / 1000 == second).count();
+        assert!(send_count <= 1520, "second {second} has {send_count} sends");
+    }
+    network.wait_until_idle();
+    assert_eq!(get_max_latency(&network, 15_000), NORMAL_LATENCY_MS);
+    assert!(get_max_latency(&network, 0) < 25_000);
+}

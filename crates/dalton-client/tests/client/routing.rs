@@ -1,0 +1,38 @@
+//! How the client measures and uses distance. The policy itself is tested in virtual time.
+
+use std::time::Duration;
+
+use dalton_client::Outcome;
+use dalton_types::ValidatorIndex;
+
+use crate::mock::*;
+
+#[tokio::test]
+async fn client_measures_round_trips_and_avoids_a_distant_first_endpoint() {
+    let mut cluster = Cluster::start(&[1; 4]).await;
+    cluster.config.round_trips.clear();
+    cluster.config.emulated_delays.insert(ValidatorIndex(0), Duration::from_millis(400));
+    let client = cluster.create_client();
+    client.get_cluster_time().await.unwrap();
+    wait_until(|| client.get_round_trips().len() == 4).await;
+    assert!(client.get_round_trips()[&ValidatorIndex(0)] >= Duration::from_millis(400));
+    let outcome = await_with_timeout(client.submit(cluster.sign_transfer(100_000))).await;
+    assert!(matches!(outcome, Ok(Outcome::Committed(_))));
+    assert_eq!(cluster.count_submissions()[0], 0);
+}
+
+#[tokio::test]
+async fn warm_client_signs_without_a_lookup_and_leaves_frozen_validators_before_the_proof_timeout()
+{
+    let mut cluster = Cluster::start(&[1; 4]).await;
+    cluster.config.initial_resend_timeout = Duration::MAX;
+    let client = cluster.create_client();
+    client.get_cluster_time().await.unwrap();
+    // The remaining validator has too little stake for a lookup.
+    cluster.mocks[..3].iter().for_each(|mock| mock.set_fault(Fault::Silence));
+    let operation = cluster.sign_transfer(0).get_body().operation.clone();
+    let key = &cluster.ledger.chain.account_keys[1];
+    let transaction = client.create_transaction(key, operation).await.unwrap();
+    let outcome = await_with_timeout(client.submit(transaction)).await;
+    assert!(matches!(outcome, Ok(Outcome::Committed(_))));
+}
