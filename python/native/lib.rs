@@ -1,8 +1,10 @@
-//! The cryptography that Python's standard library lacks.
+//! The cryptography that Python's standard library lacks, and the Rust client's resend policy.
 //!
 //! Ed25519 comes from `ed25519-zebra`, which follows ZIP-215 and is not the validators' library.
 //! Every encoding and every signed message is built in Python.
 #![cfg(feature = "extension")]
+
+mod submitter;
 
 #[pyo3::pymodule]
 mod _native {
@@ -10,6 +12,9 @@ mod _native {
     use ed25519_zebra::{Signature, VerificationKey};
     use pyo3::exceptions::PyValueError;
     use pyo3::prelude::*;
+
+    #[pymodule_export]
+    use crate::submitter::Submitter;
 
     #[pyclass(frozen)]
     struct SigningKey {

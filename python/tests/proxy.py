@@ -12,6 +12,9 @@ from urllib.parse import urlsplit
 
 from dalton_ledger import Endpoint
 
+# With these a client keeps the order of its endpoints, although a proxy is slower than a validator.
+EQUAL_ROUND_TRIPS_S = dict.fromkeys(range(4), 0.4)
+
 
 @dataclass
 class Request:

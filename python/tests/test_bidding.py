@@ -1,6 +1,8 @@
 """Withdrawals of unknown ids, and bids that are sealed long before they are sent."""
 
+import threading
 import time
+from contextlib import ExitStack
 
 import pytest
 
@@ -17,7 +19,7 @@ from dalton_ledger import (
 )
 
 from .cluster import DAY_MS, Cluster
-from .proxy import Reply, Request, start_proxy
+from .proxy import EQUAL_ROUND_TRIPS_S, Reply, Request, start_proxy
 
 BID = Bid(amount_cents=10_000, rate_ppm=42_150)
 
@@ -52,15 +54,18 @@ def test_stored_bid_is_valid_when_it_is_due(cluster: Cluster, client: Client) ->
 def test_bid_sealed_before_its_lifetime_counts_once_without_a_lookup(
     cluster: Cluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    paths: list[str] = []
+    refuses_lookups = False
 
-    def record_path(request: Request) -> Reply:
-        paths.append(request.path)
+    def filter_request(request: Request) -> Reply:
+        if refuses_lookups and request.path != "/v1/submissions":
+            return Reply({"error": {"code": "unavailable", "message": ""}}, 503)
         return request.forward()
 
     with (
-        start_proxy(cluster.endpoints[0], "/v1/", record_path) as proxy,
-        Client(cluster.genesis, [proxy, cluster.endpoints[1]]) as client,
+        start_proxy(cluster.endpoints[0], "/v1/", filter_request) as proxy,
+        Client(
+            cluster.genesis, [proxy, cluster.endpoints[1]], round_trips_s=EQUAL_ROUND_TRIPS_S
+        ) as client,
     ):
         key, auction_id = cluster.alice, cluster.create_auction(client, DAY_MS)
         # The bytes have expired, and the client's sample of the cluster's time is a minute old.
@@ -68,11 +73,54 @@ def test_bid_sealed_before_its_lifetime_counts_once_without_a_lookup(
         monkeypatch.setattr(
             client._clock, "_measured_at", (time.monotonic() - 60, time.time() - 60)
         )
-        paths.clear()
+        # A lookup needs both endpoints, so any would now fail.
+        refuses_lookups = True
         first, second = (client.submit_transactions(sealed)[0] for _ in range(2))
         client.withdraw_bid(key, auction_id, 0)
-        assert set(paths) <= {"/v1/submissions"}
+        refuses_lookups = False
         assert isinstance(first, Committed) and isinstance(second, Committed)
         assert first.result == "bid_in_time"
         assert first.certificate.inclusion == second.certificate.inclusion
         assert client.get_transaction(sealed[0].id) == Expired()
+
+
+def test_prepared_auction_needs_no_lookup_and_no_first_validator(cluster: Cluster) -> None:
+    is_prepared, is_finished = threading.Event(), threading.Event()
+
+    def freeze(request: Request) -> Reply:
+        if is_prepared.is_set():
+            is_finished.wait()
+        return request.forward()
+
+    def refuse_lookup(request: Request) -> Reply:
+        if is_prepared.is_set() and request.path != "/v1/submissions":
+            return Reply({"error": {"code": "unavailable", "message": ""}}, 503)
+        return request.forward()
+
+    with ExitStack() as stack:
+        pairs = zip(cluster.endpoints, [freeze, refuse_lookup], strict=False)
+        proxies = [stack.enter_context(start_proxy(e, "/v1/", behaviour)) for e, behaviour in pairs]
+        stack.callback(is_finished.set)
+        client = stack.enter_context(Client(cluster.genesis, proxies))
+        auction_id = cluster.create_auction(client, DAY_MS)
+        client.prepare_auction(auction_id)
+        is_prepared.set()
+        assert client.place_bid(cluster.alice, auction_id, BID).result == "bid_in_time"
+        assert client.send_transfer(cluster.bob, cluster.bob.public_key, amount_cents=1).is_success
+
+
+def test_transfer_avoids_a_distant_first_endpoint(cluster: Cluster) -> None:
+    paths: list[str] = []
+
+    def delay_reply(request: Request) -> Reply:
+        paths.append(request.path)
+        time.sleep(1)
+        return request.forward()
+
+    with (
+        start_proxy(cluster.endpoints[0], "/v1/", delay_reply) as proxy,
+        Client(cluster.genesis, [proxy, *cluster.endpoints[1:]]) as client,
+    ):
+        client.get_height()
+        client.send_transfer(cluster.bob, cluster.bob.public_key, amount_cents=1)
+    assert "/v1/submissions" not in paths

@@ -32,7 +32,7 @@ from dalton_ledger.verifier import hash_value
 
 from .chain import AUDIT_VECTORS
 from .cluster import DAY_MS, Cluster
-from .proxy import Behaviour, Reply, Request, start_proxy
+from .proxy import EQUAL_ROUND_TRIPS_S, Behaviour, Reply, Request, start_proxy
 
 FOREIGN_SEALING_KEY = AUDIT_VECTORS["certificates"][2]["json"]["event_proof"]["event"]["auction"][
     "sealing_key"
@@ -46,7 +46,12 @@ def connect_to_byzantine_validator(
     """With too few honest nodes the client is expected to time out, so its timeout is short."""
     with start_proxy(cluster.endpoints[0], prefix, behaviour) as byzantine_validator:
         endpoints = [byzantine_validator, *cluster.endpoints[1 : 1 + honest_count]]
-        with Client(cluster.genesis, endpoints, timeout_s=60 if honest_count == 3 else 3) as client:
+        with Client(
+            cluster.genesis,
+            endpoints,
+            timeout_s=60 if honest_count == 3 else 3,
+            round_trips_s=EQUAL_ROUND_TRIPS_S,
+        ) as client:
             yield client
 
 
@@ -188,7 +193,9 @@ def connect_to_proxies(cluster: Cluster, prefix: str, *behaviours: Behaviour) ->
         pairs = zip(cluster.endpoints, behaviours, strict=False)
         proxies = [stack.enter_context(start_proxy(e, prefix, behaviour)) for e, behaviour in pairs]
         endpoints = [*proxies, *cluster.endpoints[len(proxies) :]]
-        yield stack.enter_context(Client(cluster.genesis, endpoints))
+        yield stack.enter_context(
+            Client(cluster.genesis, endpoints, round_trips_s=EQUAL_ROUND_TRIPS_S)
+        )
 
 
 def test_unsigned_expiry_from_the_network_decides_nothing(cluster: Cluster, client: Client) -> None:

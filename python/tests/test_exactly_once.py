@@ -30,7 +30,7 @@ from dalton_ledger.operations import Transfer
 from dalton_ledger.verifier import MerkleTree, verify_path
 
 from .cluster import Cluster, run_dalton, start_cluster
-from .proxy import Behaviour, Reply, Request, start_proxy
+from .proxy import EQUAL_ROUND_TRIPS_S, Behaviour, Reply, Request, start_proxy
 
 NOT_RETAINED = Reply({"error": {"code": "not_retained", "message": ""}}, 410)
 
@@ -56,7 +56,9 @@ def signal_after_commit(cluster: Cluster, handler: Callable[..., Any]) -> Iterat
             for endpoint, behaviour in zip(cluster.endpoints, behaviours, strict=False)
         ]
         stack.callback(is_interrupted.set)
-        yield stack.enter_context(Client(cluster.genesis, proxies))
+        yield stack.enter_context(
+            Client(cluster.genesis, proxies, round_trips_s=EQUAL_ROUND_TRIPS_S)
+        )
 
 
 def test_interrupted_transfer_exposes_its_transaction(cluster: Cluster, client: Client) -> None:

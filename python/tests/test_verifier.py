@@ -209,7 +209,7 @@ def test_retired_validators_certify_only_their_term() -> None:
 
 def test_statements_of_replaced_keys_stop_counting() -> None:
     signers = {Endpoint(index, ""): FIRST.keys[index].public_key for index in (0, 1)}
-    cluster = Cluster(Verifier(FIRST.genesis), list(signers), Mock())
+    cluster = Cluster(Verifier(FIRST.genesis), list(signers), Mock(), {})
     assert cluster.is_attested(signers)
     cluster.verifier.add_proofs([PROOF])
     assert not cluster.is_attested(signers)

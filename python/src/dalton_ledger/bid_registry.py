@@ -1,9 +1,10 @@
-"""What a client remembers of the bids that it has sealed and sent."""
+"""What a client remembers of auctions, and of the bids that it has sealed and sent."""
 
 import threading
 import weakref
 from collections.abc import Callable, Iterable
 
+from .auctions import SealedAuction
 from .crypto import PrivateKey
 from .operations import SubmitBid
 from .transactions import Transaction
@@ -12,6 +13,7 @@ from .transactions import Transaction
 BID_LIFETIME_MS = 115_000
 MIN_REMAINING_LIFETIME_MS = 15_000
 MAX_SENT_BID_COUNT = 65_536
+MAX_AUCTION_COUNT = 4_096
 
 
 class BidRegistry:
@@ -24,6 +26,19 @@ class BidRegistry:
         self._sealed = weakref.WeakKeyDictionary[Transaction, PrivateKey | Transaction]()
         # The auction id, bidder and bid id of each bid that may have committed, oldest first.
         self._sent: dict[tuple[bytes, bytes, int], None] = {}
+        self._auctions: dict[bytes, SealedAuction] = {}
+
+    def record_auctions(self, auctions: Iterable[SealedAuction]) -> None:
+        with self._lock:
+            for auction in auctions:
+                self._auctions.pop(auction.summary.id, None)
+                self._auctions[auction.summary.id] = auction
+                if len(self._auctions) > MAX_AUCTION_COUNT:
+                    del self._auctions[next(iter(self._auctions))]
+
+    def find_auction(self, auction_id: bytes) -> SealedAuction | None:
+        """Its terms and sealing key never change, but its phase may be out of date."""
+        return self._auctions.get(auction_id)
 
     def record_sealed(self, key: PrivateKey, transactions: Iterable[Transaction]) -> None:
         with self._lock:

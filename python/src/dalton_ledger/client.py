@@ -4,7 +4,7 @@ import math
 import ssl
 import time
 import weakref
-from collections.abc import Callable, Generator, Iterable
+from collections.abc import Callable, Generator, Iterable, Mapping
 from contextlib import closing
 from functools import partial
 from pathlib import Path
@@ -16,9 +16,10 @@ from .bid_registry import BID_LIFETIME_MS, BidRegistry
 from .bids import Bid, OpenBid, seal_bids
 from .chain import Account, Genesis
 from .clock import MAX_COARSE_AGE_S, ClusterClock
-from .cluster import Cluster, check_endpoints, logger
+from .cluster import Cluster, check_endpoints
 from .codec import UINT64, Bytes
 from .crypto import PrivateKey
+from .dispatcher import logger
 from .errors import DaltonError, FormatError, NotFoundError
 from .files import Endpoint, FilePath, load_endpoints, load_genesis
 from .history import Block, BlockStream, Certified, fetch_event
@@ -48,8 +49,10 @@ MIN_POLL_INTERVAL_S, MAX_POLL_INTERVAL_S = 0.1, 10.0
 class Client:
     """Trusts `genesis` and no single node. Threads can share it.
 
-    `endpoints` are in order of preference, and must hold more than f stake. A lookup raises
-    `UnavailableError` after `timeout_s`. The default `tls_context` trusts the system's authorities.
+    `endpoints` must hold more than f stake. The client prefers the nearest, and among those the
+    first. It measures each round trip that `round_trips_s` does not give by validator index.
+    A lookup raises `UnavailableError` after `timeout_s`. The default `tls_context` trusts the
+    system's authorities.
     """
 
     def __init__(
@@ -59,16 +62,19 @@ class Client:
         *,
         timeout_s: float = 60.0,
         tls_context: ssl.SSLContext | None = None,
+        round_trips_s: Mapping[int, float] | None = None,
     ) -> None:
         endpoints = tuple(endpoints)
-        check_endpoints(endpoints)
+        check_endpoints(endpoints, round_trips_s or {})
         if not timeout_s > 0:
             raise FormatError(f"timeout_s is {timeout_s}, expected a positive number")
         self.verifier = Verifier(genesis)
         self._timeout_s = timeout_s
         self._runner = Runner(tls_context)
         self._finalizer = weakref.finalize(self, self._runner.close)
-        self._cluster = Cluster(self.verifier, endpoints, self._runner.transport)
+        self._cluster = Cluster(
+            self.verifier, endpoints, self._runner.transport, round_trips_s or {}
+        )
         self._clock = ClusterClock(self._cluster)
         self._bids = BidRegistry()
 
@@ -80,12 +86,19 @@ class Client:
         *,
         timeout_s: float = 60.0,
         tls_context: ssl.SSLContext | None = None,
+        round_trips_s: Mapping[int, float] | None = None,
     ) -> Self:
         """`endpoints_file` defaults to `http-endpoints.json` beside `genesis_file`."""
         genesis = load_genesis(genesis_file)
         default_file = Path(genesis_file).with_name("http-endpoints.json")
         endpoints = load_endpoints(endpoints_file or default_file)
-        return cls(genesis, endpoints, timeout_s=timeout_s, tls_context=tls_context)
+        return cls(
+            genesis,
+            endpoints,
+            timeout_s=timeout_s,
+            tls_context=tls_context,
+            round_trips_s=round_trips_s,
+        )
 
     def close(self) -> None:
         self._finalizer()
@@ -111,7 +124,7 @@ class Client:
         if not 0 < lifetime_ms <= MAX_LIFETIME_MS:
             raise FormatError(f"lifetime_ms is {lifetime_ms}, expected 1 to {MAX_LIFETIME_MS}")
         operations, chain_id = list(operations), self.verifier.chain_id
-        expiry_ms = self.get_time_ms() + lifetime_ms
+        expiry_ms = self._estimate_time_ms() + lifetime_ms
         return [Transaction.sign(key, chain_id, operation, expiry_ms) for operation in operations]
 
     def submit_transactions(
@@ -175,6 +188,11 @@ class Client:
                 if result != "sealing_key_unavailable" or time.monotonic() > deadline:
                     raise
 
+    def prepare_auction(self, auction_id: bytes) -> None:
+        """Fetches all that a bid needs, so that `place_bid` and `seal_bids` make no lookup."""
+        self._find_terms(auction_id)
+        self._estimate_time_ms()
+
     def seal_bids(
         self,
         key: PrivateKey,
@@ -188,11 +206,11 @@ class Client:
         The bytes are valid for 115 s from `send_at_ms`, which defaults to now. This client can also
         submit them later: it then signs the sealed bids again, so that the outcomes have new ids.
         """
-        auction = self.get_auction(auction_id)
-        if auction is None:
-            raise NotFoundError(f"the ledger holds no sealed auction {auction_id.hex()}")
+        auction = self._find_terms(auction_id)
         operations = seal_bids(key, self.verifier.chain_id, auction, list(bids))
-        expiry_ms = (self.get_time_ms() if send_at_ms is None else send_at_ms) + BID_LIFETIME_MS
+        expiry_ms = (
+            self._estimate_time_ms() if send_at_ms is None else send_at_ms
+        ) + BID_LIFETIME_MS
         chain_id = self.verifier.chain_id
         transactions = [Transaction.sign(key, chain_id, bid, expiry_ms) for bid in operations]
         self._bids.record_sealed(key, transactions)
@@ -230,11 +248,21 @@ class Client:
         return self._read_state(state.select_account(public_key)).value
 
     def get_auction(self, auction_id: bytes) -> SealedAuction | None:
-        return next(iter(self._read_state(state.select_auction(auction_id)).value), None)
+        lookup = state.StateLookup(self._cluster, state.select_auction(auction_id))
+
+        async def fetch_auction() -> tuple[SealedAuction, ...]:
+            self._clock.start_refreshing()
+            return (await lookup.run(self._compute_deadline())).value
+
+        auctions = self._runner.run(fetch_auction())
+        self._bids.record_auctions(auctions)
+        return next(iter(auctions), None)
 
     def list_auctions(self) -> list[SealedAuction]:
         """Returns the sealed auctions that the ledger holds, latest cutoff first."""
-        return self._read_pages(state.select_auctions)
+        auctions = self._read_pages(state.select_auctions)
+        self._bids.record_auctions(reversed(auctions))
+        return auctions
 
     def list_open_bids(self, auction_id: bytes, bidder: bytes) -> list[OpenBid]:
         """Returns the ids and versions of the bids of `bidder`, if the auction is open."""
@@ -292,6 +320,14 @@ class Client:
         # A generator, so that the stream keeps the client from being collected.
         yield from self._runner.iterate(blocks)
 
+    def _find_terms(self, auction_id: bytes) -> SealedAuction:
+        auction = self._bids.find_auction(state.KEY.encode(auction_id)) or self.get_auction(
+            auction_id
+        )
+        if auction is None:
+            raise NotFoundError(f"the ledger holds no sealed auction {auction_id.hex()}")
+        return auction
+
     def _check_bid_exists(self, auction_id: bytes, bidder: bytes, bid_id: int) -> None:
         if any(bid.bid_id == bid_id for bid in self.list_open_bids(auction_id, bidder)):
             return
@@ -308,7 +344,7 @@ class Client:
             )
 
     def _estimate_time_ms(self) -> int:
-        """As `get_time_ms`, but within about 2 s, and with at most one lookup an hour."""
+        """As `get_time_ms`, but within about 2 s, and with a lookup only on first use."""
         return self._runner.run(self._clock.get_time_ms(self._compute_deadline(), MAX_COARSE_AGE_S))
 
     def _compute_deadline(self) -> float:

@@ -1,9 +1,12 @@
 """The cluster's time, which does not depend on the local clock's setting."""
 
+import asyncio
 import time
+from contextlib import suppress
 
 from .cluster import Cluster
 from .codec import from_json
+from .errors import UnavailableError
 from .files import Endpoint
 from .replies import StatusReply
 from .verifier import require
@@ -12,6 +15,8 @@ MAX_DISAGREEMENT_MS = 500
 MAX_AGE_S = 10.0
 # For uses that tolerate an error of 2 s, which a drift of 500 ppm reaches in this time.
 MAX_COARSE_AGE_S = 3600.0
+# The age at which the background task replaces a sample, and how often it checks.
+REFRESH_AGE_S, REFRESH_CHECK_INTERVAL_S = 120.0, 5.0
 
 
 class ClusterClock:
@@ -19,11 +24,25 @@ class ClusterClock:
         self._cluster = cluster
         self._offset_ms = 0.0
         self._measured_at: tuple[float, float] | None = None
+        self._is_refreshing = False
+
+    def start_refreshing(self) -> None:
+        """Keeps a sample ready from now on, so that signing needs no lookup."""
+        if not self._is_refreshing:
+            self._is_refreshing = True
+            self._cluster.dispatcher.start_task(self._refresh_samples())
+
+    async def _refresh_samples(self) -> None:
+        while True:
+            with suppress(UnavailableError):
+                await self.get_time_ms(time.monotonic() + REFRESH_CHECK_INTERVAL_S, REFRESH_AGE_S)
+            await asyncio.sleep(REFRESH_CHECK_INTERVAL_S)
 
     async def get_time_ms(self, deadline: float, max_age_s: float = MAX_AGE_S) -> int:
         if self._is_stale(max_age_s):
             self._offset_ms = await self._measure_offset_ms(deadline)
             self._measured_at = time.monotonic(), time.time()
+            self.start_refreshing()
         return round(time.monotonic() * 1000 + self._offset_ms)
 
     def _is_stale(self, max_age_s: float) -> bool:
@@ -54,4 +73,4 @@ class ClusterClock:
             return None
 
         fanout = cluster.count_attesting_endpoints()
-        return await cluster.poll_nodes(request_time, deadline, fanout=fanout)
+        return await cluster.poll_nodes(request_time, deadline, fanout=fanout, hedge_delay_s=None)

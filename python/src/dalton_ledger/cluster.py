@@ -5,26 +5,26 @@ a third of the stake is faulty, so endpoints with at least a third include an ho
 """
 
 import asyncio
-import logging
 import math
 import time
 from collections import Counter, deque
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import TypeVar
 from urllib.parse import urlsplit
 
+from ._native import Submitter
 from .codec import from_json
 from .crypto import REPLY_DOMAIN, verify_signature
-from .errors import DaltonError, FormatError, UnavailableError
+from .dispatcher import REQUEST_TIMEOUT_S, Dispatcher, create_timeout_error, logger
+from .errors import DaltonError, FormatError
 from .files import Endpoint
 from .replies import ConfigurationsReply, SignedReply
 from .transport import NodeError, Transport
 from .verifier import Verifier, require
 
 T = TypeVar("T")
-logger = logging.getLogger("dalton_ledger")
 
-REQUEST_TIMEOUT_S = 25.0
+MAX_ROUND_TRIP_S = 60
 LOOKUP_HEDGE_DELAY_S = 0.5
 DEMOTION_S = 30.0
 MIN_BACKOFF_S, MAX_BACKOFF_S = 0.025, 0.5
@@ -35,7 +35,12 @@ LAG_CODES = ("height_not_reached", "auction_not_finished")
 Signers = dict[Endpoint, bytes]
 
 
-def check_endpoints(endpoints: Sequence[Endpoint]) -> None:
+def check_endpoints(endpoints: Sequence[Endpoint], round_trips_s: Mapping[int, float]) -> None:
+    for validator, round_trip_s in round_trips_s.items():
+        if not 0 <= round_trip_s <= MAX_ROUND_TRIP_S:
+            raise FormatError(
+                f"round_trips_s[{validator}] is {round_trip_s}, expected 0 to {MAX_ROUND_TRIP_S}"
+            )
     for endpoint in endpoints:
         url = urlsplit(endpoint.address)
         if url.scheme not in ("http", "https") or not url.hostname:
@@ -43,6 +48,8 @@ def check_endpoints(endpoints: Sequence[Endpoint]) -> None:
     counts = Counter(endpoint.validator for endpoint in endpoints if endpoint.validator is not None)
     if not counts:
         raise FormatError("endpoints lists no validator")
+    if invalid := counts.keys() - range(limit := Submitter.MAX_VALIDATOR_COUNT):
+        raise FormatError(f"endpoints lists validator {min(invalid)}, expected 0 to {limit - 1}")
     if repeated := [validator for validator, count in counts.items() if count > 1]:
         raise FormatError(f"endpoints lists validator {repeated[0]} more than once")
 
@@ -53,14 +60,25 @@ def compute_backoff_s(attempt_count: int) -> float:
     )
 
 
+def has_response(task: asyncio.Task[T]) -> bool:
+    error = task.exception()
+    is_disconnected = isinstance(error, NodeError) and error.code == "connection"
+    return not (is_disconnected or isinstance(error, TimeoutError))
+
+
 class Cluster:
     def __init__(
-        self, verifier: Verifier, endpoints: Sequence[Endpoint], transport: Transport
+        self,
+        verifier: Verifier,
+        endpoints: Sequence[Endpoint],
+        transport: Transport,
+        round_trips_s: Mapping[int, float],
     ) -> None:
+        self.dispatcher = Dispatcher(verifier, endpoints, transport, round_trips_s)
         self.verifier, self.transport = verifier, transport
         # The greatest height in a verified answer. State is never read below it.
         self.known_height = 0
-        self._endpoints = endpoints
+        self._archives = [endpoint for endpoint in endpoints if endpoint.validator is None]
         self._demotion_ends: dict[Endpoint, float] = {}
 
     def observe_height(self, height: int) -> None:
@@ -73,7 +91,7 @@ class Cluster:
     def rank_endpoints(self, *, include_archives: bool = False) -> list[Endpoint]:
         """Returns the endpoints in order of preference, with the latest demoted one last."""
         now = time.monotonic()
-        endpoints = (e for e in self._endpoints if include_archives or e.validator is not None)
+        endpoints = self.dispatcher.rank_validators() + (self._archives if include_archives else [])
         return sorted(endpoints, key=lambda e: max(now, self._demotion_ends.get(e, now)))
 
     def compare_stake(self, endpoints: Iterable[Endpoint], thirds: int) -> int:
@@ -96,10 +114,16 @@ class Cluster:
         return self.includes_honest(e for e, key in signers.items() if self._get_key(e) == key)
 
     def count_attesting_endpoints(self) -> int:
-        """Returns how many of the preferred endpoints it takes to include an honest one."""
-        endpoints = self.rank_endpoints()
-        counts = range(1, len(endpoints))
-        return next((n for n in counts if self.includes_honest(endpoints[:n])), len(endpoints))
+        """Returns how many of the preferred endpoints it takes to include an honest one.
+
+        Until their round trips are known that is all, so that the nearest decide.
+        """
+        endpoints, has_round_trip = self.rank_endpoints(), self.dispatcher.submitter.has_round_trip
+        measured = {e for e in endpoints if e.validator is not None and has_round_trip(e.validator)}
+        counts = (
+            n for n in range(len(endpoints)) if self.includes_honest(measured & {*endpoints[:n]})
+        )
+        return next(counts, len(endpoints))
 
     def _get_key(self, endpoint: Endpoint) -> bytes | None:
         index = endpoint.validator
@@ -136,19 +160,22 @@ class Cluster:
         deadline: float,
         *,
         fanout: int = 1,
-        hedge_delay_s: float = LOOKUP_HEDGE_DELAY_S,
+        hedge_delay_s: float | None = LOOKUP_HEDGE_DELAY_S,
         include_archives: bool = False,
     ) -> T:
         """Runs `request` on the endpoints in turn, until one call returns a value.
 
         `fanout` calls start at once. Another starts when one fails, when none is left, and after
         each `hedge_delay_s` without a reply. An endpoint has one call at a time, with a backoff.
-        Raises `UnavailableError` at `deadline`, a value of `time.monotonic`.
+        `None` is for a request that validators answer from memory: each call is then replaced after
+        about one round trip. Raises `UnavailableError` at `deadline`, a value of `time.monotonic`.
         """
         idle = deque(self.rank_endpoints(include_archives=include_archives))
         running: dict[asyncio.Task[T | None], Endpoint] = {}
         attempt_counts: Counter[Endpoint] = Counter()
         reasons: dict[Endpoint, str] = {}
+
+        submitter, response_timeout_s = self.dispatcher.submitter, 0.0
 
         async def run_request(endpoint: Endpoint) -> T | None:
             await asyncio.sleep(compute_backoff_s(attempt_counts[endpoint]))
@@ -163,16 +190,23 @@ class Cluster:
                 for _ in range(min(len(idle), max(start_count, not running))):
                     endpoint = idle.popleft()
                     running[asyncio.create_task(run_request(endpoint))] = endpoint
-                timeout_s = min(remaining_s, hedge_delay_s if idle else math.inf, REQUEST_TIMEOUT_S)
+                    if hedge_delay_s is None and endpoint.validator is not None:
+                        response_timeout_s = max(
+                            response_timeout_s, submitter.expect_response(endpoint.validator)
+                        )
+                delay_s = hedge_delay_s or min(response_timeout_s, LOOKUP_HEDGE_DELAY_S)
+                timeout_s = min(remaining_s, delay_s if idle else math.inf, REQUEST_TIMEOUT_S)
                 done, _ = await asyncio.wait(
                     running, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
                 )
-                start_count = 0 if done else 1
-                if not done:
+                start_count = 0 if done else 1 if hedge_delay_s else len(running)
+                if not done and hedge_delay_s:
                     self.demote(next(reversed(running.values())), "no answer in time")
                 for task in done:
                     endpoint = running.pop(task)
                     idle.append(endpoint)
+                    if endpoint.validator is not None and has_response(task):
+                        submitter.handle_response(endpoint.validator)
                     try:
                         if (result := task.result()) is not None:
                             return result
@@ -183,8 +217,9 @@ class Cluster:
                         if not (isinstance(error, NodeError) and error.code in LAG_CODES):
                             self.demote(endpoint, reasons[endpoint])
         finally:
-            for task in running:
+            for task, endpoint in running.items():
                 task.cancel()
+                if endpoint.validator is not None:
+                    self.dispatcher.start_probe(endpoint.validator)
             await asyncio.gather(*running, return_exceptions=True)
-        details = "; ".join(f"{endpoint.address}: {text}" for endpoint, text in reasons.items())
-        raise UnavailableError(f"no conclusive answer before the timeout ({details})")
+        raise create_timeout_error(reasons)

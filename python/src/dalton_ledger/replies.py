@@ -31,6 +31,8 @@ class StatusReply:
     validator: U16
     configuration_number: U64
     cluster_time_ms: U64
+    committed_time_ms: U64
+    is_available: bool
 
 
 @dataclass(frozen=True)

@@ -118,7 +118,9 @@ class StateLookup(Generic[T]):
         while True:
             self._latest_heights = {}
             fanout = cluster.count_attesting_endpoints()
-            height = await cluster.poll_nodes(self._request_latest, deadline, fanout=fanout)
+            height = await cluster.poll_nodes(
+                self._request_latest, deadline, fanout=fanout, hedge_delay_s=None
+            )
             try:
                 state = self._state or await self._read_at(height, fanout, deadline)
             except UnavailableError:
@@ -149,7 +151,9 @@ class StateLookup(Generic[T]):
             return self._state
 
         deadline = min(deadline, time.monotonic() + ROUND_TIMEOUT_S)
-        return await self._cluster.poll_nodes(request_state, deadline, fanout=fanout)
+        return await self._cluster.poll_nodes(
+            request_state, deadline, fanout=fanout, hedge_delay_s=None
+        )
 
     async def _fetch_statement(self, endpoint: Endpoint, parameters: dict[str, int]) -> int:
         """Records the endpoint's signature, and returns the height that it signed."""

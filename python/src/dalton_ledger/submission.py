@@ -29,7 +29,6 @@ MAX_BATCH_BYTES = 400_000
 MAX_CONCURRENT_BATCH_COUNT = 8
 WAIT_MS = 5_000
 RESEND_DELAY_S = 2.0
-BID_FANOUT = 3
 # The client has checked everything else that a validator may refuse for good.
 REFUSAL_CODES = ("unknown_sender", "expiry_too_far")
 
@@ -50,11 +49,13 @@ class Batch:
     async def run(self, deadline: float, fanout: int | None) -> None:
         operations = (transaction.body.operation for transaction in self._undecided.values())
         has_bid = any(isinstance(operation, SubmitBid | WithdrawBid) for operation in operations)
-        fanout = fanout or (BID_FANOUT if has_bid else 1)
+        cluster = self._cluster
         try:
-            await self._cluster.poll_nodes(
-                self._send, deadline, fanout=fanout, hedge_delay_s=RESEND_DELAY_S
-            )
+            if not await cluster.dispatcher.run_submission(
+                self._send, deadline, is_bid=has_bid, fanout=fanout
+            ):
+                # A refusal or an expiry needs the answers of more validators.
+                await cluster.poll_nodes(self._send, deadline, hedge_delay_s=RESEND_DELAY_S)
             await self._search_archives(deadline)
         except UnavailableError as error:
             for transaction in self._undecided.values():
@@ -80,7 +81,10 @@ class Batch:
         encodings = [transaction.encoding.hex() for transaction in self._undecided.values()]
         self._request_count += 1
         body = {"transactions": encodings, "wait_ms": WAIT_MS}
+        sent_at = time.monotonic()
         value = await self._cluster.transport.fetch_json(endpoint, "submissions", body)
+        if not self._undecided:
+            return True
         reply = from_json(SubmissionsReply, value)
         count = len(reply.outcomes)
         require(count == len(ids), f"it gave {count} outcomes for {len(ids)} transactions")
@@ -112,8 +116,9 @@ class Batch:
         if failure:
             raise NodeError(failure)
         if PendingReply() in reply.outcomes:
-            # An honest validator answers so only after `WAIT_MS`, which also demotes it.
-            self._cluster.demote(endpoint, "it returned no certificate")
+            # An honest validator answers so only after `WAIT_MS`.
+            code = "unavailable" if time.monotonic() >= sent_at + WAIT_MS / 1000 else "pending"
+            raise NodeError(Failure(code, "it returned no certificate"))
         return None
 
     def _verify_blocks(self, reply: SubmissionsReply) -> list[int]:
