@@ -198,9 +198,14 @@ impl Submitter {
     ) {
         let Some(submission) = self.submissions.get(&request_id) else { return };
         if let Some(sent_at) = submission.find_send_time(validator) {
-            self.selector.record_timely_proof(now, validator);
+            // A validator also proves what it has discarded, once another has got it committed.
+            let is_sole_holder = submission.possible_holders.get_count() == 1;
+            if is_sole_holder {
+                self.selector.record_timely_proof(now, validator);
+            }
+            self.selector.record_acceptance(now, validator);
             // After a resend to a second holder, it is unknown which copy was committed.
-            if submission.attempt_count == 1 || submission.possible_holders.get_count() == 1 {
+            if submission.attempt_count == 1 || is_sole_holder {
                 let round_trip = self.selector.get_round_trip(validator).unwrap_or_default();
                 self.progress.record_proof(now, sent_at, round_trip);
             }

@@ -197,11 +197,10 @@ impl Selector {
         record.needs_acceptance &= record.suspension.is_active(now);
     }
 
-    /// Records a proof for a transaction that `validator` did not let time out.
+    /// Records a proof in time for a transaction that only `validator` held.
     pub(super) fn record_timely_proof(&mut self, now: MonotonicTime, validator: ValidatorIndex) {
         let record = &mut self.records[validator.to_usize()];
         record.needs_proof &= record.demotion.is_active(now);
-        self.record_acceptance(now, validator);
     }
 
     pub(super) fn set_connection_state(

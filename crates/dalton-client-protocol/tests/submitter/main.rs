@@ -85,6 +85,19 @@ fn entry_is_used_again_after_a_successful_trial() {
 }
 
 #[test]
+fn proof_of_a_bid_that_others_also_held_ends_no_probation() {
+    let mut network = create_warm_network();
+    network.behaviours[0] = Behaviour::Discard;
+    network.run_load(1000);
+    while network.now_ms < 15_000 {
+        network.submit_transaction(true);
+        network.wait_until_idle();
+    }
+    let health = network.submitter.selector.get_health(network.get_time(), ValidatorIndex(0));
+    assert_ne!(health, Health::Normal);
+}
+
+#[test]
 fn stall_causes_no_resend_and_few_queries() {
     for duration_ms in [300, 600, 1200, 5000] {
         let mut network = create_warm_network();
