@@ -1,7 +1,7 @@
 //! The HTTP and JSON API and the web page, as `docs/http.md` describes them.
 //!
-//! The gateway holds no query logic. It translates each HTTP request into the binary client
-//! protocol, on an in-memory stream that its host serves like any other client's connection.
+//! The gateway holds no query logic. It passes each query to its host as a value. Submissions and
+//! block streams use an in-memory connection, so that the limits of any client's connection apply.
 //!
 //! The listener's thread serves sockets and small submissions, such as bids. Queries, streams and
 //! large bodies can take milliseconds of JSON work each, and go to a worker.
@@ -22,10 +22,11 @@ use std::sync::Arc;
 use dalton_admission::{Origin, Origins};
 use dalton_client::SharedConfigurations;
 use dalton_client::tls::TlsAcceptor;
+use dalton_client_protocol::{Query, QueryError, Reply};
 use dalton_types::{Genesis, ValidatorIndex};
 use tokio::io::DuplexStream;
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::memory::MemoryBudget;
 
@@ -43,25 +44,31 @@ pub struct GatewayConfig {
     pub tls: Option<TlsAcceptor>,
 }
 
-/// The gateway's connections to its host, which must serve the client protocol on each.
-pub type GatewayStreams = mpsc::Receiver<(DuplexStream, Origin)>;
+pub enum GatewayRequest {
+    /// The host must stop working on it when `reply_sender` is closed.
+    Query { query: Query, reply_sender: oneshot::Sender<Result<Reply, QueryError>> },
+    /// The host must serve the client protocol on it.
+    Connection(DuplexStream),
+}
+
+pub type GatewayRequests = mpsc::Receiver<(GatewayRequest, Origin)>;
 
 pub struct GatewayServer {
     config: Arc<GatewayConfig>,
-    streams: mpsc::Sender<(DuplexStream, Origin)>,
+    requests: mpsc::Sender<(GatewayRequest, Origin)>,
 }
 
 impl GatewayServer {
-    pub fn new(config: GatewayConfig) -> (Self, GatewayStreams) {
-        let (streams, receiver) = mpsc::channel(config.max_connections.max(1));
-        (Self { config: Arc::new(config), streams }, receiver)
+    pub fn new(config: GatewayConfig) -> (Self, GatewayRequests) {
+        let (requests, receiver) = mpsc::channel(config.max_connections.max(1));
+        (Self { config: Arc::new(config), requests }, receiver)
     }
 }
 
 /// The gateway as one HTTP connection uses it.
 struct Gateway {
     config: Arc<GatewayConfig>,
-    streams: mpsc::Sender<(DuplexStream, Origin)>,
+    requests: mpsc::Sender<(GatewayRequest, Origin)>,
     origin: Origin,
     memory: MemoryBudget,
     worker: Handle,

@@ -58,7 +58,7 @@ impl GatewayServer {
             let (stream, permit) = listener.accept_connection().await;
             let gateway = Arc::new(Gateway {
                 config: self.config.clone(),
-                streams: self.streams.clone(),
+                requests: self.requests.clone(),
                 origin: permit.origin.clone(),
                 memory: MemoryBudget { shared: budget.clone(), origin: permit.origin.clone() },
                 worker: worker.clone(),

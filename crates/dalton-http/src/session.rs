@@ -1,15 +1,15 @@
-//! One connection to the host's client server. It lasts for one HTTP request, so dropping a
-//! request cancels its work in the host.
+//! Queries and connections to the host's client server. Each lasts for one HTTP request, so dropping
+//! a request cancels its work in the host.
 
 use dalton_client_protocol::{
-    FrameReader, Hello, MAX_RESPONSE_BYTES, ProtocolError, Query, Reply, Request, Response,
-    encode_frame,
+    FrameReader, Hello, MAX_RESPONSE_BYTES, ProtocolError, Query, Reply, Response, encode_frame,
 };
 use dalton_types::{Height, ValidatorStatus};
 use tokio::io::{AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf};
+use tokio::sync::oneshot;
 
-use crate::Gateway;
 use crate::error::{ApiError, ErrorCode};
+use crate::{Gateway, GatewayRequest};
 
 const PIPE_BYTES: usize = 64 << 10;
 
@@ -34,19 +34,19 @@ impl Gateway {
         let (hello, mut writer) =
             (Hello::new(chain_id, self.config.validator), SessionWriter(writer));
         writer.write_frames(&encode_frame(&hello)).await?;
-        self.streams
-            .send((host_stream, self.origin.clone()))
-            .await
-            .map_err(|_| ProtocolError::Closed)?;
+        self.send_request(GatewayRequest::Connection(host_stream)).await?;
         let frames = FrameReader::new(reader, MAX_RESPONSE_BYTES);
         Ok(Session { reader: SessionReader { frames, expected_hello: Some(hello) }, writer })
     }
 
     pub(crate) async fn send_query(&self, query: Query) -> Result<Reply, ApiError> {
-        let mut session = self.open_session().await?;
-        let request = Request::Query { request_id: 0, query };
-        session.writer.write_frames(&encode_frame(&request)).await?;
-        session.reader.read_reply().await
+        let (reply_sender, reply_receiver) = oneshot::channel();
+        self.send_request(GatewayRequest::Query { query, reply_sender }).await?;
+        Ok(reply_receiver.await.map_err(|_| ProtocolError::Closed)??)
+    }
+
+    async fn send_request(&self, request: GatewayRequest) -> Result<(), ProtocolError> {
+        self.requests.send((request, self.origin.clone())).await.map_err(|_| ProtocolError::Closed)
     }
 
     pub(crate) async fn get_status(&self) -> Result<ValidatorStatus, ApiError> {

@@ -3,7 +3,7 @@
 
 use std::net::TcpListener;
 
-use dalton_http::{GatewayConfig, GatewayServer, GatewayStreams};
+use dalton_http::{GatewayConfig, GatewayRequests, GatewayServer};
 use tokio::runtime::Builder;
 
 use crate::error::describe_system_error;
@@ -12,14 +12,14 @@ use crate::node::bind_listener;
 use crate::NodeError;
 use crate::threads::{ThreadGroup, ThreadPriority};
 
-/// Returns the streams that the client server must serve. They are closed if HTTP is off.
+/// Returns the requests that the client server must serve. There are none if HTTP is off.
 pub fn start_gateway(
     threads: &mut ThreadGroup,
     listener: Option<TcpListener>,
     listen_address: Option<std::net::SocketAddr>,
     config: GatewayConfig,
-) -> Result<GatewayStreams, NodeError> {
-    let (gateway, streams) = GatewayServer::new(config);
+) -> Result<GatewayRequests, NodeError> {
+    let (gateway, requests) = GatewayServer::new(config);
     if let Some(address) = listen_address {
         let listener = bind_listener(listener, "http_listen_address", address)?;
         let stop_signal = threads.stop_signal.clone();
@@ -40,5 +40,5 @@ pub fn start_gateway(
             serve_until_stopped().map_err(describe_system_error("start the HTTP server"))
         })?;
     }
-    Ok(streams)
+    Ok(requests)
 }

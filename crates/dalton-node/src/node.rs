@@ -227,7 +227,7 @@ impl Node {
             max_connections: connection_limits.http_count,
             origins: backend.origins.clone(),
         };
-        let gateway_streams = start_gateway(
+        let gateway_requests = start_gateway(
             &mut threads,
             options.http_listener,
             config.http_listen_address,
@@ -236,7 +236,7 @@ impl Node {
         start_server(
             &mut threads,
             client_listener,
-            gateway_streams,
+            gateway_requests,
             backend,
             admission_result_receiver,
         )?;

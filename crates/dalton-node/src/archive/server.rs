@@ -85,7 +85,8 @@ pub fn start_server(
         max_connections: limits.http_count,
         origins: origins.clone(),
     };
-    let streams = start_gateway(threads, None, context.config.http_listen_address, gateway_config)?;
+    let gateway_requests =
+        start_gateway(threads, None, context.config.http_listen_address, gateway_config)?;
     let stop_signal = threads.stop_signal.clone();
     threads.spawn_thread("clients", ThreadPriority::Normal, move || {
         let server = Rc::new(ArchiveServer {
@@ -99,7 +100,7 @@ pub fn start_server(
         let serve_clients = async {
             let listener = Listener::new(listener, origins, limits.client_count)?;
             spawn_local(server.clone().accept_connections(listener, limits.client_count));
-            spawn_local(server.clone().accept_gateway_streams(streams));
+            spawn_local(server.clone().serve_gateway(gateway_requests));
             stop_signal.wait_for_stop().await;
             Ok(())
         };
@@ -110,6 +111,14 @@ pub fn start_server(
 }
 
 impl Service for ArchiveServer {
+    async fn answer_query(
+        &self,
+        connection: &Connection,
+        query: Query,
+    ) -> Result<Reply, QueryError> {
+        self.answer_archive_query(connection, query).await
+    }
+
     fn get_connections(&self) -> &Connections {
         &self.connections
     }
@@ -134,9 +143,7 @@ impl Service for ArchiveServer {
                     connection.send_refusal(request_id, Refusal::Unavailable);
                 }
                 Request::Query { request_id, query } => {
-                    self.start_query(connection, request_id, async move |server, client| {
-                        server.answer_query(client, query).await
-                    });
+                    self.start_query(connection, request_id, query);
                 }
                 Request::StreamBlocks { request_id, first_height, include_entries } => {
                     self.start_stream(connection, request_id, async move |server, client| {
@@ -162,7 +169,7 @@ impl Service for ArchiveServer {
 }
 
 impl ArchiveServer {
-    async fn answer_query(
+    async fn answer_archive_query(
         &self,
         connection: &Connection,
         query: Query,

@@ -11,10 +11,11 @@ use dalton_client_protocol::{
     FrameReader, Hello, MAX_REQUEST_BYTES, ProtocolError, Query, QueryError, Reply, Request,
     RequestId, append_frame,
 };
-use dalton_http::GatewayStreams;
+use dalton_http::{GatewayRequest, GatewayRequests};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
+use tokio::sync::oneshot;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
@@ -50,6 +51,13 @@ pub trait Service: 'static {
 
     fn get_tls(&self) -> Option<&TlsAcceptor>;
 
+    /// Serves the binary protocol and the HTTP gateway alike.
+    async fn answer_query(
+        &self,
+        connection: &Connection,
+        query: Query,
+    ) -> Result<Reply, QueryError>;
+
     /// Returns the number of requests.
     fn handle_requests(
         self: &Rc<Self>,
@@ -65,11 +73,11 @@ pub trait Service: 'static {
         self: &Rc<Self>,
         connection: &Rc<Connection>,
         request_id: RequestId,
-        answer_query: impl AsyncFnOnce(&Self, &Connection) -> Result<Reply, QueryError> + 'static,
+        query: Query,
     ) {
         let (server, client) = (self.clone(), connection.clone());
         let is_started = connection.spawn_query(async move {
-            let reply = answer_query(&server, &client).await;
+            let reply = server.answer_query(&client, query).await;
             client.send_reply(request_id, reply.unwrap_or_else(Reply::Failed));
             server.evict_stalled_readers();
         });
@@ -114,11 +122,40 @@ pub trait Service: 'static {
         }
     }
 
-    /// The HTTP gateway has at most one stream per connection of its own, which it limits.
-    async fn accept_gateway_streams(self: Rc<Self>, mut streams: GatewayStreams) {
-        while let Some((stream, origin)) = streams.recv().await {
-            spawn_local(self.clone().serve_connection(stream, origin, None, false));
+    /// The HTTP gateway limits its requests by limiting its own connections.
+    async fn serve_gateway(self: Rc<Self>, mut requests: GatewayRequests) {
+        while let Some((request, origin)) = requests.recv().await {
+            match request {
+                GatewayRequest::Connection(stream) => {
+                    spawn_local(self.clone().serve_connection(stream, origin, None, false))
+                }
+                GatewayRequest::Query { query, reply_sender } => {
+                    spawn_local(self.clone().serve_gateway_query(query, origin, reply_sender))
+                }
+            };
         }
+    }
+
+    async fn serve_gateway_query(
+        self: Rc<Self>,
+        query: Query,
+        origin: Origin,
+        mut reply_sender: oneshot::Sender<Result<Reply, QueryError>>,
+    ) {
+        let registration = self.get_connections().add_connection(origin);
+        let connection = &registration.connection;
+        let answer_query = async {
+            connection.origin.wait_until_resumed().await;
+            let _request = connection.origin.start_request();
+            self.answer_query(connection, query).await
+        };
+        let reply = tokio::select! {
+            reply = answer_query => reply,
+            () = reply_sender.closed() => return,
+        };
+        connection.origin.record_activity();
+        // The HTTP client may have disconnected since.
+        let _ = reply_sender.send(reply);
     }
 
     async fn serve_socket(
@@ -226,6 +263,14 @@ pub trait Service: 'static {
 }
 
 impl Service for Server {
+    async fn answer_query(
+        &self,
+        connection: &Connection,
+        query: Query,
+    ) -> Result<Reply, QueryError> {
+        self.answer_validator_query(connection, query).await
+    }
+
     fn get_connections(&self) -> &Connections {
         &self.connections
     }
@@ -261,9 +306,7 @@ impl Service for Server {
                     }
                 }
                 Request::Query { request_id, query } => {
-                    self.start_query(connection, request_id, async move |server, client| {
-                        server.answer_query(client, query).await
-                    });
+                    self.start_query(connection, request_id, query);
                 }
                 Request::StreamBlocks { request_id, first_height, include_entries } => {
                     self.start_stream(connection, request_id, async move |server, client| {

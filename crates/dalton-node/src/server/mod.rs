@@ -17,7 +17,7 @@ use std::rc::Rc;
 use dalton_admission::{Listener, Origins, Slots};
 use dalton_client::SharedConfigurations;
 use dalton_client::tls::TlsAcceptor;
-use dalton_http::GatewayStreams;
+use dalton_http::GatewayRequests;
 use dalton_storage::BlockReader;
 use dalton_validator::Identity;
 
@@ -65,7 +65,7 @@ struct Server {
 pub fn start_server(
     threads: &mut ThreadGroup,
     listener: TcpListener,
-    gateway_streams: GatewayStreams,
+    gateway_requests: GatewayRequests,
     backend: Backend,
     admission_results: mpsc::UnboundedReceiver<(SubmissionContext, AdmissionResult)>,
 ) -> Result<(), NodeError> {
@@ -88,7 +88,7 @@ pub fn start_server(
             let listener =
                 Listener::new(listener, server.backend.origins.clone(), max_connections)?;
             spawn_local(server.clone().accept_connections(listener, max_connections));
-            spawn_local(server.clone().accept_gateway_streams(gateway_streams));
+            spawn_local(server.clone().serve_gateway(gateway_requests));
             spawn_local(server.clone().certify_new_blocks());
             spawn_local(server.clone().certify_resubmissions());
             spawn_local(server.clone().handle_admission_results(admission_results));

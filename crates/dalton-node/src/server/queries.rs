@@ -47,7 +47,7 @@ impl Server {
         connection.run_stream(&self.stream_slots, send_blocks).await
     }
 
-    pub(super) async fn answer_query(
+    pub(super) async fn answer_validator_query(
         &self,
         connection: &Connection,
         query: Query,
