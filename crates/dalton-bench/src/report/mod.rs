@@ -169,6 +169,7 @@ pub struct AttackFigures {
 pub struct Resources {
     pub validator_cpu_cores: Option<f64>,
     pub validator_rss_max_mb: Option<f64>,
+    pub validator_rss_growth_mb: Option<f64>,
     pub validator_sent_mb_per_s: Option<f64>,
     pub wide_area_sent_mb_per_s: Option<f64>,
     pub validator_sent_max_mb_per_s: Option<f64>,

@@ -103,6 +103,9 @@ impl RunFile {
         let layout = Layout::create(directory, &spec, |index, config| {
             config.dissemination = scenario.dissemination;
             config.verify_all_signatures = scenario.validators.verify_all_signatures;
+            if scenario.validators.reserve_memory {
+                config.limits = dalton_node::Limits::default();
+            }
             config.pruning.retained_history_seconds = scenario
                 .archives
                 .retained_history_seconds

@@ -102,6 +102,16 @@ fn measure_disk(resources: &mut Resources, samples: &[Usage]) -> Option<()> {
     Some(())
 }
 
+/// The growth is that of the peak during the second half of `samples`.
+fn measure_memory(resources: &mut Resources, samples: &[Usage]) -> Option<()> {
+    let get_peak_mb = |sample: &Usage| Some(sample.peak_rss_kib? as f64 * 1024.0 / BYTES_PER_MB);
+    let peak_mb = get_peak_mb(samples.last()?)?;
+    update_maximum(&mut resources.validator_rss_max_mb, peak_mb);
+    let growth_mb = peak_mb - get_peak_mb(&samples[samples.len() / 2])?;
+    update_maximum(&mut resources.validator_rss_growth_mb, growth_mb);
+    Some(())
+}
+
 pub(super) fn compute_cpu_cores(spans: &[[Usage; 2]]) -> Option<f64> {
     compute_rate(spans, |usage| usage.cpu_ticks).map(|rate| rate / TICKS_PER_SECOND)
 }
@@ -125,10 +135,7 @@ pub(super) fn measure_validators(
     for validator in layout.iter_validators() {
         for path in list_files(&layout.get_validator_directory(validator), USAGE_EXTENSION)? {
             let mut samples: Vec<Usage> = RecordReader::open(&path)?.collect::<Result<_>>()?;
-            if let Some(peak_kib) = samples.last().and_then(|sample| sample.peak_rss_kib) {
-                let peak_mb = peak_kib as f64 * 1024.0 / BYTES_PER_MB;
-                update_maximum(&mut resources.validator_rss_max_mb, peak_mb);
-            }
+            measure_memory(&mut resources, &samples);
             samples.retain(|sample| measured.contains(&sample.at));
             measure_disk(&mut resources, &samples);
             spans.extend(samples.first().zip(samples.last()).map(|(&first, &last)| [first, last]));

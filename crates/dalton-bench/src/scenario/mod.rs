@@ -114,6 +114,8 @@ pub struct ValidatorsConfig {
     pub byzantine_leader_count: u8,
     /// The node configuration key of that name.
     pub verify_all_signatures: bool,
+    /// Makes `run` keep the default of `limits.reserved_memory_mib`, as `prepare` does.
+    pub reserve_memory: bool,
 }
 
 impl Default for ValidatorsConfig {
@@ -127,6 +129,7 @@ impl Default for ValidatorsConfig {
             cpu_count: None,
             byzantine_leader_count: 0,
             verify_all_signatures: true,
+            reserve_memory: false,
         }
     }
 }
