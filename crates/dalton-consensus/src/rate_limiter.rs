@@ -32,9 +32,6 @@ struct Limit {
     started_at: MonotonicTime,
     /// When the delay was last above half of the target.
     backlogged_at: MonotonicTime,
-    /// The commit rate. Below the target delay the limit itself bounds that rate, so this keeps
-    /// its maximum there.
-    capacity_bytes_per_s: f64,
     burst_bytes: f64,
     /// Negative after transactions that the limit does not apply to.
     token_bytes: f64,
@@ -92,7 +89,6 @@ impl RateLimiter {
             self.limit.get_or_insert(Limit {
                 started_at: now,
                 backlogged_at: now,
-                capacity_bytes_per_s: 0.0,
                 burst_bytes: 0.0,
                 // A full bucket, so that a short backlog causes no refusal.
                 token_bytes: f64::INFINITY,
@@ -102,11 +98,9 @@ impl RateLimiter {
         if queue_delay > target_delay / 2 {
             limit.backlogged_at = now;
         }
-        let retained_bytes_per_s = if is_above_target { 0.0 } else { limit.capacity_bytes_per_s };
-        limit.capacity_bytes_per_s = self.committed_bytes_per_s.max(retained_bytes_per_s);
         let gain =
             (ZERO_GAIN_FACTOR - queue_delay.as_secs_f64() / target_s) / (ZERO_GAIN_FACTOR - 1.0);
-        let bytes_per_s = self.min_bytes_per_s + limit.capacity_bytes_per_s * gain.max(0.0);
+        let bytes_per_s = self.min_bytes_per_s + self.committed_bytes_per_s * gain.max(0.0);
         let burst_bytes = bytes_per_s * target_s + MAX_TRANSACTION_BYTES as f64;
         limit.burst_bytes = burst_bytes;
         limit.token_bytes =
