@@ -13,7 +13,6 @@ use super::credit::ListId;
 use super::holds::FundsClaim;
 use super::opening_job::OpeningCache;
 use super::settlement::Settlement;
-use super::settlement_order::SETTLED_BIDDERS_PER_BLOCK;
 use super::{Market, MarketExecution, Party};
 use crate::auctions::{Auctions, find_conflicting_cutoff, record_closing, record_cutoff_close};
 use crate::balances::Balances;
@@ -145,7 +144,7 @@ impl MarketExecution<'_> {
 
     pub(super) fn void_timed_out_auctions(&mut self, balances: &mut Balances<'_>) {
         let mut released_count = 0;
-        while released_count < SETTLED_BIDDERS_PER_BLOCK
+        while released_count < self.get_bidder_budget()
             && let Some(index) = self.market.queue.iter().position(|closed| self.is_overdue(closed))
             && let Some(closed) = Arc::make_mut(&mut self.market.queue).remove(index)
         {

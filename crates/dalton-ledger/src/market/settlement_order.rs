@@ -14,7 +14,8 @@ use super::{Market, MarketExecution};
 use crate::balances::Balances;
 
 /// A block's budget is this many bidders, or four times as many bids.
-pub const SETTLED_BIDDERS_PER_BLOCK: usize = 1024;
+pub const SETTLED_BIDDERS_PER_BLOCK: usize = 2048;
+const VERSION_1_BIDDERS_PER_BLOCK: usize = 1024;
 
 pub(super) struct SettlementBudget {
     max_bidder_count: usize,
@@ -77,16 +78,22 @@ impl Market {
 }
 
 impl MarketExecution<'_> {
+    pub(super) fn get_bidder_budget(&self) -> usize {
+        match self.rules_version {
+            RulesVersion::V1 => VERSION_1_BIDDERS_PER_BLOCK,
+            RulesVersion::V2 => SETTLED_BIDDERS_PER_BLOCK,
+        }
+    }
+
     /// Each auctioneer that waits for no other gets an equal part of the budget, and the rest goes
     /// to the front of the queue. Under rules version 1 all of it does.
     pub(super) fn settle_queued_auctions(&mut self, balances: &mut Balances<'_>) {
-        let mut budget = SettlementBudget::new(SETTLED_BIDDERS_PER_BLOCK);
+        let mut budget = SettlementBudget::new(self.get_bidder_budget());
         if self.rules_version >= RulesVersion::V2 {
             let independent_ids = self.market.list_independent_auctions();
             for ids in independent_ids.values() {
-                let mut part = SettlementBudget::new(
-                    SETTLED_BIDDERS_PER_BLOCK.div_ceil(independent_ids.len()),
-                );
+                let mut part =
+                    SettlementBudget::new(self.get_bidder_budget().div_ceil(independent_ids.len()));
                 for id in ids {
                     if !part.is_spent()
                         && let Some(index) =

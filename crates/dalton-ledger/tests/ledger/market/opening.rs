@@ -80,9 +80,9 @@ fn workers_get_a_job_once_the_key_is_known_locally() {
 /// Each alignment puts the snapshots at other blocks of the opening and the settlement.
 #[test]
 fn large_book_takes_a_fixed_number_of_blocks_on_every_validator() {
-    // Under version 1 the 1,146 bidders take 300 + 5 * 150 + 2 * 75 of the budget. Under version 2
-    // they take a block of reports and one to open. The second of two blocks to settle follows.
-    let (version_1, version_2) = ((RulesVersion::V1, 9), (RulesVersion::V2, 3));
+    // Under version 1 the 1,146 bidders take 300 + 5 * 150 + 2 * 75 of the budget, and two blocks
+    // to settle. Under version 2 they take a block of reports, and one to open and settle.
+    let (version_1, version_2) = ((RulesVersion::V1, 9), (RulesVersion::V2, 2));
     for (padding_count, (rules_version, block_count)) in
         [(0, version_1), (4, version_1), (0, version_2), (4, version_2)]
     {
