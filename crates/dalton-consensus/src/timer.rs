@@ -12,6 +12,8 @@ pub enum Timer {
     FlushBids,
     /// A chunk repair or the announcement of a last chunk is due.
     Stream,
+    /// Streamed batches have waited long enough for the verification of their ids.
+    AcceptArrivals,
     /// A group of batches has waited long enough for more.
     Verify,
     /// A cutoff report is due, or cutoff messages have arrived.
@@ -24,12 +26,13 @@ pub enum Timer {
 }
 
 impl Timer {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Tick,
         Self::Silence,
         Self::FlushBids,
         Self::Flush,
         Self::Stream,
+        Self::AcceptArrivals,
         Self::Verify,
         Self::Cutoff,
         Self::Propose,
@@ -46,6 +49,10 @@ impl TimerTable {
     pub fn schedule(&mut self, timer: Timer, deadline: MonotonicTime) {
         let slot = &mut self.0[timer as usize];
         *slot = Some(slot.map_or(deadline, |current| current.min(deadline)));
+    }
+
+    pub fn cancel_timer(&mut self, timer: Timer) {
+        self.0[timer as usize] = None;
     }
 
     /// Clears `timer` and returns `true` if it is due.

@@ -96,6 +96,8 @@ pub const INVALID_STREAM_BACKOFF: Duration = Duration::from_secs(1);
 /// A batch waits for others until its attestation is due, within these bounds, unless a block needs it.
 pub const MIN_GROUP_DELAY: Duration = Duration::from_millis(3);
 pub const MAX_GROUP_DELAY: Duration = Duration::from_millis(100);
+/// A streamed batch waits for others, whose owners' signatures are verified with its own.
+pub const MAX_ARRIVAL_DELAY: Duration = Duration::from_millis(30);
 /// The time to verify a full group, with slack.
 pub const VERIFICATION_MARGIN: Duration = Duration::from_millis(15);
 /// How long a block waits for the attestations of reachable verifiers. They are late when CPU time

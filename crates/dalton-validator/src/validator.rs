@@ -293,6 +293,7 @@ impl Validator {
     }
 
     fn send_heartbeat(&mut self, now: ClockReading, recipient: ValidatorIndex) {
+        self.replica.accept_arrivals();
         // A status that consensus has queued is older than this one, so it must go first.
         self.collect_actions();
         let probe = self.clock.create_probe(recipient, now);

@@ -2,6 +2,7 @@
 //! serving those of others.
 
 mod acceptance;
+mod arrivals;
 mod flushing;
 mod forwarding;
 mod limits;
@@ -24,6 +25,7 @@ use dalton_types::{
     OwnerBudgets, SlotKind, Timestamp, ValidatorIndex, ValidatorMask,
 };
 
+use self::arrivals::ArrivalGroup;
 use self::forwarding::ForwardedBytes;
 pub use self::receiving::{BatchArrival, ReceivedBatch};
 use self::signatures::SignatureRegistry;
@@ -66,6 +68,7 @@ pub struct BatchExchange {
     proposal_lag_ms: u64,
     /// Of the time votes in the last committed block.
     last_voters: ValidatorMask,
+    arrivals: ArrivalGroup,
     verification_group: VerificationGroup,
     forwarded_bytes: ForwardedBytes,
     discard_limits: BTreeMap<ValidatorIndex, DiscardLimit>,
@@ -89,6 +92,7 @@ impl BatchExchange {
             is_verifying_all: false,
             proposal_lag_ms: 0,
             last_voters: ValidatorMask::EMPTY,
+            arrivals: ArrivalGroup::default(),
             verification_group: VerificationGroup::default(),
             forwarded_bytes: ForwardedBytes::default(),
             discard_limits: BTreeMap::new(),

@@ -117,6 +117,18 @@ impl BatchExchange {
         sender: ValidatorIndex,
         signed: SignedBatchId,
     ) -> bool {
+        self.accept_signed_id_if(env, chain, sender, signed, |context| signed.is_authentic(context))
+    }
+
+    /// Calls `is_authentic` only for a new id.
+    pub(super) fn accept_signed_id_if(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        sender: ValidatorIndex,
+        signed: SignedBatchId,
+        is_authentic: impl FnOnce(&ChainContext) -> bool,
+    ) -> bool {
         if self.is_owner_excluded(env, chain, signed.id.owner)
             || !chain.is_slot_open(signed.id.flush_ms)
         {
@@ -129,7 +141,7 @@ impl BatchExchange {
         if *ignored_until > env.now.monotonic {
             return false;
         }
-        if !signed.is_authentic(&env.identity.context) {
+        if !is_authentic(&env.identity.context) {
             *ignored_until = env.now.monotonic + INVALID_SIGNATURE_BACKOFF;
             log_invalid_message(sender, "a batch id with an invalid signature");
             return false;

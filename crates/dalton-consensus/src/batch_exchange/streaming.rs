@@ -31,11 +31,11 @@ impl BatchExchange {
             match event {
                 StreamEvent::BatchEnded(signed) => {
                     if chain.is_slot_current(env.now.to_timestamp(), &signed.id) {
-                        self.accept_signed_id(env, chain, signed.id.owner, signed);
+                        self.queue_signed_id(env, chain, signed);
                     }
                 }
                 StreamEvent::BatchAssembled(received) => {
-                    arrival = self.handle_assembled_batch(env, chain, received);
+                    arrival = self.queue_assembled_batch(env, chain, received);
                 }
                 StreamEvent::ChunkDiscarded { size_bytes } => {
                     self.charge_discarded_bytes(env, chain, sender, size_bytes);

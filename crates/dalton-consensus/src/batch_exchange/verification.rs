@@ -206,7 +206,7 @@ impl BatchExchange {
     /// proposal, by the triangle inequality. So it must leave one round trip to the leader before
     /// the proposal for the batch's close arrives here. Without an attestation to send, the result
     /// is needed only when that proposal arrives.
-    fn find_verification_deadline(
+    pub(super) fn find_verification_deadline(
         &self,
         env: &Environment,
         chain: &ChainState<impl Application>,

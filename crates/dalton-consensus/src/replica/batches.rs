@@ -95,6 +95,12 @@ impl<A: Application> Replica<A> {
         self.batches.handle_checked_batches(&mut self.env, batches)
     }
 
+    /// Must precede whatever depends on which batches have arrived.
+    pub fn accept_arrivals(&mut self) {
+        let arrival = self.batches.accept_arrivals(&mut self.env, &self.chain);
+        self.handle_batch_arrival(arrival);
+    }
+
     pub(super) fn handle_batch_arrival(&mut self, arrival: BatchArrival) {
         if arrival == BatchArrival::Awaited {
             if self.proposer.has_awaited_batches(&self.batches) {

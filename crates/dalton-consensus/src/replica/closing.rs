@@ -21,6 +21,7 @@ impl<A: Application> Replica<A> {
 
     /// Casts a time vote with `reading`, for the latest close at or before it, and returns it.
     pub fn handle_close(&mut self, reading: CorrectedReading) -> Option<TimeReading> {
+        self.accept_arrivals();
         let vote = self.cast_time_vote(reading);
         self.env.timers.schedule(Timer::Cutoff, self.env.now.monotonic);
         self.close_deadline = None;

@@ -134,6 +134,16 @@ impl<A: Application> Replica<A> {
     ) {
         self.env.peers.record_message(sender, self.env.now.monotonic);
         let stake = self.env.identity.context.validators.get_entry(sender).map(|entry| entry.stake);
+        if !matches!(
+            message,
+            Message::Stream(_)
+                | Message::Vote(_)
+                | Message::Status(_)
+                | Message::Keepalive
+                | Message::Attestation(_)
+        ) {
+            self.accept_arrivals();
+        }
         match message {
             Message::Hello(hello) => self.handle_hello(sender, &hello),
             Message::Status(status) => self.handle_status(sender, status),
@@ -223,7 +233,11 @@ impl<A: Application> Replica<A> {
     pub fn handle_timers(&mut self) {
         for timer in Timer::ALL {
             if self.env.timers.take_if_due(timer, self.env.now.monotonic) {
+                if !matches!(timer, Timer::Flush | Timer::FlushBids | Timer::Stream) {
+                    self.accept_arrivals();
+                }
                 match timer {
+                    Timer::AcceptArrivals => {}
                     Timer::Tick => self.handle_tick(),
                     Timer::Silence => self.handle_peer_change(),
                     Timer::Flush => self.batches.flush_batches(&mut self.env, &self.chain),
