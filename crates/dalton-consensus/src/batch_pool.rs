@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use dalton_types::{
-    Batch, BatchId, BlockRecord, CUTOFF_GUARD_MS, ChainContext, ChainId, CheckedBatch, Height,
-    MAX_LISTED_BATCHES_PER_OWNER, MonotonicTime, Timestamp, ValidatorIndex, ValidatorMask,
-    is_bid_slot_of_cutoff,
+    BATCH_ID_BYTES, Batch, BatchId, BlockRecord, CUTOFF_GUARD_MS, ChainContext, ChainId,
+    CheckedBatch, Height, MAX_LISTED_BATCHES_PER_OWNER, MonotonicTime, Timestamp, ValidatorIndex,
+    ValidatorMask, is_bid_slot_of_cutoff,
 };
 
 use crate::allowance::{Allowance, LocalBucket};
@@ -14,7 +14,6 @@ use crate::attestations::EarlyAttestations;
 
 /// What the honest validators' votes may take of a proposal, which must fit a control frame.
 const MAX_HONEST_PROPOSAL_BYTES: usize = 15 << 19;
-const BATCH_ID_BYTES: usize = 46;
 
 /// Returns how many batches of one owner an honest time vote lists: the most that a valid vote may
 /// with up to 64 validators, and 30 with 128.

@@ -10,6 +10,8 @@ use crate::{
 
 /// The most batches of one owner that a time vote may list.
 pub const MAX_LISTED_BATCHES_PER_OWNER: usize = 128;
+/// The size of the encoding of a [`BatchId`].
+pub const BATCH_ID_BYTES: usize = 46;
 
 /// The times in a time vote.
 #[derive(
@@ -220,11 +222,15 @@ impl TimeVoteSet {
         self.check_structure(context)?;
         // Validators that held the same batches share one list hash.
         let mut hashes: Vec<(&[u8], Digest)> = Vec::new();
+        let (encoded_ids, mut listed_bytes) = (encode_batch_ids(&self.dictionary), Vec::new());
+        let (encoded_ids, _) = encoded_ids.as_chunks::<BATCH_ID_BYTES>();
         let signed_messages = self.votes.iter().map(|vote| {
             let known =
                 hashes.iter().find(|(bitmap, _)| *bitmap == vote.bitmap).map(|entry| entry.1);
             let batches_hash = known.unwrap_or_else(|| {
-                let hash = self.get_content(vote).batches_hash;
+                listed_bytes.clear();
+                listed_bytes.extend(vote.iter_indexes().map(|index| encoded_ids[index]));
+                let hash = Digest::hash_bulk(listed_bytes.as_flattened());
                 hashes.push((&vote.bitmap, hash));
                 hash
             });
