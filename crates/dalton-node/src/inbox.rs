@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use dalton_network::InboundPermit;
 use dalton_types::{LinkStatus, ValidatorIndex, ValidatorStatus};
@@ -21,6 +21,9 @@ const MAX_QUEUED_INSPECTIONS: usize = 16_384;
 /// A small message can cost a millisecond of signature checks, so a peer's whole inbound window
 /// must not queue ahead of the others' votes. Batches are exempt: consensus limits their rate.
 const MAX_QUEUED_EVENTS_PER_PEER: usize = 4;
+/// After a round with a deferrable message, the next round starts within this time, and until then
+/// such messages do not wake the thread.
+const MAX_DEFERRAL: Duration = Duration::from_millis(2);
 
 type QueuedEvent = (Event, Option<InboundPermit>);
 
@@ -52,6 +55,8 @@ struct State {
     /// Only the latest are kept.
     link_statuses: Option<Vec<LinkStatus>>,
     backlogs: BTreeMap<ValidatorIndex, PeerBacklog>,
+    /// See [`MAX_DEFERRAL`].
+    next_round_at: Option<Instant>,
 }
 
 impl State {
@@ -83,6 +88,10 @@ impl State {
     }
 }
 
+fn is_deferrable(event: &Event) -> bool {
+    matches!(event, Event::Message { message, .. } if message.is_deferrable())
+}
+
 /// Link events count as the peer's, so that they stay in order with its messages.
 fn find_limited_peer(event: &Event) -> Option<ValidatorIndex> {
     match event {
@@ -101,7 +110,11 @@ impl Inbox {
     }
 
     pub fn push_event(&self, event: Event, permit: Option<InboundPermit>) {
-        self.0.update_state(|state| state.push_event((event, permit)));
+        self.0.update_and_wake_if(|state| {
+            let should_wake = state.next_round_at.is_none() || !is_deferrable(&event);
+            state.push_event((event, permit));
+            should_wake
+        });
     }
 
     pub fn push_link_statuses(&self, statuses: Vec<LinkStatus>) {
@@ -152,8 +165,14 @@ impl Inbox {
                     &mut round.inspections,
                     MAX_ROUND_INSPECTIONS,
                 );
-            let is_ready = item_count > 0 || Instant::now() >= deadline;
-            if is_ready { Poll::Ready(()) } else { Poll::Pending(Some(deadline)) }
+            let now = Instant::now();
+            state.next_round_at.take_if(|next_round_at| *next_round_at <= now);
+            if round.events.iter().any(|(event, _)| is_deferrable(event)) {
+                state.next_round_at = Some(now + MAX_DEFERRAL);
+            }
+            let wake_at = deadline.min(state.next_round_at.unwrap_or(deadline));
+            let is_ready = item_count > 0 || now >= deadline;
+            if is_ready { Poll::Ready(()) } else { Poll::Pending(Some(wake_at)) }
         };
         self.0.wait_for_work(poll_queues).is_some()
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_clock::Probe;
-use dalton_consensus::dissemination::StreamMessage;
+use dalton_consensus::dissemination::{StreamKind, StreamMessage};
 use dalton_consensus::{BatchReceipt, Message, Priority, Status, StoredBlock};
 use dalton_sealing::{Lane, SealingMessage};
 use dalton_sync::SyncMessage;
@@ -81,6 +81,13 @@ impl PeerMessage {
                     | Message::Stream(StreamMessage::Chunk { .. })
             )
         )
+    }
+
+    /// Returns whether a driver may queue it for a few milliseconds, to handle it with later events.
+    /// It is a chunk of transfers that no peer waits for, and its arrival time still counts.
+    pub fn is_deferrable(&self) -> bool {
+        matches!(self, Self::Consensus(Message::Stream(StreamMessage::Chunk { chunk, relay_targets }))
+            if relay_targets.is_empty() && chunk.id.kind == StreamKind::Regular)
     }
 
     /// Order matters only among messages of one priority.
