@@ -24,7 +24,7 @@ use crate::threads::{ThreadGroup, ThreadPriority};
 /// The bounds on the time between groups, unless one is full or holds a bid. Larger groups need
 /// fewer wake-ups and less time per signature; see `journal/cpu-per-transaction.md`.
 const MIN_GROUP_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_GROUP_INTERVAL: Duration = Duration::from_millis(40);
+const MAX_GROUP_INTERVAL: Duration = Duration::from_millis(16);
 
 pub type ConnectionId = u64;
 
