@@ -69,6 +69,7 @@ impl BatchExchange {
         self.arrivals.signed_ids.len() < MAX_SIGNATURE_COUNT
             && self.arrivals.payload_bytes < MAX_PAYLOAD_BYTES
             && !self.arrivals.forgers.contains(id.owner)
+            && !id.is_in_bid_slot()
             && chain.tree.pending.is_empty()
             && !self.fetcher.is_requested(id)
     }
@@ -91,13 +92,11 @@ impl BatchExchange {
             signed_ids.iter().map(|signed| signed.create_check(context)).collect();
         let are_authentic = checks.is_some_and(|checks| context.scheme.verify_all(&checks));
         for signed in signed_ids {
-            self.accept_signed_id_if(env, chain, signed.id.owner, signed, |context| {
-                let is_authentic = are_authentic || signed.is_authentic(context);
-                if !is_authentic {
-                    forgers |= signed.id.owner.into();
-                }
-                is_authentic
-            });
+            let is_authentic = are_authentic || signed.is_authentic(&env.identity.context);
+            if !is_authentic {
+                forgers |= signed.id.owner.into();
+            }
+            self.accept_signed_id_if(env, chain, signed.id.owner, signed, |_| is_authentic);
         }
         self.arrivals.forgers = forgers;
         for received in batches {
@@ -136,7 +135,7 @@ mod tests {
                 exchange.queue_assembled_batch(env, chain, received);
                 signed.id
             };
-        let ids = [1, 2, 3].map(|owner| deliver_batch(&mut harness, &mut exchange, owner, 900));
+        let ids = [1, 2, 3].map(|owner| deliver_batch(&mut harness, &mut exchange, owner, 901));
         assert!(ids.iter().all(|id| exchange.pool.is_missing(id)));
         let received_at = Some(harness.env.now.monotonic);
         harness.set_time(920);
@@ -144,7 +143,7 @@ mod tests {
         let arrival_times = ids.map(|id| Some(exchange.pool.get_batch(&id)?.arrived_at));
         assert_eq!(arrival_times, [received_at, None, received_at]);
 
-        deliver_batch(&mut harness, &mut exchange, 2, 1050);
+        deliver_batch(&mut harness, &mut exchange, 2, 1051);
         assert!(exchange.arrivals.signed_ids.is_empty());
     }
 }
