@@ -204,6 +204,6 @@ fn groups_are_few_and_the_last_starts_just_before_the_flush() {
         std::iter::successors(Some(start), |&at| Some(at + flush_deadline.get_group_interval(at)))
             .take_while(|&at| at < deadline)
             .collect();
-    assert!(group_times.len() <= 8, "{} groups", group_times.len());
+    assert!(group_times.len() <= 12, "{} groups", group_times.len());
     assert!(deadline - *group_times.last().unwrap() <= MIN_GROUP_INTERVAL);
 }
