@@ -146,6 +146,8 @@ impl Submitter {
                 Some((validator.0, Some(request_id), is_acknowledged))
             }
             Action::QueryStatus(validator) => Some((validator.0, None, false)),
+            // The status that stands for the acknowledgement is still on its way.
+            Action::Probe(_) => None,
             // The Python code decides every outcome itself.
             Action::LookUp(_) | Action::Refuse { .. } | Action::ReportFailure { .. } => None,
         };

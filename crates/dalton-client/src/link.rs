@@ -36,7 +36,7 @@ pub(crate) struct Link {
 /// A status query that no lookup awaits. A link has at most one.
 pub(crate) struct Probe {
     pub queued_at: Instant,
-    /// False for a keepalive.
+    /// False if only its arrival matters.
     pub is_for_submitter: bool,
 }
 

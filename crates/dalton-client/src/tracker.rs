@@ -268,6 +268,7 @@ impl Table {
                     }
                 }
                 Action::QueryStatus(validator) => validators.get_link(validator).queue_probe(true),
+                Action::Probe(validator) => validators.get_link(validator).queue_probe(false),
                 Action::LookUp(request_id) => {
                     let id = self.entries.get(&request_id).map(|entry| entry.transaction.get_id());
                     self.queued_lookups.extend(id.filter(|id| !self.running_lookups.contains(id)));

@@ -59,11 +59,15 @@ impl Validators {
         let others = all - configured.clone().collect();
         let preference: Vec<_> = configured.chain(others.iter_indexes()).collect();
         let ClientConfig { initial_resend_timeout, overload_timeout, .. } = *config;
-        let submitter = Submitter::new(
+        let mut submitter = Submitter::new(
             SubmitterConfig { initial_resend_timeout, overload_timeout },
             list_members(&links, &preference, &context.validators),
             rand::random(),
         );
+        for (&validator, &round_trip) in config.round_trips.iter().filter(|it| all.contains(*it.0))
+        {
+            submitter.selector.record_round_trip(validator, round_trip);
+        }
         let configurations = SharedConfigurations::new(context.clone());
         Self {
             genesis_context: context,

@@ -34,6 +34,7 @@ use crate::workload::{Accounts, Request, TransactionFactory, Workload};
 const RECONNECT_DELAY_MS: f64 = 500.0;
 /// Marks the status query that stands for a connection attempt.
 const REDIAL_REQUEST_ID: RequestId = RequestId::MAX;
+const PROBE_REQUEST_ID: RequestId = RequestId::MAX - 1;
 
 /// Where a validator sends the replies to one request.
 #[derive(Clone, Copy, Debug)]
@@ -227,6 +228,15 @@ impl Clients {
                 Action::QueryStatus(validator) => {
                     self.send_request(index, now, validator, 0, ClientRequest::QueryStatus);
                 }
+                Action::Probe(validator) => {
+                    self.send_request(
+                        index,
+                        now,
+                        validator,
+                        PROBE_REQUEST_ID,
+                        ClientRequest::QueryStatus,
+                    );
+                }
                 Action::Refuse { request_id, .. } => {
                     self.finish_submission(index, request_id, now, Outcome::Refused);
                 }
@@ -285,7 +295,8 @@ impl Clients {
                 submitter.handle_proof(now, validator, request_id);
                 self.finish_submission(index, request_id, at, Outcome::Certified(position));
             }
-            ReplyContent::Status { .. } if request_id == REDIAL_REQUEST_ID => {}
+            ReplyContent::Status { .. }
+                if matches!(request_id, REDIAL_REQUEST_ID | PROBE_REQUEST_ID) => {}
             ReplyContent::Status { commit_age } => {
                 submitter.handle_status(now, validator, commit_age)
             }

@@ -36,6 +36,24 @@ pub(super) enum ConnectionState {
     Failed,
 }
 
+/// The oldest request that needs a prompt response, if no frame has arrived since.
+#[derive(Clone, Copy)]
+pub(super) struct ExpectedResponse {
+    pub since: MonotonicTime,
+    pub stage: ResponseStage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ResponseStage {
+    /// It waits in the validator's queue of submissions, so its absence only starts a probe.
+    Acknowledgement,
+    Probe {
+        sent_at: MonotonicTime,
+    },
+    /// A handshake or a status.
+    Immediate,
+}
+
 #[derive(Clone, Default)]
 pub(super) struct ValidatorRecord {
     pub stake: Stake,
@@ -43,8 +61,7 @@ pub(super) struct ValidatorRecord {
     /// Validators at about the same distance have the same tier. The nearest have tier 0.
     pub tier: usize,
     pub connection: ConnectionState,
-    /// When the oldest request was sent that needs a prompt response, if no frame has come since.
-    pub expected_since: Option<MonotonicTime>,
+    pub expected: Option<ExpectedResponse>,
     pub response_delay: PeakEstimator,
     pub acknowledgement_due_at: MonotonicTime,
     pub suspension: Penalty,
@@ -54,6 +71,10 @@ pub(super) struct ValidatorRecord {
     /// Until then it gets no further transaction on probation.
     pub trial_ends_at: MonotonicTime,
     pub failed_at: Option<MonotonicTime>,
+}
+
+fn add_margin(delay: Duration) -> Duration {
+    delay.saturating_add(delay / 4 + RESPONSE_MARGIN)
 }
 
 impl ValidatorRecord {
@@ -68,18 +89,29 @@ impl ValidatorRecord {
             // The handshakes of TCP and TLS come first.
             _ => round_trip.saturating_mul(3),
         };
-        expected_delay.saturating_add(expected_delay / 4 + RESPONSE_MARGIN)
+        add_margin(expected_delay)
     }
 
     pub fn get_response_deadline(&self, default_round_trip: Duration) -> Option<MonotonicTime> {
-        Some(self.expected_since? + self.get_response_timeout(default_round_trip))
+        let ExpectedResponse { since, stage } = self.expected?;
+        Some(match stage {
+            ResponseStage::Probe { sent_at } => {
+                sent_at + add_margin(self.round_trip.unwrap_or(default_round_trip))
+            }
+            _ => since + self.get_response_timeout(default_round_trip),
+        })
+    }
+
+    fn is_unresponsive(&self, now: MonotonicTime, default_round_trip: Duration) -> bool {
+        self.expected.is_some_and(|expected| expected.stage != ResponseStage::Acknowledgement)
+            && self.get_response_deadline(default_round_trip) <= Some(now)
     }
 
     pub fn get_health(&self, now: MonotonicTime, default_round_trip: Duration) -> Health {
         let is_in_trial = now < self.trial_ends_at;
         if self.connection == ConnectionState::Failed {
             Health::Disconnected
-        } else if self.get_response_deadline(default_round_trip).is_some_and(|at| at <= now) {
+        } else if self.is_unresponsive(now, default_round_trip) {
             Health::Unresponsive
         } else if self.needs_proof && (is_in_trial || self.demotion.is_active(now)) {
             Health::Demoted

@@ -78,6 +78,8 @@ pub enum Action {
     Send { request_id: RequestId, validator: ValidatorIndex, is_acknowledged: bool },
     /// Ask for the validator's status, for [`Submitter::handle_status`].
     QueryStatus(ValidatorIndex),
+    /// Ask for the validator's status, only so that it sends a frame.
+    Probe(ValidatorIndex),
     /// The transaction may have expired, which only a lookup decides. Resends continue meanwhile.
     LookUp(RequestId),
     /// The submission has ended with this refusal.

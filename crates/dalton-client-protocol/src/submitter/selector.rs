@@ -7,7 +7,7 @@ use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::health::{ConnectionState, Health, ValidatorRecord};
+use super::health::{ConnectionState, ExpectedResponse, Health, ResponseStage, ValidatorRecord};
 use super::timing::Penalty;
 
 /// A tier holds the round trips up to a quarter and this much above its lowest.
@@ -153,16 +153,18 @@ impl Selector {
 
     /// Makes `validator` unresponsive unless any frame arrives within its response timeout.
     pub fn expect_response(&mut self, now: MonotonicTime, validator: ValidatorIndex) {
-        self.records[validator.to_usize()].expected_since.get_or_insert(now);
+        self.records[validator.to_usize()]
+            .expected
+            .get_or_insert(ExpectedResponse { since: now, stage: ResponseStage::Immediate });
     }
 
     /// Must be called when anything arrives from `validator`. Once per read is enough.
     pub fn handle_frame(&mut self, now: MonotonicTime, validator: ValidatorIndex) {
         let record = &mut self.records[validator.to_usize()];
-        if let Some(expected_since) = record.expected_since.take()
+        if let Some(expected) = record.expected.take()
             && record.connection == ConnectionState::Open
         {
-            record.response_delay.record_sample(now, now.get_duration_since(expected_since));
+            record.response_delay.record_sample(now, now.get_duration_since(expected.since));
         }
         record.connection = ConnectionState::Open;
     }
@@ -209,7 +211,7 @@ impl Selector {
         state: ConnectionState,
     ) {
         let record = &mut self.records[validator.to_usize()];
-        (record.connection, record.expected_since) = (state, None);
+        (record.connection, record.expected) = (state, None);
     }
 
     /// Records a send, and returns whether it asks for an acknowledgement.
@@ -222,7 +224,11 @@ impl Selector {
         let is_acknowledged = is_trial || now >= record.acknowledgement_due_at;
         if is_acknowledged {
             record.acknowledgement_due_at = now + ACKNOWLEDGEMENT_INTERVAL;
-            self.expect_response(now, validator);
+            let stage = match record.connection {
+                ConnectionState::Open => ResponseStage::Acknowledgement,
+                _ => ResponseStage::Immediate,
+            };
+            record.expected.get_or_insert(ExpectedResponse { since: now, stage });
         }
         is_acknowledged
     }
@@ -233,7 +239,14 @@ impl Selector {
         validator: ValidatorIndex,
     ) -> Option<(MonotonicTime, MonotonicTime)> {
         let record = self.get_record(validator);
-        record.expected_since.zip(record.get_response_deadline(self.lowest_round_trip))
+        Some((record.expected?.since, record.get_response_deadline(self.lowest_round_trip)?))
+    }
+
+    /// Call this when a response is overdue. Returns whether a status query must confirm that.
+    pub(super) fn start_probe(&mut self, now: MonotonicTime, validator: ValidatorIndex) -> bool {
+        let expected = self.records[validator.to_usize()].expected.as_mut();
+        let expected = expected.filter(|expected| expected.stage == ResponseStage::Acknowledgement);
+        expected.map(|expected| expected.stage = ResponseStage::Probe { sent_at: now }).is_some()
     }
 
     /// Returns the entry validator if a new transaction should go to it.

@@ -106,6 +106,10 @@ impl Submitter {
                 deadline.min(now + BUDGET_POLL_INTERVAL)
             });
         }
+        if self.selector.start_probe(now, validator) {
+            self.actions.push_back(Action::Probe(validator));
+            return self.check_response(now, validator);
+        }
         if !self.selector.has_responsive_member(now) {
             return Some(now + ACKNOWLEDGED_SEND_DELAY);
         }

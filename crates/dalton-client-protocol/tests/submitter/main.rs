@@ -44,19 +44,28 @@ fn bid_goes_to_the_first_listed_and_the_nearest_validators_in_two_regions() {
 }
 
 #[test]
-fn frozen_entry_costs_one_response_timeout() {
+fn late_acknowledgement_of_a_responsive_validator_causes_no_resend() {
+    let mut network = create_warm_network();
+    network.behaviours[0] = Behaviour::OmitAcknowledgements;
+    network.stall_chain(600);
+    network.run_load(2000);
+    assert_eq!(network.submitter.get_statistics(), SubmitterStatistics::default());
+}
+
+#[test]
+fn frozen_entry_costs_a_response_timeout_and_a_probe() {
     let mut network = create_warm_network();
     network.behaviours[0] = Behaviour::Freeze;
     network.run_load(3000);
     network.wait_until_idle();
-    assert!(get_max_latency(&network, 3000) <= NORMAL_LATENCY_MS + 260);
-    assert_eq!(get_max_latency(&network, 3110), NORMAL_LATENCY_MS);
+    assert!(get_max_latency(&network, 3000) <= NORMAL_LATENCY_MS + 310);
+    assert_eq!(get_max_latency(&network, 3160), NORMAL_LATENCY_MS);
 
     let mut network = Network::new(0);
     network.behaviours[0] = Behaviour::Freeze;
     network.submit_transaction(false);
     network.wait_until_idle();
-    assert!(get_max_latency(&network, 0) <= NORMAL_LATENCY_MS + 60);
+    assert!(get_max_latency(&network, 0) <= NORMAL_LATENCY_MS + 110);
 }
 
 #[test]

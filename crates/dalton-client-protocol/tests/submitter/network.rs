@@ -20,12 +20,15 @@ pub enum Behaviour {
     /// Acknowledges and drops submissions, proves those that others commit, and claims a stall.
     Discard,
     Freeze,
+    /// Commits in time, but its acknowledgements never arrive.
+    OmitAcknowledgements,
     Refuse(Refusal),
     /// Accepts one transaction per this many milliseconds, and refuses the others as overloaded.
     LimitRate(u64),
 }
 
 enum Frame {
+    ProbeReply,
     Accepted,
     Refused(RequestId, Refusal),
     Proof(RequestId),
@@ -137,6 +140,7 @@ impl Network {
             let (validator, submitter) = (ValidatorIndex(validator as u16), &mut self.submitter);
             submitter.selector.handle_frame(now, validator);
             match frame {
+                Frame::ProbeReply => {}
                 Frame::Accepted => submitter.handle_acceptance(now, validator),
                 Frame::Refused(request_id, refusal) => {
                     submitter.handle_refusal(now, validator, request_id, refusal)
@@ -170,6 +174,9 @@ impl Network {
             match action {
                 Action::Send { request_id, validator, is_acknowledged } => {
                     self.receive_transaction(validator.to_usize(), request_id, is_acknowledged);
+                }
+                Action::Probe(validator) => {
+                    self.send_frame(validator.to_usize(), Frame::ProbeReply)
                 }
                 Action::QueryStatus(validator) => {
                     self.status_query_count += 1;
@@ -206,9 +213,9 @@ impl Network {
                 }
                 *next_ms = self.now_ms.max(*next_ms) + interval_ms;
             }
-            Behaviour::Honest | Behaviour::Discard => {}
+            Behaviour::Honest | Behaviour::Discard | Behaviour::OmitAcknowledgements => {}
         }
-        if is_acknowledged {
+        if is_acknowledged && self.behaviours[validator] != Behaviour::OmitAcknowledgements {
             self.send_frame(validator, Frame::Accepted);
         }
         self.pending.get_mut(&request_id).unwrap().1.push(validator);

@@ -36,3 +36,16 @@ async fn warm_client_signs_without_a_lookup_and_leaves_frozen_validators_before_
     let outcome = await_with_timeout(client.submit(transaction)).await;
     assert!(matches!(outcome, Ok(Outcome::Committed(_))));
 }
+
+#[tokio::test]
+async fn stated_round_trips_choose_the_entry_and_replace_the_survey() {
+    let mut cluster = Cluster::start(&[1; 4]).await;
+    cluster.disable_resend_timeout();
+    *cluster.config.round_trips.get_mut(&ValidatorIndex(2)).unwrap() /= 2;
+    let outcome =
+        await_with_timeout(cluster.create_client().submit(cluster.sign_transfer(100_000))).await;
+    assert!(matches!(outcome, Ok(Outcome::Committed(_))));
+    let connection_counts: Vec<_> =
+        cluster.mocks.iter().map(|mock| mock.get_connection_count()).collect();
+    assert_eq!(connection_counts, [0, 0, 1, 0]);
+}
