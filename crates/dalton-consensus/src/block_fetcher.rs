@@ -26,8 +26,6 @@ const NORMAL_LAG_BLOCKS: u64 = 4;
 struct Request {
     sources: Vec<ValidatorIndex>,
     sent_at: MonotonicTime,
-    /// Whether it went to the only reachable source before a quorum was reachable.
-    is_provisional: bool,
     /// A complete answer proves the blocks up to this height.
     last_height: Height,
     /// The block to wait for, if no committed block is expected. Otherwise it may be committed
@@ -76,7 +74,7 @@ impl BlockFetcher {
         chain.restore_required_blocks(env);
         let committed_height = chain.get_committed_height();
         let proven_height = self.proven_height.max(committed_height);
-        let is_paused = env.recovery.is_recovering(env.now.monotonic);
+        let is_paused = env.recovery.are_commits_paused(env.now.monotonic);
         let tip = chain.find_missing_block(is_paused);
         if let Some(request) = &self.request {
             // A request on a new link precedes the measurement of its round trip.
@@ -88,7 +86,7 @@ impl BlockFetcher {
             } else if request.sources.iter().all(has_timed_out) {
                 request.sources.iter().for_each(|&source| env.peers.record_fetch_failure(source));
                 self.failure_count = self.failure_count.saturating_add(1);
-            } else if !(request.is_provisional && env.is_quorum_reachable) {
+            } else {
                 return;
             }
             self.request = None;
@@ -111,11 +109,8 @@ impl BlockFetcher {
         let expected_height = (chain.witnessed_height.subtract_blocks(NORMAL_LAG_BLOCKS))
             .min(proven_height.add_blocks(MAX_SERVED_BLOCK_COUNT));
         sources.sort_by_key(|&source| get_claimed_height(source) < expected_height);
-        // With a certified block missing, the first request already goes to several peers. So it does
-        // after a reconnection, when the quorum may be waiting for this validator.
-        let is_reconnecting = !env.is_quorum_reachable || env.recovery.has_recent_reconnection(now);
-        let doubling_count = u32::from(tip.is_some()) + u32::from(is_reconnecting);
-        sources.truncate(get_fan_out(self.failure_count.saturating_add(doubling_count)));
+        // With a certified block missing, the first request already goes to several peers.
+        sources.truncate(get_fan_out(self.failure_count.saturating_add(tip.is_some().into())));
         if sources.is_empty() {
             return;
         }
@@ -131,10 +126,7 @@ impl BlockFetcher {
             );
         }
         let tip = tip.filter(|_| last_height <= proven_height);
-        // The first peer to connect may be a Byzantine validator, so the request is repeated once
-        // there is a choice.
-        let is_provisional = !env.is_quorum_reachable && sources.len() == 1;
-        self.request = Some(Request { sources, sent_at: now, is_provisional, last_height, tip });
+        self.request = Some(Request { sources, sent_at: now, last_height, tip });
     }
 
     /// Returns `block` if it is needed and authentic. The caller must add it to the tree.

@@ -59,8 +59,6 @@ pub enum Message {
         ids: Vec<BatchId>,
     },
     FetchedBatch(Arc<Batch>),
-    /// From the leader, right after a proposal: batches of it that the recipient probably lacks.
-    ForwardedBatches(Vec<Arc<Batch>>),
     Cutoff {
         close_ms: Timestamp,
         content: Box<CutoffMessage>,

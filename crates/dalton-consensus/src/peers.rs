@@ -173,8 +173,13 @@ impl Peers {
         peer.awaits_status && now < peer.connected_at + FIRST_STATUS_TIMEOUT
     }
 
-    pub fn get_connection_time(&self, index: ValidatorIndex) -> MonotonicTime {
-        self.peers[index.to_usize()].connected_at
+    /// Returns whether this validator and the peers that it has heard from `since` on are a quorum.
+    pub fn has_heard_quorum(&self, since: MonotonicTime) -> bool {
+        let heard = self
+            .iter_peers()
+            .filter(|(index, peer)| *index == self.own_index || peer.last_heard_at >= Some(since));
+        let validators = &self.context.validators;
+        validators.sum_stake(heard.map(|(index, _)| index)) >= validators.get_quorum_stake()
     }
 
     pub fn get_reachable_stake(&self) -> Stake {

@@ -204,11 +204,7 @@ pub const FAILURE_DECAY_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Peers commit at slightly different times. Only a longer pause suggests a lost message.
 pub const NORMAL_COMMIT_PAUSE: Duration = Duration::from_millis(300);
-/// The links of a healed network come up within this time of each other.
+/// For this long after a reconnection, validators fetch batches that honest owners did send.
 pub const RECONNECTION_PERIOD: Duration = Duration::from_secs(1);
 /// The longest round trip that the recovery time assumes.
 pub const LONG_ROUND_TRIP: Duration = Duration::from_millis(350);
-/// The transport's interval between connection attempts.
-pub const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
-/// How long after a leader's connection it receives forwarded batches.
-pub const FORWARDING_PERIOD: Duration = Duration::from_secs(1);

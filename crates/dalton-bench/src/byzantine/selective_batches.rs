@@ -42,12 +42,7 @@ impl Interceptor for SelectiveBatches {
             Action::ServeBatches { recipient, .. }
             | Action::Send {
                 recipient,
-                message:
-                    PeerMessage::Consensus(
-                        Message::Batch { .. }
-                        | Message::FetchedBatch(_)
-                        | Message::ForwardedBatches(_),
-                    ),
+                message: PeerMessage::Consensus(Message::Batch { .. } | Message::FetchedBatch(_)),
             } if !context.is_accomplice(recipient) => {}
             action => context.emit_action(action),
         }

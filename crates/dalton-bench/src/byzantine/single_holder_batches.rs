@@ -65,7 +65,7 @@ impl Interceptor for SingleHolderInterceptor {
         match get_message(&mut action) {
             // The validator's own batches would conflict with the hidden ones.
             Some(Message::Batch { .. } | Message::FetchedBatch(_)) => return,
-            Some(Message::BatchSignatures(_) | Message::ForwardedBatches(_)) => return,
+            Some(Message::BatchSignatures(_)) => return,
             Some(Message::TimeVotes(set)) if self.config.to_leader => {
                 let sign_vote = |reading: &TimeReading| {
                     context.sign_time_vote(*reading, self.list_ids(context, reading.close_ms))

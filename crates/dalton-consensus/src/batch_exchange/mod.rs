@@ -4,7 +4,6 @@
 mod acceptance;
 mod arrivals;
 mod flushing;
-mod forwarding;
 mod limits;
 mod prediction;
 mod receiving;
@@ -26,7 +25,6 @@ use dalton_types::{
 };
 
 use self::arrivals::ArrivalGroup;
-use self::forwarding::ForwardedBytes;
 pub use self::receiving::{BatchArrival, ReceivedBatch};
 use self::signatures::SignatureRegistry;
 use self::slots::SlotAllocator;
@@ -70,7 +68,6 @@ pub struct BatchExchange {
     last_voters: ValidatorMask,
     arrivals: ArrivalGroup,
     verification_group: VerificationGroup,
-    forwarded_bytes: ForwardedBytes,
     discard_limits: BTreeMap<ValidatorIndex, DiscardLimit>,
 }
 
@@ -94,7 +91,6 @@ impl BatchExchange {
             last_voters: ValidatorMask::EMPTY,
             arrivals: ArrivalGroup::default(),
             verification_group: VerificationGroup::default(),
-            forwarded_bytes: ForwardedBytes::default(),
             discard_limits: BTreeMap::new(),
         };
         let allowances = Allowance::list_all(&env.identity.context, &OwnerBudgets::IDLE, 0);

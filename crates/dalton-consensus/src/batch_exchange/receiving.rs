@@ -175,7 +175,7 @@ impl BatchExchange {
             env.now.monotonic,
             missing,
             chain.leader,
-            env.recovery.is_recovering(env.now.monotonic),
+            env.recovery.are_commits_paused(env.now.monotonic),
             &mut env.peers,
             &mut env.outbox,
         );
@@ -189,7 +189,7 @@ impl BatchExchange {
         chain: &ChainState<impl Application>,
         supported: &[BatchId],
     ) {
-        if !env.recovery.is_recovering(env.now.monotonic) && chain.get_lag_blocks() == 0 {
+        if !env.recovery.are_commits_paused(env.now.monotonic) && chain.get_lag_blocks() == 0 {
             self.fetcher
                 .enable_work_stealing(env.now.monotonic, &self.pool.list_prefetchable(supported));
         }
@@ -207,7 +207,7 @@ impl BatchExchange {
             env.now.monotonic,
             blocks,
             None,
-            env.recovery.is_recovering(env.now.monotonic),
+            env.recovery.are_commits_paused(env.now.monotonic),
             &mut env.peers,
             &mut env.outbox,
         );

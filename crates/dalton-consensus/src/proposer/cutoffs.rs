@@ -1,6 +1,6 @@
 //! Adding the cutoff certificates that a selected quorum needs.
 
-use dalton_types::{Application, BatchId, BlockHeader, BlockVotes, TimeVoteSet};
+use dalton_types::{Application, BlockHeader, BlockVotes, TimeVoteSet};
 
 use crate::batch_exchange::BatchExchange;
 use crate::block_rule::{Derivation, find_required_close};
@@ -8,19 +8,18 @@ use crate::chain_state::ChainState;
 use crate::cutoff::CutoffCertifier;
 use crate::environment::Environment;
 
-/// Returns the votes and batches of the block that `quorum` leads to, once this validator holds
-/// all of them. `quorum_batches` are those that the quorum alone gives.
+/// Returns the votes of the block that `quorum` leads to, once this validator holds
+/// all of its batches.
 pub(super) fn add_certificates(
     env: &mut Environment,
     chain: &ChainState<impl Application>,
     batches: &mut BatchExchange,
     cutoffs: &mut CutoffCertifier,
     parent: &BlockHeader,
-    (quorum, quorum_batches): &(TimeVoteSet, Vec<BatchId>),
-) -> Option<(BlockVotes, Vec<BatchId>)> {
+    quorum: TimeVoteSet,
+) -> Option<BlockVotes> {
     let context = &env.identity.context;
-    let (mut votes, find_next_cutoff) =
-        (BlockVotes::from(quorum.clone()), chain.get_cutoff_lookup(parent));
+    let (mut votes, find_next_cutoff) = (BlockVotes::from(quorum), chain.get_cutoff_lookup(parent));
     while let Some(close_ms) = find_required_close(
         context,
         (&votes, votes.cutoff_certificates.len()),
@@ -30,14 +29,13 @@ pub(super) fn add_certificates(
         votes.cutoff_certificates.push(cutoffs.get_certificate(close_ms)?.clone());
     }
     let Some(certificate) = votes.find_deciding_certificate(context) else {
-        return Some((votes, quorum_batches.clone()));
+        return Some(votes);
     };
     let derivation = Derivation::from_block_votes(context, &votes);
-    let batch_ids = batches.select_batches(env, chain, &derivation, parent);
-    let mut missing = batch_ids.clone();
+    let mut missing = batches.select_batches(env, chain, &derivation, parent);
     missing.retain(|id| batches.pool.is_missing(id));
     if missing.is_empty() {
-        return Some((votes, batch_ids));
+        return Some(votes);
     }
     batches.fetch_batches(env, parent.height.add_blocks(1), &certificate.votes, missing.clone());
     if missing.iter().any(|id| batches.has_fetch_failed(id)) {

@@ -176,8 +176,7 @@ impl Proposer {
         }
         self.leadership.as_mut()?.set_parent(parent.get_hash());
         let quorum = self.select_time_votes(env, chain, batches, &parent)?;
-        let (time_votes, batch_ids) =
-            cutoffs::add_certificates(env, chain, batches, cutoffs, &parent, &quorum)?;
+        let time_votes = cutoffs::add_certificates(env, chain, batches, cutoffs, &parent, quorum)?;
         let proposal = Proposal {
             height: parent.height.add_blocks(1),
             parent_hash: parent.get_hash(),
@@ -186,7 +185,6 @@ impl Proposer {
         let (epoch, view) = (env.identity.context.epoch, chain.rules.get_view());
         tracing::debug!(%view, height = %proposal.height, "proposing a block");
         env.outbox.broadcast_message(Message::Proposal { epoch, view, proposal: proposal.clone() });
-        batches.forward_batches(env, &proposal.time_votes.quorum, &batch_ids);
         Some(proposal)
     }
 

@@ -49,14 +49,14 @@ impl Proposer {
         self.leadership.as_ref()?.selections.iter().find(|selection| selection.is_complete(batches))
     }
 
-    /// Returns votes whose block this validator holds in full, and its batches. Fetches what it lacks.
+    /// Returns votes whose block this validator holds in full. Fetches what it lacks.
     pub(super) fn select_time_votes(
         &mut self,
         env: &mut Environment,
         chain: &ChainState<impl Application>,
         batches: &mut BatchExchange,
         parent: &BlockHeader,
-    ) -> Option<(TimeVoteSet, Vec<BatchId>)> {
+    ) -> Option<TimeVoteSet> {
         let height = parent.height.add_blocks(1);
         for selection in &self.leadership.as_ref()?.selections {
             batches.fetch_batches(
@@ -93,9 +93,7 @@ impl Proposer {
                 selections.push(selection);
             }
         }
-        let Selection { time_votes, batch_ids, .. } =
-            self.find_complete_selection(batches)?.clone();
-        Some((time_votes, batch_ids))
+        Some(self.find_complete_selection(batches)?.time_votes.clone())
     }
 
     /// Returns a selection that is worth keeping: one that is complete, the first one, or a
@@ -130,7 +128,7 @@ impl Proposer {
             if !may_exceed_budget {
                 env.timers.schedule(Timer::Propose, vote_deadline);
                 // A leader that has missed batches fetches them during the wait, not after it.
-                if env.recovery.is_recovering(env.now.monotonic) {
+                if env.recovery.are_commits_paused(env.now.monotonic) {
                     self.prefetch_next_batches(env, batches, parent);
                 }
             }

@@ -3,15 +3,14 @@
 use std::sync::Arc;
 
 use dalton_types::{
-    Application, ChainContext, CorrectedReading, MonotonicTime, TimeReading, TimeVoteSet,
-    ValidatorIndex,
+    Application, CorrectedReading, MonotonicTime, TimeReading, TimeVoteSet, ValidatorIndex,
 };
 
 use super::Replica;
+use crate::Message;
 use crate::batch_pool::VoteKind;
 use crate::timer::Timer;
 use crate::timing::CLOSE_DEADLINE_SLACK;
-use crate::{Message, get_leader};
 
 impl<A: Application> Replica<A> {
     /// Returns when to read the clock for [`Self::handle_close`]; `None` while voting is paused.
@@ -63,7 +62,6 @@ impl<A: Application> Replica<A> {
             self.env.outbox.send_message(next_leader, message.clone());
         }
         self.send_to_leader(message);
-        self.batches.forward_batches_to_leader(&mut self.env, &self.chain);
         Some(time_reading)
     }
 
@@ -87,19 +85,6 @@ impl<A: Application> Replica<A> {
         }
     }
 
-    /// Lets the first leader of the epoch of `next_context` propose as soon as that epoch starts.
-    pub(super) fn send_time_votes_to_next_epoch(
-        &mut self,
-        next_context: &ChainContext,
-        time_votes: &TimeVoteSet,
-    ) {
-        let next_leader = get_leader(
-            next_context,
-            self.views.find_first_view(&self.chain, next_context, time_votes),
-        );
-        next_leader.into_iter().for_each(|leader| self.set_next_leader(leader));
-    }
-
     /// Sends `next_leader` the retained time votes, and from now on each new one.
     pub(super) fn set_next_leader(&mut self, next_leader: ValidatorIndex) {
         if next_leader != self.env.identity.index
@@ -116,6 +101,5 @@ impl<A: Application> Replica<A> {
         for votes in self.time_voter.pack_retained_votes() {
             self.send_to_leader(Message::TimeVotes(Arc::new(votes)));
         }
-        self.batches.forward_batches_to_leader(&mut self.env, &self.chain);
     }
 }

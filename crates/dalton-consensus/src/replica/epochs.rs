@@ -81,7 +81,7 @@ impl<A: Application> Replica<A> {
         self.chain.view_proposals.clear();
 
         self.next_leader = None;
-        self.views.update_first_view(&self.env, &self.chain, last_record);
+        self.views.update_first_view(&self.chain, last_record);
         self.proposer.stop_leading();
         self.env.is_log_confirmed |= self.env.peers.has_hello_quorum();
         let was_rejoining = self.needs_new_epoch();

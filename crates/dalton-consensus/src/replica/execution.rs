@@ -16,7 +16,7 @@ use crate::chain_state::{MAX_EXECUTION_DEPTH, MAX_PROPOSAL_WINDOW_BYTES};
 use crate::environment::log_invalid_message;
 use crate::timer::Timer;
 use crate::view_synchronizer::ViewChangeReason;
-use crate::{Action, StoredBlock};
+use crate::{Action, StoredBlock, get_leader};
 
 impl<A: Application> Replica<A> {
     pub(super) fn handle_proposal(
@@ -226,8 +226,9 @@ impl<A: Application> Replica<A> {
         }
         if let Some(next_context) = &output.next_context
             && header.next_configuration_hash != header.configuration_hash
+            && let Some(first_leader) = get_leader(next_context, View(1))
         {
-            self.send_time_votes_to_next_epoch(next_context, &pending.proposal.time_votes.quorum);
+            self.set_next_leader(first_leader);
         }
         let block = ExecutedBlock {
             proposal: pending.proposal,

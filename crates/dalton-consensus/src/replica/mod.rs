@@ -98,7 +98,7 @@ impl<A: Application> Replica<A> {
         };
         let Self { env, chain, batches, views, .. } = &mut replica;
         batches.restore_batches(env, chain, &recovered.recent_blocks, recovered.batches);
-        last_record.inspect(|record| views.update_first_view(env, chain, record));
+        last_record.inspect(|record| views.update_first_view(chain, record));
         replica.load_voting_state();
         let highest_certificate = replica.chain.rules.get_state().highest_certificate.clone();
         for certificate in
@@ -204,11 +204,6 @@ impl<A: Application> Replica<A> {
                 &signed_ids,
             ),
             Message::FetchedBatch(batch) => self.handle_fetched_batch(sender, batch, received_at),
-            Message::ForwardedBatches(batches) => {
-                for batch in batches {
-                    self.handle_fetched_batch(sender, batch, received_at);
-                }
-            }
         }
     }
 

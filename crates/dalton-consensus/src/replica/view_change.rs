@@ -19,9 +19,6 @@ impl<A: Application> Replica<A> {
         {
             self.resend_current_messages(sender);
         }
-        if !self.env.peers.is_reachable(sender) {
-            self.views.handle_peer_reachable(&self.env);
-        }
         let was_silent = self.env.peers.is_silent(sender, self.env.now.monotonic);
         if self.env.peers.record_status(sender, status, self.env.now.monotonic) {
             self.handle_peer_change();

@@ -115,17 +115,7 @@ impl<A: Application> Replica<A> {
         }
         match self.tallies.add_vote(vote) {
             Some(TallyOutcome::Certified(certificate)) => {
-                let certificate = Arc::new(certificate);
-                // In a bare quorum every vote is needed, and one link that is still down keeps both
-                // of its ends from forming the certificate.
-                if self.proposer.is_leading()
-                    && self.env.recovery.is_recovering(self.env.now.monotonic)
-                {
-                    self.env
-                        .outbox
-                        .broadcast_message(Message::Certificate(Arc::clone(&certificate)));
-                }
-                self.accept_certificate(certificate)
+                self.accept_certificate(Arc::new(certificate))
             }
             Some(TallyOutcome::Conflict(votes)) => {
                 self.env.outbox.push_evidence(Evidence::ConflictingVotes(votes))

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use dalton_types::{
-    Application, ChainContext, MonotonicTime, TimeVoteSet, ValidatorIndex, ValidatorMask, View,
-};
+use dalton_types::{Application, MonotonicTime, ValidatorIndex, View};
 
 use super::{ViewChangeReason, ViewSynchronizer};
 use crate::block_rule::iter_cutoff_closes;
@@ -111,7 +109,7 @@ impl ViewSynchronizer {
     ) -> bool {
         // Validators hear a returning peer at different times. If some skipped its view, they would
         // request different views, and enter one after the other.
-        if self.is_connecting(env, chain, leader) {
+        if env.peers.is_connecting(leader, env.now.monotonic) {
             return !chain.application.is_penalized(leader);
         }
         env.peers.is_reachable(leader)
@@ -120,23 +118,6 @@ impl ViewSynchronizer {
             && self.is_known_current(env, chain, leader)
             && !self.get_known_status(env, chain, leader).is_stopping
             && !chain.application.is_penalized(leader)
-    }
-
-    /// Returns whether an unreachable peer may be about to become reachable. One that was lost long
-    /// before the quorum, as its last status shows, is not awaited.
-    pub(super) fn is_connecting(
-        &self,
-        env: &Environment,
-        chain: &ChainState<impl Application>,
-        peer: ValidatorIndex,
-    ) -> bool {
-        let (now, round_trip) = (env.now.monotonic, env.peers.get_measured_round_trip(peer));
-        let is_awaited = !env.peers.is_reachable(peer)
-            && (round_trip.is_none()
-                || (self.is_known_voter(env, chain, peer)
-                    && self.is_known_current(env, chain, peer)));
-        env.peers.is_connecting(peer, now)
-            || (is_awaited && env.recovery.is_handshake_pending(now, round_trip))
     }
 
     fn is_known_current(
@@ -222,21 +203,7 @@ impl ViewSynchronizer {
     }
 
     fn get_lowest_next_view(&self, chain: &ChainState<impl Application>) -> View {
-        View(chain.rules.get_view().0 + 1).max(self.first_view)
-    }
-
-    /// Returns the first view of the epoch of `context` whose leader was running at the end of the
-    /// previous epoch, as the `time_votes` of its last block show. All validators find the same one.
-    pub fn find_first_view(
-        &self,
-        chain: &ChainState<impl Application>,
-        context: &ChainContext,
-        time_votes: &TimeVoteSet,
-    ) -> View {
-        let voters: ValidatorMask = time_votes.iter_readings().map(|vote| vote.validator).collect();
-        let is_usable = |leader| voters.contains(leader) && !chain.application.is_penalized(leader);
-        let mut views = (1..=MAX_SKIPPED_VIEW_COUNT).map(View);
-        views.find(|&view| get_leader(context, view).is_some_and(is_usable)).unwrap_or(View(1))
+        View(chain.rules.get_view().0 + 1).max(self.get_first_view())
     }
 
     /// A certificate for the view's start block needs no proposal.

@@ -80,8 +80,6 @@ struct ContinuedViews {
 
 pub struct ViewSynchronizer {
     continued: Option<ContinuedViews>,
-    /// The lowest view to request in this epoch. It is needed only until a block of the epoch commits.
-    first_view: View,
     requested_view: View,
     /// The view found in the log, in which this validator may already have proposed.
     recovered_view: View,
@@ -102,7 +100,6 @@ impl ViewSynchronizer {
     pub fn new(now: MonotonicTime) -> Self {
         Self {
             continued: None,
-            first_view: View(1),
             requested_view: View(0),
             recovered_view: View(0),
             rejoined_validators: ValidatorMask::EMPTY,
@@ -159,7 +156,6 @@ impl ViewSynchronizer {
     /// Call this before the voting rules of the previous epoch are replaced.
     pub fn update_first_view(
         &mut self,
-        env: &Environment,
         chain: &ChainState<impl Application>,
         last_record: &BlockRecord,
     ) {
@@ -176,13 +172,11 @@ impl ViewSynchronizer {
                 });
             ContinuedViews { view, requested_view }
         });
-        self.first_view = match self.continued {
-            Some(continued) => continued.view,
-            None if header.ends_epoch => {
-                self.find_first_view(chain, &env.identity.context, &last_record.time_votes.quorum)
-            }
-            None => View(1),
-        };
+    }
+
+    /// Returns the lowest view to request in this epoch.
+    fn get_first_view(&self) -> View {
+        self.continued.map_or(View(1), |continued| continued.view)
     }
 
     pub fn record_rejoins(&mut self, env: &Environment, block: &CommittedBlock) {
@@ -223,14 +217,6 @@ impl ViewSynchronizer {
     pub fn handle_clock_change(&mut self, env: &mut Environment) {
         self.pacemaker.restart_deadline(env.now.monotonic);
         env.recovery.handle_clock_change(env.now.monotonic);
-    }
-
-    /// The first quorum to reconnect may include validators that do not vote. The period is
-    /// limited, so that Byzantine validators cannot protect a leader by reconnecting.
-    pub fn handle_peer_reachable(&mut self, env: &Environment) {
-        if env.recovery.has_recent_resumption(env.now.monotonic) {
-            self.pacemaker.postpone_deadline(env.now.monotonic);
-        }
     }
 
     /// Measures the reachable quorum, and returns whether it has appeared or disappeared.
@@ -332,11 +318,11 @@ impl ViewSynchronizer {
         }
         // Every honest validator leaves view 0 of a later epoch as soon as it commits the block
         // that starts it, so the quorum of requests for its first view or later need not be awaited.
-        let is_implied = (self.requested_view == self.first_view || self.continued.is_some())
-            && chain.rules.get_view() < self.first_view
+        let is_implied = (self.requested_view == self.get_first_view() || self.continued.is_some())
+            && chain.rules.get_view() < self.get_first_view()
             && env.identity.context.epoch > Epoch(0);
         let view = match is_implied {
-            true => self.first_view,
+            true => self.get_first_view(),
             false => env.peers.find_requested_view(self.requested_view, quorum_stake),
         };
         (view > chain.rules.get_view()).then_some(view)

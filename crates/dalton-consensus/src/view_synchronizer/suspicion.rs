@@ -62,7 +62,7 @@ impl ViewSynchronizer {
         let (now, leader) = (env.now.monotonic, chain.leader.filter(|_| env.is_quorum_reachable)?);
         if leader != env.identity.index {
             let deadline = self.silence.update_deadline(now, &env.peers, leader);
-            if deadline <= now && !self.is_connecting(env, chain, leader) {
+            if deadline <= now && !env.peers.is_connecting(leader, now) {
                 return Some(Suspicion::Silent);
             }
             if now < deadline && deadline < now + TICK_INTERVAL {

@@ -34,7 +34,7 @@ impl Fixture {
         let mut record = keys.commit_block(&keys.context.genesis_header, Vec::new()).record;
         record.header.ends_epoch = true;
         env.set_context(Arc::new(ChainContext { epoch: Epoch(1), ..(*keys.context).clone() }));
-        self.views.update_first_view(env, chain, &record);
+        self.views.update_first_view(chain, &record);
         chain.rules = VotingRules::new(VotingState { epoch: Epoch(1), ..VotingState::default() });
         chain.leader = None;
         self.views.resume_from_log(env, chain);

@@ -132,7 +132,7 @@ impl ViewSynchronizer {
         chain: &ChainState<impl Application>,
         start_view: &Arc<StartView>,
     ) {
-        if start_view.view == self.first_view
+        if start_view.view == self.get_first_view()
             && let Some(votes) = &chain.last_commit_certificate
         {
             // A peer that has not committed the previous epoch's last block ignores what follows.
@@ -178,7 +178,7 @@ impl ViewSynchronizer {
 
     /// Returns whether `start_view` needs no quorum of `NewView` messages.
     fn is_epoch_start(&self, chain: &ChainState<impl Application>, start_view: &StartView) -> bool {
-        (start_view.view == self.first_view || start_view.view == View(1))
+        (start_view.view == self.get_first_view() || start_view.view == View(1))
             && start_view.certificate.is_none()
             && chain.rules.can_start_without_quorum()
     }
