@@ -253,10 +253,6 @@ impl Peers {
         delay.unwrap_or_default().0
     }
 
-    pub fn get_measured_round_trip(&self, index: ValidatorIndex) -> Option<Duration> {
-        self.peers[index.to_usize()].round_trip
-    }
-
     pub fn get_round_trip(&self, index: ValidatorIndex) -> Duration {
         self.peers[index.to_usize()].round_trip.unwrap_or(MAX_ROUND_TRIP).min(MAX_ROUND_TRIP)
     }

@@ -10,7 +10,8 @@ use std::time::Duration;
 use dalton_types::MonotonicTime;
 
 use crate::timing::{
-    LONG_ROUND_TRIP, NORMAL_COMMIT_PAUSE, PROCESSING_ALLOWANCE, RECONNECTION_PERIOD,
+    LONG_ROUND_TRIP, MAX_CONTACT_AGE, NORMAL_COMMIT_PAUSE, PROCESSING_ALLOWANCE,
+    RECONNECTION_PERIOD,
 };
 
 #[derive(Debug)]
@@ -56,6 +57,12 @@ impl RecoveryState {
 
     pub fn has_recent_reconnection(&self, now: MonotonicTime) -> bool {
         now <= self.reconnected_at + RECONNECTION_PERIOD
+    }
+
+    /// Returns the time before which a message does not show that its sender is connected now. A
+    /// peer counts as reachable for longer, so it can complete a quorum after it has failed.
+    pub fn get_contact_limit(&self, now: MonotonicTime) -> MonotonicTime {
+        now.add_ns(-(MAX_CONTACT_AGE.as_nanos() as i64)).max(self.reconnected_at)
     }
 
     pub fn get_last_commit_time(&self) -> MonotonicTime {

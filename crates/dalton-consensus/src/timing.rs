@@ -185,6 +185,8 @@ pub const DISTRUST_DURATION: Duration = Duration::from_secs(3600);
 
 /// A peer that sends nothing for this long, three heartbeats, is unreachable.
 pub const SILENCE_TIMEOUT: Duration = Duration::from_millis(650);
+/// A commit vote needs messages from a quorum within this time: a heartbeat interval, with slack.
+pub const MAX_CONTACT_AGE: Duration = Duration::from_millis(250);
 /// A peer's first status arrives within this time of its connection: a long one-way delay.
 pub const FIRST_STATUS_TIMEOUT: Duration = Duration::from_millis(200);
 /// Stands in for an unmeasured round trip, and caps the one that a peer can claim.

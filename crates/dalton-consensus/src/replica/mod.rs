@@ -60,6 +60,8 @@ pub struct Replica<A: Application> {
     sent_votes: Vec<Vote>,
     /// No commit vote of this validator, before or since its start, is above this.
     commit_vote_bound: Option<VoteTarget>,
+    /// Whether a commit vote waits for messages from a quorum.
+    is_commit_vote_deferred: bool,
 }
 
 impl<A: Application> Replica<A> {
@@ -94,6 +96,7 @@ impl<A: Application> Replica<A> {
             tallies: VoteTallies::new(Arc::clone(&context)),
             sent_votes: Vec::new(),
             commit_vote_bound: None,
+            is_commit_vote_deferred: false,
             env,
         };
         let Self { env, chain, batches, views, .. } = &mut replica;
@@ -133,6 +136,9 @@ impl<A: Application> Replica<A> {
         received_at: MonotonicTime,
     ) {
         self.env.peers.record_message(sender, self.env.now.monotonic);
+        if self.is_commit_vote_deferred {
+            self.vote_to_commit_highest();
+        }
         let stake = self.env.identity.context.validators.get_entry(sender).map(|entry| entry.stake);
         if !matches!(
             message,
@@ -330,9 +336,7 @@ impl<A: Application> Replica<A> {
         self.batches.schedule_flush(&mut self.env, &self.chain);
         self.views.send_new_view(&mut self.env, &self.chain);
         self.prepare_blocks();
-        if let Some(target) = self.chain.rules.get_highest_target() {
-            self.vote_to_commit(target);
-        }
+        self.vote_to_commit_highest();
     }
 
     fn halt(&mut self, reason: String) {

@@ -66,16 +66,28 @@ impl<A: Application> Replica<A> {
 
     /// Casts a commit vote if `target` has a prepare certificate from the current view.
     ///
-    /// It must hear a quorum. Otherwise successive partitions could each deliver a part of the votes,
+    /// It must have just heard a quorum. Otherwise successive partitions could each deliver a part of the votes,
     /// and a block would commit although no quorum was connected since its close.
     pub(super) fn vote_to_commit(&mut self, target: VoteTarget) {
         if self.env.can_vote()
-            && self.env.is_quorum_reachable
             && target.height > self.chain.get_committed_height()
             && self.chain.rules.can_commit(target)
         {
+            let since = self.env.recovery.get_contact_limit(self.env.now.monotonic);
+            if !self.env.is_quorum_reachable || !self.env.peers.has_heard_quorum(since) {
+                self.is_commit_vote_deferred = true;
+                return;
+            }
             self.commit_vote_bound = self.commit_vote_bound.max(Some(target));
             self.cast_vote(Phase::Commit, target, Vec::new());
+        }
+    }
+
+    /// A vote for the highest certificate also commits the blocks whose votes were deferred.
+    pub(super) fn vote_to_commit_highest(&mut self) {
+        self.is_commit_vote_deferred = false;
+        if let Some(target) = self.chain.rules.get_highest_target() {
+            self.vote_to_commit(target);
         }
     }
 
