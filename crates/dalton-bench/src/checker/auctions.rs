@@ -60,6 +60,8 @@ pub(super) struct AuctionChecker {
     /// The close of the last committed block.
     last_close: ReferenceTime,
     safe_lead_ms: f64,
+    /// In time order, each change between an honest and a Byzantine leader, with `true` for the latter.
+    leader_changes: Vec<(ReferenceTime, bool)>,
 }
 
 impl AuctionChecker {
@@ -74,8 +76,21 @@ impl AuctionChecker {
             auctions,
             acceptances: HashMap::default(),
             last_close: ReferenceTime::default(),
+            leader_changes: Vec::new(),
             safe_lead_ms: context.plan.get_safe_lead_ms(),
         }
+    }
+
+    pub(super) fn add_leader(&mut self, at: ReferenceTime, is_byzantine: bool) {
+        if self.leader_changes.last().is_none_or(|last| last.1 != is_byzantine) {
+            self.leader_changes.push((at, is_byzantine));
+        }
+    }
+
+    fn has_byzantine_leader(&self, period: &Range<ReferenceTime>) -> bool {
+        let count_changes = |end| self.leader_changes.partition_point(|&(at, _)| at <= end);
+        let indexes = count_changes(period.start).saturating_sub(1)..count_changes(period.end);
+        self.leader_changes[indexes].iter().any(|&(_, is_byzantine)| is_byzantine)
     }
 
     pub(super) fn add_acceptance(
@@ -175,8 +190,14 @@ impl AuctionChecker {
     ) -> ValidatorMask {
         let timeline = &context.timeline;
         let is_known = creation.clone().is_some_and(|creation| {
+            // Each Byzantine leader may hold up the creation for a view timeout. The result must say so.
+            let is_held_up = self.has_byzantine_leader(&creation)
+                && matches!(
+                    self.cutoffs[&cutoff].status,
+                    Some(CloseStatus::Missed | CloseStatus::Degraded)
+                );
             (auction.is_created() && cutoff.get_ms_since(creation.end) >= MIN_CREATION_LEAD_MS)
-                || timeline.find_effects(creation).is_empty()
+                || (!is_held_up && timeline.find_effects(creation).is_empty())
         });
         let (plan, effects) =
             (timeline.get_plan_at(cutoff), timeline.find_effects(arrival..cutoff));

@@ -202,6 +202,7 @@ impl Checker {
             Observation::EpochStarted { epoch, ref stakes } => self.add_epoch(at, epoch, stakes),
             Observation::ViewEntered { epoch, view, leader } => {
                 self.progress.add_view(context, at, (epoch, view), leader);
+                self.auctions.add_leader(at, context.plan.byzantine.contains(leader));
             }
             Observation::AuctionClosed { cutoff_ms, status, unconfirmed } => {
                 self.auctions.add_closing(cutoff_ms, status, unconfirmed);
