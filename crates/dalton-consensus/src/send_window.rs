@@ -10,14 +10,13 @@ use crate::account_shares::Headroom;
 
 const MIN_WINDOW_BYTES: u64 = 2048;
 /// The window ends after this many intervals in a row without a backlog in which it held nothing back.
-const RELEASE_INTERVAL_COUNT: u32 = 10;
+const RELEASE_INTERVAL_COUNT: u32 = 40;
 /// Transfers are refused while this many windows of them wait.
 const QUEUED_WINDOW_COUNT: u64 = 8;
 
 #[derive(Debug)]
 struct Window {
     size_bytes: u64,
-    was_backlogged: bool,
     unused_interval_count: u32,
 }
 
@@ -26,39 +25,51 @@ struct Window {
 pub struct SendWindow {
     /// `None` while the links keep up.
     window: Option<Window>,
+    /// In a row, up to the current interval.
+    backlogged_interval_count: u32,
     sent_bytes: u64,
     /// An exponential average of `sent_bytes` over the intervals.
     average_sent_bytes: u64,
 }
 
 impl SendWindow {
-    /// `is_backlogged` is whether data waits in the links to a majority of the stake.
+    /// `is_backlogged` is whether so many links are backlogged that nothing may be sent.
     pub fn start_interval(&mut self, is_backlogged: bool) {
         let sent_bytes = std::mem::take(&mut self.sent_bytes);
         self.average_sent_bytes = (3 * self.average_sent_bytes + sent_bytes) / 4;
+        self.backlogged_interval_count =
+            if is_backlogged { self.backlogged_interval_count.saturating_add(1) } else { 0 };
         let size_bytes = match &self.window {
-            None if !is_backlogged => return,
-            None => self.average_sent_bytes,
-            Some(window) if window.was_backlogged => window.size_bytes,
-            Some(window) if is_backlogged => {
-                window.size_bytes.midpoint(self.average_sent_bytes) / 3 * 2
+            // One sample can result from a pause of the process, and a light load is not the cause.
+            None if self.backlogged_interval_count < 2
+                || self.average_sent_bytes < MIN_WINDOW_BYTES =>
+            {
+                return;
             }
-            Some(window) if sent_bytes >= window.size_bytes => window.size_bytes / 4 * 5,
+            None => self.average_sent_bytes / 3 * 2,
+            Some(window) if self.backlogged_interval_count > 1 => window.size_bytes / 32 * 31,
+            Some(window) if is_backlogged => window.size_bytes / 8 * 7,
+            // A backlog shows only after several intervals, so faster growth would overshoot.
+            Some(window) if sent_bytes >= window.size_bytes => window.size_bytes / 32 * 33,
             Some(window) => window.size_bytes,
         };
         let unused = self.window.take().filter(|it| !is_backlogged && sent_bytes < it.size_bytes);
         let unused_interval_count = unused.map_or(0, |window| window.unused_interval_count + 1);
         self.window = (unused_interval_count < RELEASE_INTERVAL_COUNT).then_some(Window {
             size_bytes: size_bytes.max(MIN_WINDOW_BYTES),
-            was_backlogged: is_backlogged,
             unused_interval_count,
         });
     }
 
+    pub fn is_limiting(&self) -> bool {
+        self.window.is_some()
+    }
+
     /// Returns whether a transaction may be sent now, and counts it if so. It may overshoot the window.
     pub fn try_send(&mut self, size_bytes: u64) -> bool {
-        let has_room =
-            |window: &Window| !window.was_backlogged && self.sent_bytes < window.size_bytes;
+        let has_room = |window: &Window| {
+            self.backlogged_interval_count == 0 && self.sent_bytes < window.size_bytes
+        };
         let is_allowed = self.window.as_ref().is_none_or(has_room);
         self.sent_bytes += if is_allowed { size_bytes } else { 0 };
         is_allowed
@@ -76,13 +87,13 @@ mod tests {
     use super::*;
 
     /// Offers 100 KB per interval to a link that carries `link_bytes`. Returns the mean bytes carried
-    /// per interval and the longest queue, both without the first 2 s.
+    /// per interval and the longest queue, both without the first 4 s.
     fn run_link(window: &mut SendWindow, link_bytes: u64) -> (u64, u64) {
         let (mut queued_bytes, mut carried_bytes, mut max_queued_bytes) = (0, 0, 0);
-        for interval in 0..240 {
+        for interval in 0..280 {
             window.start_interval(queued_bytes > link_bytes);
             queued_bytes += 250 * (0..400).filter(|_| window.try_send(250)).count() as u64;
-            if interval >= 40 {
+            if interval >= 80 {
                 carried_bytes += queued_bytes.min(link_bytes);
                 max_queued_bytes = max_queued_bytes.max(queued_bytes);
             }

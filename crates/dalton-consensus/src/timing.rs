@@ -86,8 +86,12 @@ pub const EARLY_LAST_CHUNK_DELAY: Duration = Duration::from_millis(11);
 pub const RECENT_LOSS_PERIOD: Duration = Duration::from_secs(10);
 /// The time constant of the send rate that decides whether an owner uses relays.
 pub const SEND_RATE_AVERAGING: Duration = Duration::from_millis(250);
-/// A link is backlogged if it has unsent data and a longer queue delay than this.
+/// A link with a longer queue delay than this is backlogged.
 pub const BACKLOGGED_LINK_DELAY: Duration = Duration::from_millis(50);
+/// A delay that lasts longer than this comes from a longer route, unless the link has unsent data or
+/// its peer has requested an own chunk within `LOSS_REPORT_LIFETIME`.
+pub const PATH_QUEUE_DRAIN_TIME: Duration = Duration::from_millis(750);
+pub const LOSS_REPORT_LIFETIME: Duration = Duration::from_millis(200);
 /// After an invalid stream, no chunk of its owner is accepted for this long.
 pub const INVALID_STREAM_BACKOFF: Duration = Duration::from_secs(1);
 

@@ -129,6 +129,7 @@ pub(crate) struct CongestionController {
     base_round_trip: Duration,
     /// The minimum of the last completed round.
     round_trip: Duration,
+    latest_round_trip: Duration,
     round_started_at: Instant,
     round_min_round_trip: Duration,
     round_peak_bytes: u64,
@@ -156,6 +157,7 @@ impl CongestionController {
             measured_from: now,
             base_round_trip: round_trip,
             round_trip,
+            latest_round_trip: round_trip,
             round_started_at: now,
             round_min_round_trip: Duration::MAX,
             round_peak_bytes: 0,
@@ -187,7 +189,7 @@ impl CongestionController {
     }
 
     pub fn get_queue_delay(&self) -> Duration {
-        self.round_trip.saturating_sub(self.base_round_trip)
+        self.latest_round_trip.saturating_sub(self.base_round_trip)
     }
 
     pub fn has_recent_loss(&self, now: Instant) -> bool {
@@ -391,6 +393,7 @@ impl Controller for Observer {
         controller.loss_sample.acked_bytes += bytes;
         // QUIC's smoothed estimate excludes the time for which the peer delays acknowledgements.
         let sample = estimator.get().min(now - sent_at);
+        controller.latest_round_trip = sample;
         controller.round_min_round_trip = controller.round_min_round_trip.min(sample);
         controller.round_samples.0 += sample;
         controller.round_samples.1 += 1;

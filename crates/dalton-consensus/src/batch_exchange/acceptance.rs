@@ -72,7 +72,12 @@ impl BatchExchange {
     }
 
     pub fn create_receipt(&self, env: &Environment, owner: ValidatorIndex) -> BatchReceipt {
-        let (slot_ms, arrived_at) = self.pool.get_last_arrival(owner).unwrap_or_default();
+        // A small batch can complete before earlier ones, for which its receipt would then count.
+        let last_arrival = self
+            .pool
+            .get_last_arrival(owner)
+            .filter(|_| !self.dissemination.has_congestion_loss(owner));
+        let (slot_ms, arrived_at) = last_arrival.unwrap_or_default();
         let age_ms = env.now.monotonic.get_duration_since(arrived_at).as_millis();
         let age_ms = age_ms.try_into().unwrap_or(u16::MAX);
         BatchReceipt { slot_ms, age_ms, sent_ms: env.now.to_timestamp() }

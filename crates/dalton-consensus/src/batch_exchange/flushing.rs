@@ -128,10 +128,12 @@ impl BatchExchange {
     ) -> Option<MonotonicTime> {
         let now_ms = env.now.to_timestamp();
         let interval_ms = env.identity.context.parameters.block_interval_ms;
-        let lead_count = match self.builder.can_flush_early(now_ms) {
-            true => SlotKind::Regular.count_slots_in(interval_ms).max(1),
-            false => 1,
-        };
+        // On congested links the extra ends gain nothing, and lengthen every vote.
+        let lead_count =
+            match self.builder.can_flush_early(now_ms) && !self.builder.send_window.is_limiting() {
+                true => SlotKind::Regular.count_slots_in(interval_ms).max(1),
+                false => 1,
+            };
         // The other ends are skipped if they would leave no slot for the safe one.
         let used_lead_ms = self.slots.get_used_lead_ms(env, SlotKind::Regular);
         let spare_slot_ms = now_ms.add_ms(used_lead_ms.saturating_sub(MAX_SLOT_LEAD_MS / 2));

@@ -47,7 +47,15 @@ impl BatchExchange {
 
     pub fn handle_link_statuses(&mut self, env: &mut Environment, links: &[LinkStatus]) {
         let is_backlogged = self.dissemination.handle_link_statuses(env, links);
+        let was_limiting = self.builder.send_window.is_limiting();
         self.builder.send_window.start_interval(is_backlogged);
+        match (was_limiting, self.builder.send_window.is_limiting()) {
+            (false, true) => {
+                tracing::info!("pacing transfers because the peer links are backlogged")
+            }
+            (true, false) => tracing::info!("transfers are no longer paced"),
+            _ => {}
+        }
         self.stream_transactions(env);
     }
 

@@ -125,9 +125,8 @@ pub enum StreamMessage {
 impl StreamMessage {
     pub fn get_priority(&self) -> Priority {
         match self {
-            Self::LastChunk { is_reliable: true, .. } | Self::AcceptedRelays(_) => {
-                Priority::Control
-            }
+            Self::AcceptedRelays(_) => Priority::Control,
+            Self::LastChunk { is_reliable: true, .. } => Priority::Bulk,
             Self::Chunk { chunk, .. } | Self::ForwardedChunk(chunk) => chunk.id.get_priority(),
             // It must not overtake the chunks that it announces.
             Self::LastChunk { id, .. } => id.get_priority(),

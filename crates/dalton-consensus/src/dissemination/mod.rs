@@ -4,6 +4,7 @@
 //! Nothing here affects safety: an assembled batch counts only if it matches an id that its owner
 //! signed, and a block's batches that never assemble are fetched whole.
 
+mod backlog;
 mod limits;
 mod message;
 mod receiver;
@@ -25,6 +26,7 @@ use dalton_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::backlog::BacklogDetector;
 use self::limits::PeerLimits;
 pub use self::message::{BatchEnd, Chunk, ChunkId, StreamKind, StreamMessage};
 use self::relay_selection::RelaySelection;
@@ -36,7 +38,7 @@ use crate::allowance::Allowance;
 use crate::batch_exchange::ReceivedBatch;
 use crate::chain_state::MAX_EXECUTION_DEPTH;
 use crate::environment::Environment;
-use crate::timing::{BACKLOGGED_LINK_DELAY, RECENT_LOSS_PERIOD};
+use crate::timing::{MAX_REORDER_DELAY, RECENT_LOSS_PERIOD};
 
 /// How a validator sends and repairs batches. Validators with different settings interoperate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,7 +86,7 @@ pub(crate) struct Dissemination {
     /// An element is obsolete unless its time is that of the chunk's next attempt.
     repair_queue: BinaryHeap<Reverse<(MonotonicTime, ChunkId)>>,
     distant_sources: ValidatorMask,
-    backlogged_peers: ValidatorMask,
+    backlog: BacklogDetector,
     last_repair_at: Option<MonotonicTime>,
     events: VecDeque<StreamEvent>,
 }
@@ -101,7 +103,7 @@ impl Default for Dissemination {
             rejected_until: vec![MonotonicTime::default(); MAX_VALIDATOR_COUNT],
             repair_queue: BinaryHeap::new(),
             distant_sources: ValidatorMask::EMPTY,
-            backlogged_peers: ValidatorMask::EMPTY,
+            backlog: BacklogDetector::default(),
             last_repair_at: None,
             events: VecDeque::new(),
         }
@@ -126,17 +128,10 @@ impl Dissemination {
         }
     }
 
-    /// Returns whether the links to a majority of the stake are backlogged. With a lower threshold,
-    /// the Byzantine validators and one slow honest one could throttle this one.
+    /// Returns whether so many links are backlogged that transfers must wait.
     pub fn handle_link_statuses(&mut self, env: &Environment, links: &[LinkStatus]) -> bool {
         self.sender.update_payload_size(links);
-        let backlogged = links.iter().filter(|link| {
-            link.queued_bytes > link.max_datagram_bytes && link.queue_delay > BACKLOGGED_LINK_DELAY
-        });
-        self.backlogged_peers = backlogged.map(|link| link.peer).collect();
-        let validators = &env.identity.context.validators;
-        validators.sum_stake(self.backlogged_peers.iter_indexes())
-            >= validators.get_majority_stake()
+        self.backlog.update_links(env, links)
     }
 
     /// Adds `bytes` to the open batch of the regular stream, and sends each chunk that is full.
@@ -150,6 +145,11 @@ impl Dissemination {
         let is_loss_likely =
             self.last_repair_at.is_some_and(|at| env.now.monotonic < at + RECENT_LOSS_PERIOD);
         self.sender.end_batch(env, &mut self.store, flushed, is_loss_likely);
+    }
+
+    /// Returns whether chunks of `owner` are missing while the link to it has a queue.
+    pub fn has_congestion_loss(&self, owner: ValidatorIndex) -> bool {
+        self.backlog.get_queue_delay(owner) > MAX_REORDER_DELAY && self.store.has_missing(owner)
     }
 
     pub fn is_open_batch_relayed(&self) -> bool {

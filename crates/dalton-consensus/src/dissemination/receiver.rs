@@ -94,6 +94,7 @@ impl Dissemination {
             sender,
             is_signature_verified: needs_verification,
             received_at,
+            served_at: Default::default(),
         };
         let stream = self.store.get_stream_mut(id);
         stream.insert_chunk(now, stored);

@@ -2,6 +2,9 @@
 //!
 //! One round of requests goes to two near peers, a peer of the next region and the owner, a few
 //! milliseconds apart. Rounds repeat, with other peers and a doubling pause, until the chunk expires.
+//!
+//! A source does not answer again while its last answer may still be queued. Otherwise repeated
+//! requests would fill a congested link with copies.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -72,15 +75,26 @@ impl Dissemination {
         }
         let capacity = env.identity.context.parameters.get_capacity();
         let is_near = self.relays.get_near_peers().contains(sender);
-        // A backlogged link is left to own chunks, for which there may be no other source.
-        let (is_backlogged, own_index) =
-            (self.backlogged_peers.contains(sender), env.identity.index);
-        for &id in ids.iter().filter(|id| !is_backlogged || id.owner == own_index) {
-            let Some(stored) = self.store.get_chunk(id) else { continue };
+        let is_backlogged = self.backlog.get_backlogged_peers().contains(sender);
+        let now = env.now.monotonic;
+        let min_interval = self.backlog.get_queue_delay(sender) + REPAIR_ALLOWANCE;
+        for &id in ids {
+            let Some(stored) = self.store.get_chunk_mut(id) else { continue };
+            let is_own = id.owner == env.identity.index;
+            // A backlogged link is left to own chunks, for which there may be no other source.
+            if (is_backlogged && !is_own)
+                || stored.served_at.get(&sender).is_some_and(|&at| now < at + min_interval)
+            {
+                continue;
+            }
             let (chunk, limits) = (Arc::clone(&stored.chunk), &mut self.limits[sender.to_usize()]);
             if !limits.try_charge_repair(env.now.monotonic, capacity, is_near, chunk.payload.len())
             {
                 return;
+            }
+            stored.served_at.insert(sender, now);
+            if is_own {
+                self.backlog.record_request(env.now.monotonic, sender);
             }
             if self.verify_stored(env, id) {
                 send_message(env, sender, StreamMessage::ForwardedChunk(chunk));
@@ -167,8 +181,10 @@ impl Dissemination {
     ) -> Option<(ValidatorIndex, Duration)> {
         let (round, step) = (attempt / ROUND_ATTEMPT_COUNT, attempt % ROUND_ATTEMPT_COUNT);
         let owner_round_trip = env.peers.get_round_trip(id.owner).min(MAX_AWAITED_ROUND_TRIP);
+        let queue_delay = self.backlog.get_queue_delay(id.owner).min(MAX_AWAITED_ROUND_TRIP);
         if step + 1 == ROUND_ATTEMPT_COUNT {
-            return Some((id.owner, owner_round_trip + REPAIR_ALLOWANCE * (2 << round.min(8))));
+            let allowance = queue_delay + REPAIR_ALLOWANCE * (2 << round.min(8));
+            return Some((id.owner, owner_round_trip + allowance));
         }
         if !self.config.repair_from_peers {
             return None;
@@ -178,7 +194,9 @@ impl Dissemination {
             let ranking = rank_validators(id, self.distant_sources - id.owner.into());
             let source = ranking[round.checked_rem(ranking.len())?];
             let is_faster = env.peers.get_round_trip(source) + REPAIR_ALLOWANCE < owner_round_trip;
-            return (is_faster || round > 0).then_some((source, Duration::ZERO));
+            // Its answer duplicates the owner's, which a link with a queue cannot afford.
+            let is_idle = self.backlog.get_queue_delay(source) < MAX_REORDER_DELAY;
+            return (is_idle && (is_faster || round > 0)).then_some((source, Duration::ZERO));
         }
         let mut ranking = rank_validators(id, self.relays.get_accepted_relays(id.owner));
         // A primary relay that held the chunk would have sent it, so its backup is asked first.

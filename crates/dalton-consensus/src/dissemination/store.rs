@@ -16,6 +16,8 @@ pub struct StoredChunk {
     pub sender: ValidatorIndex,
     pub is_signature_verified: bool,
     pub received_at: MonotonicTime,
+    /// When it was last sent to each peer that requested it.
+    pub served_at: BTreeMap<ValidatorIndex, MonotonicTime>,
 }
 
 impl StoredChunk {
@@ -141,9 +143,23 @@ impl ChunkStore {
         self.0.get(id.owner.to_usize())?[id.kind as usize].chunks.get(&id.sequence)
     }
 
+    pub fn get_chunk_mut(&mut self, id: ChunkId) -> Option<&mut StoredChunk> {
+        self.0.get_mut(id.owner.to_usize())?[id.kind as usize].chunks.get_mut(&id.sequence)
+    }
+
+    pub fn has_missing(&self, owner: ValidatorIndex) -> bool {
+        self.0[owner.to_usize()].iter().any(|stream| !stream.missing.is_empty())
+    }
+
     pub fn insert_own_chunk(&mut self, now: MonotonicTime, chunk: Arc<Chunk>) {
         let (id, sender) = (chunk.id, chunk.id.owner);
-        let stored = StoredChunk { chunk, sender, is_signature_verified: true, received_at: now };
+        let stored = StoredChunk {
+            chunk,
+            sender,
+            is_signature_verified: true,
+            received_at: now,
+            served_at: Default::default(),
+        };
         self.get_stream_mut(id).insert_chunk(now, stored);
     }
 

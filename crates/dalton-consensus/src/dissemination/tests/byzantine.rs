@@ -153,17 +153,21 @@ fn peers_that_accept_no_relay_cannot_raise_the_copies_above_the_limit() {
 }
 
 #[test]
-fn repairs_are_metered_per_peer() {
+fn repairs_are_metered_per_peer_and_not_repeated() {
     let mut cluster = Cluster::new(2, 3, DIRECT);
-    cluster.measure_delivery_ms(100);
-    let id = cluster.packets[0].get_chunk().unwrap().id;
-    // Half a second of 1/16 and 1/64 of the sustained capacity, at 1,024 bytes per chunk.
-    for (peer, expected_count) in [(4, 611), (1, 153), (3, 611)] {
-        for _ in 0..100 {
-            cluster.deliver_message(peer, 5, StreamMessage::RepairRequest(vec![id; 96]));
+    cluster.measure_delivery_ms(1_000_000);
+    let sent = cluster.packets.iter().filter(|packet| packet.recipient == 5);
+    let ids: Vec<_> = sent.filter_map(|packet| Some(packet.get_chunk()?.id)).collect();
+    let repeated = vec![ids[0]; 100];
+    // Half a second of 1/16 and 1/64 of the sustained capacity, at 1,043 bytes per chunk.
+    for (peer, source, ids, expected_count) in
+        [(4, 5, &ids, 600), (1, 5, &ids, 150), (3, 5, &repeated, 1), (3, OWNER, &repeated, 1)]
+    {
+        for ids in ids.chunks(96) {
+            cluster.deliver_message(peer, source, StreamMessage::RepairRequest(ids.to_vec()));
         }
         cluster.packets.clear();
         cluster.run_for(1);
-        assert_eq!(cluster.count_packets(Packet::is_forwarded), expected_count);
+        assert_eq!(cluster.count_packets(|packet| packet.get_chunk().is_some()), expected_count);
     }
 }

@@ -98,7 +98,7 @@ fn every_batch_arrives_despite_loss_and_reordering() {
             packet_count += 1;
             let random = dalton_types::Digest::hash_value(&packet_count).0;
             packet.extra_delay_ms = u64::from(random[0] % 10);
-            random[1] >= 40 || packet.message.get_priority() == crate::Priority::Control
+            random[1] >= 40 || packet.message.get_priority().is_reliable()
         });
         let batches = [9000, 100, 20_000, 3000, 1].map(|size| cluster.stream_batch(size));
         batches.iter().for_each(|batch| _ = cluster.wait_for_batch(batch));

@@ -1,0 +1,70 @@
+//! Which links carry less than this validator sends.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use dalton_types::{LinkStatus, MonotonicTime, ValidatorIndex, ValidatorMask};
+
+use crate::environment::Environment;
+use crate::timing::{
+    BACKLOGGED_LINK_DELAY, CONGESTION_MEMORY, LOSS_REPORT_LIFETIME, PATH_QUEUE_DRAIN_TIME,
+};
+
+#[derive(Debug, Default)]
+pub struct BacklogDetector {
+    backlogged_peers: ValidatorMask,
+    queue_delays: BTreeMap<ValidatorIndex, Duration>,
+    delayed_since: BTreeMap<ValidatorIndex, MonotonicTime>,
+    congested_until: MonotonicTime,
+    /// When each peer last requested an own chunk.
+    requested_at: BTreeMap<ValidatorIndex, MonotonicTime>,
+}
+
+impl BacklogDetector {
+    pub fn get_backlogged_peers(&self) -> ValidatorMask {
+        self.backlogged_peers
+    }
+
+    /// Returns how much longer than its round trip an exchange with `peer` currently takes.
+    pub fn get_queue_delay(&self, peer: ValidatorIndex) -> Duration {
+        self.queue_delays.get(&peer).copied().unwrap_or_default()
+    }
+
+    /// Records a request for an own chunk.
+    pub fn record_request(&mut self, now: MonotonicTime, peer: ValidatorIndex) {
+        self.requested_at.insert(peer, now);
+    }
+
+    /// Returns whether transfers must wait. That starts only if a majority of the stake is backlogged,
+    /// so the Byzantine validators and one slow honest one cannot throttle this one. It then lasts
+    /// until the links to a quorum have drained, including the fetches that commits wait for.
+    pub fn update_links(&mut self, env: &Environment, links: &[LinkStatus]) -> bool {
+        let (now, validators) = (env.now.monotonic, &env.identity.context.validators);
+        let select_peers = |is_selected: &dyn Fn(&LinkStatus) -> bool| -> ValidatorMask {
+            links.iter().filter(|link| is_selected(link)).map(|link| link.peer).collect()
+        };
+        self.queue_delays = links.iter().map(|link| (link.peer, link.queue_delay)).collect();
+        let has_loss =
+            |peer| self.requested_at.get(&peer).is_some_and(|&at| now < at + LOSS_REPORT_LIFETIME);
+        let delayed_peers = select_peers(&|link| link.queue_delay > BACKLOGGED_LINK_DELAY);
+        let get_start = |peer| (peer, self.delayed_since.get(&peer).copied().unwrap_or(now));
+        self.delayed_since = delayed_peers.iter_indexes().map(get_start).collect();
+        self.backlogged_peers = select_peers(&|link| {
+            self.delayed_since.get(&link.peer).is_some_and(|&since| {
+                now < since + PATH_QUEUE_DRAIN_TIME
+                    || link.queued_bytes > link.max_datagram_bytes
+                    || has_loss(link.peer)
+            })
+        });
+        let sum_stake = |peers: ValidatorMask| validators.sum_stake(peers.iter_indexes());
+        if sum_stake(self.backlogged_peers) >= validators.get_majority_stake() {
+            self.congested_until = now + CONGESTION_MEMORY;
+        }
+        if now >= self.congested_until {
+            return false;
+        }
+        self.backlogged_peers |=
+            select_peers(&|link| link.bulk_queue_delay > BACKLOGGED_LINK_DELAY);
+        sum_stake(self.backlogged_peers) >= validators.get_witness_stake()
+    }
+}
