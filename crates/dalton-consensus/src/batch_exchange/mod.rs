@@ -65,7 +65,7 @@ pub struct BatchExchange {
     /// How long after its block time the latest proposal arrived.
     proposal_lag_ms: u64,
     /// Of the time votes in the last committed block.
-    pub last_voters: ValidatorMask,
+    last_voters: ValidatorMask,
     arrivals: ArrivalGroup,
     verification_group: VerificationGroup,
     discard_limits: BTreeMap<ValidatorIndex, DiscardLimit>,

@@ -198,21 +198,6 @@ impl TimeVoteCollector {
             .filter(|votes| get_encoded_size(votes) <= MAX_SELECTION_BYTES)
     }
 
-    /// Returns the eligible votes of `voters`, if each has one.
-    pub fn select_voters(
-        &self,
-        parent_time_ms: Timestamp,
-        voters: ValidatorMask,
-    ) -> Option<TimeVoteSet> {
-        let eligible = self.iter_eligible(parent_time_ms, &[]);
-        let selected: Vec<_> = eligible.filter(|vote| voters.contains(vote.get_voter())).collect();
-        (selected.len() == voters.get_count()).then(|| {
-            TimeVoteSet::pack(&Vec::from_iter(
-                selected.iter().map(|it| it.set.unpack_vote(it.get_vote())),
-            ))
-        })
-    }
-
     /// Returns whether every signature of a selection is valid, and drops all votes of a forger.
     pub fn verify_selection(&mut self, selection: &TimeVoteSet) -> bool {
         if selection.verify_quorum(&self.context).is_ok() {

@@ -5,7 +5,6 @@
 
 mod collector;
 mod cutoffs;
-mod fixed_set;
 mod selection;
 #[cfg(test)]
 mod tests;
@@ -176,23 +175,6 @@ impl Proposer {
             return None;
         }
         self.leadership.as_mut()?.set_parent(parent.get_hash());
-        if let Some(proposal) = self.derive_proposal(env, chain, batches) {
-            let (epoch, view) = (env.identity.context.epoch, chain.rules.get_view());
-            env.outbox.broadcast_message(Message::Proposal {
-                epoch,
-                view,
-                proposal: proposal.clone(),
-            });
-            return Some(proposal);
-        }
-        // Another quorum would conflict with the block that some followers may have derived.
-        let close_ms = chain.get_schedule().find_next_close(parent.time_ms);
-        let deadline = env.now.get_monotonic_time_at(close_ms.add_ms(crate::timing::VOTE_WAIT_MS));
-        let mut voters = Self::get_fixed_voters(chain, batches, &parent).iter_indexes();
-        if env.now.monotonic < deadline && voters.all(|voter| env.peers.is_reachable(voter)) {
-            env.timers.schedule(Timer::Propose, deadline);
-            return None;
-        }
         let quorum = self.select_time_votes(env, chain, batches, &parent)?;
         let time_votes = cutoffs::add_certificates(env, chain, batches, cutoffs, &parent, quorum)?;
         let proposal = Proposal {
@@ -209,10 +191,6 @@ impl Proposer {
     /// Returns the block to extend, if this validator leads and has executed that block.
     fn find_leader_tip(&self, chain: &ChainState<impl Application>) -> Option<BlockHeader> {
         self.leadership.as_ref()?;
-        Self::find_tip(chain)
-    }
-
-    fn find_tip(chain: &ChainState<impl Application>) -> Option<BlockHeader> {
         if let Some(id) = chain.view_proposals.values().next_back() {
             return chain.tree.executed.get(id).map(|block| block.header.clone());
         }

@@ -58,8 +58,10 @@ impl<A: Application> Replica<A> {
             });
         }
         let message = Message::TimeVotes(Arc::new(votes));
-        self.env.outbox.broadcast_message(message.clone());
-        self.handle_message(self.env.identity.index, message, self.env.now.monotonic);
+        if let Some(next_leader) = self.next_leader {
+            self.env.outbox.send_message(next_leader, message.clone());
+        }
+        self.send_to_leader(message);
         Some(time_reading)
     }
 

@@ -350,12 +350,6 @@ impl<A: Application> Replica<A> {
     }
 
     pub(super) fn propose_block(&mut self) {
-        if let Some(leader) = self.chain.leader.filter(|&it| it != self.env.identity.index)
-            && let Some(proposal) =
-                self.proposer.derive_proposal(&self.env, &self.chain, &self.batches)
-        {
-            return self.handle_proposal(leader, self.chain.rules.get_view(), proposal);
-        }
         if let Some(proposal) = self.proposer.propose_block(
             &mut self.env,
             &self.chain,
