@@ -12,6 +12,7 @@ use dalton_types::{
 
 use self::source_window::SourceWindow;
 use self::work_stealing::WorkStealingFetcher;
+pub use self::work_stealing::{MIN_CUTOFF_FETCH_BYTES, MIN_PROPOSAL_FETCH_BYTES};
 use crate::Message;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
@@ -82,16 +83,21 @@ impl MissingBatches<'_> {
 #[derive(Debug, Default)]
 pub struct BatchFetcher {
     requests: BTreeMap<BatchId, Request>,
-    work_stealing: WorkStealingFetcher,
+    pub work_stealing: WorkStealingFetcher,
     windows: BTreeMap<ValidatorIndex, SourceWindow>,
     /// When a batch last had to wait for room in a window.
     deferred_at: Option<MonotonicTime>,
 }
 
 impl BatchFetcher {
-    /// If `ids` are many bytes, they are requested from all holders at once. Returns whether they are.
-    pub fn enable_work_stealing(&mut self, now: MonotonicTime, ids: &[BatchId]) -> bool {
-        let is_enabled = self.work_stealing.add_batches(now, ids);
+    /// If `ids` have `min_bytes`, they are requested from all holders at once. Returns whether they do.
+    pub fn enable_work_stealing(
+        &mut self,
+        now: MonotonicTime,
+        ids: &[BatchId],
+        min_bytes: u64,
+    ) -> bool {
+        let is_enabled = self.work_stealing.add_batches(now, ids, min_bytes);
         self.requests.retain(|id, _| !self.work_stealing.contains_batch(id));
         is_enabled
     }
@@ -186,9 +192,13 @@ impl BatchFetcher {
             ranked_sources.sort_by_key(|&source| is_withholding(source));
             let is_source =
                 |source, id: &_| Some(source) == leader || block.is_holder(peers, source, id);
-            for (source, id) in
-                self.work_stealing.assign_batches(now, &block.ids, &ranked_sources, is_source)
-            {
+            for (source, id) in self.work_stealing.assign_batches(
+                now,
+                peers.get_own_index(),
+                &block.ids,
+                &ranked_sources,
+                is_source,
+            ) {
                 messages.entry((block.height, source)).or_default().push(id);
             }
             for id in block.ids.iter().filter(|id| !self.work_stealing.contains_batch(id)) {

@@ -67,6 +67,8 @@ pub enum Message {
     SignatureRequest(Vec<BatchId>),
     /// The answer to that request, or two ids of one slot, to everyone.
     BatchSignatures(Vec<SignedBatchId>),
+    /// To everyone, during a fetch that all must make: the owners and slots of batches just received.
+    FetchedSlots(Vec<(ValidatorIndex, Timestamp)>),
     Stream(StreamMessage),
 }
 

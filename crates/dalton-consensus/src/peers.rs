@@ -140,6 +140,10 @@ impl Peers {
         validators.sum_stake(senders.map(|(index, _)| index)) >= validators.get_quorum_stake()
     }
 
+    pub fn get_own_index(&self) -> ValidatorIndex {
+        self.own_index
+    }
+
     pub fn get_status(&self, index: ValidatorIndex) -> Status {
         self.peers[index.to_usize()].status
     }

@@ -1,6 +1,6 @@
 //! Fills every open slot with a batch that one honest validator receives, and lists the whole
 //! coalition's in its cutoff votes. With that holder they exceed `f` stake, so every other validator
-//! must fetch them for each cutoff's block. The coalition serves none.
+//! must fetch them for each cutoff's block. The coalition announces all, and serves none.
 //!
 //! With `to_leader` the leader is that holder, and the time votes list the batches for every block.
 
@@ -13,7 +13,7 @@ use dalton_types::{
     Operation, PublicKey, SlotKind, TRANSACTION_VERSION, TimeReading, TimeVoteSet, Timestamp,
     Transaction, TransactionBody,
 };
-use dalton_validator::{Action, Event};
+use dalton_validator::{Action, Event, PeerMessage};
 use serde::Deserialize;
 
 use super::actions::get_message;
@@ -57,6 +57,21 @@ impl Interceptor for SingleHolderInterceptor {
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event) {
         if matches!(event, Event::Timer) {
             self.send_batches(context);
+        }
+        if let Event::Message {
+            sender,
+            message: PeerMessage::Consensus(Message::BatchRequest { ids, .. }),
+            ..
+        } = &event
+        {
+            let slots = self
+                .list_ids(context, context.read_clock().to_timestamp())
+                .into_iter()
+                .chain(ids.clone());
+            context.send_message(
+                *sender,
+                Message::FetchedSlots(slots.map(|id| (id.owner, id.flush_ms)).collect()),
+            );
         }
         context.deliver_event(event);
     }

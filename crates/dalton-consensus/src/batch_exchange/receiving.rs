@@ -9,7 +9,7 @@ use dalton_types::{
 
 use super::BatchExchange;
 use crate::Action;
-use crate::batch_fetcher::MissingBatches;
+use crate::batch_fetcher::{MIN_PROPOSAL_FETCH_BYTES, MissingBatches};
 use crate::chain_state::{ChainState, MAX_EXECUTION_DEPTH};
 use crate::environment::{Environment, log_invalid_message};
 
@@ -190,8 +190,11 @@ impl BatchExchange {
         supported: &[BatchId],
     ) {
         if !env.recovery.are_commits_paused(env.now.monotonic) && chain.get_lag_blocks() == 0 {
-            self.fetcher
-                .enable_work_stealing(env.now.monotonic, &self.pool.list_prefetchable(supported));
+            self.fetcher.enable_work_stealing(
+                env.now.monotonic,
+                &self.pool.list_prefetchable(supported),
+                MIN_PROPOSAL_FETCH_BYTES,
+            );
         }
     }
 

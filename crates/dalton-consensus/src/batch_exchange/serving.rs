@@ -28,6 +28,14 @@ impl BatchExchange {
     }
 
     /// Call this at each tick.
+    pub fn announce_fetched_batches(&mut self, env: &mut Environment) {
+        let slots = self.fetcher.work_stealing.take_announcement();
+        if !slots.is_empty() {
+            env.outbox.broadcast_message(Message::FetchedSlots(slots));
+        }
+    }
+
+    /// Call this at each tick.
     pub fn serve_batches(&mut self, env: &mut Environment, chain: &ChainState<impl Application>) {
         if !self.server.has_requests() {
             return;

@@ -3,25 +3,36 @@
 //! Timeouts would find that one only after several rounds. Here every holder gets a small share at
 //! once, and its window grows with what it delivers. A holder with room also takes over the batches
 //! that others have not delivered. So a silent or slow holder delays no batch for long.
+//!
+//! That holder's uplink could not carry a copy for every validator in time. So each validator starts
+//! at another batch and announces what it has received, and the others fetch that from it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use dalton_types::{BatchId, MAX_VALIDATOR_COUNT, MonotonicTime, ValidatorIndex, ValidatorMask};
+use dalton_types::{
+    BatchId, Digest, MAX_VALIDATOR_COUNT, MonotonicTime, Timestamp, ValidatorIndex, ValidatorMask,
+};
 
 use super::MAX_IN_FLIGHT_BYTES;
 use crate::timing::{FETCH_ALLOWANCE, MAX_AWAITED_ROUND_TRIP};
 
 /// Less than this arrives from one source in about one round trip.
-const MIN_TOTAL_BYTES: u64 = 1 << 20;
+pub const MIN_PROPOSAL_FETCH_BYTES: u64 = 1 << 20;
+/// The threshold for a cutoff certificate, whose fetch by the leader precedes that by the followers.
+pub const MIN_CUTOFF_FETCH_BYTES: u64 = 64 << 10;
 /// The slowest transfer that does not time out.
 const MIN_BYTES_PER_MILLISECOND: u64 = 10_000;
+/// More than all owners' slots in a cutoff's block.
+const MAX_ANNOUNCED_COUNT: usize = 1 << 14;
 /// A source's window per delivered byte.
 const WINDOW_GROWTH_FACTOR: u64 = 8;
 
 #[derive(Debug, Default)]
 struct Assignment {
     sources: ValidatorMask,
+    /// The peers that say that they have fetched the batch.
+    announcers: ValidatorMask,
     /// The latest of `sources`, and when it was asked.
     latest: Option<(ValidatorIndex, MonotonicTime)>,
     /// From then on the batch is left to requests with timeouts, which also reach other peers.
@@ -34,13 +45,15 @@ pub struct WorkStealingFetcher {
     /// Since `assignments` was last empty.
     delivered_bytes: BTreeMap<ValidatorIndex, u64>,
     progressed_at: MonotonicTime,
+    /// The batches received since the last announcement.
+    unannounced: Vec<(ValidatorIndex, Timestamp)>,
 }
 
 impl WorkStealingFetcher {
-    /// Takes over `ids` if they are large enough, and returns whether they are.
-    pub fn add_batches(&mut self, now: MonotonicTime, ids: &[BatchId]) -> bool {
+    /// Takes over `ids` if they have `min_bytes`, and returns whether they do.
+    pub fn add_batches(&mut self, now: MonotonicTime, ids: &[BatchId], min_bytes: u64) -> bool {
         let total_bytes: u64 = ids.iter().map(|id| u64::from(id.size_bytes)).sum();
-        if total_bytes < MIN_TOTAL_BYTES {
+        if total_bytes < min_bytes {
             return false;
         }
         if self.assignments.is_empty() {
@@ -76,6 +89,26 @@ impl WorkStealingFetcher {
             }
             *self.delivered_bytes.entry(sender).or_default() += u64::from(id.size_bytes);
             self.progressed_at = now;
+            self.unannounced.push((id.owner, id.flush_ms));
+        }
+    }
+
+    pub fn take_announcement(&mut self) -> Vec<(ValidatorIndex, Timestamp)> {
+        std::mem::take(&mut self.unannounced)
+    }
+
+    pub fn handle_announcement(
+        &mut self,
+        sender: ValidatorIndex,
+        slots: &[(ValidatorIndex, Timestamp)],
+    ) {
+        for &(owner, flush_ms) in slots.iter().take(MAX_ANNOUNCED_COUNT) {
+            let first = BatchId { owner, flush_ms, size_bytes: 0, digest: Digest::ZERO };
+            if let Some((id, assignment)) = self.assignments.range_mut(first..).next()
+                && (id.owner, id.flush_ms) == (owner, flush_ms)
+            {
+                assignment.announcers |= sender.into();
+            }
         }
     }
 
@@ -83,10 +116,14 @@ impl WorkStealingFetcher {
     pub fn assign_batches(
         &mut self,
         now: MonotonicTime,
+        own_index: ValidatorIndex,
         ids: &[BatchId],
         sources: &[ValidatorIndex],
         is_holder: impl Fn(ValidatorIndex, &BatchId) -> bool,
     ) -> Vec<(ValidatorIndex, BatchId)> {
+        if self.assignments.is_empty() {
+            return Vec::new();
+        }
         let mut pending_bytes = [0; MAX_VALIDATOR_COUNT];
         let mut overdue = ValidatorMask::EMPTY;
         for (id, assignment) in &self.assignments {
@@ -111,10 +148,16 @@ impl WorkStealingFetcher {
         let fastest = self.delivered_bytes.iter().max_by_key(|(_, size_bytes)| **size_bytes);
         overdue = overdue - fastest.map(|(&source, _)| source).into_iter().collect();
         let mut requests = Vec::new();
-        for id in ids {
+        let (earlier, later) =
+            ids.split_at(ids.len() * own_index.to_usize().min(sources.len()) / (sources.len() + 1));
+        for id in later.iter().chain(earlier) {
             let Some(assignment) = self.assignments.get_mut(id) else { continue };
+            let announcers = assignment.announcers - overdue;
+            let needs_announcer =
+                !announcers.is_empty() && (announcers & assignment.sources).is_empty();
             // While the answer may be in flight, only a much faster source takes over.
             let min_delivered_bytes = match assignment.latest {
+                _ if needs_announcer => 0,
                 Some((_, asked_at)) if now < asked_at + FETCH_ALLOWANCE => continue,
                 Some((_, asked_at)) if now >= asked_at + MAX_AWAITED_ROUND_TRIP => 1,
                 Some((source, _)) => 2 * delivered_bytes[source.to_usize()] + 1,
@@ -124,7 +167,8 @@ impl WorkStealingFetcher {
                 pending_bytes[source.to_usize()] < window_bytes[source.to_usize()]
                     && delivered_bytes[source.to_usize()] >= min_delivered_bytes
                     && !(assignment.sources | overdue).contains(*source)
-                    && is_holder(*source, id)
+                    && (announcers.contains(*source)
+                        || (!needs_announcer && is_holder(*source, id)))
             };
             let get_used_permille = |source: &ValidatorIndex| {
                 1000 * pending_bytes[source.to_usize()] / window_bytes[source.to_usize()]
@@ -147,8 +191,6 @@ fn get_progress_timeout() -> Duration {
 
 #[cfg(test)]
 mod tests {
-    use dalton_types::{Digest, Timestamp};
-
     use super::*;
 
     /// Returns how long 18 MB take from 22 claimed holders at a round trip of 200 ms. The last one
@@ -164,7 +206,7 @@ mod tests {
         let sources: Vec<_> = (0..63).map(ValidatorIndex).collect();
         let (mut fetcher, mut answers) = (WorkStealingFetcher::default(), Vec::new());
         let mut request_counts = [0; 22];
-        assert!(fetcher.add_batches(MonotonicTime(0), &ids));
+        assert!(fetcher.add_batches(MonotonicTime(0), &ids, MIN_CUTOFF_FETCH_BYTES));
         for now_ms in (0..10_000).step_by(50) {
             let now = MonotonicTime(now_ms * 1_000_000);
             for (_, source, id) in answers.extract_if(.., |(due_ms, _, _)| *due_ms <= now_ms) {
@@ -175,7 +217,9 @@ mod tests {
                 return now_ms;
             }
             fetcher.remove_expired(now);
-            for (source, id) in fetcher.assign_batches(now, &ids, &sources, |it, _| it.0 < 22) {
+            for (source, id) in
+                fetcher.assign_batches(now, ValidatorIndex(63), &ids, &sources, |it, _| it.0 < 22)
+            {
                 request_counts[source.to_usize()] += 1;
                 if source.0 == 21 || request_counts[source.to_usize()] <= served_count {
                     answers.push((now_ms + 200, source, id));

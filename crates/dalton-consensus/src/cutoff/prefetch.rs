@@ -10,6 +10,7 @@ use dalton_types::{Application, ChainContext, CutoffCertificate, MonotonicTime};
 use super::CutoffMessage;
 use crate::Message;
 use crate::batch_exchange::BatchExchange;
+use crate::batch_fetcher::MIN_CUTOFF_FETCH_BYTES;
 use crate::block_rule::Derivation;
 use crate::chain_state::{ChainState, MAX_EXECUTION_DEPTH};
 use crate::environment::Environment;
@@ -61,8 +62,12 @@ impl Prefetch {
         let committed = &chain.tree.committed_header;
         let mut ids = batches.select_batches(env, chain, &self.derivation, committed);
         ids.retain(|id| batches.pool.is_missing(id));
-        self.is_large =
-            self.is_large || batches.fetcher.enable_work_stealing(env.now.monotonic, &ids);
+        self.is_large = self.is_large
+            || batches.fetcher.enable_work_stealing(
+                env.now.monotonic,
+                &ids,
+                MIN_CUTOFF_FETCH_BYTES,
+            );
         if self.is_large && !std::mem::replace(&mut self.is_announced, true) {
             let content = Box::new(CutoffMessage::Certificate(self.certificate.clone()));
             let close_ms = self.certificate.close_ms;

@@ -209,6 +209,9 @@ impl<A: Application> Replica<A> {
                 sender,
                 &signed_ids,
             ),
+            Message::FetchedSlots(slots) => {
+                self.batches.fetcher.work_stealing.handle_announcement(sender, &slots)
+            }
             Message::FetchedBatch(batch) => self.handle_fetched_batch(sender, batch, received_at),
         }
     }
@@ -316,6 +319,7 @@ impl<A: Application> Replica<A> {
         self.batches.update_allowances(&mut self.env, &self.chain);
         self.batches.dissemination.handle_tick(&mut self.env, self.chain.get_committed_height());
         self.update_admission_limit();
+        self.batches.announce_fetched_batches(&mut self.env);
         self.batches.serve_batches(&mut self.env, &self.chain);
         self.views.update_placement(&self.env, &self.chain);
         self.handle_peer_change();

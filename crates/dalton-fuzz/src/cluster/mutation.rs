@@ -9,7 +9,7 @@ use dalton_validator::PeerMessage;
 
 const CUTOFF_KIND_COUNT: u8 = 8;
 const STREAM_KIND_COUNT: u8 = 5;
-pub const KIND_COUNT: u8 = CUTOFF_KIND_COUNT + 20 + STREAM_KIND_COUNT;
+pub const KIND_COUNT: u8 = CUTOFF_KIND_COUNT + 21 + STREAM_KIND_COUNT;
 
 /// Returns a number below [`KIND_COUNT`] for the variant of `message`.
 pub fn get_kind(message: &PeerMessage) -> u8 {
