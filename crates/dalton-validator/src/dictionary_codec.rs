@@ -3,8 +3,8 @@
 //! The recipient looks the ids up among those that their owners have sent it, and those that came in
 //! full on the same link. If one is still unknown after a short wait, it asks for the message again.
 //! For a while the sender then sends each new id of that owner in full, so an owner that hides its
-//! batches delays a link once. Nothing depends on the order of messages. See
-//! `journal/proposal-size.md`.
+//! batches delays a link once. A validator that notices such an owner does the same on all its links.
+//! Nothing depends on the order of messages. See `journal/proposal-size.md`.
 
 mod format;
 #[cfg(test)]
@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use dalton_consensus::Message;
 use dalton_types::{
-    BatchId, ClockReading, Digest, MonotonicTime, Refusal, Transaction, ValidatorIndex,
-    ValidatorMask,
+    BatchId, ClockReading, Digest, MAX_VALIDATOR_COUNT, MonotonicTime, Refusal, Transaction,
+    ValidatorIndex, ValidatorMask,
 };
 
 pub use self::format::CompactMessage;
@@ -28,14 +28,16 @@ use crate::{Action, Event, PeerMessage, StateMachine, Validator};
 const BATCH_ARRIVAL_WAIT: Duration = Duration::from_millis(25);
 /// For this long after a request, the new ids of its owners are sent in full.
 const FULL_ID_PERIOD: Duration = Duration::from_secs(60);
-/// All new ids are sent in full for this long after any link changes or commits resume, because
-/// validators may have missed the batches of one lifetime.
+/// All new ids are sent in full for this long after a link or the leader changes, or commits
+/// resume. Validators may have missed the batches of one lifetime, and a request would cost most.
 const RECOVERY_PERIOD: Duration = Duration::from_millis(2500);
 /// Commits have paused if the last block is older than this, beyond one block interval.
 const MAX_COMMIT_LAG_MS: u64 = 850;
+/// An id that is unknown this long after its slot was not sent to this validator.
+const MAX_BATCH_DELAY_MS: u64 = 400;
 /// The messages per link that can be requested again.
 const MAX_RETAINED_COUNT: usize = 48;
-/// One request for unknown ids, and one after a checksum mismatch.
+/// The last resend has every id in full.
 const MAX_RESEND_COUNT: u8 = 2;
 /// The messages per link that wait for batches.
 const MAX_PENDING_COUNT: usize = 4;
@@ -77,6 +79,9 @@ pub struct DictionaryCodec<M: ?Sized> {
     pub inner: Box<M>,
     links: BTreeMap<ValidatorIndex, Link>,
     pending: Vec<PendingMessage>,
+    /// By owner, for those with an id that only a third validator has shown.
+    hiding_until: BTreeMap<ValidatorIndex, MonotonicTime>,
+    leader: Option<ValidatorIndex>,
     recovering_until: MonotonicTime,
     now: MonotonicTime,
     actions: VecDeque<Action>,
@@ -88,6 +93,8 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
             inner,
             links: BTreeMap::new(),
             pending: Vec::new(),
+            hiding_until: BTreeMap::new(),
+            leader: None,
             recovering_until: MonotonicTime::default(),
             now: MonotonicTime::default(),
             actions: VecDeque::new(),
@@ -109,13 +116,16 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
         {
             return None;
         }
-        let clock = validator.get_clock();
-        let now_ms = clock.read(clock.get_last_reading()).to_timestamp();
-        let lag_ms = now_ms.get_ms_since(validator.get_ledger().get_time_ms());
-        if lag_ms > MAX_COMMIT_LAG_MS + context.parameters.block_interval_ms {
+        let status = validator.get_status(validator.get_clock().get_last_reading());
+        let lag_ms = status.cluster_time_ms.get_ms_since(status.committed_time_ms);
+        if std::mem::replace(&mut self.leader, status.leader) != status.leader
+            || lag_ms > MAX_COMMIT_LAG_MS + context.parameters.block_interval_ms
+        {
             self.recovering_until = now + RECOVERY_PERIOD;
         }
         let all_owners = ValidatorMask::from_count(context.validators.get_count());
+        self.hiding_until.retain(|_, until| now < *until);
+        let hiding: ValidatorMask = self.hiding_until.keys().copied().collect();
         let (ids, checksum) = (list_ids(message), hash_dictionaries(message));
 
         let mut encodings: Vec<(Arc<[BatchId]>, ValidatorMask, PeerMessage)> = Vec::new();
@@ -124,7 +134,8 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
             link.full_ids_until.retain(|_, until| now < *until);
             let requested: ValidatorMask = link.full_ids_until.keys().copied().collect();
             let is_recovering = now < self.recovering_until;
-            let owners = if is_recovering { all_owners } else { requested | link.silent_owners };
+            let owners =
+                if is_recovering { all_owners } else { requested | link.silent_owners | hiding };
             let sent_ids = std::mem::replace(&mut link.sent_ids, Arc::clone(&ids));
             let index =
                 encodings.iter().position(|it| Arc::ptr_eq(&it.0, &sent_ids) && it.1 == owners);
@@ -151,6 +162,8 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
         sent.resend_count += 1;
         let until = self.now + FULL_ID_PERIOD;
         link.full_ids_until.extend(owners.iter_indexes().map(|owner| (owner, until)));
+        let is_last = sent.resend_count == MAX_RESEND_COUNT;
+        let owners = if is_last { ValidatorMask::from_count(MAX_VALIDATOR_COUNT) } else { owners };
         let (validator, ids) = (self.inner.get_validator(), list_ids(&sent.message));
         let message = create_compact(validator, &sent.message, &ids, &[], owners);
         self.actions.push_back(Action::Send { recipient: peer, message });
@@ -173,6 +186,16 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
         }
         received_ids
             .extend(compact.iter_full_ids().take(MAX_ID_COUNT).map(|id| (get_slot(id), *id)));
+        let last_due_ms =
+            validator.get_clock().read(now).to_timestamp().subtract_ms(MAX_BATCH_DELAY_MS);
+        let hidden = received_ids.values().filter(|id| {
+            id.flush_ms < last_due_ms
+                && !id.is_expired_at(time_ms, &context.parameters)
+                && validator.find_batch_id(id.owner, id.flush_ms) != Some(**id)
+        });
+        let hiding: ValidatorMask = hidden.map(|id| id.owner).collect();
+        self.hiding_until
+            .extend(hiding.iter_indexes().map(|owner| (owner, self.now + FULL_ID_PERIOD)));
         let pending_count = self.pending.iter().filter(|it| it.sender == sender).count();
         let wait =
             if pending_count < MAX_PENDING_COUNT { BATCH_ARRIVAL_WAIT } else { Duration::ZERO };
@@ -209,9 +232,7 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
                 return self.pending.push(PendingMessage { unknown_slots, ..pending });
             }
             Err(ExpansionError::UnknownSlots(slots)) => slots.iter().map(|slot| slot.0).collect(),
-            Err(ExpansionError::ChecksumMismatch) => {
-                ValidatorMask::from_count(dalton_types::MAX_VALIDATOR_COUNT)
-            }
+            Err(ExpansionError::ChecksumMismatch) => ValidatorMask::from_count(MAX_VALIDATOR_COUNT),
         };
         tracing::debug!(%sender, ?owners, "requesting batch ids in full");
         let message = PeerMessage::FullIdRequest { checksum: pending.compact.checksum, owners };
