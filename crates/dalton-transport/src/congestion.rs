@@ -22,17 +22,19 @@ use crate::config::MIN_PACKET_BYTES;
 
 /// QUIC's default, for which an acknowledged packet can still count as in flight.
 const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
+/// Covers the heaviest owner, and the fetches that faulty owners can force at a cutoff.
+const FLOOR_BYTES_PER_S: f64 = 12.5e6;
 /// `Bulk` reacts to a shorter queue and returns more slowly, so that it yields to the other
 /// priorities on all links that share its bottleneck.
 const BULK_SETTINGS: WindowSettings = WindowSettings {
-    floor_bytes_per_s: 2.5e6,
     max_queue_delay: Duration::from_millis(15),
     slow_round_count: 20,
+    is_restored_when_idle: false,
 };
 const DATAGRAM_SETTINGS: WindowSettings = WindowSettings {
-    floor_bytes_per_s: 12.5e6,
     max_queue_delay: LONG_QUEUE_DELAY,
     slow_round_count: 8,
+    is_restored_when_idle: true,
 };
 const PACKET_BYTES: f64 = MIN_PACKET_BYTES as f64;
 const MIN_WINDOW_BYTES: f64 = 4.0 * PACKET_BYTES;
@@ -66,11 +68,12 @@ const LOSS_MEMORY: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Default)]
 struct WindowSettings {
-    floor_bytes_per_s: f64,
     /// A round in which every packet queued for longer than this is congested.
     max_queue_delay: Duration,
     /// The rounds without a queue that must follow one with a queue before growth is fast.
     slow_round_count: u32,
+    /// Whether growth is fast in any round in which the window holds nothing back.
+    is_restored_when_idle: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -101,7 +104,8 @@ impl Window {
             true => self.settings.slow_round_count,
             false => self.slow_round_count.saturating_sub(1),
         };
-        let is_slow = (self.is_limiting && self.slow_round_count > 0)
+        let is_restored = self.settings.is_restored_when_idle && !self.is_limiting;
+        let is_slow = (!is_restored && self.slow_round_count > 0)
             || loss_fraction > HEAVY_LOSS_FRACTION / 2.0;
         let factor = if is_slow { GROWTH_FACTOR } else { FAST_GROWTH_FACTOR };
         let may_exceed_floor = self.is_limiting && loss_fraction <= LIGHT_LOSS_FRACTION;
@@ -344,8 +348,7 @@ impl CongestionController {
     fn set_base_round_trip(&mut self, round_trip: Duration) {
         self.base_round_trip = round_trip;
         for window in &mut self.windows {
-            let floor_bytes =
-                window.settings.floor_bytes_per_s * (round_trip + MAX_ACK_DELAY).as_secs_f64();
+            let floor_bytes = FLOOR_BYTES_PER_S * (round_trip + MAX_ACK_DELAY).as_secs_f64();
             let is_at_floor = window.size_bytes == window.floor_bytes;
             window.floor_bytes = floor_bytes.min(MAX_WINDOW_BYTES);
             if is_at_floor {

@@ -133,6 +133,10 @@ impl Sender {
         budget_bytes: usize,
         is_retransmitting: bool,
     ) -> usize {
+        let is_copy_due = self.mirror.get_deadline().is_some_and(|deadline| deadline <= now);
+        if !is_copy_due && !self.queues.iter().any(SendQueue::is_ready) {
+            return 0;
+        }
         self.is_mirroring = controller.has_recent_loss(now);
         for priority in [UrgentDatagram, Priority::Datagram] {
             self.queues[priority as usize].drop_stale_datagrams(now, priority);
@@ -169,7 +173,7 @@ impl Sender {
                 controller.record_backlog(priority);
             }
         }
-        if written_bytes > 0 || self.mirror.get_deadline().is_some_and(|deadline| deadline <= now) {
+        if written_bytes > 0 || is_copy_due {
             let content_bytes = packet_bytes.saturating_sub(MIRROR_HEADER_BYTES);
             let space = controller.get_window_space(Priority::Datagram);
             while let Some(copy) =
