@@ -22,8 +22,6 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
 /// A link without an acknowledgement for this long has an outage.
 const OUTAGE_TIMEOUT: Duration = Duration::from_millis(400);
 const OUTAGE_PING_INTERVAL: Duration = Duration::from_millis(50);
-/// QUIC remembers each unacknowledged ping, so a silent connection is finally discarded.
-const CONNECTION_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long an acknowledgement waits for a packet with data. It is below QUIC's limit of 25 ms.
 const ACK_DELAY: Duration = Duration::from_millis(20);
 const MAX_UNACKED_BYTES: usize = 32 << 10;
@@ -31,7 +29,7 @@ const MAX_UNACKED_BYTES: usize = 32 << 10;
 const ACK_SPACE_BYTES: usize = 16;
 /// Exceeds the usual size of the headers and the acknowledgement in one packet.
 const PACKET_OVERHEAD_BYTES: usize = 64;
-const MIN_PACING_BYTES_PER_S: f64 = 250e3;
+const MIN_PACING_PACKETS_PER_S: f64 = 20.0;
 const MIN_BURST_BYTES: f64 = 32e3;
 /// Paced data is sent in bursts at this interval.
 const PACING_INTERVAL: Duration = Duration::from_millis(1);
@@ -113,7 +111,8 @@ impl Link {
     }
 
     pub fn is_expired(&self, now: Instant) -> bool {
-        self.sessions.connection.is_closed() || now >= self.last_confirmed_at + CONNECTION_TIMEOUT
+        self.sessions.connection.is_closed()
+            || self.controller.lock().has_too_many_unacked_packets(now)
     }
 
     pub fn has_black_hole(&self) -> bool {
@@ -357,7 +356,8 @@ impl Link {
 
     fn refill_pacer(&mut self, now: Instant) -> usize {
         let priority = self.find_sendable_priority().unwrap_or(Priority::Bulk);
-        let rate = self.controller.lock().get_pacing_rate(priority).max(MIN_PACING_BYTES_PER_S);
+        let min_rate = MIN_PACING_PACKETS_PER_S * f64::from(self.sessions.connection.current_mtu());
+        let rate = self.controller.lock().get_pacing_rate(priority).max(min_rate);
         let burst_bytes = MIN_BURST_BYTES.max(3.0 * rate * PACING_INTERVAL.as_secs_f64());
         self.pacer.refill_balance(now, rate, burst_bytes)
     }

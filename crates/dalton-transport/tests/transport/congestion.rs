@@ -1,7 +1,7 @@
 //! What the congestion controller carries, and when it backs off.
 
 use dalton_emulation::LinkConditions;
-use dalton_types::Priority::{Bulk, Datagram, UrgentDatagram};
+use dalton_types::Priority::{Bulk, Control, Datagram, UrgentDatagram};
 
 use crate::mesh::*;
 
@@ -145,4 +145,24 @@ fn catch_up_uses_the_spare_part_of_a_shared_uplink() {
     let [median_ms, tail_ms] = [50.0, 99.0].map(|percent| get_percentile(&delays, percent));
     println!("{bytes_per_s:.0} B/s; {} chunks wait {median_ms} ms, p99 {tail_ms} ms", delays.len());
     assert!(bytes_per_s > 700e3 && delays.len() == 16_000 && tail_ms < 60);
+}
+
+#[test]
+fn control_frames_that_overload_a_slow_link_back_off() {
+    for delay_ms in [1, 40, 150] {
+        let mut mesh = Mesh::connect(2, delay_ms);
+        mesh.update_links(|link| link.bandwidth_mbit_per_s = Some(1.0));
+        let send_load = |mesh: &mut Mesh, _| {
+            [Control, Datagram, Bulk]
+                .into_iter()
+                .for_each(|priority| mesh.send_frame(0, 1, priority, 200))
+        };
+        mesh.run_steps(3000, send_load);
+        (mesh.nodes[0].sent_packet_count, mesh.nodes[0].dropped_packet_count) = (0, 0);
+        mesh.run_steps(20_000, send_load);
+        let Node { sent_packet_count, dropped_packet_count, .. } = mesh.nodes[0];
+        println!("{delay_ms} ms: {dropped_packet_count} of {sent_packet_count} dropped");
+        assert!(dropped_packet_count * 10 < sent_packet_count);
+        assert_eq!(mesh.nodes[0].session_count, 1);
+    }
 }

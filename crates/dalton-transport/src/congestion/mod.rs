@@ -8,15 +8,19 @@
 //! the windows before it hands data to QUIC, so that it chooses what is sent first, and so that
 //! pings are never blocked. See `journal/quic-transport.md`.
 
-use std::any::Any;
+mod observer;
+mod window;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dalton_types::Priority;
 use parking_lot::Mutex;
-use quinn_proto::congestion::{Controller, ControllerFactory};
-use quinn_proto::{Connection, RttEstimator};
+use quinn_proto::Connection;
 
+use self::observer::Observer;
+pub(crate) use self::observer::ObserverFactory;
+use self::window::{BULK_SETTINGS, MAX_WINDOW_BYTES, Window, create_windows};
 use crate::black_hole::BlackHoleDetector;
 use crate::config::MIN_PACKET_BYTES;
 
@@ -24,28 +28,10 @@ use crate::config::MIN_PACKET_BYTES;
 const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
 /// Covers the heaviest owner, and the fetches that faulty owners can force at a cutoff.
 const FLOOR_BYTES_PER_S: f64 = 12.5e6;
-/// `Bulk` reacts to a shorter queue and returns more slowly, so that it yields to the other
-/// priorities on all links that share its bottleneck.
-const BULK_SETTINGS: WindowSettings = WindowSettings {
-    max_queue_delay: Duration::from_millis(15),
-    slow_round_count: 20,
-    is_restored_when_idle: false,
-};
-const DATAGRAM_SETTINGS: WindowSettings = WindowSettings {
-    max_queue_delay: LONG_QUEUE_DELAY,
-    slow_round_count: 8,
-    is_restored_when_idle: true,
-};
-const PACKET_BYTES: f64 = MIN_PACKET_BYTES as f64;
-const MIN_WINDOW_BYTES: f64 = 4.0 * PACKET_BYTES;
-/// No window shrinks below this share of its floor, so that other traffic cannot starve it.
-const MIN_FLOOR_FRACTION: f64 = 0.005;
-const MAX_WINDOW_BYTES: f64 = 16e6;
 /// What `Control` may send beyond the window of `Datagram`.
-const CONTROL_ALLOWANCE_BYTES: f64 = 16e3;
+const MAX_CONTROL_ALLOWANCE_BYTES: f64 = 16e3;
 
 const LONG_QUEUE_DELAY: Duration = Duration::from_millis(50);
-const EMPTY_QUEUE_DELAY: Duration = Duration::from_millis(5);
 /// A smaller change of the round trip is noise.
 const DELAY_TOLERANCE: Duration = Duration::from_millis(2);
 /// A delay that stays constant for this long belongs to the route.
@@ -55,9 +41,6 @@ const LOSSY_CONSTANT_DURATION: Duration = Duration::from_secs(4);
 /// The base round trip is the minimum of the current and the previous such interval.
 const BASE_INTERVAL: Duration = Duration::from_secs(8);
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(100);
-const GROWTH_FACTOR: f64 = 1.05;
-/// Applies at the start, and after [`WindowSettings::slow_round_count`] rounds without a queue.
-const FAST_GROWTH_FACTOR: f64 = 1.5;
 
 const HEAVY_LOSS_FRACTION: f64 = 0.15;
 /// Above this loss, no window stays above its floor.
@@ -66,54 +49,10 @@ const LOSS_SAMPLE_PACKET_COUNT: u64 = 50;
 const LOSS_DECREASE_FACTOR: f64 = 0.7;
 const LOSS_MEMORY: Duration = Duration::from_secs(30);
 
-#[derive(Clone, Copy, Default)]
-struct WindowSettings {
-    /// A round in which every packet queued for longer than this is congested.
-    max_queue_delay: Duration,
-    /// The rounds without a queue that must follow one with a queue before growth is fast.
-    slow_round_count: u32,
-    /// Whether growth is fast in any round in which the window holds nothing back.
-    is_restored_when_idle: bool,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Window {
-    settings: WindowSettings,
-    size_bytes: f64,
-    floor_bytes: f64,
-    /// Whether it has held data back in this round.
-    is_limiting: bool,
-    /// The rounds without a queue that must pass before it grows fast.
-    slow_round_count: u32,
-}
-
-/// They take their floors when the base round trip is set.
-fn create_windows() -> [Window; 2] {
-    [BULK_SETTINGS, DATAGRAM_SETTINGS].map(|settings| Window { settings, ..Window::default() })
-}
-
-impl Window {
-    fn shrink(&mut self, peak_bytes: u64, factor: f64) {
-        self.size_bytes = (factor * self.size_bytes.min(peak_bytes as f64))
-            .max(MIN_WINDOW_BYTES)
-            .max(MIN_FLOOR_FRACTION * self.floor_bytes);
-    }
-
-    fn grow(&mut self, queue_delay: Duration, loss_fraction: f64) {
-        self.slow_round_count = match self.is_limiting && queue_delay > EMPTY_QUEUE_DELAY {
-            true => self.settings.slow_round_count,
-            false => self.slow_round_count.saturating_sub(1),
-        };
-        let is_restored = self.settings.is_restored_when_idle && !self.is_limiting;
-        let is_slow = (!is_restored && self.slow_round_count > 0)
-            || loss_fraction > HEAVY_LOSS_FRACTION / 2.0;
-        let factor = if is_slow { GROWTH_FACTOR } else { FAST_GROWTH_FACTOR };
-        let may_exceed_floor = self.is_limiting && loss_fraction <= LIGHT_LOSS_FRACTION;
-        let max_bytes = if may_exceed_floor { MAX_WINDOW_BYTES } else { self.floor_bytes };
-        self.size_bytes =
-            self.size_bytes.max(max_bytes.min(self.size_bytes * factor + PACKET_BYTES));
-    }
-}
+/// QUIC keeps a record of each packet until a later one is acknowledged. These two limits bound
+/// that memory, also against a peer that withholds acknowledgements on purpose.
+const MAX_UNACKED_DURATION: Duration = Duration::from_secs(600);
+const MAX_IN_FLIGHT_BYTES: u64 = 64 << 20;
 
 #[derive(Default)]
 struct LossSample {
@@ -150,6 +89,8 @@ pub(crate) struct CongestionController {
     loss_fraction: f64,
     last_loss_at: Option<Instant>,
     has_new_ack: bool,
+    /// When the latest acknowledged packet was sent.
+    acked_until: Instant,
 }
 
 impl CongestionController {
@@ -175,6 +116,7 @@ impl CongestionController {
             loss_fraction: 0.0,
             last_loss_at: None,
             has_new_ack: false,
+            acked_until: now,
         };
         controller.set_base_round_trip(round_trip);
         controller
@@ -196,6 +138,10 @@ impl CongestionController {
         self.latest_round_trip.saturating_sub(self.base_round_trip)
     }
 
+    pub fn has_too_many_unacked_packets(&self, now: Instant) -> bool {
+        now - self.acked_until >= MAX_UNACKED_DURATION || self.in_flight_bytes > MAX_IN_FLIGHT_BYTES
+    }
+
     pub fn has_recent_loss(&self, now: Instant) -> bool {
         self.has_loss_within(now, LOSS_MEMORY)
     }
@@ -206,7 +152,7 @@ impl CongestionController {
 
     /// Returns the bytes per second that spread the window over most of a round trip.
     pub fn get_pacing_rate(&self, priority: Priority) -> f64 {
-        let interval = self.base_round_trip + Duration::from_millis(10);
+        let interval = self.round_trip + Duration::from_millis(10);
         1.25 * self.get_window_bytes(priority) / interval.as_secs_f64()
     }
 
@@ -242,10 +188,13 @@ impl CongestionController {
     /// A more urgent priority has a larger window, so a less urgent one cannot fill it.
     fn get_window_bytes(&self, priority: Priority) -> f64 {
         let [bulk_bytes, datagram_bytes] = self.windows.map(|window| window.size_bytes);
+        let datagram_bytes = datagram_bytes.max(1.25 * bulk_bytes);
         match priority {
             Priority::Bulk => bulk_bytes,
-            Priority::Datagram | Priority::UrgentDatagram => datagram_bytes.max(1.25 * bulk_bytes),
-            Priority::Control => datagram_bytes.max(1.25 * bulk_bytes) + CONTROL_ALLOWANCE_BYTES,
+            Priority::Datagram | Priority::UrgentDatagram => datagram_bytes,
+            Priority::Control => {
+                datagram_bytes + MAX_CONTROL_ALLOWANCE_BYTES.min(datagram_bytes / 2.0)
+            }
         }
     }
 
@@ -259,12 +208,17 @@ impl CongestionController {
     fn finish_round(&mut self, now: Instant) {
         let previous_round_trip =
             std::mem::replace(&mut self.round_trip, self.round_min_round_trip);
-        let has_heavy_loss = self.finish_loss_sample(now);
+        let losses = self.finish_loss_sample(now);
         self.update_base_round_trip(now);
         let queue_delay = self.round_trip - self.base_round_trip;
         let mean_round_trip = self.round_samples.0 / self.round_samples.1;
         let mean_queue_delay = mean_round_trip.saturating_sub(self.base_round_trip);
         let previous_queue_delay = previous_round_trip.saturating_sub(self.base_round_trip);
+        // Without a queue, a single sample of heavy loss may be a burst of random loss.
+        let has_heavy_loss = losses.is_some_and(|[previous, latest]| {
+            latest > HEAVY_LOSS_FRACTION
+                && (previous > HEAVY_LOSS_FRACTION || queue_delay > LONG_QUEUE_DELAY)
+        });
         // One round with a long delay may be a longer route or a stalled host.
         let is_queue_growing = previous_queue_delay > LONG_QUEUE_DELAY
             && queue_delay > previous_queue_delay + DELAY_TOLERANCE;
@@ -278,6 +232,7 @@ impl CongestionController {
         // This empties the queue, so that the base round trip is measured again.
         let drain_factor =
             0.9 * self.base_round_trip.div_duration_f64(mean_round_trip.max(self.round_trip));
+        let previous_datagram_bytes = self.windows[1].size_bytes;
         for window in &mut self.windows {
             let is_queue_long =
                 queue_delay > window.settings.max_queue_delay || mean_queue_delay > max_mean_delay;
@@ -297,6 +252,11 @@ impl CongestionController {
             window.shrink(self.round_peak_bytes, factor);
             self.measured_from = now;
         }
+        // The other priorities may use more than the window of `Bulk`, so that shrinks with theirs.
+        let [bulk, datagram] = &mut self.windows;
+        if datagram.size_bytes < previous_datagram_bytes {
+            bulk.shrink(datagram.size_bytes as u64, 1.0);
+        }
     }
 
     fn update_base_round_trip(&mut self, now: Instant) {
@@ -311,7 +271,7 @@ impl CongestionController {
         let is_route_longer = now - self.constant_run.1 >= min_duration.max(4 * round_trip)
             && round_trip > self.base_round_trip + BULK_SETTINGS.max_queue_delay;
         if is_route_longer {
-            self.windows = create_windows();
+            self.windows.iter_mut().for_each(|window| window.slow_round_count = 0);
         }
         if round_trip < self.base_round_trip || is_route_longer {
             self.set_base_round_trip(round_trip);
@@ -324,25 +284,25 @@ impl CongestionController {
         }
     }
 
-    /// Returns whether a second sample in a row has heavy loss. A single one may be a burst.
-    fn finish_loss_sample(&mut self, now: Instant) -> bool {
+    /// Returns the loss fractions of the previous sample and this one, if this one is complete.
+    fn finish_loss_sample(&mut self, now: Instant) -> Option<[f64; 2]> {
         let LossSample { acked_packet_count, acked_bytes, lost_bytes } = self.loss_sample;
         let packet_count = acked_packet_count + lost_bytes / u64::from(MIN_PACKET_BYTES);
         // A window that heavy loss has shrunk would take many rounds to fill a sample.
         let has_loss_ended = self.loss_fraction > HEAVY_LOSS_FRACTION
             && !self.has_loss_within(now, 2 * self.round_trip.max(MIN_ROUND_DURATION));
         if packet_count < LOSS_SAMPLE_PACKET_COUNT && !has_loss_ended {
-            return false;
+            return None;
         }
         self.loss_sample = LossSample::default();
         let fraction = lost_bytes as f64 / (acked_bytes + lost_bytes) as f64;
-        let sustained_fraction = std::mem::replace(&mut self.loss_fraction, fraction).min(fraction);
-        if sustained_fraction > LIGHT_LOSS_FRACTION {
+        let previous_fraction = std::mem::replace(&mut self.loss_fraction, fraction);
+        if previous_fraction.min(fraction) > LIGHT_LOSS_FRACTION {
             for Window { size_bytes, floor_bytes, .. } in &mut self.windows {
                 *size_bytes = size_bytes.min(floor_bytes.max(*size_bytes * LOSS_DECREASE_FACTOR));
             }
         }
-        sustained_fraction > HEAVY_LOSS_FRACTION
+        Some([previous_fraction, fraction])
     }
 
     fn set_base_round_trip(&mut self, round_trip: Duration) {
@@ -355,89 +315,5 @@ impl CongestionController {
                 window.size_bytes = window.floor_bytes;
             }
         }
-    }
-}
-
-pub(crate) struct ObserverFactory;
-
-impl ControllerFactory for ObserverFactory {
-    fn build(self: Arc<Self>, now: Instant, _: u16) -> Box<dyn Controller> {
-        Box::new(Observer(Arc::new(Mutex::new(CongestionController::new(now, Duration::ZERO)))))
-    }
-}
-
-/// Passes QUIC's packet accounting to a [`CongestionController`].
-#[derive(Clone)]
-struct Observer(Arc<Mutex<CongestionController>>);
-
-impl Controller for Observer {
-    fn on_sent(&mut self, _: Instant, byte_count: u64, _: u64) {
-        let controller = &mut *self.0.lock();
-        controller.in_flight_bytes += byte_count;
-        controller.round_peak_bytes = controller.round_peak_bytes.max(controller.get_used_bytes());
-    }
-
-    fn on_ack(
-        &mut self,
-        now: Instant,
-        sent_at: Instant,
-        bytes: u64,
-        _: bool,
-        estimator: &RttEstimator,
-    ) {
-        let controller = &mut *self.0.lock();
-        controller.has_new_ack = true;
-        controller.black_hole.record_ack(sent_at, bytes as usize);
-        if sent_at < controller.measured_from {
-            controller.abandoned_bytes = controller.abandoned_bytes.saturating_sub(bytes);
-            return;
-        }
-        controller.loss_sample.acked_packet_count += 1;
-        controller.loss_sample.acked_bytes += bytes;
-        // QUIC's smoothed estimate excludes the time for which the peer delays acknowledgements.
-        let sample = estimator.get().min(now - sent_at);
-        controller.latest_round_trip = sample;
-        controller.round_min_round_trip = controller.round_min_round_trip.min(sample);
-        controller.round_samples.0 += sample;
-        controller.round_samples.1 += 1;
-        controller.is_round_complete |= sent_at >= controller.round_started_at;
-    }
-
-    fn on_end_acks(&mut self, _: Instant, in_flight_bytes: u64, _: bool, _: Option<u64>) {
-        let controller = &mut *self.0.lock();
-        controller.in_flight_bytes = in_flight_bytes;
-        controller.abandoned_bytes = controller.abandoned_bytes.min(in_flight_bytes);
-    }
-
-    fn on_congestion_event(&mut self, now: Instant, sent_at: Instant, _: bool, lost_bytes: u64) {
-        let controller = &mut *self.0.lock();
-        controller.in_flight_bytes = controller.in_flight_bytes.saturating_sub(lost_bytes);
-        // QUIC declares the oldest packets lost first.
-        let abandoned_bytes = controller.abandoned_bytes.min(lost_bytes);
-        controller.abandoned_bytes -= abandoned_bytes;
-        if sent_at >= controller.measured_from {
-            controller.abandoned_bytes = 0;
-            controller.loss_sample.lost_bytes += lost_bytes - abandoned_bytes;
-        }
-        controller.last_loss_at = Some(now);
-    }
-
-    fn on_mtu_update(&mut self, _: u16) {}
-
-    /// A window above `u32::MAX` also turns QUIC's pacing off.
-    fn window(&self) -> u64 {
-        1 << 40
-    }
-
-    fn clone_box(&self) -> Box<dyn Controller> {
-        Box::new(self.clone())
-    }
-
-    fn initial_window(&self) -> u64 {
-        self.window()
-    }
-
-    fn into_any(self: Box<Self>) -> Box<dyn Any> {
-        self
     }
 }
