@@ -16,6 +16,7 @@ mod sealing;
 mod signatures;
 mod state_sync;
 mod storage;
+mod transport;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{decode, encode};
@@ -35,9 +36,16 @@ pub struct Target {
     base_heap_mib: u64,
 }
 
-pub const TARGETS: [Target; 17] = [
+pub const TARGETS: [Target; 19] = [
     // A frame is allocated at its length prefix, within the limit of its priority.
     Target::new("peer_stream", peer::create_streams, peer::check_stream, 14),
+    Target::new("peer_packet", transport::create_packets, transport::check_packet, 2),
+    Target::new(
+        "peer_datagrams",
+        transport::create_datagram_lists,
+        transport::check_datagram_list,
+        2,
+    ),
     Target::new("validator", create_random_seeds, cluster::check_steps, 64),
     Target::new("state_sync", create_random_seeds, state_sync::check_transfer, 32),
     Target::new("client_requests", client::create_requests, client::check_requests, 2),

@@ -61,6 +61,8 @@ macro_rules! define_tests {
 }
 
 define_tests! {
+    peer_packet: 3000,
+    peer_datagrams: 10_000,
     peer_stream: 10_000,
     validator: 150,
     state_sync: 200,
