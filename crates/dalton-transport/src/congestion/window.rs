@@ -18,7 +18,7 @@ const DATAGRAM_SETTINGS: WindowSettings = WindowSettings {
     is_restored_when_idle: true,
 };
 const PACKET_BYTES: f64 = MIN_PACKET_BYTES as f64;
-const MIN_WINDOW_BYTES: f64 = 4.0 * PACKET_BYTES;
+const MIN_WINDOW_BYTES: f64 = 2.0 * PACKET_BYTES;
 /// No window shrinks below this share of its floor, so that other traffic cannot starve it.
 const MIN_FLOOR_FRACTION: f64 = 0.005;
 pub(super) const MAX_WINDOW_BYTES: f64 = 16e6;
