@@ -355,7 +355,10 @@ impl Link {
     }
 
     fn refill_pacer(&mut self, now: Instant) -> usize {
-        let priority = self.find_sendable_priority().unwrap_or(Priority::Bulk);
+        let priority = self.find_sendable_priority().unwrap_or(match self.backlog {
+            Backlog::Retransmissions => Priority::Bulk,
+            _ => Priority::Datagram,
+        });
         let min_rate = MIN_PACING_PACKETS_PER_S * f64::from(self.sessions.connection.current_mtu());
         let rate = self.controller.lock().get_pacing_rate(priority).max(min_rate);
         let burst_bytes = MIN_BURST_BYTES.max(3.0 * rate * PACING_INTERVAL.as_secs_f64());
