@@ -33,7 +33,8 @@ pub(super) struct WindowSettings {
     pub max_queue_delay: Duration,
     /// The rounds without a queue that must follow one with a queue before growth is fast.
     pub slow_round_count: u32,
-    /// Whether growth is fast in any round in which the window holds nothing back.
+    /// Whether growth is fast in any round in which the window holds nothing back and
+    /// the queue is short.
     pub is_restored_when_idle: bool,
 }
 
@@ -61,11 +62,12 @@ impl Window {
     }
 
     pub fn grow(&mut self, queue_delay: Duration, loss_fraction: f64) {
-        self.slow_round_count = match self.is_limiting && queue_delay > EMPTY_QUEUE_DELAY {
+        let is_idle = !self.is_limiting && queue_delay < LONG_QUEUE_DELAY / 2;
+        self.slow_round_count = match !is_idle && queue_delay > EMPTY_QUEUE_DELAY {
             true => self.settings.slow_round_count,
             false => self.slow_round_count.saturating_sub(1),
         };
-        let is_restored = self.settings.is_restored_when_idle && !self.is_limiting;
+        let is_restored = self.settings.is_restored_when_idle && is_idle;
         let is_slow = (!is_restored && self.slow_round_count > 0)
             || loss_fraction > HEAVY_LOSS_FRACTION / 2.0;
         let factor = if is_slow { GROWTH_FACTOR } else { FAST_GROWTH_FACTOR };
