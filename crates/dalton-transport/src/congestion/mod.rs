@@ -28,6 +28,9 @@ use crate::config::MIN_PACKET_BYTES;
 const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
 /// Covers the heaviest owner, and the fetches that faulty owners can force at a cutoff.
 const FLOOR_BYTES_PER_S: f64 = 12.5e6;
+/// A delay alone takes no link below this rate, because it may not be the link's own queue.
+const MIN_BYTES_PER_S: f64 = 250e3;
+const MIN_LOSSY_BYTES_PER_S: f64 = 50e3;
 /// What `Control` may send beyond the window of `Datagram`.
 const MAX_CONTROL_ALLOWANCE_BYTES: f64 = 16e3;
 
@@ -88,6 +91,7 @@ pub(crate) struct CongestionController {
     /// Of the last completed sample.
     loss_fraction: f64,
     last_loss_at: Option<Instant>,
+    last_outage_at: Option<Instant>,
     has_new_ack: bool,
     /// When the latest acknowledged packet was sent.
     acked_until: Instant,
@@ -115,6 +119,7 @@ impl CongestionController {
             loss_sample: LossSample::default(),
             loss_fraction: 0.0,
             last_loss_at: None,
+            last_outage_at: None,
             has_new_ack: false,
             acked_until: now,
         };
@@ -143,7 +148,7 @@ impl CongestionController {
     }
 
     pub fn has_recent_loss(&self, now: Instant) -> bool {
-        self.has_loss_within(now, LOSS_MEMORY)
+        self.last_loss_at.max(self.last_outage_at).is_some_and(|time| now - time < LOSS_MEMORY)
     }
 
     pub fn get_window_space(&self, priority: Priority) -> usize {
@@ -163,7 +168,7 @@ impl CongestionController {
     /// Excludes an outage that has just ended from the windows and from all measurements.
     pub fn abandon_packets_in_flight(&mut self, now: Instant) {
         self.abandoned_bytes = self.in_flight_bytes;
-        self.last_loss_at = Some(now);
+        self.last_outage_at = Some(now);
         self.measured_from = now;
         self.start_round(now);
     }
@@ -209,8 +214,8 @@ impl CongestionController {
         let previous_round_trip =
             std::mem::replace(&mut self.round_trip, self.round_min_round_trip);
         let losses = self.finish_loss_sample(now);
-        self.update_base_round_trip(now);
-        let queue_delay = self.round_trip - self.base_round_trip;
+        self.update_base_round_trip(now, previous_round_trip);
+        let queue_delay = self.round_trip.saturating_sub(self.base_round_trip);
         let mean_round_trip = self.round_samples.0 / self.round_samples.1;
         let mean_queue_delay = mean_round_trip.saturating_sub(self.base_round_trip);
         let previous_queue_delay = previous_round_trip.saturating_sub(self.base_round_trip);
@@ -232,6 +237,11 @@ impl CongestionController {
         // This empties the queue, so that the base round trip is measured again.
         let drain_factor =
             0.9 * self.base_round_trip.div_duration_f64(mean_round_trip.max(self.round_trip));
+        let min_bytes = self.round_trip.as_secs_f64()
+            * match self.has_loss_within(now, LOSS_MEMORY) {
+                true => MIN_LOSSY_BYTES_PER_S,
+                false => MIN_BYTES_PER_S,
+            };
         let previous_datagram_bytes = self.windows[1].size_bytes;
         for window in &mut self.windows {
             let is_queue_long =
@@ -249,19 +259,21 @@ impl CongestionController {
                 }
                 continue;
             };
-            window.shrink(self.round_peak_bytes, factor);
+            window.shrink(self.round_peak_bytes, factor, min_bytes);
             self.measured_from = now;
         }
         // The other priorities may use more than the window of `Bulk`, so that shrinks with theirs.
         let [bulk, datagram] = &mut self.windows;
         if datagram.size_bytes < previous_datagram_bytes {
-            bulk.shrink(datagram.size_bytes as u64, 1.0);
+            bulk.shrink(datagram.size_bytes as u64, 1.0, min_bytes);
         }
     }
 
-    fn update_base_round_trip(&mut self, now: Instant) {
-        let round_trip = self.round_trip;
-        if round_trip.abs_diff(self.constant_run.0) > DELAY_TOLERANCE {
+    fn update_base_round_trip(&mut self, now: Instant, previous_round_trip: Duration) {
+        // A suspended host stops its clock, which makes the samples of one round too short.
+        let round_trip = self.round_trip.max(previous_round_trip.min(self.base_round_trip));
+        let tolerance = DELAY_TOLERANCE.max(round_trip.saturating_sub(self.base_round_trip) / 5);
+        if round_trip.abs_diff(self.constant_run.0) > tolerance {
             self.constant_run = (round_trip, now);
         }
         let min_duration = match self.has_loss_within(now, CONSTANT_DURATION) {

@@ -72,7 +72,9 @@ impl Controller for Observer {
             controller.abandoned_bytes = 0;
             controller.loss_sample.lost_bytes += lost_bytes - abandoned_bytes;
         }
-        controller.last_loss_at = Some(now);
+        if controller.last_outage_at.is_none_or(|end| sent_at >= end) {
+            controller.last_loss_at = Some(now);
+        }
     }
 
     fn on_mtu_update(&mut self, _: u16) {}

@@ -19,8 +19,6 @@ const DATAGRAM_SETTINGS: WindowSettings = WindowSettings {
 };
 const PACKET_BYTES: f64 = MIN_PACKET_BYTES as f64;
 const MIN_WINDOW_BYTES: f64 = 2.0 * PACKET_BYTES;
-/// No window shrinks below this share of its floor, so that other traffic cannot starve it.
-const MIN_FLOOR_FRACTION: f64 = 0.005;
 pub(super) const MAX_WINDOW_BYTES: f64 = 16e6;
 const EMPTY_QUEUE_DELAY: Duration = Duration::from_millis(5);
 const GROWTH_FACTOR: f64 = 1.05;
@@ -55,10 +53,10 @@ pub(super) fn create_windows() -> [Window; 2] {
 }
 
 impl Window {
-    pub fn shrink(&mut self, peak_bytes: u64, factor: f64) {
+    pub fn shrink(&mut self, peak_bytes: u64, factor: f64, min_bytes: f64) {
         self.size_bytes = (factor * self.size_bytes.min(peak_bytes as f64))
             .max(MIN_WINDOW_BYTES)
-            .max(MIN_FLOOR_FRACTION * self.floor_bytes);
+            .max(min_bytes.min(self.size_bytes));
     }
 
     pub fn grow(&mut self, queue_delay: Duration, loss_fraction: f64) {

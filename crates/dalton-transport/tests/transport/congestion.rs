@@ -159,10 +159,24 @@ fn control_frames_that_overload_a_slow_link_back_off() {
         };
         mesh.run_steps(3000, send_load);
         (mesh.nodes[0].sent_packet_count, mesh.nodes[0].dropped_packet_count) = (0, 0);
-        mesh.run_steps(20_000, send_load);
+        mesh.run_steps(35_000, send_load);
         let Node { sent_packet_count, dropped_packet_count, .. } = mesh.nodes[0];
         println!("{delay_ms} ms: {dropped_packet_count} of {sent_packet_count} dropped");
         assert!(dropped_packet_count * 10 < sent_packet_count);
         assert_eq!(mesh.nodes[0].session_count, 1);
     }
+}
+
+#[test]
+fn bulk_recovers_from_a_longer_route_with_jitter() {
+    let mut mesh = Mesh::connect(2, 5);
+    mesh.run_steps(500, |mesh, _| refill_bulk_queue(mesh, 1));
+    mesh.update_links(|link| (link.delay_ms, link.jitter_ms) = (130.0, 10.0));
+    let rates = [(); 6].map(|()| {
+        let start = mesh.now;
+        mesh.run_steps(1000, |mesh, _| refill_bulk_queue(mesh, 1));
+        mesh.get_throughput(Bulk, start)
+    });
+    println!("{rates:.0?} B/s");
+    assert!(rates.iter().all(|&rate| rate >= 200e3) && rates[5] > 1e6);
 }
