@@ -196,6 +196,10 @@ impl AuctionChecker {
                     self.cutoffs[&cutoff].status,
                     Some(CloseStatus::Missed | CloseStatus::Degraded)
                 );
+            // So may a Byzantine entry validator, after which the ledger rejects the short notice.
+            let is_held_up = is_held_up
+                || (!context.plan.byzantine.is_empty()
+                    && auction.creation_result == Some(TransactionResult::InvalidAuctionTimes));
             (auction.is_created() && cutoff.get_ms_since(creation.end) >= MIN_CREATION_LEAD_MS)
                 || (!is_held_up && timeline.find_effects(creation).is_empty())
         });
