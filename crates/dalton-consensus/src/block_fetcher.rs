@@ -4,6 +4,7 @@
 //! signatures verified, and it is executed. A peer's claim of a height only decides whom to ask.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use dalton_types::{
     Application, Digest, Height, MonotonicTime, Proposal, QuorumCertificate, ValidatorIndex,
@@ -25,7 +26,7 @@ const NORMAL_LAG_BLOCKS: u64 = 4;
 #[derive(Debug)]
 struct Request {
     sources: Vec<ValidatorIndex>,
-    sent_at: MonotonicTime,
+    timeout_origin: MonotonicTime,
     /// A complete answer proves the blocks up to this height.
     last_height: Height,
     /// The block to wait for, if no committed block is expected. Otherwise it may be committed
@@ -75,11 +76,14 @@ impl BlockFetcher {
         let committed_height = chain.get_committed_height();
         let proven_height = self.proven_height.max(committed_height);
         let is_paused = env.recovery.are_commits_paused(env.now.monotonic);
-        let tip = chain.find_missing_block(is_paused);
+        // Far behind, a request for the tip would repeat the committed blocks that are arriving.
+        let tip = chain
+            .find_missing_block(is_paused)
+            .filter(|_| chain.witnessed_height <= proven_height.add_blocks(NORMAL_LAG_BLOCKS));
         if let Some(request) = &self.request {
             // A request on a new link precedes the measurement of its round trip.
             let has_timed_out =
-                |&source: &_| now >= request.sent_at + get_fetch_timeout(&env.peers, source);
+                |&source: &_| now >= request.timeout_origin + get_fetch_timeout(&env.peers, source);
             let has_all_blocks = proven_height >= request.last_height || self.is_epoch_proven;
             if has_all_blocks && (request.tip.is_none() || request.tip != tip) {
                 self.failure_count = 0;
@@ -126,7 +130,7 @@ impl BlockFetcher {
             );
         }
         let tip = tip.filter(|_| last_height <= proven_height);
-        self.request = Some(Request { sources, sent_at: now, last_height, tip });
+        self.request = Some(Request { sources, timeout_origin: now, last_height, tip });
     }
 
     /// Returns `block` if it is needed and authentic. The caller must add it to the tree.
@@ -169,6 +173,12 @@ impl BlockFetcher {
         if proof.is_some() {
             self.proven_height = height;
             self.is_epoch_proven = header.ends_epoch;
+            // An answer that arrives at three times the chain's own rate never times out.
+            if let Some(request) = &mut self.request {
+                let interval_ms = env.identity.context.parameters.block_interval_ms;
+                request.timeout_origin =
+                    request.timeout_origin + Duration::from_millis(interval_ms / 3);
+            }
         }
         Some(FetchedBlock {
             id,

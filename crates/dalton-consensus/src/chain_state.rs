@@ -25,6 +25,7 @@ pub const MAX_PIPELINE_BYTES: usize = MAX_PROPOSAL_WINDOW_BYTES / 4;
 pub const MAX_PROPOSAL_WINDOW_BYTES: usize = 32 << 20;
 /// A validator further behind than this is unavailable to clients and is passed over as leader.
 pub const MAX_LAG_BLOCKS: u64 = MAX_PIPELINE_DEPTH;
+const CAUGHT_UP_LAG_BLOCKS: u64 = 2;
 
 pub struct ChainState<A: Application> {
     pub application: A,
@@ -34,6 +35,7 @@ pub struct ChainState<A: Application> {
     pub last_commit_certificate: Option<Arc<QuorumCertificate>>,
     /// A height that an honest peer has committed.
     pub witnessed_height: Height,
+    pub is_catching_up: bool,
     pub history_start: Height,
     /// Element `i` ends configuration `i`. They are ahead of the ledger while it replays old epochs.
     pub configuration_proofs: Arc<[ConfigurationProof]>,
@@ -56,6 +58,7 @@ impl<A: Application> ChainState<A> {
             commit_certificates: BTreeMap::new(),
             last_commit_certificate: last_record.map(|record| Arc::clone(&record.proof.votes)),
             witnessed_height: Height(0),
+            is_catching_up: false,
             history_start: recent_blocks.first().map_or(Height(1), |record| record.header.height),
             configuration_proofs: Arc::default(),
             rules: VotingRules::new(VotingState::default()),
@@ -75,6 +78,13 @@ impl<A: Application> ChainState<A> {
             self.commit_certificates.keys().next_back().copied().unwrap_or_default();
         let known_height = certified_height.max(self.witnessed_height);
         known_height.0.saturating_sub(self.get_committed_height().0)
+    }
+
+    /// Catch-up ends only near the tip. Live batches and a long fetch together would overload the link.
+    pub fn update_catch_up(&mut self) {
+        let max_lag_blocks =
+            if self.is_catching_up { CAUGHT_UP_LAG_BLOCKS } else { MAX_LAG_BLOCKS / 2 };
+        self.is_catching_up = self.get_lag_blocks() > max_lag_blocks;
     }
 
     pub fn get_schedule(&self) -> Schedule<impl Fn(Timestamp) -> Option<Timestamp>> {

@@ -118,6 +118,8 @@ pub struct Status {
     pub is_ready: bool,
     /// Whether the sender is about to exit, and so should not lead. It still votes.
     pub is_stopping: bool,
+    /// Whether the sender is so far behind that new batches would only slow its fetches.
+    pub is_catching_up: bool,
     pub view: View,
     /// Above `view` if the sender asks for a view change. It keeps voting in `view` meanwhile.
     pub requested_view: View,

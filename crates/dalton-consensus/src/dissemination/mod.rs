@@ -21,8 +21,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use dalton_types::{
-    Height, LinkStatus, MAX_VALIDATOR_COUNT, MonotonicTime, SignedBatchId, ValidatorIndex,
-    ValidatorMask,
+    LinkStatus, MAX_VALIDATOR_COUNT, MonotonicTime, SignedBatchId, ValidatorIndex, ValidatorMask,
 };
 use serde::{Deserialize, Serialize};
 
@@ -36,7 +35,6 @@ use self::store::ChunkStore;
 use crate::Message;
 use crate::allowance::Allowance;
 use crate::batch_exchange::ReceivedBatch;
-use crate::chain_state::MAX_EXECUTION_DEPTH;
 use crate::environment::Environment;
 use crate::timing::{MAX_REORDER_DELAY, RECENT_LOSS_PERIOD};
 
@@ -209,11 +207,8 @@ impl Dissemination {
         self.request_repairs(env);
     }
 
-    pub fn handle_tick(&mut self, env: &mut Environment, committed_height: Height) {
-        let is_lagging = |&peer: &_| {
-            env.peers.get_status(peer).committed_height.add_blocks(MAX_EXECUTION_DEPTH)
-                < committed_height
-        };
+    pub fn handle_tick(&mut self, env: &mut Environment) {
+        let is_lagging = |&peer: &_| env.peers.get_status(peer).is_catching_up;
         self.sender.lagging_peers = env.peers.iter_reachable().filter(is_lagging).collect();
         self.store.handle_tick(env.now.monotonic, get_chunk_lifetime(env));
         self.relays.update_relays(env);

@@ -317,7 +317,7 @@ impl<A: Application> Replica<A> {
         self.env.timers.schedule(Timer::Tick, self.env.now.monotonic + TICK_INTERVAL);
         self.env.peers.expire_silent_peers(self.env.now.monotonic);
         self.batches.update_allowances(&mut self.env, &self.chain);
-        self.batches.dissemination.handle_tick(&mut self.env, self.chain.get_committed_height());
+        self.batches.dissemination.handle_tick(&mut self.env);
         self.update_admission_limit();
         self.batches.announce_fetched_batches(&mut self.env);
         self.batches.serve_batches(&mut self.env, &self.chain);

@@ -125,6 +125,7 @@ impl ViewSynchronizer {
             is_voter: env.is_voter(),
             is_ready: env.is_ready(),
             is_stopping: env.is_stopping,
+            is_catching_up: chain.is_catching_up,
             silent_peers: env.peers.list_silent_peers(env.now.monotonic),
             view: chain.rules.get_view(),
             requested_view: self.requested_view,

@@ -202,7 +202,7 @@ impl Cluster {
             }
             for Node { env, dissemination, .. } in &mut self.nodes {
                 if self.now_ms.is_multiple_of(50) {
-                    dissemination.handle_tick(env, Height(0));
+                    dissemination.handle_tick(env);
                 }
                 if env.timers.take_if_due(Timer::Stream, env.now.monotonic) {
                     dissemination.handle_timer(env);
