@@ -117,11 +117,14 @@ impl BatchFetcher {
         now: MonotonicTime,
         sender: ValidatorIndex,
         id: &BatchId,
-        peers: &Peers,
+        peers: &mut Peers,
     ) {
         self.work_stealing.handle_answer(now, sender, id);
         let Some(request) = self.requests.remove(id) else { return };
         if request.sources.first() == Some(&sender) {
+            if now <= request.deadline {
+                peers.record_fetch_success(sender);
+            }
             let window = self.windows.entry(sender).or_default();
             window.record_answer(
                 now,
@@ -300,6 +303,7 @@ impl BatchFetcher {
         failed_sources.sort_unstable();
         failed_sources.dedup();
         for source in failed_sources {
+            tracing::debug!(%source, "a request for batches has timed out");
             peers.record_fetch_failure(source);
             self.windows.entry(source).or_default().record_timeout();
         }

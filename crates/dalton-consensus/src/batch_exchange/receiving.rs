@@ -161,7 +161,7 @@ impl BatchExchange {
         if !self.fetcher.is_requested(&id) {
             return BatchArrival::NotAwaited;
         }
-        self.fetcher.handle_answer(env.now.monotonic, sender, &id, &env.peers);
+        self.fetcher.handle_answer(env.now.monotonic, sender, &id, &mut env.peers);
         if self.fetcher.begin_refill(env.now.monotonic) {
             self.request_batches(env, chain);
         }

@@ -35,7 +35,7 @@ fn measure_megabytes_per_s(get_lie_time: impl Fn(&Request) -> MonotonicTime) -> 
         let now = MonotonicTime(now_ms * 1_000_000);
         let next_step_at = now + Duration::from_millis(STEP_MS as u64);
         for (_, source, id) in answers.extract_if(.., |(at, _, _)| *at <= next_step_at) {
-            fetcher.handle_answer(now, source, &id, &peers);
+            fetcher.handle_answer(now, source, &id, &mut peers);
             total_bytes += u64::from(missing.remove(&id)) * u64::from(BATCH_BYTES);
         }
         // As many as the blocks within the execution depth hold at full load.
@@ -116,7 +116,7 @@ fn fetch_over_slow_link(bytes_per_ms: u64) -> (u64, u64, u64) {
     for now_ms in 0.. {
         let now = MonotonicTime(now_ms * 1_000_000);
         while let Some((_, source, id)) = link.pop_front_if(|(due_ms, _, _)| *due_ms <= now_ms) {
-            fetcher.handle_answer(now, source, &id, &peers);
+            fetcher.handle_answer(now, source, &id, &mut peers);
             missing.retain(|other| *other != id);
         }
         if missing.is_empty() {

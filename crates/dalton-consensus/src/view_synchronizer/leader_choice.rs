@@ -8,7 +8,7 @@ use super::{ViewChangeReason, ViewSynchronizer};
 use crate::block_rule::iter_cutoff_closes;
 use crate::chain_state::{ChainState, MAX_LAG_BLOCKS};
 use crate::environment::Environment;
-use crate::timing::MAX_REPORT_DELAY_MS;
+use crate::timing::{CUTOFF_QUIET_PERIOD_MS, MAX_REPORT_DELAY_MS};
 use crate::{Status, Suspicion, get_leader};
 
 /// How many views ahead a validator searches for a usable leader.
@@ -70,8 +70,12 @@ impl ViewSynchronizer {
         chain: &ChainState<impl Application>,
         leader: ValidatorIndex,
     ) -> bool {
+        let quiet_end_ms = env.now.to_timestamp().add_ms(CUTOFF_QUIET_PERIOD_MS);
+        let find_cutoff =
+            || chain.application.find_next_cutoff(chain.tree.committed_header.time_ms);
         self.pacemaker.is_view_healthy()
             && !self.is_preferred_leader(env, chain, leader)
+            && find_cutoff().is_none_or(|cutoff_ms| cutoff_ms > quiet_end_ms)
             && self.placement.can_hand_over(env.now.monotonic)
             && !self.pacemaker.has_backlog(env.now.monotonic, self.find_next_close_time(env, chain))
             && self.find_preferred_view(env, chain).is_some()
