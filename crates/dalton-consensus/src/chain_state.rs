@@ -25,7 +25,7 @@ pub const MAX_PIPELINE_BYTES: usize = MAX_PROPOSAL_WINDOW_BYTES / 4;
 pub const MAX_PROPOSAL_WINDOW_BYTES: usize = 32 << 20;
 /// A validator further behind than this is unavailable to clients and is passed over as leader.
 pub const MAX_LAG_BLOCKS: u64 = MAX_PIPELINE_DEPTH;
-const CAUGHT_UP_LAG_BLOCKS: u64 = 2;
+const CAUGHT_UP_LAG_BLOCKS: u64 = 4;
 
 pub struct ChainState<A: Application> {
     pub application: A,
