@@ -38,7 +38,7 @@ Three ways to remove it failed on paper:
 | Wait for a bounded time, then treat the earlier hold as spent | Activity after the cutoff decides whether a bid is valid |
 | At the cutoff, exclude a bidder that is in a large backlog | An auctioneer inflates its own book to invalidate its bidders' bids elsewhere |
 
-Each trades a delay for a wrong award, so the delay stays.
+Each trades a delay for a wrong award, so the delay stays. [Collection waits for it](loan-collection.md#two-more-receipts-to-wait-for).
 
 ## The audit file
 

@@ -33,3 +33,9 @@ was built. The report always judges, and the process tests in CI ignore five nam
 ## Cost of sealed probes in chaos
 
 With key generation in every seed, a seed took 11 CPU seconds in a release build, against 0.45 in a test build without. `max_sealing_validator_count = 6` keeps it to the small clusters.
+
+## Two allowances that the guarantees do not make
+
+`recovery` allowed 2 s per Byzantine leader, where a view timeout is 0.4 s on a local network and at most 1.4 s on the reference topology. The checker now computes the timeout from the
+scenario. Reading it from the validators would let a wrong timeout excuse itself. The bids of an auction whose creation never applied were skipped, and are now violations
+unless a fault was active during the creation. Neither change made a scenario of the tests or one of their chaos seeds fail.

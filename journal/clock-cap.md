@@ -49,10 +49,8 @@ shows is convicted too. So it stops signing after 10 s. Recovery with 64 validat
 
 Disciplined sources are exempt, so a well-run cluster does not pay this.
 
-**Open defect.** The rule assumes that a quorum of answers shows a validator the cluster's time. A validator that reaches only `f`
-honest stake and the Byzantine validators has a quorum, so it keeps signing, and they can hide the drift from it until it is
-convicted. A reviewer reproduced this in the mesh. It violates `no_false_penalty`, and no fix has been tried. A candidate is an
-allowance in the ledger that grows while a validator's committed reports cover too little stake; a liar could earn it too.
+The rule assumes that a quorum of answers shows a validator the cluster's time. Byzantine answers need not, so the
+[skew limit](skew-limit.md) now covers drift.
 
 ## The raw clock
 

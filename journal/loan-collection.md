@@ -25,12 +25,37 @@ The wrong guess was that arrears would finish whatever the limit left. They repe
 The linear system was also rejected too early. Every loan has an auctioneer as one party, so eliminating the bidders first is cubic only in the short auctioneers.
 Its solution is rounded as one flow, because a cent that rounding leaves over would circle as slowly as the original shortfall.
 
-A direct solution runs in one block, and later blocks are charged its steps. In a development build on a busy host it took 27 ms for 50 accounts that all
-owe each other, and 104 ms for an auctioneer with 3,200 bidders. Its limit on operations stays, because the cubic case would otherwise stall block execution.
+A direct solution first ran in one block, and later blocks were charged its steps. In a development build on a busy host it took 27 ms for 50 accounts that all
+owe each other, and 104 ms for an auctioneer with 3,200 bidders. It had a limit on operations, because the cubic case would otherwise stall block execution.
 
 On 1,002 networks of under 30 accounts, with debts of up to 2^64 cents, a solution in exact fractions covers 4,609 accounts. The ledger found none of them
 short, and paid each within 3 cents of that solution. No account was in more than 9 direct solutions. On 100 of the networks, the overestimate made 38 of 472
 covered accounts short. The promise check's model gave the ledger's losses and step count on all 1,002.
+
+## No limit on a direct solution
+
+Beyond 131,072 operations, or 32 solutions of one account, an account paid only its cash, and its solvent lender could default. A higher limit only moves that case, and
+none lets a few auctioneers stall every block. So the solution is now state that any block resumes. Development build on a busy host, with accounts that all owe each other:
+
+| Short accounts | Steps of the direct solution | Their time | Steps with the revisions before it |
+| --- | --- | --- | --- |
+| 50 | 110,836 | 98 ms | 763,686 |
+| 80 | 348,151 | 304 ms | 2,007,111 |
+| 150 | 1,773,804 | 1,255 ms | 7,572,354 |
+
+Persistent maps make it over three times slower in total, but a block's 4,096 steps take under 4 ms on average. The limit of 32 also ensured termination. That now follows from
+solving exactly for every account that has been short: the first version dropped a covered account and never took it back.
+
+20,000 new random networks all terminated, and no short account kept funds. On 600 of them the promise check's model gave the same losses and step counts. A solution in exact fractions covers 1,166 of their
+borrowers: none was short, and every account's net result was within 3.2 cents. Gross payments between short accounts can differ far more, because a nearly closed cycle multiplies a rounded cent.
+
+## Two more receipts to wait for
+
+- A loan of rules version 1 that a hold postponed paid its lender after that lender had defaulted.
+- A delayed auction cannot default its own parties, which wait without a deadline. It could default a third account: the escrow that it returns pays its auctioneer's arrears, and the
+  lender of those arrears did not wait. A round now includes the accounts that are in arrears to a short one. Including all defaulters would let one of them slow every round.
+
+The test of each fails without its change.
 
 ## Smaller decisions
 

@@ -49,6 +49,8 @@ The suspension after a commit gap covers this evidence too. The distance from th
 first block counts as neither a gap nor a silence. I first missed the second: with a genesis file
 that is years old, it gave everyone hours of allowance.
 
+Rules version 2 replaces this allowance with the [skew limit](skew-limit.md), because a validator can drift while it reports.
+
 ## One penalty at a time
 
 Deducting per offence would empty an honest operator's bond in seconds of one fault, and needs a set
