@@ -48,6 +48,11 @@ no guarantee: block time stays in the honest range either way.
 
 The attestation is the report's own entry, which was always zero, so the operation's encoding is unchanged.
 
+## An endless exchange of probes
+
+`hidden-drift.toml` cuts one link by delaying it beyond the 6 s for which an echo is valid. Each reply on that link requested another, so every heartbeat started an endless
+exchange: 165 packets per second and validator in a run of 300 s, and 416 in one of 900 s. I first blamed the transport. A probe whose echo expired in transit now gets no immediate reply.
+
 ## Review of two earlier limits
 
 - **A source step of 35 ms under a false bound of 1 ms** has a spread limit of 14 ms instead of 10. That is right. A source that states such a bound keeps its cap of 25 ms, and the

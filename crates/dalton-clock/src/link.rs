@@ -108,6 +108,15 @@ fn is_within_freshness(time: Option<MonotonicTime>, now: MonotonicTime) -> bool 
     time.is_some_and(|time| now.0.saturating_sub(time.0) <= FRESHNESS_NS)
 }
 
+/// Returns whether the echo in `probe` has expired in transit, and not while the peer held it.
+pub(crate) fn has_delayed_echo(probe: &Probe, session: u64, received_at: MonotonicTime) -> bool {
+    probe.echo.is_some_and(|echo| {
+        let age_ns = received_at.0.saturating_sub(echo.sent_at.0);
+        let hold_ns = probe.sent_at.0.saturating_sub(echo.received_at.0);
+        echo.session == session && age_ns > MAX_ECHO_AGE_NS && hold_ns < FRESHNESS_NS
+    })
+}
+
 impl Link {
     pub fn is_fresh(&self, now: MonotonicTime) -> bool {
         is_within_freshness(self.sampled_at, now)

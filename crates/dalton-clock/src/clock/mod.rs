@@ -15,7 +15,7 @@ use crate::calibration::{Calibration, CalibrationState};
 use crate::cap::{BASE_CAP, Cap, is_disciplined};
 use crate::correction::{Correction, SLEW_DURATION};
 use crate::interval::{Interval, MILLISECOND, Nanoseconds, saturate_to_i64};
-use crate::link::{ClockOffsets, Link, Measurement};
+use crate::link::{ClockOffsets, Link, Measurement, has_delayed_echo};
 use crate::probe::{Dispute, Probe};
 use crate::source_record::SourceRecord;
 use crate::source_slew::SourceSlew;
@@ -253,7 +253,8 @@ impl Clock {
         if self.state != State::Tracking && !was_fresh && link.is_fresh(received_at.monotonic) {
             self.next_evaluation = MonotonicTime(0);
         }
-        probe.needs_reply
+        // On a link that is too slow to become fresh, each reply would request another.
+        probe.needs_reply && !has_delayed_echo(probe, self.session, received_at.monotonic)
     }
 
     /// Call this after [`Self::update`].

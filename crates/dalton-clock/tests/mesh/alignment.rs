@@ -65,3 +65,25 @@ fn a_byzantine_validator_that_completes_the_quorum_with_a_long_round_trip_does_n
  {
     assert_eq!(measure_alignment_ms(&[(0, 1100), (1020, 10)]), Some(2000));
 }
+
+#[test]
+fn exchange_of_replies_ends_also_on_a_link_that_is_too_slow_to_measure() {
+    for delay_ms in [100, 4000] {
+        let context = TestChain::new(&[1; 4], 1).context;
+        let mut clocks = [0, 1].map(|index| {
+            Clock::new(context.clone(), to_validator(index), None, read_clocks(index, 0))
+        });
+        let needs_reply = |&hop: &usize| {
+            let (sender, recipient, sent_ms) = (hop % 2, 1 - hop % 2, hop as i64 * delay_ms);
+            let probe =
+                clocks[sender].create_probe(to_validator(recipient), read_clocks(sender, sent_ms));
+            clocks[recipient].handle_probe(
+                to_validator(sender),
+                &probe,
+                read_clocks(recipient, sent_ms + delay_ms),
+            )
+        };
+        let reply_count = (0..100).take_while(needs_reply).count();
+        assert_eq!(reply_count, if delay_ms == 100 { 2 } else { 1 });
+    }
+}
