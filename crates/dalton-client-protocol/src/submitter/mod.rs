@@ -275,6 +275,9 @@ impl Submitter {
                 }
                 self.selector.suspend_validator(now, validator, is_overloaded);
                 self.detect_congestion(now);
+                if !is_overloaded {
+                    self.leave_unavailable_validator(now, validator);
+                }
             }
             Refusal::Malformed { .. }
             | Refusal::Oversized { .. }
@@ -296,6 +299,10 @@ impl Submitter {
     ) {
         let one_way_delay = self.selector.get_round_trip(validator).unwrap_or_default() / 2;
         self.progress.record_status(now, commit_age.map(|age| age.saturating_add(one_way_delay)));
+        if commit_age.is_none() {
+            self.selector.suspend_validator(now, validator, false);
+            self.leave_unavailable_validator(now, validator);
+        }
         self.next_check_at = self.next_check_at.map(|check_at| check_at.min(now));
     }
 

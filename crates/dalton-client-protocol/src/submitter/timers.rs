@@ -167,7 +167,7 @@ impl Submitter {
     }
 
     /// Asks a near validator, which answers first, and one that is probably honest even if all
-    /// near ones are not.
+    /// near ones are not. It also asks `suspect`, which may have frozen or be cut off.
     fn poll_progress(&mut self, now: MonotonicTime, suspect: ValidatorIndex) {
         if !self.progress.start_poll(now) {
             return;
@@ -182,8 +182,19 @@ impl Submitter {
                 self.actions.push_back(Action::QueryStatus(witness));
             }
         }
-        if excluded == suspect.into() {
-            self.actions.push_back(Action::QueryStatus(suspect));
+        self.selector.expect_response(now, suspect);
+        self.actions.push_back(Action::QueryStatus(suspect));
+    }
+
+    /// A validator learns late that it is cut off, so what it accepted before may be held there too.
+    pub(super) fn leave_unavailable_validator(
+        &mut self,
+        now: MonotonicTime,
+        validator: ValidatorIndex,
+    ) {
+        if !self.budget.is_congested(now) {
+            self.abandon_sends(now, validator, false, |_| true);
+            self.next_resend_at = Some(now);
         }
     }
 

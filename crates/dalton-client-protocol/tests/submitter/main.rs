@@ -107,6 +107,20 @@ fn proof_of_a_bid_that_others_also_held_ends_no_probation() {
 }
 
 #[test]
+fn sends_leave_a_validator_that_finds_itself_cut_off_during_a_stall() {
+    for has_later_load in [false, true] {
+        let mut network = create_warm_network();
+        network.behaviours[0] = Behaviour::Discard;
+        network.stall_chain(600);
+        network.run_load(400);
+        network.behaviours[0] = Behaviour::Refuse(Refusal::Unavailable);
+        network.run_load(if has_later_load { 1000 } else { 0 });
+        network.wait_until_idle();
+        assert!(get_max_latency(&network, 3000) <= 500 + NORMAL_LATENCY_MS);
+    }
+}
+
+#[test]
 fn stall_causes_no_resend_and_few_queries() {
     for duration_ms in [300, 600, 1200, 5000] {
         let mut network = create_warm_network();
@@ -114,7 +128,7 @@ fn stall_causes_no_resend_and_few_queries() {
         network.run_load(7000);
         network.wait_until_idle();
         assert_eq!(network.submitter.get_statistics(), SubmitterStatistics::default());
-        assert!((1..=50).contains(&network.status_query_count));
+        assert!((1..=75).contains(&network.status_query_count));
     }
 }
 
@@ -143,7 +157,8 @@ fn backlog_of_an_outage_adds_at_most_half_of_the_load() {
     let mut network = create_warm_network();
     network.behaviours.fill(Behaviour::Refuse(Refusal::Unavailable));
     network.run_load(10_000);
-    assert!(network.submitter.get_statistics().resend_count <= 1300);
+    // What was in flight, the burst, and 100 per second.
+    assert!(network.submitter.get_statistics().resend_count <= 500 + 256 + 1000);
     network.behaviours.fill(Behaviour::Honest);
     network.run_load(20_000);
     for second in 16..33 {

@@ -182,9 +182,11 @@ impl Network {
                     self.status_query_count += 1;
                     let is_stalled = self.stall_ms.contains(&self.now_ms);
                     let stall_ms = if is_stalled { self.now_ms - self.stall_ms.start } else { 0 };
-                    let is_honest = self.behaviours[validator.to_usize()] != Behaviour::Discard;
-                    let commit_age =
-                        is_honest.then_some(Duration::from_millis(COMMIT_AGE_MS + stall_ms));
+                    let commit_age = match self.behaviours[validator.to_usize()] {
+                        Behaviour::Discard => Some(Duration::MAX),
+                        Behaviour::Refuse(Refusal::Unavailable) => None,
+                        _ => Some(Duration::from_millis(COMMIT_AGE_MS + stall_ms)),
+                    };
                     self.send_frame(validator.to_usize(), Frame::Status(commit_age));
                 }
                 Action::ReportFailure { .. } => println!("{} ms: {action:?}", self.now_ms),
