@@ -243,9 +243,7 @@ impl BatchExchange {
             if let Some(round_trip) =
                 env.peers.find_round_trip(voters.clone(), validators.get_witness_stake() + slack)
             {
-                let detour_ms =
-                    self.dissemination.get_config().coded_broadcast_lead_ms.unwrap_or(0);
-                *lead = round_trip / 2 + margin + Duration::from_millis(detour_ms.into());
+                *lead = round_trip / 2 + margin;
             }
         }
     }

@@ -120,10 +120,6 @@ pub enum StreamMessage {
     },
     /// The validators that may relay the recipient's chunks to the sender.
     AcceptedRelays(ValidatorMask),
-    Parity {
-        parity: Arc<super::coding::Parity>,
-        relay_targets: ValidatorMask,
-    },
 }
 
 impl StreamMessage {
@@ -134,7 +130,6 @@ impl StreamMessage {
             Self::Chunk { chunk, .. } | Self::ForwardedChunk(chunk) => chunk.id.get_priority(),
             // It must not overtake the chunks that it announces.
             Self::LastChunk { id, .. } => id.get_priority(),
-            Self::Parity { .. } => Priority::Datagram,
             Self::RepairRequest(_) => Priority::UrgentDatagram,
         }
     }

@@ -5,7 +5,6 @@
 //! signed, and a block's batches that never assemble are fetched whole.
 
 mod backlog;
-mod coding;
 mod limits;
 mod message;
 mod receiver;
@@ -49,23 +48,11 @@ pub struct DisseminationConfig {
     pub repair_from_peers: bool,
     /// Own chunks go through relays while sending them to every peer would exceed this rate.
     pub egress_budget_mbit_per_s: u32,
-    /// Parity shards per 100 chunks, rounded up per group. An experiment; see
-    /// `journal/chunk-repair.md`.
-    pub parity_percent: u8,
-    /// Replaces regional relays: each shard goes to one validator, which sends it to all. Batches end
-    /// this much earlier. An experiment; see `journal/chunk-relays.md`.
-    pub coded_broadcast_lead_ms: Option<u16>,
 }
 
 impl Default for DisseminationConfig {
     fn default() -> Self {
-        Self {
-            stream_batches: true,
-            repair_from_peers: true,
-            egress_budget_mbit_per_s: 128,
-            parity_percent: 0,
-            coded_broadcast_lead_ms: None,
-        }
+        Self { stream_batches: true, repair_from_peers: true, egress_budget_mbit_per_s: 128 }
     }
 }
 
@@ -89,7 +76,6 @@ pub(crate) struct Dissemination {
     config: DisseminationConfig,
     sender: ChunkSender,
     store: ChunkStore,
-    parity: coding::ParityStore,
     relays: RelaySelection,
     /// By validator.
     limits: Vec<PeerLimits>,
@@ -110,7 +96,6 @@ impl Default for Dissemination {
             config,
             sender: ChunkSender::new(config.get_egress_budget_bytes_per_s()),
             store: ChunkStore::default(),
-            parity: coding::ParityStore::new(),
             relays: RelaySelection::default(),
             limits: vec![PeerLimits::default(); MAX_VALIDATOR_COUNT],
             rejected_until: vec![MonotonicTime::default(); MAX_VALIDATOR_COUNT],
@@ -127,7 +112,6 @@ impl Dissemination {
     /// Call this before the first own transaction.
     pub fn set_config(&mut self, config: DisseminationConfig) {
         self.sender.egress_budget_bytes_per_s = config.get_egress_budget_bytes_per_s();
-        self.sender.config = config;
         self.config = config;
     }
 
@@ -186,7 +170,6 @@ impl Dissemination {
                     self.start_stream(env.now.monotonic, chunk.id);
                     is_stored = self.accept_chunk(env, sender, &chunk, received_at);
                     self.relay_chunk(env, chunk.id, relay_targets);
-                    self.decode_group(env, chunk.id, received_at);
                 }
                 if !is_stored {
                     let size_bytes = chunk.payload.len();
@@ -195,10 +178,6 @@ impl Dissemination {
             }
             StreamMessage::ForwardedChunk(chunk) => {
                 self.accept_chunk(env, sender, &chunk, received_at);
-                self.decode_group(env, chunk.id, received_at);
-            }
-            StreamMessage::Parity { parity, relay_targets } => {
-                self.handle_parity(env, sender, parity, relay_targets)
             }
             StreamMessage::RepairRequest(ids) => self.handle_repair_request(env, sender, &ids),
             StreamMessage::LastChunk { id, .. } if is_own(id) => {

@@ -34,10 +34,7 @@ const DISTANT_CANDIDATE_COUNT: usize = 10;
 impl Dissemination {
     pub(super) fn schedule_repair(&mut self, env: &mut Environment, id: ChunkId) {
         let (noticed_at, stream) = (env.now.monotonic, self.store.get_stream_mut(id));
-        // The shards of a coded broadcast take paths whose delays differ by this much.
-        let is_coded = self.config.coded_broadcast_lead_ms.is_some() && stream.uses_relays;
-        let detour = Duration::from_millis(if is_coded { 250 } else { 0 });
-        let next_attempt_at = noticed_at + MIN_REORDER_DELAY + stream.reorder_delay + detour;
+        let next_attempt_at = noticed_at + MIN_REORDER_DELAY + stream.reorder_delay;
         let repair =
             Repair { noticed_at, next_attempt_at, attempt_count: 0, expected_sender: None };
         stream.insert_missing(id.sequence, repair);

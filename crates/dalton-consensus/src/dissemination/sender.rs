@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use dalton_types::{Batch, LinkStatus, MonotonicTime, Signature, SignedBatchId, ValidatorMask};
 
-use super::coding::{PARITY_OVERHEAD_BYTES, encode_group};
 use super::message::{BATCH_END_BYTES, CHUNK_OVERHEAD_BYTES, MAX_PAYLOAD_BYTES};
 use super::routing::{Route, RoutingTable};
 use super::store::ChunkStore;
@@ -58,10 +57,6 @@ pub(super) struct ChunkSender {
     pub egress_budget_bytes_per_s: u64,
     /// They would discard new batches, and need their bandwidth to catch up.
     pub lagging_peers: ValidatorMask,
-    pub config: super::DisseminationConfig,
-    /// The chunks of the regular stream that no parity covers yet.
-    group: Vec<Arc<Chunk>>,
-    shard_count: usize,
     payload_bytes: usize,
     /// By [`StreamKind`].
     streams: [OutgoingStream; 2],
@@ -79,9 +74,6 @@ impl ChunkSender {
             egress_budget_bytes_per_s,
             lagging_peers: ValidatorMask::EMPTY,
             payload_bytes: MIN_DATAGRAM_BYTES - CHUNK_OVERHEAD_BYTES,
-            config: Default::default(),
-            group: Vec::new(),
-            shard_count: 0,
             streams: Default::default(),
             open_batch: OpenBatch::default(),
             bytes_per_s: 0.0,
@@ -93,8 +85,7 @@ impl ChunkSender {
     pub fn update_payload_size(&mut self, links: &[LinkStatus]) {
         let smallest = links.iter().map(|link| link.max_datagram_bytes).min();
         self.payload_bytes = smallest.unwrap_or(0).clamp(MIN_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES)
-            - CHUNK_OVERHEAD_BYTES
-            - PARITY_OVERHEAD_BYTES * usize::from(self.config.parity_percent > 0);
+            - CHUNK_OVERHEAD_BYTES;
     }
 
     pub fn is_open_batch_relayed(&self) -> bool {
@@ -212,53 +203,17 @@ impl ChunkSender {
         let chunk = Arc::new(chunk);
 
         // The end goes directly, so that every peer learns what it lacks whatever its relays do.
-        let max_copy_count = uses_relays.then_some(affordable_count.max(MIN_COPY_LIMIT));
-        let routes = self.plan_routes(env, id, max_copy_count.filter(|_| end.is_none()));
+        let routes = if uses_relays && end.is_none() {
+            let max_copy_count = affordable_count.max(MIN_COPY_LIMIT);
+            self.routing.plan_routes(&env.peers, id, recipients, max_copy_count)
+        } else {
+            recipients.iter_indexes().map(Route::direct).collect()
+        };
         for Route { recipient, relay_targets } in routes {
             let chunk = Arc::clone(&chunk);
             send_message(env, recipient, StreamMessage::Chunk { chunk, relay_targets });
         }
-        store.insert_own_chunk(env.now.monotonic, Arc::clone(&chunk));
-        if self.config.parity_percent > 0 && kind == StreamKind::Regular {
-            self.group.push(chunk);
-            let group_size = if self.config.coded_broadcast_lead_ms.is_some() { 32 } else { 8 };
-            if end.is_some() || self.group.len() == group_size {
-                for parity in
-                    encode_group(&std::mem::take(&mut self.group), self.config.parity_percent)
-                {
-                    for Route { recipient, relay_targets } in
-                        self.plan_routes(env, id, max_copy_count)
-                    {
-                        let parity = Arc::clone(&parity);
-                        send_message(
-                            env,
-                            recipient,
-                            StreamMessage::Parity { parity, relay_targets },
-                        );
-                    }
-                }
-            }
-        }
-    }
-
-    fn plan_routes(
-        &mut self,
-        env: &Environment,
-        id: ChunkId,
-        max_copy_count: Option<usize>,
-    ) -> Vec<Route> {
-        let recipients = self.list_recipients(env);
-        match max_copy_count {
-            None => recipients.iter_indexes().map(Route::direct).collect(),
-            Some(_) if self.config.coded_broadcast_lead_ms.is_some() => {
-                let ranking =
-                    super::routing::rank_validators(ChunkId { sequence: 0, ..id }, recipients);
-                self.shard_count += 1;
-                let recipient = ranking[self.shard_count % ranking.len()];
-                vec![Route { recipient, relay_targets: recipients - recipient.into() }]
-            }
-            Some(count) => self.routing.plan_routes(&env.peers, id, recipients, count),
-        }
+        store.insert_own_chunk(env.now.monotonic, chunk);
     }
 
     fn record_sent_bytes(&mut self, now: MonotonicTime, size_bytes: usize) {

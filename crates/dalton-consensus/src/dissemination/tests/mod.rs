@@ -10,8 +10,6 @@ const DIRECT: DisseminationConfig = DisseminationConfig {
     stream_batches: true,
     repair_from_peers: true,
     egress_budget_mbit_per_s: u32::MAX,
-    parity_percent: 0,
-    coded_broadcast_lead_ms: None,
 };
 const RELAYED: DisseminationConfig = DisseminationConfig { egress_budget_mbit_per_s: 0, ..DIRECT };
 
@@ -181,20 +179,4 @@ fn a_stream_survives_a_restart_of_its_owner_or_of_a_recipient() {
     cluster.run_for(50);
     cluster.end_batch(&batch, StreamKind::Regular);
     assert_eq!(cluster.wait_for_batch(&batch), 55);
-}
-
-#[test]
-fn parity_replaces_lost_chunks_without_a_request() {
-    let corrected = DisseminationConfig { parity_percent: 25, ..DIRECT };
-    let coded =
-        DisseminationConfig { parity_percent: 75, coded_broadcast_lead_ms: Some(0), ..RELAYED };
-    for (config, max_ms) in [(corrected, WIDE_AREA_DELAY_MS), (coded, 2 * WIDE_AREA_DELAY_MS)] {
-        let mut cluster = Cluster::new(3, 3, config);
-        cluster.measure_delivery_ms(1);
-        cluster.set_filter(|packet| {
-            !packet.is_request()
-                && packet.get_chunk().is_none_or(|chunk| chunk.id.sequence % 4 != 1)
-        });
-        assert!(cluster.measure_delivery_ms(50_000) <= max_ms);
-    }
 }
