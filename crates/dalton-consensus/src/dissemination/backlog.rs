@@ -68,3 +68,40 @@ impl BacklogDetector {
         sum_stake(self.backlogged_peers) >= validators.get_witness_stake()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::Harness;
+
+    /// Returns the result of each sample: the time, the count of delayed links, and their unsent bytes.
+    fn run_samples<const COUNT: usize>(samples: [(u64, u16, usize); COUNT]) -> [bool; COUNT] {
+        let (mut harness, mut detector) = (Harness::new(7), BacklogDetector::default());
+        samples.map(|(now_ms, delayed_count, queued_bytes)| {
+            let create_status = |peer| LinkStatus {
+                peer: ValidatorIndex(peer),
+                max_datagram_bytes: LinkStatus::MIN_DATAGRAM_BYTES,
+                round_trip: Duration::ZERO,
+                queue_delay: Duration::from_millis(100) * u32::from(peer <= delayed_count),
+                bulk_queue_delay: Duration::ZERO,
+                queued_bytes,
+            };
+            harness.set_time(now_ms);
+            detector.update_links(&harness.env, &(1..7).map(create_status).collect::<Vec<_>>())
+        })
+    }
+
+    #[test]
+    fn only_a_majority_starts_a_backlog_and_a_third_prolongs_it_for_a_limited_time() {
+        let samples = [(0, 3), (50, 4), (100, 3), (150, 2), (3000, 3), (3050, 3)];
+        assert_eq!(
+            run_samples(samples.map(|(now_ms, delayed_count)| (now_ms, delayed_count, 10_000))),
+            [false, true, true, false, true, false]
+        );
+    }
+
+    #[test]
+    fn a_lasting_delay_without_unsent_data_or_loss_is_no_backlog() {
+        assert_eq!(run_samples([(0, 6, 0), (750, 6, 0), (800, 6, 10_000)]), [true, false, true]);
+    }
+}

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use dalton_types::{Signature, ValidatorMask};
+use proptest::prelude::*;
 
 use super::cluster::{Cluster, OWNER, OWNER_BYTES_PER_S, Packet, WIDE_AREA_DELAY_MS, to_index};
 use super::{DIRECT, RELAYED};
@@ -169,5 +170,47 @@ fn repairs_are_metered_per_peer_and_not_repeated() {
         cluster.packets.clear();
         cluster.run_for(1);
         assert_eq!(cluster.count_packets(|packet| packet.get_chunk().is_some()), expected_count);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn no_messages_of_an_owner_and_an_accomplice_yield_a_wrong_batch_or_implicate_an_honest_peer(
+        first_sequence in prop::sample::select(&[0, 5000, u64::MAX - 8][..]),
+        steps in prop::collection::vec(
+            (0..6_u8, 0..12_u64, any::<[bool; 3]>(), prop::option::of(0..4_u32), 0..5_u32),
+            1..60,
+        ),
+    ) {
+        let mut cluster = Cluster::new(1, 4, DIRECT);
+        for (kind, offset, [is_direct, is_signed, is_empty], earlier_count, exponent) in steps {
+            let sequence = first_sequence.wrapping_add(offset);
+            let mut chunk = create_chunk(&cluster, 1, sequence, usize::from(!is_empty));
+            let signed_id = cluster.keys.sign_batch_id(cluster.create_batch(0).id);
+            let all = ValidatorMask::from_count(128);
+            let content = Arc::make_mut(&mut chunk);
+            content.end = earlier_count
+                .map(|earlier_chunk_count| BatchEnd { signed_id, verifiers: all, earlier_chunk_count });
+            if is_signed || kind == 0 {
+                content.sign_content(&cluster.keys.context, &cluster.keys.validator_keys[OWNER]);
+            }
+            let message = match kind {
+                0 | 1 => StreamMessage::Chunk { chunk, relay_targets: all },
+                2 | 3 => StreamMessage::ForwardedChunk(chunk),
+                4 => StreamMessage::LastChunk { id: chunk.id, is_reliable: false },
+                _ => StreamMessage::RepairRequest(vec![chunk.id, ChunkId { owner: to_index(999), ..chunk.id }]),
+            };
+            cluster.deliver_message(if is_direct { OWNER } else { 1 }, 2, message);
+            cluster.run_for(6_u64.pow(exponent) - 1);
+        }
+        cluster.run_for(4200);
+        for index in [2, 3] {
+            let node = &cluster.nodes[index];
+            prop_assert!(node.batches.iter().all(|(_, batch)| batch.matches_id()));
+            prop_assert!(list_ignored_peers(&cluster, index).iter().all(|&peer| peer == 1));
+            prop_assert_eq!(node.dissemination.store.count_entries(), 0);
+        }
     }
 }
