@@ -68,15 +68,16 @@ pub const TIMELY_BID_MARGIN_MS: u64 = 42;
 
 /// Peers within this round trip count as one region.
 pub const NEAR_ROUND_TRIP: Duration = Duration::from_millis(20);
-/// A gap is first requested after a delay within these bounds. Each unnecessary request adds a step
-/// to its stream's delay, and four ticks remove one.
+/// A gap is first requested after a delay within these bounds. It follows how late the stream's
+/// requested chunks arrive by themselves, and halves in about 500 ms.
 pub const MIN_REORDER_DELAY: Duration = Duration::from_millis(3);
-pub const MAX_REORDER_DELAY: Duration = Duration::from_millis(15);
-pub const REORDER_DELAY_STEP: Duration = Duration::from_micros(400);
+pub const MAX_REORDER_DELAY: Duration = Duration::from_millis(80);
+/// A link, or this validator's input queue, with a longer delay than this is busy.
+pub const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(15);
 /// A near peer has this long, plus a round trip, to answer a request for a chunk.
 pub const REPAIR_ALLOWANCE: Duration = Duration::from_millis(8);
 /// A relay has failed if its copy of a chunk arrives later than this after the gap was noticed.
-pub const MAX_RELAY_LATENESS: Duration = Duration::from_millis(30);
+pub const MAX_RELAY_LATENESS: Duration = Duration::from_millis(100);
 pub const RELAY_EXCLUSION: Duration = Duration::from_secs(60);
 /// If no chunk follows a batch's last one for this long, the owner announces it reliably. That is
 /// longer than the pauses of a steady load.

@@ -35,7 +35,11 @@ impl PeerLimits {
     pub fn set_owner_rate(&mut self, now: MonotonicTime, rate: &OwnerRate) {
         // The committed rate that the owner uses can be a block newer than `rate`.
         let bytes_per_s = rate.bytes_per_s / 4 * 5 + BATCH_END_BYTES_PER_S;
-        self.receive_bucket.set_rate(now, bytes_per_s, RECEIVE_BURST_FACTOR * rate.bucket_bytes);
+        let size_bytes = RECEIVE_BURST_FACTOR * rate.bucket_bytes;
+        let growth_bytes = size_bytes.saturating_sub(self.receive_bucket.get_size_bytes());
+        self.receive_bucket.set_rate(now, bytes_per_s, size_bytes);
+        // Otherwise an owner whose share grows would fall into the lower half, where all is verified.
+        self.receive_bucket.refill(now).balance_bytes += growth_bytes as i64 / 2;
         self.bid_overdraft_bytes = BID_OVERDRAFT_FACTOR * rate.bid_overdraft_bytes;
         self.relay_bucket.set_rate(
             now,

@@ -7,9 +7,11 @@
 mod backlog;
 mod limits;
 mod message;
+mod rate;
 mod receiver;
 mod relay_selection;
 mod repair;
+mod repair_budget;
 mod routing;
 mod sender;
 mod store;
@@ -28,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use self::backlog::BacklogDetector;
 use self::limits::PeerLimits;
 pub use self::message::{BatchEnd, Chunk, ChunkId, StreamKind, StreamMessage};
+use self::rate::RateEstimate;
 use self::relay_selection::RelaySelection;
 use self::sender::ChunkSender;
 pub(crate) use self::sender::FlushedBatch;
@@ -36,7 +39,7 @@ use crate::Message;
 use crate::allowance::Allowance;
 use crate::batch_exchange::ReceivedBatch;
 use crate::environment::Environment;
-use crate::timing::{MAX_REORDER_DELAY, RECENT_LOSS_PERIOD};
+use crate::timing::{BUSY_QUEUE_DELAY, RECENT_LOSS_PERIOD};
 
 /// How a validator sends and repairs batches. Validators with different settings interoperate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +88,10 @@ pub(crate) struct Dissemination {
     repair_queue: BinaryHeap<Reverse<(MonotonicTime, ChunkId)>>,
     distant_sources: ValidatorMask,
     backlog: BacklogDetector,
+    /// By owner.
+    receive_rates: Vec<RateEstimate>,
+    /// The longest wait of a message for this thread, in the current and the previous tick.
+    input_delays: [Duration; 2],
     last_repair_at: Option<MonotonicTime>,
     events: VecDeque<StreamEvent>,
 }
@@ -102,6 +109,8 @@ impl Default for Dissemination {
             repair_queue: BinaryHeap::new(),
             distant_sources: ValidatorMask::EMPTY,
             backlog: BacklogDetector::default(),
+            receive_rates: vec![RateEstimate::default(); MAX_VALIDATOR_COUNT],
+            input_delays: [Duration::ZERO; 2],
             last_repair_at: None,
             events: VecDeque::new(),
         }
@@ -147,7 +156,12 @@ impl Dissemination {
 
     /// Returns whether chunks of `owner` are missing while the link to it has a queue.
     pub fn has_congestion_loss(&self, owner: ValidatorIndex) -> bool {
-        self.backlog.get_queue_delay(owner) > MAX_REORDER_DELAY && self.store.has_missing(owner)
+        self.backlog.get_queue_delay(owner) > BUSY_QUEUE_DELAY && self.store.has_missing(owner)
+    }
+
+    /// Returns how long messages have recently waited between their arrival and their handling.
+    pub fn get_input_delay(&self) -> Duration {
+        self.input_delays[0].max(self.input_delays[1])
     }
 
     pub fn is_open_batch_relayed(&self) -> bool {
@@ -162,13 +176,15 @@ impl Dissemination {
         message: StreamMessage,
         received_at: MonotonicTime,
     ) {
+        let input_delay = env.now.monotonic.get_duration_since(received_at);
+        self.input_delays[0] = self.input_delays[0].max(input_delay);
         let is_own = |id: ChunkId| id.owner == sender && self.is_owner_accepted(env, sender);
         match message {
             StreamMessage::Chunk { chunk, relay_targets } => {
                 let mut is_stored = false;
                 if is_own(chunk.id) {
                     self.start_stream(env.now.monotonic, chunk.id);
-                    is_stored = self.accept_chunk(env, sender, &chunk, received_at);
+                    is_stored = self.accept_chunk(env, sender, &chunk, received_at, false);
                     self.relay_chunk(env, chunk.id, relay_targets);
                 }
                 if !is_stored {
@@ -177,7 +193,7 @@ impl Dissemination {
                 }
             }
             StreamMessage::ForwardedChunk(chunk) => {
-                self.accept_chunk(env, sender, &chunk, received_at);
+                self.accept_chunk(env, sender, &chunk, received_at, sender == chunk.id.owner);
             }
             StreamMessage::RepairRequest(ids) => self.handle_repair_request(env, sender, &ids),
             StreamMessage::LastChunk { id, .. } if is_own(id) => {
@@ -211,6 +227,14 @@ impl Dissemination {
         let is_lagging = |&peer: &_| env.peers.get_status(peer).is_catching_up;
         self.sender.lagging_peers = env.peers.iter_reachable().filter(is_lagging).collect();
         self.store.handle_tick(env.now.monotonic, get_chunk_lifetime(env));
+        self.input_delays = [Duration::ZERO, self.input_delays[0]];
+        let validators = &env.identity.context.validators;
+        let rates = self.receive_rates.iter_mut().map(|it| it.get_bytes_per_s(env.now.monotonic));
+        let median = validators.find_weighted_quantile(
+            validators.iter_indexes().zip(rates),
+            validators.get_majority_stake(),
+        );
+        self.sender.median_bytes_per_s = median.unwrap_or(0);
         self.relays.update_relays(env);
         self.update_distant_sources(env);
     }

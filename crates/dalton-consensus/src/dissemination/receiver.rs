@@ -28,13 +28,14 @@ const MAX_UNVERIFIED_LEAD: u64 = 64;
 const MAX_GAP_AFTER_PAUSE: u64 = 16;
 
 impl Dissemination {
-    /// Returns whether the chunk was stored.
+    /// Returns whether the chunk was stored. `is_answer` is set if the owner sent it on request.
     pub(super) fn accept_chunk(
         &mut self,
         env: &mut Environment,
         sender: ValidatorIndex,
         chunk: &Arc<Chunk>,
         received_at: MonotonicTime,
+        is_answer: bool,
     ) -> bool {
         let (id, now) = (chunk.id, env.now.monotonic);
         let is_direct = sender == id.owner;
@@ -53,7 +54,7 @@ impl Dissemination {
         if let Some(stored) = self.store.get_chunk(id)
             && (stored.is_authenticated() || stored.chunk == *chunk || self.verify_stored(env, id))
         {
-            self.record_delivery(env, sender, id, false);
+            self.record_delivery(received_at, sender, id, false, is_answer);
             return false;
         }
         let stream = self.store.get_stream(id);
@@ -102,7 +103,8 @@ impl Dissemination {
             stream.pending_ends.insert(id.sequence);
             self.events.push_back(StreamEvent::BatchEnded(end.signed_id));
         }
-        self.record_delivery(env, sender, id, true);
+        self.receive_rates[id.owner.to_usize()].record_bytes(now, chunk.payload.len());
+        self.record_delivery(received_at, sender, id, true, is_answer);
         self.assemble_batch(env, id);
         true
     }

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_types::ValidatorIndex;
+use dalton_types::{MonotonicTime, ValidatorIndex};
 
 use super::message::MAX_REQUESTED_CHUNK_COUNT;
 use super::relay_selection::FAILURE_SCORE;
@@ -21,8 +21,8 @@ use super::{ChunkId, Dissemination, StreamMessage, send_message};
 use crate::environment::{Environment, log_invalid_message};
 use crate::timer::Timer;
 use crate::timing::{
-    MAX_AWAITED_ROUND_TRIP, MAX_RELAY_LATENESS, MAX_REORDER_DELAY, MIN_REORDER_DELAY,
-    REORDER_DELAY_STEP, REPAIR_ALLOWANCE,
+    BUSY_QUEUE_DELAY, MAX_AWAITED_ROUND_TRIP, MAX_RELAY_LATENESS, MAX_REORDER_DELAY,
+    MIN_REORDER_DELAY, REPAIR_ALLOWANCE, TICK_INTERVAL,
 };
 
 const NEAR_SOURCE_COUNT: usize = 2;
@@ -35,8 +35,13 @@ impl Dissemination {
     pub(super) fn schedule_repair(&mut self, env: &mut Environment, id: ChunkId) {
         let (noticed_at, stream) = (env.now.monotonic, self.store.get_stream_mut(id));
         let next_attempt_at = noticed_at + MIN_REORDER_DELAY + stream.reorder_delay;
-        let repair =
-            Repair { noticed_at, next_attempt_at, attempt_count: 0, expected_sender: None };
+        let repair = Repair {
+            noticed_at,
+            next_attempt_at,
+            attempt_count: 0,
+            has_duplicate: false,
+            expected_sender: None,
+        };
         stream.insert_missing(id.sequence, repair);
         self.repair_queue.push(Reverse((next_attempt_at, id)));
         env.timers.schedule(Timer::Stream, next_attempt_at);
@@ -45,11 +50,16 @@ impl Dissemination {
     /// Sends the requests that are due, and schedules the next.
     pub(super) fn request_repairs(&mut self, env: &mut Environment) {
         let mut requests: BTreeMap<ValidatorIndex, Vec<ChunkId>> = BTreeMap::new();
+        let input_delay = self.get_input_delay();
         while let Some(&Reverse((due_at, id))) = self.repair_queue.peek() {
             let repair = self.store.get_stream(id).missing.get(&id.sequence);
             let is_current = repair.is_some_and(|repair| repair.next_attempt_at == due_at);
-            if is_current && due_at > env.now.monotonic {
-                env.timers.schedule(Timer::Stream, due_at);
+            // The chunk, or the answer to the last request, may wait in the input queue.
+            if is_current && due_at + input_delay > env.now.monotonic {
+                env.timers.schedule(
+                    Timer::Stream,
+                    (due_at + input_delay).min(env.now.monotonic + TICK_INTERVAL),
+                );
                 break;
             }
             self.repair_queue.pop();
@@ -103,27 +113,37 @@ impl Dissemination {
     }
 
     /// Notes that `sender` delivered the stored chunk `id`, as the first copy if `is_new`.
+    /// `is_answer` is set if the owner sent it on request.
     pub(super) fn record_delivery(
         &mut self,
-        env: &Environment,
+        received_at: MonotonicTime,
         sender: ValidatorIndex,
         id: ChunkId,
         is_new: bool,
+        is_answer: bool,
     ) {
-        let (now, stream) = (env.now.monotonic, self.store.get_stream_mut(id));
-        match stream.repaired.get(&id.sequence).copied() {
+        let stream = self.store.get_stream_mut(id);
+        let mut repair = stream.repaired.get_mut(&id.sequence);
+        if is_new {
+            stream.repair_budget.record_first_copy(repair.is_some());
+        } else if let Some(repair) = &mut repair
+            && !std::mem::replace(&mut repair.has_duplicate, true)
+        {
+            stream.repair_budget.record_duplicate();
+        }
+        match repair {
             None if is_new => self.relays.add_score(id.owner, sender, -1),
-            // The request was unnecessary.
-            Some(repair)
-                if repair.expected_sender == Some(sender)
-                    && now <= repair.noticed_at + MAX_RELAY_LATENESS =>
-            {
-                stream.repaired.remove(&id.sequence);
-                stream.reorder_delay = (stream.reorder_delay + REORDER_DELAY_STEP)
-                    .min(MAX_REORDER_DELAY - MIN_REORDER_DELAY);
-                self.relays.add_score(id.owner, sender, -FAILURE_SCORE);
+            // The chunk was late, not lost.
+            Some(repair) if repair.expected_sender == Some(sender) && !is_answer => {
+                repair.expected_sender = None;
+                let lateness = received_at.get_duration_since(repair.noticed_at);
+                let excess = lateness.min(MAX_REORDER_DELAY).saturating_sub(stream.reorder_delay);
+                stream.reorder_delay += excess / 8;
+                if lateness <= MAX_RELAY_LATENESS {
+                    self.relays.add_score(id.owner, sender, -FAILURE_SCORE);
+                }
             }
-            Some(_) if is_new => self.last_repair_at = Some(now),
+            Some(_) if is_new => self.last_repair_at = Some(received_at),
             _ => {}
         }
     }
@@ -145,6 +165,11 @@ impl Dissemination {
             && !self.verify_stored(env, ChunkId { sequence, ..id })
         {}
         let mut repair = *self.store.get_stream(id).missing.get(&id.sequence)?;
+        if !self.store.get_stream_mut(id).repair_budget.try_charge_request() {
+            repair.next_attempt_at = env.now.monotonic + TICK_INTERVAL;
+            self.queue_repair(id, repair);
+            return None;
+        }
         if repair.attempt_count == 0 {
             let expected_sender = self.find_expected_sender(env, id);
             repair.expected_sender = Some(expected_sender);
@@ -155,9 +180,13 @@ impl Dissemination {
         let (attempt, (source, timeout)) = (repair.attempt_count..)
             .find_map(|attempt| Some((attempt, self.select_source(env, id, attempt)?)))?;
         (repair.attempt_count, repair.next_attempt_at) = (attempt + 1, env.now.monotonic + timeout);
+        self.queue_repair(id, repair);
+        Some(source)
+    }
+
+    fn queue_repair(&mut self, id: ChunkId, repair: Repair) {
         self.store.get_stream_mut(id).missing.insert(id.sequence, repair);
         self.repair_queue.push(Reverse((repair.next_attempt_at, id)));
-        Some(source)
     }
 
     /// Returns the primary relay of `id`, or the owner if that sends this validator its own copy.
@@ -195,7 +224,7 @@ impl Dissemination {
             let source = ranking[round.checked_rem(ranking.len())?];
             let is_faster = env.peers.get_round_trip(source) + REPAIR_ALLOWANCE < owner_round_trip;
             // Its answer duplicates the owner's, which a link with a queue cannot afford.
-            let is_idle = self.backlog.get_queue_delay(source) < MAX_REORDER_DELAY;
+            let is_idle = self.backlog.get_queue_delay(source) < BUSY_QUEUE_DELAY;
             return (is_idle && (is_faster || round > 0)).then_some((source, Duration::ZERO));
         }
         let mut ranking = rank_validators(id, self.relays.get_accepted_relays(id.owner));
@@ -204,6 +233,7 @@ impl Dissemination {
             ranking.swap(0, 1);
         }
         let index = (round * NEAR_SOURCE_COUNT + step).checked_rem(ranking.len())?;
-        Some((ranking[index], env.peers.get_round_trip(ranking[index]) + REPAIR_ALLOWANCE))
+        let allowance = REPAIR_ALLOWANCE + self.store.get_stream(id).reorder_delay;
+        Some((ranking[index], env.peers.get_round_trip(ranking[index]) + allowance))
     }
 }

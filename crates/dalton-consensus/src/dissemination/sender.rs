@@ -1,11 +1,11 @@
 //! Cutting own batches into chunks, and sending them directly or through relays.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use dalton_types::{Batch, LinkStatus, MonotonicTime, Signature, SignedBatchId, ValidatorMask};
 
 use super::message::{BATCH_END_BYTES, CHUNK_OVERHEAD_BYTES, MAX_PAYLOAD_BYTES};
+use super::rate::RateEstimate;
 use super::routing::{Route, RoutingTable};
 use super::store::ChunkStore;
 use super::{
@@ -13,12 +13,15 @@ use super::{
 };
 use crate::environment::Environment;
 use crate::timer::Timer;
-use crate::timing::{EARLY_LAST_CHUNK_DELAY, LAST_CHUNK_DELAY, SEND_RATE_AVERAGING};
+use crate::timing::{EARLY_LAST_CHUNK_DELAY, LAST_CHUNK_DELAY};
 
 const MIN_DATAGRAM_BYTES: usize = LinkStatus::MIN_DATAGRAM_BYTES;
 /// Above its egress budget an owner may still send this many copies: a primary and a backup relay
 /// in each of nine regions.
 pub(super) const MIN_COPY_LIMIT: usize = 18;
+/// An owner uses relays only above this multiple of the median rate. If all owners are equally busy,
+/// each would forward as much as it saves.
+const HEAVY_OWNER_FACTOR: u64 = 3;
 /// A process numbers its chunks from its clock times this, which is above its predecessor's numbers.
 const SEQUENCES_PER_MILLISECOND: u64 = 1024;
 
@@ -62,9 +65,10 @@ pub(super) struct ChunkSender {
     streams: [OutgoingStream; 2],
     /// Of the regular stream. A batch of bids is sent at once.
     open_batch: OpenBatch,
-    /// An exponential average of the bytes in own chunks, each counted once.
-    bytes_per_s: f64,
-    rate_updated_at: MonotonicTime,
+    /// Of own chunks, each counted once.
+    rate: RateEstimate,
+    /// The median over the stake of all owners' rates.
+    pub median_bytes_per_s: u64,
 }
 
 impl ChunkSender {
@@ -76,8 +80,8 @@ impl ChunkSender {
             payload_bytes: MIN_DATAGRAM_BYTES - CHUNK_OVERHEAD_BYTES,
             streams: Default::default(),
             open_batch: OpenBatch::default(),
-            bytes_per_s: 0.0,
-            rate_updated_at: MonotonicTime::default(),
+            rate: RateEstimate::default(),
+            median_bytes_per_s: 0,
         }
     }
 
@@ -185,9 +189,12 @@ impl ChunkSender {
         end: Option<BatchEnd>,
     ) {
         let recipients = self.list_recipients(env);
-        self.record_sent_bytes(env.now.monotonic, payload.len() + CHUNK_OVERHEAD_BYTES);
-        let affordable_count = (self.egress_budget_bytes_per_s as f64 / self.bytes_per_s) as usize;
-        let uses_relays = !open.is_urgent && affordable_count < recipients.get_count();
+        self.rate.record_bytes(env.now.monotonic, payload.len() + CHUNK_OVERHEAD_BYTES);
+        let bytes_per_s = self.rate.get_bytes_per_s(env.now.monotonic).max(1);
+        let affordable_count = (self.egress_budget_bytes_per_s / bytes_per_s) as usize;
+        let is_heavy = bytes_per_s > HEAVY_OWNER_FACTOR * self.median_bytes_per_s
+            || self.egress_budget_bytes_per_s == 0;
+        let uses_relays = !open.is_urgent && is_heavy && affordable_count < recipients.get_count();
         open.sent_bytes += payload.len();
         open.chunk_count += 1;
         open.first_sent_at.get_or_insert(env.now.monotonic);
@@ -214,13 +221,5 @@ impl ChunkSender {
             send_message(env, recipient, StreamMessage::Chunk { chunk, relay_targets });
         }
         store.insert_own_chunk(env.now.monotonic, chunk);
-    }
-
-    fn record_sent_bytes(&mut self, now: MonotonicTime, size_bytes: usize) {
-        let elapsed: Duration =
-            now.get_duration_since(std::mem::replace(&mut self.rate_updated_at, now));
-        self.bytes_per_s = (self.bytes_per_s * SEND_RATE_AVERAGING.as_secs_f64()
-            + size_bytes as f64)
-            / (SEND_RATE_AVERAGING + elapsed).as_secs_f64();
     }
 }

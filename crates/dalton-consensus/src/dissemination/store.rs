@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use dalton_types::{MAX_VALIDATOR_COUNT, MonotonicTime, ValidatorIndex};
 
+use super::repair_budget::RepairBudget;
 use super::{Chunk, ChunkId};
-use crate::timing::REORDER_DELAY_STEP;
 
 #[derive(Debug)]
 pub struct StoredChunk {
@@ -33,6 +33,7 @@ pub struct Repair {
     pub noticed_at: MonotonicTime,
     pub next_attempt_at: MonotonicTime,
     pub attempt_count: u32,
+    pub has_duplicate: bool,
     /// The validator that should have sent the chunk, from the first request until its copy arrives.
     pub expected_sender: Option<ValidatorIndex>,
 }
@@ -54,6 +55,7 @@ pub struct Stream {
     pub uses_relays: bool,
     /// How much longer than usual a gap must last before its first request.
     pub reorder_delay: Duration,
+    pub repair_budget: RepairBudget,
     /// Each stored or missing sequence number, in order of insertion.
     expiry_queue: VecDeque<(MonotonicTime, u64)>,
 }
@@ -170,7 +172,8 @@ impl ChunkStore {
     pub fn handle_tick(&mut self, now: MonotonicTime, lifetime: Duration) {
         for stream in self.0.iter_mut().flatten() {
             stream.remove_expired(now, lifetime);
-            stream.reorder_delay = stream.reorder_delay.saturating_sub(REORDER_DELAY_STEP / 4);
+            stream.reorder_delay -= stream.reorder_delay / 16;
+            stream.repair_budget.handle_tick();
         }
     }
 

@@ -49,7 +49,9 @@ impl<A: Application> Replica<A> {
         // Without a backlog, an entry waits for the sync in progress and then for its own.
         let sync_delay = get_age(self.env.outbox.get_oldest_withheld_time()) / 2;
         let check_delay = get_age(self.batches.pool.find_oldest_verification_start());
-        self.env.queue_delay = check_delay.max(sync_delay).max(self.backlog.execution_delay);
+        let input_delay = self.batches.dissemination.get_input_delay();
+        self.env.queue_delay =
+            check_delay.max(sync_delay).max(input_delay).max(self.backlog.execution_delay);
         self.env.sync_delay = self.env.outbox.get_sync_delay(now);
 
         let majority_delay = self.env.peers.find_majority_queue_delay(self.env.queue_delay);
@@ -64,6 +66,7 @@ impl<A: Application> Replica<A> {
             (false, true) => tracing::info!(
                 check_ms = check_delay.as_millis(),
                 execution_ms = self.backlog.execution_delay.as_millis(),
+                input_ms = input_delay.as_millis(),
                 sync_ms = sync_delay.as_millis(),
                 majority_ms = majority_delay.as_millis(),
                 network_ms = network_delay.as_millis(),

@@ -180,3 +180,38 @@ fn a_stream_survives_a_restart_of_its_owner_or_of_a_recipient() {
     cluster.end_batch(&batch, StreamKind::Regular);
     assert_eq!(cluster.wait_for_batch(&batch), 55);
 }
+
+#[test]
+fn chunks_that_are_only_late_cause_requests_for_at_most_a_tenth_of_the_stream() {
+    let mut cluster = Cluster::new(1, 6, RELAYED);
+    cluster.set_filter(|packet| {
+        packet.extra_delay_ms = if packet.is_forwarded() { 300 } else { 0 };
+        true
+    });
+    cluster.stream_batch(1_000_000);
+    cluster.packets.clear();
+    // About 1,900 chunks.
+    (0..4).for_each(|_| _ = cluster.stream_batch(500_000));
+    let count_ids = |packet: &cluster::Packet| match &packet.message {
+        StreamMessage::RepairRequest(ids) if packet.sender == 5 => ids.len(),
+        _ => 0,
+    };
+    let request_count: usize = cluster.packets.iter().map(count_ids).sum();
+    assert!((1..=230).contains(&request_count), "{request_count}");
+}
+
+#[test]
+fn an_owner_uses_no_relay_while_most_others_send_as_much() {
+    let mut cluster =
+        Cluster::new(2, 3, DisseminationConfig { egress_budget_mbit_per_s: 1, ..DIRECT });
+    for (busy_count, expects_relays) in [(6, false), (2, true)] {
+        for elapsed_ms in 0..800 {
+            for node in &mut cluster.nodes[..busy_count] {
+                node.dissemination.append_payload(&mut node.env, &[0; 100]);
+            }
+            cluster.run_for(1);
+            cluster.packets.retain(|_| elapsed_ms > 600);
+        }
+        assert_eq!(cluster.count_packets(|packet| packet.is_forwarded()) > 0, expects_relays);
+    }
+}
