@@ -22,6 +22,10 @@ const RECEIVE_INTERVAL: Duration = Duration::from_micros(750);
 /// The most that a kernel timestamp moves `received_at` back. It covers [`RECEIVE_INTERVAL`], and
 /// bounds the effect of a step of the system clock.
 const MAX_PACKET_AGE: Duration = Duration::from_millis(1);
+/// Receiving and sending take turns of about a millisecond, so that neither starves the other and
+/// new `Control` frames overtake a backlog. Receiving gets more: only unsent frames have priorities.
+const MAX_TURN_PACKET_COUNT: usize = 512;
+const MAX_TURN_TRANSMIT_COUNT: usize = 64;
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(crate) struct EventLoop {
@@ -78,9 +82,9 @@ impl EventLoop {
         let (mut packets, mut buffer) = (Vec::new(), Vec::new());
         let mut next_receive_at = None;
         while self.handle_requests() {
-            self.send_packets(&mut buffer);
-            self.wait_for_input(&mut events, next_receive_at);
-            self.sockets.receive_packets(&mut packets);
+            let is_sending = self.send_packets(&mut buffer, MAX_TURN_TRANSMIT_COUNT);
+            self.wait_for_input(&mut events, is_sending, next_receive_at);
+            self.sockets.receive_packets(&mut packets, MAX_TURN_PACKET_COUNT);
             let (now, raw_now) = (Instant::now(), RawInstant::now());
             let packet_count = self.handle_packets(now, raw_now, &mut packets);
             next_receive_at = (packet_count > 0).then_some(now + RECEIVE_INTERVAL);
@@ -91,14 +95,20 @@ impl EventLoop {
                 self.report_statuses(now);
             }
         }
-        self.send_packets(&mut buffer);
+        self.send_packets(&mut buffer, usize::MAX);
         self.transport.close_connections(Instant::now());
-        self.send_packets(&mut buffer);
+        self.send_packets(&mut buffer, usize::MAX);
     }
 
-    fn wait_for_input(&mut self, events: &mut Events, next_receive_at: Option<Instant>) {
-        let is_busy =
-            self.sockets.has_unread_input() || self.sender.wait_for_request(next_receive_at);
+    fn wait_for_input(
+        &mut self,
+        events: &mut Events,
+        is_sending: bool,
+        next_receive_at: Option<Instant>,
+    ) {
+        let is_busy = is_sending
+            || self.sockets.has_unread_input()
+            || self.sender.wait_for_request(next_receive_at);
         let emulation_deadline = self.delay_queues.as_ref().and_then(DelayQueues::get_deadline);
         let deadlines = self.transport.get_deadline().into_iter().chain(emulation_deadline);
         let deadline = deadlines.fold(self.next_status_at, Instant::min);
@@ -199,9 +209,14 @@ impl EventLoop {
         }
     }
 
-    fn send_packets(&mut self, buffer: &mut Vec<u8>) {
+    /// Returns whether it stopped at `max_transmit_count`.
+    fn send_packets(&mut self, buffer: &mut Vec<u8>, max_transmit_count: usize) -> bool {
+        let mut transmit_count = 0;
         let (now, max_segment_count) = (Instant::now(), self.sockets.get_max_segment_count());
-        while let Some(transmit) = self.transport.poll_transmit(now, max_segment_count, buffer) {
+        while transmit_count < max_transmit_count
+            && let Some(transmit) = self.transport.poll_transmit(now, max_segment_count, buffer)
+        {
+            transmit_count += 1;
             self.traffic.record_transmit(&transmit, buffer.len());
             let queues = self.delay_queues.as_mut();
             if !queues.is_some_and(|queues| queues.push_outbound(now, transmit, buffer)) {
@@ -216,6 +231,7 @@ impl EventLoop {
         let get_bytes =
             |peer, priority| self.transport.get_queued_bytes(peer, priority).unwrap_or(0);
         self.sender.update_queue_sizes(get_bytes);
+        transmit_count == max_transmit_count
     }
 
     fn write_to_socket(&mut self, transmit: &Transmit, contents: &[u8]) {

@@ -10,12 +10,14 @@ use dalton_transport::Transmit;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use nix::errno::Errno;
-use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg};
+use nix::sys::socket::{
+    ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt,
+};
 use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
 use socket2::{Domain, SockRef, Socket, Type};
 
-/// Holds about 300 ms of the reference load, as the kernel counts it.
-const TOTAL_BUFFER_BYTES: usize = 8 << 20;
+/// Holds about 1.3 s of the reference load, as the kernel counts it.
+const TOTAL_BUFFER_BYTES: usize = 32 << 20;
 pub const MAX_SOCKET_COUNT: usize = 20;
 /// Receive offload joins packets up to this size.
 const MAX_MESSAGE_BYTES: usize = 1 << 16;
@@ -51,16 +53,22 @@ impl SocketGroup {
     /// Registers the sockets under tokens below [`MAX_SOCKET_COUNT`].
     pub fn new(first: UdpSocket, registry: &Registry) -> io::Result<Self> {
         // The kernel doubles the requested size.
-        Self::with_buffer_request(first, registry, TOTAL_BUFFER_BYTES / 2)
+        let request_bytes = TOTAL_BUFFER_BYTES / 2;
+        Self::with_buffers(first, registry, |socket| {
+            SockRef::from(socket).set_send_buffer_size(request_bytes)?;
+            // Only CAP_NET_ADMIN may exceed `net.core.rmem_max`.
+            setsockopt(socket, sockopt::RcvBufForce, &request_bytes)
+                .or_else(|_| SockRef::from(socket).set_recv_buffer_size(request_bytes))
+        })
     }
 
-    fn with_buffer_request(
+    fn with_buffers(
         first: UdpSocket,
         registry: &Registry,
-        request_bytes: usize,
+        set_buffer_sizes: impl Fn(&UdpSocket) -> io::Result<()>,
     ) -> io::Result<Self> {
         let (address, options) = (first.local_addr()?, SockRef::from(&first));
-        options.set_recv_buffer_size(request_bytes)?;
+        set_buffer_sizes(&first)?;
         let socket_count = TOTAL_BUFFER_BYTES.div_ceil(options.recv_buffer_size()?);
         // `first` was bound without this option, so a second validator on the port still fails.
         options.set_reuse_port(socket_count > 1)?;
@@ -73,8 +81,7 @@ impl SocketGroup {
         }
         let create_member = |(index, socket): (usize, UdpSocket)| {
             let state = UdpSocketState::new((&socket).into())?;
-            state.set_recv_buffer_size((&socket).into(), request_bytes)?;
-            state.set_send_buffer_size((&socket).into(), request_bytes)?;
+            set_buffer_sizes(&socket)?;
             state.enable_transport_errors((&socket).into())?;
             let descriptor = socket.as_raw_fd();
             registry.register(&mut SourceFd(&descriptor), Token(index), Interest::READABLE)?;
@@ -106,11 +113,15 @@ impl SocketGroup {
         self.members.iter().map(|member| member.state.max_gso_segments()).min().unwrap_or(1)
     }
 
-    /// Appends at most one batch of packets and one of errors from each socket.
-    pub fn receive_packets(&mut self, packets: &mut Vec<Packet>) {
+    /// Appends about `max_message_count` messages at most, equally from the readable sockets.
+    pub fn receive_packets(&mut self, packets: &mut Vec<Packet>, max_message_count: usize) {
+        let readable_count = self.members.iter().filter(|member| member.is_readable).count();
+        let max_batch_count = max_message_count.div_ceil(BATCH_SIZE * readable_count.max(1));
         for member in &mut self.members {
-            if member.is_readable {
-                member.receive_batch(&mut self.buffers, packets);
+            for _ in 0..max_batch_count {
+                if member.is_readable {
+                    member.receive_batch(&mut self.buffers, packets);
+                }
             }
             // A process's last packets must precede the error that reports its end.
             if member.has_errors && !member.is_readable {
@@ -219,7 +230,8 @@ mod tests {
         let (mut poll, first) =
             (mio::Poll::new().unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
         let address = first.local_addr().unwrap();
-        let mut group = SocketGroup::with_buffer_request(first, poll.registry(), 212_992).unwrap();
+        let set_size = |socket: &UdpSocket| SockRef::from(socket).set_recv_buffer_size(212_992);
+        let mut group = SocketGroup::with_buffers(first, poll.registry(), set_size).unwrap();
         assert_eq!(UdpSocket::bind(address).unwrap_err().kind(), ErrorKind::AddrInUse);
         // One such buffer holds under 200 of these packets.
         for peer in [(); 200].map(|()| connect_socket(address).unwrap()) {
@@ -232,7 +244,7 @@ mod tests {
                 assert!(!events.is_empty(), "only {} packets arrived", packets.len());
                 events.iter().for_each(|event| group.record_event(event));
             }
-            group.receive_packets(&mut packets);
+            group.receive_packets(&mut packets, 512);
         }
     }
 }

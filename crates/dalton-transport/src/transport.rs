@@ -1,8 +1,9 @@
 //! One validator's end of all its links: packet routing, and the scheduling of peers.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::net::{IpAddr, SocketAddr};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes, BytesMut};
 use dalton_types::{LinkStatus, MAX_VALIDATOR_COUNT, Priority, ValidatorIndex, ValidatorMask};
@@ -20,6 +21,7 @@ use crate::{
 
 /// Twice what the largest validator set sends.
 const PROBES_PER_S: f64 = 2.0 * MAX_VALIDATOR_COUNT as f64;
+const SORT_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Transport {
     shared: SharedEndpoint,
@@ -29,6 +31,12 @@ pub struct Transport {
     readable_peers: ValidatorMask,
     /// The peers that may have a packet to send, or a new deadline.
     changed_peers: ValidatorMask,
+    /// The changed peers that have not had their turn in the current pass, if one has begun.
+    pass_peers: Option<ValidatorMask>,
+    /// The changed peers with new `Control` frames, which do not wait for their turn.
+    urgent_peers: ValidatorMask,
+    /// All indexes by falling round trip, and when to sort them again.
+    farthest_first: (Vec<ValidatorIndex>, Instant),
     deadlines: Vec<Option<Instant>>,
     ordered_deadlines: BTreeSet<(Instant, ValidatorIndex)>,
     probe_limiter: RateLimiter,
@@ -50,6 +58,9 @@ impl Transport {
             peers: (0..MAX_VALIDATOR_COUNT).map(|_| None).collect(),
             readable_peers: ValidatorMask::EMPTY,
             changed_peers: ValidatorMask::EMPTY,
+            pass_peers: None,
+            urgent_peers: ValidatorMask::EMPTY,
+            farthest_first: ((0..MAX_VALIDATOR_COUNT as u16).map(ValidatorIndex).collect(), now),
             deadlines: vec![None; MAX_VALIDATOR_COUNT],
             ordered_deadlines: BTreeSet::new(),
             probe_limiter: RateLimiter::new(now),
@@ -95,6 +106,9 @@ impl Transport {
         check_frame_length(priority, payload.len())?;
         if let Some(link) = self.update_link(peer) {
             link.queue_frame(now, priority, payload);
+            if priority == Priority::Control {
+                self.urgent_peers |= peer.into();
+            }
         }
         Ok(())
     }
@@ -206,6 +220,7 @@ impl Transport {
     }
 
     /// Replaces the contents of `buffer` with up to `max_segment_count` packets for one address.
+    /// A driver that has more to send than it can may pass new inputs between two calls.
     pub fn poll_transmit(
         &mut self,
         now: Instant,
@@ -213,23 +228,34 @@ impl Transport {
         buffer: &mut Vec<u8>,
     ) -> Option<Transmit> {
         buffer.clear();
-        for index in self.changed_peers.iter_indexes() {
-            let mut deadline = None;
-            if let Some(peer) = &mut self.peers[index.to_usize()] {
-                if let Some(link) = &mut peer.link
-                    && let Some(transmit) = link.poll_transmit(now, max_segment_count, buffer)
-                {
-                    return Some(transmit);
+        loop {
+            let pass_peers =
+                *self.pass_peers.get_or_insert(self.changed_peers) & self.changed_peers;
+            if let Some(index) = self.find_urgent_peer(now).or(pass_peers.iter_indexes().next()) {
+                let mut deadline = None;
+                if let Some(peer) = &mut self.peers[index.to_usize()] {
+                    if let Some(link) = &mut peer.link
+                        && let Some(transmit) = link.poll_transmit(now, max_segment_count, buffer)
+                    {
+                        return Some(transmit);
+                    }
+                    deadline = peer.update_deadline(now);
                 }
-                deadline = peer.update_deadline(now);
+                self.set_deadline(index, deadline);
+                self.changed_peers = self.changed_peers - index.into();
+                self.urgent_peers = self.urgent_peers - index.into();
+                self.pass_peers = Some(pass_peers - index.into());
+            } else if let Some((transmit, packet)) = self.shared.packets.pop_front() {
+                // Handshakes end a pass, so that a connection resumes before a dial replaces it.
+                buffer.extend_from_slice(&packet);
+                return Some(transmit);
+            } else {
+                self.pass_peers = None;
+                if self.changed_peers.is_empty() {
+                    return None;
+                }
             }
-            self.set_deadline(index, deadline);
-            self.changed_peers = self.changed_peers - index.into();
         }
-        // Handshakes come last, so that a connection resumes before a dial can replace it.
-        let (transmit, packet) = self.shared.packets.pop_front()?;
-        buffer.extend_from_slice(&packet);
-        Some(transmit)
     }
 
     /// Returns when to call [`Self::handle_timeout`].
@@ -246,6 +272,29 @@ impl Transport {
     pub fn get_queued_bytes(&self, peer: ValidatorIndex, priority: Priority) -> Option<usize> {
         let session = self.get_peer(peer)?.link.as_ref()?.sessions.current.as_ref()?;
         Some(session.sender.get_queued_bytes(priority))
+    }
+
+    /// A broadcast takes milliseconds to leave the host, and near peers can afford to be last.
+    fn find_urgent_peer(&mut self, now: Instant) -> Option<ValidatorIndex> {
+        if self.urgent_peers.get_count() <= 1 {
+            return self.urgent_peers.iter_indexes().next();
+        }
+        let (indexes, next_sort_at) = &mut self.farthest_first;
+        if now >= *next_sort_at {
+            *next_sort_at = now + SORT_INTERVAL;
+            let get_round_trip = |index: &ValidatorIndex| {
+                Some(
+                    self.peers[index.to_usize()]
+                        .as_ref()?
+                        .link
+                        .as_ref()?
+                        .get_status(now)?
+                        .round_trip,
+                )
+            };
+            indexes.sort_by_cached_key(|index| Reverse(get_round_trip(index)));
+        }
+        indexes.iter().copied().find(|&index| self.urgent_peers.contains(index))
     }
 
     fn get_peer(&self, index: ValidatorIndex) -> Option<&Peer> {
