@@ -11,9 +11,16 @@ const BURST_COUNT: f64 = 256.0;
 const MIN_RESENDS_PER_SECOND: f64 = 100.0;
 /// More than one, so that a backlog drains at a rate that grows with each commit.
 const RESENDS_PER_OUTCOME: f64 = 2.0;
-/// Replaces [`RESENDS_PER_OUTCOME`] for [`CONGESTION_PERIOD`] after a sign of congestion.
-const CONGESTED_RESENDS_PER_OUTCOME: f64 = 0.1;
-const CONGESTION_PERIOD: Duration = Duration::from_millis(300);
+/// Replaces [`RESENDS_PER_OUTCOME`] while any validator refuses as overloaded.
+const OVERLOADED_RESENDS_PER_OUTCOME: f64 = 0.2;
+/// Replaces both for [`CONGESTION_PERIOD`] after a sign of congestion.
+const CONGESTED_RESENDS_PER_OUTCOME: f64 = 0.05;
+const CONGESTION_PERIOD: Duration = Duration::from_secs(1);
+/// The most hedges in a burst: enough for a dead entry validator and a dead neighbour.
+const HEDGE_BURST_S: f64 = 2.5;
+const MIN_HEDGE_BURST_COUNT: f64 = 64.0;
+const HEDGES_PER_OUTCOME: f64 = 0.05;
+const MIN_HEDGES_PER_SECOND: f64 = 10.0;
 /// The rate of a backlog's resends, as a share of the client's peak rate of new transactions.
 const BACKLOG_RATE_SHARE: f64 = 0.5;
 const BACKLOG_BURST_DURATION: Duration = Duration::from_millis(50);
@@ -56,17 +63,51 @@ impl ResendBudget {
         self.token_count = self.token_count.min(BURST_COUNT);
     }
 
-    /// Without congestion the bucket holds enough to move every pending transaction to two other
-    /// validators at once.
-    pub fn record_outcome(&mut self, now: MonotonicTime, pending_count: usize) {
-        let earned_count = if self.is_congested(now) {
-            CONGESTED_RESENDS_PER_OUTCOME
-        } else {
-            RESENDS_PER_OUTCOME
+    pub fn record_outcome(
+        &mut self,
+        now: MonotonicTime,
+        pending_count: usize,
+        has_recent_overload: bool,
+    ) {
+        let earned_count = match (self.is_congested(now), has_recent_overload) {
+            (true, _) => CONGESTED_RESENDS_PER_OUTCOME,
+            (false, true) => OVERLOADED_RESENDS_PER_OUTCOME,
+            (false, false) => RESENDS_PER_OUTCOME,
         };
-        // Transactions accumulate between the last outcome and the detection of a failure.
-        let limit = BURST_COUNT + 8.0 * pending_count as f64;
+        let limit = BURST_COUNT + pending_count as f64;
         self.token_count = limit.min(self.token_count + earned_count);
+    }
+}
+
+/// Limits hedges: copies of a transaction that a validator may already have accepted. Unlike a
+/// refused copy, each costs every validator bandwidth and a verification.
+#[derive(Default)]
+pub(super) struct HedgeBudget {
+    spent_count: f64,
+    repaid_at: MonotonicTime,
+}
+
+impl HedgeBudget {
+    /// Returns the hedges that are allowed now, and the size of a full burst.
+    pub fn count_tokens(&mut self, now: MonotonicTime, peak_rate: f64) -> (usize, usize) {
+        self.repay_tokens(
+            now.get_duration_since(self.repaid_at).as_secs_f64() * MIN_HEDGES_PER_SECOND,
+        );
+        self.repaid_at = self.repaid_at.max(now);
+        let burst_count = (peak_rate * HEDGE_BURST_S).max(MIN_HEDGE_BURST_COUNT);
+        ((burst_count - self.spent_count) as usize, burst_count as usize)
+    }
+
+    pub fn spend_tokens(&mut self, count: usize) {
+        self.spent_count += count as f64;
+    }
+
+    pub fn record_outcome(&mut self) {
+        self.repay_tokens(HEDGES_PER_OUTCOME);
+    }
+
+    fn repay_tokens(&mut self, count: f64) {
+        self.spent_count = (self.spent_count - count).max(0.0);
     }
 }
 
@@ -92,12 +133,16 @@ impl BacklogPacer {
         self.peak_counts[0] = self.peak_counts[0].max(self.second.1);
     }
 
+    /// Returns the most new transactions in a recent second.
+    pub fn get_peak_rate(&self) -> f64 {
+        f64::from(self.peak_counts[0].max(self.peak_counts[1]))
+    }
+
     /// Returns whether a resend is allowed now, and counts it if so.
     pub fn take_token(&mut self, now: MonotonicTime) -> bool {
         let is_allowed = self.next_resend_at <= now + BACKLOG_BURST_DURATION;
         if is_allowed {
-            let peak_rate = f64::from(self.peak_counts[0].max(self.peak_counts[1]));
-            let rate = (peak_rate * BACKLOG_RATE_SHARE).max(MIN_RESENDS_PER_SECOND);
+            let rate = (self.get_peak_rate() * BACKLOG_RATE_SHARE).max(MIN_RESENDS_PER_SECOND);
             self.next_resend_at =
                 self.next_resend_at.max(now) + Duration::from_secs_f64(1.0 / rate);
         }

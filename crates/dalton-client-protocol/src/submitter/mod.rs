@@ -25,12 +25,12 @@ use dalton_types::{
 };
 use foldhash::HashMap;
 
-use self::budget::{BacklogPacer, ResendBudget};
+use self::budget::{BacklogPacer, HedgeBudget, ResendBudget};
 use self::health::ConnectionState;
 pub use self::health::Health;
 use self::progress::ProgressMonitor;
 pub use self::selector::{Members, Selector};
-use self::submission::Submission;
+use self::submission::{SendMode, Submission};
 use self::timers::Priority;
 pub use self::timing::compute_backoff;
 use crate::RequestId;
@@ -139,6 +139,7 @@ pub struct Submitter {
     next_resend_at: Option<MonotonicTime>,
     progress: ProgressMonitor,
     budget: ResendBudget,
+    hedge_budget: HedgeBudget,
     backlog_pacer: BacklogPacer,
     statistics: SubmitterStatistics,
     actions: VecDeque<Action>,
@@ -160,6 +161,7 @@ impl Submitter {
             next_resend_at: None,
             progress: ProgressMonitor::new(config.initial_resend_timeout),
             budget: ResendBudget::default(),
+            hedge_budget: HedgeBudget::default(),
             backlog_pacer: BacklogPacer::default(),
             statistics: SubmitterStatistics::default(),
             actions: VecDeque::new(),
@@ -199,18 +201,23 @@ impl Submitter {
         request_id: RequestId,
     ) {
         let Some(submission) = self.submissions.get(&request_id) else { return };
+        // A validator also proves what it has discarded, once another has got it committed.
+        let is_sole_holder = submission.possible_holders == validator.into();
+        let round_trip = self.selector.get_round_trip(validator).unwrap_or_default();
         if let Some(sent_at) = submission.find_send_time(validator) {
-            // A validator also proves what it has discarded, once another has got it committed.
-            let is_sole_holder = submission.possible_holders.get_count() == 1;
             if is_sole_holder {
                 self.selector.record_timely_proof(now, validator);
             }
             self.selector.record_acceptance(now, validator);
             // After a resend to a second holder, it is unknown which copy was committed.
             if submission.attempt_count == 1 || is_sole_holder {
-                let round_trip = self.selector.get_round_trip(validator).unwrap_or_default();
                 self.progress.record_proof(now, sent_at, round_trip);
             }
+        } else if let Some(sent_at) = submission.timed_out_send.filter(|_| is_sole_holder) {
+            // The validator was slow and omitted nothing, so hedges only add to the load.
+            self.selector.end_demotion(now, validator);
+            self.progress.record_proof(now, sent_at, round_trip);
+            self.budget.record_congestion(now);
         }
         for refuser in submission.get_refusers().iter_indexes() {
             self.demote_validator(now, refuser, "it refused a committed transaction");
@@ -220,7 +227,12 @@ impl Submitter {
 
     /// Ends a submission that the driver has decided otherwise, such as by a lookup.
     pub fn finish_submission(&mut self, now: MonotonicTime, request_id: RequestId) {
-        self.budget.record_outcome(now, self.submissions.len());
+        self.budget.record_outcome(
+            now,
+            self.submissions.len(),
+            self.selector.has_recent_overload(now),
+        );
+        self.hedge_budget.record_outcome();
         self.cancel_submission(request_id);
     }
 
@@ -341,7 +353,12 @@ impl Submitter {
         let Some(submission) = self.submissions.get_mut(&request_id) else {
             return ValidatorMask::EMPTY;
         };
-        let recipients = submission.select_recipients(&mut self.selector, now, has_spare_budget);
+        let mode = match self.selector.has_recent_overload(now) {
+            true if self.budget.is_congested(now) => SendMode::Congested,
+            false if has_spare_budget => SendMode::Redundant,
+            _ => SendMode::Normal,
+        };
+        let recipients = submission.select_recipients(&mut self.selector, now, mode);
         if submission.attempt_count > 1 {
             self.statistics.resend_count += recipients.get_count() as u64;
         }

@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use dalton_types::{MAX_VALIDATOR_COUNT, MonotonicTime, Stake, ValidatorIndex, ValidatorMask};
-use rand::SeedableRng;
 use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::health::{ConnectionState, ExpectedResponse, Health, ResponseStage, ValidatorRecord};
-use super::timing::Penalty;
 
 /// A tier holds the round trips up to a quarter and this much above its lowest.
 const TIER_TOLERANCE: Duration = Duration::from_millis(10);
@@ -19,7 +18,10 @@ const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(50);
 /// The shortest and the longest duration of each penalty.
 const SUSPENSION_RANGE: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(1));
 const DEMOTION_RANGE: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(60));
-const SPREADING_RANGE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(30));
+/// The entry validator's share of new transactions halves when it refuses as overloaded, and grows
+/// by this much per second.
+const ENTRY_SHARE_GROWTH_PER_S: f64 = 0.25;
+const OVERLOAD_SUSPENSION: Duration = Duration::from_millis(50);
 const TRIAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a failure counts towards [`Selector::is_cluster_failing`].
 const FAILURE_LIFETIME: Duration = Duration::from_secs(1);
@@ -53,8 +55,8 @@ pub struct Selector {
     /// The members by tier, and within a tier in the user's order.
     ranking: Vec<ValidatorIndex>,
     lowest_round_trip: Duration,
-    /// While it is active, new transactions go to the whole nearest tier.
-    spreading: Penalty,
+    /// The entry validator's share after its last reduction, and the time of that.
+    reduced_entry_share: (f64, MonotonicTime),
     overloaded_at: Option<MonotonicTime>,
     pub(super) rng: ChaCha8Rng,
 }
@@ -66,7 +68,7 @@ impl Selector {
             members: members.clone(),
             ranking: Vec::new(),
             lowest_round_trip: INITIAL_ROUND_TRIP,
-            spreading: Penalty::default(),
+            reduced_entry_share: (1.0, MonotonicTime(0)),
             overloaded_at: None,
             rng: ChaCha8Rng::seed_from_u64(seed),
         };
@@ -182,16 +184,30 @@ impl Selector {
         validator: ValidatorIndex,
         is_overloaded: bool,
     ) {
+        if is_overloaded
+            && self.ranking.first() == Some(&validator)
+            && !self.get_record(validator).suspension.is_active(now)
+        {
+            self.reduced_entry_share = (self.get_entry_share(now) / 2.0, now);
+        }
         let record = &mut self.records[validator.to_usize()];
-        // Spreading lowers the share of an overloaded validator, whose capacity is still needed.
-        let range =
-            if is_overloaded { (SUSPENSION_RANGE.0, SUSPENSION_RANGE.0) } else { SUSPENSION_RANGE };
+        // The capacity of an overloaded validator is still needed.
+        let range = if is_overloaded {
+            (OVERLOAD_SUSPENSION, OVERLOAD_SUSPENSION)
+        } else {
+            SUSPENSION_RANGE
+        };
         record.suspension.start_period(&mut self.rng, now, range);
         (record.needs_acceptance, record.failed_at, record.trial_ends_at) = (true, Some(now), now);
         if is_overloaded {
-            self.spreading.start_period(&mut self.rng, now, SPREADING_RANGE);
             self.overloaded_at = Some(now);
         }
+    }
+
+    pub(super) fn end_demotion(&mut self, now: MonotonicTime, validator: ValidatorIndex) {
+        let record = &mut self.records[validator.to_usize()];
+        record.demotion.end_period(now);
+        record.needs_proof = false;
     }
 
     pub(super) fn record_acceptance(&mut self, now: MonotonicTime, validator: ValidatorIndex) {
@@ -250,9 +266,20 @@ impl Selector {
     }
 
     /// Returns the entry validator if a new transaction should go to it.
-    pub(super) fn find_usable_entry(&self, now: MonotonicTime) -> Option<ValidatorIndex> {
-        let entry = self.ranking.first().copied().filter(|_| !self.spreading.is_active(now));
-        entry.filter(|&entry| self.get_health(now, entry) <= Health::Probation)
+    pub(super) fn find_usable_entry(
+        &mut self,
+        now: MonotonicTime,
+        accepted_health: Health,
+    ) -> Option<ValidatorIndex> {
+        let (entry, share) = (*self.ranking.first()?, self.get_entry_share(now));
+        (self.get_health(now, entry) <= accepted_health && self.rng.random_bool(share))
+            .then_some(entry)
+    }
+
+    fn get_entry_share(&self, now: MonotonicTime) -> f64 {
+        let (share, reduced_at) = self.reduced_entry_share;
+        (share + now.get_duration_since(reduced_at).as_secs_f64() * ENTRY_SHARE_GROWTH_PER_S)
+            .min(1.0)
     }
 
     /// Chooses among the healthiest members outside `excluded`, where every health up to

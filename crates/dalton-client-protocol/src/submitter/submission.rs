@@ -14,6 +14,16 @@ const IMMEDIATE_RESEND_COUNT: u32 = 2;
 const MIN_RESEND_DELAY: Duration = Duration::from_millis(25);
 const MAX_RESEND_DELAY: Duration = Duration::from_secs(1);
 
+/// How much a send may add to the cluster's load.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SendMode {
+    /// A distant validator would do no better than a near one that has just refused.
+    Congested,
+    Normal,
+    /// After a timeout it sends two copies, so that two faulty validators in a row cost one timeout.
+    Redundant,
+}
+
 #[derive(Default)]
 pub(super) struct Submission {
     pub request: SubmissionRequest,
@@ -32,7 +42,10 @@ pub(super) struct Submission {
     pub refused_as_expired: ValidatorMask,
     /// The calls of [`Self::select_recipients`].
     pub attempt_count: u32,
-    pub has_timed_out: bool,
+    /// The time of the last send that a proof timeout ended.
+    pub timed_out_send: Option<MonotonicTime>,
+    /// Whether its next resend replaces a send that was neither refused nor disconnected.
+    pub needs_hedge: bool,
     delayed_resend_count: u32,
     /// The end of its backoff.
     pub resend_at: Option<MonotonicTime>,
@@ -60,18 +73,18 @@ impl Submission {
         self.awaited_sends.extract_if(.., |send| send.0 == validator).count() > 0
     }
 
-    /// Adds recipients until enough are awaited, and returns them. `has_spare_budget` allows a
-    /// second copy after a timeout, so that two faulty validators in a row cost only one timeout.
+    /// Adds recipients until enough are awaited, and returns them.
     pub fn select_recipients(
         &mut self,
         selector: &mut Selector,
         now: MonotonicTime,
-        has_spare_budget: bool,
+        mode: SendMode,
     ) -> ValidatorMask {
         let previous = self.get_awaited();
-        let min_count = if self.has_timed_out && has_spare_budget { 2 } else { 1 };
+        let min_count =
+            if self.timed_out_send.is_some() && mode == SendMode::Redundant { 2 } else { 1 };
         while (self.awaited_sends.len() < min_count || !self.has_enough_recipients(selector))
-            && let Some(validator) = self.select_next_recipient(selector, now)
+            && let Some(validator) = self.select_next_recipient(selector, now, mode)
         {
             self.awaited_sends.push((validator, now));
             self.was_resent_to_holder |= self.possible_holders.contains(validator);
@@ -79,6 +92,7 @@ impl Submission {
             self.tried |= validator.into();
             self.overload_deadline = None;
         }
+        self.needs_hedge = false;
         self.attempt_count = self.attempt_count.saturating_add(1);
         if self.awaited_sends.is_empty() {
             self.tried = ValidatorMask::EMPTY;
@@ -92,16 +106,27 @@ impl Submission {
         &self,
         selector: &mut Selector,
         now: MonotonicTime,
+        mode: SendMode,
     ) -> Option<ValidatorIndex> {
         if self.request.is_bid || self.request.fanout != Fanout::ByOperation {
             return self.select_bid_recipient(selector, now);
         }
         let (strategy, accepted_health) = match (self.attempt_count, self.awaited_sends.len()) {
-            (0, _) => match selector.find_usable_entry(now) {
+            (0, _) if mode == SendMode::Congested => {
+                match selector.find_usable_entry(now, Health::Suspended) {
+                    Some(entry) => return Some(entry),
+                    None => (Strategy::NearbyRandom, Health::Suspended),
+                }
+            }
+            (0, _) => match selector.find_usable_entry(now, Health::Probation) {
                 Some(entry) => return Some(entry),
                 None => (Strategy::NearbyRandom, Health::Probation),
             },
             _ if !self.get_refusers().is_empty() => (Strategy::Nearest, Health::Probation),
+            // A refusal for capacity is no sign of a faulty region.
+            (_, 0) if selector.has_recent_overload(now) => {
+                (Strategy::NearbyRandom, Health::Probation)
+            }
             (1, 0) => (Strategy::NearbyRandom, Health::Normal),
             _ => (Strategy::QuorumRandom, Health::Normal),
         };

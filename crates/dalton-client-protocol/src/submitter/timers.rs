@@ -21,6 +21,9 @@ const ACKNOWLEDGED_SEND_DELAY: Duration = Duration::from_millis(150);
 const MAX_SEND_AGE: Duration = Duration::from_secs(8);
 /// The age from which a transaction belongs to a backlog.
 const BACKLOG_AGE: Duration = Duration::from_secs(2);
+/// With this many sends to a validator, a proof timeout leaves the oldest with it for another
+/// timeout. A proof for that one shows that the validator is only slow.
+const MIN_SEND_COUNT_FOR_CANARY: usize = 64;
 const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The order in which resends get the budget. Within a priority, the oldest is first.
@@ -28,12 +31,13 @@ const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub(super) enum Priority {
     Bid,
     Recent,
+    Hedge,
     Backlog,
     Expired,
 }
 
 impl Priority {
-    pub const ALL: [Self; 4] = [Self::Bid, Self::Recent, Self::Backlog, Self::Expired];
+    pub const ALL: [Self; 5] = [Self::Bid, Self::Recent, Self::Hedge, Self::Backlog, Self::Expired];
 }
 
 impl Submitter {
@@ -207,14 +211,21 @@ impl Submitter {
         is_selected: impl Fn(MonotonicTime) -> bool,
     ) {
         let mut sends = std::mem::take(&mut self.sends[validator.to_usize()]);
+        let mut needs_canary = has_timed_out && sends.len() >= MIN_SEND_COUNT_FOR_CANARY;
         sends.retain(|&(sent_at, request_id)| {
             let submission = self.submissions.get_mut(&request_id);
             let awaited = submission.filter(|it| it.find_send_time(validator) == Some(sent_at));
             let Some(submission) = awaited else { return false };
             if is_selected(sent_at) {
                 submission.stop_awaiting(validator);
-                submission.has_timed_out |= has_timed_out;
-                self.queue_resend(now, request_id);
+                submission.needs_hedge = true;
+                submission.timed_out_send = has_timed_out.then_some(sent_at);
+                if !submission.request.is_bid && std::mem::take(&mut needs_canary) {
+                    submission.resend_at = Some(now + self.progress.get_proof_timeout());
+                    self.reschedule_timer(request_id);
+                } else {
+                    self.queue_resend(now, request_id);
+                }
             }
             !is_selected(sent_at)
         });
@@ -238,6 +249,8 @@ impl Submitter {
             Priority::Expired
         } else if submission.request.is_bid {
             Priority::Bid
+        } else if submission.needs_hedge {
+            Priority::Hedge
         } else if is_recent {
             Priority::Recent
         } else {
@@ -246,23 +259,48 @@ impl Submitter {
     }
 
     fn send_queued_resends(&mut self, now: MonotonicTime) {
-        let is_loaded = self.budget.is_congested(now) || self.selector.has_recent_overload(now);
-        while let Some(&(priority, request_id)) = self.queued_resends.first() {
-            let token_count = self.budget.count_tokens(now);
-            if self.get_priority(now, request_id) != priority {
-                self.queued_resends.pop_first();
-                self.queue_resend(now, request_id);
-            } else if token_count == 0
-                || (priority >= Priority::Backlog && !self.backlog_pacer.take_token(now))
-            {
-                break;
-            } else {
-                let has_spare_budget = !is_loaded && token_count > self.queued_resends.len();
-                self.queued_resends.pop_first();
-                let recipients = self.send_transaction(now, request_id, has_spare_budget);
-                self.budget.spend_tokens(recipients.get_count().max(1));
+        for priority in Priority::ALL {
+            let range = (priority, 0)..=(priority, RequestId::MAX);
+            while let Some(&(_, request_id)) = self.queued_resends.range(range.clone()).next() {
+                if self.get_priority(now, request_id) != priority {
+                    self.queue_resend(now, request_id);
+                } else if !self.try_resend(now, priority, request_id) {
+                    break;
+                }
+                self.queued_resends.remove(&(priority, request_id));
             }
         }
         self.next_resend_at = (!self.queued_resends.is_empty()).then(|| now + BUDGET_POLL_INTERVAL);
+    }
+
+    /// Returns `false` if the budget does not allow the resend yet.
+    fn try_resend(
+        &mut self,
+        now: MonotonicTime,
+        priority: Priority,
+        request_id: RequestId,
+    ) -> bool {
+        if priority == Priority::Hedge {
+            let is_congested = self.budget.is_congested(now);
+            let (token_count, burst_count) =
+                self.hedge_budget.count_tokens(now, self.backlog_pacer.get_peak_rate());
+            // Under congestion there is no burst, only the rate at which the budget refills.
+            if token_count < if is_congested { burst_count } else { 1 } {
+                return false;
+            }
+            let has_spare_budget =
+                !is_congested && token_count >= 2 * self.queued_resends.len() + burst_count / 3;
+            let recipients = self.send_transaction(now, request_id, has_spare_budget);
+            self.hedge_budget.spend_tokens(recipients.get_count());
+        } else {
+            if self.budget.count_tokens(now) == 0
+                || (priority >= Priority::Backlog && !self.backlog_pacer.take_token(now))
+            {
+                return false;
+            }
+            let recipients = self.send_transaction(now, request_id, false);
+            self.budget.spend_tokens(recipients.get_count().max(1));
+        }
+        true
     }
 }

@@ -61,6 +61,12 @@ impl Penalty {
         now < self.ends_at
     }
 
+    pub fn end_period(&mut self, now: MonotonicTime) {
+        if self.is_active(now) {
+            (self.ends_at, self.exponent) = (now, self.exponent.saturating_sub(1));
+        }
+    }
+
     /// Starts a period between `min_duration` and `max_duration`, unless one is running.
     pub fn start_period(
         &mut self,

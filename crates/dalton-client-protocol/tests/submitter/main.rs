@@ -138,9 +138,32 @@ fn load_above_the_capacity_of_the_entry_spreads_over_its_region() {
     network.behaviours.fill(Behaviour::LimitRate(3));
     network.run_load(20_000);
     network.wait_until_idle();
-    assert!(network.submitter.get_statistics().resend_count <= 200);
+    let resend_count = network.submitter.get_statistics().resend_count;
+    assert!(resend_count <= 200, "resend_count is {resend_count}");
     let remote_count = list_recipients(&network).into_iter().filter(|&index| index >= 4).count();
     assert!(remote_count <= 1000, "remote_count is {remote_count}");
+}
+
+#[test]
+fn entry_regains_all_of_the_load_after_a_brief_overload() {
+    let mut network = create_warm_network();
+    network.behaviours[0] = Behaviour::Refuse(Refusal::Overloaded);
+    network.run_load(100);
+    network.behaviours[0] = Behaviour::Honest;
+    network.run_load(5000);
+    assert!(list_recipients(&network).ends_with(&[0; 1000]));
+    assert!(list_recipients(&network).into_iter().all(|index| index < 4));
+}
+
+#[test]
+fn queueing_at_every_validator_causes_one_burst_of_hedges() {
+    for (queue_delay_ms, max_resend_count) in [(300, 1300), (1000, 1300), (3000, 2800)] {
+        let mut network = create_warm_network();
+        network.queue_delay_ms = queue_delay_ms;
+        network.run_load(30_000);
+        let resend_count = network.submitter.get_statistics().resend_count;
+        assert!(resend_count <= max_resend_count, "{queue_delay_ms} ms: {resend_count} resends");
+    }
 }
 
 #[test]
@@ -157,8 +180,9 @@ fn backlog_of_an_outage_adds_at_most_half_of_the_load() {
     let mut network = create_warm_network();
     network.behaviours.fill(Behaviour::Refuse(Refusal::Unavailable));
     network.run_load(10_000);
-    // What was in flight, the burst, and 100 per second.
-    assert!(network.submitter.get_statistics().resend_count <= 500 + 256 + 1000);
+    // What was in flight twice, until a third of the stake has refused; the burst; 100 per second.
+    let resend_count = network.submitter.get_statistics().resend_count;
+    assert!(resend_count <= 1000 + 256 + 1000, "resend_count is {resend_count}");
     network.behaviours.fill(Behaviour::Honest);
     network.run_load(20_000);
     for second in 16..33 {

@@ -39,6 +39,8 @@ pub struct Network {
     pub submitter: Submitter,
     pub behaviours: Vec<Behaviour>,
     pub now_ms: u64,
+    /// How long validators hold a transaction while blocks continue without it.
+    pub queue_delay_ms: u64,
     /// The time and recipient of each copy.
     pub sends: Vec<(u64, usize)>,
     /// The start and the latency of each committed transaction.
@@ -72,6 +74,7 @@ impl Network {
             submitter,
             behaviours: vec![Behaviour::Honest; VALIDATOR_COUNT],
             now_ms: 0,
+            queue_delay_ms: 0,
             sends: Vec::new(),
             commits: Vec::new(),
             status_query_count: 0,
@@ -222,7 +225,10 @@ impl Network {
         }
         self.pending.get_mut(&request_id).unwrap().1.push(validator);
         if self.behaviours[validator] != Behaviour::Discard {
-            self.commit_times.entry(self.now_ms + COMMIT_LATENCY_MS).or_default().push(request_id);
+            self.commit_times
+                .entry(self.now_ms + self.queue_delay_ms + COMMIT_LATENCY_MS)
+                .or_default()
+                .push(request_id);
         }
     }
 }
