@@ -102,7 +102,7 @@ pub struct Limits {
     /// Submissions that await a certificate, over all connections. Bids may reach twice this.
     pub max_pending_submissions: u32,
     /// The threads that verify the transactions of peers' batches. The default is the number of
-    /// cores, up to 4.
+    /// cores, up to 4, or up to 12 on x86 without AVX-512 IFMA.
     pub verification_thread_count: Option<u32>,
     /// Submissions are refused while the data directory's file system has less free space.
     pub min_free_disk_mib: u32,

@@ -6,7 +6,9 @@ use std::collections::VecDeque;
 use std::num::NonZero;
 use std::sync::Arc;
 
-use dalton_types::{Batch, ChainContext, Parameters, Timestamp, decode_and_check_batches};
+use dalton_types::{
+    Batch, ChainContext, Ed25519Backend, Parameters, Timestamp, decode_and_check_batches,
+};
 use dalton_validator::Event;
 
 use crate::NodeError;
@@ -14,8 +16,13 @@ use crate::inbox::Inbox;
 use crate::mailbox::Mailbox;
 use crate::threads::{ThreadGroup, ThreadPriority};
 
-/// Enough for about a million signatures per second.
-const MAX_DEFAULT_THREAD_COUNT: usize = 4;
+/// Returns a thread count that is enough for about 800,000 signatures per second.
+fn get_max_default_thread_count() -> usize {
+    match Ed25519Backend::detect_fastest() {
+        Ed25519Backend::Commonware => 4,
+        Ed25519Backend::Dalek => 12,
+    }
+}
 
 pub struct Verification {
     /// Bounded by the peers' budgets, because expired batches are removed.
@@ -30,7 +37,7 @@ impl Verification {
         inbox: &Inbox,
     ) -> Result<Self, NodeError> {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-        let default_count = core_count.min(MAX_DEFAULT_THREAD_COUNT);
+        let default_count = core_count.min(get_max_default_thread_count());
         let groups = threads.create_mailbox::<VecDeque<Vec<Arc<Batch>>>>();
         for _ in 0..thread_count.map_or(default_count, |count| count as usize) {
             let (groups, context, inbox) = (groups.clone(), context.clone(), inbox.clone());

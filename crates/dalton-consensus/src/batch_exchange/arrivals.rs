@@ -70,7 +70,8 @@ impl BatchExchange {
             && self.arrivals.payload_bytes < MAX_PAYLOAD_BYTES
             && !self.arrivals.forgers.contains(id.owner)
             && !id.is_in_bid_slot()
-            && chain.tree.pending.is_empty()
+            && (chain.tree.pending.values())
+                .all(|block| block.derivation.supported_batches.binary_search(id).is_err())
             && !self.fetcher.is_requested(id)
     }
 
