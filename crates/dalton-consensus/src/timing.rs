@@ -103,7 +103,7 @@ pub const MIN_GROUP_DELAY: Duration = Duration::from_millis(3);
 pub const MAX_GROUP_DELAY: Duration = Duration::from_millis(100);
 /// A streamed batch waits for others, whose owners' signatures are verified with its own.
 pub const MAX_ARRIVAL_DELAY: Duration = Duration::from_millis(30);
-/// The time to verify a full group, with slack.
+/// The time to verify a full group with AVX-512 IFMA, and half as much slack.
 pub const VERIFICATION_MARGIN: Duration = Duration::from_millis(15);
 /// How long a block waits for the attestations of reachable verifiers. They are late when CPU time
 /// is short, and verifying locally at once would make it shorter.

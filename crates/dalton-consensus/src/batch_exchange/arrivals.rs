@@ -42,7 +42,8 @@ impl BatchExchange {
         self.arrivals.signed_ids.push(signed);
         let now = env.now.monotonic;
         let slack = self.find_verification_deadline(env, chain, &signed.id).get_duration_since(now);
-        let delay = slack.saturating_sub(MIN_GROUP_DELAY).min(MAX_ARRIVAL_DELAY);
+        // The other half is for verifying the client signatures.
+        let delay = (slack.saturating_sub(MIN_GROUP_DELAY) / 2).min(MAX_ARRIVAL_DELAY);
         env.timers.schedule(Timer::AcceptArrivals, now + delay);
     }
 

@@ -14,6 +14,7 @@ mod streaming;
 #[cfg(test)]
 mod tests;
 mod verification;
+mod verification_speed;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,6 +30,7 @@ pub use self::receiving::{BatchArrival, ReceivedBatch};
 use self::signatures::SignatureRegistry;
 use self::slots::SlotAllocator;
 use self::verification::VerificationGroup;
+use self::verification_speed::VerificationSpeed;
 use crate::Message;
 use crate::allowance::Allowance;
 use crate::batch_builder::{BatchBuilder, NextCutoff};
@@ -68,6 +70,7 @@ pub struct BatchExchange {
     last_voters: ValidatorMask,
     arrivals: ArrivalGroup,
     verification_group: VerificationGroup,
+    verification_speed: VerificationSpeed,
     discard_limits: BTreeMap<ValidatorIndex, DiscardLimit>,
 }
 
@@ -91,6 +94,7 @@ impl BatchExchange {
             last_voters: ValidatorMask::EMPTY,
             arrivals: ArrivalGroup::default(),
             verification_group: VerificationGroup::default(),
+            verification_speed: VerificationSpeed::default(),
             discard_limits: BTreeMap::new(),
         };
         let allowances = Allowance::list_all(&env.identity.context, &OwnerBudgets::IDLE, 0);

@@ -38,6 +38,8 @@ const SLACK_DIVISOR: u64 = 32;
 pub(super) struct VerificationGroup {
     ids: Vec<BatchId>,
     size_bytes: u64,
+    created_at: MonotonicTime,
+    /// [`VERIFICATION_MARGIN`] before the first result is needed.
     deadline: MonotonicTime,
 }
 
@@ -51,6 +53,13 @@ impl BatchExchange {
     }
 
     pub fn handle_checked_batches(&mut self, env: &mut Environment, batches: Vec<CheckedBatch>) {
+        if let Some(pooled) = batches.first().and_then(|first| self.pool.get_batch(&first.id))
+            && let SignatureState::Verifying { started_at } = pooled.state
+        {
+            let size_bytes = batches.iter().map(|batch| u64::from(batch.id.size_bytes)).sum();
+            let duration = env.now.monotonic.get_duration_since(started_at);
+            self.verification_speed.record_sample(size_bytes, duration);
+        }
         let mut attested = Vec::new();
         for checked in batches {
             let Some(pooled) = self.pool.get_batch_mut(&checked.id) else { continue };
@@ -173,10 +182,11 @@ impl BatchExchange {
     }
 
     pub fn handle_verification_timer(&mut self, env: &mut Environment) {
-        if self.verification_group.deadline <= env.now.monotonic {
+        let start_at = self.find_group_start(env);
+        if start_at <= env.now.monotonic {
             self.start_verification(env);
         } else {
-            env.timers.schedule(Timer::Verify, self.verification_group.deadline);
+            env.timers.schedule(Timer::Verify, start_at);
         }
     }
 
@@ -243,14 +253,31 @@ impl BatchExchange {
         }
         pooled.state = SignatureState::Queued;
         let deadline = self.find_verification_deadline(env, chain, &id);
-        env.timers.schedule(Timer::Verify, deadline);
         let group = &mut self.verification_group;
-        group.deadline = if group.ids.is_empty() { deadline } else { deadline.min(group.deadline) };
+        if group.ids.is_empty() {
+            (group.created_at, group.deadline) = (env.now.monotonic, deadline);
+        }
+        group.deadline = group.deadline.min(deadline);
         group.ids.push(id);
         group.size_bytes += u64::from(id.size_bytes);
         if group.size_bytes >= GROUP_BYTES {
             self.start_verification(env);
+        } else {
+            env.timers.schedule(Timer::Verify, self.find_group_start(env));
         }
+    }
+
+    /// A group that takes longer than its deadline allows for starts earlier, unless there is a
+    /// backlog, under which large groups are worth more.
+    fn find_group_start(&self, env: &Environment) -> MonotonicTime {
+        let group = &self.verification_group;
+        if env.queue_delay >= MAX_GROUP_DELAY {
+            return group.deadline;
+        }
+        let duration = self.verification_speed.estimate_duration(group.size_bytes);
+        let excess = duration.saturating_sub(VERIFICATION_MARGIN * 2 / 3);
+        let delay = group.deadline.get_duration_since(group.created_at).saturating_sub(excess);
+        group.created_at + delay.max(MIN_GROUP_DELAY)
     }
 
     fn start_verification(&mut self, env: &mut Environment) {
