@@ -128,10 +128,11 @@ impl BatchExchange {
     ) -> Option<MonotonicTime> {
         let now_ms = env.now.to_timestamp();
         let interval_ms = env.identity.context.parameters.block_interval_ms;
+        let max_count = self.dissemination.get_config().batch_end_count.into();
         // On congested links the extra ends gain nothing, and lengthen every vote.
         let lead_count =
             match self.builder.can_flush_early(now_ms) && !self.builder.send_window.is_limiting() {
-                true => SlotKind::Regular.count_slots_in(interval_ms).max(1),
+                true => SlotKind::Regular.count_slots_in(interval_ms).min(max_count).max(1),
                 false => 1,
             };
         // The other ends are skipped if they would leave no slot for the safe one.

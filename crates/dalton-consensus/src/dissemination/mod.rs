@@ -51,11 +51,22 @@ pub struct DisseminationConfig {
     pub repair_from_peers: bool,
     /// Own chunks go through relays while sending them to every peer would exceed this rate.
     pub egress_budget_mbit_per_s: u32,
+    /// Full chunks wait until there are this many or the batch ends. Packets that leave together cost
+    /// less CPU time at both ends, but the last of them arrives later.
+    pub burst_chunk_count: u16,
+    /// The most batches per close. 0 counts as 1, and the slots allow at most four per 150 ms.
+    pub batch_end_count: u8,
 }
 
 impl Default for DisseminationConfig {
     fn default() -> Self {
-        Self { stream_batches: true, repair_from_peers: true, egress_budget_mbit_per_s: 128 }
+        Self {
+            stream_batches: true,
+            repair_from_peers: true,
+            egress_budget_mbit_per_s: 128,
+            burst_chunk_count: 8,
+            batch_end_count: 4,
+        }
     }
 }
 
@@ -141,9 +152,14 @@ impl Dissemination {
         self.backlog.update_links(env, links)
     }
 
-    /// Adds `bytes` to the open batch of the regular stream, and sends each chunk that is full.
+    /// Adds `bytes` to the open batch of the regular stream, and sends a burst if it is full.
     pub fn append_payload(&mut self, env: &mut Environment, bytes: &[u8]) {
-        self.sender.append_payload(env, &mut self.store, bytes);
+        self.sender.append_payload(
+            env,
+            &mut self.store,
+            bytes,
+            self.config.burst_chunk_count.into(),
+        );
     }
 
     /// Sends the rest of a batch. In the regular stream, its payload and the appended bytes must be

@@ -96,9 +96,15 @@ impl ChunkSender {
         self.open_batch.is_relayed
     }
 
-    pub fn append_payload(&mut self, env: &mut Environment, store: &mut ChunkStore, bytes: &[u8]) {
+    pub fn append_payload(
+        &mut self,
+        env: &mut Environment,
+        store: &mut ChunkStore,
+        bytes: &[u8],
+        burst_chunk_count: usize,
+    ) {
         self.open_batch.unsent.extend_from_slice(bytes);
-        if self.open_batch.unsent.len() >= self.payload_bytes {
+        if self.open_batch.unsent.len() >= burst_chunk_count * self.payload_bytes {
             let mut open = std::mem::take(&mut self.open_batch);
             self.send_full_chunks(env, store, StreamKind::Regular, &mut open);
             self.open_batch = open;

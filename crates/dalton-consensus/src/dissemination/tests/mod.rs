@@ -10,6 +10,8 @@ const DIRECT: DisseminationConfig = DisseminationConfig {
     stream_batches: true,
     repair_from_peers: true,
     egress_budget_mbit_per_s: u32::MAX,
+    burst_chunk_count: 1,
+    batch_end_count: 4,
 };
 const RELAYED: DisseminationConfig = DisseminationConfig { egress_budget_mbit_per_s: 0, ..DIRECT };
 
@@ -27,8 +29,10 @@ fn a_batch_of_any_size_arrives_in_one_delay_and_in_messages_of_one_packet() {
 
 #[test]
 fn full_chunks_leave_before_the_batch_ends_and_follow_the_smallest_path() {
-    for (smallest_bytes, expected_count) in [(1150, 19), (10_100, 2), (60_000, 0)] {
-        let mut cluster = Cluster::new(1, 3, DIRECT);
+    for (smallest_bytes, burst_chunk_count, early_count, expected_count) in
+        [(1150, 1, 19, 20), (1150, 8, 16, 20), (10_100, 1, 2, 3), (60_000, 1, 0, 1)]
+    {
+        let mut cluster = Cluster::new(1, 3, DisseminationConfig { burst_chunk_count, ..DIRECT });
         let links =
             [(1, 60_000), (2, smallest_bytes)].map(|(peer, max_datagram_bytes)| LinkStatus {
                 peer: to_index(peer),
@@ -41,9 +45,9 @@ fn full_chunks_leave_before_the_batch_ends_and_follow_the_smallest_path() {
         let owner = &mut cluster.nodes[OWNER];
         owner.dissemination.handle_link_statuses(&owner.env, &links);
         let batch = cluster.stream_batch(20_000);
-        assert_eq!(cluster.count_packets(|packet| packet.recipient == 1), expected_count);
+        assert_eq!(cluster.count_packets(|packet| packet.recipient == 1), early_count);
         cluster.wait_for_batch(&batch);
-        assert_eq!(cluster.count_packets(|packet| packet.recipient == 1), expected_count + 1);
+        assert_eq!(cluster.count_packets(|packet| packet.recipient == 1), expected_count);
     }
 }
 
