@@ -40,6 +40,9 @@ how clocks converge.
 | Growing by 333 ppm | Over 300 s |
 | Growing by 208 ppm | 279 s |
 
+All nine rows of the hour-long mesh measurement with 64 validators are unchanged. Seeds 3,000,000 to 3,000,199 of the clock sweep guided no fix and all pass,
+with a largest error of 45.4 ms.
+
 ## Cost
 
 One validator that is down or attests nothing makes the limit grow for all, to 2 s in 2.5 hours. Two attestations exclude drift between those two clocks, so a
