@@ -220,6 +220,11 @@ impl BatchBuilder {
         self.early_bids.size_bytes
     }
 
+    /// Returns the size of the transfers that wait for the send window. Bids overtake them.
+    pub fn get_waiting_transfer_bytes(&self) -> u64 {
+        self.unflushed[Lane::Ordinary as usize].size_bytes
+    }
+
     pub fn has_flushed(&self) -> bool {
         !self.flushed.is_empty()
     }

@@ -108,7 +108,10 @@ impl DeliveryMonitor {
         let (unflushed_bytes, opened_at) = self.unflushed.take().unwrap_or((0, now));
         // A batch may leave transfers waiting, and may repeat bids that were flushed before.
         if unflushed_bytes > id.size_bytes.into() {
-            self.unflushed = Some((unflushed_bytes - u64::from(id.size_bytes), opened_at));
+            self.unflushed = Some((
+                unflushed_bytes - u64::from(id.size_bytes),
+                if id.is_in_bid_slot() { opened_at } else { now },
+            ));
         }
         self.sent.push_back(SentBatch {
             sequence: self.sent.back().map_or(0, |last| last.sequence + 1),
@@ -196,18 +199,36 @@ impl DeliveryMonitor {
         link.bytes_per_s = if is_lower_bound { link.bytes_per_s.max(rate) } else { rate };
     }
 
-    /// Call this at each tick. Bid slots may repeat `early_bid_bytes`.
-    pub fn update_limits(&mut self, env: &Environment, early_bid_bytes: u64) {
+    /// Call this at each tick. Bid slots may repeat `early_bid_bytes`, and bids overtake the
+    /// `waiting_transfer_bytes` that have not been sent.
+    pub fn update_limits(
+        &mut self,
+        env: &Environment,
+        early_bid_bytes: u64,
+        waiting_transfer_bytes: u64,
+    ) {
         let (now, validators) = (env.now.monotonic, &env.identity.context.validators);
         let congested = self.links.iter().filter(|(_, link)| now < link.congested_until);
         let queues: BTreeMap<_, _> = congested
             .filter(|&(&peer, _)| env.peers.is_reachable(peer))
-            .map(|(&peer, link)| (peer, self.predict_queue(link, env.peers.get_round_trip(peer))))
+            .map(|(&peer, link)| {
+                (
+                    peer,
+                    self.predict_queue(
+                        link,
+                        env.peers.get_round_trip(peer),
+                        waiting_transfer_bytes,
+                    ),
+                )
+            })
             .collect();
         let longest_first = queues.iter().map(|(&peer, &queue)| (peer, Reverse(queue)));
         self.transfer_queue = validators
             .find_weighted_quantile(longest_first, validators.get_majority_stake())
-            .map(|Reverse(queue)| queue);
+            .map(|Reverse(mut queue)| {
+                queue.add_bytes(now, waiting_transfer_bytes as f64);
+                queue
+            });
         let get_arrival = |peer| {
             let queue = queues.get(&peer).filter(|_| self.links[&peer].is_capacity_known);
             (peer, queue.map(|&queue| (queue.drained_at + queue.one_way_delay, queue)))
@@ -226,7 +247,7 @@ impl DeliveryMonitor {
         self.transfer_queue.is_some_and(|queue| queue.drained_at > now + LINK_DELAY_TARGET)
     }
 
-    fn predict_queue(&self, link: &Link, round_trip: Duration) -> LinkQueue {
+    fn predict_queue(&self, link: &Link, round_trip: Duration, unsent_bytes: u64) -> LinkQueue {
         let mut queue = LinkQueue {
             drained_at: link.last_departure_at,
             bytes_per_s: link.bytes_per_s.max(MIN_BYTES_PER_S) as u64,
@@ -237,7 +258,7 @@ impl DeliveryMonitor {
             queue.add_bytes(batch.opened_at, batch.size_bytes);
         }
         if let Some((size_bytes, opened_at)) = self.unflushed {
-            queue.add_bytes(opened_at, size_bytes as f64);
+            queue.add_bytes(opened_at, size_bytes.saturating_sub(unsent_bytes) as f64);
         }
         queue
     }

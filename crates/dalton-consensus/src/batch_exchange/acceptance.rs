@@ -42,11 +42,18 @@ impl BatchExchange {
     /// Call this at each tick, after [`Self::update_allowances`].
     pub fn update_link_limits(&mut self, env: &mut Environment) {
         let unflushed_bytes = self.builder.sum_unflushed_bytes();
-        if self.builder.has_due_bids() && unflushed_bytes > MAX_DEFERRED_BID_BYTES {
+        let waiting_transfer_bytes = self.builder.get_waiting_transfer_bytes();
+        if self.builder.has_due_bids()
+            && unflushed_bytes - waiting_transfer_bytes > MAX_DEFERRED_BID_BYTES
+        {
             self.delivery.record_repetition(env.now.monotonic, unflushed_bytes);
             env.timers.schedule(Timer::FlushBids, env.now.monotonic);
         }
-        self.delivery.update_limits(env, self.builder.get_early_bid_bytes());
+        self.delivery.update_limits(
+            env,
+            self.builder.get_early_bid_bytes(),
+            waiting_transfer_bytes,
+        );
     }
 
     /// Returns [`dalton_types::CutoffCertificate::last_bid_slots_ms`] for the own vote at `close_ms`.

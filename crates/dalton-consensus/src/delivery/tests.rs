@@ -24,7 +24,7 @@ fn load_links(slow_count: u16) -> (Harness, DeliveryMonitor) {
         let id = BatchId { owner, flush_ms, size_bytes: 20_000, digest: Digest::ZERO };
         monitor.record_flush(env.now.monotonic, &id);
     }
-    monitor.update_limits(&harness.env, 0);
+    monitor.update_limits(&harness.env, 0, 0);
     (harness, monitor)
 }
 
