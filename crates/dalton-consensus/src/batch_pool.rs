@@ -1,6 +1,6 @@
 //! The uncommitted batches that this validator holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use dalton_types::{
@@ -11,6 +11,7 @@ use dalton_types::{
 
 use crate::allowance::{Allowance, LocalBucket};
 use crate::attestations::EarlyAttestations;
+use crate::delivery::MAX_ARRIVAL_COUNT;
 
 /// What the honest validators' votes may take of a proposal, which must fit a control frame.
 const MAX_HONEST_PROPOSAL_BYTES: usize = 15 << 19;
@@ -91,8 +92,8 @@ pub struct BatchPool {
     committed: foldhash::HashMap<BatchId, Height>,
     committed_time_ms: Timestamp,
     early_attestations: EarlyAttestations,
-    /// By owner, the slot of the batch that arrived last, and when.
-    last_arrivals: BTreeMap<ValidatorIndex, (Timestamp, MonotonicTime)>,
+    /// By owner, the slots of the batches that no receipt has named yet, and when they arrived.
+    last_arrivals: BTreeMap<ValidatorIndex, VecDeque<(Timestamp, MonotonicTime)>>,
 }
 
 impl BatchPool {
@@ -132,8 +133,8 @@ impl BatchPool {
         self.uncommitted.get(owner.to_usize()).into_iter().flat_map(BTreeMap::values)
     }
 
-    pub fn get_last_arrival(&self, owner: ValidatorIndex) -> Option<(Timestamp, MonotonicTime)> {
-        self.last_arrivals.get(&owner).copied()
+    pub fn take_arrivals(&mut self, owner: ValidatorIndex) -> VecDeque<(Timestamp, MonotonicTime)> {
+        self.last_arrivals.remove(&owner).unwrap_or_default()
     }
 
     pub fn get_committed_height(&self, id: &BatchId) -> Option<Height> {
@@ -211,7 +212,9 @@ impl BatchPool {
         arrived_at: MonotonicTime,
     ) -> &mut PooledBatch {
         let id = batch.id;
-        self.last_arrivals.insert(id.owner, (id.flush_ms, arrived_at));
+        let arrivals = self.last_arrivals.entry(id.owner).or_default();
+        arrivals.push_front((id.flush_ms, arrived_at));
+        arrivals.truncate(MAX_ARRIVAL_COUNT);
         let attesters = self.early_attestations.take_attesters(&id) | (verifiers & id.owner.into());
         let (decoded, state) = (OnceLock::new(), SignatureState::Unverified);
         let pooled = PooledBatch { batch, decoded, state, verifiers, attesters, arrived_at };

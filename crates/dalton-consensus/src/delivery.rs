@@ -17,33 +17,46 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{BatchId, CUTOFF_GUARD_MS, MonotonicTime, Timestamp, ValidatorIndex};
+use dalton_types::{
+    BatchId, CUTOFF_GUARD_MS, MonotonicTime, Timestamp, ValidatorIndex, ValidatorMask,
+};
 
 use crate::account_shares::Headroom;
 use crate::environment::Environment;
 use crate::timing::{
     CONGESTED_LINK_DELAY, CONGESTION_MEMORY, CUTOFF_LINK_DELAY_TARGET, CUTOFF_QUIET_PERIOD_MS,
-    LINK_DELAY_TARGET,
+    LINK_DELAY_TARGET, RECEIPT_TIMEOUT, SATURATED_LINK_DELAY,
 };
 
-/// More than an owner's slots in 3 s.
-const MAX_SENT_BATCH_COUNT: usize = 512;
 /// The lowest rate estimate. A light load is never limited, and a link that recovers is noticed.
 const MIN_BYTES_PER_S: f64 = 32_000.0;
+/// A light load is not the cause of a delay, so fewer late bytes than this are no congestion.
+const MIN_LATE_BYTES: f64 = 4096.0;
+/// The rate is measured over at least this, and the highest of so many samples counts.
+const MIN_SAMPLE_MS: u64 = 150;
+const RATE_SAMPLE_COUNT: usize = 16;
+/// The shares of a congested link's rate for all admitted bytes, and for bids. The rest is for
+/// repairs, and for repeating the bids in bid slots.
+const USABLE_FRACTION: f64 = 0.85;
+const BID_FRACTION: f64 = 0.5;
+const MAX_BID_BURST: Duration = Duration::from_millis(300);
+/// More than an owner's slots between two heartbeats.
+pub const MAX_ARRIVAL_COUNT: usize = 128;
 
-/// Names the last batch of the recipient that the sender has received.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// What the sender has received of the recipient's batches.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BatchReceipt {
-    /// Zero if there is none.
-    pub slot_ms: Timestamp,
-    /// How long before `sent_ms` the batch arrived.
-    pub age_ms: u16,
+    /// The slot of each batch completed since the last receipt, and how many ms before `sent_ms`.
+    pub arrivals: Vec<(Timestamp, u16)>,
+    /// The payload of the new chunks since then, which counts even if no batch completes.
+    pub chunk_bytes: u32,
     pub sent_ms: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct SentBatch {
-    sequence: u64,
+    /// The peers that have acknowledged it, or have connected since.
+    recipients: ValidatorMask,
     slot_ms: Timestamp,
     size_bytes: f64,
     /// None of its bytes left before this.
@@ -52,16 +65,35 @@ struct SentBatch {
 }
 
 /// A departure is an arrival at the peer, less the propagation delay.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Link {
-    /// The sequence number of the first batch without a receipt.
-    next_sequence: u64,
-    last_departure_at: MonotonicTime,
-    bytes_per_s: f64,
-    has_queue: bool,
+    /// The receipts cover the departures up to this.
+    horizon: MonotonicTime,
+    /// The start of the current rate sample, and its bytes in chunks and in whole batches.
+    sample: (Timestamp, f64, f64),
+    /// In bytes per second, newest first.
+    rates: VecDeque<f64>,
+    has_long_queue: bool,
     congested_until: MonotonicTime,
-    /// Whether, in this period of congestion, `bytes_per_s` was measured on a link that never idled.
+    /// Whether two receipts in a row have shown a long queue in this period of congestion. Until then
+    /// the rate may be that of the load, and limiting bids by it would refuse some that count.
     is_capacity_known: bool,
+}
+
+impl Link {
+    fn record_bytes(&mut self, time_ms: Timestamp, chunk_bytes: f64, batch_bytes: f64) {
+        let (start_ms, earlier_chunk_bytes, earlier_batch_bytes) = self.sample;
+        self.sample =
+            (start_ms, earlier_chunk_bytes + chunk_bytes, earlier_batch_bytes + batch_bytes);
+        let elapsed_ms = time_ms.0.abs_diff(start_ms.0);
+        if elapsed_ms >= MIN_SAMPLE_MS {
+            // Repairs complete many batches at once, so those count only if they came whole.
+            let size_bytes = if self.sample.1 > 0.0 { self.sample.1 } else { self.sample.2 };
+            self.rates.push_front(size_bytes * 1000.0 / elapsed_ms as f64);
+            self.rates.truncate(RATE_SAMPLE_COUNT);
+            self.sample = (time_ms, 0.0, 0.0);
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -73,6 +105,8 @@ pub struct DeliveryMonitor {
     /// The links that decide about transfers and about bids, if they are congested.
     transfer_queue: Option<LinkQueue>,
     bid_queue: Option<LinkQueue>,
+    /// When the admitted bids would have departed at [`BID_FRACTION`] of that link's rate.
+    bids_paced_until: MonotonicTime,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -97,11 +131,21 @@ impl LinkQueue {
 }
 
 impl DeliveryMonitor {
-    pub fn record_admission(&mut self, now: MonotonicTime, size_bytes: u64) {
+    pub fn record_admission(&mut self, now: MonotonicTime, size_bytes: u64, is_bid: bool) {
         self.unflushed.get_or_insert((0, now)).0 += size_bytes;
         for queue in [&mut self.transfer_queue, &mut self.bid_queue].into_iter().flatten() {
             queue.add_bytes(now, size_bytes as f64);
         }
+        if let Some(mut pacer) = self.get_bid_pacer().filter(|_| is_bid) {
+            pacer.add_bytes(now, size_bytes as f64);
+            self.bids_paced_until = pacer.drained_at;
+        }
+    }
+
+    fn get_bid_pacer(&self) -> Option<LinkQueue> {
+        let queue = self.bid_queue?;
+        let bytes_per_s = (queue.bytes_per_s as f64 / USABLE_FRACTION * BID_FRACTION) as u64;
+        Some(LinkQueue { drained_at: self.bids_paced_until, bytes_per_s, ..queue })
     }
 
     pub fn record_flush(&mut self, now: MonotonicTime, id: &BatchId) {
@@ -114,15 +158,12 @@ impl DeliveryMonitor {
             ));
         }
         self.sent.push_back(SentBatch {
-            sequence: self.sent.back().map_or(0, |last| last.sequence + 1),
+            recipients: ValidatorMask::EMPTY,
             slot_ms: id.flush_ms,
             size_bytes: id.size_bytes.into(),
             opened_at,
             flushed_at: now,
         });
-        if self.sent.len() > MAX_SENT_BATCH_COUNT {
-            self.sent.pop_front();
-        }
     }
 
     /// Counts the repetitions of bids that now wait for a bid slot. None of those bytes has left.
@@ -132,8 +173,8 @@ impl DeliveryMonitor {
 
     /// The batches of an earlier connection say nothing about the new one.
     pub fn handle_peer_connected(&mut self, peer: ValidatorIndex) {
-        let next_sequence = self.sent.back().map_or(0, |last| last.sequence + 1);
-        self.links.insert(peer, Link { next_sequence, ..Link::default() });
+        self.links.remove(&peer);
+        self.sent.iter_mut().for_each(|batch| batch.recipients |= peer.into());
     }
 
     pub fn handle_receipt(
@@ -146,57 +187,39 @@ impl DeliveryMonitor {
         let subtract = |time: MonotonicTime, duration: Duration| {
             MonotonicTime(time.0.saturating_sub(duration.as_nanos() as u64))
         };
-        // The receipt covers the departures up to this. The first bound needs no synchronized clock,
+        // The first bound needs no synchronized clock,
         // and the second is not affected by a delay of the receipt itself.
         let round_trip = env.peers.get_round_trip(peer);
         let sent_at = env.now.get_monotonic_time_at(receipt.sent_ms.min(env.now.to_timestamp()));
         let horizon = subtract(received_at, round_trip).min(subtract(sent_at, round_trip / 2));
 
-        let link = self.links.entry(peer).or_default();
-        let start = self.sent.partition_point(|batch| batch.sequence < link.next_sequence);
-        let pending = &self.sent.make_contiguous()[start..];
-        let last_index = pending.iter().position(|batch| batch.slot_ms == receipt.slot_ms);
-        let (received, pending) = pending.split_at(last_index.map_or(0, |index| index + 1));
-        let get_rate = |link: &Link, size_bytes: f64, first: &SentBatch, end: MonotonicTime| {
-            let busy_time = end.get_duration_since(link.last_departure_at.max(first.opened_at));
-            size_bytes / busy_time.as_secs_f64().max(0.001)
-        };
-
-        let (mut delay, mut rate) = (Duration::ZERO, None);
-        if let Some(last) = received.last() {
-            let departure_at = subtract(horizon, Duration::from_millis(receipt.age_ms.into()))
-                .max(last.flushed_at);
-            // The link may have idled before any of them.
-            let mut size_bytes = 0.0;
-            let rates = received.iter().rev().map(|first| {
-                size_bytes += first.size_bytes;
-                get_rate(link, size_bytes, first, departure_at)
-            });
-            rate = rates.reduce(f64::max);
-            delay = departure_at.get_duration_since(last.flushed_at);
-            (link.next_sequence, link.last_departure_at) = (last.sequence + 1, departure_at);
-        }
-        if let Some(next) =
-            pending.first().filter(|next| next.flushed_at + CONGESTED_LINK_DELAY < horizon)
-        {
-            // Only the overdue batch has met a queue, and it gives an upper bound.
-            if delay <= CONGESTED_LINK_DELAY {
-                let max_rate = get_rate(link, next.size_bytes, next, horizon);
-                rate = Some(if link.has_queue { link.bytes_per_s.min(max_rate) } else { max_rate });
+        let (mut batch_bytes, mut late_bytes) = (0.0, [0.0; 2]);
+        for batch in self.sent.iter_mut().filter(|batch| !batch.recipients.contains(peer)) {
+            let mut arrivals = receipt.arrivals.iter().take(MAX_ARRIVAL_COUNT);
+            let mut departure_at = horizon;
+            if let Some(&(_, age_ms)) = arrivals.find(|(slot_ms, _)| *slot_ms == batch.slot_ms) {
+                departure_at = subtract(horizon, Duration::from_millis(age_ms.into()));
+                batch.recipients |= peer.into();
+                batch_bytes += batch.size_bytes;
             }
-            delay = delay.max(horizon.get_duration_since(next.flushed_at));
+            for (total_bytes, delay) in
+                late_bytes.iter_mut().zip([CONGESTED_LINK_DELAY, SATURATED_LINK_DELAY])
+            {
+                if departure_at > batch.flushed_at + delay {
+                    *total_bytes += batch.size_bytes;
+                }
+            }
         }
-        let Some(rate) = rate else { return };
-        let had_queue = std::mem::replace(&mut link.has_queue, delay > CONGESTED_LINK_DELAY);
-        let was_congested = env.now.monotonic < link.congested_until;
-        link.is_capacity_known &= was_congested;
-        if link.has_queue {
+        let link = self.links.entry(peer).or_default();
+        link.record_bytes(receipt.sent_ms, receipt.chunk_bytes.into(), batch_bytes);
+        link.horizon = horizon;
+        let [has_queue, has_long_queue] = late_bytes.map(|size_bytes| size_bytes >= MIN_LATE_BYTES);
+        let had_long_queue = std::mem::replace(&mut link.has_long_queue, has_long_queue);
+        link.is_capacity_known &= env.now.monotonic < link.congested_until;
+        if has_queue {
             link.congested_until = env.now.monotonic + CONGESTION_MEMORY;
-            link.is_capacity_known |= had_queue;
+            link.is_capacity_known |= had_long_queue && has_long_queue;
         }
-        // A link that has idled can carry more than it did.
-        let is_lower_bound = was_congested && !(had_queue && link.has_queue);
-        link.bytes_per_s = if is_lower_bound { link.bytes_per_s.max(rate) } else { rate };
     }
 
     /// Call this at each tick. Bid slots may repeat `early_bid_bytes`, and bids overtake the
@@ -208,18 +231,15 @@ impl DeliveryMonitor {
         waiting_transfer_bytes: u64,
     ) {
         let (now, validators) = (env.now.monotonic, &env.identity.context.validators);
+        let lifetime =
+            Duration::from_millis(env.identity.context.parameters.get_batch_lifetime_ms());
+        while self.sent.pop_front_if(|batch| batch.flushed_at + lifetime < now).is_some() {}
+        self.record_overdue_receipts(env);
         let congested = self.links.iter().filter(|(_, link)| now < link.congested_until);
         let queues: BTreeMap<_, _> = congested
             .filter(|&(&peer, _)| env.peers.is_reachable(peer))
             .map(|(&peer, link)| {
-                (
-                    peer,
-                    self.predict_queue(
-                        link,
-                        env.peers.get_round_trip(peer),
-                        waiting_transfer_bytes,
-                    ),
-                )
+                (peer, self.predict_queue(env, peer, link, waiting_transfer_bytes))
             })
             .collect();
         let longest_first = queues.iter().map(|(&peer, &queue)| (peer, Reverse(queue)));
@@ -242,20 +262,46 @@ impl DeliveryMonitor {
         });
     }
 
+    /// Heavy loss holds up the heartbeats too.
+    fn record_overdue_receipts(&mut self, env: &Environment) {
+        let now = env.now.monotonic;
+        for (&peer, link) in &mut self.links {
+            let timeout = env.peers.get_round_trip(peer) + RECEIPT_TIMEOUT;
+            if link.horizon + timeout > now {
+                continue;
+            }
+            let overdue = self.sent.iter().take_while(|batch| batch.flushed_at + timeout < now);
+            let overdue = overdue.filter(|batch| !batch.recipients.contains(peer));
+            if overdue.map(|batch| batch.size_bytes).sum::<f64>() >= MIN_LATE_BYTES {
+                (link.congested_until, link.is_capacity_known) = (now + CONGESTION_MEMORY, true);
+            }
+        }
+    }
+
     /// Returns whether own batches wait for longer than the limit on transfers would allow.
     pub fn has_backlog(&self, now: MonotonicTime) -> bool {
         self.transfer_queue.is_some_and(|queue| queue.drained_at > now + LINK_DELAY_TARGET)
     }
 
-    fn predict_queue(&self, link: &Link, round_trip: Duration, unsent_bytes: u64) -> LinkQueue {
+    fn predict_queue(
+        &self,
+        env: &Environment,
+        peer: ValidatorIndex,
+        link: &Link,
+        unsent_bytes: u64,
+    ) -> LinkQueue {
+        let rate = link.rates.iter().copied().fold(MIN_BYTES_PER_S, f64::max);
         let mut queue = LinkQueue {
-            drained_at: link.last_departure_at,
-            bytes_per_s: link.bytes_per_s.max(MIN_BYTES_PER_S) as u64,
-            one_way_delay: round_trip / 2,
+            drained_at: MonotonicTime::default(),
+            bytes_per_s: (USABLE_FRACTION * rate) as u64,
+            one_way_delay: env.peers.get_round_trip(peer) / 2,
         };
-        let start = self.sent.partition_point(|batch| batch.sequence < link.next_sequence);
-        for batch in self.sent.range(start..) {
-            queue.add_bytes(batch.opened_at, batch.size_bytes);
+        for batch in self.sent.iter().filter(|batch| !batch.recipients.contains(peer)) {
+            let is_overdue = batch.flushed_at < link.horizon;
+            queue.add_bytes(
+                if is_overdue { link.horizon } else { batch.opened_at },
+                batch.size_bytes,
+            );
         }
         if let Some((size_bytes, opened_at)) = self.unflushed {
             queue.add_bytes(opened_at, size_bytes.saturating_sub(unsent_bytes) as f64);
@@ -288,8 +334,13 @@ impl DeliveryMonitor {
                 (queue, if is_near { CUTOFF_LINK_DELAY_TARGET } else { LINK_DELAY_TARGET })
             }
         };
-        let headroom = queue.get_headroom(env.now.monotonic, max_delay);
-        let is_idle = queue.drained_at <= env.now.monotonic;
-        (!is_idle || 2 * size_bytes <= headroom.capacity_bytes).then_some(headroom)
+        let find_headroom = |(queue, max_delay): (LinkQueue, Duration)| {
+            let headroom = queue.get_headroom(env.now.monotonic, max_delay);
+            let is_idle = queue.drained_at <= env.now.monotonic;
+            (!is_idle || 2 * size_bytes <= headroom.capacity_bytes).then_some(headroom)
+        };
+        let pacer = cutoff_ms.and(self.get_bid_pacer()).map(|pacer| (pacer, MAX_BID_BURST));
+        let limits = pacer.into_iter().chain([(queue, max_delay)]).filter_map(find_headroom);
+        limits.min_by_key(|headroom| headroom.free_bytes)
     }
 }

@@ -56,6 +56,10 @@ pub const CUTOFF_QUIET_PERIOD_MS: u64 = 2000;
 
 /// A link on which a batch waits longer than this is congested. A shorter wait may be jitter.
 pub const CONGESTED_LINK_DELAY: Duration = Duration::from_millis(60);
+/// With this wait, a bid accepted at the safe lead is late even for the nearest `f + 1` stake.
+pub const SATURATED_LINK_DELAY: Duration = Duration::from_millis(150);
+/// A heartbeat interval and that wait. A receipt that takes this much longer than a round trip is overdue.
+pub const RECEIPT_TIMEOUT: Duration = Duration::from_millis(350);
 /// A congested link limits admission for this long after its queue has drained.
 pub const CONGESTION_MEMORY: Duration = Duration::from_secs(3);
 /// The queue that transfers may form on congested links, and the same shortly before a cutoff.

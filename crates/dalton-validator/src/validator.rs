@@ -297,7 +297,7 @@ impl Validator {
         // A status that consensus has queued is older than this one, so it must go first.
         self.collect_actions();
         let probe = self.clock.create_probe(recipient, now);
-        let (status, receipt) = (self.replica.get_status(), self.replica.create_receipt(recipient));
+        let (status, receipt) = (self.replica.get_status(), self.replica.take_receipt(recipient));
         let message = PeerMessage::Heartbeat { probe, status, receipt };
         self.actions.push_back(Action::Send { recipient, message });
     }

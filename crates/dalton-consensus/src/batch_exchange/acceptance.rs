@@ -8,6 +8,7 @@ use super::BatchExchange;
 use crate::chain_state::ChainState;
 use crate::environment::Environment;
 use crate::timer::Timer;
+use crate::timing::CUTOFF_QUIET_PERIOD_MS;
 use crate::{AdmissionClass, BatchReceipt};
 
 /// More due bids than this are flushed at once, because a slow link needs the whole window for them.
@@ -30,9 +31,17 @@ impl BatchExchange {
         let (id, size_bytes) = (transaction.get_id(), transaction.get_size_bytes() as u64);
         let now_ms = env.now.to_timestamp();
         let find_next_cutoff = || chain.application.find_next_cutoff(now_ms);
+        // Paced transfers keep the links full, which leaves no room for repeating the bids.
+        if cutoff_ms.is_none()
+            && class == AdmissionClass::Ordinary
+            && self.builder.send_window.is_limiting()
+            && find_next_cutoff().is_some_and(|it| it <= now_ms.add_ms(CUTOFF_QUIET_PERIOD_MS))
+        {
+            return Err(Refusal::Overloaded);
+        }
         let limit = self.delivery.find_limit(env, size_bytes, cutoff_ms, find_next_cutoff);
         self.builder.admit_transaction(env.now, transaction, class, cutoff_ms, limit)?;
-        self.delivery.record_admission(env.now.monotonic, size_bytes);
+        self.delivery.record_admission(env.now.monotonic, size_bytes, cutoff_ms.is_some());
         if cutoff_ms.is_some() {
             self.timely_bids.record_admission(now_ms, id);
         }
@@ -78,15 +87,15 @@ impl BatchExchange {
         self.timely_bids.find_last_slot(env, cutoff_ms, bids)
     }
 
-    pub fn create_receipt(&self, env: &Environment, owner: ValidatorIndex) -> BatchReceipt {
-        // A small batch can complete before earlier ones, for which its receipt would then count.
-        let last_arrival = self
-            .pool
-            .get_last_arrival(owner)
-            .filter(|_| !self.dissemination.has_congestion_loss(owner));
-        let (slot_ms, arrived_at) = last_arrival.unwrap_or_default();
-        let age_ms = env.now.monotonic.get_duration_since(arrived_at).as_millis();
-        let age_ms = age_ms.try_into().unwrap_or(u16::MAX);
-        BatchReceipt { slot_ms, age_ms, sent_ms: env.now.to_timestamp() }
+    pub fn take_receipt(&mut self, env: &Environment, owner: ValidatorIndex) -> BatchReceipt {
+        let get_age = |(slot_ms, arrived_at)| {
+            let age_ms = env.now.monotonic.get_duration_since(arrived_at).as_millis();
+            (slot_ms, age_ms.try_into().unwrap_or(u16::MAX))
+        };
+        BatchReceipt {
+            arrivals: self.pool.take_arrivals(owner).into_iter().map(get_age).collect(),
+            chunk_bytes: self.dissemination.take_received_bytes(owner),
+            sent_ms: env.now.to_timestamp(),
+        }
     }
 }

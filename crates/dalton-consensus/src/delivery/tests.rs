@@ -13,11 +13,9 @@ fn load_links(slow_count: u16) -> (Harness, DeliveryMonitor) {
         for peer in 1..7 {
             let interval_ms = if peer >= 7 - slow_count { 200 } else { 100 };
             let Some(elapsed_ms) = now_ms.checked_sub(1000 + 5 * u64::from(peer)) else { continue };
-            let receipt = BatchReceipt {
-                slot_ms: get_time(1001 + elapsed_ms / interval_ms * 100),
-                age_ms: (elapsed_ms % interval_ms) as u16,
-                sent_ms: get_time(now_ms),
-            };
+            let age_ms = (elapsed_ms % interval_ms) as u16;
+            let arrivals = vec![(get_time(1001 + elapsed_ms / interval_ms * 100), age_ms)];
+            let receipt = BatchReceipt { arrivals, chunk_bytes: 0, sent_ms: get_time(now_ms) };
             monitor.handle_receipt(env, ValidatorIndex(peer), receipt, env.now.monotonic);
         }
         let (owner, flush_ms) = (ValidatorIndex(0), get_time(now_ms + 1));
@@ -49,11 +47,11 @@ fn a_bid_is_refused_only_if_at_most_f_stake_would_hold_it_at_the_close() {
 #[test]
 fn admission_resumes_as_the_predicted_queue_drains() {
     let mut state = load_links(6);
-    let admissions = [2000, 2700, 3200].map(|now_ms| {
+    let admissions = [2000, 2700, 3500].map(|now_ms| {
         state.0.set_time(now_ms);
         [Some(2000), Some(300), None].map(|lead_ms| can_admit(&state, lead_ms))
     });
     assert_eq!(admissions, [[false; 3], [true, false, false], [true; 3]]);
-    state.1.record_admission(state.0.env.now.monotonic, 20_000);
+    state.1.record_admission(state.0.env.now.monotonic, 20_000, false);
     assert!(!can_admit(&state, None));
 }

@@ -39,7 +39,7 @@ use crate::Message;
 use crate::allowance::Allowance;
 use crate::batch_exchange::ReceivedBatch;
 use crate::environment::Environment;
-use crate::timing::{BUSY_QUEUE_DELAY, RECENT_LOSS_PERIOD};
+use crate::timing::RECENT_LOSS_PERIOD;
 
 /// How a validator sends and repairs batches. Validators with different settings interoperate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,14 +170,16 @@ impl Dissemination {
         self.sender.end_batch(env, &mut self.store, flushed, is_loss_likely);
     }
 
-    /// Returns whether chunks of `owner` are missing while the link to it has a queue.
-    pub fn has_congestion_loss(&self, owner: ValidatorIndex) -> bool {
-        self.backlog.get_queue_delay(owner) > BUSY_QUEUE_DELAY && self.store.has_missing(owner)
-    }
-
     /// Returns how long messages have recently waited between their arrival and their handling.
     pub fn get_input_delay(&self) -> Duration {
         self.input_delays[0].max(self.input_delays[1])
+    }
+
+    /// Returns the payload of the new chunks of `owner` since the last call.
+    pub fn take_received_bytes(&mut self, owner: ValidatorIndex) -> u32 {
+        self.limits
+            .get_mut(owner.to_usize())
+            .map_or(0, |it| std::mem::take(&mut it.unreported_bytes))
     }
 
     pub fn is_open_batch_relayed(&self) -> bool {

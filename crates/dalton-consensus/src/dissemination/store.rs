@@ -149,10 +149,6 @@ impl ChunkStore {
         self.0.get_mut(id.owner.to_usize())?[id.kind as usize].chunks.get_mut(&id.sequence)
     }
 
-    pub fn has_missing(&self, owner: ValidatorIndex) -> bool {
-        self.0[owner.to_usize()].iter().any(|stream| !stream.missing.is_empty())
-    }
-
     pub fn insert_own_chunk(&mut self, now: MonotonicTime, chunk: Arc<Chunk>) {
         let (id, sender) = (chunk.id, chunk.id.owner);
         let stored = StoredChunk {

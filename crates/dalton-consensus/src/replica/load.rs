@@ -26,8 +26,9 @@ impl<A: Application> Replica<A> {
     }
 
     /// Returns what the next heartbeat to `owner` says about its batches.
-    pub fn create_receipt(&self, owner: ValidatorIndex) -> BatchReceipt {
-        self.batches.create_receipt(&self.env, owner)
+    pub fn take_receipt(&mut self, owner: ValidatorIndex) -> BatchReceipt {
+        self.accept_arrivals();
+        self.batches.take_receipt(&self.env, owner)
     }
 
     pub fn handle_receipt(
