@@ -26,7 +26,11 @@ use crate::{Action, Event, PeerMessage, StateMachine, Validator};
 
 /// An honest owner's batch can arrive this much later than a vote that lists it, or be repaired.
 const BATCH_ARRIVAL_WAIT: Duration = Duration::from_millis(25);
-/// For this long after a request, the new ids of its owners are sent in full.
+/// A long round trip.
+const ANSWER_WAIT: Duration = Duration::from_millis(350);
+/// For this long after a request, the new ids of its owners are sent in full. One request usually
+/// follows a short stall. The longer period is for a further one, and for a hiding owner.
+const FIRST_FULL_ID_PERIOD: Duration = Duration::from_secs(1);
 const FULL_ID_PERIOD: Duration = Duration::from_secs(60);
 /// All new ids are sent in full for this long after a link or the leader changes, or commits
 /// resume. Validators may have missed the batches of one lifetime, and a request would cost most.
@@ -61,6 +65,11 @@ struct Link {
 }
 
 impl Link {
+    fn list_full_owners(&self, now: MonotonicTime) -> ValidatorMask {
+        let requested = self.full_ids_until.iter().filter(|(_, until)| now < **until);
+        self.silent_owners | requested.map(|(&owner, _)| owner).collect()
+    }
+
     fn find_id(&self, validator: &Validator, slot: Slot) -> Option<BatchId> {
         self.received_ids.get(&slot).copied().or_else(|| validator.find_batch_id(slot.0, slot.1))
     }
@@ -72,6 +81,8 @@ struct PendingMessage {
     received_at: ClockReading,
     unknown_slots: Vec<Slot>,
     deadline: MonotonicTime,
+    /// A late batch can still arrive before the answer.
+    is_requested: bool,
 }
 
 /// The outermost layer of a driver's state machine. `inner` sees only messages in full.
@@ -128,14 +139,16 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
         let hiding: ValidatorMask = self.hiding_until.keys().copied().collect();
         let (ids, checksum) = (list_ids(message), hash_dictionaries(message));
 
+        // An encoding takes about a millisecond, so the links that need more ids share one.
+        let common_owners = if now < self.recovering_until { all_owners } else { hiding };
+        let is_recipient = |peer: &ValidatorIndex| recipient.is_none_or(|only| only == *peer);
+        let all_needed_owners = (self.links.iter().filter(|(peer, _)| is_recipient(peer)))
+            .fold(common_owners, |owners, (_, link)| owners | link.list_full_owners(now));
         let mut encodings: Vec<(Arc<[BatchId]>, ValidatorMask, PeerMessage)> = Vec::new();
         let links = self.links.iter_mut();
-        for (&peer, link) in links.filter(|(peer, _)| recipient.is_none_or(|only| only == **peer)) {
-            link.full_ids_until.retain(|_, until| now < *until);
-            let requested: ValidatorMask = link.full_ids_until.keys().copied().collect();
-            let is_recovering = now < self.recovering_until;
-            let owners =
-                if is_recovering { all_owners } else { requested | link.silent_owners | hiding };
+        for (&peer, link) in links.filter(|(peer, _)| is_recipient(peer)) {
+            let needs_more = !(link.list_full_owners(now) - common_owners).is_empty();
+            let owners = if needs_more { all_needed_owners } else { common_owners };
             let sent_ids = std::mem::replace(&mut link.sent_ids, Arc::clone(&ids));
             let index =
                 encodings.iter().position(|it| Arc::ptr_eq(&it.0, &sent_ids) && it.1 == owners);
@@ -160,8 +173,13 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
         };
         let Some(sent) = link.sent_messages.iter_mut().find(is_requested) else { return };
         sent.resend_count += 1;
-        let until = self.now + FULL_ID_PERIOD;
-        link.full_ids_until.extend(owners.iter_indexes().map(|owner| (owner, until)));
+        for owner in owners.iter_indexes() {
+            let until = link.full_ids_until.entry(owner).or_insert(self.now + FIRST_FULL_ID_PERIOD);
+            if *until <= self.now {
+                let is_repeated = self.now < *until + FULL_ID_PERIOD;
+                *until = self.now + if is_repeated { FULL_ID_PERIOD } else { FIRST_FULL_ID_PERIOD };
+            }
+        }
         let is_last = sent.resend_count == MAX_RESEND_COUNT;
         let owners = if is_last { ValidatorMask::from_count(MAX_VALIDATOR_COUNT) } else { owners };
         let (validator, ids) = (self.inner.get_validator(), list_ids(&sent.message));
@@ -196,13 +214,21 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
         let hiding: ValidatorMask = hidden.map(|id| id.owner).collect();
         self.hiding_until
             .extend(hiding.iter_indexes().map(|owner| (owner, self.now + FULL_ID_PERIOD)));
+        self.pending.retain(|it| (it.sender, it.compact.checksum) != (sender, compact.checksum));
         let pending_count = self.pending.iter().filter(|it| it.sender == sender).count();
         let wait =
             if pending_count < MAX_PENDING_COUNT { BATCH_ARRIVAL_WAIT } else { Duration::ZERO };
         let (unknown_slots, deadline) = (Vec::new(), now.monotonic + wait);
         self.decode_message(
             now,
-            PendingMessage { sender, compact, received_at, unknown_slots, deadline },
+            PendingMessage {
+                sender,
+                compact,
+                received_at,
+                unknown_slots,
+                deadline,
+                is_requested: false,
+            },
         );
     }
 
@@ -231,7 +257,23 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
             Err(ExpansionError::UnknownSlots(unknown_slots)) if can_wait => {
                 return self.pending.push(PendingMessage { unknown_slots, ..pending });
             }
-            Err(ExpansionError::UnknownSlots(slots)) => slots.iter().map(|slot| slot.0).collect(),
+            Err(_) if pending.is_requested => return,
+            Err(ExpansionError::UnknownSlots(unknown_slots)) => {
+                let owners = unknown_slots.iter().map(|slot| slot.0).collect();
+                if self.pending.iter().filter(|it| it.sender == sender).count() < MAX_PENDING_COUNT
+                {
+                    let (compact, deadline) =
+                        (Arc::clone(&pending.compact), self.now + ANSWER_WAIT);
+                    self.pending.push(PendingMessage {
+                        compact,
+                        unknown_slots,
+                        deadline,
+                        is_requested: true,
+                        ..pending
+                    });
+                }
+                owners
+            }
             Err(ExpansionError::ChecksumMismatch) => ValidatorMask::from_count(MAX_VALIDATOR_COUNT),
         };
         tracing::debug!(%sender, ?owners, "requesting batch ids in full");

@@ -78,10 +78,11 @@ fn list_sets_mut(message: &mut Message) -> Vec<&mut TimeVoteSet> {
     }
 }
 
-/// It also covers each set's first reading, so that it identifies the message.
+/// It also covers the readings, so that it identifies the message.
 pub fn hash_dictionaries(message: &Message) -> Digest {
     let sets = list_sets(message).into_iter();
-    let parts: Vec<_> = sets.map(|set| (&set.dictionary, set.iter_readings().next())).collect();
+    let parts: Vec<_> =
+        sets.map(|set| (&set.dictionary, Vec::from_iter(set.iter_readings()))).collect();
     Digest::hash_bulk(&encode(&parts))
 }
 

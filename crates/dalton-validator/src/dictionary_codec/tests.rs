@@ -157,6 +157,17 @@ fn a_message_waits_for_a_batch_in_flight() {
 }
 
 #[test]
+fn a_late_batch_delivers_the_message_before_the_answer_does() {
+    let (mut pair, id) = (Pair::new(), create_id(2, 0, 0));
+    pair.give_id(0, id);
+    let (message, _) = pair.send_votes(&[id]);
+    pair.codecs[1].handle_event(read_clocks(NOW_MS + 30), Event::Timer);
+    assert!(pair.codecs[1].poll_action().is_some());
+    pair.give_id(1, id);
+    assert_eq!(pair.take_received(), [message]);
+}
+
+#[test]
 fn an_owner_that_hides_batches_causes_one_request() {
     let (mut pair, ids) = (Pair::new(), [create_id(2, 0, 0), create_id(2, 1, 0)]);
     ids.iter().for_each(|&id| pair.give_id(0, id));
