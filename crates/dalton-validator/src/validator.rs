@@ -109,7 +109,7 @@ impl Validator {
         self.replica.holds_transaction(id)
     }
 
-    /// Returns the id that `owner` is known to have signed for a slot.
+    /// Returns the id that `owner` has sent for a slot. Its signature may be unverified.
     pub fn find_batch_id(&self, owner: ValidatorIndex, slot_ms: Timestamp) -> Option<BatchId> {
         self.replica.find_batch_id(owner, slot_ms)
     }

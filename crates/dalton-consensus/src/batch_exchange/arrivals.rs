@@ -4,7 +4,7 @@
 //! The replica accepts the group before it casts a time vote or otherwise reads the pool, so no vote
 //! or block changes. See `journal/cpu-per-packet.md`.
 
-use dalton_types::{Application, BatchId, SignedBatchId, ValidatorMask};
+use dalton_types::{Application, BatchId, SignedBatchId, Timestamp, ValidatorIndex, ValidatorMask};
 
 use super::{BatchArrival, BatchExchange, ReceivedBatch};
 use crate::chain_state::ChainState;
@@ -29,6 +29,13 @@ pub(super) struct ArrivalGroup {
 }
 
 impl BatchExchange {
+    /// Includes the ids that wait here, so that no compact message waits for them.
+    pub fn find_batch_id(&self, owner: ValidatorIndex, slot_ms: Timestamp) -> Option<BatchId> {
+        let mut waiting = self.arrivals.signed_ids.iter().map(|signed| signed.id);
+        let verified = self.signatures.find_in_slot(owner, slot_ms).map(|signed| signed.id);
+        verified.or_else(|| waiting.find(|id| (id.owner, id.flush_ms) == (owner, slot_ms)))
+    }
+
     pub(super) fn queue_signed_id(
         &mut self,
         env: &mut Environment,

@@ -41,9 +41,9 @@ impl<A: Application> Replica<A> {
         self.batches.holds_transaction(id)
     }
 
-    /// Returns the id that `owner` is known to have signed for a slot.
+    /// Returns the id that `owner` has sent for a slot. Its signature may be unverified.
     pub fn find_batch_id(&self, owner: ValidatorIndex, slot_ms: Timestamp) -> Option<BatchId> {
-        Some(self.batches.signatures.find_in_slot(owner, slot_ms)?.id)
+        self.batches.find_batch_id(owner, slot_ms)
     }
 
     /// Returns the next deadline for flushing a batch that makes a close.
