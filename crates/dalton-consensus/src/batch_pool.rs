@@ -38,7 +38,7 @@ pub enum VoteKind {
     Cutoff,
 }
 
-/// A peer accepts this multiple of an owner's committed bucket, overdraft and backlog, because
+/// A peer accepts this multiple of an owner's committed bucket and backlog, because
 /// batches arrive in bursts and its own commits may lag. The rate has no such slack.
 const RECEIVE_SLACK_FACTOR: u64 = 2;
 /// The uncommitted batches that one owner may push. An honest owner stays below half.
@@ -173,7 +173,8 @@ impl BatchPool {
         let backlog_bytes =
             sum_bytes(owned.filter(|it| it.is_in_bid_slot() == id.is_in_bid_slot()));
         self.receive_limits.get_mut(id.owner.to_usize()).is_some_and(|(allowance, bucket)| {
-            let overdraft_bytes = RECEIVE_SLACK_FACTOR * allowance.rate.bid_overdraft_bytes;
+            // The overdraft depends only on stake, so it needs little slack.
+            let overdraft_bytes = allowance.rate.bid_overdraft_bytes / 4 * 5;
             backlog_bytes <= RECEIVE_SLACK_FACTOR * allowance.get_max_backlog_bytes()
                 && bucket.refill(now).try_charge_batch(id, overdraft_bytes)
         })
@@ -367,8 +368,8 @@ mod tests {
         };
         assert_eq!(count_accepted(0, 0, SlotKind::Regular), 100);
         assert_eq!(count_accepted(0, 150, SlotKind::Regular), 15);
-        assert_eq!(count_accepted(0, 150, SlotKind::Bid), 240);
-        assert_eq!(count_accepted(0, 2550, SlotKind::Regular), 0);
+        assert_eq!(count_accepted(0, 150, SlotKind::Bid), 150);
+        assert_eq!(count_accepted(0, 1650, SlotKind::Regular), 0);
         assert_eq!(count_accepted(1, 2550, SlotKind::Regular), 100);
     }
 }

@@ -23,6 +23,8 @@ pub const FLUSH_MARGINS: [(Duration, bool); 4] = [
     (Duration::from_millis(40), true),
     (Duration::from_millis(10), false),
 ];
+/// If the last committed block is older than this, beyond one interval, only the first end is used.
+pub const MAX_TIMELY_COMMIT_LAG_MS: u64 = 600;
 /// Added to the round trip before a cutoff in which bids are flushed at once. It covers clock error
 /// and a busy thread.
 pub const BID_WINDOW_MARGIN: Duration = Duration::from_millis(15);

@@ -21,7 +21,10 @@ use dalton_types::{
 };
 
 pub use self::format::CompactMessage;
-use self::format::{ExpansionError, MAX_ID_COUNT, Slot, get_slot, hash_dictionaries, list_sets};
+use self::format::{
+    ExpansionError, MAX_ID_COUNT, Slot, SlotSet, create_slot_set, get_slot, hash_dictionaries,
+    list_sets,
+};
 use crate::{Action, Event, PeerMessage, StateMachine, Validator};
 
 /// An honest owner's batch can arrive this much later than a vote that lists it, or be repaired.
@@ -35,6 +38,9 @@ const FULL_ID_PERIOD: Duration = Duration::from_secs(60);
 /// All new ids are sent in full for this long after a link or the leader changes, or commits
 /// resume. Validators may have missed the batches of one lifetime, and a request would cost most.
 const RECOVERY_PERIOD: Duration = Duration::from_millis(2500);
+/// A message with more ids is exempt from that. In a backlog at full load, all validators' retained
+/// votes would otherwise bring each new leader 100 MB.
+const MAX_RECOVERY_ID_COUNT: usize = 512;
 /// Commits have paused if the last block is older than this, beyond one block interval.
 const MAX_COMMIT_LAG_MS: u64 = 850;
 /// An id that is unknown this long after its slot was not sent to this validator.
@@ -140,7 +146,11 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
         let (ids, checksum) = (list_ids(message), hash_dictionaries(message));
 
         // An encoding takes about a millisecond, so the links that need more ids share one.
-        let common_owners = if now < self.recovering_until { all_owners } else { hiding };
+        let common_owners = if now < self.recovering_until && ids.len() <= MAX_RECOVERY_ID_COUNT {
+            all_owners
+        } else {
+            hiding
+        };
         let is_recipient = |peer: &ValidatorIndex| recipient.is_none_or(|only| only == *peer);
         let all_needed_owners = (self.links.iter().filter(|(peer, _)| is_recipient(peer)))
             .fold(common_owners, |owners, (_, link)| owners | link.list_full_owners(now));
@@ -166,13 +176,19 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
         Some(())
     }
 
-    fn handle_request(&mut self, peer: ValidatorIndex, checksum: Digest, owners: ValidatorMask) {
+    fn handle_request(&mut self, peer: ValidatorIndex, checksum: Digest, slots: &SlotSet) {
         let Some(link) = self.links.get_mut(&peer) else { return };
         let is_requested = |sent: &&mut SentMessage| {
             sent.checksum == checksum && sent.resend_count < MAX_RESEND_COUNT
         };
         let Some(sent) = link.sent_messages.iter_mut().find(is_requested) else { return };
         sent.resend_count += 1;
+        let all_owners = ValidatorMask::from_count(MAX_VALIDATOR_COUNT);
+        let owners = slots
+            .iter()
+            .map(|&(_, owners)| owners)
+            .reduce(std::ops::BitOr::bitor)
+            .unwrap_or(all_owners);
         for owner in owners.iter_indexes() {
             let until = link.full_ids_until.entry(owner).or_insert(self.now + FIRST_FULL_ID_PERIOD);
             if *until <= self.now {
@@ -180,10 +196,14 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
                 *until = self.now + if is_repeated { FULL_ID_PERIOD } else { FIRST_FULL_ID_PERIOD };
             }
         }
-        let is_last = sent.resend_count == MAX_RESEND_COUNT;
-        let owners = if is_last { ValidatorMask::from_count(MAX_VALIDATOR_COUNT) } else { owners };
+        let needs_all = sent.resend_count == MAX_RESEND_COUNT || slots.is_empty();
+        let is_requested = |id: &BatchId| {
+            let index = slots.binary_search_by_key(&id.flush_ms, |&(slot_ms, _)| slot_ms);
+            needs_all || index.is_ok_and(|index| slots[index].1.contains(id.owner))
+        };
         let (validator, ids) = (self.inner.get_validator(), list_ids(&sent.message));
-        let message = create_compact(validator, &sent.message, &ids, &[], owners);
+        let known_ids: Vec<_> = ids.iter().copied().filter(|id| !is_requested(id)).collect();
+        let message = create_compact(validator, &sent.message, &ids, &known_ids, all_owners);
         self.actions.push_back(Action::Send { recipient: peer, message });
     }
 
@@ -244,7 +264,7 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
         if can_wait && !pending.unknown_slots.is_empty() {
             return self.pending.push(pending);
         }
-        let owners = match pending.compact.expand_message(find_id) {
+        let slots = match pending.compact.expand_message(find_id) {
             Ok(message) => {
                 let message = message.into();
                 return self
@@ -259,7 +279,7 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
             }
             Err(_) if pending.is_requested => return,
             Err(ExpansionError::UnknownSlots(unknown_slots)) => {
-                let owners = unknown_slots.iter().map(|slot| slot.0).collect();
+                let slots = create_slot_set(unknown_slots.iter().copied());
                 if self.pending.iter().filter(|it| it.sender == sender).count() < MAX_PENDING_COUNT
                 {
                     let (compact, deadline) =
@@ -272,12 +292,12 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
                         ..pending
                     });
                 }
-                owners
+                slots
             }
-            Err(ExpansionError::ChecksumMismatch) => ValidatorMask::from_count(MAX_VALIDATOR_COUNT),
+            Err(ExpansionError::ChecksumMismatch) => SlotSet::new(),
         };
-        tracing::debug!(%sender, ?owners, "requesting batch ids in full");
-        let message = PeerMessage::FullIdRequest { checksum: pending.compact.checksum, owners };
+        tracing::debug!(%sender, ?slots, "requesting batch ids in full");
+        let message = PeerMessage::FullIdRequest { checksum: pending.compact.checksum, slots };
         self.actions.push_back(Action::Send { recipient: sender, message });
     }
 }
@@ -345,10 +365,10 @@ impl<M: StateMachine + ?Sized> StateMachine for DictionaryCodec<M> {
             }
             Event::Message {
                 sender,
-                message: PeerMessage::FullIdRequest { checksum, owners },
+                message: PeerMessage::FullIdRequest { checksum, slots },
                 ..
             } => {
-                return self.handle_request(sender, checksum, owners);
+                return self.handle_request(sender, checksum, &slots);
             }
             event => self.inner.handle_event(now, event),
         }

@@ -8,7 +8,7 @@ use dalton_consensus::dissemination::{StreamKind, StreamMessage};
 use dalton_consensus::{BatchReceipt, Message, Priority, Status, StoredBlock};
 use dalton_sealing::{Lane, SealingMessage};
 use dalton_sync::SyncMessage;
-use dalton_types::{Batch, BlockRecord, Digest, ValidatorMask};
+use dalton_types::{Batch, BlockRecord, Digest, Timestamp, ValidatorMask};
 
 use crate::CompactMessage;
 
@@ -25,10 +25,11 @@ pub enum PeerMessage {
     Sealing(SealingMessage),
     /// For the driver's [`crate::DictionaryCodec`]. A validator ignores it.
     Compact(Arc<CompactMessage>),
-    /// For that codec too. Asks for a compact message again, with the ids of `owners` in full.
+    /// For that codec too. Asks for a compact message again, with the ids of `slots` in full, or with
+    /// all in full if there is none.
     FullIdRequest {
         checksum: Digest,
-        owners: ValidatorMask,
+        slots: Vec<(Timestamp, ValidatorMask)>,
     },
 }
 

@@ -17,7 +17,7 @@ use crate::environment::Environment;
 use crate::timer::Timer;
 use crate::timing::{
     BID_WINDOW_MARGIN, CLOCK_SPREAD_MARGIN, FLUSH_MARGINS, MAX_SLOT_LEAD_MS, MAX_SLOT_WAIT_MS,
-    MIN_BID_RESERVATION_MS,
+    MAX_TIMELY_COMMIT_LAG_MS, MIN_BID_RESERVATION_MS,
 };
 use crate::{Action, AdmissionClass};
 
@@ -129,12 +129,15 @@ impl BatchExchange {
         let now_ms = env.now.to_timestamp();
         let interval_ms = env.identity.context.parameters.block_interval_ms;
         let max_count = self.dissemination.get_config().batch_end_count.into();
-        // On congested links the extra ends gain nothing, and lengthen every vote.
-        let lead_count =
-            match self.builder.can_flush_early(now_ms) && !self.builder.send_window.is_limiting() {
-                true => SlotKind::Regular.count_slots_in(interval_ms).min(max_count).max(1),
-                false => 1,
-            };
+        // On congested links and in a backlog the extra ends gain nothing, and lengthen every vote.
+        let lag_ms = now_ms.get_ms_since(chain.tree.committed_header.time_ms);
+        let lead_count = match lag_ms <= interval_ms + MAX_TIMELY_COMMIT_LAG_MS
+            && self.builder.can_flush_early(now_ms)
+            && !self.builder.send_window.is_limiting()
+        {
+            true => SlotKind::Regular.count_slots_in(interval_ms).min(max_count).max(1),
+            false => 1,
+        };
         // The other ends are skipped if they would leave no slot for the safe one.
         let used_lead_ms = self.slots.get_used_lead_ms(env, SlotKind::Regular);
         let spare_slot_ms = now_ms.add_ms(used_lead_ms.saturating_sub(MAX_SLOT_LEAD_MS / 2));

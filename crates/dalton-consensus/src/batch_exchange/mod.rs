@@ -129,7 +129,10 @@ impl BatchExchange {
         self.update_verifier_preference(env, record);
         self.pool.handle_commit(record);
         self.builder.handle_commit(record);
-        self.signatures.remove_expired(record.header.time_ms, &env.identity.context.parameters);
+        // The votes of a validator that is a few blocks behind name expired slots.
+        let parameters = &env.identity.context.parameters;
+        let retained_ms = record.header.time_ms.subtract_ms(parameters.get_batch_lifetime_ms());
+        self.signatures.remove_expired(retained_ms, parameters);
         self.update_flush_lead(env, &record.time_votes.quorum);
     }
 

@@ -25,7 +25,7 @@ const MAX_SIGNATURES_PER_OWNER: usize = 2 * MAX_UNCOMMITTED_BATCH_COUNT;
 /// How many signatures of unknown ids a leader requests per set of votes, besides those of conflicts.
 const SAMPLED_SIGNATURE_COUNT: usize = 16;
 
-/// The first verified id of each slot, until the committed time expires it.
+/// The first verified id of each slot, until one lifetime after the committed time expires it.
 #[derive(Debug, Default)]
 pub struct SignatureRegistry {
     by_owner: BTreeMap<ValidatorIndex, BTreeMap<Timestamp, SignedBatchId>>,

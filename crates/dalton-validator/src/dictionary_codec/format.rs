@@ -1,20 +1,33 @@
 //! The compact form of a message with time votes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_consensus::Message;
+use dalton_consensus::cutoff::CutoffMessage;
 use dalton_types::{
     BatchId, Digest, MAX_VALIDATOR_COUNT, PackedTimeVote, Signature, TimeReading, TimeVoteSet,
     Timestamp, ValidatorIndex, ValidatorMask, encode,
 };
 
 /// A message with more ids is sent in full, which bounds what a small message can expand to.
-pub const MAX_ID_COUNT: usize = 1 << 14;
+pub const MAX_ID_COUNT: usize = 1 << 15;
 const MAX_LAYOUT_BYTES: usize = 512 << 10;
 const COMPRESSION_LEVEL: u8 = 3;
 
 pub type Slot = (ValidatorIndex, Timestamp);
+
+/// Ascending slot times, each with its owners.
+pub type SlotSet = Vec<(Timestamp, ValidatorMask)>;
+
+pub fn create_slot_set(slots: impl IntoIterator<Item = Slot>) -> SlotSet {
+    let mut owners = BTreeMap::<_, ValidatorMask>::new();
+    for (owner, slot_ms) in slots {
+        *owners.entry(slot_ms).or_default() |= owner.into();
+    }
+    owners.into_iter().collect()
+}
 
 pub fn get_slot(id: &BatchId) -> Slot {
     (id.owner, id.flush_ms)
@@ -40,8 +53,8 @@ struct IncompressiblePart {
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 struct Layout {
-    /// The ids that the recipient looks up: each slot time, with the owners.
-    references: Vec<(Timestamp, ValidatorMask)>,
+    /// The ids that the recipient looks up.
+    references: SlotSet,
     readings: Vec<TimeReading>,
     /// For each id of the dictionary, one bit per vote. Few of these columns are distinct.
     columns: Vec<u8>,
@@ -62,6 +75,10 @@ pub fn list_sets(message: &Message) -> Vec<&TimeVoteSet> {
             let certificates = proposal.time_votes.cutoff_certificates.iter();
             certificates.map(|it| &it.votes).chain([&proposal.time_votes.quorum]).collect()
         }
+        Message::Cutoff { content, .. } => match &**content {
+            CutoffMessage::Certificate(certificate) => vec![&certificate.votes],
+            _ => Vec::new(),
+        },
         _ => Vec::new(),
     }
 }
@@ -74,6 +91,10 @@ fn list_sets_mut(message: &mut Message) -> Vec<&mut TimeVoteSet> {
             let certificates = votes.cutoff_certificates.iter_mut();
             certificates.map(|it| &mut it.votes).chain([&mut votes.quorum]).collect()
         }
+        Message::Cutoff { content, .. } => match &mut **content {
+            CutoffMessage::Certificate(certificate) => vec![&mut certificate.votes],
+            _ => Vec::new(),
+        },
         _ => Vec::new(),
     }
 }
@@ -93,11 +114,9 @@ impl CompactMessage {
         let (mut envelope, mut sets, mut layouts) = (message.clone(), Vec::new(), Vec::new());
         for set in list_sets_mut(&mut envelope) {
             let TimeVoteSet { dictionary, votes } = std::mem::take(set);
-            let (mut referenced, full_ids): (Vec<BatchId>, _) =
+            let (referenced, full_ids): (Vec<BatchId>, _) =
                 dictionary.iter().partition(|id| is_referenced(id));
-            referenced.sort_unstable_by_key(|id| id.flush_ms);
-            let references = (referenced.chunk_by(|left, right| left.flush_ms == right.flush_ms))
-                .map(|ids| (ids[0].flush_ms, ids.iter().map(|id| id.owner).collect()));
+            let references = create_slot_set(referenced.iter().map(get_slot));
             let column_bytes = votes.len().div_ceil(8);
             let mut columns = vec![0; dictionary.len() * column_bytes];
             for (vote_index, vote) in votes.iter().enumerate() {
@@ -106,7 +125,7 @@ impl CompactMessage {
                 }
             }
             let (readings, signatures) = votes.iter().map(|it| (it.reading, it.signature)).unzip();
-            layouts.push(Layout { references: references.collect(), readings, columns });
+            layouts.push(Layout { references, readings, columns });
             sets.push(IncompressiblePart { full_ids, signatures });
         }
         let layouts = Some(encode(&layouts)).filter(|bytes| bytes.len() <= MAX_LAYOUT_BYTES)?;

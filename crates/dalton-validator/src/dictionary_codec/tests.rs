@@ -182,9 +182,11 @@ fn different_ids_in_one_slot_are_detected_and_a_message_is_resent_at_most_twice(
     let mut pair = Pair::new();
     (0..2).for_each(|index| pair.give_id(index, create_id(2, 0, index as u8)));
     let (message, full_counts) = pair.send_votes(&[create_id(2, 0, 0)]);
-    let (checksum, owners) = (hash_dictionaries(&message), ValidatorMask::EMPTY);
+    let checksum = hash_dictionaries(&message);
     assert_eq!((full_counts, pair.take_received()), (vec![0, 1], vec![message]));
-    (0..10).for_each(|_| pair.deliver_message(0, PeerMessage::FullIdRequest { checksum, owners }));
+    (0..10).for_each(|_| {
+        pair.deliver_message(0, PeerMessage::FullIdRequest { checksum, slots: Vec::new() })
+    });
     assert_eq!(pair.exchange_messages().len(), 1);
 }
 
