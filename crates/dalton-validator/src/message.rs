@@ -17,7 +17,7 @@ pub enum PeerMessage {
     Heartbeat {
         probe: Probe,
         status: Status,
-        receipt: BatchReceipt,
+        receipt: Box<BatchReceipt>,
     },
     Consensus(Message),
     /// For the driver's [`dalton_sync::Synchronizer`]. A validator ignores it.

@@ -245,7 +245,7 @@ impl Validator {
                 }
                 self.update_clock(now);
                 self.replica.set_round_trip(sender, self.clock.get_round_trip(sender));
-                self.replica.handle_receipt(sender, receipt, received_at.monotonic);
+                self.replica.handle_receipt(sender, *receipt, received_at.monotonic);
                 self.replica.handle_message(sender, Message::Status(status), received_at.monotonic);
             }
             PeerMessage::Consensus(message) => {
@@ -298,7 +298,7 @@ impl Validator {
         self.collect_actions();
         let probe = self.clock.create_probe(recipient, now);
         let (status, receipt) = (self.replica.get_status(), self.replica.take_receipt(recipient));
-        let message = PeerMessage::Heartbeat { probe, status, receipt };
+        let message = PeerMessage::Heartbeat { probe, status, receipt: Box::new(receipt) };
         self.actions.push_back(Action::Send { recipient, message });
     }
 
