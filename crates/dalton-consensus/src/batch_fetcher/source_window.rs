@@ -10,7 +10,8 @@ use dalton_types::MonotonicTime;
 
 use super::MAX_IN_FLIGHT_BYTES;
 
-const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(50);
+/// The queue is at the source, behind its live traffic. A shorter one leaves the link idle at times.
+const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(150);
 const INITIAL_WINDOW_BYTES: u64 = 256 << 10;
 const MIN_WINDOW_BYTES: u64 = 8 << 10;
 /// A source that stops answering holds up only a part of a fetch.

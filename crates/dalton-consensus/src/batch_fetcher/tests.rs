@@ -163,6 +163,6 @@ fn a_slow_link_is_kept_busy_with_a_short_queue_and_without_a_repeated_request() 
             duration_ms <= transfer_ms * 11 / 10 + 100,
             "{duration_ms} ms at {bytes_per_ms} bytes/ms"
         );
-        assert!(max_wait_ms <= 250, "a wait of {max_wait_ms} ms at {bytes_per_ms} bytes/ms");
+        assert!(max_wait_ms <= 400, "a wait of {max_wait_ms} ms at {bytes_per_ms} bytes/ms");
     }
 }
