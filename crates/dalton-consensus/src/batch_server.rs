@@ -6,7 +6,10 @@
 //! 1. The requester's own, which is its stake share of the burst capacity.
 //! 2. As many bytes as a majority of the stake has each requested recently. Honest validators then
 //!    need that much from this one, which may be the only holder.
-//! 3. One burst capacity that all requesters share equally, for catch-up.
+//! 3. One burst capacity that all requesters share equally.
+//!
+//! A peer that is catching up gets only an equal part of one burst capacity from each validator. Its
+//! fetch then spreads over all uplinks, instead of filling those of its nearest peers.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -115,7 +118,13 @@ impl BatchServer {
             {}
             let share = u128::from(capacity) * u128::from(validators.get_stake(peer).0)
                 / u128::from(validators.get_total_stake().0);
-            requester.bucket.set_rate(now, share as u64, OWN_BURST_BYTES);
+            let is_catching_up = env.peers.get_status(peer).is_catching_up;
+            let bytes_per_s = match is_catching_up {
+                true => capacity.max(MIN_SHARED_BYTES_PER_S) / validators.get_count() as u64,
+                false => share as u64,
+            };
+            let burst_bytes = if is_catching_up { bytes_per_s * SHARED_BURST_MS / 1000 } else { 0 };
+            requester.bucket.set_rate(now, bytes_per_s, burst_bytes.max(OWN_BURST_BYTES));
             while let Some(charge_bytes) = requester.get_next_charge() {
                 let bucket = requester.bucket.refill(now);
                 if requester.served_bytes + charge_bytes > majority_bytes {
@@ -133,6 +142,7 @@ impl BatchServer {
         let bucket = self.shared_bucket.refill(now);
         while !has_backlog && bucket.balance_bytes > 0 {
             let waiting = (self.requesters.iter_mut())
+                .filter(|(peer, _)| !env.peers.get_status(**peer).is_catching_up)
                 .filter_map(|(&peer, it)| Some((it.get_next_charge()?, peer, it)));
             let Some((charge_bytes, peer, requester)) =
                 waiting.min_by_key(|(charge_bytes, _, it)| it.served_bytes + charge_bytes)
