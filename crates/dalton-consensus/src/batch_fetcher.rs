@@ -16,7 +16,7 @@ pub use self::work_stealing::{MIN_CUTOFF_FETCH_BYTES, MIN_PROPOSAL_FETCH_BYTES};
 use crate::Message;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
-use crate::timing::{FETCH_ALLOWANCE, MAX_AWAITED_ROUND_TRIP};
+use crate::timing::{FETCH_ALLOWANCE, MAX_AWAITED_ROUND_TRIP, OVERLOAD_FETCH_DELAY};
 
 pub const MAX_REQUESTED_BATCH_COUNT: usize = 1024;
 /// Catch-up must not fill a peer's send queue, where requests would time out and multiply.
@@ -44,6 +44,16 @@ fn get_round_trip(peers: &Peers, source: ValidatorIndex) -> Duration {
 /// Returns how many peers to ask. It doubles, so `f` silent peers cost a few timeouts, not `f`.
 pub fn get_fan_out(failure_count: u32) -> usize {
     1 << failure_count.min(5)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FetchMode {
+    Normal,
+    /// The first `MAX_HEDGED_BYTES` go to as many sources as after one more failure, so that one
+    /// source that lost or withholds a batch does not cost a timeout.
+    Hedged,
+    /// Requests time out later, and the first retry goes to one other source instead of several.
+    Damped,
 }
 
 #[derive(Debug)]
@@ -152,15 +162,12 @@ impl BatchFetcher {
 
     /// Requests each batch that is not in flight, in the order given, from the source that should
     /// deliver it first. After the first block, a batch waits while that source's window is full.
-    ///
-    /// With `is_hedged`, the first `MAX_HEDGED_BYTES` go to as many sources as after one more failure,
-    /// so that one source that lost or withholds a batch does not cost a timeout.
     pub fn request_batches<'a>(
         &mut self,
         now: MonotonicTime,
         blocks: impl Iterator<Item = MissingBatches<'a>>,
         leader: Option<ValidatorIndex>,
-        is_hedged: bool,
+        mode: FetchMode,
         peers: &mut Peers,
         outbox: &mut Outbox,
     ) {
@@ -168,7 +175,7 @@ impl BatchFetcher {
         if blocks.peek().is_none() {
             return;
         }
-        self.record_timeouts(now, peers);
+        self.record_timeouts(now, OVERLOAD_FETCH_DELAY * (mode == FetchMode::Damped).into(), peers);
         self.work_stealing.remove_expired(now);
         let ranked_sources = peers.rank_sources();
         let mut in_flight_bytes = self.sum_in_flight_bytes();
@@ -217,9 +224,13 @@ impl BatchFetcher {
                 }
                 let (size_bytes, failure_count) =
                     (u64::from(id.size_bytes), previous.map_or(0, |request| request.failure_count));
-                let retry_level = failure_count.saturating_add(
-                    (is_hedged && in_flight_bytes + size_bytes <= MAX_HEDGED_BYTES).into(),
-                );
+                let retry_level = match mode {
+                    FetchMode::Hedged if in_flight_bytes + size_bytes <= MAX_HEDGED_BYTES => {
+                        failure_count.saturating_add(1)
+                    }
+                    FetchMode::Damped => failure_count.saturating_sub(1),
+                    _ => failure_count,
+                };
                 ranked_sources.sort_by_cached_key(|&source| {
                     let delay = get_round_trip(peers, source)
                         + get_transfer_time(source, source_bytes[source.to_usize()] + size_bytes)
@@ -282,7 +293,7 @@ impl BatchFetcher {
         }
     }
 
-    fn record_timeouts(&mut self, now: MonotonicTime, peers: &mut Peers) {
+    fn record_timeouts(&mut self, now: MonotonicTime, extension: Duration, peers: &mut Peers) {
         let mut failed_sources = Vec::new();
         for (id, request) in &mut self.requests {
             let Some(&source) = request.sources.first() else { continue };
@@ -295,7 +306,7 @@ impl BatchFetcher {
                 window.answered_at.is_some_and(|answered_at| now < answered_at + max_pause);
             let deadline =
                 if is_delivering { request.get_final_deadline() } else { request.deadline };
-            if deadline <= now || is_source_lost {
+            if deadline + extension <= now || is_source_lost {
                 failed_sources.extend(request.sources.drain(..).take(request.holder_count));
                 request.failure_count = request.failure_count.saturating_add(1);
             }

@@ -1,16 +1,20 @@
 //! What all components share: this validator's identity and condition, the time, and the output.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_types::{ChainContext, CorrectedReading, Stake, ValidatorIndex};
+use dalton_types::{ChainContext, CorrectedReading, LinkStatus, Stake, ValidatorIndex};
 
 use crate::Identity;
+use crate::batch_fetcher::FetchMode;
 use crate::outbox::Outbox;
+use crate::overload::OverloadDetector;
 use crate::participation::Participation;
 use crate::peers::Peers;
 use crate::recovery_state::RecoveryState;
 use crate::timer::TimerTable;
+use crate::timing::OVERLOAD_DELAY;
 
 pub struct Environment {
     pub identity: Identity,
@@ -19,6 +23,7 @@ pub struct Environment {
     pub timers: TimerTable,
     pub peers: Peers,
     pub recovery: RecoveryState,
+    pub overload: OverloadDetector,
 
     pub is_clock_synchronized: bool,
     pub is_quorum_reachable: bool,
@@ -44,6 +49,7 @@ impl Environment {
             outbox: Outbox::default(),
             timers: TimerTable::default(),
             recovery: RecoveryState::new(now.monotonic),
+            overload: OverloadDetector::default(),
             is_clock_synchronized: false,
             is_quorum_reachable: false,
             is_log_confirmed: peers.has_hello_quorum(),
@@ -68,6 +74,40 @@ impl Environment {
     /// Returns whether this validator reaches a quorum and knows the time.
     pub fn is_ready(&self) -> bool {
         self.is_quorum_reachable && self.is_clock_synchronized
+    }
+
+    pub fn get_fetch_mode(&self) -> FetchMode {
+        if self.overload.is_overloaded() {
+            FetchMode::Damped
+        } else if self.recovery.are_commits_paused(self.now.monotonic) {
+            FetchMode::Hedged
+        } else {
+            FetchMode::Normal
+        }
+    }
+
+    /// Call this at each tick, after the queue delays are measured.
+    pub fn update_overload(&mut self) {
+        let validators = &self.identity.context.validators;
+        let overloaded =
+            self.peers.iter_reachable().filter(|&peer| self.peers.get_status(peer).is_overloaded);
+        let is_majority = validators.sum_stake(overloaded) >= validators.get_majority_stake();
+        // A slow disk has its own allowance in the timeout, and no fetch makes it slower.
+        let work_delay = self.queue_delay.saturating_sub(self.sync_delay / 2);
+        self.overload.handle_tick(self.now.monotonic, work_delay, is_majority);
+    }
+
+    /// The queue of a link to a silent peer shows a partition, not an overload.
+    pub fn record_link_delays(&mut self, links: &[LinkStatus]) {
+        let validators = &self.identity.context.validators;
+        let is_active = |link: &&LinkStatus| {
+            let heard_at = self.peers.get_last_heard_time(link.peer);
+            heard_at.is_some_and(|heard_at| self.now.monotonic < heard_at + OVERLOAD_DELAY)
+        };
+        let delays =
+            links.iter().filter(is_active).map(|link| (link.peer, Reverse(link.queue_delay)));
+        let delay = validators.find_weighted_quantile(delays, validators.get_majority_stake());
+        self.overload.set_link_delay(delay.unwrap_or_default().0);
     }
 
     /// Returns whether `validator` casts time votes, as of its last status.

@@ -28,6 +28,7 @@ mod identity;
 mod leader;
 mod message;
 mod outbox;
+mod overload;
 mod pacemaker;
 pub mod participation;
 mod peers;

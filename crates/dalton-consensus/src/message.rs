@@ -120,6 +120,8 @@ pub struct Status {
     pub is_stopping: bool,
     /// Whether the sender is so far behind that new batches would only slow its fetches.
     pub is_catching_up: bool,
+    /// Whether work has lately been queueing at the sender.
+    pub is_overloaded: bool,
     pub view: View,
     /// Above `view` if the sender asks for a view change. It keeps voting in `view` meanwhile.
     pub requested_view: View,

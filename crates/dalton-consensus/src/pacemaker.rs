@@ -15,8 +15,8 @@ use std::time::Duration;
 use dalton_types::MonotonicTime;
 
 use crate::timing::{
-    DRAIN_ALLOWANCE, FETCH_ALLOWANCE, LEADER_TERM, MAX_QUEUE_DELAY, PROCESSING_ALLOWANCE,
-    VOTING_ALLOWANCE,
+    DRAIN_ALLOWANCE, FETCH_ALLOWANCE, LEADER_TERM, MAX_QUEUE_DELAY, OVERLOAD_DRAIN_ALLOWANCE,
+    PROCESSING_ALLOWANCE, VOTING_ALLOWANCE,
 };
 
 /// A view's first commit takes five one-way delays.
@@ -37,6 +37,7 @@ pub struct Pacemaker {
     view_count: u32,
     quorum_round_trip: Duration,
     queue_delay: Duration,
+    is_overloaded: bool,
     /// When the reports are due for the last cutoff close that was next to commit.
     reports_due_at: MonotonicTime,
     /// Whether a cutoff close has been uncommitted since the last timely commit.
@@ -54,6 +55,7 @@ impl Pacemaker {
             is_cutoff_in_backlog: false,
             quorum_round_trip: Duration::ZERO,
             queue_delay: Duration::ZERO,
+            is_overloaded: false,
         }
     }
 
@@ -64,6 +66,10 @@ impl Pacemaker {
     /// Extends the timeout by a wait in the validators' queues, which no other leader would avoid.
     pub fn set_queue_delay(&mut self, queue_delay: Duration) {
         self.queue_delay = queue_delay.min(MAX_QUEUE_DELAY);
+    }
+
+    pub fn set_overload(&mut self, is_overloaded: bool) {
+        self.is_overloaded = is_overloaded;
     }
 
     /// Records that a cutoff close has passed and is uncommitted. `reports_due_at` is given if no
@@ -148,10 +154,12 @@ impl Pacemaker {
             (FETCH_ALLOWANCE + 2 * self.quorum_round_trip) * self.is_cutoff_in_backlog.into();
         let doubling_count = self.view_count.saturating_sub(1).min(MAX_GROWTH_STEP_COUNT);
         let ready_at = next_close_at.max(self.reports_due_at);
-        let drain_origin =
-            ready_at.max(self.backlog_origin) + DRAIN_ALLOWANCE * (1 << doubling_count);
+        let drain_origin = ready_at.max(self.backlog_origin)
+            + DRAIN_ALLOWANCE * (1 << doubling_count)
+            + OVERLOAD_DRAIN_ALLOWANCE * self.is_overloaded.into();
         let origin = ready_at.max(self.commit_origin).min(drain_origin);
-        now > origin + timeout + fetch_time + self.queue_delay
+        let queue_delay = if self.is_overloaded { MAX_QUEUE_DELAY } else { self.queue_delay };
+        now > origin + timeout + fetch_time + queue_delay
     }
 
     pub fn has_term_ended(&self, now: MonotonicTime) -> bool {

@@ -161,6 +161,16 @@ pub const SYNC_DELAY_MEMORY: Duration = Duration::from_millis(500);
 /// Leaders rotate even if they never fail.
 pub const LEADER_TERM: Duration = Duration::from_secs(600);
 
+// Overload
+
+/// A lasting wait above this in the inbox, on most links or for a worker is an overload.
+pub const OVERLOAD_DELAY: Duration = Duration::from_millis(75);
+pub const MAX_OVERLOAD_MEMORY: Duration = Duration::from_secs(3);
+/// Added to [`DRAIN_ALLOWANCE`] in an overload, which Byzantine validators may have caused.
+pub const OVERLOAD_DRAIN_ALLOWANCE: Duration = Duration::from_secs(30);
+/// In an overload, a fetch has this much longer, and a batch this young is left to its stream.
+pub const OVERLOAD_FETCH_DELAY: Duration = Duration::from_millis(600);
+
 // Suspicions of the leader
 
 /// Three keepalives. A leader can stall for 100 ms without being suspected.

@@ -12,6 +12,7 @@ use crate::Action;
 use crate::batch_fetcher::{MIN_PROPOSAL_FETCH_BYTES, MissingBatches};
 use crate::chain_state::{ChainState, MAX_EXECUTION_DEPTH};
 use crate::environment::{Environment, log_invalid_message};
+use crate::timing::OVERLOAD_FETCH_DELAY;
 
 /// Whether a message delivered a batch that a block or a proposal waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -170,12 +171,20 @@ impl BatchExchange {
 
     /// Requests what the pending blocks lack, lowest block first, for all of them in parallel.
     pub fn request_batches(&mut self, env: &mut Environment, chain: &ChainState<impl Application>) {
-        let missing = self.predict_missing_batches(chain).into_iter();
+        let may_be_queued = |id: &BatchId| {
+            !id.is_in_bid_slot()
+                && env.now.monotonic
+                    < env.now.get_monotonic_time_at(id.flush_ms) + OVERLOAD_FETCH_DELAY
+        };
+        let mut missing = self.predict_missing_batches(chain);
+        if env.overload.is_overloaded() && !chain.is_catching_up {
+            missing.iter_mut().for_each(|block| block.ids.retain(|id| !may_be_queued(id)));
+        }
         self.fetcher.request_batches(
             env.now.monotonic,
-            missing,
+            missing.into_iter(),
             chain.leader,
-            env.recovery.are_commits_paused(env.now.monotonic),
+            env.get_fetch_mode(),
             &mut env.peers,
             &mut env.outbox,
         );
@@ -210,7 +219,7 @@ impl BatchExchange {
             env.now.monotonic,
             blocks,
             None,
-            env.recovery.are_commits_paused(env.now.monotonic),
+            env.get_fetch_mode(),
             &mut env.peers,
             &mut env.outbox,
         );

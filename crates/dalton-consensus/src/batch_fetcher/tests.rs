@@ -41,7 +41,14 @@ fn measure_megabytes_per_s(get_lie_time: impl Fn(&Request) -> MonotonicTime) -> 
         // As many as the blocks within the execution depth hold at full load.
         let ids = missing.iter().take(600).copied().collect();
         let blocks = [MissingBatches { height: Height(1), time_votes: &time_votes, ids }];
-        fetcher.request_batches(now, blocks.into_iter(), None, false, &mut peers, &mut outbox);
+        fetcher.request_batches(
+            now,
+            blocks.into_iter(),
+            None,
+            FetchMode::Normal,
+            &mut peers,
+            &mut outbox,
+        );
         while let Some(Action::Send { recipient, message: Message::BatchRequest { ids, .. } }) =
             outbox.pop_action()
         {
@@ -74,7 +81,14 @@ fn a_hedged_request_doubles_after_the_timeout_of_its_holders() {
     for (now_ms, expected) in [(0, &[1, 2, 5, 6][..]), (189, &[]), (190, &[1, 2, 3, 4, 5, 6])] {
         let (now, mut outbox) = (MonotonicTime(now_ms * 1_000_000), Outbox::default());
         let blocks = [MissingBatches { height: Height(1), time_votes: &time_votes, ids: vec![id] }];
-        fetcher.request_batches(now, blocks.into_iter(), None, true, &mut peers, &mut outbox);
+        fetcher.request_batches(
+            now,
+            blocks.into_iter(),
+            None,
+            FetchMode::Hedged,
+            &mut peers,
+            &mut outbox,
+        );
         let mut recipients = Vec::new();
         while let Some(Action::Send { recipient, .. }) = outbox.pop_action() {
             recipients.push(recipient.0);
@@ -129,7 +143,7 @@ fn fetch_over_slow_link(bytes_per_ms: u64) -> (u64, u64, u64) {
                 now,
                 missing.iter().map(create_block),
                 None,
-                false,
+                FetchMode::Normal,
                 &mut peers,
                 &mut outbox,
             );

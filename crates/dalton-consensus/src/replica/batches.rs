@@ -88,6 +88,7 @@ impl<A: Application> Replica<A> {
 
     /// Call this every [`dalton_types::LINK_STATUS_INTERVAL`], with all connected peers.
     pub fn handle_link_statuses(&mut self, links: &[LinkStatus]) {
+        self.env.record_link_delays(links);
         self.batches.handle_link_statuses(&mut self.env, links)
     }
 

@@ -136,6 +136,7 @@ impl<A: Application> Replica<A> {
         received_at: MonotonicTime,
     ) {
         self.env.peers.record_message(sender, self.env.now.monotonic);
+        self.env.overload.record_inbox_wait(self.env.now.monotonic.get_duration_since(received_at));
         if self.is_commit_vote_deferred {
             self.vote_to_commit_highest();
         }
@@ -321,6 +322,11 @@ impl<A: Application> Replica<A> {
         self.update_admission_limit();
         self.batches.announce_fetched_batches(&mut self.env);
         self.batches.serve_batches(&mut self.env, &self.chain);
+        self.env.update_overload();
+        // The arrival of a batch that an overload left unrequested starts no execution.
+        if !self.chain.tree.pending.is_empty() {
+            self.env.timers.schedule(Timer::Execute, self.env.now.monotonic);
+        }
         self.views.update_placement(&self.env, &self.chain);
         self.handle_peer_change();
         self.send_keepalive();

@@ -56,7 +56,7 @@ impl<A: Application> Replica<A> {
     /// Call this before the block is executed.
     pub(super) fn judge_proposal_arrival(&mut self, leader: ValidatorIndex, id: &ProposalId) {
         // Under a backlog every leader is late.
-        if self.get_admission_allowance_bytes().is_some() {
+        if self.get_admission_allowance_bytes().is_some() || self.env.overload.is_overloaded() {
             return;
         }
         let Self { env, chain, batches, views, .. } = self;

@@ -126,6 +126,7 @@ impl ViewSynchronizer {
             is_ready: env.is_ready(),
             is_stopping: env.is_stopping,
             is_catching_up: chain.is_catching_up,
+            is_overloaded: env.overload.is_locally_overloaded(),
             silent_peers: env.peers.list_silent_peers(env.now.monotonic),
             view: chain.rules.get_view(),
             requested_view: self.requested_view,
@@ -211,6 +212,7 @@ impl ViewSynchronizer {
     pub fn set_queue_delay(&mut self, env: &Environment, queue_delay: Duration) {
         self.majority_sync_delay = env.peers.find_majority_sync_delay(env.sync_delay);
         let sync_delay = env.sync_delay.max(self.majority_sync_delay);
+        self.pacemaker.set_overload(env.overload.is_overloaded());
         self.pacemaker.set_queue_delay(queue_delay.max(2 * sync_delay));
     }
 

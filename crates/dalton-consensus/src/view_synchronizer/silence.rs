@@ -42,6 +42,7 @@ impl SilenceDetector {
         now: MonotonicTime,
         peers: &Peers,
         leader: ValidatorIndex,
+        is_overloaded: bool,
     ) -> MonotonicTime {
         self.adapt_timeout(now, peers);
         let last_heard_at = peers.get_last_heard_time(leader);
@@ -53,7 +54,8 @@ impl SilenceDetector {
             silent_since = (silent_since + now.get_duration_since(due_at)).min(now);
             self.origin = silent_since;
         }
-        let deadline = silent_since + LEADER_SILENCE_TIMEOUT * (1 << self.doubling_count);
+        let doubling_count = if is_overloaded { MAX_DOUBLING_COUNT } else { self.doubling_count };
+        let deadline = silent_since + LEADER_SILENCE_TIMEOUT * (1 << doubling_count);
         if let Some(last_heard_at) = last_heard_at.filter(|_| now >= deadline)
             && self.suspect.is_none_or(|suspect| suspect.leader != leader)
         {

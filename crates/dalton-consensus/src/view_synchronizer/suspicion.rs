@@ -61,13 +61,17 @@ impl ViewSynchronizer {
     ) -> Option<Suspicion> {
         let (now, leader) = (env.now.monotonic, chain.leader.filter(|_| env.is_quorum_reachable)?);
         if leader != env.identity.index {
-            let deadline = self.silence.update_deadline(now, &env.peers, leader);
+            let deadline =
+                self.silence.update_deadline(now, &env.peers, leader, env.overload.is_overloaded());
             if deadline <= now && !env.peers.is_connecting(leader, now) {
                 return Some(Suspicion::Silent);
             }
             if now < deadline && deadline < now + TICK_INTERVAL {
                 env.timers.schedule(Timer::Silence, deadline);
             }
+        }
+        if env.overload.is_overloaded() {
+            return None;
         }
         if self.slowness.is_leader_slow() {
             return Some(Suspicion::Slow);

@@ -1,0 +1,81 @@
+//! Whether work is queueing at this validator or at most of the stake.
+//!
+//! A timeout then says little about the leader or a source, and the view change or repeated fetch
+//! that it causes adds to the load. So those reactions are damped until the queues have drained.
+
+use std::time::Duration;
+
+use dalton_types::MonotonicTime;
+
+use crate::timing::{MAX_OVERLOAD_MEMORY, OVERLOAD_DELAY, TICK_INTERVAL};
+
+/// A stall or a short partition delays fewer ticks in a row.
+const MIN_DELAYED_TICK_COUNT: u32 = 3;
+/// An overload is remembered for this many times its duration, so that pauses in a flood do not end it.
+const MEMORY_FACTOR: u32 = 3;
+
+#[derive(Debug, Default)]
+pub struct OverloadDetector {
+    /// The total wait and the number of the messages that were handled since the last tick.
+    inbox_waits: (Duration, u32),
+    link_delay: Duration,
+    delayed_tick_count: u32,
+    overloaded_until: MonotonicTime,
+    is_local: bool,
+    is_majority: bool,
+}
+
+impl OverloadDetector {
+    pub fn is_overloaded(&self) -> bool {
+        self.is_local || self.is_majority
+    }
+
+    /// Only this is reported to peers, so that reports cannot sustain each other.
+    pub fn is_locally_overloaded(&self) -> bool {
+        self.is_local
+    }
+
+    pub fn record_inbox_wait(&mut self, wait: Duration) {
+        self.inbox_waits = (self.inbox_waits.0 + wait, self.inbox_waits.1.saturating_add(1));
+    }
+
+    /// `delay` is the queue delay of the links to a majority of the stake.
+    pub fn set_link_delay(&mut self, delay: Duration) {
+        self.link_delay = delay;
+    }
+
+    /// `work_delay` is the wait for verification or execution.
+    pub fn handle_tick(&mut self, now: MonotonicTime, work_delay: Duration, is_majority: bool) {
+        let (total_wait, message_count) = std::mem::take(&mut self.inbox_waits);
+        let delay = (total_wait / message_count.max(1)).max(self.link_delay).max(work_delay);
+        self.delayed_tick_count =
+            if delay > OVERLOAD_DELAY { self.delayed_tick_count.saturating_add(1) } else { 0 };
+        if self.delayed_tick_count >= MIN_DELAYED_TICK_COUNT {
+            let end = self.overloaded_until.max(now) + (1 + MEMORY_FACTOR) * TICK_INTERVAL;
+            self.overloaded_until = end.min(now + MAX_OVERLOAD_MEMORY);
+        }
+        (self.is_local, self.is_majority) = (now < self.overloaded_until, is_majority);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_lasting_delay_is_an_overload_and_its_memory_is_bounded() {
+        for (delayed_count, expected_count) in [(2, 0), (3, 4), (12, 40), (100, 157)] {
+            let mut detector = OverloadDetector::default();
+            let is_overloaded = |&tick: &u32| {
+                detector.record_inbox_wait(2 * OVERLOAD_DELAY * (tick < delayed_count).into());
+                detector.handle_tick(
+                    MonotonicTime(0) + tick * TICK_INTERVAL,
+                    Duration::ZERO,
+                    false,
+                );
+                detector.is_overloaded()
+            };
+            assert_eq!((0..1000).filter(is_overloaded).count(), expected_count);
+        }
+    }
+}
