@@ -1,5 +1,6 @@
 //! Requests for batches that a block needs and this validator lacks.
 
+mod outstanding;
 mod source_window;
 mod work_stealing;
 
@@ -10,6 +11,7 @@ use dalton_types::{
     BatchId, Height, MAX_VALIDATOR_COUNT, MonotonicTime, TimeVoteSet, ValidatorIndex, ValidatorMask,
 };
 
+use self::outstanding::OutstandingCopies;
 use self::source_window::SourceWindow;
 use self::work_stealing::WorkStealingFetcher;
 pub use self::work_stealing::{MIN_CUTOFF_FETCH_BYTES, MIN_PROPOSAL_FETCH_BYTES};
@@ -94,6 +96,7 @@ impl MissingBatches<'_> {
 pub struct BatchFetcher {
     requests: BTreeMap<BatchId, Request>,
     pub work_stealing: WorkStealingFetcher,
+    pub outstanding: OutstandingCopies,
     windows: BTreeMap<ValidatorIndex, SourceWindow>,
     /// When a batch last had to wait for room in a window.
     deferred_at: Option<MonotonicTime>,
@@ -155,9 +158,8 @@ impl BatchFetcher {
         self.work_stealing.retain_batches(is_missing);
     }
 
-    /// Returns whether enough requests are answered that it is worth sending more.
-    pub fn is_half_idle(&self) -> bool {
-        self.sum_in_flight_bytes() <= MAX_IN_FLIGHT_BYTES / 2
+    pub fn has_spare_capacity(&self) -> bool {
+        !self.outstanding.is_full(false)
     }
 
     /// Requests each batch that is not in flight, in the order given, from the source that should
@@ -172,15 +174,19 @@ impl BatchFetcher {
         outbox: &mut Outbox,
     ) {
         let mut blocks = blocks.filter(|block| !block.ids.is_empty()).peekable();
+        self.outstanding.remove_expired(now);
         if blocks.peek().is_none() {
+            if self.requests.is_empty() {
+                self.outstanding.reset_limit();
+            }
             return;
         }
         self.record_timeouts(now, OVERLOAD_FETCH_DELAY * (mode == FetchMode::Damped).into(), peers);
         self.work_stealing.remove_expired(now);
         let ranked_sources = peers.rank_sources();
-        let mut in_flight_bytes = self.sum_in_flight_bytes();
         // These two include the batches that wait for a window.
-        let (mut planned_bytes, mut source_bytes) = (in_flight_bytes, [0; MAX_VALIDATOR_COUNT]);
+        let (mut planned_bytes, mut source_bytes) =
+            (self.outstanding.get_total_bytes(), [0; MAX_VALIDATOR_COUNT]);
         for (id, request) in &self.requests {
             if let Some(source) = request.sources.first() {
                 source_bytes[source.to_usize()] += u64::from(id.size_bytes);
@@ -216,7 +222,7 @@ impl BatchFetcher {
                 if previous.is_some_and(|request| !request.sources.is_empty()) {
                     continue;
                 }
-                if in_flight_bytes >= MAX_IN_FLIGHT_BYTES
+                if self.outstanding.is_full(block_index == 0)
                     || planned_bytes >= 2 * MAX_IN_FLIGHT_BYTES
                 {
                     self.deferred_at = Some(now);
@@ -225,7 +231,9 @@ impl BatchFetcher {
                 let (size_bytes, failure_count) =
                     (u64::from(id.size_bytes), previous.map_or(0, |request| request.failure_count));
                 let retry_level = match mode {
-                    FetchMode::Hedged if in_flight_bytes + size_bytes <= MAX_HEDGED_BYTES => {
+                    FetchMode::Hedged
+                        if source_bytes.iter().sum::<u64>() + size_bytes <= MAX_HEDGED_BYTES =>
+                    {
                         failure_count.saturating_add(1)
                     }
                     FetchMode::Damped => failure_count.saturating_sub(1),
@@ -252,12 +260,12 @@ impl BatchFetcher {
                     queued_bytes = source_bytes[source.to_usize()];
                     transfer_time = get_transfer_time(source, queued_bytes);
                 }
-                in_flight_bytes += size_bytes;
                 // An honest leader holds every batch that it proposes.
                 let is_further_source =
                     |leader: &_| ranked_sources.contains(leader) && !sources.contains(leader);
                 sources
                     .extend(leader.filter(|leader| retry_level > 0 && is_further_source(leader)));
+                sources.truncate(self.outstanding.get_max_copy_count(size_bytes));
                 let get_timeout = |&source: &_| get_fetch_timeout(peers, source);
                 let timeout = sources.iter().map(get_timeout).max();
                 // A distant source that has not claimed to hold the batch must not delay the retry.
@@ -268,6 +276,7 @@ impl BatchFetcher {
                     .max();
                 let retry_timeout = holder_timeout.filter(|_| holder_count > 0).or(timeout);
                 for &source in &sources {
+                    self.outstanding.insert_copy(now, *id, source);
                     messages.entry((block.height, source)).or_default().push(*id);
                 }
                 let deadline =
@@ -313,16 +322,14 @@ impl BatchFetcher {
         }
         failed_sources.sort_unstable();
         failed_sources.dedup();
+        if !failed_sources.is_empty() {
+            self.outstanding.record_timeout();
+        }
         for source in failed_sources {
             tracing::debug!(%source, "a request for batches has timed out");
             peers.record_fetch_failure(source);
             self.windows.entry(source).or_default().record_timeout();
         }
-    }
-
-    fn sum_in_flight_bytes(&self) -> u64 {
-        let in_flight = self.requests.iter().filter(|(_, request)| !request.sources.is_empty());
-        in_flight.map(|(id, _)| u64::from(id.size_bytes)).sum()
     }
 }
 

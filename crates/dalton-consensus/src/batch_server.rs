@@ -8,8 +8,8 @@
 //!    need that much from this one, which may be the only holder.
 //! 3. One burst capacity that all requesters share equally.
 //!
-//! A peer that is catching up gets only an equal part of one burst capacity from each validator. Its
-//! fetch then spreads over all uplinks, instead of filling those of its nearest peers.
+//! A peer that is catching up gets only an equal part of one burst capacity from a validator whose
+//! uplink has had a queue. Its fetch then spreads over all uplinks, instead of filling the nearest.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -108,6 +108,8 @@ impl BatchServer {
             .find_weighted_quantile(demands, validators.get_majority_stake())
             .map_or(0, |Reverse(size_bytes)| if size_bytes == u64::MAX { 0 } else { size_bytes });
 
+        let is_capped =
+            |peer| env.peers.get_status(peer).is_catching_up && env.overload.is_uplink_limited(now);
         let mut due = Vec::new();
         for (&peer, requester) in self.requesters.iter_mut().filter(|(_, it)| !it.queue.is_empty())
         {
@@ -118,12 +120,13 @@ impl BatchServer {
             {}
             let share = u128::from(capacity) * u128::from(validators.get_stake(peer).0)
                 / u128::from(validators.get_total_stake().0);
-            let is_catching_up = env.peers.get_status(peer).is_catching_up;
-            let bytes_per_s = match is_catching_up {
+
+            let bytes_per_s = match is_capped(peer) {
                 true => capacity.max(MIN_SHARED_BYTES_PER_S) / validators.get_count() as u64,
                 false => share as u64,
             };
-            let burst_bytes = if is_catching_up { bytes_per_s * SHARED_BURST_MS / 1000 } else { 0 };
+            let burst_bytes =
+                if is_capped(peer) { bytes_per_s * SHARED_BURST_MS / 1000 } else { 0 };
             requester.bucket.set_rate(now, bytes_per_s, burst_bytes.max(OWN_BURST_BYTES));
             while let Some(charge_bytes) = requester.get_next_charge() {
                 let bucket = requester.bucket.refill(now);
@@ -142,7 +145,7 @@ impl BatchServer {
         let bucket = self.shared_bucket.refill(now);
         while !has_backlog && bucket.balance_bytes > 0 {
             let waiting = (self.requesters.iter_mut())
-                .filter(|(peer, _)| !env.peers.get_status(**peer).is_catching_up)
+                .filter(|(peer, _)| !is_capped(**peer))
                 .filter_map(|(&peer, it)| Some((it.get_next_charge()?, peer, it)));
             let Some((charge_bytes, peer, requester)) =
                 waiting.min_by_key(|(charge_bytes, _, it)| it.served_bytes + charge_bytes)

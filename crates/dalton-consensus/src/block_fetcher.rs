@@ -15,13 +15,15 @@ use crate::block_tree::ProposalId;
 use crate::chain_state::{ChainState, MAX_EXECUTION_DEPTH, MAX_PIPELINE_DEPTH};
 use crate::environment::{Environment, log_invalid_message};
 use crate::timer::Timer;
-use crate::timing::FAILURE_DECAY_INTERVAL;
+use crate::timing::{FAILURE_DECAY_INTERVAL, OVERLOAD_FETCH_DELAY};
 use crate::{Action, Message, StoredBlock};
 
 /// The most committed blocks in the answer to one request.
 const MAX_SERVED_BLOCK_COUNT: u64 = MAX_PIPELINE_DEPTH;
 /// Peers commit at slightly different times. Only a larger lag or a longer pause is a gap.
 const NORMAL_LAG_BLOCKS: u64 = 4;
+/// Each source of a long request sends about a megabyte.
+const MAX_CATCH_UP_SOURCE_COUNT: usize = 3;
 
 #[derive(Debug)]
 struct Request {
@@ -82,8 +84,11 @@ impl BlockFetcher {
             .filter(|_| chain.witnessed_height <= proven_height.add_blocks(NORMAL_LAG_BLOCKS));
         if let Some(request) = &self.request {
             // A request on a new link precedes the measurement of its round trip.
-            let has_timed_out =
-                |&source: &_| now >= request.timeout_origin + get_fetch_timeout(&env.peers, source);
+            let has_timed_out = |&source: &_| {
+                now >= request.timeout_origin
+                    + get_fetch_timeout(&env.peers, source)
+                    + OVERLOAD_FETCH_DELAY * env.overload.is_overloaded().into()
+            };
             let has_all_blocks = proven_height >= request.last_height || self.is_epoch_proven;
             if has_all_blocks && (request.tip.is_none() || request.tip != tip) {
                 self.failure_count = 0;
@@ -115,6 +120,9 @@ impl BlockFetcher {
         sources.sort_by_key(|&source| get_claimed_height(source) < expected_height);
         // With a certified block missing, the first request already goes to several peers.
         sources.truncate(get_fan_out(self.failure_count.saturating_add(tip.is_some().into())));
+        if chain.get_lag_blocks() > NORMAL_LAG_BLOCKS || env.overload.is_overloaded() {
+            sources.truncate(MAX_CATCH_UP_SOURCE_COUNT);
+        }
         if sources.is_empty() {
             return;
         }

@@ -107,7 +107,7 @@ impl Environment {
         let delays =
             links.iter().filter(is_active).map(|link| (link.peer, Reverse(link.queue_delay)));
         let delay = validators.find_weighted_quantile(delays, validators.get_majority_stake());
-        self.overload.set_link_delay(delay.unwrap_or_default().0);
+        self.overload.set_link_delay(self.now.monotonic, delay.unwrap_or_default().0);
     }
 
     /// Returns whether `validator` casts time votes, as of its last status.

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use dalton_types::MonotonicTime;
 
-use crate::timing::{MAX_OVERLOAD_MEMORY, OVERLOAD_DELAY, TICK_INTERVAL};
+use crate::timing::{
+    MAX_OVERLOAD_MEMORY, OVERLOAD_DELAY, TICK_INTERVAL, UPLINK_QUEUE_DELAY, UPLINK_QUEUE_MEMORY,
+};
 
 /// A stall or a short partition delays fewer ticks in a row.
 const MIN_DELAYED_TICK_COUNT: u32 = 3;
@@ -19,6 +21,7 @@ pub struct OverloadDetector {
     /// The total wait and the number of the messages that were handled since the last tick.
     inbox_waits: (Duration, u32),
     link_delay: Duration,
+    uplink_limited_until: MonotonicTime,
     delayed_tick_count: u32,
     overloaded_until: MonotonicTime,
     is_local: bool,
@@ -40,8 +43,16 @@ impl OverloadDetector {
     }
 
     /// `delay` is the queue delay of the links to a majority of the stake.
-    pub fn set_link_delay(&mut self, delay: Duration) {
+    pub fn set_link_delay(&mut self, now: MonotonicTime, delay: Duration) {
         self.link_delay = delay;
+        if delay > UPLINK_QUEUE_DELAY {
+            self.uplink_limited_until = now + UPLINK_QUEUE_MEMORY;
+        }
+    }
+
+    /// Returns whether most links lately had a short queue at once, which points to the own uplink.
+    pub fn is_uplink_limited(&self, now: MonotonicTime) -> bool {
+        now < self.uplink_limited_until
     }
 
     /// `work_delay` is the wait for verification or execution.

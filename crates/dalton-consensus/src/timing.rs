@@ -166,6 +166,9 @@ pub const LEADER_TERM: Duration = Duration::from_secs(600);
 /// A lasting wait above this in the inbox, on most links or for a worker is an overload.
 pub const OVERLOAD_DELAY: Duration = Duration::from_millis(75);
 pub const MAX_OVERLOAD_MEMORY: Duration = Duration::from_secs(3);
+/// A queue above this on most links limits what is served to peers that are catching up.
+pub const UPLINK_QUEUE_DELAY: Duration = Duration::from_millis(5);
+pub const UPLINK_QUEUE_MEMORY: Duration = Duration::from_secs(30);
 /// Added to [`DRAIN_ALLOWANCE`] in an overload, which Byzantine validators may have caused.
 pub const OVERLOAD_DRAIN_ALLOWANCE: Duration = Duration::from_secs(30);
 /// In an overload, a fetch has this much longer, and a batch this young is left to its stream.

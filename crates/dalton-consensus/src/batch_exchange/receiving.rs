@@ -93,6 +93,7 @@ impl BatchExchange {
         batch: Arc<Batch>,
         received_at: MonotonicTime,
     ) -> BatchArrival {
+        self.fetcher.outstanding.record_arrival(batch.id, sender);
         if !self.fetcher.is_requested(&batch.id) {
             return self.discard_batch(env, chain, sender, &batch);
         }

@@ -35,6 +35,7 @@ fn measure_megabytes_per_s(get_lie_time: impl Fn(&Request) -> MonotonicTime) -> 
         let now = MonotonicTime(now_ms * 1_000_000);
         let next_step_at = now + Duration::from_millis(STEP_MS as u64);
         for (_, source, id) in answers.extract_if(.., |(at, _, _)| *at <= next_step_at) {
+            fetcher.outstanding.record_arrival(id, source);
             fetcher.handle_answer(now, source, &id, &mut peers);
             total_bytes += u64::from(missing.remove(&id)) * u64::from(BATCH_BYTES);
         }
@@ -130,6 +131,7 @@ fn fetch_over_slow_link(bytes_per_ms: u64) -> (u64, u64, u64) {
     for now_ms in 0.. {
         let now = MonotonicTime(now_ms * 1_000_000);
         while let Some((_, source, id)) = link.pop_front_if(|(due_ms, _, _)| *due_ms <= now_ms) {
+            fetcher.outstanding.record_arrival(id, source);
             fetcher.handle_answer(now, source, &id, &mut peers);
             missing.retain(|other| *other != id);
         }
@@ -179,4 +181,40 @@ fn a_slow_link_is_kept_busy_with_a_short_queue_and_without_a_repeated_request() 
         );
         assert!(max_wait_ms <= 400, "a wait of {max_wait_ms} ms at {bytes_per_ms} bytes/ms");
     }
+}
+
+#[test]
+fn retries_to_sources_that_answer_nothing_stay_within_the_byte_limit() {
+    let mut peers = Peers::new(TestChain::new(&[1; 64], 1).context, ValidatorIndex(63));
+    for index in (0..63).map(ValidatorIndex) {
+        let status = Status { committed_height: Height(1), ..Status::default() };
+        peers.record_status(index, status, MonotonicTime(0));
+        peers.set_round_trip(index, Some(Duration::from_millis(20)));
+    }
+    let create_id = |flush_ms| BatchId {
+        owner: ValidatorIndex(63),
+        flush_ms: Timestamp(flush_ms),
+        size_bytes: BATCH_BYTES,
+        digest: Digest::ZERO,
+    };
+    let (mut fetcher, mut outbox) = (BatchFetcher::default(), Outbox::default());
+    let (time_votes, mut requested_bytes) = (TimeVoteSet::pack([]), 0);
+    for now_ms in (0..DURATION_MS).step_by(50) {
+        let (now, ids) = (MonotonicTime(now_ms * 1_000_000), (0..8).map(create_id).collect());
+        let blocks = [MissingBatches { height: Height(1), time_votes: &time_votes, ids }];
+        fetcher.request_batches(
+            now,
+            blocks.into_iter(),
+            None,
+            FetchMode::Hedged,
+            &mut peers,
+            &mut outbox,
+        );
+        while let Some(Action::Send { message: Message::BatchRequest { ids, .. }, .. }) =
+            outbox.pop_action()
+        {
+            requested_bytes += ids.len() as u32 * BATCH_BYTES;
+        }
+    }
+    assert!((10 << 20..=21 << 20).contains(&requested_bytes), "{requested_bytes} bytes in 10 s");
 }

@@ -214,7 +214,7 @@ impl Proposer {
         let (now_ms, last_height) = (env.now.to_timestamp(), height.add_blocks(block_count));
         let (mut height, mut time_ms) =
             self.leadership.as_ref()?.prefetched_block.max((height, time_ms));
-        while height < last_height && batches.fetcher.is_half_idle() {
+        while height < last_height && batches.fetcher.has_spare_capacity() {
             let preferences = Preferences { may_exceed_budget: true, ..Preferences::default() };
             let time_votes = self
                 .collector
