@@ -312,7 +312,7 @@ impl<S: ObservationSink> StateMachine for Recorder<S> {
                     }
                 }
             }
-            Action::Persist { sequence, entry } => {
+            Action::Persist { sequence, entry, .. } => {
                 if entry.voting_state.requires_rejoin {
                     self.record_observation(Observation::RejoinRequired);
                 }

@@ -25,6 +25,9 @@ pub enum Action<M = Message, T = Infallible> {
     Persist {
         sequence: u64,
         entry: LogEntry,
+        /// An entry with proposals must follow every stored block to the disk, and these batches.
+        /// `None` is every stored batch.
+        batch_ids: Option<Vec<BatchId>>,
     },
     /// Store the block and notify clients; no sync is needed. Blocks come in height order, and
     /// each of a block's batches was stored earlier.
@@ -61,7 +64,9 @@ impl Action {
             Self::Broadcast(message) => Action::Broadcast(message.into()),
             Self::CheckBatches(batches) => Action::CheckBatches(batches),
             Self::StoreBatch(batch) => Action::StoreBatch(batch),
-            Self::Persist { sequence, entry } => Action::Persist { sequence, entry },
+            Self::Persist { sequence, entry, batch_ids } => {
+                Action::Persist { sequence, entry, batch_ids }
+            }
             Self::Commit(block) => Action::Commit(block),
             Self::ServeBlocks { recipient, first_height, block_count } => {
                 Action::ServeBlocks { recipient, first_height, block_count }

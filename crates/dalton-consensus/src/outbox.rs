@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use dalton_types::{Evidence, LogEntry, MonotonicTime, ValidatorIndex};
+use dalton_types::{BatchId, Evidence, LogEntry, MonotonicTime, ValidatorIndex};
 
 use crate::slot_reservation::SlotReservation;
 use crate::timing::SYNC_DELAY_MEMORY;
@@ -47,21 +47,31 @@ impl Outbox {
     }
 
     /// Returns the sequence number that acknowledges the entry.
-    pub fn persist_entry(&mut self, mut entry: LogEntry) -> u64 {
+    pub fn persist_entry(&mut self, entry: LogEntry) -> u64 {
+        self.persist_after_batches(entry, None)
+    }
+
+    fn persist_after_batches(
+        &mut self,
+        mut entry: LogEntry,
+        batch_ids: Option<Vec<BatchId>>,
+    ) -> u64 {
         self.last_sequence += 1;
         entry.voting_state.reserved_slot_ms =
             self.slot_reservation.record_entry(self.last_sequence);
-        self.push_action(Action::Persist { sequence: self.last_sequence, entry });
+        self.push_action(Action::Persist { sequence: self.last_sequence, entry, batch_ids });
         self.last_sequence
     }
 
+    /// `batch_ids` is as in [`Action::Persist`].
     pub fn withhold_until_persisted(
         &mut self,
         now: MonotonicTime,
         entry: LogEntry,
+        batch_ids: Option<Vec<BatchId>>,
         message: Message,
     ) {
-        let sequence = self.persist_entry(entry);
+        let sequence = self.persist_after_batches(entry, batch_ids);
         self.withheld.push_back((sequence, now, message));
     }
 

@@ -3,9 +3,9 @@
 use std::time::Instant;
 
 use dalton_network::{InboundPermit, Network, NetworkSender};
-use dalton_storage::Storage;
+use dalton_storage::{PendingSync, Storage};
 use dalton_types::{ClockReading, Height, Refusal, Transaction, ValidatorStatus};
-use dalton_validator::{Action, DictionaryCodec, Event, StateMachine, Task};
+use dalton_validator::{Action, DictionaryCodec, EarlySync, Event, StateMachine, Task};
 
 use crate::account_limits::AccountLimits;
 use crate::admission::{AdmissionResult, AdmissionResultSender, Allowance, FlushDeadline};
@@ -48,6 +48,7 @@ pub struct Driver {
     pub sender: NetworkSender,
     pub network: Network,
     pub storage: Storage,
+    pub early_sync: EarlySync<PendingSync>,
     pub sync_inbox: SyncInbox,
     pub pause_log: LogThrottle,
 }
@@ -68,10 +69,9 @@ impl Driver {
                 if matches!(event, Event::Close(_)) {
                     self.close_timer.handle_expiry();
                 }
-                // The batches reach the disk while the block is verified and executed.
-                if self.is_leader_proposal(&event) {
-                    self.storage.start_data_sync();
-                }
+                self.early_sync.observe_event(self.machine.get_validator(), &event, || {
+                    self.storage.start_data_sync()
+                });
                 let is_restore = matches!(event, Event::Restore(_));
                 self.machine.handle_event(self.clock.read_clocks(), event);
                 self.execute_frame_actions(permit.as_ref())?;
@@ -88,11 +88,6 @@ impl Driver {
             self.flush_deadline.publish_deadline(deadline.map(|at| self.clock.get_wake_time(at)));
         }
         Ok(())
-    }
-
-    fn is_leader_proposal(&self, event: &Event) -> bool {
-        let Event::Message { sender, message, received_at } = event else { return false };
-        message.is_proposal() && self.get_status(*received_at).leader == Some(*sender)
     }
 
     fn get_deadline(&self) -> Instant {
@@ -197,6 +192,7 @@ impl Driver {
     /// `permit` is that of the frame that caused the actions.
     fn execute_frame_actions(&mut self, permit: Option<&InboundPermit>) -> Result<(), NodeError> {
         while let Some(action) = self.machine.poll_action() {
+            let data_sync = self.early_sync.observe_action(&action);
             match action {
                 Action::Send { recipient, message } => {
                     send_message(&self.sender, Some(recipient), &message);
@@ -204,7 +200,9 @@ impl Driver {
                 Action::Broadcast(message) => send_message(&self.sender, None, &message),
                 Action::CheckBatches(group) => self.verification.queue_group(group),
                 Action::StoreBatch(batch) => self.storage.store_batch(batch),
-                Action::Persist { sequence, entry } => self.storage.persist_entry(sequence, entry),
+                Action::Persist { sequence, entry, .. } => {
+                    self.storage.persist_entry_after(sequence, entry, data_sync)
+                }
                 Action::Commit(block) => {
                     // The proof comes first: clients ask for it, and a restart needs it.
                     let context = &self.machine.get_validator().get_identity().context;

@@ -282,6 +282,7 @@ impl Node {
             flush_deadline,
             storage,
             sync_inbox,
+            early_sync: Default::default(),
             pause_log: Default::default(),
         };
         threads.spawn_thread("protocol", ThreadPriority::Normal, || driver.run_until_stopped())?;

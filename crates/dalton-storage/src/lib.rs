@@ -31,3 +31,4 @@ pub use reader::{BlockReader, TransactionLookup};
 pub use secrets::SecretStore;
 pub use snapshot::{SnapshotReader, SnapshotStore};
 pub use storage::{BlockWriter, Storage, StorageEvent};
+pub use writer::PendingSync;

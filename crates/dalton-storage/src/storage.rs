@@ -13,7 +13,7 @@ use crate::data_recovery::recover_data_log;
 use crate::directory::Directory;
 use crate::error::{IoContext, Result, StorageError};
 use crate::wal::{Wal, WalState};
-use crate::writer::{DataRequest, WalRequest, Writers};
+use crate::writer::{DataRequest, PendingSync, WalRequest, Writers};
 use crate::{
     BlockPruner, BlockReader, CalibrationStore, SecretStore, SnapshotStore, StorageConfig,
 };
@@ -103,7 +103,18 @@ impl Storage {
     /// Makes `entry` durable, then reports [`StorageEvent::Persisted`] with this or a later
     /// `sequence`. If it has proposals, all earlier batches and blocks become durable first.
     pub fn persist_entry(&mut self, sequence: u64, entry: LogEntry) {
-        let data_sync = (!entry.proposals.is_empty()).then(|| self.writers.request_data_sync());
+        self.persist_entry_after(sequence, entry, None);
+    }
+
+    /// Acts as [`Self::persist_entry`], but given a `data_sync` it waits only for that one.
+    pub fn persist_entry_after(
+        &mut self,
+        sequence: u64,
+        entry: LogEntry,
+        data_sync: Option<PendingSync>,
+    ) {
+        let data_sync =
+            data_sync.or_else(|| (!entry.proposals.is_empty()).then(|| self.start_data_sync()));
         let size_bytes = get_encoded_size(&entry);
         let request = WalRequest { sequence, entry, data_sync };
         self.writers.wal_queue.push_item(request, size_bytes, true);
@@ -115,8 +126,8 @@ impl Storage {
     }
 
     /// Starts to sync the batches stored so far, so that an entry with proposals waits less.
-    pub fn start_data_sync(&self) {
-        drop(self.writers.request_data_sync());
+    pub fn start_data_sync(&self) -> PendingSync {
+        self.writers.request_data_sync()
     }
 
     pub fn get_writer(&self) -> BlockWriter {

@@ -25,10 +25,11 @@ pub struct WalRequest {
     pub data_sync: Option<PendingSync>,
 }
 
+/// A sync of the data log that has been requested.
 pub struct PendingSync(Receiver<SyncPoint>);
 
 impl PendingSync {
-    pub fn wait_for_completion(self) -> Result<SyncPoint> {
+    pub(crate) fn wait_for_completion(self) -> Result<SyncPoint> {
         self.0.recv().map_err(|_| StorageError::Closed)
     }
 }

@@ -4,6 +4,7 @@
 mod auditor;
 mod bid_reserve;
 mod dictionary_codec;
+mod early_sync;
 mod interface;
 mod message;
 mod opening_scheduler;
@@ -12,6 +13,7 @@ mod validator;
 pub use dalton_consensus::dissemination::DisseminationConfig;
 pub use dalton_consensus::{Identity, Priority};
 pub use dictionary_codec::{CompactMessage, DictionaryCodec};
+pub use early_sync::EarlySync;
 pub use interface::{Action, Event, RestoredState, StateMachine, Task};
 pub use message::PeerMessage;
 pub use opening_scheduler::MAX_RUNNING_OPENING_JOBS;

@@ -117,8 +117,13 @@ impl Disk {
         self.stored_heights.gaps(&(1..last_height.0 + 1)).collect()
     }
 
-    pub fn append_entry(&mut self, sequence: u64, entry: LogEntry) {
-        let data_count = if entry.proposals.is_empty() { 0 } else { self.get_data_count() };
+    /// `early_count` is the data count of a sync that suffices for `entry`.
+    pub fn append_entry(&mut self, sequence: u64, entry: LogEntry, early_count: Option<u64>) {
+        let data_count = if entry.proposals.is_empty() {
+            0
+        } else {
+            early_count.unwrap_or(self.get_data_count())
+        };
         self.unsynced_entries.push_back(UnsyncedEntry { sequence, entry, data_count });
     }
 
@@ -202,7 +207,7 @@ impl Disk {
         self.snapshots.keys().next_back().copied().unwrap_or_default()
     }
 
-    fn get_data_count(&self) -> u64 {
+    pub fn get_data_count(&self) -> u64 {
         self.synced_data_count + self.unsynced_data.len() as u64
     }
 

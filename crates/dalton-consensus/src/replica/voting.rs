@@ -50,9 +50,8 @@ impl<A: Application> Replica<A> {
                     .schedule(Timer::Prepare, self.env.now.get_monotonic_time_at(earliest_ms));
             }
             self.chain.rules.record_prepare(target, id.parent_hash);
-            let proposals =
-                self.take_unlogged_proposals(&self.chain.tree.list_chain(id.height, block.hash));
-            self.cast_vote(Phase::Prepare, target, proposals);
+            let ids = self.chain.tree.list_chain(id.height, block.hash);
+            self.cast_vote(Phase::Prepare, target, &ids);
         }
     }
 
@@ -79,7 +78,7 @@ impl<A: Application> Replica<A> {
                 return;
             }
             self.commit_vote_bound = self.commit_vote_bound.max(Some(target));
-            self.cast_vote(Phase::Commit, target, Vec::new());
+            self.cast_vote(Phase::Commit, target, &[]);
         }
     }
 
@@ -91,7 +90,11 @@ impl<A: Application> Replica<A> {
         }
     }
 
-    fn cast_vote(&mut self, phase: Phase, target: VoteTarget, proposals: Vec<Proposal>) {
+    /// The vote leaves once the executed blocks `block_ids` are durable.
+    fn cast_vote(&mut self, phase: Phase, target: VoteTarget, block_ids: &[ProposalId]) {
+        let proposals = self.take_unlogged_proposals(block_ids);
+        let batches = block_ids.iter().flat_map(|id| &self.chain.tree.executed[id].batches);
+        let batch_ids = batches.map(|batch| batch.id).collect();
         let content = VoteContent { phase, target, timestamp_ms: self.env.now.to_timestamp() };
         tracing::debug!(?phase, view = %target.view, height = %target.height, "voting");
         let identity = &self.env.identity;
@@ -100,6 +103,7 @@ impl<A: Application> Replica<A> {
         self.env.outbox.withhold_until_persisted(
             self.env.now.monotonic,
             entry,
+            Some(batch_ids),
             Message::Vote(vote),
         );
     }

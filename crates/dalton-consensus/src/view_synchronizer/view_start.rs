@@ -45,6 +45,7 @@ impl ViewSynchronizer {
         env.outbox.withhold_until_persisted(
             env.now.monotonic,
             entry,
+            None,
             Message::NewView(Box::new(new_view)),
         );
     }

@@ -8,12 +8,12 @@ use dalton_consensus::Message;
 use dalton_sealing::{Lane, Secrets};
 use dalton_sync::SyncMessage;
 use dalton_types::{
-    CertifiedHeader, ConfigurationProof, Height, MonotonicTime, Priority, Refusal, Timestamp,
-    Transaction, TransactionId, ValidatorIndex, decode_and_check_batches,
+    CertifiedHeader, ClockReading, ConfigurationProof, Height, MonotonicTime, Priority, Refusal,
+    Timestamp, Transaction, TransactionId, ValidatorIndex, decode_and_check_batches,
 };
 use dalton_validator::{
-    Action, DictionaryCodec, Event, HANDOVER_TIMEOUT, Identity, PeerMessage, StateMachine, Task,
-    Validator,
+    Action, DictionaryCodec, EarlySync, Event, HANDOVER_TIMEOUT, Identity, PeerMessage,
+    StateMachine, Task, Validator,
 };
 use foldhash::HashMap;
 use rand::RngExt;
@@ -45,6 +45,7 @@ pub struct Process {
     timer_at: Option<ReferenceTime>,
     close_at: Option<ReferenceTime>,
     synced_until: ReferenceTime,
+    early_sync: EarlySync<u64>,
     /// The deadline of a handover in progress, and the time from the exit to the restart.
     handover: Option<(ReferenceTime, Option<i64>)>,
     /// The client of each awaited transaction.
@@ -99,6 +100,7 @@ impl Process {
             timer_at: None,
             close_at: None,
             synced_until: now,
+            early_sync: EarlySync::default(),
             handover: None,
             waiters: HashMap::default(),
         };
@@ -206,7 +208,7 @@ impl Process {
             _ => return,
         };
         if let Some(event) = event {
-            self.state_machine.handle_event(reading, event);
+            self.deliver_event(reading, event, hardware);
         }
         self.perform_actions(now, hardware, world, scheduled);
         if let Some((deadline, duration_ns)) = self.handover
@@ -214,6 +216,12 @@ impl Process {
         {
             hardware.triggered_kill = Some(duration_ns);
         }
+    }
+
+    fn deliver_event(&mut self, reading: ClockReading, event: Event, hardware: &Hardware) {
+        let validator = self.state_machine.get_validator();
+        self.early_sync.observe_event(validator, &event, || hardware.disk.get_data_count());
+        self.state_machine.handle_event(reading, event);
     }
 
     fn run_sync_task(
@@ -228,7 +236,7 @@ impl Process {
         let mut host = SimulatedHost::new(hardware, world);
         self.sync_task.handle_input(reading.monotonic, message, validator, &mut host);
         let SimulatedHost { events, actions, .. } = host;
-        events.into_iter().for_each(|event| self.state_machine.handle_event(reading, event));
+        events.into_iter().for_each(|event| self.deliver_event(reading, event, hardware));
         for action in actions {
             self.perform_action(now, action, hardware, world, scheduled);
         }
@@ -324,6 +332,7 @@ impl Process {
                 link_requests.push(LinkRequest { peer, priority, operation });
             }
         };
+        let early_count = self.early_sync.observe_action(&action);
         match action {
             Action::Send { recipient, message } => send(&[recipient], message),
             Action::Broadcast(message) => {
@@ -349,8 +358,8 @@ impl Process {
                 scheduled.push(self.create_local_input(at, hardware, checked));
             }
             Action::StoreBatch(batch) => disk.store_batch(batch),
-            Action::Persist { sequence, entry } => {
-                disk.append_entry(sequence, entry);
+            Action::Persist { sequence, entry, .. } => {
+                disk.append_entry(sequence, entry, early_count);
                 let duration_ms = rng.random_range(SYNC_DURATION_MS)
                     + world.plan.scenario.validators.fsync_latency_ms
                     + hardware.extra_sync_ns as f64 / 1e6;
