@@ -21,6 +21,8 @@ pub struct NetworkConfig {
     /// Delays and drops packets. It hands frames over up to 1 ms after their arrival, so set it
     /// only in test clusters; see `journal/peer-transport.md`.
     pub emulator: Option<LinkEmulator>,
+    /// The network thread calls this first.
+    pub initialize_thread: fn(),
 }
 
 impl NetworkConfig {
@@ -38,6 +40,7 @@ impl NetworkConfig {
             silence_timeout,
             traffic: TrafficCounters::default(),
             emulator: None,
+            initialize_thread: || {},
         }
     }
 }

@@ -71,12 +71,16 @@ impl Network {
             silence_timeout: config.silence_timeout,
             seed: rand::random(),
         };
+        let initialize_thread = config.initialize_thread;
         let event_loop =
             event_loop::EventLoop::new(config, transport_config, socket, Box::new(handle_event))?;
         let sender = event_loop.get_sender();
         sender.push_request(Request::SetRoutes(routes));
         let builder = std::thread::Builder::new().name("network".to_owned());
-        let thread = builder.spawn(move || event_loop.run_until_stopped())?;
+        let thread = builder.spawn(move || {
+            initialize_thread();
+            event_loop.run_until_stopped()
+        })?;
         Ok(Self { route_builder, sender, thread: Some(thread) })
     }
 

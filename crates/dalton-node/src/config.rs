@@ -108,6 +108,8 @@ pub struct Limits {
     pub min_free_disk_mib: u32,
     /// Made resident at the start, beyond the ledger. Unless it is 0, freed memory stays resident.
     pub reserved_memory_mib: u32,
+    /// With four cores or more, the network, protocol and storage threads preempt all others.
+    pub real_time_threads: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,6 +142,7 @@ impl Default for Limits {
             verification_thread_count: None,
             min_free_disk_mib: 1024,
             reserved_memory_mib: 256,
+            real_time_threads: true,
         }
     }
 }

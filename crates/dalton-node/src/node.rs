@@ -32,7 +32,7 @@ use crate::sealing::{SealingWorkers, load_secrets};
 use crate::server::{Backend, start_server};
 use crate::state_writer::StateWriter;
 use crate::sync::{NodeHost, SyncInbox};
-use crate::threads::{StopSignal, ThreadGroup, ThreadPriority};
+use crate::threads::{StopSignal, ThreadGroup, ThreadPriority, select_vote_thread_initializer};
 use crate::verification::Verification;
 use crate::{NodeClock, NodeConfig, NodeError, memory, peers, recovery};
 
@@ -112,7 +112,9 @@ impl Node {
         let mut threads = ThreadGroup::default();
         let inbox = Inbox::new(&threads);
 
+        let initialize_thread = select_vote_thread_initializer(config.limits.real_time_threads);
         let storage_config = StorageConfig {
+            initialize_thread,
             extra_sync_latency: Duration::from_secs_f64(emulation.extra_fsync_latency_ms / 1000.0),
             ..credentials.create_storage_config(config)
         };
@@ -173,6 +175,7 @@ impl Node {
         let network_config = NetworkConfig {
             traffic,
             emulator: link_emulator,
+            initialize_thread,
             ..NetworkConfig::new(
                 membership.linked_context.clone(),
                 private_key.clone(),
@@ -285,7 +288,10 @@ impl Node {
             early_sync: Default::default(),
             pause_log: Default::default(),
         };
-        threads.spawn_thread("protocol", ThreadPriority::Normal, || driver.run_until_stopped())?;
+        threads.spawn_thread("protocol", ThreadPriority::Normal, move || {
+            initialize_thread();
+            driver.run_until_stopped()
+        })?;
         memory::reserve_memory(&mut threads, config.limits.reserved_memory_mib)?;
         Ok(Self { threads, inbox, operator_address })
     }

@@ -1,5 +1,6 @@
 //! Starting and stopping the node's threads. The first failure stops them all.
 
+use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -11,6 +12,11 @@ use tokio::sync::watch;
 use crate::error::{NodeError, describe_system_error};
 use crate::mailbox::Mailbox;
 
+/// `SCHED_FIFO` priorities.
+const TIMER_PRIORITY: u8 = 2;
+const VOTE_PRIORITY: u8 = 1;
+/// A flood can keep the network and protocol threads busy, and two cores must remain for the others.
+const MIN_REAL_TIME_CORE_COUNT: usize = 4;
 /// Gives a thread a third of the CPU share of a normal one.
 const LOW_NICE_INCREMENT: i32 = 5;
 /// Gives a thread a 22nd of the CPU share of one of low priority.
@@ -81,7 +87,7 @@ impl ThreadGroup {
         let run_and_report = move || {
             let _entered = span.enter();
             match priority {
-                ThreadPriority::RealTime => request_real_time_priority(name),
+                ThreadPriority::RealTime => request_timer_priority(name),
                 ThreadPriority::Normal => {}
                 ThreadPriority::Low => lower_thread_priority(),
                 ThreadPriority::Background => increase_nice_value(BACKGROUND_NICE_INCREMENT),
@@ -145,19 +151,39 @@ fn increase_nice_value(increment: i32) {
     }
 }
 
-fn request_real_time_priority(name: &str) {
-    use thread_priority::{RealtimeThreadSchedulePolicy::Fifo, ThreadSchedulePolicy::Realtime};
-
-    let (thread, lowest) =
-        (thread_priority::thread_native_id(), thread_priority::ThreadPriority::Min);
-    if let Err(error) =
-        thread_priority::set_thread_priority_and_policy(thread, lowest, Realtime(Fifo))
-    {
+fn request_timer_priority(name: &str) {
+    let result = set_real_time_priority(TIMER_PRIORITY);
+    if let Err(error) = result.or_else(|_| set_real_time_priority(VOTE_PRIORITY)) {
         tracing::warn!(
             thread = name,
             %error,
-            "cannot use real-time scheduling, so timestamps can be milliseconds late on a busy \
-             machine: grant CAP_SYS_NICE, or an RLIMIT_RTPRIO of 1"
+            "cannot use real-time scheduling, so timestamps and votes can be milliseconds late on \
+             a busy machine: grant CAP_SYS_NICE, or an RLIMIT_RTPRIO of {TIMER_PRIORITY}"
         );
     }
+}
+
+/// Returns what the threads through which each vote passes call first: network, protocol and storage.
+pub fn select_vote_thread_initializer(is_real_time_enabled: bool) -> fn() {
+    let core_count = thread::available_parallelism().map_or(1, NonZero::get);
+    if is_real_time_enabled && core_count >= MIN_REAL_TIME_CORE_COUNT {
+        // The first call fails unless the close timer can have the higher priority.
+        || {
+            _ = set_real_time_priority(TIMER_PRIORITY)
+                .and_then(|()| set_real_time_priority(VOTE_PRIORITY))
+        }
+    } else {
+        || {}
+    }
+}
+
+fn set_real_time_priority(priority: u8) -> Result<(), thread_priority::Error> {
+    use thread_priority::{RealtimeThreadSchedulePolicy::Fifo, ThreadSchedulePolicy::Realtime};
+
+    let value = priority.try_into().expect("the priority is below 100");
+    thread_priority::set_thread_priority_and_policy(
+        thread_priority::thread_native_id(),
+        thread_priority::ThreadPriority::Crossplatform(value),
+        Realtime(Fifo),
+    )
 }

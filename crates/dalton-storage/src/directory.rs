@@ -39,6 +39,8 @@ pub struct StorageConfig {
     pub queue_bytes: usize,
     /// Emulates a slower disk: each sync of a log takes this much longer.
     pub extra_sync_latency: Duration,
+    /// Each writer thread calls this first.
+    pub initialize_thread: fn(),
 }
 
 impl StorageConfig {
@@ -55,6 +57,7 @@ impl StorageConfig {
             segment_bytes: 64 << 20,
             queue_bytes: 64 << 20,
             extra_sync_latency: Duration::ZERO,
+            initialize_thread: || {},
         }
     }
 }

@@ -170,8 +170,12 @@ impl Storage {
         name: &str,
         run: impl FnOnce(&Writers) + Send + 'static,
     ) -> Result<()> {
-        let writers = self.writers.clone();
-        let thread = thread::Builder::new().name(name.to_owned()).spawn(move || run(&writers));
+        let (writers, initialize_thread) =
+            (self.writers.clone(), self.directory.config.initialize_thread);
+        let thread = thread::Builder::new().name(name.to_owned()).spawn(move || {
+            initialize_thread();
+            run(&writers)
+        });
         let path = &self.directory.config.directory;
         self.threads.push(thread.add_context("start a thread for", path)?);
         Ok(())

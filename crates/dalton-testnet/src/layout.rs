@@ -253,6 +253,7 @@ impl Layout {
             }
             // Up to 128 validators share one host.
             config.limits.reserved_memory_mib = 0;
+            config.limits.real_time_threads = false;
             self.assign_addresses(validator, &mut config);
             adjust_config(validator, &mut config);
             let config_file = self.get_config_file(validator);

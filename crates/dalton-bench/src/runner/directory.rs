@@ -104,7 +104,8 @@ impl RunFile {
             config.dissemination = scenario.dissemination;
             config.verify_all_signatures = scenario.validators.verify_all_signatures;
             if scenario.validators.reserve_memory {
-                config.limits = dalton_node::Limits::default();
+                config.limits.reserved_memory_mib =
+                    dalton_node::Limits::default().reserved_memory_mib;
             }
             config.pruning.retained_history_seconds = scenario
                 .archives
