@@ -92,6 +92,7 @@ impl Cluster {
         directory: TempDir,
     ) -> Self {
         let _ = tracing_subscriber::fmt().with_test_writer().try_init();
+        configs.iter_mut().for_each(|config| config.limits.real_time_threads = false);
         let validator_count = configs.len();
         let bind_sockets = |_| {
             (UdpSocket::bind("127.0.0.1:0").unwrap(), TcpListener::bind("127.0.0.1:0").unwrap())
