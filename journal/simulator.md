@@ -60,6 +60,8 @@ so `drift-accelerated.toml` uses ±250 ppm (6.0 ms).
 
 ## Speed
 
+These figures are from when the simulator delivered whole messages. `packet-simulation.md` has the later ones.
+
 `drift.toml` delivers about 80,000 messages per virtual second. In the first profile a quarter of the
 CPU was idle threads spinning, 7 % was copying messages and 4 % the heap, and one thread moved every
 message between shards.

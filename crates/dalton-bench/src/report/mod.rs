@@ -1,4 +1,4 @@
-//! The result of a run. docs/scenarios.md defines the fields.
+//! The result of a run. docs/reports.md defines the fields.
 
 mod guarantee;
 
