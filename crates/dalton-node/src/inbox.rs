@@ -21,6 +21,9 @@ const MAX_QUEUED_INSPECTIONS: usize = 16_384;
 /// A small message can cost a millisecond of signature checks, so a peer's whole inbound window
 /// must not queue ahead of the others' votes. Batches are exempt: consensus limits their rate.
 const MAX_QUEUED_EVENTS_PER_PEER: usize = 4;
+/// Relayed chunks and repairs are frequent and cheap. They have a queue of their own, or a peer's
+/// votes would fall ever further behind them while rounds are slow.
+const MAX_QUEUED_REPAIRS_PER_PEER: usize = 128;
 /// After a round with a deferrable message, the next round starts within this time, and until then
 /// such messages do not wake the thread.
 const MAX_DEFERRAL: Duration = Duration::from_millis(2);
@@ -40,6 +43,12 @@ pub struct Queues {
     pub inspections: VecDeque<Inspection>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct BacklogKey {
+    peer: ValidatorIndex,
+    is_relay_or_repair: bool,
+}
+
 #[derive(Default)]
 struct PeerBacklog {
     /// Of the peer's limited events in [`Queues::events`].
@@ -54,16 +63,21 @@ struct State {
     submissions: VerifiedQueue,
     /// Only the latest are kept.
     link_statuses: Option<Vec<LinkStatus>>,
-    backlogs: BTreeMap<ValidatorIndex, PeerBacklog>,
+    backlogs: BTreeMap<BacklogKey, PeerBacklog>,
     /// See [`MAX_DEFERRAL`].
     next_round_at: Option<Instant>,
 }
 
 impl State {
     fn push_event(&mut self, event: QueuedEvent) {
-        if let Some(peer) = find_limited_peer(&event.0) {
-            let backlog = self.backlogs.entry(peer).or_default();
-            if backlog.queued_count == MAX_QUEUED_EVENTS_PER_PEER {
+        if let Some(key) = find_backlog_key(&event.0) {
+            let max_count = if key.is_relay_or_repair {
+                MAX_QUEUED_REPAIRS_PER_PEER
+            } else {
+                MAX_QUEUED_EVENTS_PER_PEER
+            };
+            let backlog = self.backlogs.entry(key).or_default();
+            if backlog.queued_count == max_count {
                 return backlog.deferred.push_back(event);
             }
             backlog.queued_count += 1;
@@ -77,8 +91,8 @@ impl State {
             self.link_statuses.take().map(|statuses| (Event::LinkStatuses(statuses), None)),
         );
         let event_count = move_items(&mut self.queues.events, round, MAX_ROUND_EVENTS);
-        for peer in round.iter().filter_map(|(event, _)| find_limited_peer(event)) {
-            let backlog = self.backlogs.entry(peer).or_default();
+        for key in round.iter().filter_map(|(event, _)| find_backlog_key(event)) {
+            let backlog = self.backlogs.entry(key).or_default();
             match backlog.deferred.pop_front() {
                 Some(event) => self.queues.events.push_back(event),
                 None => backlog.queued_count -= 1,
@@ -93,10 +107,15 @@ fn is_deferrable(event: &Event) -> bool {
 }
 
 /// Link events count as the peer's, so that they stay in order with its messages.
-fn find_limited_peer(event: &Event) -> Option<ValidatorIndex> {
+fn find_backlog_key(event: &Event) -> Option<BacklogKey> {
     match event {
-        Event::Message { sender, message, .. } => (!message.is_batch()).then_some(*sender),
-        Event::PeerConnected(peer) | Event::PeerDisconnected(peer) => Some(*peer),
+        Event::Message { sender, message, .. } => (!message.is_batch()).then_some(BacklogKey {
+            peer: *sender,
+            is_relay_or_repair: message.is_relay_or_repair(),
+        }),
+        Event::PeerConnected(peer) | Event::PeerDisconnected(peer) => {
+            Some(BacklogKey { peer: *peer, is_relay_or_repair: false })
+        }
         _ => None,
     }
 }
@@ -187,6 +206,8 @@ fn move_items<T>(source: &mut VecDeque<T>, target: &mut VecDeque<T>, max_count: 
 
 #[cfg(test)]
 mod tests {
+    use dalton_consensus::Message;
+    use dalton_consensus::dissemination::StreamMessage;
     use dalton_types::testing::TestChain;
     use dalton_types::{ClockReading, MonotonicTime, SourceTime, Timestamp};
     use dalton_validator::PeerMessage;
@@ -226,6 +247,17 @@ mod tests {
         let rounds = std::iter::repeat_with(|| take_numbers(&inbox));
         let remaining: Vec<_> = rounds.take_while(|round| !round.is_empty()).flatten().collect();
         assert_eq!(remaining, (4..1000).map(Some).chain([None]).collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn repair_traffic_does_not_hold_back_the_other_messages_of_its_peer() {
+        let (chain, threads) = (TestChain::new(&[1], 1), ThreadGroup::default());
+        let inbox = Inbox::new(&threads);
+        let request = PeerMessage::from(Message::Stream(StreamMessage::RepairRequest(Vec::new())));
+        (0..1000).for_each(|number| push_message(&inbox, HONEST, number, request.clone()));
+        let record = chain.commit_block(&chain.context.genesis_header, Vec::new()).record;
+        push_message(&inbox, HONEST, 1000, PeerMessage::from_block_record(&record));
+        assert_eq!(take_numbers(&inbox), (0..128).chain([1000]).map(Some).collect::<Vec<_>>());
     }
 
     #[test]

@@ -84,6 +84,18 @@ impl PeerMessage {
         )
     }
 
+    /// Returns whether it relays or repairs chunks. Such a message needs no order with others.
+    pub fn is_relay_or_repair(&self) -> bool {
+        matches!(
+            self,
+            Self::Consensus(Message::Stream(
+                StreamMessage::ForwardedChunk(_)
+                    | StreamMessage::RepairRequest(_)
+                    | StreamMessage::LastChunk { .. }
+            ))
+        )
+    }
+
     /// Returns whether a driver may queue it for a few milliseconds, to handle it with later events.
     /// It is a chunk of transfers that no peer waits for, and its arrival time still counts.
     pub fn is_deferrable(&self) -> bool {
