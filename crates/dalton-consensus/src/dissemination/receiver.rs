@@ -1,10 +1,11 @@
 //! Accepting, forwarding and assembling the chunks of other owners.
 //!
-//! A signature check per chunk would cost more than those of the transactions in it. So a chunk is
-//! normally stored unverified, and the batch's signed digest checks it. Its own signature is checked
-//! only before it is passed on, or if it could do harm: it conflicts with another copy, is the only
-//! sign of a gap, would use up its owner's bucket, or is in a batch whose digest does not match. An
-//! invalid signature therefore always proves that the peer which delivered the chunk is Byzantine.
+//! A signature check per chunk would cost more than those of the transactions in it. So a relayed
+//! chunk is stored unverified, and the batch's signed digest checks it. Its own signature is
+//! checked only before it is passed on, or if it could do harm: it conflicts with another copy, is
+//! the only sign of a gap, would use up its owner's bucket, or is in a batch whose digest does not
+//! match. An invalid signature therefore always proves that the peer which delivered the chunk is
+//! Byzantine.
 
 use std::sync::Arc;
 
@@ -71,10 +72,17 @@ impl Dissemination {
         if charge_bytes > 0 && !limits.can_receive(now, id.kind, charge_bytes) {
             return false;
         }
+        // An unverified chunk leaves no untracked sequence number behind, whose real chunk would be
+        // refused. Without relays the only forwarded chunks are repairs, which are few.
+        let (gap_start, gap_count) =
+            (find_gap_start(env, stream, id.sequence), lead.saturating_sub(1));
+        let gap_bytes = MIN_CHARGE_BYTES * gap_count as usize;
         let needs_verification = !is_direct
             && (chunk.end.is_some()
+                || !stream.uses_relays
+                || id.sequence - gap_start < gap_count
                 || id.sequence.saturating_sub(stream.authenticated_sequence) > MAX_UNVERIFIED_LEAD
-                || !limits.can_receive_unverified(now, charge_bytes));
+                || !limits.can_receive_unverified(now, charge_bytes + gap_bytes));
         if needs_verification && !chunk.is_authentic(&env.identity.context) {
             self.relays.ignore_forwarder(now, sender);
             return false;
@@ -89,7 +97,6 @@ impl Dissemination {
             return false;
         }
 
-        let gap_start = find_gap_start(env, stream, id.sequence);
         let first_sequence = batch_range.map_or(gap_start, |range| gap_start.min(*range.start()));
         self.track_gap(env, id, first_sequence..id.sequence);
         let stored = StoredChunk {
@@ -123,9 +130,13 @@ impl Dissemination {
     }
 
     pub(super) fn handle_last_chunk(&mut self, env: &mut Environment, id: ChunkId) {
+        // A forged chunk may stand in for the lost end of a batch.
+        if self.store.get_chunk(id).is_some_and(|stored| !stored.is_authenticated()) {
+            self.verify_stored(env, id);
+        }
         let stream = self.store.get_stream_mut(id);
+        stream.authenticated_sequence = stream.authenticated_sequence.max(id.sequence);
         if stream.last_sequence < Some(id.sequence) {
-            stream.authenticated_sequence = id.sequence;
             let gap_start = find_gap_start(env, stream, id.sequence);
             self.track_gap(env, id, gap_start..=id.sequence);
         }

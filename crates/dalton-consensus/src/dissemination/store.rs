@@ -118,7 +118,19 @@ impl Stream {
             self.missing.remove(&sequence);
             self.repaired.remove(&sequence);
             self.pending_ends.remove(&sequence);
+            if sequence > self.authenticated_sequence {
+                self.remove_unproven_sequences();
+            }
         }
+    }
+
+    /// Rewinds to `authenticated_sequence`, so that a forged chunk cannot use up a sequence number.
+    fn remove_unproven_sequences(&mut self) {
+        let last_sequence = self.authenticated_sequence;
+        self.chunks.retain(|&sequence, _| sequence <= last_sequence);
+        self.repaired.retain(|&sequence, _| sequence <= last_sequence);
+        self.expiry_queue.retain(|&(_, sequence)| sequence <= last_sequence);
+        self.remove_unproven_gaps();
     }
 }
 

@@ -71,6 +71,43 @@ fn forged_chunks_cause_no_request_and_do_not_displace_the_real_ones() {
 }
 
 #[test]
+fn forged_chunks_on_an_idle_stream_do_not_block_the_next_batch() {
+    // Each step is a pause in ms, and the leads of the chunks that are forged after it.
+    let attacks: [&[_]; 3] = [
+        &[(0, 1..65), (2100, 0..0)],
+        &[(0, 1..33), (1000, 33..65), (1100, 0..0)],
+        &[(2100, 48..65)],
+    ];
+    for (config, steps) in attacks.into_iter().flat_map(|it| [(DIRECT, it), (RELAYED, it)]) {
+        let mut cluster = Cluster::new(2, 3, config);
+        cluster.measure_delivery_ms(100);
+        let last_sequence = cluster.packets[0].get_chunk().unwrap().id.sequence;
+        for (pause_ms, leads) in steps {
+            cluster.run_for(*pause_ms);
+            for lead in leads.clone().rev() {
+                let forged = create_chunk(&cluster, 4, last_sequence + lead, 1);
+                cluster.deliver_message(4, 5, StreamMessage::ForwardedChunk(forged));
+            }
+        }
+        assert_eq!(cluster.measure_delivery_ms(200), WIDE_AREA_DELAY_MS);
+    }
+}
+
+#[test]
+fn a_forged_chunk_does_not_hide_the_loss_of_a_batch_end() {
+    for config in [DIRECT, RELAYED] {
+        let mut cluster = Cluster::new(2, 3, config);
+        cluster.measure_delivery_ms(100);
+        let last_sequence = cluster.packets[0].get_chunk().unwrap().id.sequence;
+        let forged = create_chunk(&cluster, 4, last_sequence + 1, 1);
+        cluster.deliver_message(4, 5, StreamMessage::ForwardedChunk(forged));
+        cluster.set_filter(|packet| !(packet.is_original() && packet.recipient == 5));
+        assert!(cluster.measure_delivery_ms(200) <= 500);
+        assert_eq!(list_ignored_peers(&cluster, 5), [4]);
+    }
+}
+
+#[test]
 fn an_owner_cannot_make_an_honest_relay_appear_to_forge() {
     for is_signed in [false, true] {
         let mut cluster = Cluster::new(2, 4, RELAYED);
