@@ -64,9 +64,10 @@ datagrams precede streams and pings wait for the window. QUIC's window is theref
 | Growth by 1.5 after 7 rounds without a queue | p99 of those chunks 142 ms | 20 rounds for `Bulk`: 34 ms |
 | Loss after three later packets | 25% reordering read as 25% loss; chunks 612 ms late | Loss by time only: 11 ms |
 | A delay that is constant for three rounds is the route | A full queue is constant too: 28% and 36% loss on an overloaded uplink | 1.5 s, or 4 s with loss |
-| Pacing of at least 250 KB/s, 16 KB extra for `Control`, a window of at least four packets, and the floor at once on a new route | 59% loss on an overloaded 1 Mbit/s link | All scale down: 1 to 4% |
+| Pacing of at least 250 KB/s, 16 KB extra for `Control`, a window of at least four packets, and the floor at once on a new route | 59% loss on an overloaded 1 Mbit/s link | All scale down: 1 to 8% |
 | A floor of 2.5 MB/s for `Bulk` | `single-holder-batches.toml` forces 17 MB of fetches at a cutoff: commit gap 1,708 ms, two view changes | 12.5 MB/s: 973 ms, none |
 | The base round trip falls at once | After a host was suspended, `Bulk` ran at 15 KB/s | It falls after two rounds; a delay without loss leaves 250 KB/s |
+| The `Bulk` window may shrink below the other traffic in flight | Fetches of 7 KB took up to 969 ms, 3 s after the congestion | It stays a quarter above that traffic: 100 ms |
 
 The floor is the trade-off. A link that is slower than a burst loses packets for about a second, and many peers that answer one validator's fetches
 each start at the floor, so the fetcher has to bound what it requests.

@@ -19,8 +19,9 @@ use crate::wire::{
 const MAX_DATAGRAM_AGE: Duration = Duration::from_millis(500);
 /// A frame that waits longer shows that the pacing rate is too low, not only a burst.
 const MAX_BURST_DELAY: Duration = Duration::from_millis(20);
-/// While both wait, `Bulk` may send one byte for this many bytes of `Datagram` frames.
-const DATAGRAM_TO_BULK_RATIO: usize = 4;
+/// While it waits, `Bulk` may send one byte for this many bytes of the other priorities.
+const LIVE_TO_BULK_RATIO: usize = 4;
+const MAX_BULK_CREDIT_BYTES: usize = 32 << 10;
 
 /// The frames of one priority.
 #[derive(Default)]
@@ -148,6 +149,7 @@ impl Sender {
         let mut written_bytes = self.write_queue(now, connection, Control, get_space(Control, 0));
         let space = get_space(UrgentDatagram, written_bytes);
         written_bytes += self.write_queue(now, connection, UrgentDatagram, space);
+        let urgent_bytes = written_bytes;
         if self.bulk_credit_bytes >= packet_bytes {
             let space = get_space(Priority::Datagram, written_bytes).min(self.bulk_credit_bytes);
             let byte_count = self.write_queue(now, connection, Bulk, space);
@@ -161,8 +163,12 @@ impl Sender {
             let space = get_space(Bulk, written_bytes);
             written_bytes += self.write_queue(now, connection, Bulk, space);
         }
+        let live_bytes = urgent_bytes + datagram_bytes;
+        controller.record_live_bytes(live_bytes);
         self.bulk_credit_bytes = match self.queues[Bulk as usize].is_ready() {
-            true => self.bulk_credit_bytes + datagram_bytes / DATAGRAM_TO_BULK_RATIO,
+            true => {
+                MAX_BULK_CREDIT_BYTES.min(self.bulk_credit_bytes + live_bytes / LIVE_TO_BULK_RATIO)
+            }
             false => 0,
         };
         for priority in Priority::ALL {

@@ -79,6 +79,8 @@ pub(crate) struct CongestionController {
     round_started_at: Instant,
     round_min_round_trip: Duration,
     round_peak_bytes: u64,
+    /// What the priorities other than `Bulk` have sent in this round.
+    round_live_bytes: usize,
     /// The sum and count of the round trips in this round.
     round_samples: (Duration, u32),
     is_round_complete: bool,
@@ -110,6 +112,7 @@ impl CongestionController {
             round_started_at: now,
             round_min_round_trip: Duration::MAX,
             round_peak_bytes: 0,
+            round_live_bytes: 0,
             round_samples: Default::default(),
             is_round_complete: false,
             constant_run: (round_trip, now),
@@ -161,6 +164,10 @@ impl CongestionController {
         1.25 * self.get_window_bytes(priority) / interval.as_secs_f64()
     }
 
+    pub fn record_live_bytes(&mut self, byte_count: usize) {
+        self.round_live_bytes += byte_count;
+    }
+
     pub fn record_backlog(&mut self, priority: Priority) {
         self.windows[usize::from(priority != Priority::Bulk)].is_limiting = true;
     }
@@ -177,6 +184,7 @@ impl CongestionController {
     pub fn process_acks(&mut self, now: Instant) -> bool {
         if self.is_round_complete && now - self.round_started_at >= MIN_ROUND_DURATION {
             self.finish_round(now);
+            self.reserve_bulk_share(now);
             self.start_round(now);
         }
         std::mem::take(&mut self.has_new_ack)
@@ -205,7 +213,7 @@ impl CongestionController {
 
     fn start_round(&mut self, now: Instant) {
         (self.round_started_at, self.round_min_round_trip) = (now, Duration::MAX);
-        self.round_samples = Default::default();
+        (self.round_samples, self.round_live_bytes) = Default::default();
         (self.round_peak_bytes, self.is_round_complete) = (self.get_used_bytes(), false);
         self.windows.iter_mut().for_each(|window| window.is_limiting = false);
     }
@@ -267,6 +275,15 @@ impl CongestionController {
         if datagram.size_bytes < previous_datagram_bytes {
             bulk.shrink(datagram.size_bytes as u64, 1.0, min_bytes);
         }
+    }
+
+    /// All bytes in flight count against the window of `Bulk`, so it stays above the other traffic.
+    fn reserve_bulk_share(&mut self, now: Instant) {
+        let round_fraction =
+            (self.round_trip + MAX_ACK_DELAY).div_duration_f64(now - self.round_started_at);
+        let live_bytes = self.round_live_bytes as f64 * round_fraction;
+        let [bulk, datagram] = &mut self.windows;
+        bulk.size_bytes = bulk.size_bytes.max((1.25 * live_bytes).min(datagram.size_bytes / 1.25));
     }
 
     fn update_base_round_trip(&mut self, now: Instant, previous_round_trip: Duration) {

@@ -180,3 +180,23 @@ fn bulk_recovers_from_a_longer_route_with_jitter() {
     println!("{rates:.0?} B/s");
     assert!(rates.iter().all(|&rate| rate >= 200e3) && rates[5] > 1e6);
 }
+
+#[test]
+fn a_reduced_bulk_window_recovers_beside_live_traffic() {
+    let mut mesh = Mesh::connect(2, 100);
+    mesh.update_links(|link| link.bandwidth_mbit_per_s = Some(1.0));
+    mesh.send_frame(0, 1, Bulk, 500_000);
+    mesh.run_for(from_ms(4000));
+    mesh.update_links(|link| link.bandwidth_mbit_per_s = None);
+    let start = mesh.now + from_ms(3000);
+    mesh.run_steps(6000, |mesh, time_ms| {
+        mesh.send_frame(0, 1, UrgentDatagram, 200);
+        if time_ms % 200 == 0 {
+            mesh.send_frame(0, 1, Bulk, 7000);
+        }
+    });
+    mesh.run_for(from_ms(5000));
+    let latencies = mesh.list_latencies_ms(Bulk, start);
+    println!("fetches take up to {:?} ms", latencies.last());
+    assert!(latencies.len() == 15 && latencies[14] < 200);
+}
