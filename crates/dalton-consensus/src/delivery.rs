@@ -278,6 +278,10 @@ impl DeliveryMonitor {
         }
     }
 
+    pub fn is_limiting_bids(&self) -> bool {
+        self.bid_queue.is_some()
+    }
+
     /// Returns whether own batches wait for longer than the limit on transfers would allow.
     pub fn has_backlog(&self, now: MonotonicTime) -> bool {
         self.transfer_queue.is_some_and(|queue| queue.drained_at > now + LINK_DELAY_TARGET)

@@ -71,8 +71,11 @@ impl BatchExchange {
         let FlushedBatch { batch, signature, verifiers, .. } = flushed;
         let whole = Message::Batch { batch: Arc::clone(batch), signature, verifiers };
         let is_streaming = self.dissemination.get_config().stream_batches;
-        // A small batch of bids also travels with the votes, where no transfer can delay it.
-        if !is_streaming || whole.get_priority() == Priority::Control {
+        // A small batch of bids also travels with the votes, where no transfer can delay it. With
+        // its mirror that triples its size, which congested links cannot afford.
+        let is_congested =
+            self.builder.send_window.is_limiting() || self.delivery.is_limiting_bids();
+        if !is_streaming || (whole.get_priority() == Priority::Control && !is_congested) {
             env.outbox.broadcast_message(whole);
         }
         if is_streaming {
