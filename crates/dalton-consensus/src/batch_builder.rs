@@ -365,6 +365,19 @@ impl BatchBuilder {
         }
     }
 
+    /// Exempts the bids for `cutoff_ms` in the batches of `slots_ms` from being flushed again.
+    pub fn cancel_repetitions(&mut self, cutoff_ms: Timestamp, slots_ms: &[Timestamp]) {
+        let parameters = &self.identity.context.parameters;
+        let batches = self.flushed.iter().filter(|(id, _)| {
+            slots_ms.contains(&id.flush_ms) && !id.is_expired_at(cutoff_ms, parameters)
+        });
+        for id in batches.flat_map(|(_, batch)| batch.iter().map(Transaction::get_id)) {
+            if self.early_bids.keys.get(&id).is_some_and(|key| key.0 == cutoff_ms) {
+                self.early_bids.remove_bid(&id);
+            }
+        }
+    }
+
     /// Queues each uncommitted bid whose cutoff's bid slots have opened, even if it was flushed.
     pub fn queue_due_bids(&mut self, now_ms: Timestamp) {
         let mut due_ids = HashSet::new();

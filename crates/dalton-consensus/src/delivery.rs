@@ -278,6 +278,16 @@ impl DeliveryMonitor {
         }
     }
 
+    /// Returns the slots of the recent batches that a quorum has acknowledged.
+    pub fn list_delivered_slots(&self, env: &Environment) -> Vec<Timestamp> {
+        let validators = &env.identity.context.validators;
+        let is_delivered = |batch: &&SentBatch| {
+            let holders = batch.recipients | env.identity.index.into();
+            validators.sum_stake(holders.iter_indexes()) >= validators.get_quorum_stake()
+        };
+        self.sent.iter().filter(is_delivered).map(|batch| batch.slot_ms).collect()
+    }
+
     pub fn is_limiting_bids(&self) -> bool {
         self.bid_queue.is_some()
     }

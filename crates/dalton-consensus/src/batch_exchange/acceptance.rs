@@ -49,7 +49,20 @@ impl BatchExchange {
     }
 
     /// Call this at each tick, after [`Self::update_allowances`].
-    pub fn update_link_limits(&mut self, env: &mut Environment) {
+    pub fn update_link_limits(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+    ) {
+        // On saturated links a repetition of delivered bids would displace the undelivered ones. If
+        // those bids have not committed by the close, this validator is unconfirmed.
+        let now_ms = env.now.to_timestamp();
+        if self.delivery.is_limiting_bids()
+            && let Some(cutoff_ms) = chain.application.find_next_cutoff(now_ms)
+            && cutoff_ms <= now_ms.add_ms(CUTOFF_QUIET_PERIOD_MS)
+        {
+            self.builder.cancel_repetitions(cutoff_ms, &self.delivery.list_delivered_slots(env));
+        }
         let unflushed_bytes = self.builder.sum_unflushed_bytes();
         let waiting_transfer_bytes = self.builder.get_waiting_transfer_bytes();
         if self.builder.has_due_bids()
