@@ -1,7 +1,8 @@
 //! Accepting only what the links can deliver, and stating at a cutoff where the accepted bids are.
 
 use dalton_types::{
-    Application, CUTOFF_GUARD_MS, Refusal, Stake, Timestamp, Transaction, ValidatorIndex,
+    Application, CUTOFF_GUARD_MS, MIN_CUTOFF_NOTICE_MS, Refusal, Stake, Timestamp, Transaction,
+    ValidatorIndex,
 };
 
 use super::BatchExchange;
@@ -90,9 +91,15 @@ impl BatchExchange {
             return None;
         }
         let cutoff_ms = close_ms.add_ms(CUTOFF_GUARD_MS);
+        // Until then a further auction with this cutoff may be in a block that has not committed here.
+        let are_all_known =
+            chain.tree.committed_header.time_ms.add_ms(MIN_CUTOFF_NOTICE_MS) >= cutoff_ms;
+        let find_cutoff = |id| {
+            chain.application.find_auction_cutoff(&id).or((!are_all_known).then_some(cutoff_ms))
+        };
         let is_for_cutoff = |transaction: &Transaction| {
             let auction_id = transaction.get_body().operation.get_bid_auction();
-            auction_id.and_then(|id| chain.application.find_auction_cutoff(&id)) == Some(cutoff_ms)
+            auction_id.and_then(find_cutoff) == Some(cutoff_ms)
                 && self.builder.contains_transaction(&transaction.get_id())
         };
         let bids = self.builder.iter_uncommitted().filter(|(_, bid)| is_for_cutoff(bid));
