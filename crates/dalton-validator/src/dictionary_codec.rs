@@ -4,7 +4,7 @@
 //! full on the same link. If one is still unknown after a short wait, it asks for the message again.
 //! For a while the sender then sends each new id of that owner in full, so an owner that hides its
 //! batches delays a link once. A validator that notices such an owner does the same on all its links.
-//! Nothing depends on the order of messages. See `journal/proposal-size.md`.
+//! See `journal/proposal-size.md`.
 
 mod format;
 #[cfg(test)]
@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use dalton_consensus::Message;
 use dalton_types::{
-    BatchId, ClockReading, Digest, MAX_VALIDATOR_COUNT, MonotonicTime, Refusal, Transaction,
-    ValidatorIndex, ValidatorMask,
+    BatchId, ClockReading, Digest, MAX_VALIDATOR_COUNT, MonotonicTime, Refusal, Timestamp,
+    Transaction, ValidatorIndex, ValidatorMask,
 };
 
 pub use self::format::CompactMessage;
@@ -41,6 +41,8 @@ const RECOVERY_PERIOD: Duration = Duration::from_millis(2500);
 /// A message with more ids is exempt from that. In a backlog at full load, all validators' retained
 /// votes would otherwise bring each new leader 100 MB.
 const MAX_RECOVERY_ID_COUNT: usize = 512;
+/// The same for hiding owners. It has room for all of their regular slots.
+const MAX_HIDING_ID_COUNT: usize = 4096;
 /// Commits have paused if the last block is older than this, beyond one block interval.
 const MAX_COMMIT_LAG_MS: u64 = 850;
 /// An id that is unknown this long after its slot was not sent to this validator.
@@ -54,7 +56,8 @@ const MAX_PENDING_COUNT: usize = 4;
 
 struct SentMessage {
     checksum: Digest,
-    message: Message,
+    ids: Arc<[BatchId]>,
+    message: PeerMessage,
     resend_count: u8,
 }
 
@@ -67,7 +70,8 @@ struct Link {
     full_ids_until: BTreeMap<ValidatorIndex, MonotonicTime>,
     /// The owners from which the peer says that it receives nothing.
     silent_owners: ValidatorMask,
-    received_ids: BTreeMap<Slot, BatchId>,
+    /// By slot time and owner.
+    received_ids: BTreeMap<(Timestamp, ValidatorIndex), BatchId>,
 }
 
 impl Link {
@@ -77,7 +81,10 @@ impl Link {
     }
 
     fn find_id(&self, validator: &Validator, slot: Slot) -> Option<BatchId> {
-        self.received_ids.get(&slot).copied().or_else(|| validator.find_batch_id(slot.0, slot.1))
+        self.received_ids
+            .get(&(slot.1, slot.0))
+            .copied()
+            .or_else(|| validator.find_batch_id(slot.0, slot.1))
     }
 }
 
@@ -141,9 +148,17 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
             self.recovering_until = now + RECOVERY_PERIOD;
         }
         let all_owners = ValidatorMask::from_count(context.validators.get_count());
+        let (ids, checksum) = (list_ids(message), hash_dictionaries(message));
         self.hiding_until.retain(|_, until| now < *until);
         let hiding: ValidatorMask = self.hiding_until.keys().copied().collect();
-        let (ids, checksum) = (list_ids(message), hash_dictionaries(message));
+        // The ids that show it are unsigned, and at most `f` stake really hides batches.
+        let is_plausible = context.validators.sum_stake(hiding.iter_indexes())
+            < context.validators.get_witness_stake();
+        let hiding = if is_plausible && ids.len() <= MAX_HIDING_ID_COUNT {
+            hiding
+        } else {
+            ValidatorMask::EMPTY
+        };
 
         // An encoding takes about a millisecond, so the links that need more ids share one.
         let common_owners = if now < self.recovering_until && ids.len() <= MAX_RECOVERY_ID_COUNT {
@@ -169,8 +184,8 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
             });
             self.actions
                 .push_back(Action::Send { recipient: peer, message: encodings[index].2.clone() });
-            let message = message.clone();
-            link.sent_messages.push_front(SentMessage { checksum, message, resend_count: 0 });
+            let (ids, message) = (Arc::clone(&ids), encodings[index].2.clone());
+            link.sent_messages.push_front(SentMessage { checksum, ids, message, resend_count: 0 });
             link.sent_messages.truncate(MAX_RETAINED_COUNT);
         }
         Some(())
@@ -201,10 +216,41 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
             let index = slots.binary_search_by_key(&id.flush_ms, |&(slot_ms, _)| slot_ms);
             needs_all || index.is_ok_and(|index| slots[index].1.contains(id.owner))
         };
-        let (validator, ids) = (self.inner.get_validator(), list_ids(&sent.message));
-        let known_ids: Vec<_> = ids.iter().copied().filter(|id| !is_requested(id)).collect();
-        let message = create_compact(validator, &sent.message, &ids, &known_ids, all_owners);
-        self.actions.push_back(Action::Send { recipient: peer, message });
+        // Encoding it again for each follower would take the leader longer than a block interval.
+        let ids = PeerMessage::FullIds(sent.ids.iter().copied().filter(is_requested).collect());
+        let messages = [ids, sent.message.clone()];
+        self.actions.extend(messages.map(|message| Action::Send { recipient: peer, message }));
+    }
+
+    /// Keeps those of `ids` that their owners have not sent to this validator.
+    fn record_ids<'a>(
+        &mut self,
+        now: ClockReading,
+        sender: ValidatorIndex,
+        ids: impl Iterator<Item = &'a BatchId>,
+    ) {
+        let Some(Link { received_ids, .. }) = self.links.get_mut(&sender) else { return };
+        let validator = self.inner.get_validator();
+        let (time_ms, context) =
+            (validator.get_ledger().get_time_ms(), &validator.get_identity().context);
+        let last_due_ms =
+            validator.get_clock().read(now).to_timestamp().subtract_ms(MAX_BATCH_DELAY_MS);
+        for id in ids.take(MAX_ID_COUNT) {
+            if validator.find_batch_id(id.owner, id.flush_ms) == Some(*id) {
+                received_ids.remove(&(id.flush_ms, id.owner));
+                continue;
+            }
+            if received_ids.len() == 2 * MAX_ID_COUNT {
+                received_ids.clear();
+            }
+            received_ids.insert((id.flush_ms, id.owner), *id);
+            if id.flush_ms < last_due_ms
+                && !id.is_expired_at(time_ms, &context.parameters)
+                && id.owner.to_usize() < context.validators.get_count()
+            {
+                self.hiding_until.insert(id.owner, self.now + FULL_ID_PERIOD);
+            }
+        }
     }
 
     fn handle_compact(
@@ -214,26 +260,7 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
         compact: Arc<CompactMessage>,
         received_at: ClockReading,
     ) {
-        let Some(Link { received_ids, .. }) = self.links.get_mut(&sender) else { return };
-        let validator = self.inner.get_validator();
-        let (time_ms, context) =
-            (validator.get_ledger().get_time_ms(), &validator.get_identity().context);
-        received_ids.retain(|_, id| !id.is_expired_at(time_ms, &context.parameters));
-        if received_ids.len() + compact.iter_full_ids().count() > MAX_ID_COUNT {
-            received_ids.clear();
-        }
-        received_ids
-            .extend(compact.iter_full_ids().take(MAX_ID_COUNT).map(|id| (get_slot(id), *id)));
-        let last_due_ms =
-            validator.get_clock().read(now).to_timestamp().subtract_ms(MAX_BATCH_DELAY_MS);
-        let hidden = received_ids.values().filter(|id| {
-            id.flush_ms < last_due_ms
-                && !id.is_expired_at(time_ms, &context.parameters)
-                && validator.find_batch_id(id.owner, id.flush_ms) != Some(**id)
-        });
-        let hiding: ValidatorMask = hidden.map(|id| id.owner).collect();
-        self.hiding_until
-            .extend(hiding.iter_indexes().map(|owner| (owner, self.now + FULL_ID_PERIOD)));
+        self.record_ids(now, sender, compact.iter_full_ids());
         self.pending.retain(|it| (it.sender, it.compact.checksum) != (sender, compact.checksum));
         let pending_count = self.pending.iter().filter(|it| it.sender == sender).count();
         let wait =
@@ -250,6 +277,12 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
                 is_requested: false,
             },
         );
+        let validator = self.inner.get_validator();
+        let lifetime_ms = validator.get_identity().context.parameters.get_batch_lifetime_ms();
+        let first_ms = validator.get_ledger().get_time_ms().subtract_ms(2 * lifetime_ms);
+        if let Some(Link { received_ids, .. }) = self.links.get_mut(&sender) {
+            *received_ids = received_ids.split_off(&(first_ms, ValidatorIndex(0)));
+        }
     }
 
     /// Delivers the message, keeps it until its deadline, or requests it again.
@@ -369,6 +402,9 @@ impl<M: StateMachine + ?Sized> StateMachine for DictionaryCodec<M> {
                 ..
             } => {
                 return self.handle_request(sender, checksum, &slots);
+            }
+            Event::Message { sender, message: PeerMessage::FullIds(ids), .. } => {
+                return self.record_ids(now, sender, ids.iter());
             }
             event => self.inner.handle_event(now, event),
         }

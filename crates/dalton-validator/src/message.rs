@@ -8,7 +8,7 @@ use dalton_consensus::dissemination::{StreamKind, StreamMessage};
 use dalton_consensus::{BatchReceipt, Message, Priority, Status, StoredBlock};
 use dalton_sealing::{Lane, SealingMessage};
 use dalton_sync::SyncMessage;
-use dalton_types::{Batch, BlockRecord, Digest, Timestamp, ValidatorMask};
+use dalton_types::{Batch, BatchId, BlockRecord, Digest, Timestamp, ValidatorMask};
 
 use crate::CompactMessage;
 
@@ -31,6 +31,8 @@ pub enum PeerMessage {
         checksum: Digest,
         slots: Vec<(Timestamp, ValidatorMask)>,
     },
+    /// The first part of the answer. The compact message follows.
+    FullIds(Vec<BatchId>),
 }
 
 impl From<Message> for PeerMessage {
@@ -106,9 +108,10 @@ impl PeerMessage {
     /// Order matters only among messages of one priority.
     pub fn get_priority(&self) -> Priority {
         match self {
-            Self::Heartbeat { .. } | Self::Compact(_) | Self::FullIdRequest { .. } => {
-                Priority::Control
-            }
+            Self::Heartbeat { .. }
+            | Self::Compact(_)
+            | Self::FullIds(_)
+            | Self::FullIdRequest { .. } => Priority::Control,
             Self::Consensus(message) => message.get_priority(),
             Self::Sealing(message) if message.get_lane() == Lane::Recovery => Priority::Control,
             Self::Sync(_) | Self::Sealing(_) => Priority::Bulk,

@@ -260,7 +260,10 @@ impl Validator {
                     sealing.handle_message(sender, message);
                 }
             }
-            PeerMessage::Sync(_) | PeerMessage::Compact(_) | PeerMessage::FullIdRequest { .. } => {}
+            PeerMessage::Sync(_)
+            | PeerMessage::Compact(_)
+            | PeerMessage::FullIds(_)
+            | PeerMessage::FullIdRequest { .. } => {}
         }
     }
 

@@ -103,13 +103,17 @@ impl Pair {
 
     /// Exchanges messages until none is left, and returns how many ids each compact one had in full.
     fn exchange_messages(&mut self) -> Vec<usize> {
-        let mut full_counts = Vec::new();
+        let (mut full_counts, mut answer_count) = (Vec::new(), 0);
         while let Some((index, action)) =
             (0..2).find_map(|it| Some((it, self.codecs[it].poll_action()?)))
         {
             let Action::Send { message, .. } = action else { panic!("{action:?}") };
+            if let PeerMessage::FullIds(ids) = &message {
+                answer_count = ids.len();
+            }
             if let PeerMessage::Compact(compact) = &message {
-                full_counts.push(compact.iter_full_ids().count());
+                full_counts
+                    .push(compact.iter_full_ids().count() + std::mem::take(&mut answer_count));
             }
             self.deliver_message(1 - index, decode(&encode(&message)).unwrap());
         }
