@@ -7,7 +7,8 @@ use dalton_types::{LinkStatus, MonotonicTime, ValidatorIndex, ValidatorMask};
 
 use crate::environment::Environment;
 use crate::timing::{
-    BACKLOGGED_LINK_DELAY, CONGESTION_MEMORY, LOSS_REPORT_LIFETIME, PATH_QUEUE_DRAIN_TIME,
+    BACKLOGGED_LINK_DELAY, BUSY_QUEUE_DELAY, CONGESTION_MEMORY, LOSS_REPORT_LIFETIME,
+    PATH_QUEUE_DRAIN_TIME,
 };
 
 #[derive(Debug, Default)]
@@ -28,6 +29,13 @@ impl BacklogDetector {
     /// Returns how much longer than its round trip an exchange with `peer` currently takes.
     pub fn get_queue_delay(&self, peer: ValidatorIndex) -> Duration {
         self.queue_delays.get(&peer).copied().unwrap_or_default()
+    }
+
+    /// Returns whether the links to a majority of the stake have even a short queue.
+    pub fn are_links_busy(&self, env: &Environment) -> bool {
+        let validators = &env.identity.context.validators;
+        let busy = self.queue_delays.iter().filter(|(_, delay)| **delay > BUSY_QUEUE_DELAY);
+        validators.sum_stake(busy.map(|(&peer, _)| peer)) >= validators.get_majority_stake()
     }
 
     /// Records a request for an own chunk.

@@ -5,6 +5,7 @@
 //! signed, and a block's batches that never assemble are fetched whole.
 
 mod backlog;
+mod burst;
 mod limits;
 mod message;
 mod rate;
@@ -28,6 +29,7 @@ use dalton_types::{
 use serde::{Deserialize, Serialize};
 
 use self::backlog::BacklogDetector;
+use self::burst::BurstSize;
 use self::limits::PeerLimits;
 pub use self::message::{BatchEnd, Chunk, ChunkId, StreamKind, StreamMessage};
 use self::rate::RateEstimate;
@@ -51,7 +53,7 @@ pub struct DisseminationConfig {
     pub repair_from_peers: bool,
     /// Own chunks go through relays while sending them to every peer would exceed this rate.
     pub egress_budget_mbit_per_s: u32,
-    /// Full chunks wait until there are this many or the batch ends. Packets that leave together cost
+    /// Full chunks wait until there are up to this many or the batch ends. Packets that leave together cost
     /// less CPU time at both ends, but the last of them arrives later.
     pub burst_chunk_count: u16,
     /// The most batches per close. 0 counts as 1, and the slots allow at most four per 150 ms.
@@ -99,6 +101,7 @@ pub(crate) struct Dissemination {
     repair_queue: BinaryHeap<Reverse<(MonotonicTime, ChunkId)>>,
     distant_sources: ValidatorMask,
     backlog: BacklogDetector,
+    burst: BurstSize,
     /// By owner.
     receive_rates: Vec<RateEstimate>,
     /// The longest wait of a message for this thread, in the current and the previous tick.
@@ -120,6 +123,7 @@ impl Default for Dissemination {
             repair_queue: BinaryHeap::new(),
             distant_sources: ValidatorMask::EMPTY,
             backlog: BacklogDetector::default(),
+            burst: BurstSize::default(),
             receive_rates: vec![RateEstimate::default(); MAX_VALIDATOR_COUNT],
             input_delays: [Duration::ZERO; 2],
             last_repair_at: None,
@@ -149,17 +153,16 @@ impl Dissemination {
     /// Returns whether so many links are backlogged that transfers must wait.
     pub fn handle_link_statuses(&mut self, env: &Environment, links: &[LinkStatus]) -> bool {
         self.sender.update_payload_size(links);
-        self.backlog.update_links(env, links)
+        let is_backlogged = self.backlog.update_links(env, links);
+        self.burst
+            .record_sample(self.backlog.are_links_busy(env), self.config.burst_chunk_count.into());
+        is_backlogged
     }
 
     /// Adds `bytes` to the open batch of the regular stream, and sends a burst if it is full.
     pub fn append_payload(&mut self, env: &mut Environment, bytes: &[u8]) {
-        self.sender.append_payload(
-            env,
-            &mut self.store,
-            bytes,
-            self.config.burst_chunk_count.into(),
-        );
+        self.burst.record_payload(bytes.len());
+        self.sender.append_payload(env, &mut self.store, bytes, self.burst.get_chunk_count());
     }
 
     /// Sends the rest of a batch. In the regular stream, its payload and the appended bytes must be

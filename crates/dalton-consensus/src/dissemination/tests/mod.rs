@@ -43,7 +43,10 @@ fn full_chunks_leave_before_the_batch_ends_and_follow_the_smallest_path() {
                 queued_bytes: 0,
             });
         let owner = &mut cluster.nodes[OWNER];
-        owner.dissemination.handle_link_statuses(&owner.env, &links);
+        for _ in 0..60 {
+            owner.dissemination.burst.record_payload(8000);
+            owner.dissemination.handle_link_statuses(&owner.env, &links);
+        }
         let batch = cluster.stream_batch(20_000);
         assert_eq!(cluster.count_packets(|packet| packet.recipient == 1), early_count);
         cluster.wait_for_batch(&batch);
