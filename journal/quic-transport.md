@@ -40,13 +40,14 @@ Packets above 1,472 bytes still have QUIC's detector.
 ## Outages
 
 Sessions are generations inside one connection, and pings bypass the window. In `mesh_benchmark`, after a partition of 32 from 32 with round trips up to 325 ms,
-all sessions were back in 214 to 223 ms (five runs), against 941 to 989 ms with TCP (three).
+all sessions were back in 213 to 260 ms (11 runs), against 0.94 to 1.0 s with TCP (six).
 
 - Liveness is judged by acknowledgements. Judged by received packets, the end that still hears would stay connected through a one-way cut.
 - Handshakes are never retransmitted; the next dial replaces them. That also keeps an answer no larger than its cause.
 - No stateless resets: a restarted peer dials, which arrives as soon as a reset would.
 - Of 1,500 random fault schedules, one left the two ends on different connections for 1.5 s. An end had dropped all other handshakes when one completed,
-  among them a later dial that its peer had already adopted. It now keeps those.
+  among them a later dial that its peer had already adopted. It now keeps those. Of 2,000 schedules afterwards, none broke the contract;
+  seed 1528 fails the test because a vote is 2 ms late, 5 s after the faults have ended.
 
 ## Unauthenticated packets
 
@@ -90,6 +91,14 @@ Reading the sockets at most every 0.75 ms, with 16 endpoints and 7,800 frames/s 
 
 That is 15% less in two pairs and 8% more in one. `sendmmsg` was not tried: `quinn-udp` lacks it, and a profile had system call entry under 1%.
 
-With 64 endpoints, emulated delays and one batch per 150 ms, TCP took 0.072 to 0.079 cores per endpoint and QUIC 0.065 to 0.094, in three runs each at a load average
-near 100. In those runs QUIC's median delay above the link's was much worse, 13 to 35 ms against 1 to 2 ms; they precede the change of turns. With a chunk every 8 ms,
-three of six runs did not finish in 30 s on that host.
+QUIC costs more CPU than TCP: on separate machines at 40,000 tx/s the network thread took 0.30 cores with streamed chunks, against 0.13 in 0.2.0.
+No idle host was available for `mesh_benchmark`. These are 64 endpoints with emulated delays, three alternating runs each, at load averages of 73 to 138 on 32 cores:
+
+| Transport | Cores per endpoint | Median delay above the link's, ms |
+| --- | --- | --- |
+| TCP, one batch per 150 ms | 0.073, 0.078, 0.075 | 1.4, 1.9, 1.7 |
+| QUIC, the same | 0.078, 0.085, 0.068 | 31, 25, 35 |
+| QUIC, a chunk every 8 ms | 0.077, 0.089, 0.067 | 58, 37, 92 |
+
+The equal CPU figures are probably the share that the host granted, not the cost: at a load average of 44 the last row took 0.16 cores, with 12 ms.
+Before the change of turns, three of six runs with chunks did not finish in 30 s on such a host.
