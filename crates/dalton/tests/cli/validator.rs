@@ -1,6 +1,6 @@
 //! Changing the validator set with files that separate organizations exchange.
 
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 
 use crate::support::*;
 
@@ -23,8 +23,9 @@ fn a_validator_is_proposed_approved_added_and_staked() {
     let public_key = workspace.generate_key("new.key");
     assert_eq!(workspace.run_json(0, "key show new.key")["public_key"], public_key);
     assert!(workspace.run_text(0, "archive status").contains("No archive is registered"));
-    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let [peer, client] = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+    let peer_socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let client_listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (peer, client) = (peer_socket.local_addr().unwrap(), client_listener.local_addr().unwrap());
     workspace.assert_error(
         1,
         "validator propose -o bad --set-stake 9 1",
@@ -71,7 +72,7 @@ fn a_validator_is_proposed_approved_added_and_staked() {
         .read_file("new/config.toml")
         .replace("min_free_disk_mib = 1024", "min_free_disk_mib = 0");
     workspace.write_file("new/config.toml", content);
-    drop(listeners);
+    drop((peer_socket, client_listener));
     let _node = workspace.spawn_command("node start --config new/config.toml");
     let wait_for_state = |state: &str| {
         wait_until(state, || workspace.run_json(0, "validator list")["states"]["4"] == state)
