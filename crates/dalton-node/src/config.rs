@@ -141,7 +141,7 @@ impl Default for Limits {
             max_pending_submissions: 500_000,
             verification_thread_count: None,
             min_free_disk_mib: 1024,
-            reserved_memory_mib: 256,
+            reserved_memory_mib: 320,
             real_time_threads: true,
         }
     }

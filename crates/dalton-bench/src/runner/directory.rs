@@ -103,10 +103,7 @@ impl RunFile {
         let layout = Layout::create(directory, &spec, |index, config| {
             config.dissemination = scenario.dissemination;
             config.verify_all_signatures = scenario.validators.verify_all_signatures;
-            if scenario.validators.reserve_memory {
-                config.limits.reserved_memory_mib =
-                    dalton_node::Limits::default().reserved_memory_mib;
-            }
+            config.limits.reserved_memory_mib = scenario.validators.reserved_memory_mib;
             config.pruning.retained_history_seconds = scenario
                 .archives
                 .retained_history_seconds

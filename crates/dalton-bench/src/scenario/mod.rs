@@ -114,8 +114,8 @@ pub struct ValidatorsConfig {
     pub byzantine_leader_count: u8,
     /// The node configuration key of that name.
     pub verify_all_signatures: bool,
-    /// Makes `run` keep the default of `limits.reserved_memory_mib`, as `prepare` does.
-    pub reserve_memory: bool,
+    /// The node configuration key of that name, for `run`.
+    pub reserved_memory_mib: u32,
 }
 
 impl Default for ValidatorsConfig {
@@ -129,7 +129,7 @@ impl Default for ValidatorsConfig {
             cpu_count: None,
             byzantine_leader_count: 0,
             verify_all_signatures: true,
-            reserve_memory: false,
+            reserved_memory_mib: 0,
         }
     }
 }
