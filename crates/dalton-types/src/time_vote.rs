@@ -99,7 +99,15 @@ impl PackedTimeVote {
 
     /// Returns the dictionary indexes that the vote lists, in ascending order.
     pub fn iter_indexes(&self) -> impl Iterator<Item = usize> {
-        (0..self.bitmap.len() * 8).filter(|&index| self.lists_index(index))
+        self.bitmap.chunks(8).enumerate().flat_map(|(word_index, bytes)| {
+            let mut word =
+                bytes.iter().rev().fold(0_u64, |word, &byte| word << 8 | u64::from(byte));
+            std::iter::from_fn(move || {
+                let bit = (word != 0).then(|| word.trailing_zeros())?;
+                word &= word - 1;
+                Some(word_index * 64 + bit as usize)
+            })
+        })
     }
 }
 
@@ -134,10 +142,18 @@ impl TimeVoteSet {
     pub fn pack<'a>(votes: impl IntoIterator<Item = &'a TimeVote> + Clone) -> Self {
         let mut dictionary: Vec<BatchId> = Vec::new();
         for vote in votes.clone() {
-            dictionary.extend(&vote.batches);
-            // The stable sort merges two sorted runs in linear time.
-            dictionary.sort();
-            dictionary.dedup();
+            let mut known = dictionary.iter().peekable();
+            let is_new = |id: &&BatchId| {
+                while known.next_if(|other| other != id && other < id).is_some() {}
+                known.next_if_eq(id).is_none()
+            };
+            let new_ids: Vec<BatchId> = vote.batches.iter().filter(is_new).copied().collect();
+            if !new_ids.is_empty() {
+                dictionary.extend(new_ids);
+                // The stable sort merges two sorted runs in linear time.
+                dictionary.sort();
+                dictionary.dedup();
+            }
         }
         let pack_vote = |vote: &TimeVote| {
             let mut bitmap = vec![0; dictionary.len().div_ceil(8)];

@@ -32,7 +32,7 @@ impl BatchExchange {
     /// Includes the ids that wait here, so that no compact message waits for them.
     pub fn find_batch_id(&self, owner: ValidatorIndex, slot_ms: Timestamp) -> Option<BatchId> {
         let mut waiting = self.arrivals.signed_ids.iter().map(|signed| signed.id);
-        let verified = self.signatures.find_in_slot(owner, slot_ms).map(|signed| signed.id);
+        let verified = self.signatures.find_id(owner, slot_ms).copied();
         verified.or_else(|| waiting.find(|id| (id.owner, id.flush_ms) == (owner, slot_ms)))
     }
 

@@ -29,6 +29,8 @@ const SAMPLED_SIGNATURE_COUNT: usize = 16;
 #[derive(Debug, Default)]
 pub struct SignatureRegistry {
     by_owner: BTreeMap<ValidatorIndex, BTreeMap<Timestamp, SignedBatchId>>,
+    /// The same ids. A leader looks up every id of every vote, a million a second near a cutoff.
+    by_slot: foldhash::HashMap<(ValidatorIndex, Timestamp), BatchId>,
     /// The owners with a recent conflict.
     excluded_until: BTreeMap<ValidatorIndex, MonotonicTime>,
     /// The senders of a recent invalid signature.
@@ -40,6 +42,10 @@ impl SignatureRegistry {
         self.find_in_slot(id.owner, id.flush_ms).filter(|signed| signed.id == *id)
     }
 
+    pub fn find_id(&self, owner: ValidatorIndex, slot_ms: Timestamp) -> Option<&BatchId> {
+        self.by_slot.get(&(owner, slot_ms))
+    }
+
     pub fn find_in_slot(&self, owner: ValidatorIndex, slot_ms: Timestamp) -> Option<SignedBatchId> {
         self.by_owner.get(&owner)?.get(&slot_ms).copied()
     }
@@ -48,8 +54,11 @@ impl SignatureRegistry {
     fn insert_signed_id(&mut self, signed: SignedBatchId) -> SignedBatchId {
         let owned = self.by_owner.entry(signed.id.owner).or_default();
         let first = *owned.entry(signed.id.flush_ms).or_insert(signed);
-        if owned.len() > MAX_SIGNATURES_PER_OWNER {
-            owned.pop_first();
+        self.by_slot.insert((first.id.owner, first.id.flush_ms), first.id);
+        if owned.len() > MAX_SIGNATURES_PER_OWNER
+            && let Some((slot_ms, _)) = owned.pop_first()
+        {
+            self.by_slot.remove(&(first.id.owner, slot_ms));
         }
         first
     }
@@ -59,7 +68,8 @@ impl SignatureRegistry {
             while let Some(oldest) = owned.first_entry()
                 && oldest.get().id.is_expired_at(time_ms, parameters)
             {
-                oldest.remove();
+                let id = oldest.remove().id;
+                self.by_slot.remove(&(id.owner, id.flush_ms));
             }
         }
     }
@@ -69,6 +79,7 @@ impl SignatureRegistry {
         self.by_owner.retain(|&owner, _| {
             previous.validators.get_public_key(owner) == next.validators.get_public_key(owner)
         });
+        self.by_slot.retain(|(owner, _), _| self.by_owner.contains_key(owner));
     }
 }
 
@@ -151,9 +162,9 @@ impl BatchExchange {
 
     /// Returns whether this validator has proof that the owner created the batch.
     pub fn is_known_batch(&self, id: &BatchId) -> bool {
-        self.pool.get_batch(id).is_some()
+        self.signatures.find_id(id.owner, id.flush_ms) == Some(id)
+            || self.pool.get_batch(id).is_some()
             || self.pool.get_committed_height(id).is_some()
-            || self.signatures.get_signed_id(id).is_some()
     }
 
     /// Asks `voter` for the signatures of some unknown ids that it lists: one per owner whose slot

@@ -162,6 +162,12 @@ impl TimeVoteCollector {
         self.find_close_among(self.iter_eligible(parent_time_ms, &[]))
     }
 
+    /// Returns how many ids the eligible votes list, counted once per vote.
+    pub fn count_listings(&self, parent_time_ms: Timestamp) -> u64 {
+        let bytes = self.iter_eligible(parent_time_ms, &[]).flat_map(|it| &it.get_vote().bitmap);
+        bytes.map(|byte| u64::from(byte.count_ones())).sum()
+    }
+
     /// Yields the reading of each validator's eligible vote, which may be unverified.
     pub fn iter_readings(&self, parent_time_ms: Timestamp) -> impl Iterator<Item = TimeReading> {
         self.iter_eligible(parent_time_ms, &[]).map(|collected| collected.get_vote().reading)

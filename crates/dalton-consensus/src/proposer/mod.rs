@@ -11,6 +11,7 @@ mod tests;
 mod withholding;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use dalton_types::{
     Application, BatchId, BlockHeader, ChainContext, Digest, Height, MonotonicTime, Proposal,
@@ -27,6 +28,11 @@ use crate::time_voter::VOTES_PER_SET;
 use crate::timer::Timer;
 use crate::{Message, StartView};
 
+/// Every vote, report and fetched batch prompts an attempt to propose. With more listings than this,
+/// a failed attempt is followed by a pause of about its own duration.
+const MAX_UNPACED_LISTING_COUNT: u64 = 60_000;
+const PAUSE_NS_PER_LISTING: u64 = 100;
+
 #[derive(Debug)]
 struct Leadership {
     start_view: Arc<StartView>,
@@ -40,6 +46,7 @@ struct Leadership {
     failed_batches: Vec<BatchId>,
     /// The height and time of the last future block whose batches the leader has requested.
     prefetched_block: (Height, Timestamp),
+    next_attempt_at: MonotonicTime,
 }
 
 impl Leadership {
@@ -51,6 +58,7 @@ impl Leadership {
             selections: Vec::new(),
             failed_batches: Vec::new(),
             prefetched_block: Default::default(),
+            next_attempt_at: MonotonicTime::default(),
         }
     }
 
@@ -175,8 +183,24 @@ impl Proposer {
             return None;
         }
         self.leadership.as_mut()?.set_parent(parent.get_hash());
-        let quorum = self.select_time_votes(env, chain, batches, &parent)?;
-        let time_votes = cutoffs::add_certificates(env, chain, batches, cutoffs, &parent, quorum)?;
+        let next_attempt_at = self.leadership.as_ref()?.next_attempt_at;
+        if env.now.monotonic < next_attempt_at {
+            env.timers.schedule(Timer::Propose, next_attempt_at);
+            return None;
+        }
+        let Some(time_votes) =
+            self.select_time_votes(env, chain, batches, &parent).and_then(|quorum| {
+                cutoffs::add_certificates(env, chain, batches, cutoffs, &parent, quorum)
+            })
+        else {
+            self.collector.find_quorum_close(parent.time_ms)?;
+            let listing_count = self.collector.count_listings(parent.time_ms);
+            if listing_count > MAX_UNPACED_LISTING_COUNT {
+                let pause = Duration::from_nanos(PAUSE_NS_PER_LISTING * listing_count);
+                self.leadership.as_mut()?.next_attempt_at = env.now.monotonic + pause;
+            }
+            return None;
+        };
         let proposal = Proposal {
             height: parent.height.add_blocks(1),
             parent_hash: parent.get_hash(),

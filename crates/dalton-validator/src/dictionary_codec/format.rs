@@ -147,8 +147,10 @@ impl CompactMessage {
         let parts = layouts.iter().zip(&self.sets);
         for (set, (layout, part)) in list_sets_mut(&mut message).into_iter().zip(parts) {
             set.dictionary.clone_from(&part.full_ids);
-            for &(slot_ms, owners) in &layout.references {
-                for slot in owners.iter_indexes().map(|owner| (owner, slot_ms)) {
+            let owners = layout.references.iter().fold(ValidatorMask::EMPTY, |all, it| all | it.1);
+            for owner in owners.iter_indexes() {
+                let owned = layout.references.iter().filter(|(_, owners)| owners.contains(owner));
+                for slot in owned.map(|&(slot_ms, _)| (owner, slot_ms)) {
                     match find_id(slot) {
                         Some(id) => set.dictionary.push(id),
                         None => unknown_slots.push(slot),
@@ -156,7 +158,8 @@ impl CompactMessage {
                 }
             }
             if unknown_slots.is_empty() {
-                set.dictionary.sort_unstable();
+                // The stable sort merges two sorted runs in linear time.
+                set.dictionary.sort();
                 set.votes = layout.expand_votes(&part.signatures, set.dictionary.len());
             }
         }
