@@ -66,6 +66,8 @@ pub enum ExpansionError {
     UnknownSlots(Vec<Slot>),
     /// The sender has another id in some slot.
     ChecksumMismatch,
+    /// The sender has caused too many lookups.
+    LimitExceeded,
 }
 
 pub fn list_sets(message: &Message) -> Vec<&TimeVoteSet> {
@@ -131,6 +133,12 @@ impl CompactMessage {
         let layouts = Some(encode(&layouts)).filter(|bytes| bytes.len() <= MAX_LAYOUT_BYTES)?;
         let layouts = miniz_oxide::deflate::compress_to_vec(&layouts, COMPRESSION_LEVEL);
         Some(Self { envelope, checksum: hash_dictionaries(message), sets, layouts })
+    }
+
+    /// Returns the work of an expansion that looked up `lookup_count` ids, in units of one lookup.
+    pub(super) fn get_expansion_cost(&self, lookup_count: usize) -> usize {
+        let vote_count = self.sets.iter().map(|set| set.signatures.len()).max().unwrap_or(0);
+        lookup_count * (1 + vote_count / 32) + (4 * self.layouts.len()).min(MAX_LAYOUT_BYTES / 256)
     }
 
     pub(super) fn iter_full_ids(&self) -> impl Iterator<Item = &BatchId> {

@@ -194,6 +194,20 @@ fn different_ids_in_one_slot_are_detected_and_a_message_is_resent_at_most_twice(
     assert_eq!(pair.exchange_messages().len(), 1);
 }
 
+#[test]
+fn repeating_a_compact_message_causes_bounded_work() {
+    let mut pair = Pair::new();
+    let ids: Vec<_> =
+        (0..400).map(|index| create_id(index / 100, usize::from(index % 100), 0)).collect();
+    let (message, _) = pair.send_votes(&ids);
+    let compact = Arc::new(CompactMessage::new(&message, |_| true).unwrap());
+    (0..2000).for_each(|_| pair.deliver_message(1, PeerMessage::Compact(Arc::clone(&compact))));
+    let expanded_count = pair.take_received().len();
+    assert!((100..1000).contains(&expanded_count), "{expanded_count}");
+    pair.exchange_messages();
+    assert_eq!(pair.take_received().first(), Some(&message), "ids in full lift the limit");
+}
+
 /// 64 owners have four batches for each of three closes. Half of the voters have committed the
 /// first close, and each region lacks some of the last batches.
 #[test]
