@@ -31,6 +31,8 @@ const TRANSFER_TIME_FACTOR: u32 = 2;
 const EXTENSION_FACTOR: u32 = 4;
 /// Each recent failure of a source counts as this delay in the choice among the sources.
 const FAILURE_PENALTY: Duration = Duration::from_secs(1);
+/// Later blocks can wait for a retry, so they also try the sources that have failed.
+const URGENT_BLOCK_COUNT: usize = 8;
 /// Finding the missing batches of a long backlog takes milliseconds, so answers share that work.
 const MIN_REFILL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -239,10 +241,12 @@ impl BatchFetcher {
                     FetchMode::Damped => failure_count.saturating_sub(1),
                     _ => failure_count,
                 };
+                let is_urgent = block_index < URGENT_BLOCK_COUNT || failure_count > 0;
+                let penalty = if is_urgent { FAILURE_PENALTY } else { Duration::ZERO };
                 ranked_sources.sort_by_cached_key(|&source| {
                     let delay = get_round_trip(peers, source)
                         + get_transfer_time(source, source_bytes[source.to_usize()] + size_bytes)
-                        + FAILURE_PENALTY * peers.get_fetch_failure_count(source);
+                        + penalty * peers.get_fetch_failure_count(source);
                     (is_withholding(source), delay)
                 });
                 let (mut sources, holder_count) =

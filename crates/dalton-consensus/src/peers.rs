@@ -323,10 +323,9 @@ impl Peers {
         *count = count.saturating_add(1);
     }
 
-    /// The last failure stays, so that a source that answers only at times ranks behind the reliable ones.
     pub fn record_fetch_success(&mut self, index: ValidatorIndex) {
         let count = &mut self.peers[index.to_usize()].fetch_failure_count;
-        *count = count.div_ceil(2);
+        *count /= 2;
     }
 
     pub fn get_fetch_failure_count(&self, index: ValidatorIndex) -> u32 {
