@@ -36,6 +36,7 @@ pub struct ChainState<A: Application> {
     /// A height that an honest peer has committed.
     pub witnessed_height: Height,
     pub is_catching_up: bool,
+    catch_up_end: Height,
     pub history_start: Height,
     /// Element `i` ends configuration `i`. They are ahead of the ledger while it replays old epochs.
     pub configuration_proofs: Arc<[ConfigurationProof]>,
@@ -59,6 +60,7 @@ impl<A: Application> ChainState<A> {
             last_commit_certificate: last_record.map(|record| Arc::clone(&record.proof.votes)),
             witnessed_height: Height(0),
             is_catching_up: false,
+            catch_up_end: Height(0),
             history_start: recent_blocks.first().map_or(Height(1), |record| record.header.height),
             configuration_proofs: Arc::default(),
             rules: VotingRules::new(VotingState::default()),
@@ -81,9 +83,16 @@ impl<A: Application> ChainState<A> {
     }
 
     /// Catch-up ends only near the tip. Live batches and a long fetch together would overload the link.
+    /// The last blocks are then fetched beside the live batches, and their lag starts no new catch-up.
     pub fn update_catch_up(&mut self) {
-        let max_lag_blocks =
-            if self.is_catching_up { CAUGHT_UP_LAG_BLOCKS } else { MAX_LAG_BLOCKS / 2 };
+        let max_lag_blocks = if self.is_catching_up {
+            self.catch_up_end = self.get_committed_height().add_blocks(MAX_LAG_BLOCKS);
+            CAUGHT_UP_LAG_BLOCKS
+        } else if self.get_committed_height() < self.catch_up_end {
+            MAX_EXECUTION_DEPTH
+        } else {
+            MAX_LAG_BLOCKS / 2
+        };
         self.is_catching_up = self.get_lag_blocks() > max_lag_blocks;
     }
 
