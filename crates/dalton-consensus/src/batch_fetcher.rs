@@ -224,7 +224,15 @@ impl BatchFetcher {
                 if previous.is_some_and(|request| !request.sources.is_empty()) {
                     continue;
                 }
-                if self.outstanding.is_full(block_index == 0)
+                // Copies that silent sources owe must not keep a retry from the leader.
+                let fallback = leader.filter(|&leader| {
+                    block_index == 0
+                        && previous.is_some()
+                        && mode != FetchMode::Damped
+                        && ranked_sources.contains(&leader)
+                        && !self.outstanding.contains_copy(*id, leader)
+                });
+                if (self.outstanding.is_full(block_index == 0) && fallback.is_none())
                     || planned_bytes >= 2 * MAX_IN_FLIGHT_BYTES
                 {
                     self.deferred_at = Some(now);
@@ -270,6 +278,10 @@ impl BatchFetcher {
                 sources
                     .extend(leader.filter(|leader| retry_level > 0 && is_further_source(leader)));
                 sources.truncate(self.outstanding.get_max_copy_count(size_bytes));
+                if let Some(leader) = fallback.filter(|leader| !sources.contains(leader)) {
+                    sources.pop();
+                    sources.push(leader);
+                }
                 let get_timeout = |&source: &_| get_fetch_timeout(peers, source);
                 let timeout = sources.iter().map(get_timeout).max();
                 // A distant source that has not claimed to hold the batch must not delay the retry.

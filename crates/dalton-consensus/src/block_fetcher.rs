@@ -22,8 +22,8 @@ use crate::{Action, Message, StoredBlock};
 const MAX_SERVED_BLOCK_COUNT: u64 = MAX_PIPELINE_DEPTH;
 /// Peers commit at slightly different times. Only a larger lag or a longer pause is a gap.
 const NORMAL_LAG_BLOCKS: u64 = 4;
-/// Each source of a long request sends about a megabyte.
-const MAX_CATCH_UP_SOURCE_COUNT: usize = 3;
+/// Each source of a long request sends about a megabyte. More are asked only while none answers.
+const CATCH_UP_SOURCE_COUNT: usize = 3;
 
 #[derive(Debug)]
 struct Request {
@@ -44,6 +44,8 @@ pub struct BlockFetcher {
     is_epoch_proven: bool,
     request: Option<Request>,
     failure_count: u32,
+    /// The timeouts since the last block arrived.
+    silent_count: u32,
     decayed_at: MonotonicTime,
 }
 
@@ -95,6 +97,7 @@ impl BlockFetcher {
             } else if request.sources.iter().all(has_timed_out) {
                 request.sources.iter().for_each(|&source| env.peers.record_fetch_failure(source));
                 self.failure_count = self.failure_count.saturating_add(1);
+                self.silent_count = self.silent_count.saturating_add(1);
             } else {
                 return;
             }
@@ -121,7 +124,9 @@ impl BlockFetcher {
         // With a certified block missing, the first request already goes to several peers.
         sources.truncate(get_fan_out(self.failure_count.saturating_add(tip.is_some().into())));
         if chain.get_lag_blocks() > NORMAL_LAG_BLOCKS || env.overload.is_overloaded() {
-            sources.truncate(MAX_CATCH_UP_SOURCE_COUNT);
+            let doubling_count =
+                if env.overload.is_overloaded() { 0 } else { self.silent_count.min(3) };
+            sources.truncate(CATCH_UP_SOURCE_COUNT << doubling_count);
         }
         if sources.is_empty() {
             return;
@@ -178,6 +183,7 @@ impl BlockFetcher {
             log_invalid_message(sender, "a block whose time votes do not match its header");
             return None;
         }
+        self.silent_count = 0;
         if proof.is_some() {
             self.proven_height = height;
             self.is_epoch_proven = header.ends_epoch;

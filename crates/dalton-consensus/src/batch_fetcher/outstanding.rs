@@ -40,6 +40,10 @@ impl OutstandingCopies {
         (MIN_LIMIT_BYTES.saturating_sub(self.total_bytes) / size_bytes.max(1)).max(1) as usize
     }
 
+    pub fn contains_copy(&self, id: BatchId, source: ValidatorIndex) -> bool {
+        self.expiry_times.contains_key(&(id, source))
+    }
+
     pub fn insert_copy(&mut self, now: MonotonicTime, id: BatchId, source: ValidatorIndex) {
         if self.expiry_times.insert((id, source), now + COPY_LIFETIME).is_none() {
             self.total_bytes += u64::from(id.size_bytes);
