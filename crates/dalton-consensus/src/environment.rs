@@ -8,6 +8,7 @@ use dalton_types::{ChainContext, CorrectedReading, LinkStatus, Stake, ValidatorI
 
 use crate::Identity;
 use crate::batch_fetcher::FetchMode;
+use crate::input_delay::InputDelays;
 use crate::outbox::Outbox;
 use crate::overload::OverloadDetector;
 use crate::participation::Participation;
@@ -24,6 +25,7 @@ pub struct Environment {
     pub peers: Peers,
     pub recovery: RecoveryState,
     pub overload: OverloadDetector,
+    pub input_delays: InputDelays,
 
     pub is_clock_synchronized: bool,
     pub is_quorum_reachable: bool,
@@ -50,6 +52,7 @@ impl Environment {
             timers: TimerTable::default(),
             recovery: RecoveryState::new(now.monotonic),
             overload: OverloadDetector::default(),
+            input_delays: InputDelays::default(),
             is_clock_synchronized: false,
             is_quorum_reachable: false,
             is_log_confirmed: peers.has_hello_quorum(),
@@ -74,6 +77,10 @@ impl Environment {
     /// Returns whether this validator reaches a quorum and knows the time.
     pub fn is_ready(&self) -> bool {
         self.is_quorum_reachable && self.is_clock_synchronized
+    }
+
+    pub fn get_input_delay(&self) -> Duration {
+        self.input_delays.find_witnessed_delay(&self.identity.context.validators)
     }
 
     pub fn get_fetch_mode(&self) -> FetchMode {

@@ -25,6 +25,7 @@ mod discard_limit;
 pub mod dissemination;
 mod environment;
 mod identity;
+mod input_delay;
 mod leader;
 mod message;
 mod outbox;

@@ -18,8 +18,6 @@ const MEMORY_FACTOR: u32 = 3;
 
 #[derive(Debug, Default)]
 pub struct OverloadDetector {
-    /// The total wait and the number of the messages that were handled since the last tick.
-    inbox_waits: (Duration, u32),
     link_delay: Duration,
     uplink_limited_until: MonotonicTime,
     delayed_tick_count: u32,
@@ -38,10 +36,6 @@ impl OverloadDetector {
         self.is_local
     }
 
-    pub fn record_inbox_wait(&mut self, wait: Duration) {
-        self.inbox_waits = (self.inbox_waits.0 + wait, self.inbox_waits.1.saturating_add(1));
-    }
-
     /// `delay` is the queue delay of the links to a majority of the stake.
     pub fn set_link_delay(&mut self, now: MonotonicTime, delay: Duration) {
         self.link_delay = delay;
@@ -55,10 +49,9 @@ impl OverloadDetector {
         now < self.uplink_limited_until
     }
 
-    /// `work_delay` is the wait for verification or execution.
+    /// `work_delay` is the wait for the protocol thread, verification or execution.
     pub fn handle_tick(&mut self, now: MonotonicTime, work_delay: Duration, is_majority: bool) {
-        let (total_wait, message_count) = std::mem::take(&mut self.inbox_waits);
-        let delay = (total_wait / message_count.max(1)).max(self.link_delay).max(work_delay);
+        let delay = self.link_delay.max(work_delay);
         self.delayed_tick_count =
             if delay > OVERLOAD_DELAY { self.delayed_tick_count.saturating_add(1) } else { 0 };
         if self.delayed_tick_count >= MIN_DELAYED_TICK_COUNT {
@@ -78,10 +71,9 @@ mod tests {
         for (delayed_count, expected_count) in [(2, 0), (3, 4), (12, 40), (100, 157)] {
             let mut detector = OverloadDetector::default();
             let is_overloaded = |&tick: &u32| {
-                detector.record_inbox_wait(2 * OVERLOAD_DELAY * (tick < delayed_count).into());
                 detector.handle_tick(
                     MonotonicTime(0) + tick * TICK_INTERVAL,
-                    Duration::ZERO,
+                    2 * OVERLOAD_DELAY * (tick < delayed_count).into(),
                     false,
                 );
                 detector.is_overloaded()

@@ -104,8 +104,6 @@ pub(crate) struct Dissemination {
     burst: BurstSize,
     /// By owner.
     receive_rates: Vec<RateEstimate>,
-    /// The longest wait of a message for this thread, in the current and the previous tick.
-    input_delays: [Duration; 2],
     last_repair_at: Option<MonotonicTime>,
     events: VecDeque<StreamEvent>,
 }
@@ -125,7 +123,6 @@ impl Default for Dissemination {
             backlog: BacklogDetector::default(),
             burst: BurstSize::default(),
             receive_rates: vec![RateEstimate::default(); MAX_VALIDATOR_COUNT],
-            input_delays: [Duration::ZERO; 2],
             last_repair_at: None,
             events: VecDeque::new(),
         }
@@ -173,11 +170,6 @@ impl Dissemination {
         self.sender.end_batch(env, &mut self.store, flushed, is_loss_likely);
     }
 
-    /// Returns how long messages have recently waited between their arrival and their handling.
-    pub fn get_input_delay(&self) -> Duration {
-        self.input_delays[0].max(self.input_delays[1])
-    }
-
     /// Returns the payload of the new chunks of `owner` since the last call.
     pub fn take_received_bytes(&mut self, owner: ValidatorIndex) -> u32 {
         self.limits
@@ -197,8 +189,6 @@ impl Dissemination {
         message: StreamMessage,
         received_at: MonotonicTime,
     ) {
-        let input_delay = env.now.monotonic.get_duration_since(received_at);
-        self.input_delays[0] = self.input_delays[0].max(input_delay);
         let is_own = |id: ChunkId| id.owner == sender && self.is_owner_accepted(env, sender);
         match message {
             StreamMessage::Chunk { chunk, relay_targets } => {
@@ -248,7 +238,6 @@ impl Dissemination {
         let is_lagging = |&peer: &_| env.peers.get_status(peer).is_catching_up;
         self.sender.lagging_peers = env.peers.iter_reachable().filter(is_lagging).collect();
         self.store.handle_tick(env.now.monotonic, get_chunk_lifetime(env));
-        self.input_delays = [Duration::ZERO, self.input_delays[0]];
         let validators = &env.identity.context.validators;
         let rates = self.receive_rates.iter_mut().map(|it| it.get_bytes_per_s(env.now.monotonic));
         let median = validators.find_weighted_quantile(

@@ -50,7 +50,7 @@ impl Dissemination {
     /// Sends the requests that are due, and schedules the next.
     pub(super) fn request_repairs(&mut self, env: &mut Environment) {
         let mut requests: BTreeMap<ValidatorIndex, Vec<ChunkId>> = BTreeMap::new();
-        let input_delay = self.get_input_delay();
+        let input_delay = env.get_input_delay();
         while let Some(&Reverse((due_at, id))) = self.repair_queue.peek() {
             let repair = self.store.get_stream(id).missing.get(&id.sequence);
             let is_current = repair.is_some_and(|repair| repair.next_attempt_at == due_at);

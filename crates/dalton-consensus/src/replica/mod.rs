@@ -136,7 +136,14 @@ impl<A: Application> Replica<A> {
         received_at: MonotonicTime,
     ) {
         self.env.peers.record_message(sender, self.env.now.monotonic);
-        self.env.overload.record_inbox_wait(self.env.now.monotonic.get_duration_since(received_at));
+        // These may have waited for batch ids, which is no backlog.
+        if !matches!(
+            message,
+            Message::TimeVotes(_) | Message::Proposal { .. } | Message::Cutoff { .. }
+        ) {
+            let wait = self.env.now.monotonic.get_duration_since(received_at);
+            self.env.input_delays.record_wait(sender, wait);
+        }
         if self.is_commit_vote_deferred {
             self.vote_to_commit_highest();
         }
@@ -319,6 +326,7 @@ impl<A: Application> Replica<A> {
         self.env.peers.expire_silent_peers(self.env.now.monotonic);
         self.batches.update_allowances(&mut self.env, &self.chain);
         self.batches.dissemination.handle_tick(&mut self.env);
+        self.env.input_delays.handle_tick();
         self.update_admission_limit();
         self.batches.announce_fetched_batches(&mut self.env);
         self.batches.serve_batches(&mut self.env, &self.chain);
