@@ -27,7 +27,7 @@ pub const PROPOSAL_FILE_VERSION: u8 = 1;
 pub const APPROVAL_FILE_VERSION: u8 = 1;
 pub const MAX_FILE_BYTES: u64 = 256 << 20;
 
-const PRIVATE_MODE: u32 = 0o600;
+pub(crate) const PRIVATE_MODE: u32 = 0o600;
 /// Reduced by the umask.
 pub(crate) const PUBLIC_MODE: u32 = 0o666;
 

@@ -10,7 +10,7 @@ use dalton_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::Client;
-use crate::files::{FileError, PUBLIC_MODE, load_json, name_file, save_json};
+use crate::files::{FileError, PRIVATE_MODE, load_json, name_file, save_json};
 
 pub const PREPARED_FILE_VERSION: u8 = 1;
 pub const MAX_PREPARED_OPERATIONS: usize = 1024;
@@ -68,8 +68,9 @@ impl PreparedFile {
         }
     }
 
+    /// Only the owner may read the file: the opening key also decrypts a bid that was never sent.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        name_file("prepared", path, || save_json(path, PUBLIC_MODE, self))
+        name_file("prepared", path, || save_json(path, PRIVATE_MODE, self))
     }
 
     /// Parses the file, and verifies nothing in it.

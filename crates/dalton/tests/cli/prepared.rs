@@ -1,3 +1,4 @@
+use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, SystemTime};
 
 use serde_json::{Value, json};
@@ -55,6 +56,8 @@ fn prepared_bids_and_withdrawal_are_checked_and_sent_at_a_lead_or_without_a_look
     );
     let prepared = workspace.run_json(0, &format!("{bid} --sheet bids.csv --prepare bids.json"));
     assert_eq!(prepared["status"], "prepared");
+    let mode = workspace.get_path("bids.json").metadata().unwrap().permissions().mode();
+    assert_eq!(mode & 0o777, 0o600);
     assert_changed_files_are_refused(&workspace);
     let withdraw = format!(
         "auction withdraw --key alice.key --auction {id} --bid-id 2 --prepare withdrawal.json"
