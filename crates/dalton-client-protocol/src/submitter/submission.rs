@@ -216,7 +216,7 @@ impl Submission {
         refusers: ValidatorMask,
         expected: ValidatorMask,
     ) -> bool {
-        if (self.possible_holders - expected).is_empty() {
+        if (self.possible_holders - expected).is_empty() && !self.was_resent_to_holder {
             selector.has_witness_stake(refusers | expected)
         } else {
             selector.has_quorum_stake(refusers | expected)

@@ -1,4 +1,5 @@
 mod network;
+mod refusals;
 
 use dalton_client_protocol::submitter::{Health, SubmitterStatistics};
 use dalton_types::{Refusal, ValidatorIndex};
