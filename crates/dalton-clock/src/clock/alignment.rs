@@ -84,8 +84,14 @@ impl Clock {
             self.next_evaluation = deadline;
             return false;
         }
+        // The first samples after a holdover may have queued in one direction. An accurate source
+        // has bounded the clock meanwhile, so only hard bounds justify a step.
+        let is_unrefuted = self.state == State::Holdover
+            && is_disciplined(now)
+            && !self.cap.has_disagreement
+            && survey.find_proven_offset() == 0;
         let needs_step = self.state == State::Starting
-            || adjustment.abs() > STEP_THRESHOLD
+            || (adjustment.abs() > STEP_THRESHOLD && !is_unrefuted)
             || allowed_moves.clamp_value(0).abs() > MAX_SLEW;
         if needs_step {
             self.step_clock(adjustment, now);

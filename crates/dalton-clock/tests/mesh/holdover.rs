@@ -58,3 +58,21 @@ fn drift_of_the_cluster_does_not_convict_a_disciplined_validator_without_a_quoru
         assert_eq!(mesh.count_penalized_honest(), 0, "{reachable_count} peers, {drift_ppm} ppm");
     }
 }
+
+/// A local backlog makes every link stale, and the first samples after it are delayed one way.
+#[test]
+fn delayed_probes_after_a_holdover_do_not_step_a_disciplined_clock() {
+    let mut mesh = Mesh::new(&[1; 4], 1);
+    mesh.machines.iter_mut().for_each(|machine| machine.discipline_interval_ns = 16 * SECOND);
+    let mut mesh = mesh.start_all();
+    mesh.run_for(60 * SECOND);
+    let step_count = mesh.machines[0].step_count;
+    mesh.network.change_paths(|_, recipient, path| path.is_connected = recipient != 0);
+    mesh.run_for(3 * SECOND);
+    mesh.network.change_paths(|_, recipient, path| {
+        path.is_connected = true;
+        path.delay_ns += if recipient == 0 { 200 * MILLISECOND } else { 0 };
+    });
+    assert!(mesh.run_for(3 * SECOND).error_ms <= 10.0);
+    assert_eq!(mesh.machines[0].step_count, step_count);
+}
