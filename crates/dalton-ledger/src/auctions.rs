@@ -12,6 +12,7 @@ use dalton_types::{
 };
 
 use crate::bids::{BidBook, BidKey, Bids};
+use crate::departure::Departure;
 use crate::market::Market;
 use crate::shared_limit::{HolderCounts, SharedLimit};
 
@@ -201,6 +202,14 @@ impl<'a> AuctionExecution<'a> {
         self.written_bids.books.entry(id).or_default()
     }
 
+    pub fn record_departure(&mut self, departure: Departure) {
+        for (&id, auction) in Arc::clone(&self.auctions.open).iter() {
+            if let Some(summary) = departure.apply_to(auction) {
+                self.change_summary(id, |auction| *auction = summary);
+            }
+        }
+    }
+
     fn change_summary(&mut self, id: AuctionId, change: impl FnOnce(&mut AuctionSummary)) {
         change(self.auctions.get_summary_mut(&id).expect("the caller found the auction"));
         self.changed_ids.insert(id);
@@ -296,12 +305,17 @@ pub(crate) fn record_cutoff_close(
         RulesVersion::V1 => return None,
         RulesVersion::V2 => Some(input.cutoff_close.filter(|close| close.close_ms == close_ms)?),
     };
+    let unconfirmed = close.map(|close| close.unconfirmed_validators).unwrap_or_default()
+        | summary.unconfirmed_validators.unwrap_or_default();
+    let close_status = close.map(|close| match close.status {
+        CloseStatus::Complete if !unconfirmed.is_empty() => CloseStatus::Partial,
+        status => status,
+    });
+    let unconfirmed_validators = Some(unconfirmed).filter(|mask| !mask.is_empty());
     Some(AuctionSummary {
         is_cutoff_close_observed: true,
-        close_status: close.map(|close| close.status),
-        unconfirmed_validators: close
-            .map(|close| close.unconfirmed_validators)
-            .filter(|mask| !mask.is_empty()),
+        close_status,
+        unconfirmed_validators,
         ..*summary
     })
 }

@@ -14,6 +14,7 @@ use crate::accounts::{Handle, WorkingAccount, WorkingSet};
 use crate::archives::Archives;
 use crate::auctions::{AuctionExecution, check_auction_times};
 use crate::balances::Balances;
+use crate::departure::Departure;
 use crate::epochs::{EpochExecution, list_bond_recipients};
 use crate::market::{BidRequest, MarketExecution, Party};
 use crate::penalties::{BlockPosition, Penalties};
@@ -138,11 +139,25 @@ pub(crate) fn execute_block(
     let mut is_positioned = results.iter().map(Option::is_some);
     ids.retain(|_| is_positioned.next() == Some(true));
 
-    let BlockState { accounts, archives, auctions, mut penalties, epochs, market, sealing, .. } =
-        block;
+    let BlockState {
+        accounts,
+        archives,
+        mut auctions,
+        mut penalties,
+        epochs,
+        mut market,
+        sealing,
+        ..
+    } = block;
     let position = BlockPosition { height: input.height, time_ms: input.time_ms };
     let next_context = epochs.end_block(&mut penalties, position);
     let next_epoch = next_context.as_ref().map(|next| (next.epoch, next.configuration_hash));
+    if let Some(departure) =
+        next_context.as_ref().and_then(|next| Departure::new(context, next, input))
+    {
+        auctions.record_departure(departure);
+        market.record_departure(departure);
+    }
     let holders = market.holders;
     let (mut market, events) = market.end_block();
     let is_key_needed = |key: &_| market.is_sealing_key_needed(key);

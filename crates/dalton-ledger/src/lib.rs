@@ -9,6 +9,7 @@ mod auctions;
 mod balances;
 mod bids;
 mod collections;
+mod departure;
 mod epochs;
 mod execution;
 mod history;

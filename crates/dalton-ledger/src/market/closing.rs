@@ -17,6 +17,7 @@ use super::{Market, MarketExecution, Party};
 use crate::auctions::{Auctions, find_conflicting_cutoff, record_closing, record_cutoff_close};
 use crate::balances::Balances;
 use crate::collections::CowVec;
+use crate::departure::Departure;
 
 /// After this many extensions, another missed cutoff close voids the auction.
 pub const MAX_EXTENSION_COUNT: u32 = 64;
@@ -86,6 +87,16 @@ impl Market {
 }
 
 impl MarketExecution<'_> {
+    pub fn record_departure(&mut self, departure: Departure) {
+        let keys =
+            self.market.open_books.keys().take_while(|key| key.0 <= departure.last_cutoff_ms);
+        for id in keys.map(|&(_, id)| id).collect::<Vec<_>>() {
+            if let Some(summary) = departure.apply_to(&self.market.auctions[&id].summary) {
+                Arc::make_mut(&mut self.market.auctions[&id]).summary = summary;
+            }
+        }
+    }
+
     pub(super) fn apply_cutoffs(
         &mut self,
         announced: &Auctions,
