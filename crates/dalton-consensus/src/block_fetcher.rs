@@ -164,11 +164,9 @@ impl BlockFetcher {
         let proof =
             proof.filter(|_| is_current_epoch && height == next_height && height <= max_height);
         let is_required = || {
-            chain.iter_required_blocks().any(|block| {
-                [hash, ProposalId::from_header(&header).get_hash()]
-                    .map(|hash| Some((height, hash)))
-                    .contains(&chain.find_unknown_ancestor(block))
-            })
+            chain
+                .iter_required_blocks()
+                .any(|block| chain.find_unknown_ancestor(block) == Some((height, hash)))
         };
         if (proof.is_none() && !is_required()) || chain.is_beyond_term(&header) {
             return None;
@@ -243,11 +241,9 @@ impl<A: Application> ChainState<A> {
         while height > self.get_committed_height()
             && self.tree.find_executed_id(height, hash).is_none()
         {
-            let Some(pending) = self.tree.iter_pending_at(height).find(|block| {
-                block.certified_hash.is_some_and(|certified| {
-                    certified == hash || ProposalId::new(&block.proposal).get_hash() == hash
-                })
-            }) else {
+            let Some(pending) =
+                self.tree.iter_pending_at(height).find(|block| block.certified_hash == Some(hash))
+            else {
                 return Some((height, hash));
             };
             (height, hash) = (height.subtract_blocks(1), pending.proposal.parent_hash);

@@ -24,17 +24,6 @@ impl ProposalId {
         Self { height: *height, parent_hash: *parent_hash, time_votes_hash: time_votes.get_hash() }
     }
 
-    pub fn from_header(header: &BlockHeader) -> Self {
-        let BlockHeader { height, parent_hash, time_votes_hash, .. } = *header;
-        Self { height, parent_hash, time_votes_hash }
-    }
-
-    /// Returns what a prepare vote signs. Execution is deterministic, so this and the header's hash
-    /// name the same block, and the tree finds a block by either.
-    pub fn get_hash(&self) -> Digest {
-        Digest::hash_value(&(self.height, self.parent_hash, self.time_votes_hash))
-    }
-
     fn get_first_at(height: Height) -> Self {
         Self { height, parent_hash: Digest::ZERO, time_votes_hash: Digest::ZERO }
     }
@@ -153,7 +142,6 @@ impl<Overlay> BlockTree<Overlay> {
     /// Queues a certified block and its ancestors for execution, as far as they were evicted.
     pub fn restore_blocks(&mut self, context: &ChainContext, mut block: (Height, Digest)) -> bool {
         let evicted_count = self.evicted.len();
-        block = self.find_evicted_key(block);
         while let Some(EvictedBlock { proposal, is_logged, .. }) = self.evicted.remove(&block) {
             let parent = (proposal.height.subtract_blocks(1), proposal.parent_hash);
             if let Some(pending) =
@@ -175,7 +163,7 @@ impl<Overlay> BlockTree<Overlay> {
     ) -> impl Iterator<Item = (&BlockHeader, &Proposal)> {
         let find_block = |height, hash| {
             let executed = self.find_executed_id(height, hash).map(|id| &self.executed[&id]);
-            let evicted = self.evicted.get(&self.find_evicted_key((height, hash)));
+            let evicted = self.evicted.get(&(height, hash));
             (executed.map(|block| (&block.header, &block.proposal)))
                 .or(evicted.map(|block| (&block.header, &block.proposal)))
         };
@@ -184,16 +172,9 @@ impl<Overlay> BlockTree<Overlay> {
         })
     }
 
-    fn find_evicted_key(&self, block: (Height, Digest)) -> (Height, Digest) {
-        let mut evicted = self.evicted.iter();
-        let named =
-            evicted.find(|(_, it)| ProposalId::from_header(&it.header).get_hash() == block.1);
-        named.map_or(block, |(key, _)| *key)
-    }
-
     pub fn find_executed_id(&self, height: Height, hash: Digest) -> Option<ProposalId> {
         iter_at_height(&self.executed, height)
-            .find(|(id, block)| block.hash == hash || id.get_hash() == hash)
+            .find(|(_, block)| block.hash == hash)
             .map(|(id, _)| *id)
     }
 
@@ -203,10 +184,7 @@ impl<Overlay> BlockTree<Overlay> {
 
     /// Returns the header of the last committed block or of an executed one.
     pub fn find_header(&self, height: Height, hash: Digest) -> Option<&BlockHeader> {
-        if height == self.committed_header.height
-            && (hash == self.committed_hash
-                || hash == ProposalId::from_header(&self.committed_header).get_hash())
-        {
+        if (height, hash) == (self.committed_header.height, self.committed_hash) {
             return Some(&self.committed_header);
         }
         self.find_executed_id(height, hash).map(|id| &self.executed[&id].header)

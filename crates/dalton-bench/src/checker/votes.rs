@@ -91,11 +91,7 @@ impl VoteChecker {
         let voter = &mut self.voters[validator.to_usize()];
         voter.view = voter.view.max(view);
         let commit = voter.highest_commit.filter(|target| (target.epoch, target.view) < view);
-        if commit.is_some_and(|commit| {
-            commit.epoch == view.0
-                && Some(commit)
-                    > highest_target.map(|it| VoteTarget { header_hash: commit.header_hash, ..it })
-        }) {
+        if commit.is_some_and(|commit| commit.epoch == view.0 && Some(commit) > highest_target) {
             let conflict =
                 format!("a NewView with {highest_target:?} after a commit of {commit:?}");
             self.add_conflict(context, validator, &conflict);

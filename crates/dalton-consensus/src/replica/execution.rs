@@ -6,7 +6,7 @@ use std::time::Duration;
 use dalton_types::{
     Application, BlockBody, BlockHeader, BlockInput, BlockRecord, CommitProof, CommittedBlock,
     Digest, HEADER_VERSION, Proposal, QuorumCertificate, RulesVersion, ValidatorIndex, View,
-    VoteTarget, get_encoded_size,
+    get_encoded_size,
 };
 
 use super::Replica;
@@ -116,20 +116,8 @@ impl<A: Application> Replica<A> {
             .take_while(|id| id.height <= max_height)
             .copied()
             .collect();
-        let executable = ids.into_iter().find(|id| self.is_executable(id));
-        self.prepare_blocks();
-        if self.is_execution_deferred && self.chain.commit_certificates.is_empty() {
-            return;
-        }
-        if let Some(id) = executable {
+        if let Some(id) = ids.into_iter().find(|id| self.is_executable(id)) {
             self.execute_block(id);
-            let (epoch, view) = (self.env.identity.context.epoch, self.chain.rules.get_view());
-            self.vote_to_commit(VoteTarget {
-                epoch,
-                view,
-                height: id.height,
-                header_hash: id.get_hash(),
-            });
             self.commit_blocks();
             self.prepare_blocks();
             self.propose_block();
@@ -152,7 +140,6 @@ impl<A: Application> Replica<A> {
         let Some(block) = self.chain.tree.pending.get(id) else { return false };
         if block.batch_ids.is_none() {
             if self.chain.ends_current_epoch(parent)
-                || parent.get_hash() != id.parent_hash
                 || !can_follow_parent(
                     &self.env.identity.context,
                     &block.proposal.time_votes,

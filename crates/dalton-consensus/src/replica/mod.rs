@@ -62,8 +62,6 @@ pub struct Replica<A: Application> {
     commit_vote_bound: Option<VoteTarget>,
     /// Whether a commit vote waits for messages from a quorum.
     is_commit_vote_deferred: bool,
-    /// Execution would occupy the thread that must send a prepare vote once it is durable.
-    is_execution_deferred: bool,
 }
 
 impl<A: Application> Replica<A> {
@@ -99,7 +97,6 @@ impl<A: Application> Replica<A> {
             sent_votes: Vec::new(),
             commit_vote_bound: None,
             is_commit_vote_deferred: false,
-            is_execution_deferred: false,
             env,
         };
         let Self { env, chain, batches, views, .. } = &mut replica;
@@ -230,9 +227,6 @@ impl<A: Application> Replica<A> {
     /// Handles the completion of every [`Action::Persist`] up to `sequence`.
     pub fn handle_persisted(&mut self, sequence: u64) {
         self.env.outbox.slot_reservation.handle_persisted(sequence);
-        if std::mem::take(&mut self.is_execution_deferred) {
-            self.env.timers.schedule(Timer::Execute, self.env.now.monotonic);
-        }
         if self.env.epoch_barrier.take_if(|barrier| *barrier <= sequence).is_some() {
             self.resume_work();
         }

@@ -87,15 +87,6 @@ impl<A: Application> Replica<A> {
             (Phase::Commit, Participation::Voting) => self.commit_vote_bound,
             (Phase::Commit, _) => state.highest_certificate.map(|certificate| certificate.target),
         };
-        // A commit vote signs another hash than its prepare certificate.
-        let header_hash = vote.target.header_hash;
-        let bound = bound.map(|it| {
-            if vote.phase == Phase::Commit {
-                dalton_types::VoteTarget { header_hash, ..it }
-            } else {
-                it
-            }
-        });
         vote.target.epoch >= state.epoch
             && Some(vote.target) > bound
             && self.is_own_signature(&vote.get_content(), vote.signer.signature)

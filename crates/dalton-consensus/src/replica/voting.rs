@@ -32,38 +32,25 @@ impl<A: Application> Replica<A> {
         let ids: Vec<_> =
             start_id.into_iter().chain(self.chain.view_proposals.values().copied()).collect();
         for id in ids {
-            let (tree, parent_height) = (&self.chain.tree, id.height.subtract_blocks(1));
-            let is_held = |batch_id| self.batches.pool.get_batch(batch_id).is_some();
-            let time_ms = match (tree.executed.get(&id), tree.pending.get(&id)) {
-                (Some(block), _) => block.header.time_ms,
-                (_, Some(block))
-                    if block.batch_ids.as_ref().is_some_and(|ids| ids.iter().all(is_held)) =>
-                {
-                    block.derivation.time_ms
-                }
-                _ => continue,
-            };
-            let Some(parent) = tree.find_header(parent_height, id.parent_hash) else { continue };
-            let parent_hashes = [ProposalId::from_header(parent).get_hash(), id.parent_hash];
+            let Some(block) = self.chain.tree.executed.get(&id) else { continue };
             let target = VoteTarget {
                 epoch: self.env.identity.context.epoch,
                 view: self.chain.rules.get_view(),
                 height: id.height,
-                header_hash: id.get_hash(),
+                header_hash: block.hash,
             };
-            let can_prepare = |&hash: &_| self.chain.rules.can_prepare(target, hash);
-            let Some(parent_hash) = parent_hashes.into_iter().find(can_prepare) else { continue };
-            let earliest_ms = time_ms.subtract_ms(FUTURE_BLOCK_TOLERANCE_MS);
+            if !self.chain.rules.can_prepare(target, id.parent_hash) {
+                continue;
+            }
+            let earliest_ms = block.header.time_ms.subtract_ms(FUTURE_BLOCK_TOLERANCE_MS);
             if earliest_ms > self.env.now.to_timestamp() {
                 return self
                     .env
                     .timers
                     .schedule(Timer::Prepare, self.env.now.get_monotonic_time_at(earliest_ms));
             }
-            self.chain.rules.record_prepare(target, parent_hash);
-            let mut ids = self.chain.tree.list_chain(parent_height, id.parent_hash);
-            ids.push(id);
-            self.is_execution_deferred |= self.chain.tree.pending.contains_key(&id);
+            self.chain.rules.record_prepare(target, id.parent_hash);
+            let ids = self.chain.tree.list_chain(id.height, block.hash);
             self.cast_vote(Phase::Prepare, target, &ids);
         }
     }
@@ -84,14 +71,12 @@ impl<A: Application> Replica<A> {
         if self.env.can_vote()
             && target.height > self.chain.get_committed_height()
             && self.chain.rules.can_commit(target)
-            && let Some(id) = self.chain.tree.find_executed_id(target.height, target.header_hash)
         {
             let since = self.env.recovery.get_contact_limit(self.env.now.monotonic);
             if !self.env.is_quorum_reachable || !self.env.peers.has_heard_quorum(since) {
                 self.is_commit_vote_deferred = true;
                 return;
             }
-            let target = VoteTarget { header_hash: self.chain.tree.executed[&id].hash, ..target };
             self.commit_vote_bound = self.commit_vote_bound.max(Some(target));
             self.cast_vote(Phase::Commit, target, &[]);
         }
@@ -107,16 +92,9 @@ impl<A: Application> Replica<A> {
 
     /// The vote leaves once the executed blocks `block_ids` are durable.
     fn cast_vote(&mut self, phase: Phase, target: VoteTarget, block_ids: &[ProposalId]) {
-        let mut proposals = self.take_unlogged_proposals(block_ids);
-        let blocks = block_ids.iter().filter_map(|id| self.chain.tree.executed.get(id));
-        let mut batch_ids: Vec<_> =
-            blocks.flat_map(|block| &block.batches).map(|batch| batch.id).collect();
-        if let Some(block) = block_ids.last().and_then(|id| self.chain.tree.pending.get_mut(id)) {
-            batch_ids.extend(block.batch_ids.iter().flatten());
-            proposals.extend(
-                (!std::mem::replace(&mut block.is_logged, true)).then(|| block.proposal.clone()),
-            );
-        }
+        let proposals = self.take_unlogged_proposals(block_ids);
+        let batches = block_ids.iter().flat_map(|id| &self.chain.tree.executed[id].batches);
+        let batch_ids = batches.map(|batch| batch.id).collect();
         let content = VoteContent { phase, target, timestamp_ms: self.env.now.to_timestamp() };
         tracing::debug!(?phase, view = %target.view, height = %target.height, "voting");
         let identity = &self.env.identity;
