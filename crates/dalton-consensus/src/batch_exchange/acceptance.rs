@@ -41,6 +41,10 @@ impl BatchExchange {
             return Err(Refusal::Overloaded);
         }
         let limit = self.delivery.find_limit(env, size_bytes, cutoff_ms, find_next_cutoff);
+        let is_transfer = cutoff_ms.is_none() && class == AdmissionClass::Ordinary;
+        let egress_limit =
+            self.dissemination.get_egress_headroom(env.now.monotonic).filter(|_| is_transfer);
+        let limit = limit.into_iter().chain(egress_limit).min_by_key(|limit| limit.free_bytes);
         self.builder.admit_transaction(env.now, transaction, class, cutoff_ms, limit)?;
         self.delivery.record_admission(env.now.monotonic, size_bytes, cutoff_ms.is_some());
         if cutoff_ms.is_some() {

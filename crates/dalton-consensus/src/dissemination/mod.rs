@@ -6,6 +6,7 @@
 
 mod backlog;
 mod burst;
+mod egress_limit;
 mod limits;
 mod message;
 mod rate;
@@ -30,6 +31,7 @@ use serde::{Deserialize, Serialize};
 
 use self::backlog::BacklogDetector;
 use self::burst::BurstSize;
+use self::egress_limit::EgressLimit;
 use self::limits::PeerLimits;
 pub use self::message::{BatchEnd, Chunk, ChunkId, StreamKind, StreamMessage};
 use self::rate::RateEstimate;
@@ -38,6 +40,7 @@ use self::sender::ChunkSender;
 pub(crate) use self::sender::FlushedBatch;
 use self::store::ChunkStore;
 use crate::Message;
+use crate::account_shares::Headroom;
 use crate::allowance::Allowance;
 use crate::batch_exchange::ReceivedBatch;
 use crate::environment::Environment;
@@ -53,6 +56,9 @@ pub struct DisseminationConfig {
     pub repair_from_peers: bool,
     /// Own chunks go through relays while sending them to every peer would exceed this rate.
     pub egress_budget_mbit_per_s: u32,
+    /// An owner with far more load than the others refuses transfers beyond this rate of own chunks.
+    /// 0 is unlimited.
+    pub egress_limit_mbit_per_s: u32,
     /// Full chunks wait until there are up to this many or the batch ends. Packets that leave together cost
     /// less CPU time at both ends, but the last of them arrives later.
     pub burst_chunk_count: u16,
@@ -66,6 +72,7 @@ impl Default for DisseminationConfig {
             stream_batches: true,
             repair_from_peers: true,
             egress_budget_mbit_per_s: 128,
+            egress_limit_mbit_per_s: 400,
             burst_chunk_count: 8,
             batch_end_count: 4,
         }
@@ -113,7 +120,10 @@ impl Default for Dissemination {
         let config = DisseminationConfig::default();
         Self {
             config,
-            sender: ChunkSender::new(config.get_egress_budget_bytes_per_s()),
+            sender: ChunkSender::new(
+                config.get_egress_budget_bytes_per_s(),
+                EgressLimit::new(config.egress_limit_mbit_per_s),
+            ),
             store: ChunkStore::default(),
             relays: RelaySelection::default(),
             limits: vec![PeerLimits::default(); MAX_VALIDATOR_COUNT],
@@ -133,6 +143,7 @@ impl Dissemination {
     /// Call this before the first own transaction.
     pub fn set_config(&mut self, config: DisseminationConfig) {
         self.sender.egress_budget_bytes_per_s = config.get_egress_budget_bytes_per_s();
+        self.sender.egress_limit = EgressLimit::new(config.egress_limit_mbit_per_s);
         self.config = config;
     }
 
@@ -175,6 +186,11 @@ impl Dissemination {
         self.limits
             .get_mut(owner.to_usize())
             .map_or(0, |it| std::mem::take(&mut it.unreported_bytes))
+    }
+
+    /// Returns the limit on admitting transfers, if the egress limit is near.
+    pub fn get_egress_headroom(&mut self, now: MonotonicTime) -> Option<Headroom> {
+        self.sender.egress_limit.get_headroom(now)
     }
 
     pub fn is_open_batch_relayed(&self) -> bool {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use dalton_types::{Batch, LinkStatus, MonotonicTime, Signature, SignedBatchId, ValidatorMask};
 
+use super::egress_limit::EgressLimit;
 use super::message::{BATCH_END_BYTES, CHUNK_OVERHEAD_BYTES, MAX_PAYLOAD_BYTES};
 use super::rate::RateEstimate;
 use super::routing::{Route, RoutingTable};
@@ -58,6 +59,7 @@ struct OpenBatch {
 pub(super) struct ChunkSender {
     pub routing: RoutingTable,
     pub egress_budget_bytes_per_s: u64,
+    pub egress_limit: EgressLimit,
     /// They would discard new batches, and need their bandwidth to catch up.
     pub lagging_peers: ValidatorMask,
     payload_bytes: usize,
@@ -72,10 +74,11 @@ pub(super) struct ChunkSender {
 }
 
 impl ChunkSender {
-    pub fn new(egress_budget_bytes_per_s: u64) -> Self {
+    pub fn new(egress_budget_bytes_per_s: u64, egress_limit: EgressLimit) -> Self {
         Self {
             routing: RoutingTable::default(),
             egress_budget_bytes_per_s,
+            egress_limit,
             lagging_peers: ValidatorMask::EMPTY,
             payload_bytes: MIN_DATAGRAM_BYTES - CHUNK_OVERHEAD_BYTES,
             streams: Default::default(),
@@ -198,9 +201,10 @@ impl ChunkSender {
         self.rate.record_bytes(env.now.monotonic, payload.len() + CHUNK_OVERHEAD_BYTES);
         let bytes_per_s = self.rate.get_bytes_per_s(env.now.monotonic).max(1);
         let affordable_count = (self.egress_budget_bytes_per_s / bytes_per_s) as usize;
-        let is_heavy = bytes_per_s > HEAVY_OWNER_FACTOR * self.median_bytes_per_s
-            || self.egress_budget_bytes_per_s == 0;
-        let uses_relays = !open.is_urgent && is_heavy && affordable_count < recipients.get_count();
+        let is_heavy = bytes_per_s > HEAVY_OWNER_FACTOR * self.median_bytes_per_s;
+        let uses_relays = !open.is_urgent
+            && (is_heavy || self.egress_budget_bytes_per_s == 0)
+            && affordable_count < recipients.get_count();
         open.sent_bytes += payload.len();
         open.chunk_count += 1;
         open.first_sent_at.get_or_insert(env.now.monotonic);
@@ -222,6 +226,14 @@ impl ChunkSender {
         } else {
             recipients.iter_indexes().map(Route::direct).collect()
         };
+        if is_heavy {
+            self.egress_limit.charge_chunk(
+                env.now.monotonic,
+                chunk.payload.len(),
+                routes.len(),
+                end.is_some(),
+            );
+        }
         for Route { recipient, relay_targets } in routes {
             let chunk = Arc::clone(&chunk);
             send_message(env, recipient, StreamMessage::Chunk { chunk, relay_targets });

@@ -10,6 +10,7 @@ const DIRECT: DisseminationConfig = DisseminationConfig {
     stream_batches: true,
     repair_from_peers: true,
     egress_budget_mbit_per_s: u32::MAX,
+    egress_limit_mbit_per_s: 0,
     burst_chunk_count: 1,
     batch_end_count: 4,
 };
