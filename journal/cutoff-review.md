@@ -45,3 +45,19 @@ follower. With 13 validators, four of them Byzantine and near the leader, p99 wa
 four to none. A test on a batch's age was rejected: the attacker can deliver just before the close, like an honest owner. A cutoff's
 block cannot leave the batches out. No timely bid was late in these runs. Followers that fetch distinct stripes and serve
 each other would remove the cost.
+
+## Followers that serve each other
+
+With a limit per validator in the simulator, that cost appeared. The rows have 22 validators, and one run each.
+
+| Fetch | 330 Mbit/s per validator: commit gap, view changes | 1 Gbit/s per link |
+| --- | --- | --- |
+| Everyone from the holder | 6.2 s, 1 | 1.5 s, 0 |
+| Each starts at another batch, and announces what it has received | 1.7 s, 2 | 1.1 s, 0 |
+
+The attackers announce everything and serve nothing. Fixed stripes without announcements were rejected by reasoning: a third of the stripes would have a Byzantine
+relay, and fall back to the holder. The threshold for announcing a certificate fell from 1 MiB to 64 KiB after a chaos seed in which 800 KB, fetched first by the
+leader and then by the followers, timed out two views.
+
+`single_holder_batches` is now in `chaos.toml`. With only that behaviour, 8 of 150 seeds failed at first. All eight passed later, but other changes were merged meanwhile.
+Two of them, which looked like slow fetches, followed a suspension that left the transport with too short a base round trip.

@@ -58,4 +58,17 @@ Without cutoffs, the flood gave 537 / 750 ms at 50 MB/s, and 508 / 634 and 534 /
 - Flooders that save their bucket and overdraft for the cutoff cause a series of view changes (1,041 / 4,512 ms). So does the steady flood with BBR. My guess is that
   a leader must drain a backlog at 1.5 times real time to keep its view, which these machines cannot do under a flood.
 - Flooders that send eight times their share saturate their own links and vote late. Every quorum then needs all 43 honest validators, and in 0.2.0 even 21 silent validators gave a p99 of 977 ms.
-- A validator accepts a bid against its overdraft, not against the state of its links. So a saturated link can make an accepted bid late while the close is complete.
+
+## Later changes
+
+[delivery-admission.md](delivery-admission.md) covers bids on saturated links, and [proposal-size.md](proposal-size.md) the leader's share of the bursts' cost.
+
+| Change | Effect |
+| --- | --- |
+| A block holds the larger of an owner's bucket and overdraft, not their sum | 21 owners can force 9.8 MB into a block instead of 13.9. Arithmetic. |
+| Peers accept 5/4 of the overdraft, not twice | They store 21 MB of a burst instead of 28. Arithmetic. |
+| A smaller overdraft | Not done. 20,000 bids/s, sent three times and repeated once, need about 20 of the 30 MB. |
+| Requests for batches wait in a fair queue | In a unit test, 22 flooders get 34 MB/s together. There was no limit. |
+
+A fixed limit on requests was the first plan. A lone honest holder must serve 42 copies of 10 MB, which takes 17 s at 25 MB/s. So each peer may also have
+as much as a majority has each requested: Byzantine peers then get no more than some honest one needs.

@@ -40,6 +40,7 @@ Placement gains up to 37 / 27 ms with all validators up, and up to 120 / 149 ms 
 
 - The floor of more than `f` stake admits two regions, us-east and us-west. Taking only the best would gain about 15 ms
   at p50 in half of the terms, but then 21 liars who claim to be 11 ms better would exclude every honest leader.
+- Weighting the best region more was considered again and not built. Eleven liars who claim the best round trip look exactly like that region, so they would get the same share of terms.
 - Liars who claim zero are preferred together with the best honest region: 21 of 32 preferred validators instead of 21
   of 64. Each loses the preference when it is overdue or late. After a failed view the order is blind, so the expected
   number of lying leaders in a row is unchanged.

@@ -43,3 +43,25 @@ no bid, had a p99 of 921 ms and changed no view. Touching a reserve before each 
 The large flood needs 143 MB/s from each liar, more than its machine sends, so honest validators receive different subsets late. The leader must
 then fetch before each proposal, and the voters after it. The simulator's links have no shared bottleneck, which is why it passed there. A sound remedy is a
 [committed limit per owner](resource-attacks.md#full-quotas). A new leader also still receives every retained vote's ids in full.
+
+## Naming batches by slot
+
+Four batch ends per close make 256 new ids per block. As a difference, a proposal would be about 20 KB, and it needs ordered delivery.
+
+| Option | Outcome |
+| --- | --- |
+| Sign only slots | Rejected, as for [cutoff votes](cutoff-certificate.md): an owner could fill a listed slot later |
+| Slots, and a round trip whenever an id is unknown | Rejected by reasoning: hidden batches would add it to every vote |
+| Slots, and full ids for owners that caused a request | Chosen. With DEFLATE over one column of voters per id, 43 votes of 768 ids take under 3.9 KB instead of over 40. The signatures are 2.75 KB of that. |
+
+It took five corrections. The simulator charges nothing for computation, so only the first showed there. Machine figures are single runs on 64 four-core VMs, with other changes in between.
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| 61 and 90 requests in two chaos seeds, and leaders timed out | Each new leader had to ask each voter again | An owner seen hiding is sent in full on all links: 4 and 3 requests |
+| The proposal stage took 141 ms, against 116 in 0.2.0 | Ids that awaited a grouped signature check were invisible to the lookup. A requested message was dropped, and each flagged link had its own encoding. | 135 ms. The leader's region explains 7 of the other 19. |
+| Flooders' bursts: p99 18.5 s | Inferred from logs: after a view change all ids went in full, 30 MB or more per new leader | Only small messages do; one batch end per close in a backlog: 2.7 s |
+| The leader's thread fell 2 to 7 s behind at a cutoff | It encoded the proposal again for each request, retried waiting messages at every event, and repeated its selection for every vote. Page faults added to it. | Answers carry only ids; retries and attempts are paced. See `docs/performance.md`. |
+| A review: 9 KB could cost 10 ms | Expansion was not metered | A budget of lookups per link |
+
+The lesson is that the leader's cost is voters times ids, 300,000 per close near a cutoff, and that small messages only removed the network's share of it.

@@ -42,8 +42,8 @@ pub struct AuctionSummary {
     pub close_status: Option<CloseStatus>,
     /// `None` until a block's time reaches the cutoff.
     pub closing: Option<AuctionClosing>,
-    /// The validators whose timely bids the cutoff close's block may lack. `None` if there is no
-    /// such validator, or no such block.
+    /// The validators whose timely bids the cutoff close's block may lack, if there is any. It is
+    /// final once that block exists, and means nothing if the close is missed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unconfirmed_validators: Option<ValidatorMask>,
 }
