@@ -11,6 +11,7 @@ from .faults import load_faults
 from .formats.genesis import load_endpoints, load_genesis
 from .formats.signatures import load_private_key
 from .history import HISTORY_FILE
+from .local.proxy import MAX_PACKET_BYTES
 from .local.run import READBACK_TIMEOUT_S, run_local_check
 from .recorder.record import record_history
 
@@ -49,6 +50,9 @@ def parse_options() -> Namespace:
     local.add_argument("--validators", type=int, choices=range(4, 8), default=7)
     local.add_argument("--rounds", type=int, default=1, help="repetitions of every fault")
     local.add_argument("--max-fault-seconds", type=float, default=8, help="also the longest gap")
+    local.add_argument("--loss-percent", type=float, default=0, help="of all peer packets")
+    local.add_argument("--delay-ms", type=float, default=0, help="one way, between three regions")
+    local.add_argument("--mtu-bytes", type=int, default=MAX_PACKET_BYTES, help="of peer links")
     record = commands.add_parser("record", help="send load to a running cluster, and record it")
     record.set_defaults(run=run_record)
     record.add_argument("--key", type=Path, required=True, help="a funded operator and auctioneer")

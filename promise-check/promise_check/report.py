@@ -54,6 +54,7 @@ PROMISES = (
     Promise(refusals.check_truthful_refusals, is_required=True),
     Promise(availability.check_quorum_required),
     Promise(availability.check_recovery, is_timing=True),
+    Promise(availability.check_commit_progress, is_timing=True),
     Promise(availability.check_timely_inclusion, is_timing=True),
     Promise(cutoffs.check_accepted_bids, is_timing=True),
     Promise(cutoffs.check_close_status, is_required=True),

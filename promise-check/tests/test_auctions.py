@@ -118,9 +118,10 @@ def test_opening_key_in_closing_event(recording: Evidence) -> None:
     assert_detected(auctions.check_no_early_opening, recording, tampered, event.auction.id.hex())
 
 
-def test_opening_key_transaction_before_close(recording: Evidence) -> None:
+@pytest.mark.parametrize("operation_tag", [auctions.SUBMIT_OPENING_KEY, auctions.REPORT_BID_KEYS])
+def test_key_transaction_before_close(recording: Evidence, operation_tag: int) -> None:
     auction_id = find_auction(recording, Phase.CLOSED).auction.id
-    encoding = bytes(OPERATION_OFFSET) + bytes([auctions.SUBMIT_OPENING_KEY]) + auction_id
+    encoding = bytes(OPERATION_OFFSET) + bytes([operation_tag]) + auction_id
     content = recording.contents[min(recording.contents)]
     transaction = ProvenTransaction(encoding, recording.inclusions[0].proof)
     tampered = replace_content(recording, replace(content, transactions=(transaction,)))

@@ -5,7 +5,7 @@ from dataclasses import replace
 from tampering import add_answer, assert_detected, find_position
 
 from promise_check.checks import availability, staleness
-from promise_check.evidence import Evidence, Submission
+from promise_check.evidence import Evidence, Sighting, Submission
 from promise_check.faults import Fault
 from promise_check.formats.requests import BlockQuery, StatusQuery, TransactionQuery
 from promise_check.formats.responses import Pending, Status
@@ -42,6 +42,28 @@ def test_no_recovery(recording: Evidence) -> None:
     end_ms = get_end_ms(recording) + 1000
     tampered = replace(recording, faults=[Fault("crash", end_ms, end_ms, [])])
     assert_detected(availability.check_recovery, recording, tampered, "inf ms")
+
+
+def test_only_the_time_without_a_quorum_excuses_a_commit_gap(recording: Evidence) -> None:
+    first, second = recording.blocks[:2]
+    sightings = [Sighting(0, 10_000, first.certified), Sighting(0, 20_000, second.certified)]
+    submissions = [replace(recording.submissions[0], sent_ms=20_001)]
+    tampered = replace(recording, sightings=sightings, submissions=submissions)
+    groups = [[validator] for validator in recording.validators]
+    for faults, expected_count in (
+        ([], 1),
+        ([Fault("split", 10_100, 18_000, groups)], 0),
+        ([Fault("split", 10_100, 17_999, groups)], 1),
+        ([Fault("split", 12_301, 19_000, groups)], 1),
+        ([Fault("crash", 10_100, 19_000, [recording.validators[1:]])], 1),
+    ):
+        verdict = availability.check_commit_progress(replace(tampered, faults=faults))
+        assert len(verdict.violations) == expected_count
+
+
+def test_stall_until_the_end_of_the_recording(recording: Evidence) -> None:
+    tampered = replace(recording, faults=[], sightings=recording.sightings[:1])
+    assert len(availability.check_commit_progress(tampered).violations) == 1
 
 
 def test_late_bid_that_was_sent_by_the_safe_lead(recording: Evidence) -> None:

@@ -15,6 +15,7 @@ from .ledger_model import replay_chain
 from .verdict import Verdict
 
 SUBMIT_OPENING_KEY = 13
+REPORT_BID_KEYS = 15
 
 
 def add_counts(verdict: Verdict, counts: Counter[str]) -> Verdict:
@@ -55,7 +56,7 @@ def check_auctions_open(evidence: Evidence) -> Verdict:
 
 
 def list_published_keys(evidence: Evidence) -> Iterator[tuple[bytes, int]]:
-    """Yield (auction_id, height) for each opening key in a transaction, event or statement."""
+    """Yield (auction_id, height) for each published opening key or report of bid keys."""
     transactions = [
         (answer.reply.certified.header.height, answer.reply.transaction)
         for answer in evidence.answers
@@ -67,7 +68,7 @@ def list_published_keys(evidence: Evidence) -> Iterator[tuple[bytes, int]]:
             if isinstance(event, AuctionChange) and event.auction.opening_key:
                 yield event.auction.id, height
     for height, encoding in transactions:
-        if encoding[OPERATION_OFFSET] == SUBMIT_OPENING_KEY:
+        if encoding[OPERATION_OFFSET] in (SUBMIT_OPENING_KEY, REPORT_BID_KEYS):
             yield encoding[OPERATION_OFFSET + 1 : OPERATION_OFFSET + 33], height
     for _, statement in evidence.list_statements():
         match statement:
@@ -76,7 +77,7 @@ def list_published_keys(evidence: Evidence) -> Iterator[tuple[bytes, int]]:
 
 
 def check_no_early_opening(evidence: Evidence) -> Verdict:
-    """An opening key is only in blocks after the closing block, if the auction has one."""
+    """Opening keys and bid keys are only in blocks after the auction's closing block."""
     verdict, model = Verdict(), replay_chain(evidence).sealed
     for auction_id, height in list_published_keys(evidence):
         if auction := model.auctions.get(auction_id):

@@ -1,6 +1,7 @@
 """Promises about what happens during and after a fault."""
 
 import math
+from itertools import pairwise
 
 from ..evidence import Evidence, Submission
 from ..faults import Fault
@@ -15,6 +16,8 @@ MAX_RESTART_MS = 2500
 SAFE_LEAD_MS = 250
 # A fault can affect timeliness from before its interval until its validators have caught up.
 FAULT_MARGIN_MS = 3000
+# A fault can take effect this long before its recorded start.
+INJECTION_MARGIN_MS = 300
 
 
 def check_quorum_required(evidence: Evidence) -> Verdict:
@@ -73,6 +76,42 @@ def check_recovery(evidence: Evidence) -> Verdict:
         verdict.add_case(delay_ms <= RECOVERY_MS, f"no commit for {delay_ms:.0f} ms after {fault}")
     if delays:
         verdict.note = "longest {:.0f} ms, for {}".format(*max(delays))
+    return verdict
+
+
+def list_commit_times_ms(evidence: Evidence) -> list[float]:
+    """Return the times at which the recorder's highest certified height increased."""
+    times_ms, max_height = [], 0
+    end_ms = max((submission.sent_ms for submission in evidence.submissions), default=0)
+    for sighting in evidence.first_sightings:
+        if sighting.certified.header.height > max_height:
+            max_height = sighting.certified.header.height
+            times_ms.append(sighting.received_ms)
+    return [*(time_ms for time_ms in times_ms if time_ms < end_ms), end_ms]
+
+
+def check_commit_progress(evidence: Evidence) -> Verdict:
+    """While a quorum exists, 2 s never pass without a commit, also after a recovery's first."""
+    verdict = Verdict()
+    if evidence.faults is None:
+        return verdict
+    outages = [
+        (fault.start_ms - INJECTION_MARGIN_MS, find_quorum_time_ms(evidence, fault))
+        for fault in evidence.faults
+    ]
+    max_gap_ms = 0.0
+    for previous_ms, commit_ms in pairwise(list_commit_times_ms(evidence)):
+        start_ms, gap_ms = previous_ms, 0.0
+        for outage_start_ms, quorum_ms in sorted(outages):
+            if outage_start_ms < commit_ms and quorum_ms > start_ms:
+                start_ms, gap_ms = quorum_ms, max(gap_ms, outage_start_ms - start_ms)
+        gap_ms = max(gap_ms, commit_ms - start_ms)
+        max_gap_ms = max(max_gap_ms, gap_ms)
+        verdict.add_case(
+            gap_ms <= RECOVERY_MS,
+            f"a quorum committed nothing for {gap_ms:.0f} ms after {previous_ms:.0f}",
+        )
+    verdict.note = f"longest gap {max_gap_ms:.0f} ms"
     return verdict
 
 

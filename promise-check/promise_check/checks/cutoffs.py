@@ -9,11 +9,15 @@ from ..formats.events import AuctionChange
 from ..formats.transactions import Bid, Transaction
 from .auction_model import GUARD_MS
 from .auctions import add_counts
-from .availability import FAULT_MARGIN_MS, MAX_RESTART_MS, SAFE_LEAD_MS, list_auction_times
+from .availability import (
+    FAULT_MARGIN_MS,
+    INJECTION_MARGIN_MS,
+    MAX_RESTART_MS,
+    SAFE_LEAD_MS,
+    list_auction_times,
+)
 from .verdict import Verdict
 
-# A fault can take effect this long before its recorded start.
-INJECTION_MARGIN_MS = 300
 # A fault that starts this long after a cutoff cannot affect its votes.
 COMMIT_MARGIN_MS = 1500
 

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from ..evidence import MIN_RETAINED_MS
 from ..formats.signatures import get_public_key, load_private_key
-from .proxy import PeerProxy
+from .proxy import LinkConditions, PeerProxy
 
 # Unequal stakes distinguish thresholds in stake from thresholds in validators.
 STAKES = (3, 2, 3, 2, 1, 3, 2)
@@ -29,14 +29,16 @@ OFFSET_KEY = "emulation.source_clock.offset_ms"
 
 
 class Cluster:
-    def __init__(self, binary: Path, directory: Path, validator_count: int) -> None:
+    def __init__(
+        self, binary: Path, directory: Path, validator_count: int, conditions: LinkConditions
+    ) -> None:
         self.binary = binary
         self.directory = directory
         self.validators = list(range(validator_count))
         self.genesis_path = directory / "genesis.json"
         self.endpoints_path = directory / "endpoints.json"
         self.operator_key_path = directory / "operator.key"
-        self.proxy = PeerProxy()
+        self.proxy = PeerProxy(conditions)
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.reservations: list[socket.socket] = []
 

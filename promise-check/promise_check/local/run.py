@@ -26,6 +26,7 @@ from ..recorder.connection import open_connections
 from ..report import print_verdict
 from .cluster import ARCHIVES, OLD_CLOCK_OFFSET_MS, Cluster
 from .injector import ClusterError, Injector
+from .proxy import LinkConditions
 
 READBACK_TIMEOUT_S = 60
 OLD_HISTORY_S = 12
@@ -93,7 +94,10 @@ async def inject_faults(injector: Injector, options: Namespace) -> Verdict:
     except* ClusterError as errors:
         verdict.violations += map(str, errors.exceptions)
     verdict.case_count = len(injector.faults)
-    verdict.note = f"and {injector.archive_crash_count} crashes of archives"
+    verdict.note = (
+        f"and {injector.archive_crash_count} crashes of archives, "
+        f"{injector.cluster.proxy.lost_packet_count} randomly lost packets"
+    )
     return verdict
 
 
@@ -119,7 +123,10 @@ async def check_cluster(cluster: Cluster, options: Namespace) -> bool:
 
 async def run_local_check(options: Namespace) -> bool:
     options.directory.mkdir(parents=True)
-    cluster = Cluster(options.binary.resolve(), options.directory.resolve(), options.validators)
+    conditions = LinkConditions(options.loss_percent, options.delay_ms, options.mtu_bytes)
+    cluster = Cluster(
+        options.binary.resolve(), options.directory.resolve(), options.validators, conditions
+    )
     try:
         await cluster.create_chain()
         cluster.start_validators(cluster.validators)
