@@ -32,8 +32,13 @@ def remove_certificate(recording: Evidence, cutoff_ms: int) -> Evidence:
     return replace_block(recording, block, replace(block, time_votes=time_votes))
 
 
-def accept_late_bid(recording: Evidence, lead_ms: float) -> tuple[Evidence, int]:
-    """Make validator 0's acceptance of a late bid the only one. Also return the bid's cutoff."""
+def accept_late_bid(
+    recording: Evidence, lead_ms: float, status: CloseStatus = CloseStatus.COMPLETE
+) -> tuple[Evidence, int]:
+    """Make the acceptance of one late bid the only one. Also return the bid's cutoff.
+
+    The close has `status`. The accepting validator is its first unconfirmed one, or else 0.
+    """
     auctions = availability.list_auction_times(recording)
     statuses = cutoffs.map_close_statuses(recording)
     submissions = [replace(item, accepted_ms=None) for item in recording.submissions]
@@ -41,8 +46,11 @@ def accept_late_bid(recording: Evidence, lead_ms: float) -> tuple[Evidence, int]
         match recording.transactions.get(position.entry.id), position.entry.result:
             case Transaction(_, _, Bid(auction_id)) as bid, Result.BID_LATE:
                 cutoff_ms = auctions[auction_id].cutoff_ms
-                if statuses.get(cutoff_ms) == CloseStatus.COMPLETE:
-                    submissions.append(Submission(0, 0, bid, accepted_ms=cutoff_ms - lead_ms))
+                if statuses.get(cutoff_ms) == status:
+                    confirmed = cutoffs.map_confirmed_validators(recording)[cutoff_ms]
+                    validator = min(set(recording.validators) - confirmed, default=0)
+                    accepted_ms = cutoff_ms - lead_ms
+                    submissions.append(Submission(validator, 0, bid, accepted_ms=accepted_ms))
                     return replace(recording, faults=[], submissions=submissions), cutoff_ms
     raise AssertionError("the recording has no late bid for a complete close")
 
@@ -69,9 +77,19 @@ def test_late_bid_that_was_accepted_by_the_safe_lead(recording: Evidence) -> Non
     assert not cutoffs.check_accepted_bids(remove_certificate(tampered, cutoff_ms)).violations
 
 
-def test_only_a_fault_of_the_accepting_validator_excuses_a_late_bid(recording: Evidence) -> None:
+def count_violations_after_crash(tampered: Evidence, cutoff_ms: int, validator: int) -> int:
+    group = [item for item in tampered.validators if item != validator]
+    faults = [Fault("crash", cutoff_ms - 100, cutoff_ms, [group])]
+    return len(cutoffs.check_accepted_bids(replace(tampered, faults=faults)).violations)
+
+
+def test_no_fault_excuses_a_late_bid_in_a_complete_close(recording: Evidence) -> None:
     tampered, cutoff_ms = accept_late_bid(recording, 250.0)
-    for group, expected_count in ((recording.validators[:-1], 1), (recording.validators[1:], 0)):
-        faults = [Fault("crash", cutoff_ms - 100, cutoff_ms, [group])]
-        verdict = cutoffs.check_accepted_bids(replace(tampered, faults=faults))
-        assert len(verdict.violations) == expected_count
+    assert count_violations_after_crash(tampered, cutoff_ms, 0) == 1
+
+
+def test_only_a_fault_of_the_accepting_validator_excuses_a_late_bid(recording: Evidence) -> None:
+    tampered, cutoff_ms = accept_late_bid(recording, 250.0, CloseStatus.PARTIAL)
+    for validator in recording.validators:
+        expected_count = int(validator != tampered.submissions[-1].validator)
+        assert count_violations_after_crash(tampered, cutoff_ms, validator) == expected_count
