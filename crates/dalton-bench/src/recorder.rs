@@ -3,10 +3,13 @@
 //! It records an observation before the driver can poll any action that follows from it. A sink
 //! that writes through therefore loses nothing that a peer has seen, even on SIGKILL.
 
+mod chunk_arrivals;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use dalton_consensus::Message;
+use dalton_consensus::dissemination::StreamMessage;
 use dalton_sealing::{Content, SealingMessage};
 use dalton_types::{
     Application, AuctionId, AuctionSummary, ClockReading, CommittedBlock, Epoch, LedgerEvent,
@@ -15,6 +18,7 @@ use dalton_types::{
 };
 use dalton_validator::{Action, Event, PeerMessage, StateMachine, Validator};
 
+use self::chunk_arrivals::ChunkArrivals;
 use crate::history::{Observation, ReferenceTime, STALL_THRESHOLD_MS};
 
 /// The interval between samples of the clocks and of the penalties.
@@ -45,6 +49,7 @@ pub struct Recorder<S> {
     now: ClockReading,
     /// When the input of the latest call reached the validator.
     arrival: ClockReading,
+    chunk_arrivals: ChunkArrivals,
     next_sample_at: MonotonicTime,
     last_stall_at: MonotonicTime,
     /// The close deadline, and the later of that and the time at which it was set.
@@ -68,6 +73,7 @@ impl<S: ObservationSink> Recorder<S> {
             sink,
             now,
             arrival: now,
+            chunk_arrivals: ChunkArrivals::default(),
             next_sample_at: now.monotonic,
             last_stall_at: now.monotonic,
             close_due: None,
@@ -233,6 +239,13 @@ impl<S: ObservationSink> StateMachine for Recorder<S> {
                 clock_ms,
             });
         }
+        if let Event::Message { message: PeerMessage::Consensus(Message::Stream(message)), .. } =
+            &event
+            && let StreamMessage::Chunk { chunk, .. } | StreamMessage::ForwardedChunk(chunk) =
+                message
+        {
+            self.chunk_arrivals.record_chunk(chunk, self.arrival);
+        }
         let is_timer = matches!(event, Event::Timer);
         let restored_from = matches!(event, Event::Restore(_))
             .then(|| self.get_validator().get_ledger().get_height());
@@ -277,11 +290,13 @@ impl<S: ObservationSink> StateMachine for Recorder<S> {
         let action = self.inner.poll_action()?;
         match &action {
             Action::StoreBatch(batch) => {
-                let clock_ms = self.get_validator().get_clock().read(self.arrival).to_timestamp();
+                let arrival = self.chunk_arrivals.take_arrival(&batch.id).unwrap_or(self.arrival);
+                let clock_ms = self.get_validator().get_clock().read(arrival).to_timestamp();
                 self.record_observation(Observation::BatchArrival { id: batch.id, clock_ms });
             }
             Action::Commit(block) => {
                 self.record_observation(Observation::Commit((&block.record).into()));
+                self.chunk_arrivals.remove_expired(self.now.monotonic);
                 self.record_closed_auctions(block);
                 self.record_sealing(block);
                 if block.record.header.ends_epoch {
