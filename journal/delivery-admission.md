@@ -52,4 +52,7 @@ A bid is refused only if at most `f` stake would hold it. With a majority as the
 ## Open
 
 At 1.3 times the links' rate no bid is missed (`congested-links.toml`, four seeds). After a larger step, the chunks lost in the first 0.6 s are repaired at about a third of the
-link's rate, and bids are refused or late meanwhile. Every late one was flagged.
+link's rate, and bids are refused or late meanwhile. Every late one was flagged. Ignoring the backlog of transfers for bids that are over 1 s early
+did not reduce the misses (168 to 464 against 219 to 490), and was dropped.
+
+On the machines, the run with 30,000 bids/s still had 119 accepted bids late, now in a `partial` close, and 151 refused.

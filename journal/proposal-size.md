@@ -61,7 +61,7 @@ It took five corrections. The simulator charges nothing for computation, so only
 | 61 and 90 requests in two chaos seeds, and leaders timed out | Each new leader had to ask each voter again | An owner seen hiding is sent in full on all links: 4 and 3 requests |
 | The proposal stage took 141 ms, against 116 in 0.2.0 | Ids that awaited a grouped signature check were invisible to the lookup. A requested message was dropped, and each flagged link had its own encoding. | 135 ms. The leader's region explains 7 of the other 19. |
 | Flooders' bursts: p99 18.5 s | Inferred from logs: after a view change all ids went in full, 30 MB or more per new leader | Only small messages do; one batch end per close in a backlog: 2.7 s |
-| The leader's thread fell 2 to 7 s behind at a cutoff | It encoded the proposal again for each request, retried waiting messages at every event, and repeated its selection for every vote. Page faults added to it. | Answers carry only ids; retries and attempts are paced. See `docs/performance.md`. |
+| The leader's thread fell 2 to 7 s behind at a cutoff | It encoded the proposal again for each request, retried waiting messages at every event, and repeated its selection for every vote. Page faults added to it. | Answers carry only ids; retries and attempts are paced. With a change to the memory reserve, the burst's p99 fell from 3,589 to 924 ms, that of flooders' bursts from 2,715 to 1,110, and that of hidden batches from 927 to 771. |
 | A review: 9 KB could cost 10 ms | Expansion was not metered | A budget of lookups per link |
 
 The lesson is that the leader's cost is voters times ids, 300,000 per close near a cutoff, and that small messages only removed the network's share of it.
