@@ -65,8 +65,9 @@ impl RecoveryState {
         now.add_ns(-(MAX_CONTACT_AGE.as_nanos() as i64)).max(self.reconnected_at)
     }
 
-    pub fn get_last_commit_time(&self) -> MonotonicTime {
-        self.last_commit_at
+    /// Returns `None` if nothing has committed since a quorum became reachable.
+    pub fn get_last_commit_time(&self) -> Option<MonotonicTime> {
+        Some(self.last_commit_at).filter(|&committed_at| committed_at > self.reconnected_at)
     }
 
     pub fn are_commits_paused(&self, now: MonotonicTime) -> bool {

@@ -30,7 +30,7 @@ impl ViewSynchronizer {
         let is_stalled = chain.get_lag_blocks() == 0
             && self.pacemaker.has_backlog(
                 env.now.monotonic,
-                next_close_at.max(env.recovery.get_last_commit_time()),
+                next_close_at.max(env.recovery.get_last_commit_time().unwrap_or(next_close_at)),
             );
         if is_stalled && self.suspicion == Some(Suspicion::Silent) {
             Some(ViewChangeReason::LeaderSilent)
