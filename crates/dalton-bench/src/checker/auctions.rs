@@ -197,9 +197,16 @@ impl AuctionChecker {
                     Some(CloseStatus::Missed | CloseStatus::Degraded)
                 );
             // So may a Byzantine entry validator, after which the ledger rejects the short notice.
+            // It also rejects a creation while they delay the generation of the sealing key.
             let is_held_up = is_held_up
                 || (!context.plan.byzantine.is_empty()
-                    && auction.creation_result == Some(TransactionResult::InvalidAuctionTimes));
+                    && matches!(
+                        auction.creation_result,
+                        Some(
+                            TransactionResult::InvalidAuctionTimes
+                                | TransactionResult::SealingKeyUnavailable
+                        )
+                    ));
             (auction.is_created() && cutoff.get_ms_since(creation.end) >= MIN_CREATION_LEAD_MS)
                 || (!is_held_up && timeline.find_effects(creation).is_empty())
         });
