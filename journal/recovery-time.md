@@ -118,3 +118,31 @@ With both changes, seeds 0 to 5,499 pass. Seeds 5,500 to 9,999 were not run in t
 On the final code seeds 0 to 9,999 pass. Seeds 2,000,000 to 2,009,999 had not been run before, and two miss `recovery`: 2000845 (2.14 s) and 2002138 (2.003 s). Neither
 is diagnosed. The rate on new seeds fell from about 6 to about 2 in 10,000, and fixing single seeds no longer moves it. The worst case needs a shorter
 serial path, such as a reconnection with one round trip fewer.
+
+## On sessions that survive an outage
+
+Each heuristic got a temporary switch: leader-sent certificates, forwarded batches, the wait for pending handshakes, provisional block requests, the searched first view of an
+epoch, and three modes for the second after a disruption. The sweep used `chaos.toml` with 4 to 8 validators, 14 s and no sealing, which costs a fifth and has more bare quorums.
+
+| Seeds 1,000 to 1,599 and 2,000 to 4,399 | Over 1 s | Over 1.25 s | Over 1.5 s | Longest |
+| --- | --- | --- | --- | --- |
+| All on | 52 | 18 | 7 | 1.85 s |
+| All off | 47 | 13 | 3 | 1.71 s |
+
+Together they gained nothing, so they were not measured singly, and "Delete the recovery heuristics that QUIC makes unnecessary" removes them. The resend deadline of time votes and the
+leader's second without blame for fetches were not switched, and stay.
+
+**Epoch ends.** A `Rejoin` within 2 s of another gets `limit_exceeded` and is repeated, so those that waited share one epoch end. Deferring an applied one would have needed
+new ledger state. Configuration updates are not coalesced: they need a quorum's approval.
+
+**`quorum_required`, seed 3274.** One partition healed inside a pause, and validators that had been paused for 480 ms still counted as reachable. The system was changed: a commit vote needs
+messages from a quorum within 250 ms, and since the quorum returned. No timeout closes that window entirely.
+
+**Two changes of the `timely_inclusion` check.**
+
+| Seeds | Case | Why the check was wrong |
+| --- | --- | --- |
+| 7001299, 7101665 | Restarts of 4 of 7 and 3 of 8 stake within a second before the cutoff, never all down at once | More than `f` was late, no quorum existed at the close, and the result says `missed`. The check counted a validator as late for 2 s after its fault, but tested the quorum per fault. |
+| 4381, 5291, 6168 of the short variant | Byzantine leaders or entry validators delayed a creation with 3 s of notice | No validator knew the auction in time, or the ledger rejected it with a certificate. The bids are skipped only if the close is `missed` or `degraded`, or the creation was rejected. |
+
+@@C@@
