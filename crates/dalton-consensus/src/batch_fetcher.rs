@@ -184,8 +184,9 @@ impl BatchFetcher {
             return;
         }
         self.record_timeouts(now, OVERLOAD_FETCH_DELAY * (mode == FetchMode::Damped).into(), peers);
-        self.work_stealing.remove_expired(now);
         let ranked_sources = peers.rank_sources();
+        let round_trips = ranked_sources.iter().map(|&source| get_round_trip(peers, source));
+        self.work_stealing.remove_expired(now, round_trips.max().unwrap_or_default());
         // These two include the batches that wait for a window.
         let (mut planned_bytes, mut source_bytes) =
             (self.outstanding.get_total_bytes(), [0; MAX_VALIDATOR_COUNT]);

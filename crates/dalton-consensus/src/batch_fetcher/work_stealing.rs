@@ -60,7 +60,7 @@ impl WorkStealingFetcher {
             *self = Self { progressed_at: now, ..Self::default() };
         }
         let transfer = Duration::from_millis(total_bytes / MIN_BYTES_PER_MILLISECOND);
-        let expires_at = now + get_progress_timeout() + transfer;
+        let expires_at = now + get_progress_timeout(MAX_AWAITED_ROUND_TRIP) + transfer;
         for &id in ids {
             self.assignments.entry(id).or_insert(Assignment { expires_at, ..Default::default() });
         }
@@ -75,8 +75,9 @@ impl WorkStealingFetcher {
         self.assignments.retain(|id, _| is_missing(id));
     }
 
-    pub fn remove_expired(&mut self, now: MonotonicTime) {
-        let has_progress = now < self.progressed_at + get_progress_timeout();
+    /// `round_trip` is that to the farthest source.
+    pub fn remove_expired(&mut self, now: MonotonicTime, round_trip: Duration) {
+        let has_progress = now < self.progressed_at + get_progress_timeout(round_trip);
         self.assignments.retain(|_, assignment| has_progress && now < assignment.expires_at);
     }
 
@@ -185,8 +186,8 @@ impl WorkStealingFetcher {
     }
 }
 
-fn get_progress_timeout() -> Duration {
-    FETCH_ALLOWANCE + 2 * MAX_AWAITED_ROUND_TRIP
+fn get_progress_timeout(round_trip: Duration) -> Duration {
+    FETCH_ALLOWANCE + (2 * round_trip).max(MAX_AWAITED_ROUND_TRIP)
 }
 
 #[cfg(test)]
@@ -216,7 +217,7 @@ mod tests {
             if ids.is_empty() {
                 return now_ms;
             }
-            fetcher.remove_expired(now);
+            fetcher.remove_expired(now, Duration::from_millis(200));
             for (source, id) in
                 fetcher.assign_batches(now, ValidatorIndex(63), &ids, &sources, |it, _| it.0 < 22)
             {
