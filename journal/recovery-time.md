@@ -145,4 +145,11 @@ messages from a quorum within 250 ms, and since the quorum returned. No timeout 
 | 7001299, 7101665 | Restarts of 4 of 7 and 3 of 8 stake within a second before the cutoff, never all down at once | More than `f` was late, no quorum existed at the close, and the result says `missed`. The check counted a validator as late for 2 s after its fault, but tested the quorum per fault. |
 | 4381, 5291, 6168 of the short variant | Byzantine leaders or entry validators delayed a creation with 3 s of notice | No validator knew the auction in time, or the ledger rejected it with a certificate. The bids are skipped only if the close is `missed` or `degraded`, or the creation was rejected. |
 
-@@C@@
+Seed 9000424 extended the second case to a creation that was rejected because a slow Byzantine leader had delayed the sealing key.
+
+**With loss throughout the run**, which the 2 s limit does not excuse:
+
+| Seed | Cause | Change | Before, after |
+| --- | --- | --- | --- |
+| 9000377 | A restart of all, a dead leader, a bare quorum over 325 ms, and probably two lost packets at a needed voter | No round of suspicions if nothing has committed since the quorum returned | 2.22, 2.12 s: still failing |
+| 9000551 | A clock alignment of 1 s, then 850 ms for a batch whose holder was down | That timeout follows the measured round trip | 2.11, 1.86 s |
