@@ -78,3 +78,20 @@ minimum interval, since at 30% loss it leaves a gap in nearly every batch.
 
 The link status first showed a full path queue after 0.9 s, because it used the minimum of the last completed round. It now uses the
 latest round trip. On links of 1 Mbit/s all this was not enough.
+
+## Still failing: links of 1 Mbit/s
+
+`saturated-links.toml` offers seven validators twice what such links carry for 3 s before a cutoff. The owners pause after 0.4 s, but repairing
+that excess takes over 1.5 s, and commits lag by about 2 s. The uncommitted bids are then sent again in the bid slots, and fill the links once more.
+An earlier variant with 10 Mbit/s and transfers of 1,000 bytes lost no accepted bid on three seeds. None of these changes to the transport made the test pass, so none was kept.
+
+| Totals of 12 seeds | Mean tx/s | Accepted bids that were late | Commit gaps over 2 s |
+| --- | --- | --- | --- |
+| No change | 568 | 39 | 8 |
+| No second copy of control data on a link with a queue | 604 | 39 | 8 |
+| On loss with a queue, cap the window at once by the delivered rate | 491 | 51 | 5 |
+| Both, and never shrink below the delivered rate | 667 | 27 | 3 |
+| Also keep unsent datagrams for 1.5 s | 685 | 45 | 4 |
+| Also cap on a queue without loss | 767 | 282 | 0 |
+
+Pacing after one sample or at 25 ms, and a longer wait before requesting full batch ids, did not make it pass either.
