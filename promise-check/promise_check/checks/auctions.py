@@ -16,6 +16,7 @@ from .verdict import Verdict
 
 SUBMIT_OPENING_KEY = 13
 REPORT_BID_KEYS = 15
+KEY_OPERATION_NAMES = {SUBMIT_OPENING_KEY: "submit_opening_key", REPORT_BID_KEYS: "report_bid_keys"}
 
 
 def add_counts(verdict: Verdict, counts: Counter[str]) -> Verdict:
@@ -55,8 +56,8 @@ def check_auctions_open(evidence: Evidence) -> Verdict:
     return verdict
 
 
-def list_published_keys(evidence: Evidence) -> Iterator[tuple[bytes, int]]:
-    """Yield (auction_id, height) for each published opening key or report of bid keys."""
+def list_published_keys(evidence: Evidence) -> Iterator[tuple[bytes, int, str]]:
+    """Yield (auction_id, height, kind) for each published opening key or report of bid keys."""
     transactions = [
         (answer.reply.certified.header.height, answer.reply.transaction)
         for answer in evidence.answers
@@ -66,28 +67,28 @@ def list_published_keys(evidence: Evidence) -> Iterator[tuple[bytes, int]]:
         transactions += ((height, item.encoding) for item in content.transactions)
         for event in content.events:
             if isinstance(event, AuctionChange) and event.auction.opening_key:
-                yield event.auction.id, height
+                yield event.auction.id, height, "events"
     for height, encoding in transactions:
-        if encoding[OPERATION_OFFSET] in (SUBMIT_OPENING_KEY, REPORT_BID_KEYS):
-            yield encoding[OPERATION_OFFSET + 1 : OPERATION_OFFSET + 33], height
+        if name := KEY_OPERATION_NAMES.get(encoding[OPERATION_OFFSET]):
+            yield encoding[OPERATION_OFFSET + 1 : OPERATION_OFFSET + 33], height, name
     for _, statement in evidence.list_statements():
         match statement:
             case StateStatement(query, SealedAuction() as auction) if auction.opening_key:
-                yield auction.id, query.height
+                yield auction.id, query.height, "statements"
 
 
 def check_no_early_opening(evidence: Evidence) -> Verdict:
     """Opening keys and bid keys are only in blocks after the auction's closing block."""
     verdict, model = Verdict(), replay_chain(evidence).sealed
-    for auction_id, height in list_published_keys(evidence):
+    published_keys = list(list_published_keys(evidence))
+    for auction_id, height, _ in published_keys:
         if auction := model.auctions.get(auction_id):
             closing_height = auction.book.closing_height if auction.closing_ms else None
             verdict.add_case(
                 closing_height is not None and height > closing_height,
-                f"block {height} has the opening key of {auction_id.hex()}, "
-                f"which closed at {closing_height}",
+                f"block {height} has a key of {auction_id.hex()}, which closed at {closing_height}",
             )
-    return verdict
+    return add_counts(verdict, Counter(kind for _, _, kind in published_keys))
 
 
 def check_loan_events(evidence: Evidence) -> Verdict:

@@ -46,9 +46,14 @@ class Client:
                         return value
         return None
 
-    def sign_operation(self, operation: Operation, lifetime_ms: int = LIFETIME_MS) -> bytes:
+    def sign_operation(
+        self,
+        operation: Operation,
+        lifetime_ms: int = LIFETIME_MS,
+        key: Ed25519PrivateKey | None = None,
+    ) -> bytes:
         expiry_ms = int(get_time_ms()) + lifetime_ms
-        return sign_transaction(self.key, self.chain_id, expiry_ms, operation)
+        return sign_transaction(key or self.key, self.chain_id, expiry_ms, operation)
 
     def choose_connections(self, count: int) -> list[Connection]:
         connected = [connection for connection in self.connections if connection.writer]
@@ -71,9 +76,10 @@ class Client:
                 del self.result_futures[transaction_id]
                 return None
 
-    async def submit_bid(self, bid: Bid) -> None:
+    async def submit_bid(self, bid: Bid, key: Ed25519PrivateKey | None = None) -> None:
         """With one recipient, no second copy hides the loss of an accepted bid."""
-        await self.submit_transaction(self.sign_operation(bid), fanout=random.choice((1, 3)))
+        transaction = self.sign_operation(bid, key=key)
+        await self.submit_transaction(transaction, fanout=random.choice((1, 3)))
 
     async def commit_operation(self, operation: Operation) -> int:
         """Sign `operation` again until it has a result. It may take effect more than once."""

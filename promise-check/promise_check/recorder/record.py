@@ -29,6 +29,7 @@ from .workload import Workload
 CLIENT_COUNT = 6
 TOTAL_POLLS_PER_S = 50
 STATE_POLL_PROBABILITY = 0.1
+EXTRA_BIDDER_POLL_PROBABILITY = 0.25
 LOOKUP_INTERVAL_S = 0.1
 
 
@@ -40,6 +41,9 @@ async def poll_validator(connection: Connection, workload: Workload, interval_s:
             height = max(1, status.committed_height - random.choice((0, 0, 1, 30)))
             for client in workload.clients:
                 connection.send_request(AccountQuery(client.public_key, height))
+            if random.random() < EXTRA_BIDDER_POLL_PROBABILITY:
+                for public_key in workload.extra_bidders:
+                    connection.send_request(AccountQuery(public_key, height))
             for auction_id in workload.auction_ids:
                 connection.send_request(AuctionQuery(auction_id, height))
             for auction_id in workload.sealed.auction_ids:

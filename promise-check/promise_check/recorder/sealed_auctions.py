@@ -5,6 +5,7 @@ import os
 import random
 from collections import deque
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from dalton_ledger._native import BidSealer
 
 from ..formats.auctions import (
@@ -31,6 +32,10 @@ BIDDER_LIST = 1
 CREDIT_LIMIT_CENTS = 200 * LOT_CENTS
 BID_LEADS_MS = (3000, *range(2000, 250, -70), 150, 75, 40, 25, 10, 0, -10, -60, -300, -1500)
 REPAYMENT_COUNT = 5
+# Validators open a book through reports of bid keys only if it needs over 32 pairings.
+EXTRA_BIDDER_COUNT = 36
+EXTRA_BIDDER_LEAD_MS = 1000
+LARGE_AUCTION_PROBABILITY = 0.2
 
 
 def choose_terms() -> Terms:
@@ -79,14 +84,18 @@ class SealedAuctionWorkload:
         self.clients = clients
         self.auctioneer = auctioneer
         self.auction_ids: deque[bytes] = deque(maxlen=12)
+        # These accounts only lend, and use the connections of `clients`.
+        self.extra_bidder_keys = [Ed25519PrivateKey.generate() for _ in range(EXTRA_BIDDER_COUNT)]
 
-    async def send_bid(self, auction: SealedAuction, lead_ms: int) -> None:
+    async def send_bid(
+        self, auction: SealedAuction, lead_ms: int, key: Ed25519PrivateKey | None = None
+    ) -> None:
         """Ids and versions collide, which gives amendments and stale versions."""
         client, kind = random.choice(self.clients), random.random()
         bid_id, version = random.randrange(5), random.randrange(1, 4)
-        payload = None
+        key, payload = key or client.key, None
         if kind < 0.9:
-            seed, plaintext = client.key.private_bytes_raw(), encode_plaintext(choose_content())
+            seed, plaintext = key.private_bytes_raw(), encode_plaintext(choose_content())
             sealer = BidSealer(seed, client.chain_id, auction.id, auction.sealing_key)
             # A payload that is sealed for another bid_id, or is random, must be malformed.
             payload = sealer.seal_bid(bid_id + (kind < 0.03), version, plaintext)
@@ -96,7 +105,7 @@ class SealedAuctionWorkload:
                 client.connections[0].history.write_record("sealed", 0, 0, plaintext + payload)
         await asyncio.sleep((auction.terms.cutoff_ms - lead_ms - get_time_ms()) / 1000)
         bid = Bid(auction.id, bid_id, version, payload)
-        await client.submit_bid(bid)
+        await client.submit_bid(bid, key)
 
     async def send_repayment(self, auction: SealedAuction) -> None:
         time_ms = random.uniform(auction.terms.cutoff_ms + 500, auction.terms.maturity_ms + 3000)
@@ -118,11 +127,14 @@ class SealedAuctionWorkload:
             auction := await self.auctioneer.fetch_state(auction_id), SealedAuction
         ):
             await asyncio.sleep(0.1)
+        bids: list[tuple[int, Ed25519PrivateKey | None]] = [(item, None) for item in BID_LEADS_MS]
+        if not auction.terms.is_auctioneer_lending and random.random() < LARGE_AUCTION_PROBABILITY:
+            bids += ((EXTRA_BIDDER_LEAD_MS, key) for key in self.extra_bidder_keys)
         async with asyncio.TaskGroup() as group:
             for _ in range(REPAYMENT_COUNT):
                 group.create_task(self.send_repayment(auction))
-            for lead_ms in BID_LEADS_MS:
-                group.create_task(self.send_bid(auction, lead_ms))
+            for lead_ms, key in bids:
+                group.create_task(self.send_bid(auction, lead_ms, key))
                 # Sealing takes a pairing, and must not delay other auctions' bids.
                 await asyncio.sleep(0.005)
 

@@ -8,6 +8,7 @@ from collections import deque
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from ..formats.requests import TransactionQuery
+from ..formats.signatures import get_public_key
 from ..formats.transactions import (
     MAX_EXPIRY_MS,
     MAX_MEMO_BYTES,
@@ -25,6 +26,7 @@ from .client import LIFETIME_MS, Client
 from .sealed_auctions import SealedAuctionWorkload
 
 FUNDING_CENTS = 10_000_000
+EXTRA_BIDDER_FUNDING_CENTS = 1_000_000
 ACCOUNT_EXISTS = 9
 AUCTION_INTERVAL_S = 1.3
 AUCTION_NOTICE_MS = 4000
@@ -42,14 +44,13 @@ class Workload:
         self.clients = clients
         self.auction_ids: deque[bytes] = deque(maxlen=8)
         self.sealed = SealedAuctionWorkload(clients, auctioneer=clients[1])
+        self.extra_bidders = list(map(get_public_key, self.sealed.extra_bidder_keys))
 
-    async def create_account(self, client: Client) -> None:
-        registration = Registration(client.public_key, client is self.sealed.auctioneer)
+    async def create_account(self, public_key: bytes, funding_cents: int) -> None:
+        registration = Registration(public_key, public_key == self.sealed.auctioneer.public_key)
         result = await self.operator.commit_operation(registration)
         if result in (Result.APPLIED, ACCOUNT_EXISTS):
-            result = await self.operator.commit_operation(
-                Transfer(client.public_key, FUNDING_CENTS)
-            )
+            result = await self.operator.commit_operation(Transfer(public_key, funding_cents))
         if result != Result.APPLIED:
             raise SetupError(f"result {result}: --key needs the operator role and funds")
 
@@ -131,7 +132,10 @@ class Workload:
 
     async def generate_load(self, operations_per_s: float) -> None:
         """Start operations at random times, whether or not earlier ones have finished."""
-        await asyncio.gather(*(self.create_account(client) for client in self.clients))
+        await asyncio.gather(
+            *(self.create_account(client.public_key, FUNDING_CENTS) for client in self.clients),
+            *(self.create_account(key, EXTRA_BIDDER_FUNDING_CENTS) for key in self.extra_bidders),
+        )
         weights = {
             self.send_transfer: 6,
             self.send_duplicates: 2,
