@@ -87,3 +87,27 @@ Wrong guesses, all in the checker:
 The last three ran at the same time on the 32-core host. At the four missed cutoffs that were examined, blocks took up to 1.6 to 2.3 s to
 commit, and validators read their clocks up to 141 ms late, so the cluster was not timely. The other misses were not
 examined. The checker takes timeliness from the injected faults alone, so these promises need a host that is not starved.
+
+## After the change to QUIC and streamed batches
+
+The local run had three gaps. Its links were perfect or cut, so no packet was lost in normal operation. No book needed over 32 pairings, so
+a recording held no report of bid keys. And `recovery` judged only the first commit after a fault, so a stall after that commit passed.
+The proxy now loses and delays packets, some auctions have 36 more bidders, and `commit_progress` judges every gap. We put the loss in the
+proxy and not in the node's link emulation, so that the check does not rely on the code that it checks.
+
+Each run had seven validators, two archives and 30 operations per second beside the auctions, and enforced the timing promises. They ran at
+nice -15 on a 32-core host with a load average of 50 to 300. Runs with loss had an MTU of 1,500. Only the last had the extra bidders.
+
+| Loss | Round trip between regions | Faults | Certified transactions | Longest recovery | Timely bids judged, skipped | Failed checks |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | 0 | 16 | 4,792 | 479 ms | 427, 1,102 | None |
+| 2% | 80 ms | 16 | 9,168 | 678 ms | 1,604, 1,128 | None |
+| 5% | 300 ms | 16 | 12,241 | 1,744 ms | 2,369, 1,246 | None |
+| 1% | 320 ms | 46 | 14,657 | 1,875 ms | 1,599, 3,251 | None |
+| 2% | 80 ms | 16 | 6,974 | 831 ms | 1,022, 1,432 | None |
+
+With a restart every few seconds, 71% to 81% of the closes were `partial`, because a restarted validator is unconfirmed for 31 s.
+
+A separate trial upgraded a 0.2.0 testnet of seven validators and two archives by a joint restart. It had active loans, an open auction
+that got 100 bidders before the upgrade and 100 after it, and two cutoffs inside the outage. All 518 earlier certificates and an earlier audit file
+verified, every auction cleared as computed in advance, and the balances summed to the genesis total.
