@@ -91,7 +91,8 @@ fn the_answer_to_a_batch_request_is_bounded() {
         cluster.inject_message(0, PeerMessage::Consensus(message));
     }
     let is_answer = |sent: &&_| matches!(sent, PeerMessage::Consensus(Message::FetchedBatch(_)));
-    assert_eq!(cluster.iter_observed_messages().filter(is_answer).count(), 8);
+    // The requester's own bucket covers one batch, and the shared one of 2.5 MB three.
+    assert_eq!(cluster.iter_observed_messages().filter(is_answer).count(), 4);
 }
 
 /// The other validators stand for a retired set that goes on certifying blocks.

@@ -61,9 +61,9 @@ macro_rules! define_tests {
 }
 
 define_tests! {
+    peer_stream: 10_000,
     peer_packet: 3000,
     peer_datagrams: 10_000,
-    peer_stream: 10_000,
     validator: 150,
     state_sync: 200,
     client_requests: 10_000,
