@@ -87,8 +87,10 @@ fn paused_endpoint_does_not_count_its_pause_as_silence() {
     let silence_timeout = SHORT_SILENCE_TIMEOUT;
     let config = NetworkConfig { silence_timeout, ..cluster.create_config(ACCEPTOR) };
     let (event_sender, events) = std::sync::mpsc::channel();
+    let mut has_paused = false;
     let handle_event = move |event| {
-        if matches!(event, NetworkEvent::Connected(_)) {
+        // A pause at `Connected` would hold back the end of the handshake if this end has dialed.
+        if matches!(event, NetworkEvent::Frame(_)) && !std::mem::replace(&mut has_paused, true) {
             std::thread::sleep(silence_timeout * 3 / 2);
         }
         if !matches!(event, NetworkEvent::LinkStatuses(_)) {
