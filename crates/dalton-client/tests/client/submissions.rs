@@ -146,7 +146,10 @@ async fn disconnection_silence_and_garbage_cause_a_failover() {
 
 #[tokio::test]
 async fn validator_that_discards_is_avoided_afterwards() {
-    let cluster = Cluster::start_with_faulty_entry(Fault::Discard).await;
+    let mut cluster = Cluster::start_with_faulty_entry(Fault::Discard).await;
+    // Only the proof timeout demotes a validator. This makes it precede the response timeout.
+    cluster.config.round_trips.values_mut().for_each(|it| *it = Duration::from_secs(1));
+    cluster.config.initial_resend_timeout = Duration::from_secs(1);
     let client = cluster.create_client();
     for transaction in [cluster.sign_transfer(LIFETIME_MS), cluster.sign_transfer(LIFETIME_MS)] {
         let outcome = submit_transaction(&client, &transaction).await;
@@ -317,7 +320,9 @@ async fn outage_gives_undetermined_at_the_deadline_and_otherwise_waits_for_recov
 
 #[tokio::test]
 async fn resends_stay_within_the_budget_during_overload_and_the_backlog_then_commits() {
-    let cluster = Cluster::start(&[1; 4]).await;
+    let mut cluster = Cluster::start(&[1; 4]).await;
+    // A late response of a mock would cause hedges, which have a budget of their own.
+    cluster.disable_resend_timeout();
     cluster.set_all_faults(Fault::Refuse(Refusal::Overloaded));
     let transactions: Vec<_> = (0..1000).map(|_| cluster.sign_transfer(LIFETIME_MS)).collect();
     let (started_at, client) = (Instant::now(), cluster.create_client());
