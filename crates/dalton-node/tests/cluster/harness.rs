@@ -92,7 +92,6 @@ impl Cluster {
         directory: TempDir,
     ) -> Self {
         let _ = tracing_subscriber::fmt().with_test_writer().try_init();
-        configs.iter_mut().for_each(|config| config.limits.real_time_threads = false);
         let validator_count = configs.len();
         let bind_sockets = |_| {
             (UdpSocket::bind("127.0.0.1:0").unwrap(), TcpListener::bind("127.0.0.1:0").unwrap())
@@ -108,6 +107,9 @@ impl Cluster {
             config.client_listen_address = client_listeners[index].local_addr().unwrap();
             config.peers = peers.clone().collect();
             config.limits.min_free_disk_mib = 0;
+            // The validators of all concurrent tests share this process.
+            config.limits.real_time_threads = false;
+            config.limits.reserved_memory_mib = 0;
         }
         let nodes = (0..validator_count).map(|_| None).collect();
         let configurations = SharedConfigurations::new(chain.context.clone());
