@@ -15,6 +15,15 @@ A validator verifies, executes and syncs a block before it prepares it. On 64 fo
 The second hides verification and execution, but not the sync, so it can gain only part of those 9 ms. The simulator, which charges nothing for computation, shows that it
 costs nothing: p50 / p99 was 405 / 538 ms both ways with 22 validators, and 407 / 542 against 408 / 542 with 1% loss.
 
+On the machines, p50 / p99 in ms, one run each:
+
+| Load | Execute first | Prepare first |
+| --- | --- | --- |
+| 40,000 tx/s | 472 / 598, leader in us-east | 465 / 588, leader in us-west |
+| 120,000 tx/s | 536 / 668 | 528 / 671 |
+
+So it may gain about 10 ms, or more given its worse leader, which is above my estimate. Single runs vary by as much, and the tail did not gain at the higher load.
+
 Execution runs on the thread that sends the vote. So the prototype must also postpone it until the log sync returns, or it gains only the shorter of the two.
 
 ## What it costs
