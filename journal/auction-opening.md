@@ -58,3 +58,32 @@ The timeout first needed 32 blocks besides its time, which covers an outage in w
 with a connected quorum, validators retain up to 256 votes, and their blocks cannot hold a key that is recovered only
 when the closing block commits. In `sealed-backlog.toml` the auction was voided just as its shares were released. The
 timeout now needs 320 blocks, and that scenario settles. The cost is that no timeout is shorter than 48 s at 150 ms.
+
+## Sharing the pairings (rules version 2)
+
+The fixed rate took 10 s for 8,000 bidders on any machine, and still changed the view on two cores. The aim was 4 s on four. Closing, key recovery and the commit take about 1 s, and settlement took
+1.2 s. That leaves under 2 s for 6 to 9 s of pairings.
+
+| Option | Verdict |
+| --- | --- |
+| Every validator opens everything on its spare cores | Not built: 4.2 to 5 s by that arithmetic, and a slower validator stalls in execution. |
+| One validator publishes a hint that skips the pairing | Unsound. A bidder can make a ciphertext that only the hint opens, and so choose after the cutoff whether to bid. |
+| Publish the pairings' results, and verify them in a batch | Not built: an estimated threefold gain, for 4.6 MB and hand-written cryptography. |
+| **Validators report bid keys on the ledger, and more than `f` stake confirms them** | Chosen. Execution needs no pairing, so no rate has to fit the slowest machine. |
+
+Reports hold keys and not bids, so that every validator still authenticates each bid itself. Each report has the whole 2 KB. Digests from most reporters would save most of the 6 to 8 MB, but
+cost another round whenever the one sender of the data is down. The book itself is several times larger.
+
+7 validators on one idle Zen 3 host, 40,000 tx/s, three runs each. With so few validators each computes about half of the book. p99 without an auction was 551 to 562 ms.
+
+| Book | Cores each | Result, s | p99 in the 5 s after the cutoff, ms | Longest commit gap, ms |
+| --- | --- | --- | --- | --- |
+| 8,000 bidders | 4 | 3.83, 3.67, 3.95 | 587, 587, 587 | 176 |
+| Ten of 800 | 4 | 3.12, 3.17, 3.17 | 585, 583, 583 | 225 |
+| 8,000 bidders | 2 | 5.35, 5.28, 5.86 | 588, 626, 581, in three other runs | 207 |
+
+On 64 four-core machines, one run took 3.34 s, with a p99 of 638 ms against 602. The time with 21 false reporters was not measured.
+
+Settling 2,048 bidders per block instead of 1,024 saves four blocks, by calculation. The symmetric decryption moved into execution, where 8,192 bids take 22 ms; workers could cache that too.
+
+The first runs showed a p99 of 4 s and only 25,000 valid bids. The load generator's one sealing thread could not keep up with a notice of 11 s, so the scenarios give it 18.
