@@ -210,14 +210,21 @@ def test_unsigned_expiry_from_the_network_decides_nothing(cluster: Cluster, clie
 
 
 def test_refusals_do_not_hide_an_accepted_copy(cluster: Cluster) -> None:
+    refusers: set[Endpoint] = set()
+
     def accept(request: Request) -> Reply:
         request.forward()
         return answer_submission({"status": "pending"})
 
-    def refuse(_: Request) -> Reply:
-        return refuse_submission("unknown_sender")
+    def refuse(request: Request) -> Reply:
+        """The client chooses at random, so the first two validators that it asks refuse."""
+        if len(refusers) < 2:
+            refusers.add(request.upstream)
+        if request.upstream in refusers:
+            return refuse_submission("unknown_sender")
+        return request.forward()
 
-    with connect_to_proxies(cluster, "/v1/submissions", accept, refuse, refuse) as client:
+    with connect_to_proxies(cluster, "/v1/submissions", accept, refuse, refuse, refuse) as client:
         assert client.execute_transaction(sign_transfer(cluster, client)).is_success
 
 
