@@ -44,3 +44,4 @@ Executing the 6 million transactions of one snapshot interval takes 3 s on one t
 | Local snapshots after a million transactions, which no header names | Built. At 40,000 tx/s that is 71 MB every 38 s, 1.4 MB/s more than before. |
 
 `restart-replay.toml` took 7.1 s on a host with a load average of 90, where the validators certified only a third of the load, and 2.7 s at 50, with 85 blocks to replay.
+A third run took 1.4 s with 131 blocks. All three missed the file's `expired_count` of 0, and none certified the whole load.

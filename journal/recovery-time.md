@@ -153,3 +153,13 @@ Seed 9000424 extended the second case to a creation that was rejected because a 
 | --- | --- | --- | --- |
 | 9000377 | A restart of all, a dead leader, a bare quorum over 325 ms, and probably two lost packets at a needed voter | No round of suspicions if nothing has committed since the quorum returned | 2.22, 2.12 s: still failing |
 | 9000551 | A clock alignment of 1 s, then 850 ms for a batch whose holder was down | That timeout follows the measured round trip | 2.11, 1.86 s |
+| 9200231 | Restarts in a bare quorum across a cutoff, with fetch timeouts at Byzantine sources | None | 2.21 s |
+
+**The last sweep**, from 9,400,000, reached about 1,690 seeds, not the intended 100,000: a seed costs about 4 CPU seconds on the packet-level simulator. Four failed, and none is fixed.
+
+| Seed | Result | Reading of the log |
+| --- | --- | --- |
+| 9401045 | Recovery of 3.63 s | A validator prepared an epoch's last block and restarted. Apparently only two validators had its vote and formed the certificate; a restarted validator does not resend it, and no child can follow, so the view timed out. The deleted leader-sent certificates would probably have covered this. Sending them for epoch-ending blocks is the next thing to try. |
+| 9401520 | Recovery of 2.26 s | Not diagnosed |
+| 9401161 | A timely bid was first accepted after the cutoff | Its entry validator had lost its stake 3 s earlier |
+| 9401316 | A timely bid was first accepted 66 ms before the cutoff | Not diagnosed; the leader had been killed 1 s earlier |
