@@ -3,7 +3,8 @@
 //! - A validator votes only in its current view, which never decreases.
 //! - In a view it prepares blocks of increasing height. Each is a child of the last block that it
 //!   prepared in the view, or of a block with a prepare certificate from the view. Its first may
-//!   instead be the view's justified start block, or a child of it.
+//!   instead be the view's justified start block, or a child of it. After a restart it may repeat
+//!   its last prepare vote, with the same target.
 //! - Without a quorum of `NewView` messages, it accepts only the epoch's start as the start block,
 //!   and only while it has no certificate.
 //! - It signs a commit vote only for a prepare certificate from its current view, and only once

@@ -111,6 +111,7 @@ impl<A: Application> Replica<A> {
         }
         let view = voting_state.view;
         self.chain.rules = VotingRules::new(voting_state);
+        self.recovered_prepare_target = self.chain.rules.get_last_prepared_in_view();
         self.commit_vote_bound = self.chain.rules.get_highest_target();
         self.chain.leader = get_leader(&context, view);
         self.views.resume_from_log(&self.env, &self.chain);

@@ -58,6 +58,9 @@ pub struct Replica<A: Application> {
     tallies: VoteTallies,
     /// Own votes for uncommitted blocks in the current view, to resend on reconnection.
     sent_votes: Vec<Vote>,
+    /// The last prepare vote in the log, until the first prepare vote since the start. It is cast
+    /// again, because peers may lack it, and no child's vote replaces it at an epoch's last block.
+    recovered_prepare_target: Option<VoteTarget>,
     /// No commit vote of this validator, before or since its start, is above this.
     commit_vote_bound: Option<VoteTarget>,
     /// Whether a commit vote waits for messages from a quorum.
@@ -95,6 +98,7 @@ impl<A: Application> Replica<A> {
             next_leader: None,
             tallies: VoteTallies::new(Arc::clone(&context)),
             sent_votes: Vec::new(),
+            recovered_prepare_target: None,
             commit_vote_bound: None,
             is_commit_vote_deferred: false,
             env,

@@ -39,7 +39,8 @@ impl<A: Application> Replica<A> {
                 height: id.height,
                 header_hash: block.hash,
             };
-            if !self.chain.rules.can_prepare(target, id.parent_hash) {
+            let is_repetition = self.recovered_prepare_target == Some(target);
+            if !is_repetition && !self.chain.rules.can_prepare(target, id.parent_hash) {
                 continue;
             }
             let earliest_ms = block.header.time_ms.subtract_ms(FUTURE_BLOCK_TOLERANCE_MS);
@@ -49,7 +50,10 @@ impl<A: Application> Replica<A> {
                     .timers
                     .schedule(Timer::Prepare, self.env.now.get_monotonic_time_at(earliest_ms));
             }
-            self.chain.rules.record_prepare(target, id.parent_hash);
+            if !is_repetition {
+                self.chain.rules.record_prepare(target, id.parent_hash);
+            }
+            self.recovered_prepare_target = None;
             let ids = self.chain.tree.list_chain(id.height, block.hash);
             self.cast_vote(Phase::Prepare, target, &ids);
         }
