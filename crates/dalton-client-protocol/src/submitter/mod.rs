@@ -284,6 +284,8 @@ impl Submitter {
                 let is_overloaded = refusal != Refusal::Unavailable;
                 if is_overloaded {
                     submission.set_overload_timeout(self.overload_timeout);
+                } else if self.selector.get_first_listed() == Some(validator) {
+                    submission.handle_first_listed_refusal(&mut self.selector, now);
                 }
                 self.selector.suspend_validator(now, validator, is_overloaded);
                 self.detect_congestion(now);

@@ -21,6 +21,7 @@ pub(super) enum SendMode {
     Congested,
     Normal,
     /// After a timeout it sends two copies, so that two faulty validators in a row cost one timeout.
+    /// It also enables [`Submission::needs_witness_fanout`].
     Redundant,
 }
 
@@ -46,6 +47,9 @@ pub(super) struct Submission {
     pub timed_out_send: Option<MonotonicTime>,
     /// Whether its next resend replaces a send that was neither refused nor disconnected.
     pub needs_hedge: bool,
+    /// Whether it is a bid that the first listed validator, which the user trusts most, refused as
+    /// unavailable. A standby refuses every bid so.
+    is_refused_by_first_listed: bool,
     delayed_resend_count: u32,
     /// The end of its backoff.
     pub resend_at: Option<MonotonicTime>,
@@ -73,6 +77,20 @@ impl Submission {
         self.awaited_sends.extract_if(.., |send| send.0 == validator).count() > 0
     }
 
+    /// Call this when the first listed validator refuses the transaction as unavailable.
+    pub fn handle_first_listed_refusal(&mut self, selector: &mut Selector, now: MonotonicTime) {
+        if self.request.is_bid && self.request.fanout == Fanout::ByOperation {
+            self.is_refused_by_first_listed = true;
+            self.delay_resend(selector, now);
+        }
+    }
+
+    /// Returns whether the recipients should hold more than `f` stake. Those that remain were chosen
+    /// by distance alone, so all of them may be Byzantine.
+    pub fn needs_witness_fanout(&self) -> bool {
+        self.is_refused_by_first_listed && self.timed_out_send.is_none()
+    }
+
     /// Adds recipients until enough are awaited, and returns them.
     pub fn select_recipients(
         &mut self,
@@ -83,7 +101,10 @@ impl Submission {
         let previous = self.get_awaited();
         let min_count =
             if self.timed_out_send.is_some() && mode == SendMode::Redundant { 2 } else { 1 };
-        while (self.awaited_sends.len() < min_count || !self.has_enough_recipients(selector))
+        let needs_witness_stake = mode == SendMode::Redundant && self.needs_witness_fanout();
+        while (self.awaited_sends.len() < min_count
+            || !self.has_enough_recipients(selector)
+            || (needs_witness_stake && !selector.has_witness_stake(self.get_awaited())))
             && let Some(validator) = self.select_next_recipient(selector, now, mode)
         {
             self.awaited_sends.push((validator, now));

@@ -298,9 +298,22 @@ impl Submitter {
             {
                 return false;
             }
-            let recipients = self.send_transaction(now, request_id, false);
-            self.budget.spend_tokens(recipients.get_count().max(1));
+            if self.submissions[&request_id].needs_witness_fanout() && self.can_hedge_bid(now) {
+                let recipients = self.send_transaction(now, request_id, true);
+                self.budget.spend_tokens(1);
+                self.hedge_budget.spend_tokens(recipients.get_count().saturating_sub(1));
+            } else {
+                let recipients = self.send_transaction(now, request_id, false);
+                self.budget.spend_tokens(recipients.get_count().max(1));
+            }
         }
         true
+    }
+
+    /// Extra copies of bids stop at two thirds of the hedge burst, so that timeouts keep a budget.
+    fn can_hedge_bid(&mut self, now: MonotonicTime) -> bool {
+        let (token_count, burst_count) =
+            self.hedge_budget.count_tokens(now, self.backlog_pacer.get_peak_rate());
+        !self.budget.is_congested(now) && 3 * token_count > 2 * burst_count
     }
 }

@@ -45,6 +45,28 @@ fn bid_goes_to_the_first_listed_and_the_nearest_validators_in_two_regions() {
 }
 
 #[test]
+fn bid_goes_to_witness_stake_if_the_first_listed_validator_is_unavailable() {
+    let mut network = Network::new(0);
+    network.behaviours[0] = Behaviour::Refuse(Refusal::Unavailable);
+    network.behaviours[1..=5].fill(Behaviour::Discard);
+    network.submit_transaction(true);
+    network.wait_until_idle();
+    assert_eq!(list_recipients(&network), [0, 1, 4, 2, 3, 5, 6]);
+    assert!(network.sends.iter().all(|&(sent_ms, _)| sent_ms <= 3), "{:?}", network.sends);
+}
+
+#[test]
+fn hedge_budget_limits_the_extra_copies_of_refused_bids() {
+    let mut network = Network::new(0);
+    network.behaviours[0] = Behaviour::Refuse(Refusal::Unavailable);
+    let bid_count = 50;
+    (0..bid_count).for_each(|_| network.submit_transaction(true));
+    network.wait_until_idle();
+    // Each bid has 3 copies and 1 replacement. A third of the hedge burst of 125 is 42 copies.
+    assert_eq!(network.sends.len(), 4 * bid_count + 42);
+}
+
+#[test]
 fn late_acknowledgement_of_a_responsive_validator_causes_no_resend() {
     let mut network = create_warm_network();
     network.behaviours[0] = Behaviour::OmitAcknowledgements;
