@@ -155,7 +155,7 @@ Seed 9000424 extended the second case to a creation that was rejected because a 
 | 9000551 | A clock alignment of 1 s, then 850 ms for a batch whose holder was down | That timeout follows the measured round trip | 2.11, 1.86 s |
 | 9200231 | Restarts in a bare quorum across a cutoff, with fetch timeouts at Byzantine sources | None | 2.21 s |
 
-**The last sweep**, from 9,400,000, reached about 1,690 seeds, not the intended 100,000: a seed costs about 4 CPU seconds on the packet-level simulator. Four failed, and none is fixed.
+**The last sweep**, from 9,400,000, reached about 1,690 seeds, not the intended 100,000: a seed costs about 4 CPU seconds on the packet-level simulator. Four failed. The table has the first reading, and the next section the diagnoses.
 
 | Seed | Result | Reading of the log |
 | --- | --- | --- |
@@ -163,3 +163,26 @@ Seed 9000424 extended the second case to a creation that was rejected because a 
 | 9401520 | Recovery of 2.26 s | Not diagnosed |
 | 9401161 | A timely bid was first accepted after the cutoff | Its entry validator had lost its stake 3 s earlier |
 | 9401316 | A timely bid was first accepted 66 ms before the cutoff | Not diagnosed; the leader had been killed 1 s earlier |
+
+## The failures of that sweep
+
+| Seed | Cause | Change | Before, after |
+| --- | --- | --- | --- |
+| 9401045 | The voters held 21 of 29 stake, with a quorum of 20. Validator 3, with stake 2, prepared the epoch's last block and restarted. The votes to resend are in memory, so only the two validators that had not restarted formed the certificate. | A restarted validator signs its last prepare vote again | 3.63, 0.71 s |
+| 9401161 | The client's first listed validator was a standby, which refuses every bid. The other two copies and the replacement went to the nearest validators, all Byzantine, and the next copy followed the proof timeout. | After the first listed validator refuses a bid as unavailable, the client sends it to more than `f` stake | Accepted 596 ms after the cutoff; passes |
+| 9401316 | Also a standby. By the ranking, the other two recipients were Byzantine, and the replacement was suspended. The log shows only the response timeout of the latter. | The same | Accepted 66 ms before the cutoff; passes |
+
+**The repeated vote.** We did not restore leader-sent certificates: they cost one more hop, and help only if the leader has the lost vote. The repetition has the
+same target and a new timestamp, which is no evidence of a conflict. `restart-during-epoch-end.toml` went from 615 ms with a view timeout to 310 ms without.
+
+**The bid's fanout.** Every validator refuses as unavailable while it has no quorum, so the extra copies may use only a third of the hedge burst. With 64 equal stakes a bid
+needs 19 of them, so a client with a low rate covers two bids at once, and then one per 2 s. Further bids get one replacement, as before, and can still be late.
+No honest validator had accepted either bid by the safe lead. The check is stricter than the guarantee here, because it counts the arrival at a standby. It is unchanged.
+
+**Still failing**, with the same times before and after both changes:
+
+| Seed | Recovery | Reading of the log |
+| --- | --- | --- |
+| 9401520 | 2.26 s | The leader of view 11 lacked batches of block 93, under `flooding_batches` and `selective_batches`. The others committed its start block, 97, after 0.68 s, but it never proposed, and the view timed out 1.2 s later. It requested one batch per round trip, each from 7 or 8 peers, and committed block 93 after 2.59 s. Probably the timeouts during the outage had raised each request's fan-out, so that the copies of one batch filled the limit of outstanding bytes; we did not confirm that. To try next: reset the failure counts when a quorum returns, or let a leader that cannot execute its start block resign. |
+| 9000377 | 2.12 s | See above; not examined again |
+| 9200231 | 2.21 s | See above; not examined again |
