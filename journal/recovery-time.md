@@ -186,3 +186,6 @@ No honest validator had accepted either bid by the safe lead. The check is stric
 | 9401520 | 2.26 s | The leader of view 11 lacked batches of block 93, under `flooding_batches` and `selective_batches`. The others committed its start block, 97, after 0.68 s, but it never proposed, and the view timed out 1.2 s later. It requested one batch per round trip, each from 7 or 8 peers, and committed block 93 after 2.59 s. Probably the timeouts during the outage had raised each request's fan-out, so that the copies of one batch filled the limit of outstanding bytes; we did not confirm that. To try next: reset the failure counts when a quorum returns, or let a leader that cannot execute its start block resign. |
 | 9000377 | 2.12 s | See above; not examined again |
 | 9200231 | 2.21 s | See above; not examined again |
+| 170 | 2.19 s, when the next fault removed the quorum | Newly found. The Byzantine leader resumed from a suspension behind an inbound partition. Its clock never aligned, and it found no quorum after 0.66 s, but it still sent messages. Only one validator requested a view change before the leader's sessions ended, after 1.49 s. The next leader proposed after 2.16 s. We did not find why no view timeout came first. |
+
+With both changes, seeds 0 to 219 pass except 170. The 1,690 seeds were not run again.
