@@ -111,3 +111,8 @@ With a restart every few seconds, 71% to 81% of the closes were `partial`, becau
 A separate trial upgraded a 0.2.0 testnet of seven validators and two archives by a joint restart. It had active loans, an open auction
 that got 100 bidders before the upgrade and 100 after it, and two cutoffs inside the outage. All 518 earlier certificates and an earlier audit file
 verified, every auction cleared as computed in advance, and the balances summed to the genesis total.
+
+Two later recordings also passed all 42 verdicts: with 2% loss at 160 ms (longest recovery 873 ms), and with 5% at 320 ms (1,841 ms).
+
+Four validators that shared two cores under 60,000 tx/s missed 3,578 timely bids. None had been accepted by the safe lead. That probably also explains the untraced
+violations of the 30-minute memory runs on a saturated host.
