@@ -9,6 +9,9 @@ use crate::cluster::*;
 #[test]
 fn either_end_can_drop_the_session() {
     let (dialer, acceptor) = Cluster::new(2).start_pair();
+    // A connection without an acknowledgement is redialed when its session ends, and the
+    // replacement ends a second session.
+    exchange_frames(&dialer, &acceptor);
     for (endpoint, peer) in [(&dialer, ACCEPTOR), (&acceptor, DIALER)] {
         endpoint.sender.disconnect_peer(peer);
         expect_reconnection(&dialer, &acceptor);
