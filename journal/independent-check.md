@@ -116,3 +116,6 @@ Two later recordings also passed all 42 verdicts: with 2% loss at 160 ms (longes
 
 Four validators that shared two cores under 60,000 tx/s missed 3,578 timely bids. None had been accepted by the safe lead. That probably also explains the untraced
 violations of the 30-minute memory runs on a saturated host.
+
+A recording with 2% loss at 80 ms, at normal priority beside the test suites, failed four verdicts. One recovery took 2,586 ms. Three timely bids were late in `partial` closes:
+two had not been accepted by the safe lead, and the result names the third one's validator as unconfirmed. A repeat on the otherwise idle host, with other random faults, passed 40 of 42 verdicts.
