@@ -119,3 +119,5 @@ violations of the 30-minute memory runs on a saturated host.
 
 A recording with 2% loss at 80 ms, at normal priority beside the test suites, failed four verdicts. One recovery took 2,586 ms. Three timely bids were late in `partial` closes:
 two had not been accepted by the safe lead, and the result names the third one's validator as unconfirmed. A repeat on the otherwise idle host, with other random faults, passed 40 of 42 verdicts.
+In the repeat one recovery took 2,089 ms, and one bid with a lead of 587 ms was late. In both recordings the slow recovery followed `restore_disk:all`. They are the only ones with these settings
+in which a restarted validator repeats its last prepare vote, and the only ones at normal priority. The cause is not isolated.
