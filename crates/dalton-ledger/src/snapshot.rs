@@ -8,6 +8,7 @@
 //! Version 2 appends the [`Sections`]. A state whose sections are all empty is written as version 1,
 //! so that the blocks of a chain that began without them give the same digests. Version 3 is the
 //! state after a block of rules version 2, and appends the [`Sections`] and the [`Version3Sections`].
+//! Version 4 is the state after a block of rules version 3.
 
 use std::collections::VecDeque;
 use std::io::{self, BufReader, BufWriter, Read, Write};
@@ -26,6 +27,7 @@ const MAGIC: [u8; 8] = *b"DALTSNAP";
 const VERSION_WITHOUT_SECTIONS: u8 = 1;
 const VERSION_WITH_SECTIONS: u8 = 2;
 const VERSION_OF_RULES_2: u8 = 3;
+const VERSION_OF_RULES_3: u8 = 4;
 
 #[derive(Debug, thiserror::Error)]
 pub enum SnapshotError {
@@ -33,7 +35,7 @@ pub enum SnapshotError {
     Unreadable(#[from] io::Error),
     #[error("the input is not a ledger snapshot")]
     WrongMagic,
-    #[error("snapshot version is {0}, but this release reads versions 1 to 3")]
+    #[error("snapshot version is {0}, but this release reads versions 1 to 4")]
     UnsupportedVersion(u8),
     #[error("the snapshot is of chain {found}, but this chain's id is {expected}")]
     WrongChain { found: ChainId, expected: ChainId },
@@ -99,6 +101,7 @@ impl Content {
             RulesVersion::V1 if sections.is_empty() => VERSION_WITHOUT_SECTIONS,
             RulesVersion::V1 => VERSION_WITH_SECTIONS,
             RulesVersion::V2 => VERSION_OF_RULES_2,
+            RulesVersion::V3 => VERSION_OF_RULES_3,
         };
         (MAGIC, version, self.chain_id, earlier_ids, &self.state).serialize(&mut buffered)?;
         if version >= VERSION_WITH_SECTIONS {
@@ -230,7 +233,7 @@ pub(crate) fn read_snapshot(
         return Err(SnapshotError::WrongMagic);
     }
     let version = u8::deserialize_reader(&mut hashing)?;
-    if !(VERSION_WITHOUT_SECTIONS..=VERSION_OF_RULES_2).contains(&version) {
+    if !(VERSION_WITHOUT_SECTIONS..=VERSION_OF_RULES_3).contains(&version) {
         return Err(SnapshotError::UnsupportedVersion(version));
     }
     let found = ChainId::deserialize_reader(&mut hashing)?;
@@ -248,6 +251,9 @@ pub(crate) fn read_snapshot(
     image.head.rules_version = RulesVersion::V1;
     if version >= VERSION_OF_RULES_2 {
         Version3Sections::deserialize_reader(&mut hashing)?.move_into_head(&mut image.head);
+    }
+    if version >= VERSION_OF_RULES_3 {
+        image.head.rules_version = RulesVersion::V3;
     }
     if hashing.read(&mut [0])? > 0 {
         return Err(SnapshotError::TrailingBytes);

@@ -26,11 +26,13 @@ pub const MAX_CUTOFF_CERTIFICATES_PER_BLOCK: usize = 32;
 pub enum RulesVersion {
     /// Releases 0.1.0 and 0.2.0.
     V1 = 1,
+    /// Release 0.3.0.
     V2 = 2,
+    V3 = 3,
 }
 
 impl RulesVersion {
-    pub const CURRENT: Self = Self::V2;
+    pub const CURRENT: Self = Self::V3;
 }
 
 impl Default for RulesVersion {
@@ -129,7 +131,7 @@ impl BorshSerialize for BlockVotes {
         let Self { rules_version, quorum, cutoff_certificates } = self;
         match rules_version {
             RulesVersion::V1 => BorshSerialize::serialize(quorum, writer),
-            RulesVersion::V2 => BorshSerialize::serialize(
+            RulesVersion::V2 | RulesVersion::V3 => BorshSerialize::serialize(
                 &(VERSION_TAG, rules_version, quorum, cutoff_certificates),
                 writer,
             ),

@@ -7,7 +7,7 @@ from .cutoff_certificates import CutoffCertificate, read_cutoff_certificate
 from .genesis import Genesis
 from .time_votes import TimeVoteSet, compute_median_ms, find_quantile_ms, read_time_vote_set
 
-VERSION_2_PREFIX = b"\xff\xff\xff\xff\x02"
+VERSION_TAG = b"\xff\xff\xff\xff"
 
 
 @dataclass(frozen=True)
@@ -19,11 +19,11 @@ class BlockVotes:
 
 def read_block_votes(reader: Reader) -> BlockVotes:
     start = reader.offset
-    is_version_2 = reader.data.startswith(VERSION_2_PREFIX, start)
-    if is_version_2:
-        reader.read_array(len(VERSION_2_PREFIX))
+    rules_version = 1
+    if reader.data.startswith(VERSION_TAG, start):
+        rules_version = reader.read_array(len(VERSION_TAG) + 1)[-1]
     quorum = read_time_vote_set(reader)
-    certificates = reader.read_list(read_cutoff_certificate) if is_version_2 else ()
+    certificates = reader.read_list(read_cutoff_certificate) if rules_version >= 2 else ()
     return BlockVotes(reader.data[start : reader.offset], quorum, certificates)
 
 

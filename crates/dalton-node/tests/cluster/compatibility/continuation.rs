@@ -64,7 +64,7 @@ impl Fixture {
         for index in [0, index] {
             assert_eq!(
                 self.replay_blocks(index).rules_versions,
-                [RulesVersion::V1, RulesVersion::V2]
+                [RulesVersion::V1, RulesVersion::V3]
             );
         }
     }
