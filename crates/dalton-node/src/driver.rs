@@ -17,7 +17,7 @@ use crate::membership::Membership;
 use crate::metrics::CommitMetrics;
 use crate::opening::OpeningWorkers;
 use crate::peers::send_message;
-use crate::pruning::Pruning;
+use crate::pruning::{Pruning, is_needed_for_pruning};
 use crate::recent_blocks::RecentBlocks;
 use crate::sealing::SealingWorkers;
 use crate::state_writer::StateWriter;
@@ -166,7 +166,7 @@ impl Driver {
             AdmissionResult::AlreadyCommitted { height, index }
         } else if id.is_expired_at(time_ms) {
             AdmissionResult::PastExpiry(Refusal::Expired { time_ms })
-        } else if self.health.is_disk_full {
+        } else if self.health.is_disk_full && !is_needed_for_pruning(ledger, &transaction) {
             AdmissionResult::Refused(Refusal::Unavailable)
         } else {
             let is_held = self.machine.get_validator().holds_transaction(&id);

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use dalton_ledger::Ledger;
 use dalton_storage::{BlockPruner, BlockReader, SnapshotStore, Storage, StorageError};
 use dalton_types::{
-    ArchiveEntry, Height, Parameters, RulesVersion, ValidatorStatus, find_archived_height,
+    Application, ArchiveEntry, Height, Operation, Parameters, RulesVersion, Transaction,
+    ValidatorStatus, find_archived_height,
 };
 
 use crate::mailbox::Mailbox;
@@ -83,6 +85,25 @@ impl Pruning {
         let archived_height = find_archived_height(archives, copy_count, status.cluster_time_ms);
         let input = PruningInput { archived_height, usable_bytes };
         self.mailbox.update_state(|pending| *pending = Some(input));
+    }
+}
+
+/// Returns whether a validator below `min_free_disk_mib` must admit `transaction`. Only pruning
+/// frees space, and it needs confirmations, and possibly the registration of another archive.
+pub fn is_needed_for_pruning(ledger: &Ledger, transaction: &Transaction) -> bool {
+    let (body, context) = (transaction.get_body(), ledger.get_context());
+    match &body.operation {
+        Operation::ConfirmArchive { .. } => {
+            ledger.list_archives().iter().any(|archive| archive.public_key == body.sender)
+        }
+        Operation::UpdateConfiguration { update, approvals } => {
+            // The role is checked first, so that other accounts cause no signature checks here.
+            let sender = ledger.get_account_at(&body.sender, ledger.get_height()).ok().flatten();
+            sender.is_some_and(|account| account.roles.operator)
+                && update.configuration_hash == context.configuration_hash
+                && context.verify_approvals(update, approvals).is_ok()
+        }
+        _ => false,
     }
 }
 

@@ -154,3 +154,37 @@ async fn the_scrub_repairs_a_missing_or_damaged_snapshot_from_another_archive() 
         wait_until(async || archive.read_snapshot(*height).await.is_ok()).await;
     }
 }
+
+#[tokio::test]
+async fn validators_below_the_free_space_limit_register_archives_and_prune() {
+    let mut fixture = Fixture::create(&["a", "b"], 2000, true).await;
+    for index in 0..VALIDATOR_COUNT {
+        fixture.cluster.stop_node(index);
+        fixture.cluster.configs[index].limits.min_free_disk_mib = u32::MAX;
+    }
+    (0..VALIDATOR_COUNT).for_each(|index| fixture.cluster.start_node(index, None));
+    for index in 0..VALIDATOR_COUNT {
+        fixture.cluster.wait_for_status(index, |status| status.is_current).await;
+    }
+    fixture.register_archives().await;
+    (0..2).for_each(|index| fixture.start_archive(index));
+    fixture.wait_for_pruning().await;
+
+    // Neither operation lets an account use the reserved space.
+    let chain = &fixture.cluster.chain;
+    let configuration_hash =
+        fixture.client.get_known_configurations().get_latest().configuration_hash;
+    let public_key = fixture.archives[0].key.get_public_key();
+    let changes = vec![ConfigurationChange::RemoveArchive { public_key }];
+    let update = ConfigurationUpdate { configuration_hash, changes };
+    let approvals = chain.approve_update(&update, 0..1);
+    let mut connection = fixture.cluster.open_connection(0).await;
+    for operation in [
+        Operation::ConfirmArchive { store_id: dalton_types::StoreId([0; 16]), height: Height(1) },
+        Operation::UpdateConfiguration { update, approvals },
+    ] {
+        let transaction = chain.sign_operation(0, get_unix_time_ms().add_ms(60_000), operation);
+        let result = connection.submit_transaction(&transaction).await;
+        assert_eq!(result, Err(dalton_types::Refusal::Unavailable));
+    }
+}

@@ -55,6 +55,13 @@ impl Fixture {
     /// Commits transfers, moves all clocks past the retained history, and registers one archive
     /// per element of `stores`. No archive is started.
     async fn start(stores: &[&str], window_ms: u64, is_history_old: bool) -> Self {
+        let fixture = Self::create(stores, window_ms, is_history_old).await;
+        fixture.register_archives().await;
+        fixture
+    }
+
+    /// Like [`Self::start`], without the registration.
+    async fn create(stores: &[&str], window_ms: u64, is_history_old: bool) -> Self {
         let mut cluster = Cluster::create(VALIDATOR_COUNT, |genesis| {
             genesis.parameters.snapshot_interval_blocks = 64
         });
@@ -104,9 +111,7 @@ impl Fixture {
         };
         let archives = stores.iter().enumerate().map(create_archive).collect();
         let client = cluster.create_client();
-        let fixture = Self { archives, cluster, client, old_transfers, directory };
-        fixture.register_archives().await;
-        fixture
+        Self { archives, cluster, client, old_transfers, directory }
     }
 
     async fn register_archives(&self) {
