@@ -52,7 +52,7 @@ impl Fixture {
 
     /// Starts a validator that has no data directory, waits until it votes and holds every block,
     /// and stops the cluster.
-    async fn assert_catch_up_across_rules(&mut self, index: usize) {
+    async fn assert_catch_up_across_rules(&mut self, index: usize, first_version: RulesVersion) {
         self.cluster.configs[index].endpoints = self.cluster.list_running_endpoints();
         self.cluster.start_node(index, None);
         self.cluster.wait_for_status(index, |status| status.is_voting && status.is_current).await;
@@ -62,10 +62,7 @@ impl Fixture {
         self.cluster.wait_for_status(index, |status| status.history_start == Height(1)).await;
         self.stop_validators();
         for index in [0, index] {
-            assert_eq!(
-                self.replay_blocks(index).rules_versions,
-                [RulesVersion::V1, RulesVersion::V3]
-            );
+            assert_eq!(self.replay_blocks(index).rules_versions, [first_version, RulesVersion::V3]);
         }
     }
 }
@@ -97,7 +94,7 @@ async fn a_chain_of_release_0_1_0_continues() {
         commit_operation(&client, &operator, Operation::CreateAuction { terms }).await.is_success()
     })
     .await;
-    fixture.assert_catch_up_across_rules(1).await;
+    fixture.assert_catch_up_across_rules(1, RulesVersion::V1).await;
 }
 
 #[tokio::test]
@@ -165,9 +162,51 @@ async fn a_chain_of_release_0_2_0_continues_with_its_auctions_loans_and_archive(
         client.list_archives().await.unwrap()[0].confirmation.unwrap().height >= height
     })
     .await;
-    fixture.assert_catch_up_across_rules(3).await;
+    fixture.assert_catch_up_across_rules(3, RulesVersion::V1).await;
     drop(archive_node);
     assert!(fixture.verify_archive().await.intact_height >= height);
+}
+
+#[tokio::test]
+async fn a_chain_of_release_0_3_0_continues_with_its_auction_and_arrears() {
+    let mut fixture = Fixture::unpack(RELEASE_0_3_0);
+    fs::remove_dir_all(&fixture.cluster.configs[3].data_directory).unwrap();
+    let client = fixture.restart_validators(3, 5000).await;
+    fixture.assert_released_positions(&client).await;
+
+    // Carol owes 12,000.00 and 16,000.00, and her receipt pays a quarter of each.
+    let (alice, recipient) =
+        (fixture.load_key("alice"), fixture.load_key("carol").get_public_key());
+    let transfer = Operation::Transfer { recipient, amount_cents: 700_000, memo: Vec::new() };
+    assert!(commit_operation(&client, &alice, transfer).await.is_success());
+    for (name, index, expected_cents) in
+        [("auction-first", 1, 900_000), ("auction-second", 0, 1_200_000)]
+    {
+        let id = LoanId { auction_id: fixture.get_auction_id(name), index };
+        wait_until(async || {
+            // The accrued interest shifts the shares.
+            client
+                .get_loan(id)
+                .await
+                .unwrap()
+                .value
+                .unwrap()
+                .principal_cents
+                .abs_diff(expected_cents)
+                <= 2
+        })
+        .await;
+    }
+
+    let client = fixture.restart_validators(3, 180_000).await;
+    let open_id = fixture.get_auction_id("auction-open");
+    await_with_timeout(client.wait_for_auction_result(open_id)).await.unwrap();
+    let blocks = client.get_auction_history(open_id).await.unwrap();
+    let audit_file = AuditFile::new(&client.get_known_configurations(), open_id, blocks).unwrap();
+    let audit = audit_file.verify(fixture.cluster.chain.context.clone()).unwrap();
+    let result = audit.auction.get_result().unwrap();
+    assert_eq!((result.stop_out_rate_ppm, result.total_awarded_cents), (Some(44_000), 9_000_000));
+    fixture.assert_catch_up_across_rules(3, RulesVersion::V2).await;
 }
 
 #[tokio::test]

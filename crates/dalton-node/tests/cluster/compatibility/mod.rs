@@ -22,6 +22,7 @@ use crate::harness::Cluster;
 
 const RELEASE_0_1_0: &str = "0.1.0.tar.gz";
 const RELEASE_0_2_0: &str = "0.2.0.tar.xz";
+const RELEASE_0_3_0: &str = "0.3.0.tar.xz";
 
 struct Fixture {
     cluster: Cluster,
@@ -138,7 +139,9 @@ impl Fixture {
 
 #[test]
 fn released_certificates_and_public_files_load_and_verify() {
-    for (release, certificate_count) in [(RELEASE_0_1_0, 10), (RELEASE_0_2_0, 26)] {
+    for (release, certificate_count) in
+        [(RELEASE_0_1_0, 10), (RELEASE_0_2_0, 26), (RELEASE_0_3_0, 23)]
+    {
         let fixture = Fixture::unpack(release);
         let (certificates, context) = (fixture.list_certificates(), &fixture.cluster.chain.context);
         assert_eq!(certificates.len(), certificate_count);
@@ -161,8 +164,13 @@ fn released_certificates_and_public_files_load_and_verify() {
 
 #[test]
 fn released_audit_files_verify() {
-    let fixture = Fixture::unpack(RELEASE_0_2_0);
-    for (name, event_count, rate_ppm) in [("matured", 2, 51_000), ("settled", 6, 43_000)] {
+    for (release, name, event_count, rate_ppm) in [
+        (RELEASE_0_2_0, "matured", 2, 51_000),
+        (RELEASE_0_2_0, "settled", 6, 43_000),
+        (RELEASE_0_3_0, "first", 2, 51_000),
+        (RELEASE_0_3_0, "missed", 1, 55_000),
+    ] {
+        let fixture = Fixture::unpack(release);
         let bytes = fs::read(fixture.get_path(&format!("audits/{name}.bin"))).unwrap();
         let file = AuditFile::from_bytes(&bytes).unwrap();
         let audit = file.verify(fixture.cluster.chain.context.clone()).unwrap();
@@ -173,22 +181,28 @@ fn released_audit_files_verify() {
 
 #[test]
 fn released_blocks_replay_to_the_same_headers_from_genesis_and_from_each_snapshot() {
-    for (release, directory_count) in [(RELEASE_0_1_0, 1), (RELEASE_0_2_0, 4)] {
+    for (release, directory_count, rules_version) in [
+        (RELEASE_0_1_0, 1, RulesVersion::V1),
+        (RELEASE_0_2_0, 4, RulesVersion::V1),
+        (RELEASE_0_3_0, 4, RulesVersion::V2),
+    ] {
         let fixture = Fixture::unpack(release);
         for index in 0..directory_count {
             let replay = fixture.replay_blocks(index);
-            assert_eq!(replay.rules_versions, [RulesVersion::V1]);
+            assert_eq!(replay.rules_versions, [rules_version]);
             assert!(replay.has_certified_snapshot);
             assert!(!replay.recovered.voting_state.requires_rejoin);
             assert!(replay.ledgers.iter().all(|ledger| ledger.find_anchor().is_some()));
             // These validators were killed with blocks that were prepared and not committed.
-            assert!(release != RELEASE_0_2_0 || !replay.recovered.proposals.is_empty());
+            assert!(release == RELEASE_0_1_0 || !replay.recovered.proposals.is_empty());
         }
     }
 }
 
 #[tokio::test]
 async fn a_released_archive_verifies() {
-    let summary = Fixture::unpack(RELEASE_0_2_0).verify_archive().await;
-    assert!(summary.block_count >= 300 && summary.snapshot_count > 0, "{summary:?}");
+    for release in [RELEASE_0_2_0, RELEASE_0_3_0] {
+        let summary = Fixture::unpack(release).verify_archive().await;
+        assert!(summary.block_count >= 300 && summary.snapshot_count > 0, "{summary:?}");
+    }
 }
