@@ -10,6 +10,8 @@
 //!
 //! A peer that is catching up gets only an equal part of one burst capacity from a validator whose
 //! uplink has had a queue. Its fetch then spreads over all uplinks, instead of filling the nearest.
+//!
+//! Whatever the budgets, an answer also waits for space in the send queue to its requester.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -19,7 +21,11 @@ use dalton_types::{BatchId, Height, MAX_BATCH_BYTES, MonotonicTime, ValidatorInd
 
 use crate::allowance::LocalBucket;
 use crate::environment::Environment;
+use crate::send_queues::SendQueues;
 
+/// Answers pause at this size of the send queue, a quarter of its limit. The estimate of that size
+/// can lack the answers of one link status interval.
+const MAX_SEND_QUEUE_BYTES: u64 = 8 << 20;
 /// Per peer. Further requests are dropped.
 const MAX_QUEUED_COUNT: usize = 4096;
 /// By then the requester has asked another peer.
@@ -45,6 +51,10 @@ fn get_charge_bytes(id: &BatchId) -> u64 {
     u64::from(id.size_bytes).clamp(MIN_CHARGE_BYTES, MAX_BATCH_BYTES)
 }
 
+fn has_queue_space(send_queues: &SendQueues, peer: ValidatorIndex) -> bool {
+    send_queues.get_queued_bytes(peer) < MAX_SEND_QUEUE_BYTES
+}
+
 #[derive(Debug, Default)]
 struct Requester {
     queue: VecDeque<QueuedRequest>,
@@ -58,9 +68,15 @@ impl Requester {
         self.queue.front().map(|request| get_charge_bytes(&request.id))
     }
 
-    fn pop_request(&mut self) -> Option<QueuedRequest> {
-        self.served_bytes += self.get_next_charge()?;
-        self.queue.pop_front()
+    fn pop_request(
+        &mut self,
+        peer: ValidatorIndex,
+        send_queues: &mut SendQueues,
+    ) -> Option<(ValidatorIndex, QueuedRequest)> {
+        let request = self.queue.pop_front()?;
+        self.served_bytes += get_charge_bytes(&request.id);
+        send_queues.record_batch(peer, &request.id);
+        Some((peer, request))
     }
 }
 
@@ -96,6 +112,7 @@ impl BatchServer {
     pub fn take_due_requests(
         &mut self,
         env: &Environment,
+        send_queues: &mut SendQueues,
         has_backlog: bool,
     ) -> Vec<(ValidatorIndex, QueuedRequest)> {
         let (now, context) = (env.now.monotonic, &env.identity.context);
@@ -128,7 +145,9 @@ impl BatchServer {
             let burst_bytes =
                 if is_capped(peer) { bytes_per_s * SHARED_BURST_MS / 1000 } else { 0 };
             requester.bucket.set_rate(now, bytes_per_s, burst_bytes.max(OWN_BURST_BYTES));
-            while let Some(charge_bytes) = requester.get_next_charge() {
+            while has_queue_space(send_queues, peer)
+                && let Some(charge_bytes) = requester.get_next_charge()
+            {
                 let bucket = requester.bucket.refill(now);
                 if requester.served_bytes + charge_bytes > majority_bytes {
                     if charge_bytes.min(OWN_BURST_BYTES) > bucket.get_credit_bytes() {
@@ -136,7 +155,7 @@ impl BatchServer {
                     }
                     bucket.balance_bytes -= charge_bytes as i64;
                 }
-                due.extend(requester.pop_request().map(|request| (peer, request)));
+                due.extend(requester.pop_request(peer, send_queues));
             }
         }
 
@@ -145,7 +164,7 @@ impl BatchServer {
         let bucket = self.shared_bucket.refill(now);
         while !has_backlog && bucket.balance_bytes > 0 {
             let waiting = (self.requesters.iter_mut())
-                .filter(|(peer, _)| !is_capped(**peer))
+                .filter(|(peer, _)| !is_capped(**peer) && has_queue_space(send_queues, **peer))
                 .filter_map(|(&peer, it)| Some((it.get_next_charge()?, peer, it)));
             let Some((charge_bytes, peer, requester)) =
                 waiting.min_by_key(|(charge_bytes, _, it)| it.served_bytes + charge_bytes)
@@ -153,7 +172,7 @@ impl BatchServer {
                 break;
             };
             bucket.balance_bytes -= charge_bytes as i64;
-            due.extend(requester.pop_request().map(|request| (peer, request)));
+            due.extend(requester.pop_request(peer, send_queues));
         }
         due
     }
@@ -188,7 +207,9 @@ mod tests {
                 let (now, ids) = (harness.env.now.monotonic, vec![id; get_count(peer)]);
                 server.queue_requests(now, ValidatorIndex(peer), Height(1), &ids);
             }
-            for (peer, _) in server.take_due_requests(&harness.env, has_backlog) {
+            for (peer, _) in
+                server.take_due_requests(&harness.env, &mut SendQueues::default(), has_backlog)
+            {
                 served_counts[peer.to_usize()] += 1;
             }
         }
@@ -200,6 +221,23 @@ mod tests {
         for (has_backlog, expected) in [(false, 1500..1600), (true, 390..420)] {
             let rates = measure_rates(has_backlog, |peer| if peer <= 22 { 50 } else { 0 });
             assert!(rates[1..=22].iter().all(|rate| expected.contains(rate)), "{rates:?}");
+        }
+    }
+
+    #[test]
+    fn answers_wait_for_space_in_the_send_queue() {
+        let (harness, mut server) = (Harness::new(4), BatchServer::default());
+        let id = BatchId { size_bytes: 1 << 20, ..harness.create_batch(0, 1).id };
+        for peer in (1..4).map(ValidatorIndex) {
+            server.queue_requests(harness.env.now.monotonic, peer, Height(1), &[id; 40]);
+        }
+        let mut send_queues = SendQueues::default();
+        for (is_drained, expected_count) in [(true, 3 * 8), (false, 0), (true, 3 * 8)] {
+            if is_drained {
+                send_queues.handle_link_statuses(&[]);
+            }
+            let due = server.take_due_requests(&harness.env, &mut send_queues, false);
+            assert_eq!(due.len(), expected_count);
         }
     }
 

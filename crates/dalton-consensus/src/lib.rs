@@ -40,6 +40,7 @@ mod recovery_state;
 mod replica;
 pub mod safety;
 pub mod schedule;
+mod send_queues;
 mod send_window;
 mod slot_reservation;
 mod tally;

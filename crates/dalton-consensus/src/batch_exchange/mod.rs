@@ -7,6 +7,7 @@ mod flushing;
 mod limits;
 mod prediction;
 mod receiving;
+mod resending;
 mod serving;
 mod signatures;
 mod slots;
@@ -16,7 +17,7 @@ mod tests;
 mod verification;
 mod verification_speed;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,6 +44,7 @@ use crate::delivery::DeliveryMonitor;
 use crate::discard_limit::DiscardLimit;
 use crate::dissemination::Dissemination;
 use crate::environment::Environment;
+use crate::send_queues::SendQueues;
 use crate::timely_bids::TimelyBids;
 use crate::timing::{FLUSH_MARGINS, MAX_OBSERVED_SLOT_LEAD_MS};
 
@@ -55,6 +57,9 @@ pub struct BatchExchange {
     pub pool: BatchPool,
     pub fetcher: BatchFetcher,
     server: BatchServer,
+    send_queues: SendQueues,
+    /// By peer, the own batches that wait for space in its send queue.
+    pending_resends: BTreeMap<ValidatorIndex, VecDeque<BatchId>>,
     pub delivery: DeliveryMonitor,
     pub timely_bids: TimelyBids,
     /// The last bid slot that an earlier process reserved.
@@ -83,6 +88,8 @@ impl BatchExchange {
             pool: BatchPool::new(Arc::clone(&env.identity.context)),
             fetcher: BatchFetcher::default(),
             server: BatchServer::default(),
+            send_queues: SendQueues::default(),
+            pending_resends: BTreeMap::new(),
             delivery: DeliveryMonitor::default(),
             timely_bids: TimelyBids::default(),
             inherited_bid_slot_ms: env.outbox.slot_reservation.get_durable_ms(SlotKind::Bid),
@@ -163,15 +170,20 @@ impl BatchExchange {
         })
     }
 
-    /// Yields the messages with which this process sent its uncommitted batches.
-    pub fn iter_own_messages(&self, env: &Environment) -> impl Iterator<Item = Message> {
-        self.pool.iter_owned_batches(env.identity.index).filter_map(|pooled| {
-            let signature = self.signatures.get_signed_id(&pooled.batch.id)?.signature;
-            Some(Message::Batch {
-                batch: Arc::clone(&pooled.batch),
-                signature,
-                verifiers: pooled.verifiers,
-            })
+    /// Discards what was known about the previous session with `peer`.
+    pub fn handle_peer_connected(&mut self, peer: ValidatorIndex) {
+        self.delivery.handle_peer_connected(peer);
+        self.dissemination.handle_peer_connected(peer);
+        self.send_queues.handle_peer_connected(peer);
+    }
+
+    /// Returns `None` if the batch has committed or expired, or an earlier process signed it.
+    fn create_batch_message(&self, id: &BatchId) -> Option<Message> {
+        let pooled = self.pool.get_batch(id)?;
+        Some(Message::Batch {
+            batch: Arc::clone(&pooled.batch),
+            signature: self.signatures.get_signed_id(id)?.signature,
+            verifiers: pooled.verifiers,
         })
     }
 

@@ -42,7 +42,9 @@ impl BatchExchange {
         }
         let mut stored = BTreeMap::<_, Vec<BatchId>>::new();
         let has_backlog = self.delivery.has_backlog(env.now.monotonic);
-        for (peer, request) in self.server.take_due_requests(env, has_backlog) {
+        for (peer, request) in
+            self.server.take_due_requests(env, &mut self.send_queues, has_backlog)
+        {
             if let Some(pooled) = self.pool.get_batch(&request.id) {
                 env.outbox.send_message(peer, Message::FetchedBatch(Arc::clone(&pooled.batch)));
             } else {

@@ -46,6 +46,8 @@ impl BatchExchange {
     }
 
     pub fn handle_link_statuses(&mut self, env: &mut Environment, links: &[LinkStatus]) {
+        self.send_queues.handle_link_statuses(links);
+        links.iter().for_each(|link| self.continue_resend(env, link.peer));
         let is_backlogged = self.dissemination.handle_link_statuses(env, links);
         let was_limiting = self.builder.send_window.is_limiting();
         self.builder.send_window.start_interval(is_backlogged);

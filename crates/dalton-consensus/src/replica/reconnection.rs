@@ -11,10 +11,9 @@ use crate::{Hello, Identity, Message};
 impl<A: Application> Replica<A> {
     /// Resends everything current, because messages sent to `peer` before now may be lost.
     pub fn handle_peer_connected(&mut self, peer: ValidatorIndex) {
-        self.batches.delivery.handle_peer_connected(peer);
+        self.batches.handle_peer_connected(peer);
         self.env.peers.record_connection(peer, self.env.now.monotonic);
         self.next_leader.take_if(|leader| *leader == peer);
-        self.batches.dissemination.handle_peer_connected(peer);
         self.env
             .outbox
             .send_message(peer, Message::Hello(Box::new(self.env.peers.create_hello(peer))));
@@ -34,9 +33,10 @@ impl<A: Application> Replica<A> {
             self.env.outbox.send_message(peer, Message::Certificate(Arc::clone(certificate)));
         }
         self.resend_proposals(peer);
-        let votes = self.sent_votes.iter().copied().map(Message::Vote);
-        let messages: Vec<_> = votes.chain(self.batches.iter_own_messages(&self.env)).collect();
-        messages.into_iter().for_each(|message| self.env.outbox.send_message(peer, message));
+        for &vote in &self.sent_votes {
+            self.env.outbox.send_message(peer, Message::Vote(vote));
+        }
+        self.batches.start_resend(&mut self.env, peer);
 
         if self.chain.leader == Some(peer) {
             self.views.send_new_view(&mut self.env, &self.chain);
