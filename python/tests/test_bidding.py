@@ -2,7 +2,9 @@
 
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from unittest.mock import ANY
 
 import pytest
 
@@ -13,9 +15,9 @@ from dalton_ledger import (
     Expired,
     NotFoundError,
     OpenBid,
-    Refused,
     Transaction,
     TransactionError,
+    Undetermined,
 )
 
 from .cluster import DAY_MS, Cluster
@@ -45,7 +47,7 @@ def test_stored_bid_is_valid_when_it_is_due(cluster: Cluster, client: Client) ->
     (transaction,) = client.seal_bids(cluster.alice, auction_id, [BID])
     assert transaction.body.expiry_ms > time_ms + 110_000
     early = client.seal_bids(cluster.alice, auction_id, [BID], send_at_ms=time_ms + 600_000)
-    assert client.submit_transactions(early) == [Refused("expiry_too_far")]
+    assert client.submit_transactions(early) == [Undetermined(early[0], ANY, "expiry_too_far")]
     (due,) = client.seal_bids(cluster.alice, auction_id, [BID], send_at_ms=time_ms - 35_000)
     with Client.from_files(cluster.genesis_file) as other_client:
         assert other_client.execute_transaction(Transaction.from_bytes(due.encoding)).id == due.id
@@ -82,6 +84,54 @@ def test_bid_sealed_before_its_lifetime_counts_once_without_a_lookup(
         assert first.result == "bid_in_time"
         assert first.certificate.inclusion == second.certificate.inclusion
         assert client.get_transaction(sealed[0].id) == Expired()
+
+
+def test_error_names_the_bid_that_was_signed_again(cluster: Cluster, client: Client) -> None:
+    key, auction_id = cluster.alice, cluster.create_auction(client, DAY_MS)
+    client.place_bid(key, auction_id, BID)
+    (sealed,) = client.seal_bids(key, auction_id, [BID], send_at_ms=client.get_time_ms() - 600_000)
+    with pytest.raises(TransactionError, match="stale_bid_version") as raised:
+        client.execute_transaction(sealed)
+    assert isinstance(client.get_transaction(raised.value.transaction.id), Committed)
+
+
+def test_bid_in_flight_is_withdrawn(cluster: Cluster) -> None:
+    is_in_flight, is_withdrawn = threading.Event(), threading.Event()
+    held_encodings: list[bytes] = []
+
+    def hold_bid(request: Request) -> Reply:
+        if any(encoding in (request.body or b"") for encoding in held_encodings):
+            is_in_flight.set()
+            is_withdrawn.wait()
+        return request.forward()
+
+    with ExitStack() as stack:
+        proxies = [
+            stack.enter_context(start_proxy(endpoint, "/v1/submissions", hold_bid))
+            for endpoint in cluster.endpoints[:2]
+        ]
+        client = stack.enter_context(Client(cluster.genesis, proxies))
+        executor = stack.enter_context(ThreadPoolExecutor())
+        stack.callback(is_withdrawn.set)
+        key, auction_id = cluster.alice, cluster.create_auction(client, DAY_MS)
+        (bid,) = client.seal_bids(key, auction_id, [BID])
+        held_encodings.append(bid.encoding.hex().encode())
+        placement = executor.submit(client.execute_transaction, bid)
+        assert is_in_flight.wait(60)
+        assert client.withdraw_bid(key, auction_id, 0).result == "withdrawal_before_bid"
+        is_withdrawn.set()
+        with pytest.raises(TransactionError, match="stale_bid_version"):
+            placement.result()
+
+
+def test_expired_bid_is_not_withdrawn(cluster: Cluster, client: Client) -> None:
+    key, auction_id = cluster.alice, cluster.create_auction(client, DAY_MS)
+    (sealed,) = client.seal_bids(key, auction_id, [BID], send_at_ms=client.get_time_ms() - 115_001)
+    assert client.submit_transactions(
+        [Transaction.sign(key, sealed.body.chain_id, sealed.body.operation, sealed.body.expiry_ms)]
+    ) == [Expired()]
+    with pytest.raises(NotFoundError, match="no bid_id 0"):
+        client.withdraw_bid(key, auction_id, 0)
 
 
 def test_prepared_auction_needs_no_lookup_and_no_first_validator(cluster: Cluster) -> None:

@@ -7,6 +7,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
+from unittest.mock import ANY
 
 import pytest
 
@@ -22,11 +23,11 @@ from dalton_ledger import (
     NotFoundError,
     Pending,
     PrivateKey,
-    Refused,
     Roles,
     Settled,
     Transaction,
     TransactionError,
+    Undetermined,
     Verifier,
     VoidOnOutage,
     load_event_certificate,
@@ -111,7 +112,11 @@ def test_outcomes_keep_their_order_across_batches(cluster: Cluster, client: Clie
         *client.sign_transactions(PrivateKey.generate(), [operation]),
     ]
     outcomes = client.submit_transactions([*unaccepted, *transfers, transfers[0]])
-    assert outcomes[:3] == [Expired(), Refused("expiry_too_far"), Refused("unknown_sender")]
+    assert outcomes[:3] == [
+        Expired(),
+        Undetermined(unaccepted[1], ANY, "expiry_too_far"),
+        Undetermined(unaccepted[2], ANY, "unknown_sender"),
+    ]
     ids = [outcome.id for outcome in outcomes[3:] if isinstance(outcome, Committed)]
     assert ids == [transaction.id for transaction in [*transfers, transfers[0]]]
     assert client.get_account(key.public_key) == Account(9_400, Roles())

@@ -26,8 +26,8 @@ pub struct ClientConfig {
     pub lookup_timeout: Duration,
     /// The resend timeout until the client has measured the commit latency.
     pub initial_resend_timeout: Duration,
-    /// A submission of this age ends as refused if every validator that it was sent to has refused
-    /// it, the last one as overloaded. `None` resends it until it expires.
+    /// A submission of this age ends as undetermined if every validator that it was sent to has
+    /// refused it, the last one as overloaded. `None` resends it until it expires.
     pub overload_timeout: Option<Duration>,
     /// Encrypts and authenticates every connection. A validator without TLS is then unreachable.
     pub tls: Option<ClientTls>,

@@ -15,14 +15,7 @@ pub enum Outcome {
     /// Final. The certificate is verified and is for the submitted id. Its result can be a
     /// failure, such as insufficient funds.
     Committed(TransactionCertificate),
-    /// A refusal of the format or signature is checked locally and is final for these bytes.
-    ///
-    /// [`Refusal::UnknownSender`] and [`Refusal::ExpiryTooFar`] come from more than `f` stake.
-    /// Both conditions can end before the expiry, and anyone who holds the bytes can then get
-    /// them committed: submit the same transaction again instead of signing a replacement.
-    ///
-    /// The same holds for [`Refusal::Overloaded`], which may come from a single validator, and is
-    /// an outcome only with [`crate::ClientConfig::overload_timeout`].
+    /// Final for these bytes. The client has checked that their format or signature is invalid.
     Refused(Refusal),
     /// Final. More than `f` stake signed that the transaction has no position and can get none.
     Expired,
@@ -45,6 +38,11 @@ pub enum UndeterminedCause {
     NotRetained,
     #[error("the client was dropped")]
     ClientDropped,
+    /// [`Refusal::UnknownSender`] or [`Refusal::ExpiryTooFar`] from more than `f` stake, or
+    /// [`Refusal::Overloaded`] after [`crate::ClientConfig::overload_timeout`]. Each condition can
+    /// end before the expiry, and any validator that holds the bytes can then commit them.
+    #[error("validators do not accept it at present: {0}")]
+    NotAccepted(Refusal),
 }
 
 /// The transaction was not sent.

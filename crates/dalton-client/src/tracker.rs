@@ -274,7 +274,10 @@ impl Table {
                     self.queued_lookups.extend(id.filter(|id| !self.running_lookups.contains(id)));
                 }
                 Action::Refuse { request_id, refusal } => {
-                    self.finish_entry(request_id, Ok(Outcome::Refused(refusal)));
+                    let Some(entry) = self.entries.get(&request_id) else { continue };
+                    let (id, cause) =
+                        (entry.transaction.get_id(), UndeterminedCause::NotAccepted(refusal));
+                    self.finish_entry(request_id, Err(Undetermined { id, cause }));
                 }
                 Action::ReportFailure { validator, description } => {
                     tracing::debug!(%validator, description, "validator failed");

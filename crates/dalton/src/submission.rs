@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use dalton_client::files::{self, CertificateFile};
-use dalton_client::{Client, Fanout, Outcome, SubmitOptions, SubmitResult};
+use dalton_client::{Client, Fanout, Outcome, SubmitOptions, SubmitResult, UndeterminedCause};
 use dalton_types::{
     AuctionId, DEFAULT_EXPIRY_MS, Operation, PrivateKey, Refusal, Timestamp, Transaction,
     TransactionCertificate, TransactionId, ValidatorIndex,
@@ -66,7 +66,12 @@ impl Submission {
             Some(Ok(Outcome::Refused(refusal))) => report_refusal(id, &refusal),
             Some(Ok(Outcome::Expired)) => report_expiry(id),
             Some(Err(undetermined)) => {
-                report_open_outcome(id, "undetermined", &undetermined.cause.to_string())
+                let mut report =
+                    report_open_outcome(id, "undetermined", &undetermined.cause.to_string());
+                if let UndeterminedCause::NotAccepted(refusal) = undetermined.cause {
+                    report.json["refusal"] = json!(refusal);
+                }
+                report
             }
             None => report_open_outcome(id, "undetermined", "the command was interrupted"),
         }
@@ -276,13 +281,6 @@ fn report_commit(
 fn report_refusal(id: TransactionId, refusal: &Refusal) -> Report {
     let mut report = report_uncommitted(id, "refused", &refusal.to_string());
     report.json["refusal"] = json!(refusal);
-    if matches!(refusal, Refusal::UnknownSender | Refusal::ExpiryTooFar { .. }) {
-        let expiry = format_time(id.get_expiry_ms());
-        report.text += &format!(
-            "\nIf this cause ends before {expiry}, a dishonest validator could still get the \
-             transaction committed. Do not repeat it before then."
-        );
-    }
     report
 }
 

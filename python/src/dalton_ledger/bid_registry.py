@@ -2,7 +2,7 @@
 
 import threading
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 
 from .auctions import SealedAuction
 from .crypto import PrivateKey
@@ -15,6 +15,14 @@ MIN_REMAINING_LIFETIME_MS = 15_000
 MAX_SENT_BID_COUNT = 65_536
 MAX_AUCTION_COUNT = 4_096
 
+BidKey = tuple[bytes, bytes, int]
+
+
+def iterate_bid_keys(transactions: Iterable[Transaction]) -> Iterator[BidKey]:
+    for transaction in transactions:
+        if isinstance(bid := transaction.body.operation, SubmitBid):
+            yield bid.auction_id, transaction.body.sender, bid.bid_id
+
 
 class BidRegistry:
     """Thread-safe."""
@@ -24,8 +32,9 @@ class BidRegistry:
         # A sealed bid maps to its sender's key until its first submission. If it was signed again
         # then, it maps to that transaction, so that every later submission sends the same bytes.
         self._sealed = weakref.WeakKeyDictionary[Transaction, PrivateKey | Transaction]()
-        # The auction id, bidder and bid id of each bid that may have committed, oldest first.
-        self._sent: dict[tuple[bytes, bytes, int], None] = {}
+        # The auction id, bidder and bid id of each bid that may have committed or may still,
+        # oldest first, with the number of its submissions that have not failed.
+        self._sent: dict[BidKey, int] = {}
         self._auctions: dict[bytes, SealedAuction] = {}
 
     def record_auctions(self, auctions: Iterable[SealedAuction]) -> None:
@@ -67,11 +76,18 @@ class BidRegistry:
 
     def record_sent(self, transactions: Iterable[Transaction]) -> None:
         with self._lock:
-            for transaction in transactions:
-                if isinstance(bid := transaction.body.operation, SubmitBid):
-                    self._sent[bid.auction_id, transaction.body.sender, bid.bid_id] = None
-                    if len(self._sent) > MAX_SENT_BID_COUNT:
-                        del self._sent[next(iter(self._sent))]
+            for key in iterate_bid_keys(transactions):
+                self._sent[key] = self._sent.get(key, 0) + 1
+                if len(self._sent) > MAX_SENT_BID_COUNT:
+                    del self._sent[next(iter(self._sent))]
+
+    def record_failed(self, transactions: Iterable[Transaction]) -> None:
+        with self._lock:
+            for key in iterate_bid_keys(transactions):
+                if self._sent.get(key, 0) > 1:
+                    self._sent[key] -= 1
+                else:
+                    self._sent.pop(key, None)
 
     def was_sent(self, auction_id: bytes, bidder: bytes, bid_id: int) -> bool:
         return (auction_id, bidder, bid_id) in self._sent

@@ -33,7 +33,6 @@ from .outcomes import (
     Pending,
     SubmissionInterrupt,
     TransactionError,
-    Undetermined,
     describe_interruption,
 )
 from .runner import Runner
@@ -142,19 +141,20 @@ class Client:
         sent = [self._bids.renew_bid(signed, self._estimate_time_ms) for signed in transactions]
         for transaction in sent:
             logger.info("submitting transaction %s", transaction.id.hex())
+        self._bids.record_sent(sent)
         try:
             outcomes = self._runner.run(submit_transactions(self._cluster, sent, deadline, fanout))
-            self._bids.record_sent(
+            self._bids.record_failed(
                 transaction
                 for transaction, outcome in zip(sent, outcomes, strict=True)
-                if isinstance(outcome, Undetermined)
-                or (isinstance(outcome, Committed) and outcome.is_success)
+                if isinstance(outcome, Expired)
+                or (isinstance(outcome, Committed) and not outcome.is_success)
             )
         except DaltonError:
             # It is raised only before anything is sent.
+            self._bids.record_failed(sent)
             raise
         except BaseException as error:
-            self._bids.record_sent(sent)
             if isinstance(error, KeyboardInterrupt):
                 raise SubmissionInterrupt(sent) from None
             error.add_note(describe_interruption(sent))
@@ -163,6 +163,7 @@ class Client:
 
     def execute_transaction(self, transaction: Transaction) -> Committed:
         """Submits `transaction`, and raises `TransactionError` unless it succeeds."""
+        transaction = self._bids.renew_bid(transaction, self._estimate_time_ms)
         (outcome,) = self.submit_transactions([transaction])
         if not (isinstance(outcome, Committed) and outcome.is_success):
             raise TransactionError(transaction, outcome)
@@ -226,12 +227,18 @@ class Client:
         The ledger applies a withdrawal of any id, because it can precede its bid. A bid that this
         client has sent needs no lookup, and is withdrawn even if it has yet to commit.
         """
-        if not self._bids.was_sent(state.KEY.encode(auction_id), key.public_key, bid_id):
+        was_sent = self._bids.was_sent(state.KEY.encode(auction_id), key.public_key, bid_id)
+        if not was_sent:
             self._check_bid_exists(auction_id, key.public_key, bid_id)
         operation = WithdrawBid(auction_id, bid_id)
         expiry_ms = self._estimate_time_ms() + DEFAULT_LIFETIME_MS
         transaction = Transaction.sign(key, self.verifier.chain_id, operation, expiry_ms)
-        return self.execute_transaction(transaction)
+        (outcome,) = self.submit_transactions([transaction])
+        if isinstance(outcome, Committed) and (
+            outcome.is_success or (was_sent and outcome.result == "withdrawal_before_bid")
+        ):
+            return outcome
+        raise TransactionError(transaction, outcome)
 
     def repay_loan(
         self, key: PrivateKey, loan_id: LoanId, *, principal_cents: int | None

@@ -54,21 +54,18 @@ class Pending:
 
 
 @dataclass(frozen=True)
-class Refused:
-    """Validators refuse the transaction. Whoever has its bytes can commit it until its expiry."""
-
-    code: str
-
-
-@dataclass(frozen=True)
 class Undetermined:
-    """The timeout passed. `transaction` may have committed, or may still: submit it again."""
+    """`transaction` may have committed, or may still until its expiry: submit it again.
+
+    The timeout passed, or validators do not accept it at present for the reason `refusal_code`.
+    """
 
     transaction: Transaction = field(repr=False)
     reason: str
+    refusal_code: str | None = None
 
 
-Outcome = Committed | Expired | Refused | Undetermined
+Outcome = Committed | Expired | Undetermined
 
 
 class TransactionError(DaltonError):

@@ -12,7 +12,7 @@ from .errors import DaltonError, FormatError, UnavailableError
 from .files import Endpoint
 from .lookup import MAX_CONCURRENT_LOOKUP_COUNT, ArchiveSearch, TransactionLookup
 from .operations import SubmitBid, WithdrawBid
-from .outcomes import Committed, Expired, Outcome, Refused, Undetermined
+from .outcomes import Committed, Expired, Outcome, Undetermined
 from .replies import (
     FailedReply,
     Failure,
@@ -141,10 +141,12 @@ class Batch:
         self._refusal_counts[transaction_id] += 1
         # A request that was not refused may have left a copy at a validator.
         is_always_refused = self._refusal_counts[transaction_id] == self._request_count
-        if self._cluster.is_quorum(refusers) or (
+        has_enough_refusers = self._cluster.is_quorum(refusers) or (
             is_always_refused and self._cluster.includes_honest(refusers)
-        ):
-            self._decide(transaction_id, Refused(code))
+        )
+        if has_enough_refusers and (transaction := self._undecided.get(transaction_id)):
+            reason = "validators do not accept it at present"
+            self._decide(transaction_id, Undetermined(transaction, reason, code))
 
     async def _look_up_expired(self, endpoint: Endpoint, ids: list[bytes]) -> None:
         """The refusal `expired` is unsigned, and an earlier copy may have committed."""

@@ -207,7 +207,11 @@ fn convert_result(result: SubmitResult) -> Outcome {
         Ok(dalton_client::Outcome::Committed(certificate)) => {
             Outcome::Certified(Position::new(&certificate.block.header, &certificate.inclusion))
         }
-        Ok(dalton_client::Outcome::Refused(_)) => Outcome::Refused,
+        Ok(dalton_client::Outcome::Refused(_))
+        | Err(dalton_client::Undetermined {
+            cause: dalton_client::UndeterminedCause::NotAccepted(_),
+            ..
+        }) => Outcome::Refused,
         Ok(dalton_client::Outcome::Expired) => Outcome::Expired,
         Err(_) => Outcome::Unanswered,
     }

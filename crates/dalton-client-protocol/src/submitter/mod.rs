@@ -6,8 +6,7 @@
 //! perform every action of [`Submitter::poll_action`]. Each validator index that it passes must be
 //! below [`MAX_VALIDATOR_COUNT`].
 //!
-//! Sending a transaction again is always safe, so nothing here affects what commits. Only
-//! [`Action::Refuse`] is a conclusion.
+//! Sending a transaction again is always safe, so nothing here affects what commits.
 
 mod budget;
 mod health;
@@ -82,7 +81,8 @@ pub enum Action {
     Probe(ValidatorIndex),
     /// The transaction may have expired, which only a lookup decides. Resends continue meanwhile.
     LookUp(RequestId),
-    /// The submission has ended with this refusal.
+    /// The submission has ended with this refusal. The transaction can still commit until its
+    /// expiry, so the driver must report the outcome as unknown.
     Refuse { request_id: RequestId, refusal: Refusal },
     /// For error messages and logs only.
     ReportFailure { validator: ValidatorIndex, description: &'static str },

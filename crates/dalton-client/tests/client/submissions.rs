@@ -209,8 +209,6 @@ async fn true_refusals_are_reported_despite_a_faulty_entry() {
         let other_chain = TransactionBody { chain_id: ChainId::ZERO, ..valid.clone() };
         let expected = valid.chain_id;
         for (transaction, refusal) in [
-            (sign_with_unknown_sender(&cluster), Refusal::UnknownSender),
-            (cluster.sign_transfer(1 << 40), Refusal::ExpiryTooFar { time_ms: START_TIME_MS }),
             (Transaction::from_parts(valid, Signature([7; 64])), Refusal::InvalidSignature),
             (
                 Transaction::from_parts(other_chain, Signature::ZERO),
@@ -219,6 +217,21 @@ async fn true_refusals_are_reported_despite_a_faulty_entry() {
         ] {
             let outcome = submit_transaction(&cluster.create_client(), &transaction).await;
             assert_eq!(outcome, Outcome::Refused(refusal));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_refusal_whose_cause_can_end_leaves_the_outcome_undetermined() {
+    for fault in [Fault::None, Fault::Discard, Fault::Disconnect] {
+        let cluster = Cluster::start_with_faulty_entry(fault).await;
+        for (transaction, refusal) in [
+            (sign_with_unknown_sender(&cluster), Refusal::UnknownSender),
+            (cluster.sign_transfer(1 << 40), Refusal::ExpiryTooFar { time_ms: START_TIME_MS }),
+        ] {
+            let (id, cause) = (transaction.get_id(), UndeterminedCause::NotAccepted(refusal));
+            let result = cluster.create_client().submit(transaction).await;
+            assert_eq!(result, Err(Undetermined { id, cause }));
         }
     }
 }
@@ -351,8 +364,8 @@ async fn overload_is_an_outcome_after_overload_timeout_unless_a_validator_may_ho
     for timeout_ms in [100, 0] {
         cluster.config.overload_timeout = Some(Duration::from_millis(timeout_ms));
         let transaction = cluster.sign_transfer(LIFETIME_MS);
-        let outcome = submit_transaction(&cluster.create_client(), &transaction).await;
-        assert_eq!(outcome, Outcome::Refused(Refusal::Overloaded));
+        let error = cluster.create_client().submit(transaction).await.unwrap_err();
+        assert_eq!(error.cause, UndeterminedCause::NotAccepted(Refusal::Overloaded));
     }
     cluster.mocks[0].set_fault(Fault::Discard);
     cluster.mocks[2].set_fault(Fault::None);

@@ -10,7 +10,7 @@ use std::error::Error;
 use std::time::Duration;
 
 use dalton_archive::{Archive, ArchiveError, Inventory, WindowNumber};
-use dalton_client::Outcome;
+use dalton_client::{Outcome, Undetermined, UndeterminedCause};
 use dalton_types::{Height, Operation, Timestamp, Transaction, ValidatorIndex, ValidatorSet};
 use futures_util::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep, timeout};
@@ -181,12 +181,17 @@ async fn submit_confirmation(
     *last_expiry_ms = expiry_ms.max(last_expiry_ms.add_ms(1));
     let operation = Operation::ConfirmArchive { store_id: context.get_store_id(), height };
     let chain_id = client.get_context().chain_id;
-    match client.submit(Transaction::create(key, chain_id, *last_expiry_ms, operation)).await? {
+    let result =
+        client.submit(Transaction::create(key, chain_id, *last_expiry_ms, operation)).await;
+    if let Err(Undetermined { cause: UndeterminedCause::NotAccepted(refusal), .. }) = &result {
+        return Err(format!("{refusal}; is this archive registered?").into());
+    }
+    match result? {
         Outcome::Committed(certificate) => match certificate.inclusion.entry.result {
             result if result.is_success() => Ok(()),
             result => Err(format!("the transaction's result is {result:?}").into()),
         },
-        Outcome::Refused(refusal) => Err(format!("{refusal}; is this archive registered?").into()),
+        Outcome::Refused(refusal) => Err(refusal.into()),
         Outcome::Expired => Err("the transaction has expired".into()),
     }
 }

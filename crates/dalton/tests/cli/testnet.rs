@@ -79,7 +79,8 @@ fn transfers_report_each_outcome_with_its_exit_status() {
 
     workspace.generate_key("carol.key");
     workspace.assert_error(7, "account get carol.key", "not registered");
-    let refused = workspace.run_json(4, "transfer --key carol.key --to alice.key --amount 1");
+    let refused = workspace.run_json(5, "transfer --key carol.key --to alice.key --amount 1");
+    assert_eq!(refused["status"], "undetermined");
     assert_eq!(refused["refusal"]["reason"], "unknown_sender");
     let unauthorized = workspace.run_json(3, "account register carol.key --key alice.key");
     assert_eq!(unauthorized["result"], "missing_role");
