@@ -53,6 +53,13 @@ pub struct Overlay {
     pub(crate) ids: Vec<ShortId>,
 }
 
+impl Overlay {
+    /// Returns the context of the block's child.
+    pub fn get_context(&self) -> &Arc<ChainContext> {
+        &self.context
+    }
+}
+
 pub(crate) struct State {
     /// The context of the next block.
     pub context: Arc<ChainContext>,

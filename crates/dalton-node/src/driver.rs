@@ -110,6 +110,7 @@ impl Driver {
             let context = &validator.get_identity().context;
             self.health.check_progress(validator, &validator.get_status(now));
             self.membership.apply_changes(context, &mut self.storage, &self.network)?;
+            self.membership.link_prepared_keys(validator, &self.network)?;
             self.report_configurations()?;
         }
         Ok(())

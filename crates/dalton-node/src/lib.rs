@@ -26,6 +26,7 @@ mod node;
 mod opening;
 mod operator_port;
 mod peers;
+mod proof_exchange;
 mod pruning;
 mod recent_blocks;
 mod recovery;

@@ -1,9 +1,10 @@
 //! Following the validator set: its proofs, the peer links, and this validator's own key.
 //!
 //! Links follow the latest configuration that has a proof, which is ahead of the ledger while the
-//! validator replays earlier epochs. Proofs come from committed blocks and, when commits stall,
-//! from other validators' client ports, because the known peers may all have left.
+//! validator replays earlier epochs. Proofs come from committed blocks, from peers and, when commits
+//! stall, from other validators' client ports, because the known peers may all have left.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -12,11 +13,14 @@ use dalton_client::{Endpoint, SharedConfigurations};
 use dalton_network::Network;
 use dalton_storage::{Storage, read_configuration_proofs};
 use dalton_types::{
-    BlockRecord, CertifiedHeader, ChainContext, ConfigurationProof, PublicKey, ValidatorIndex,
+    BlockRecord, CertifiedHeader, ChainContext, ConfigurationProof, PublicKey, Signer,
+    ValidatorIndex,
 };
+use dalton_validator::Validator;
 use rand::seq::SliceRandom;
 
 use crate::error::describe_system_error;
+use crate::proof_exchange::ProofExchange;
 use crate::threads::{ThreadGroup, ThreadPriority};
 use crate::{NodeConfig, NodeError};
 
@@ -29,6 +33,8 @@ const ENDPOINTS_PER_FETCH: usize = 3;
 const RETIREMENT_DELAY: Duration = Duration::from_secs(2);
 /// How long frames from the previous configuration's links may still be queued.
 const RELINK_DELAY: Duration = Duration::from_secs(2);
+/// How long the link to an unconnected validator waits for each key of an uncommitted rotation.
+const KEY_SWITCH_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Membership {
@@ -41,6 +47,9 @@ pub struct Membership {
     /// The configuration of the peer links, and their addresses.
     pub linked_context: Arc<ChainContext>,
     pub peer_addresses: Vec<String>,
+    /// The links that use the key of an uncommitted rotation instead of that in `linked_context`.
+    prepared_keys: BTreeMap<ValidatorIndex, PublicKey>,
+    next_key_switch_at: Instant,
     last_commit_at: Instant,
     relinked_at: Option<Instant>,
     retires_at: Option<Instant>,
@@ -54,6 +63,24 @@ impl Membership {
         config: &NodeConfig,
         genesis_context: Arc<ChainContext>,
         public_key: PublicKey,
+    ) -> Result<Self, NodeError> {
+        Self::load_proofs(config, genesis_context, public_key, None)
+    }
+
+    /// Acts as [`Self::load`], but uses the peer links too before it refuses the key.
+    pub fn load_with_peers(
+        genesis_context: Arc<ChainContext>,
+        exchange: &ProofExchange,
+    ) -> Result<Self, NodeError> {
+        let public_key = exchange.private_key.get_public_key();
+        Self::load_proofs(exchange.config, genesis_context, public_key, Some(exchange))
+    }
+
+    fn load_proofs(
+        config: &NodeConfig,
+        genesis_context: Arc<ChainContext>,
+        public_key: PublicKey,
+        exchange: Option<&ProofExchange>,
     ) -> Result<Self, NodeError> {
         let configurations = SharedConfigurations::new(genesis_context);
         if let Err(error) =
@@ -75,7 +102,7 @@ impl Membership {
             };
             Ok((index, chain.get_latest().clone(), config.list_peer_addresses(&chain, index)?))
         };
-        let (index, linked_context, peer_addresses) = resolve_links().or_else(|_| {
+        let links = resolve_links().or_else(|_| {
             let endpoints = list_endpoints(config, &configurations.get_latest());
             // On a thread of its own, because the caller may be inside another runtime.
             let fetch_proofs = || {
@@ -87,6 +114,25 @@ impl Membership {
                 tracing::warn!("cannot fetch configuration proofs from {failure}");
             }
             resolve_links()
+        });
+        let (index, linked_context, peer_addresses) = links.or_else(|error| {
+            let chain = configurations.get_chain();
+            let result = match (&error, exchange) {
+                (NodeError::NotValidator { .. }, Some(exchange)) => {
+                    exchange.fetch_proofs(&configurations)
+                }
+                // A proof that an endpoint has supplied has another holder.
+                (NodeError::KeyReplaced { .. } | NodeError::Removed { .. }, Some(exchange))
+                    if chain.get_latest().configuration_number == stored_number =>
+                {
+                    exchange.send_proofs(&chain)
+                }
+                _ => return Err(error),
+            };
+            if let Err(error) = result {
+                tracing::warn!(%error, "cannot exchange configuration proofs with the peers");
+            }
+            resolve_links()
         })?;
         Ok(Self {
             configurations,
@@ -96,6 +142,8 @@ impl Membership {
             stored_number,
             linked_context,
             peer_addresses,
+            prepared_keys: BTreeMap::new(),
+            next_key_switch_at: Instant::now(),
             last_commit_at: Instant::now(),
             relinked_at: None,
             retires_at: None,
@@ -136,6 +184,11 @@ impl Membership {
     /// Returns whether the block changes the configuration. `context` is that of its child.
     pub fn handle_commit(&mut self, record: &BlockRecord, context: &ChainContext) -> bool {
         self.last_commit_at = Instant::now();
+        self.append_proof(record, context)
+    }
+
+    /// Builds the proof of `context` if `record` is the last block before it, and returns whether it is.
+    pub fn append_proof(&self, record: &BlockRecord, context: &ChainContext) -> bool {
         let header = &record.header;
         if header.next_configuration_hash == header.configuration_hash {
             return false;
@@ -151,6 +204,7 @@ impl Membership {
     /// Returns whether each sender holds the index that it has in `ledger_context`.
     pub fn are_links_current(&self, ledger_context: &ChainContext) -> bool {
         self.linked_context.configuration_number == ledger_context.configuration_number
+            && self.prepared_keys.is_empty()
             && self.relinked_at.is_none_or(|relinked_at| relinked_at.elapsed() >= RELINK_DELAY)
     }
 
@@ -179,10 +233,61 @@ impl Membership {
             self.peer_addresses = self.config.list_peer_addresses(&chain, self.index)?;
             network.set_validators(&latest.validators, &self.peer_addresses)?;
             self.linked_context = latest.clone();
+            self.prepared_keys.clear();
             self.relinked_at = Some(now);
         }
         Ok(())
     }
+
+    /// While commits stall at a prepared key rotation, alternates the link to each unconnected
+    /// validator between its two keys. That validator may be the only one that saw the rotation
+    /// commit, and then it returns with the new key. A quorum has approved that key, and votes
+    /// count only under the keys of their own configuration.
+    pub fn link_prepared_keys(
+        &mut self,
+        validator: &Validator,
+        network: &Network,
+    ) -> Result<(), NodeError> {
+        let (now, linked) = (Instant::now(), &self.linked_context);
+        if now < self.next_key_switch_at {
+            return Ok(());
+        }
+        let prepared = validator.find_prepared_context().filter(|prepared| {
+            prepared.configuration_number > linked.configuration_number
+                && now >= self.last_commit_at + STALL_THRESHOLD
+        });
+        let select_key = |(index, entry): (_, &dalton_types::ValidatorEntry)| {
+            let public_key = prepared?.validators.get_entry(index)?.public_key;
+            // A connected link keeps its key, and any other switches.
+            let is_selected =
+                self.prepared_keys.contains_key(&index) == validator.is_peer_connected(index);
+            (is_selected && public_key != entry.public_key && index != self.index)
+                .then_some((index, public_key))
+        };
+        let keys: BTreeMap<_, _> =
+            linked.validators.iter_entries().filter_map(select_key).collect();
+        if keys != self.prepared_keys
+            && let Some(context) = replace_keys(linked, keys.clone())
+        {
+            network.set_validators(&context.validators, &self.peer_addresses)?;
+            self.prepared_keys = keys;
+            self.next_key_switch_at = now + KEY_SWITCH_INTERVAL;
+            self.relinked_at = Some(now);
+        }
+        Ok(())
+    }
+}
+
+/// Returns a context for peer links alone, or `None` if an index is vacant or a key is in use.
+pub fn replace_keys(
+    context: &ChainContext,
+    keys: impl IntoIterator<Item = (ValidatorIndex, PublicKey)>,
+) -> Option<ChainContext> {
+    let mut configuration = context.get_configuration();
+    for (index, public_key) in keys {
+        configuration.validators.get_mut(index.to_usize())?.as_mut()?.public_key = public_key;
+    }
+    context.create_successor(context.epoch, configuration).ok()
 }
 
 fn describe_retirement(context: &ChainContext, index: ValidatorIndex) -> NodeError {

@@ -8,7 +8,7 @@ use dalton_client::files;
 use dalton_client::tls::{TlsAcceptor, load_acceptor};
 use dalton_network::{LinkEmulator, Network, NetworkConfig, TrafficCounters};
 use dalton_storage::{Storage, StorageConfig, StorageError, StorageEvent};
-use dalton_types::{Genesis, Nonce, PrivateKey, Signer};
+use dalton_types::{Application, ChainContext, Genesis, Nonce, PrivateKey, Signer};
 use dalton_validator::{Event, HANDOVER_TIMEOUT, Identity, StateMachine, Validator};
 
 use crate::account_limits::AccountLimits;
@@ -25,6 +25,7 @@ use crate::membership::Membership;
 use crate::metrics::CommitMetrics;
 use crate::opening::OpeningWorkers;
 use crate::operator_port::{MonitoredValidator, start_operator_port};
+use crate::proof_exchange::ProofExchange;
 use crate::pruning::Pruning;
 use crate::recent_blocks::RecentBlocks;
 use crate::recovery::LedgerSource;
@@ -100,7 +101,13 @@ impl Node {
     /// Recovers the data directory, then starts the node's threads.
     pub fn start(config: &NodeConfig, options: NodeOptions) -> Result<Self, NodeError> {
         memory::configure_allocator(config.limits.reserved_memory_mib);
-        let credentials = Credentials::load(config)?;
+        let credentials = Credentials::load_with(config, |context, private_key| {
+            let peer_socket = options.peer_socket.as_ref();
+            Membership::load_with_peers(
+                context,
+                &ProofExchange { config, private_key, peer_socket },
+            )
+        })?;
         let Credentials { genesis, private_key, identity, membership, tls } = &credentials;
         let context = &identity.context;
         let _span = tracing::info_span!("validator", index = %identity.index).entered();
@@ -143,6 +150,10 @@ impl Node {
         };
         let ledger;
         (ledger, recovered.recent_blocks) = source.recover_ledger()?;
+        // Until the new configuration commits a block, no connected peer need hold its proof.
+        if let Some(last_record) = recovered.recent_blocks.last() {
+            membership.append_proof(last_record, ledger.get_context());
+        }
         let (height, calibration) = (ledger.get_height(), recovery::load_calibration(&storage));
         let mut validator =
             Validator::new(identity.clone(), ledger, recovered, calibration, clock.read_clocks());
@@ -336,11 +347,20 @@ impl Node {
 
 impl Credentials {
     pub(crate) fn load(config: &NodeConfig) -> Result<Self, NodeError> {
+        Self::load_with(config, |context, private_key| {
+            Membership::load(config, context, private_key.get_public_key())
+        })
+    }
+
+    fn load_with(
+        config: &NodeConfig,
+        load_membership: impl FnOnce(Arc<ChainContext>, &PrivateKey) -> Result<Membership, NodeError>,
+    ) -> Result<Self, NodeError> {
         config.check_ranges()?;
         let (genesis, context) = files::load_genesis(&config.genesis_file)?;
         let private_key = files::load_private_key(&config.key_file)?;
         let context = Arc::new(context);
-        let membership = Membership::load(config, context.clone(), private_key.get_public_key())?;
+        let membership = load_membership(context.clone(), &private_key)?;
         let signer = Arc::new(private_key.clone());
         let incarnation = Nonce(rand::random());
         let identity = Identity { context, index: membership.index, signer, incarnation };

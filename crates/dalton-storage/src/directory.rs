@@ -211,6 +211,12 @@ impl Directory {
     }
 }
 
+/// Returns the index that the data directory `root` is bound to, if it has a readable manifest.
+pub fn read_validator_index(root: &Path) -> Option<ValidatorIndex> {
+    let read_index = |name| Some(read_manifest(&root.join(name)).ok()?.validator);
+    [MANIFEST_FILE, MANIFEST_COPY_FILE].into_iter().find_map(read_index)
+}
+
 /// Returns the space that an unprivileged process can use on the file system of `path`.
 pub fn read_free_bytes(path: &Path) -> Result<u64> {
     let status = rustix::fs::statvfs(path).add_context("stat", path)?;

@@ -24,7 +24,7 @@ mod writer;
 
 pub use calibration::CalibrationStore;
 pub use configurations::read_configuration_proofs;
-pub use directory::{FORMAT_VERSION, StorageConfig, read_free_bytes};
+pub use directory::{FORMAT_VERSION, StorageConfig, read_free_bytes, read_validator_index};
 pub use error::StorageError;
 pub use pruning::BlockPruner;
 pub use reader::{BlockReader, TransactionLookup};

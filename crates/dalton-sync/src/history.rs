@@ -45,10 +45,6 @@ struct Request {
 }
 
 impl HistoryFetcher {
-    pub fn is_awaiting_blocks_from(&self, peer: ValidatorIndex) -> bool {
-        self.request.as_ref().is_some_and(|request| request.source == peer)
-    }
-
     /// Returns the end of the current pause between requests.
     pub fn get_deadline(&self, now: MonotonicTime) -> Option<MonotonicTime> {
         Some(self.next_request_at).filter(|&next_request_at| next_request_at > now)

@@ -15,6 +15,8 @@ use crate::SyncMessage;
 #[derive(Clone, Debug, Default)]
 pub struct Progress {
     pub committed_height: Height,
+    /// The configuration of the block after `committed_height`.
+    pub configuration_number: u64,
     /// A height that an honest peer has committed.
     pub witnessed_height: Height,
     /// The reachable peers, nearest first, and the heights that they claim.

@@ -10,6 +10,7 @@
 //!
 //! So a crash at any point loses only the download in progress. `docs/state-sync.md` has the limits.
 
+mod configurations;
 mod history;
 mod host;
 mod message;
@@ -19,5 +20,5 @@ mod sources;
 mod synchronizer;
 
 pub use host::{Host, Progress};
-pub use message::{SnapshotOffer, SyncMessage, SyncRequest};
+pub use message::{MAX_CONFIGURATIONS_PER_MESSAGE, SnapshotOffer, SyncMessage, SyncRequest};
 pub use synchronizer::Synchronizer;

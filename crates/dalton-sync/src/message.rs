@@ -14,6 +14,7 @@ use dalton_types::{
 pub const HISTORY_RESPONSE_BYTES: u64 = 4 << 20;
 /// Stands for the cost of reading and verifying a block, which an empty one has too.
 const BLOCK_OVERHEAD_BYTES: u64 = 16 << 10;
+pub const MAX_CONFIGURATIONS_PER_MESSAGE: usize = 16;
 
 /// A request with a `configuration_number` is first answered with the proofs of later ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -25,6 +26,8 @@ pub enum SyncRequest {
     /// Answered, from `last_height` down, by each block's record and batches, and then by
     /// [`SyncMessage::HistoryEnd`].
     History { configuration_number: u64, first_height: Height, last_height: Height },
+    /// Answered by the proofs alone, if there are any.
+    Configurations { configuration_number: u64 },
 }
 
 /// All of them travel in order, at bulk priority.

@@ -7,7 +7,9 @@ use dalton_types::{
     ValidatorIndex, get_encoded_size,
 };
 
-use crate::message::{HISTORY_RESPONSE_BYTES, get_block_bytes, get_transfer_duration};
+use crate::message::{
+    HISTORY_RESPONSE_BYTES, MAX_CONFIGURATIONS_PER_MESSAGE, get_block_bytes, get_transfer_duration,
+};
 use crate::{Host, SnapshotOffer, SyncMessage, SyncRequest};
 
 /// Over all peers. It is a quarter of a 1 Gbit/s link.
@@ -18,7 +20,6 @@ const BURST_BYTES: u64 = 256 << 10;
 const MESSAGE_OVERHEAD_BYTES: u64 = 4 << 10;
 /// A further request is dropped, and times out. An honest peer has at most six.
 const MAX_REQUESTS_PER_PEER: usize = 16;
-pub const MAX_CONFIGURATIONS_PER_MESSAGE: usize = 16;
 
 struct Client {
     peer: ValidatorIndex,
@@ -76,6 +77,9 @@ impl Server {
     fn answer_request(&mut self, request: SyncRequest, host: &impl Host) -> Vec<SyncMessage> {
         let mut messages = Vec::new();
         match request {
+            SyncRequest::Configurations { configuration_number } => {
+                messages.extend(list_configurations(configuration_number, host));
+            }
             SyncRequest::Offer { configuration_number } => {
                 messages.extend(list_configurations(configuration_number, host));
                 messages.push(SyncMessage::Offer(self.create_offer(host).map(Box::new)));

@@ -56,10 +56,6 @@ enum PeerState {
 }
 
 impl SnapshotFetcher {
-    pub fn is_awaiting_offer_from(&self, peer: ValidatorIndex) -> bool {
-        self.offer_request.is_some_and(|(source, _)| source == peer)
-    }
-
     pub fn is_busy(&self) -> bool {
         self.offer_request.is_some() || self.download.is_some()
     }

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use dalton_types::{Height, MonotonicTime, ValidatorIndex};
 
+use crate::configurations::ConfigurationFetcher;
 use crate::history::HistoryFetcher;
-use crate::server::{MAX_CONFIGURATIONS_PER_MESSAGE, Server};
+use crate::server::Server;
 use crate::snapshot::SnapshotFetcher;
 use crate::{Host, Progress, SyncMessage};
 
@@ -23,6 +24,7 @@ pub struct Synchronizer {
     stored_height: Height,
     samples_until_restore: u32,
     server: Server,
+    configurations: ConfigurationFetcher,
     snapshot: SnapshotFetcher,
     history: HistoryFetcher,
 }
@@ -35,6 +37,7 @@ impl Synchronizer {
             stored_height: host.get_last_height().max(host.get_snapshot_height()),
             samples_until_restore: 0,
             server: Server::default(),
+            configurations: ConfigurationFetcher::default(),
             snapshot: SnapshotFetcher::default(),
             history: HistoryFetcher::default(),
         }
@@ -55,11 +58,7 @@ impl Synchronizer {
         match message {
             SyncMessage::Request(request) => self.server.queue_request(sender, request),
             SyncMessage::Configurations(proofs) => {
-                let is_awaited = self.snapshot.is_awaiting_offer_from(sender)
-                    || self.history.is_awaiting_blocks_from(sender);
-                if is_awaited && proofs.len() <= MAX_CONFIGURATIONS_PER_MESSAGE {
-                    host.append_configurations(&proofs);
-                }
+                self.configurations.handle_proofs(now, sender, &proofs, host)
             }
             SyncMessage::Offer(offer) => {
                 self.snapshot.handle_offer(now, sender, offer, &self.progress, host);
@@ -90,6 +89,7 @@ impl Synchronizer {
         host: &mut impl Host,
     ) -> Option<MonotonicTime> {
         self.server.send_due_messages(now, host);
+        self.configurations.send_request(now, &self.progress, host);
         if self.stored_height > self.progress.committed_height
             && self.samples_until_restore == 0
             && self.can_restore(host)

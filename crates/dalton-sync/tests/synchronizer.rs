@@ -160,7 +160,7 @@ impl Cluster {
                         peer_heights: peers
                             .map(|peer| (ValidatorIndex(peer), LAST_HEIGHT))
                             .collect(),
-                        is_disk_full: false,
+                        ..Progress::default()
                     });
                 }
                 synchronizer.make_progress(self.now, host);

@@ -143,6 +143,15 @@ impl Validator {
         self.replica.list_unreachable_validators()
     }
 
+    pub fn is_peer_connected(&self, peer: ValidatorIndex) -> bool {
+        self.connected_peers.contains(&peer)
+    }
+
+    /// Returns the context after the highest prepared block, while that block is uncommitted.
+    pub fn find_prepared_context(&self) -> Option<&Arc<dalton_types::ChainContext>> {
+        Some(self.replica.find_prepared_overlay()?.get_context())
+    }
+
     /// Returns the newest own time vote, and when the clock was read for it.
     pub fn get_last_time_vote(&self) -> Option<(TimeReading, MonotonicTime)> {
         self.last_time_vote
@@ -173,6 +182,7 @@ impl Validator {
     pub fn get_progress(&self, is_disk_full: bool) -> Progress {
         Progress {
             committed_height: self.get_ledger().get_height(),
+            configuration_number: self.get_identity().context.configuration_number,
             witnessed_height: self.replica.get_witnessed_height(),
             peer_heights: self.replica.list_peer_heights(),
             is_disk_full,

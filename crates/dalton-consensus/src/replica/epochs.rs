@@ -26,6 +26,22 @@ impl<A: Application> Replica<A> {
     /// Sets the verified proofs from genesis to the latest known configuration.
     pub fn set_configuration_proofs(&mut self, proofs: Arc<[ConfigurationProof]>) {
         self.chain.configuration_proofs = proofs;
+        self.accept_configuration_proof();
+    }
+
+    /// A proof can survive a crash that its block does not, and the keys that it retires cannot
+    /// vote again. So its votes commit the block, which is in the logs of a quorum.
+    fn accept_configuration_proof(&mut self) {
+        let number = self.env.identity.context.configuration_number as usize;
+        if let Some(proof) = self.chain.configuration_proofs.get(number) {
+            self.handle_certificate(self.env.identity.index, Arc::clone(&proof.block.proof.votes));
+        }
+    }
+
+    /// Returns the state after the highest prepared block, if that is executed and uncommitted.
+    pub fn find_prepared_overlay(&self) -> Option<&A::Overlay> {
+        let target = self.chain.rules.get_highest_target()?;
+        self.chain.find_overlay(self.chain.tree.find_header(target.height, target.header_hash)?)
     }
 
     pub(super) fn require_rejoin(&mut self) {

@@ -18,3 +18,4 @@ mod recovery;
 mod rejoin;
 mod repair;
 mod sealing;
+mod update_crashes;

@@ -1,0 +1,114 @@
+//! Exchanging configuration proofs over the peer links, for a key that cannot start a validator.
+//!
+//! A retired key's directory can hold the only proof of its retirement. The block has committed,
+//! but the others may have no quorum with which to commit it again, so the key hands the proof
+//! over. A new key's directory can lack the proof of the rotation, so the key asks for it.
+
+use std::net::UdpSocket;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use dalton_client::SharedConfigurations;
+use dalton_network::{Network, NetworkConfig, NetworkEvent};
+use dalton_storage::read_validator_index;
+use dalton_sync::{MAX_CONFIGURATIONS_PER_MESSAGE, SyncMessage, SyncRequest};
+use dalton_types::{ChainContext, ConfigurationChain, PrivateKey, Signer};
+use dalton_validator::PeerMessage;
+
+use crate::error::describe_system_error;
+use crate::membership::replace_keys;
+use crate::peers::send_message;
+use crate::{NodeConfig, NodeError};
+
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct ProofExchange<'a> {
+    pub config: &'a NodeConfig,
+    pub private_key: &'a PrivateKey,
+    /// Replaces `peer_listen_address`.
+    pub peer_socket: Option<&'a UdpSocket>,
+}
+
+impl ProofExchange<'_> {
+    /// Sends the proofs to each peer that still accepts the key, if the last one retires it.
+    pub fn send_proofs(&self, chain: &ConfigurationChain) -> Result<(), NodeError> {
+        let proofs = chain.get_proofs();
+        let Some((_, earlier_proofs)) = proofs.split_last() else { return Ok(()) };
+        let mut previous = ConfigurationChain::new(chain.get_contexts()[0].clone());
+        previous.append_proofs(earlier_proofs).expect("a prefix of verified proofs is valid");
+        let context = previous.get_latest().clone();
+        let Some(index) = context.validators.find_index(&self.private_key.get_public_key()) else {
+            return Ok(());
+        };
+        tracing::info!("the key is retired; offering the proof to validators that lack it");
+        let last_proofs = &proofs[proofs.len().saturating_sub(MAX_CONFIGURATIONS_PER_MESSAGE)..];
+        let create_message = || SyncMessage::Configurations(last_proofs.to_vec());
+        let addresses = self.config.list_peer_addresses(&previous, index)?;
+        let (network, events) = self.start_network(context, addresses)?;
+        for event in events {
+            if let NetworkEvent::Connected(peer) = event {
+                let message = PeerMessage::Sync(create_message());
+                send_message(&network.get_sender(), Some(peer), &message);
+            }
+        }
+        Ok(())
+    }
+
+    /// Connects as the data directory's validator, and fetches proofs until one lists the key.
+    pub fn fetch_proofs(&self, configurations: &SharedConfigurations) -> Result<(), NodeError> {
+        let (chain, public_key) = (configurations.get_chain(), self.private_key.get_public_key());
+        let Some(index) = read_validator_index(&self.config.data_directory) else { return Ok(()) };
+        let Some(context) = replace_keys(chain.get_latest(), [(index, public_key)]) else {
+            return Ok(());
+        };
+        tracing::info!(%index, "the key is unknown; asking the peers for the proof of a rotation");
+        let addresses = self.config.list_peer_addresses(&chain, index)?;
+        let (network, events) = self.start_network(Arc::new(context), addresses)?;
+        let get_number = || configurations.get_latest().configuration_number;
+        for event in events {
+            let peer = match event {
+                NetworkEvent::Connected(peer) => peer,
+                NetworkEvent::Frame(frame) => {
+                    let previous_number = get_number();
+                    if let Ok(PeerMessage::Sync(SyncMessage::Configurations(proofs))) =
+                        dalton_types::decode(&frame.payload)
+                        && configurations.append_proofs(&proofs).is_ok()
+                        && get_number() > previous_number
+                    {
+                        frame.sender
+                    } else {
+                        continue;
+                    }
+                }
+                _ => continue,
+            };
+            if configurations.get_latest().validators.find_index(&public_key).is_some() {
+                break;
+            }
+            let request = SyncRequest::Configurations { configuration_number: get_number() };
+            let message = PeerMessage::Sync(SyncMessage::Request(request));
+            send_message(&network.get_sender(), Some(peer), &message);
+        }
+        Ok(())
+    }
+
+    /// The events end after [`EXCHANGE_TIMEOUT`]. The frames' permits bound their queue.
+    fn start_network(
+        &self,
+        context: Arc<ChainContext>,
+        addresses: Vec<String>,
+    ) -> Result<(Network, impl Iterator<Item = NetworkEvent> + use<>), NodeError> {
+        let socket = match self.peer_socket {
+            Some(socket) => socket.try_clone(),
+            None => UdpSocket::bind(self.config.peer_listen_address),
+        };
+        let socket = socket.map_err(describe_system_error("listen on peer_listen_address"))?;
+        let (sender, receiver) = mpsc::channel();
+        let config = NetworkConfig::new(context, self.private_key.clone(), addresses);
+        let network = Network::start(config, socket, move |event| drop(sender.send(event)))?;
+        let deadline = Instant::now() + EXCHANGE_TIMEOUT;
+        let receive_event =
+            move || receiver.recv_timeout(deadline.checked_duration_since(Instant::now())?).ok();
+        Ok((network, std::iter::from_fn(receive_event)))
+    }
+}
