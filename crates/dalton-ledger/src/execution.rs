@@ -33,6 +33,7 @@ pub(crate) struct ExecutedBlock {
 
 /// The state that operations read and write.
 struct BlockState<'a> {
+    rules_version: RulesVersion,
     accounts: WorkingSet,
     archives: Archives,
     auctions: AuctionExecution<'a>,
@@ -86,6 +87,7 @@ pub(crate) fn execute_block(
         EpochExecution::new(context, bond_recipients.into_iter().zip(recipient_handles).collect());
     let sealing = SealingExecution::new(&parent.sealing, input.time_ms);
     let mut block = BlockState {
+        rules_version: input.rules_version,
         accounts,
         archives: parent.archives.clone(),
         auctions,
@@ -342,7 +344,11 @@ impl BlockState<'_> {
             {
                 let Self { epochs, accounts, penalties, archives, sealing, market, .. } = self;
                 let is_key_needed = |key: &_| market.market.is_sealing_key_needed(key);
-                if sealing.loses_shares(epochs.context, update, is_key_needed) {
+                let has_new_disk = |validator, time_ms| {
+                    self.rules_version >= RulesVersion::V3
+                        && penalties.has_joined_after(validator, time_ms)
+                };
+                if sealing.loses_shares(epochs.context, update, is_key_needed, has_new_disk) {
                     return TransactionResult::SealingSharesInUse;
                 }
                 epochs.execute_update(accounts, penalties, archives, sender, update, approvals)

@@ -70,17 +70,22 @@ impl SealingExecution {
     }
 
     /// Returns whether `update` removes validators without which a needed key cannot be reshared.
+    /// `has_new_disk` tells whether the validator at an index has had an empty disk after a time.
     pub fn loses_shares(
         &self,
         context: &ChainContext,
         update: &ConfigurationUpdate,
         is_key_needed: impl Fn(&SealingKey) -> bool,
+        has_new_disk: impl Fn(ValidatorIndex, Timestamp) -> bool,
     ) -> bool {
         let is_removed = |holder| iter_removals(update).any(|(index, _)| index == holder);
         self.state.keys.iter().any(|shared| {
             let holders = || shared.round.players.iter().map(|(holder, _)| *holder);
-            let is_lost =
-                |&holder: &_| is_removed(holder) || context.validators.get_entry(holder).is_none();
+            let is_lost = |&holder: &_| {
+                is_removed(holder)
+                    || context.validators.get_entry(holder).is_none()
+                    || has_new_disk(holder, shared.round.start_ms)
+            };
             holders().any(is_removed)
                 && 3 * holders().filter(is_lost).count() >= shared.round.players.len()
                 && is_key_needed(&shared.key)

@@ -2,7 +2,7 @@
 //! repeat it at will.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{Timestamp, ValidatorIndex, ValidatorSet};
+use dalton_types::{MAX_FLUSH_LEAD_MS, Timestamp, ValidatorIndex, ValidatorSet};
 
 use super::Penalties;
 
@@ -48,6 +48,13 @@ impl Penalties {
         record.rejoin_limit = RejoinLimit { last_rejoin_ms: time_ms, backoff_ms };
         record.is_unstarted = false;
         true
+    }
+
+    /// Returns whether `validator` was added or has rejoined in a block after `time_ms`.
+    pub fn has_joined_after(&self, validator: ValidatorIndex, time_ms: Timestamp) -> bool {
+        let record = &self.records[validator.to_usize()];
+        let added_ms = record.min_flush_ms.subtract_ms(MAX_FLUSH_LEAD_MS);
+        added_ms.max(record.rejoin_limit.last_rejoin_ms) > time_ms
     }
 
     /// Returns whether `next` has a quorum without the validators that have yet to send their

@@ -10,7 +10,7 @@ use crate::fixture::{Fixture, GENESIS_ACCOUNT_COUNT, SNAPSHOT_INTERVAL_BLOCKS, g
 
 const REJOIN: Operation = Operation::Rejoin { incarnation: Nonce::ZERO };
 
-fn create_addition(stake: u64, bond_cents: u64, address: &str) -> ConfigurationChange {
+pub fn create_addition(stake: u64, bond_cents: u64, address: &str) -> ConfigurationChange {
     let addresses = ValidatorAddresses { peer: address.to_owned(), client: "[::1]:2".to_owned() };
     let public_key = derive_key("added", 0).get_public_key();
     let validator = ValidatorEntry { public_key, stake: Stake(stake), addresses: Some(addresses) };

@@ -6,7 +6,7 @@ use dalton_types::TransactionResult::*;
 use dalton_types::testing::create_auction_terms;
 use dalton_types::*;
 
-use crate::epochs::{create_removal, create_restake};
+use crate::epochs::{create_addition, create_removal, create_restake};
 use crate::fixture::Fixture;
 
 fn create_confirmation(round: u64, key: u8) -> KeyGenerationStep {
@@ -120,6 +120,39 @@ fn at_the_limit_of_keys_the_newest_is_reshared_and_stays_current() {
         assert_eq!(fixture.ledger.get_sealing_state().keys.len(), count.min(MAX_SEALING_KEYS));
         assert_eq!(fixture.commit_update(&[create_restake(0, count as u64 % 2)]), Applied);
     }
+}
+
+/// Six validators hold one share each of an open auction's key, so one share may be lost.
+fn create_fixture_with_auction(rules_version: RulesVersion) -> Fixture {
+    let mut fixture = Fixture::with_stakes(&[1; 6]);
+    fixture.rules_version = rules_version;
+    fixture.commit_step(0, Start);
+    fixture.confirm_pending_rounds();
+    assert_eq!(fixture.commit_day_long_auction(), Applied);
+    fixture
+}
+
+#[test]
+fn a_validator_at_a_reused_index_does_not_count_as_the_holder_of_its_shares() {
+    for (rules_version, expected) in
+        [(RulesVersion::V2, Applied), (RulesVersion::V3, SealingSharesInUse)]
+    {
+        let mut fixture = create_fixture_with_auction(rules_version);
+        assert_eq!(fixture.commit_update(&[create_removal(0, 1)]), Applied);
+        assert_eq!(fixture.commit_update(&[create_addition(0, 1, "[::1]:1")]), Applied);
+        assert_eq!(fixture.commit_update(&[create_removal(4, 1)]), expected);
+    }
+}
+
+#[test]
+fn the_shares_of_a_rejoined_validator_count_as_lost_until_the_reshare() {
+    let mut fixture = create_fixture_with_auction(RulesVersion::CURRENT);
+    let rejoin = Operation::Rejoin { incarnation: Nonce::ZERO };
+    let block = fixture.create_validator_block(1, [(5, rejoin)]);
+    assert_eq!(block.commit_to(&mut fixture.ledger).results, [Some(Applied)]);
+    assert_eq!(fixture.commit_update(&[create_removal(4, 1)]), SealingSharesInUse);
+    fixture.confirm_pending_rounds();
+    assert_eq!(fixture.commit_update(&[create_removal(4, 1)]), Applied);
 }
 
 #[test]
