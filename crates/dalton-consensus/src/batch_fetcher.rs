@@ -27,8 +27,13 @@ pub const MAX_IN_FLIGHT_BYTES: u64 = 8 << 20;
 const MAX_HEDGED_BYTES: u64 = 128 << 10;
 /// A transfer may take this many times as long as the source's measured rate predicts.
 const TRANSFER_TIME_FACTOR: u32 = 2;
-/// A source that is still delivering gets this many times as long for a request.
+/// The limit on that time for a batch's first two requests, because the measured rate may be outdated
+/// or a Byzantine source's choice. It then doubles per timeout, so that a slow link gets few duplicates.
+const MAX_TRANSFER_ALLOWANCE: Duration = Duration::from_millis(500);
+const MAX_ALLOWANCE_DOUBLING_COUNT: u32 = 4;
+/// A source that is still delivering gets this many times as long for a request, up to a limit.
 const EXTENSION_FACTOR: u32 = 4;
+const MAX_EXTENSION: Duration = Duration::from_secs(1);
 /// Each recent failure of a source counts as this delay in the choice among the sources.
 const FAILURE_PENALTY: Duration = Duration::from_secs(1);
 /// Later blocks can wait for a retry, so they also try the sources that have failed.
@@ -43,6 +48,12 @@ pub fn get_fetch_timeout(peers: &Peers, source: ValidatorIndex) -> Duration {
 
 fn get_round_trip(peers: &Peers, source: ValidatorIndex) -> Duration {
     peers.get_round_trip(source).min(MAX_AWAITED_ROUND_TRIP)
+}
+
+/// Returns what a request gets beyond [`get_fetch_timeout`] for an expected `transfer_time`.
+fn get_transfer_allowance(transfer_time: Duration, failure_count: u32) -> Duration {
+    let doubling_count = failure_count.saturating_sub(1).min(MAX_ALLOWANCE_DOUBLING_COUNT);
+    (TRANSFER_TIME_FACTOR * transfer_time).min(MAX_TRANSFER_ALLOWANCE * (1 << doubling_count))
 }
 
 /// Returns how many peers to ask. It doubles, so `f` silent peers cost a few timeouts, not `f`.
@@ -75,7 +86,8 @@ struct Request {
 
 impl Request {
     fn get_final_deadline(&self) -> MonotonicTime {
-        self.sent_at + EXTENSION_FACTOR * self.deadline.get_duration_since(self.sent_at)
+        let timeout = self.deadline.get_duration_since(self.sent_at);
+        self.sent_at + (EXTENSION_FACTOR * timeout).min(timeout + MAX_EXTENSION)
     }
 }
 
@@ -160,8 +172,19 @@ impl BatchFetcher {
         self.work_stealing.retain_batches(is_missing);
     }
 
+    /// The previous session has lost its requests. They count as timeouts, so that a Byzantine source
+    /// gains nothing by reconnecting.
+    pub fn handle_peer_connected(&mut self, peer: ValidatorIndex) {
+        self.outstanding.remove_source(peer);
+        for request in self.requests.values_mut() {
+            if request.sources.first() == Some(&peer) {
+                request.deadline = request.sent_at;
+            }
+        }
+    }
+
     pub fn has_spare_capacity(&self) -> bool {
-        !self.outstanding.is_full(false)
+        !self.outstanding.is_full()
     }
 
     /// Requests each batch that is not in flight, in the order given, from the source that should
@@ -180,10 +203,11 @@ impl BatchFetcher {
         if blocks.peek().is_none() {
             if self.requests.is_empty() {
                 self.outstanding.reset_limit();
+                self.windows.values_mut().for_each(SourceWindow::restore_initial_size);
             }
             return;
         }
-        self.record_timeouts(now, OVERLOAD_FETCH_DELAY * (mode == FetchMode::Damped).into(), peers);
+        self.record_timeouts(now, mode, peers);
         let ranked_sources = peers.rank_sources();
         let round_trips = ranked_sources.iter().map(|&source| get_round_trip(peers, source));
         self.work_stealing.remove_expired(now, round_trips.max().unwrap_or_default());
@@ -233,9 +257,11 @@ impl BatchFetcher {
                         && ranked_sources.contains(&leader)
                         && !self.outstanding.contains_copy(*id, leader)
                 });
-                if (self.outstanding.is_full(block_index == 0) && fallback.is_none())
-                    || planned_bytes >= 2 * MAX_IN_FLIGHT_BYTES
-                {
+                let is_full = match block_index {
+                    0 => self.outstanding.is_reserve_full(id),
+                    _ => self.outstanding.is_full(),
+                };
+                if (is_full && fallback.is_none()) || planned_bytes >= 2 * MAX_IN_FLIGHT_BYTES {
                     self.deferred_at = Some(now);
                     break 'blocks;
                 }
@@ -296,8 +322,9 @@ impl BatchFetcher {
                     self.outstanding.insert_copy(now, *id, source);
                     messages.entry((block.height, source)).or_default().push(*id);
                 }
-                let deadline =
-                    now + retry_timeout.unwrap_or_default() + TRANSFER_TIME_FACTOR * transfer_time;
+                let deadline = now
+                    + retry_timeout.unwrap_or_default()
+                    + get_transfer_allowance(transfer_time, failure_count);
                 self.requests.insert(
                     *id,
                     Request {
@@ -319,7 +346,8 @@ impl BatchFetcher {
         }
     }
 
-    fn record_timeouts(&mut self, now: MonotonicTime, extension: Duration, peers: &mut Peers) {
+    fn record_timeouts(&mut self, now: MonotonicTime, mode: FetchMode, peers: &mut Peers) {
+        let extension = OVERLOAD_FETCH_DELAY * (mode == FetchMode::Damped).into();
         let mut failed_sources = Vec::new();
         for (id, request) in &mut self.requests {
             let Some(&source) = request.sources.first() else { continue };
@@ -327,11 +355,20 @@ impl BatchFetcher {
             let window = self.windows.entry(source).or_default();
             let transfer_time =
                 window.get_transfer_time(get_round_trip(peers, source), id.size_bytes.into());
-            let max_pause = get_fetch_timeout(peers, source) + TRANSFER_TIME_FACTOR * transfer_time;
+            let max_pause = get_fetch_timeout(peers, source)
+                + get_transfer_allowance(transfer_time, request.failure_count);
             let is_delivering =
                 window.answered_at.is_some_and(|answered_at| now < answered_at + max_pause);
-            let deadline =
-                if is_delivering { request.get_final_deadline() } else { request.deadline };
+            // A source answers in order, except that batches in memory overtake stored ones.
+            let is_skipped = window.last_answered_request > (request.sent_at, request.queued_bytes);
+            let deadline = if is_skipped && mode == FetchMode::Hedged && request.sources.len() == 1
+            {
+                request.deadline.min(request.sent_at + get_fetch_timeout(peers, source))
+            } else if is_delivering {
+                request.get_final_deadline()
+            } else {
+                request.deadline
+            };
             if deadline + extension <= now || is_source_lost {
                 failed_sources.extend(request.sources.drain(..).take(request.holder_count));
                 request.failure_count = request.failure_count.saturating_add(1);

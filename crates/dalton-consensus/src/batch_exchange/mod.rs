@@ -174,6 +174,7 @@ impl BatchExchange {
     pub fn handle_peer_connected(&mut self, peer: ValidatorIndex) {
         self.delivery.handle_peer_connected(peer);
         self.dissemination.handle_peer_connected(peer);
+        self.fetcher.handle_peer_connected(peer);
         self.send_queues.handle_peer_connected(peer);
     }
 

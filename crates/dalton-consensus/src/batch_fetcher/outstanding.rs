@@ -30,8 +30,14 @@ impl OutstandingCopies {
         self.total_bytes
     }
 
-    pub fn is_full(&self, is_lowest_block: bool) -> bool {
-        let reserve_bytes = if is_lowest_block { RESERVE_BYTES } else { 0 };
+    pub fn is_full(&self) -> bool {
+        self.total_bytes >= MIN_LIMIT_BYTES + self.growth_bytes
+    }
+
+    /// Returns whether even `id`, a batch of the lowest block, must wait. The reserve holds at least
+    /// two copies of it.
+    pub fn is_reserve_full(&self, id: &BatchId) -> bool {
+        let reserve_bytes = RESERVE_BYTES.max(2 * u64::from(id.size_bytes));
         self.total_bytes >= MIN_LIMIT_BYTES + self.growth_bytes + reserve_bytes
     }
 
@@ -63,7 +69,16 @@ impl OutstandingCopies {
     }
 
     pub fn remove_expired(&mut self, now: MonotonicTime) {
-        for ((id, _), _) in self.expiry_times.extract_if(.., |_, expires_at| *expires_at <= now) {
+        self.remove_copies(|_, expires_at| expires_at <= now);
+    }
+
+    pub fn remove_source(&mut self, peer: ValidatorIndex) {
+        self.remove_copies(|source, _| source == peer);
+    }
+
+    fn remove_copies(&mut self, is_lost: impl Fn(ValidatorIndex, MonotonicTime) -> bool) {
+        let lost = self.expiry_times.extract_if(.., |(_, source), at| is_lost(*source, *at));
+        for ((id, _), _) in lost {
             self.total_bytes -= u64::from(id.size_bytes);
         }
     }

@@ -21,11 +21,17 @@ const MAX_WINDOW_BYTES: u64 = MAX_IN_FLIGHT_BYTES / 4;
 pub struct SourceWindow {
     pub size_bytes: u64,
     pub answered_at: Option<MonotonicTime>,
+    /// The `sent_at` and `queued_bytes` of that answer's request, which order the source's requests.
+    pub last_answered_request: (MonotonicTime, u64),
 }
 
 impl Default for SourceWindow {
     fn default() -> Self {
-        Self { size_bytes: INITIAL_WINDOW_BYTES, answered_at: None }
+        Self {
+            size_bytes: INITIAL_WINDOW_BYTES,
+            answered_at: None,
+            last_answered_request: Default::default(),
+        }
     }
 }
 
@@ -54,6 +60,12 @@ impl SourceWindow {
         let min_bytes = if elapsed <= target { self.size_bytes } else { self.size_bytes / 2 };
         self.size_bytes = measured_bytes.max(min_bytes).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
         self.answered_at = Some(now);
+        self.last_answered_request = (sent_at, queued_bytes);
+    }
+
+    /// Call this when nothing is missing. The delay that shrank the window may end before the next fetch.
+    pub fn restore_initial_size(&mut self) {
+        self.size_bytes = self.size_bytes.max(INITIAL_WINDOW_BYTES);
     }
 
     pub fn record_timeout(&mut self) {

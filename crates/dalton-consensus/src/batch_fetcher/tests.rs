@@ -218,3 +218,123 @@ fn retries_to_sources_that_answer_nothing_stay_within_the_byte_limit() {
     }
     assert!((10 << 20..=21 << 20).contains(&requested_bytes), "{requested_bytes} bytes in 10 s");
 }
+
+/// Validator 3 fetches the batches of one block from three peers at a round trip of 10 ms.
+struct Fixture {
+    peers: Peers,
+    fetcher: BatchFetcher,
+    mode: FetchMode,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let mut peers = Peers::new(TestChain::new(&[1; 4], 1).context, ValidatorIndex(3));
+        for index in (0..3).map(ValidatorIndex) {
+            let status = Status { committed_height: Height(1), ..Status::default() };
+            peers.record_status(index, status, MonotonicTime(0));
+            peers.set_round_trip(index, Some(Duration::from_millis(10)));
+        }
+        Self { peers, fetcher: BatchFetcher::default(), mode: FetchMode::Normal }
+    }
+
+    fn with_minimal_windows() -> Self {
+        let mut fixture = Self::new();
+        for source in (0..3).map(ValidatorIndex) {
+            let window = fixture.fetcher.windows.entry(source).or_default();
+            (0..10).for_each(|_| window.record_timeout());
+        }
+        fixture
+    }
+
+    /// Returns the requests that are sent at `now_ms` if `ids` are missing.
+    fn request_batches(&mut self, now_ms: u64, ids: &[BatchId]) -> Vec<(ValidatorIndex, BatchId)> {
+        let (time_votes, mut outbox) = (TimeVoteSet::pack([]), Outbox::default());
+        let block =
+            MissingBatches { height: Height(1), time_votes: &time_votes, ids: ids.to_vec() };
+        self.fetcher.request_batches(
+            MonotonicTime(now_ms * 1_000_000),
+            [block].into_iter(),
+            None,
+            self.mode,
+            &mut self.peers,
+            &mut outbox,
+        );
+        let mut requests = Vec::new();
+        while let Some(Action::Send { recipient, message: Message::BatchRequest { ids, .. } }) =
+            outbox.pop_action()
+        {
+            requests.extend(ids.into_iter().map(|id| (recipient, id)));
+        }
+        requests
+    }
+}
+
+fn create_batch_id(flush_ms: u64, size_bytes: u32) -> BatchId {
+    BatchId {
+        owner: ValidatorIndex(3),
+        flush_ms: Timestamp(flush_ms),
+        size_bytes,
+        digest: Digest::ZERO,
+    }
+}
+
+#[test]
+fn a_silent_source_is_replaced_within_700_ms_for_any_window_and_batch_size() {
+    for size_bytes in [100, 100_000, 1 << 20, 4 << 20] {
+        let (mut fixture, ids) =
+            (Fixture::with_minimal_windows(), [create_batch_id(0, size_bytes)]);
+        let (silent_source, _) = fixture.request_batches(0, &ids)[0];
+        let retries = fixture.request_batches(700, &ids);
+        assert!(retries.iter().any(|(source, _)| *source != silent_source), "{size_bytes} bytes");
+    }
+}
+
+#[test]
+fn the_timeout_grows_until_a_large_batch_can_arrive_over_a_slow_link() {
+    let (mut fixture, ids) = (Fixture::with_minimal_windows(), [create_batch_id(0, 4 << 20)]);
+    let count_requests = |now_ms| fixture.request_batches(now_ms, &ids).len();
+    assert_eq!((0..16_000).step_by(50).map(count_requests).sum::<usize>(), 6);
+}
+
+#[test]
+fn a_shrunken_window_is_restored_once_nothing_is_missing() {
+    let (mut fixture, ids) = (Fixture::with_minimal_windows(), [create_batch_id(0, 20_000)]);
+    fixture.request_batches(0, &[]);
+    assert_eq!(fixture.request_batches(0, &ids).len(), 1);
+    assert_eq!(fixture.request_batches(200, &ids).len(), 2);
+}
+
+#[test]
+fn a_request_of_an_ended_session_is_repeated_at_once() {
+    let (mut fixture, ids) = (Fixture::new(), [create_batch_id(0, 4 << 20)]);
+    let (source, _) = fixture.request_batches(0, &ids)[0];
+    fixture.fetcher.handle_peer_connected(source);
+    assert_eq!(fixture.request_batches(1, &ids).len(), 1);
+}
+
+/// One source gets a request for 50 batches, and answers one every 100 ms from `first_answered_index`
+/// on. Returns when a request is first repeated.
+fn measure_retry_ms(first_answered_index: usize, mode: FetchMode) -> Option<u64> {
+    let mut fixture = Fixture::new();
+    (1..3).for_each(|peer| fixture.peers.record_disconnection(ValidatorIndex(peer)));
+    let mut ids: Vec<_> = (0..50).map(|flush_ms| create_batch_id(flush_ms, 10_000)).collect();
+    ids[0].size_bytes = 500_000;
+    fixture.request_batches(0, &ids);
+    fixture.mode = mode;
+    (100..4000).step_by(100).find(|&now_ms| {
+        let (now, id) = (MonotonicTime(now_ms * 1_000_000), ids.remove(first_answered_index));
+        fixture.fetcher.handle_answer(now, ValidatorIndex(0), &id, &mut fixture.peers);
+        !fixture.request_batches(now_ms, &ids).is_empty()
+    })
+}
+
+#[test]
+fn a_source_that_answers_slowly_gains_at_most_one_second() {
+    assert_eq!(measure_retry_ms(0, FetchMode::Hedged), Some(1700));
+}
+
+#[test]
+fn a_skipped_request_gets_no_transfer_time_while_commits_are_paused() {
+    assert_eq!(measure_retry_ms(1, FetchMode::Hedged), Some(200));
+    assert_eq!(measure_retry_ms(1, FetchMode::Normal), Some(1700));
+}
