@@ -5,6 +5,7 @@
 //! uncommitted bid for it is flushed again in one of them. Those may overdraw the bucket, and a bid
 //! is admitted only while the overdraft covers all that are uncommitted.
 
+mod lost_bids;
 #[cfg(test)]
 mod tests;
 
@@ -18,6 +19,7 @@ use dalton_types::{
     Timestamp, Transaction, TransactionId,
 };
 
+use self::lost_bids::LostBids;
 use crate::Identity;
 use crate::account_shares::{AccountShares, Headroom};
 use crate::allowance::{Allowance, LocalBucket};
@@ -143,6 +145,7 @@ pub struct BatchBuilder {
     /// Of the uncommitted transactions in `unflushed`, `open_batch` and `flushed`.
     ids: HashSet<TransactionId>,
     early_bids: EarlyBids,
+    pub lost_bids: LostBids,
     allowance: Allowance,
     next_cutoff: NextCutoff,
     /// Pays for each flush. It is smaller than the committed bucket, and so runs out first.
@@ -167,6 +170,7 @@ impl BatchBuilder {
             flushed_bytes: [0; 2],
             ids: HashSet::new(),
             early_bids: EarlyBids::default(),
+            lost_bids: LostBids::default(),
             allowance: Allowance::default(),
             next_cutoff: NextCutoff::default(),
             bucket: LocalBucket::default(),
@@ -283,6 +287,14 @@ impl BatchBuilder {
         }
         self.queue_transaction(lane, transaction);
         Ok(())
+    }
+
+    /// Returns what the uncommitted bids can take of the overdraft.
+    pub fn sum_uncommitted_bid_bytes(&self) -> u64 {
+        let [_, bid_slot_bytes] = self.flushed_bytes;
+        self.early_bids.size_bytes
+            + self.unflushed[Lane::DueBids as usize].size_bytes
+            + bid_slot_bytes
     }
 
     /// Returns how much of the overdraft is used, or may be by the uncommitted bids.
@@ -429,11 +441,13 @@ impl BatchBuilder {
         slot_ms: Timestamp,
         contents: BatchContents,
     ) -> Option<(Arc<Batch>, CheckedBatch)> {
-        let credit_bytes = match SlotKind::from_slot(slot_ms)? {
-            SlotKind::Bid => u64::MAX,
-            SlotKind::Regular => self.bucket.refill(now).get_credit_bytes(),
+        let (credit_bytes, max_batch_bytes) = match SlotKind::from_slot(slot_ms)? {
+            SlotKind::Bid => (u64::MAX, self.get_max_bid_batch_bytes()),
+            SlotKind::Regular => {
+                (self.bucket.refill(now).get_credit_bytes(), self.get_max_batch_bytes())
+            }
         };
-        let limit_bytes = credit_bytes.min(self.get_max_batch_bytes());
+        let limit_bytes = credit_bytes.min(max_batch_bytes);
         let start = match contents {
             BatchContents::DueBids => Queue::default(),
             _ => self.take_open_batch(credit_bytes)?,
@@ -495,7 +509,9 @@ impl BatchBuilder {
         for listed in record.batches.iter().filter(|listed| listed.id.owner == own_index) {
             self.rate_limiter.record_commit(listed.id.size_bytes.into());
             for transaction in self.remove_batch(&listed.id).iter().flat_map(|batch| batch.iter()) {
-                self.forget_transaction(transaction);
+                let id = transaction.get_id();
+                let is_dropped = id.is_expired_at(time_ms) || id.expires_too_far_after(time_ms);
+                self.forget_transaction(transaction, is_dropped || !listed.is_valid);
             }
         }
         self.unflushed[Lane::DueBids as usize].retain_transactions(|id| self.ids.contains(id));
@@ -506,7 +522,7 @@ impl BatchBuilder {
                 let operation = &transaction.get_body().operation;
                 let is_reserved = operation.is_bid() || operation.is_for_validators();
                 if transaction.get_id().is_expired_at(time_ms) {
-                    self.forget_transaction(transaction);
+                    self.forget_transaction(transaction, true);
                 } else if self.ids.contains(&transaction.get_id()) {
                     let lane = if is_reserved { Lane::Reserved } else { Lane::Ordinary };
                     self.queue_transaction(lane, transaction.clone());
@@ -521,8 +537,10 @@ impl BatchBuilder {
         queue.transactions.push_back(transaction);
     }
 
-    fn forget_transaction(&mut self, transaction: &Transaction) {
-        self.ids.remove(&transaction.get_id());
+    fn forget_transaction(&mut self, transaction: &Transaction, is_lost: bool) {
+        if self.ids.remove(&transaction.get_id()) && is_lost {
+            self.lost_bids.record_loss(transaction);
+        }
         if transaction.get_body().operation.is_bid() {
             self.early_bids.remove_bid(&transaction.get_id());
         }
@@ -540,5 +558,11 @@ impl BatchBuilder {
     /// A batch stays well below the bucket's size, which shrinks when other owners compete.
     fn get_max_batch_bytes(&self) -> u64 {
         (self.bucket.get_size_bytes() / 2).clamp(MAX_TRANSACTION_BYTES as u64, MAX_BATCH_BYTES)
+    }
+
+    /// Six batches hold the overdraft, also one that is retained from a larger bucket.
+    fn get_max_bid_batch_bytes(&self) -> u64 {
+        let retained_bytes = self.allowance.rate.retained_overdraft.size_bytes;
+        (retained_bytes / 6).clamp(self.get_max_batch_bytes(), MAX_BATCH_BYTES)
     }
 }

@@ -174,8 +174,9 @@ impl BatchPool {
             sum_bytes(owned.filter(|it| it.is_in_bid_slot() == id.is_in_bid_slot()));
         self.receive_limits.get_mut(id.owner.to_usize()).is_some_and(|(allowance, bucket)| {
             // The overdraft depends only on stake, so it needs little slack.
-            let overdraft_bytes = allowance.rate.bid_overdraft_bytes / 4 * 5;
-            backlog_bytes <= RECEIVE_SLACK_FACTOR * allowance.get_max_backlog_bytes()
+            let overdraft_bytes = allowance.rate.get_granted_overdraft_bytes() / 4 * 5;
+            (backlog_bytes <= RECEIVE_SLACK_FACTOR * allowance.get_max_backlog_bytes()
+                || (id.is_in_bid_slot() && backlog_bytes <= overdraft_bytes))
                 && bucket.refill(now).try_charge_batch(id, overdraft_bytes)
         })
     }
@@ -185,7 +186,7 @@ impl BatchPool {
         let owner = id.owner.to_usize();
         self.receive_limits.get(owner).is_some_and(|(allowance, _)| {
             sum_bytes(self.uncommitted[owner].range(..=id).map(|(id, _)| id))
-                <= allowance.committable_bytes + allowance.rate.bid_overdraft_bytes
+                <= allowance.committable_bytes + allowance.rate.get_granted_overdraft_bytes()
         })
     }
 
@@ -194,7 +195,7 @@ impl BatchPool {
     /// another honest validator can get support for many times that.
     pub fn list_prefetchable(&self, supported: &[BatchId]) -> Vec<BatchId> {
         let get_limit = |(allowance, _): &(Allowance, _)| {
-            allowance.committable_bytes + allowance.rate.bid_overdraft_bytes
+            allowance.committable_bytes + allowance.rate.get_granted_overdraft_bytes()
         };
         let mut free_bytes: Vec<_> = self.receive_limits.iter().map(get_limit).collect();
         let try_charge = |id: &BatchId| {
@@ -341,6 +342,22 @@ mod tests {
             assert!(!pool.reserve_capacity(now, &BatchId { size_bytes: u32::MAX, ..batch.id }));
             assert_eq!(pool.reserve_capacity(now, &batch.id), index < MAX_UNCOMMITTED_BATCH_COUNT);
             pool.insert_batch(Arc::new(batch), ValidatorMask::EMPTY, now);
+        }
+    }
+
+    #[test]
+    fn bid_batches_are_accepted_up_to_a_retained_overdraft() {
+        let (mut pool, now) = (create_pool(), MonotonicTime(0));
+        let mut budgets = dalton_types::OwnerBudgets::IDLE;
+        budgets.retain_overdrafts(&TestChain::new(&[1], 1).context, &pool.context);
+        pool.set_allowances(now, Allowance::list_all(&pool.context, &budgets, 0));
+        for slot_ms in SlotKind::Bid.iter_slots(GENESIS_TIME_MS, GENESIS_TIME_MS.add_ms(300)) {
+            let mut batch = Batch::new(ValidatorIndex(0), slot_ms, &[]);
+            batch.id.size_bytes = 1_000_000;
+            let id = batch.id;
+            assert!(pool.reserve_capacity(now, &id));
+            pool.insert_batch(Arc::new(batch), ValidatorMask::EMPTY, now);
+            assert!(pool.is_committable(&id));
         }
     }
 

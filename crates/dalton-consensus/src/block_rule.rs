@@ -183,12 +183,13 @@ fn select_within_bucket<'a>(
 ) -> Vec<BatchId> {
     let (mut bids, regular): (Vec<BatchId>, Vec<_>) =
         candidates.partition(|id| id.is_in_bid_slot());
-    let mut free_bytes = rate.bucket_bytes.max(rate.bid_overdraft_bytes);
+    let overdraft_bytes = rate.get_granted_overdraft_bytes();
+    let mut free_bytes = rate.bucket_bytes.max(overdraft_bytes);
     let mut fits_block = |id: &BatchId| {
         free_bytes.checked_sub(id.size_bytes.into()).map(|rest| free_bytes = rest).is_some()
     };
     bids.retain(&mut fits_block);
-    let mut is_covered = |id: &BatchId| bucket.try_charge_batch(id, rate.bid_overdraft_bytes);
+    let mut is_covered = |id: &BatchId| bucket.try_charge_batch(id, overdraft_bytes);
     let regular = regular.into_iter().filter(|id| u64::from(id.size_bytes) <= rate.bucket_bytes);
     let mut selected: Vec<_> = regular.take_while(|id| fits_block(id) && is_covered(id)).collect();
     selected.extend(bids.into_iter().filter(is_covered));

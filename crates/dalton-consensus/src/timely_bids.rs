@@ -12,7 +12,7 @@ use dalton_types::{
 };
 
 use crate::environment::Environment;
-use crate::timing::TIMELY_BID_MARGIN_MS;
+use crate::timing::{MAX_OBSERVED_SLOT_LEAD_MS, TIMELY_BID_MARGIN_MS};
 
 #[derive(Debug, Default)]
 pub struct TimelyBids {
@@ -46,8 +46,8 @@ impl TimelyBids {
     }
 
     /// Returns the last slot that the timely bids for `cutoff_ms` need, zero if they need none, or
-    /// `None` if one of them is in no bid slot. `bids` yields each copy of an uncommitted bid for that
-    /// cutoff, with its slot if it is flushed.
+    /// `None` if one of them is in no bid slot, or if its block may drop it for its expiry. `bids`
+    /// yields each copy of an uncommitted bid for that cutoff, with its slot if it is flushed.
     pub fn find_last_slot(
         &self,
         env: &Environment,
@@ -60,7 +60,11 @@ impl TimelyBids {
         let untimely: foldhash::HashSet<_> = untimely.map(|(_, id)| id).collect();
         let mut first_slots = foldhash::HashMap::<_, Option<Timestamp>>::default();
         for (slot_ms, id) in bids.filter(|(_, id)| !untimely.contains(id)) {
-            let slot_ms = slot_ms.filter(|&slot_ms| is_bid_slot_of_cutoff(slot_ms, cutoff_ms));
+            let slot_ms = slot_ms.filter(|&slot_ms| {
+                is_bid_slot_of_cutoff(slot_ms, cutoff_ms)
+                    && id.get_expiry_ms() >= cutoff_ms
+                    && !id.expires_too_far_after(slot_ms.subtract_ms(MAX_OBSERVED_SLOT_LEAD_MS))
+            });
             let first_ms = first_slots.entry(id).or_default();
             *first_ms = first_ms.iter().copied().chain(slot_ms).min();
         }

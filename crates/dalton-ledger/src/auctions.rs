@@ -38,6 +38,10 @@ impl Auctions {
         self.open.get(id).or_else(|| self.closed.get(id))
     }
 
+    pub fn iter_open_summaries(&self) -> impl Iterator<Item = &AuctionSummary> {
+        self.open.values()
+    }
+
     pub fn is_open(&self, id: &AuctionId) -> bool {
         self.open.contains_key(id)
     }

@@ -245,6 +245,16 @@ impl Application for Ledger {
         Some(self.get_auction_at(id, self.get_height()).ok()??.cutoff_ms)
     }
 
+    fn list_open_auctions(&self) -> Vec<AuctionId> {
+        let Head { auctions, market, time_ms, .. } = &self.state.head;
+        let sealed = market.iter_auctions().map(|auction| &auction.summary);
+        let summaries = auctions.iter_open_summaries().chain(sealed);
+        summaries
+            .filter(|it| (it.open_ms..it.cutoff_ms).contains(time_ms))
+            .map(|it| it.id)
+            .collect()
+    }
+
     fn is_penalized(&self, validator: ValidatorIndex) -> bool {
         self.state.head.penalties.is_penalized(validator, self.get_time_ms())
     }

@@ -5,16 +5,22 @@
 //! sustained capacity. The latter is at most twice its recent use. Otherwise every idle owner would
 //! be granted all spare capacity, and `f` of them could claim it at the same moment.
 
+use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchId, ChainContext, MAX_TRANSACTION_BYTES, ValidatorIndex};
+use crate::{BatchId, ChainContext, MAX_EXPIRY_MS, MAX_TRANSACTION_BYTES, ValidatorIndex};
 
 pub const MAX_BATCH_BYTES: u64 = 4 << 20;
 /// A bucket holds the refill of one block interval and this time.
 const BUCKET_SLACK_MS: u64 = 350;
 /// Bid slots may overdraw it by the stake share of one block interval and this time.
 const BID_OVERDRAFT_SLACK_MS: u64 = 1050;
+/// An overdraft outlasts its configuration by the lifetime of the bids that were accepted against
+/// it, and by the time that their owner needs to commit the change.
+const OVERDRAFT_RETENTION_MS: u64 = MAX_EXPIRY_MS + 10_000;
 /// The time constant of an owner's recent use.
 const USE_AVERAGING_MS: u64 = 300;
 const MAX_GROWTH_FACTOR: u64 = 2;
@@ -51,6 +57,35 @@ pub struct OwnerRate {
     pub bucket_bytes: u64,
     /// It depends only on stake, so no flood can strand a bid that was accepted against it.
     pub bid_overdraft_bytes: u64,
+    pub retained_overdraft: RetainedOverdraft,
+}
+
+impl OwnerRate {
+    /// Returns the overdraft that the next block grants.
+    pub fn get_granted_overdraft_bytes(&self) -> u64 {
+        self.bid_overdraft_bytes.max(self.retained_overdraft.size_bytes)
+    }
+
+    /// Returns the overdraft that every block in the next `span_ms` grants, whatever configuration
+    /// changes commit meanwhile.
+    pub fn get_guaranteed_overdraft_bytes(&self, span_ms: u64) -> u64 {
+        if span_ms <= self.retained_overdraft.remaining_ms {
+            self.get_granted_overdraft_bytes()
+        } else if span_ms <= OVERDRAFT_RETENTION_MS {
+            self.bid_overdraft_bytes
+        } else {
+            0
+        }
+    }
+}
+
+/// The larger overdraft of an earlier configuration. Blocks still grant it, for the bids that the
+/// owner accepted against it, but the owner accepts no further bid against it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RetainedOverdraft {
+    pub size_bytes: u64,
+    /// In block time.
+    remaining_ms: u64,
 }
 
 /// Negative after a bid slot's overdraft.
@@ -100,11 +135,15 @@ struct OwnerBudget {
 }
 
 /// The committed buckets after one block. The default is that of idle owners.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct OwnerBudgets(Vec<OwnerBudget>);
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct OwnerBudgets {
+    owners: Vec<OwnerBudget>,
+    /// Empty before rules version 3.
+    retained_overdrafts: BTreeMap<ValidatorIndex, RetainedOverdraft>,
+}
 
 impl OwnerBudgets {
-    pub const IDLE: Self = Self(Vec::new());
+    pub const IDLE: Self = Self { owners: Vec::new(), retained_overdrafts: BTreeMap::new() };
 
     /// Returns one element per validator index.
     pub fn list_rates(&self, context: &ChainContext) -> Vec<OwnerRate> {
@@ -135,6 +174,11 @@ impl OwnerBudgets {
                     .max(fair_share),
                 bucket_bytes: bytes_per_s * (interval_ms + BUCKET_SLACK_MS) / 1000,
                 bid_overdraft_bytes: stake_share * (interval_ms + BID_OVERDRAFT_SLACK_MS) / 1000,
+                retained_overdraft: self
+                    .retained_overdrafts
+                    .get(&owner)
+                    .copied()
+                    .unwrap_or_default(),
             }
         };
         validators.iter_indexes().map(create_rate).collect()
@@ -174,12 +218,68 @@ impl OwnerBudgets {
                 (earlier + 1000 * size_bytes) / USE_AVERAGING_MS.saturating_add(elapsed_ms);
             OwnerBudget { bucket, used_bytes_per_s: average.try_into().unwrap_or(u32::MAX) }
         };
-        Self(context.validators.iter_indexes().zip(owners).map(create_budget).collect())
+        let advance_retention = |(&owner, retained): (_, &RetainedOverdraft)| {
+            let remaining_ms = retained.remaining_ms.checked_sub(elapsed_ms)?;
+            Some((owner, RetainedOverdraft { remaining_ms, ..*retained }))
+        };
+        Self {
+            owners: context.validators.iter_indexes().zip(owners).map(create_budget).collect(),
+            retained_overdrafts: self
+                .retained_overdrafts
+                .iter()
+                .filter_map(advance_retention)
+                .collect(),
+        }
+    }
+
+    /// Retains each overdraft that the change from `previous` to `next` lowers.
+    pub fn retain_overdrafts(&mut self, previous: &ChainContext, next: &ChainContext) {
+        let rates = self.list_rates(previous).into_iter().zip(self.list_rates(next));
+        for (owner, (previous_rate, next_rate)) in next.validators.iter_indexes().zip(rates) {
+            if next_rate.bid_overdraft_bytes < previous_rate.bid_overdraft_bytes {
+                let size_bytes = previous_rate.get_granted_overdraft_bytes();
+                let retained =
+                    RetainedOverdraft { size_bytes, remaining_ms: OVERDRAFT_RETENTION_MS };
+                self.retained_overdrafts.insert(owner, retained);
+            }
+        }
     }
 
     fn get_budget(&self, owner: ValidatorIndex) -> OwnerBudget {
         let idle = OwnerBudget { bucket: TokenBucket::FULL, used_bytes_per_s: 0 };
-        self.0.get(owner.to_usize()).copied().unwrap_or(idle)
+        self.owners.get(owner.to_usize()).copied().unwrap_or(idle)
+    }
+}
+
+/// Precedes budgets that have a retained overdraft. Any others are encoded as under rules version 2,
+/// and start with their owner count.
+const RETAINED_OVERDRAFTS_TAG: u32 = u32::MAX;
+
+impl BorshSerialize for OwnerBudgets {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if !self.retained_overdrafts.is_empty() {
+            BorshSerialize::serialize(
+                &(RETAINED_OVERDRAFTS_TAG, &self.retained_overdrafts),
+                writer,
+            )?;
+        }
+        BorshSerialize::serialize(&self.owners, writer)
+    }
+}
+
+impl BorshDeserialize for OwnerBudgets {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let prefix = u32::deserialize_reader(reader)?;
+        if prefix != RETAINED_OVERDRAFTS_TAG {
+            let owners = Vec::deserialize_reader(&mut prefix.to_le_bytes().chain(reader))?;
+            return Ok(Self { owners, ..Self::IDLE });
+        }
+        let (retained_overdrafts, owners) = <(BTreeMap<_, _>, _)>::deserialize_reader(reader)?;
+        if retained_overdrafts.is_empty() {
+            let message = "budgets without retained_overdrafts have no tag";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(Self { owners, retained_overdrafts })
     }
 }
 

@@ -92,6 +92,9 @@ pub trait Application {
     /// Returns `None` if the committed state does not hold the auction.
     fn find_auction_cutoff(&self, id: &AuctionId) -> Option<Timestamp>;
 
+    /// Returns the auctions that take bids at the last committed block's time.
+    fn list_open_auctions(&self) -> Vec<AuctionId>;
+
     /// Returns the budgets after the block of `overlay`, or else after the last committed block.
     fn get_owner_budgets<'a>(&'a self, overlay: Option<&'a Self::Overlay>) -> &'a OwnerBudgets;
 

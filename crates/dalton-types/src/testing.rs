@@ -236,12 +236,22 @@ pub struct StubApplication {
     /// Each overlay is a reference to this, so that the executed blocks can be counted.
     pub overlay: Arc<()>,
     pub cutoff_ms: Option<Timestamp>,
+    /// The open auctions, all with `cutoff_ms`.
+    pub auction_ids: Vec<crate::AuctionId>,
+    pub owner_budgets: OwnerBudgets,
     pub batch_equivocator: Option<ValidatorIndex>,
 }
 
 impl StubApplication {
     pub fn new(context: Arc<ChainContext>) -> Self {
-        Self { context, overlay: Arc::default(), cutoff_ms: None, batch_equivocator: None }
+        Self {
+            context,
+            overlay: Arc::default(),
+            cutoff_ms: None,
+            auction_ids: Vec::new(),
+            owner_budgets: OwnerBudgets::IDLE,
+            batch_equivocator: None,
+        }
     }
 }
 
@@ -274,12 +284,15 @@ impl Application for StubApplication {
     }
 
     fn get_owner_budgets<'a>(&'a self, _: Option<&'a Self::Overlay>) -> &'a OwnerBudgets {
-        static IDLE: OwnerBudgets = OwnerBudgets::IDLE;
-        &IDLE
+        &self.owner_budgets
     }
 
-    fn find_auction_cutoff(&self, _: &crate::AuctionId) -> Option<Timestamp> {
-        None
+    fn find_auction_cutoff(&self, id: &crate::AuctionId) -> Option<Timestamp> {
+        self.cutoff_ms.filter(|_| self.auction_ids.contains(id))
+    }
+
+    fn list_open_auctions(&self) -> Vec<crate::AuctionId> {
+        self.auction_ids.clone()
     }
 
     fn is_penalized(&self, _: ValidatorIndex) -> bool {

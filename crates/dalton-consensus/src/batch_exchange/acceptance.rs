@@ -1,11 +1,15 @@
 //! Accepting only what the links can deliver, and stating at a cutoff where the accepted bids are.
 
+#[cfg(test)]
+mod tests;
+
 use dalton_types::{
     Application, CUTOFF_GUARD_MS, MIN_CUTOFF_NOTICE_MS, Refusal, Stake, Timestamp, Transaction,
     ValidatorIndex,
 };
 
 use super::BatchExchange;
+use crate::allowance::Allowance;
 use crate::chain_state::ChainState;
 use crate::environment::Environment;
 use crate::timer::Timer;
@@ -90,25 +94,50 @@ impl BatchExchange {
         chain: &ChainState<impl Application>,
         close_ms: Timestamp,
     ) -> Option<Timestamp> {
-        // A process that ended recently may have accepted bids and lost them.
+        // The slots of an earlier process may hold batches that this one does not know.
         if close_ms <= self.inherited_bid_slot_ms || !env.is_voter() {
             return None;
         }
-        let cutoff_ms = close_ms.add_ms(CUTOFF_GUARD_MS);
-        // Until then a further auction with this cutoff may be in a block that has not committed here.
-        let are_all_known =
-            chain.tree.committed_header.time_ms.add_ms(MIN_CUTOFF_NOTICE_MS) >= cutoff_ms;
-        let find_cutoff = |id| {
-            chain.application.find_auction_cutoff(&id).or((!are_all_known).then_some(cutoff_ms))
+        let (cutoff_ms, committed_ms) =
+            (close_ms.add_ms(CUTOFF_GUARD_MS), chain.tree.committed_header.time_ms);
+        // Until then a block that has not committed here may give another auction this cutoff, by
+        // creating or extending it.
+        let are_all_known = committed_ms.add_ms(MIN_CUTOFF_NOTICE_MS) >= cutoff_ms;
+        let has_cutoff = |id| match chain.application.find_auction_cutoff(&id) {
+            Some(known_ms) if known_ms >= cutoff_ms => known_ms == cutoff_ms,
+            Some(known_ms) if known_ms <= committed_ms => false,
+            _ => !are_all_known,
         };
         let is_for_cutoff = |transaction: &Transaction| {
-            let auction_id = transaction.get_body().operation.get_bid_auction();
-            auction_id.and_then(find_cutoff) == Some(cutoff_ms)
+            transaction.get_body().operation.get_bid_auction().is_some_and(has_cutoff)
                 && self.builder.contains_transaction(&transaction.get_id())
         };
+        if self.builder.lost_bids.may_affect_auction(has_cutoff) {
+            return None;
+        }
         let bids = self.builder.iter_uncommitted().filter(|(_, bid)| is_for_cutoff(bid));
         let bids = bids.map(|(slot_ms, bid)| (slot_ms, bid.get_id()));
-        self.timely_bids.find_last_slot(env, cutoff_ms, bids)
+        let slot_ms = self.timely_bids.find_last_slot(env, cutoff_ms, bids)?;
+        (slot_ms == Timestamp(0) || self.are_bids_within_overdraft(env, chain, cutoff_ms))
+            .then_some(slot_ms)
+    }
+
+    /// Returns whether every block up to `cutoff_ms` takes each supported own batch in a bid slot.
+    ///
+    /// Only such batches add to the debt, and they have the first claim to a block. So this holds
+    /// whichever blocks follow the committed one, and support in the certificate implies inclusion.
+    fn are_bids_within_overdraft(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        cutoff_ms: Timestamp,
+    ) -> bool {
+        let budgets = chain.application.get_owner_budgets(None);
+        let allowance =
+            Allowance::list_all(&env.identity.context, budgets, 0)[env.identity.index.to_usize()];
+        let span_ms = cutoff_ms.get_ms_since(chain.tree.committed_header.time_ms);
+        allowance.committed_debt_bytes + self.builder.sum_uncommitted_bid_bytes()
+            <= allowance.rate.get_guaranteed_overdraft_bytes(span_ms)
     }
 
     pub fn take_receipt(&mut self, env: &Environment, owner: ValidatorIndex) -> BatchReceipt {

@@ -35,6 +35,8 @@ impl BatchExchange {
         let next_cutoff =
             chain.application.find_next_cutoff(now_ms).map(describe_cutoff).unwrap_or_default();
         self.set_allowances(env, allowances, next_cutoff);
+        let start_ms = env.is_clock_synchronized.then(|| self.slots.get_start_ms(env));
+        self.builder.lost_bids.update_auctions(chain, start_ms);
         self.builder.resolve_cutoffs(|id| chain.application.find_auction_cutoff(id));
         self.builder.queue_due_bids(now_ms);
         self.schedule_bid_flush(env, chain);

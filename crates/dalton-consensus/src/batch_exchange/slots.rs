@@ -66,10 +66,15 @@ impl SlotAllocator {
         assert!(previous_ms < slot_ms, "slot {slot_ms} may already be signed");
     }
 
+    /// Returns the start of the process, by the clock as it is now.
+    pub fn get_start_ms(&self, env: &Environment) -> Timestamp {
+        let uptime = env.now.monotonic.get_duration_since(self.started_at);
+        env.now.to_timestamp().subtract_ms(uptime.as_millis() as u64)
+    }
+
     /// A lost or rolled-back log lacks the reservation, so the clock bounds the earlier slots too.
     fn get_last_used_ms(&self, env: &Environment, kind: SlotKind) -> Timestamp {
-        let uptime = env.now.monotonic.get_duration_since(self.started_at);
-        let start_ms = env.now.to_timestamp().subtract_ms(uptime.as_millis() as u64);
+        let start_ms = self.get_start_ms(env);
         self.last_slots_ms[kind as usize].max(start_ms.add_ms(MAX_OBSERVED_SLOT_LEAD_MS))
     }
 }

@@ -42,7 +42,7 @@ impl PeerLimits {
         self.receive_bucket.set_rate(now, bytes_per_s, size_bytes);
         // Otherwise an owner whose share grows would fall into the lower half, where all is verified.
         self.receive_bucket.refill(now).balance_bytes += growth_bytes as i64 / 2;
-        self.bid_overdraft_bytes = BID_OVERDRAFT_FACTOR * rate.bid_overdraft_bytes;
+        self.bid_overdraft_bytes = BID_OVERDRAFT_FACTOR * rate.get_granted_overdraft_bytes();
         self.relay_bucket.set_rate(
             now,
             RELAY_RATE_FACTOR * rate.bytes_per_s,

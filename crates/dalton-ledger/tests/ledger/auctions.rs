@@ -4,6 +4,7 @@ use dalton_ledger::*;
 use dalton_types::TransactionResult::*;
 use dalton_types::*;
 
+use crate::epochs::create_restake;
 use crate::fixture::*;
 
 /// Announces an auction that opens 1 s and has its cutoff 3 s after the last block.
@@ -137,4 +138,50 @@ fn version_1_limits_open_auctions_and_removes_the_oldest_closed_ones() {
     fixture.commit_transactions(fixture.get_time_after(20_000), &[]);
     assert_eq!(fixture.commit_operation(1, create_bid(oldest.id, 0, 0)).result, UnknownAuction);
     assert_eq!(announce_auctions(&mut fixture, 0, 1)[0].result, Applied);
+}
+
+fn commit_restake(fixture: &mut Fixture, rules_version: RulesVersion, stake: u64) {
+    let update = fixture.create_update(&[create_restake(0, stake)], &[1, 2, 3, 4, 5]);
+    let time_ms = fixture.get_time_after(1);
+    let transaction = fixture.chain.sign_operation(0, time_ms.add_ms(1000), update);
+    let block = TestBlock { rules_version, ..fixture.create_child(time_ms, &[transaction]) };
+    assert_eq!(block.commit_to(&mut fixture.ledger).results, [Some(Applied)]);
+}
+
+#[test]
+fn a_departed_validator_is_unconfirmed_in_every_auction_in_which_it_could_accept_bids() {
+    for (rules_version, open_delay_ms, is_unconfirmed) in [
+        (RulesVersion::V2, 0, false),
+        (RulesVersion::V3, 0, true),
+        (RulesVersion::V3, 60_000, false),
+    ] {
+        let mut fixture = Fixture::new();
+        let (open_ms, cutoff_ms) =
+            (fixture.get_time_after(open_delay_ms), fixture.get_time_after(3_600_000));
+        let id = fixture
+            .commit_operation(0, Operation::AnnounceAuction { open_ms, cutoff_ms })
+            .id
+            .into();
+        assert_eq!(fixture.ledger.list_open_auctions().contains(&id), open_delay_ms == 0);
+        commit_restake(&mut fixture, rules_version, 0);
+        let expected = is_unconfirmed.then(|| ValidatorIndex(0).into());
+        assert_eq!(fixture.get_auction(id).unwrap().unconfirmed_validators, expected);
+    }
+}
+
+#[test]
+fn a_lowered_overdraft_is_retained_for_the_lifetime_of_the_accepted_bids() {
+    for rules_version in [RulesVersion::V2, RulesVersion::V3] {
+        let mut fixture = Fixture::with_stakes(&[100; 6]);
+        let get_overdraft = |ledger: &Ledger| {
+            let budgets: OwnerBudgets = decode(&encode(ledger.get_owner_budgets(None))).unwrap();
+            budgets.list_rates(ledger.get_context())[0].get_granted_overdraft_bytes()
+        };
+        let previous_bytes = get_overdraft(&fixture.ledger);
+        commit_restake(&mut fixture, rules_version, 1);
+        for is_retained in [rules_version == RulesVersion::V3, false] {
+            fixture.commit_transactions(fixture.get_time_after(MAX_EXPIRY_MS), &[]);
+            assert_eq!(get_overdraft(&fixture.ledger) == previous_bytes, is_retained);
+        }
+    }
 }
