@@ -22,6 +22,12 @@ const MAX_ECHO_AGE_NS: u64 = 6_000_000_000;
 /// Covers 200 ppm between the monotonic clocks, over the filter window and the oldest echo.
 const DRIFT_MARGIN: Nanoseconds = 2 * MILLISECOND;
 
+/// Two monotonic clocks diverge by at most the elapsed time divided by this: 200 ppm.
+const MONOTONIC_DRIFT_DIVISOR: u64 = 5000;
+/// An unreachable peer's source may have been repaired, so its last measurement expires. The slew
+/// after a leap second takes 500 s.
+const MAX_SOURCE_MEASUREMENT_AGE_NS: u64 = 3_600_000_000_000;
+
 /// The offsets of this validator's clocks from its monotonic clock.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct ClockOffsets {
@@ -214,6 +220,19 @@ impl Link {
         self.estimate_jump = if self.is_asymmetry_known && jump > DRIFT_MARGIN { jump } else { 0 };
         self.is_asymmetry_known |= limit <= DRIFT_MARGIN;
         self.asymmetry = self.asymmetry.clamp(-limit, limit);
+    }
+
+    /// Bounds the peer's source minus this validator's, unless the former has stepped since the last
+    /// exchange. The link need not be fresh.
+    pub fn extrapolate_source_bounds(
+        &self,
+        own: ClockOffsets,
+        now: MonotonicTime,
+    ) -> Option<Interval> {
+        let age_ns = now.0.saturating_sub(self.exchanged_at?.0);
+        let bounds = self.get_bounds().filter(|_| age_ns <= MAX_SOURCE_MEASUREMENT_AGE_NS)?;
+        let margin = DRIFT_MARGIN + Nanoseconds::from(age_ns / MONOTONIC_DRIFT_DIVISOR);
+        Some(bounds.widen_by(margin).shift_by(self.peer_offsets.source - own.source))
     }
 
     /// Returns `None` unless the link is fresh.

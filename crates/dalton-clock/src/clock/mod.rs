@@ -2,6 +2,7 @@
 
 mod alignment;
 mod reporting;
+mod source_steps;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -89,6 +90,7 @@ enum State {
 /// - **Cap.** No rule moves it more than 25 ms beyond its own source and those that more than `f`
 ///   stake is proven to have, unless two honest sources are proven to be over 40 ms apart. Then it
 ///   may move as much further as sources can have drifted, or any distance if one has a fault.
+/// - **Source steps.** A step of the source moves no clock while more than `f` stake contradicts it.
 /// - **Holdover.** Without a quorum it runs on the monotonic clock, and signs for at most 10 s
 ///   unless its source is known to be accurate.
 #[derive(Debug)]
@@ -393,7 +395,9 @@ impl Clock {
             return false;
         }
         self.last_quorum_at = now.monotonic;
+        let allowed_moves = self.defer_move_to_cap(allowed_moves, now);
         if self.state != State::Tracking {
+            self.discount_refuted_jumps(&mut survey);
             return self.align_clock(&survey, allowed_moves, now);
         }
         survey.offsets.retain(|offset| offset.is_synchronized);

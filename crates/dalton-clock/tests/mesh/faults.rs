@@ -196,6 +196,90 @@ fn leap_second_on_half_of_the_sources_steps_no_clock() {
     }
 }
 
+/// Steps the sources of the last half of a settled mesh, whose sources stay disciplined.
+fn start_mesh_with_leap_second(
+    validator_count: usize,
+    step_ns: i64,
+    stated_error_ns: Option<i64>,
+) -> Mesh {
+    let mut mesh = Mesh::new(&vec![1; validator_count], 12).with_sources(1, 0);
+    mesh.machines.iter_mut().for_each(|machine| machine.discipline_interval_ns = 4 * SECOND);
+    let mut mesh = mesh.start_all();
+    mesh.run_for(10 * SECOND);
+    mesh.machines.iter_mut().for_each(|machine| machine.step_count = 0);
+    for machine in &mut mesh.machines[validator_count / 2..] {
+        machine.step_source(step_ns, stated_error_ns);
+    }
+    mesh
+}
+
+#[track_caller]
+fn assert_no_step_for(mesh: &mut Mesh, duration_s: i64) {
+    let spread_ms = mesh.run_for(duration_s * SECOND).spread_ms;
+    let step_counts: Vec<_> = mesh.machines.iter().map(|machine| machine.step_count).collect();
+    assert!(step_counts.iter().all(|&count| count == 0), "step_counts={step_counts:?}");
+    assert!(spread_ms <= 10.0, "spread_ms={spread_ms}");
+    assert!(mesh.are_honest_synchronized() && mesh.list_penalized().is_empty());
+}
+
+#[test]
+fn forward_leap_second_on_half_of_the_sources_steps_no_clock() {
+    for stated_error_ns in STATED_ERRORS_NS {
+        for validator_count in [2, 4, 6, 10, 64] {
+            let mut mesh = start_mesh_with_leap_second(validator_count, SECOND, stated_error_ns);
+            assert_no_step_for(&mut mesh, 10);
+        }
+    }
+}
+
+#[test]
+fn validator_that_stops_after_a_leap_second_causes_no_step() {
+    for stated_error_ns in STATED_ERRORS_NS {
+        for step_ns in [-SECOND, SECOND] {
+            for (validator_count, stopped_indexes) in
+                [(4, 0..1), (4, 3..4), (10, 0..3), (10, 7..10)]
+            {
+                let mut mesh =
+                    start_mesh_with_leap_second(validator_count, step_ns, stated_error_ns);
+                assert_no_step_for(&mut mesh, 60);
+                mesh.machines[stopped_indexes].iter_mut().for_each(|machine| machine.clock = None);
+                // The slew to the median source takes up to 500 s.
+                assert_no_step_for(&mut mesh, 560);
+            }
+        }
+    }
+}
+
+#[test]
+fn restart_and_partition_after_a_leap_second_keep_the_time_while_a_validator_is_down() {
+    for step_ns in [-SECOND, SECOND] {
+        let mut mesh = start_mesh_with_leap_second(4, step_ns, FALSE_ERROR_NS);
+        mesh.run_for(4 * SECOND);
+        mesh.machines[0].clock = None;
+        for is_connected in [true, false, true] {
+            mesh.network.change_paths(|_, _, path| path.is_connected = is_connected);
+            mesh.run_for(3 * SECOND).assert_within(10.0, 50.0);
+        }
+        mesh.start_process(2);
+        mesh.run_for(5 * SECOND).assert_within(10.0, 50.0);
+        assert!(mesh.are_honest_synchronized());
+    }
+}
+
+#[test]
+fn clocks_follow_a_repair_of_all_sources_while_a_validator_is_down() {
+    for error_ns in [-SECOND, SECOND] {
+        let mut mesh = Mesh::new(&[1; 4], 13).with_sources(1, 0);
+        mesh.machines.iter_mut().for_each(|machine| machine.step_source(error_ns, FALSE_ERROR_NS));
+        let mut mesh = mesh.start_all();
+        mesh.run_for(10 * SECOND);
+        mesh.machines[0].clock = None;
+        mesh.machines.iter_mut().for_each(|machine| machine.step_source(-error_ns, None));
+        mesh.run_for(5 * SECOND);
+        mesh.run_for(5 * SECOND).assert_within(45.0, 45.0);
+    }
+}
+
 #[test]
 fn validator_keeps_signing_accurate_time_while_a_time_daemon_slews_its_source() {
     // 83,333 ppm, the default limit of chrony.
