@@ -31,7 +31,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: The validator has lost its log and still may not vote.
+          summary: The validator still lacks its log, its sealing shares or blocks. Replace no other disk.
       - alert: DaltonCommitLagHigh
         expr: histogram_quantile(0.99, rate(dalton_commit_lag_seconds_bucket[5m])) > 1
         for: 10m

@@ -89,6 +89,8 @@ pub enum Query {
         start: super::StatementCursor,
         end_ms: dalton_types::Timestamp,
     },
+    /// Answered by a validator with [`Reply::ReplicationStatus`], also while it is unavailable.
+    ReplicationStatus,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -139,6 +141,7 @@ pub enum Reply {
     ArchiveStatus(Box<super::ArchiveStatus>),
     Data(super::DataPart),
     AccountStatement(super::StatementPage),
+    ReplicationStatus(dalton_types::ReplicationStatus),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]

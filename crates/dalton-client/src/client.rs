@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use dalton_types::{
     Account, AuctionId, AuctionSummary, ChainContext, ClockStatus, ConfigurationChain,
-    DEFAULT_EXPIRY_MS, Height, Operation, PublicKey, Signer, Timestamp, Transaction, TransactionId,
-    ValidatorIndex, ValidatorStatus,
+    DEFAULT_EXPIRY_MS, Height, Operation, PublicKey, ReplicationStatus, Signer, Timestamp,
+    Transaction, TransactionId, ValidatorIndex, ValidatorStatus,
 };
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
@@ -182,6 +182,18 @@ impl Client {
     ) -> Result<ValidatorStatus, LookupError> {
         self.query_validator(validator, Query::Status, |reply| match reply {
             Reply::Status(status) => Some(status),
+            _ => None,
+        })
+        .await
+    }
+
+    /// Returns what one validator claims to lack, unverified, in a single attempt.
+    pub async fn get_replication_status(
+        &self,
+        validator: ValidatorIndex,
+    ) -> Result<ReplicationStatus, LookupError> {
+        self.query_validator(validator, Query::ReplicationStatus, |reply| match reply {
+            Reply::ReplicationStatus(status) => Some(status),
             _ => None,
         })
         .await

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use dalton_types::{Height, ValidatorStatus};
+use dalton_types::{Height, ReplicationStatus, ValidatorStatus};
 use dalton_validator::Validator;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -58,7 +58,7 @@ impl HealthMonitor {
     }
 
     pub fn check_history(&mut self, history_start: Height, pruned_height: Height) {
-        let is_complete = history_start <= pruned_height.add_blocks(1);
+        let is_complete = is_history_complete(history_start, pruned_height);
         match (std::mem::replace(&mut self.is_history_complete, is_complete), is_complete) {
             (true, false) => tracing::warn!(%history_start, "fetching missing blocks from peers"),
             (false, true) => tracing::info!("the stored history is complete"),
@@ -100,6 +100,22 @@ impl HealthMonitor {
                 self.stall = Some((cause, now));
             }
         }
+    }
+}
+
+fn is_history_complete(history_start: Height, pruned_height: Height) -> bool {
+    history_start <= pruned_height.add_blocks(1)
+}
+
+pub fn get_replication_status(
+    validator: &Validator,
+    status: ValidatorStatus,
+    pruned_height: Height,
+) -> ReplicationStatus {
+    ReplicationStatus {
+        status,
+        lacks_shares: validator.count_keys_without_shares() > 0,
+        lacks_history: !is_history_complete(status.history_start, pruned_height),
     }
 }
 

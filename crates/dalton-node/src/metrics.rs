@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU64;
 
 use dalton_types::{
-    BlockHeader, StandingState, Timestamp, ValidatorIndex, ValidatorStatus, find_archived_height,
+    BlockHeader, ReplicationStatus, StandingState, Timestamp, ValidatorIndex, find_archived_height,
 };
 use dalton_validator::Validator;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -40,9 +40,10 @@ impl CommitMetrics {
 /// Returns the metrics that only the protocol thread can read.
 pub fn create_registry(
     validator: &Validator,
-    status: ValidatorStatus,
+    replication: ReplicationStatus,
     required_archive_count: u32,
 ) -> Registry {
+    let status = replication.status;
     let mut registry = Registry::with_prefix("dalton");
     let context = &validator.get_identity().context;
     let labels = [
@@ -74,7 +75,11 @@ pub fn create_registry(
         ("leading", "1 if this validator leads", is_leader.into()),
         ("ready", "1 if /ready succeeds", status.is_ready().into()),
         ("voting", "1 if this validator has stake and may vote", status.is_voting.into()),
-        ("rejoining", "1 if it has lost its log and may not vote yet", status.is_rejoining.into()),
+        (
+            "rejoining",
+            "1 while it lacks its log, its sealing shares or blocks",
+            (!replication.is_complete()).into(),
+        ),
         ("admission_limited", "1 if it refuses submissions because of overload", is_limited.into()),
         ("connected_stake", "The reachable stake, its own included", status.connected_stake.0),
         ("quorum_stake", "The stake that a commit needs", validators.get_quorum_stake().0),

@@ -260,6 +260,7 @@ impl Node {
             inbox: inbox.clone(),
             metrics: metrics.clone(),
             config: config.clone(),
+            reader: storage.get_reader(),
         };
         let start_port = |address| start_operator_port(&mut threads, address, Arc::new(monitored));
         let operator_address = config.operator_listen_address.map(start_port).transpose()?;

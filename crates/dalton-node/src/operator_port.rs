@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_admission::{Listener, Origins};
+use dalton_storage::BlockReader;
 use dalton_types::ValidatorStatus;
 use dalton_validator::Validator;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
@@ -18,7 +19,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::error::describe_system_error;
-use crate::health::diagnose_stall;
+use crate::health::{diagnose_stall, get_replication_status};
 use crate::inbox::Inbox;
 use crate::metrics::{CommitMetrics, create_registry, encode_metrics};
 use crate::node::bind_listener;
@@ -106,6 +107,7 @@ pub struct MonitoredValidator {
     pub inbox: Inbox,
     pub metrics: CommitMetrics,
     pub config: NodeConfig,
+    pub reader: BlockReader,
 }
 
 impl MonitoredNode for MonitoredValidator {
@@ -119,8 +121,10 @@ impl MonitoredNode for MonitoredValidator {
 
     async fn collect_metrics(&self) -> Result<String, String> {
         let archive_count = self.config.pruning.required_archive_count;
+        let pruned_height = self.reader.get_pruned_height();
         let registry = self.inspect_validator(move |validator, status| {
-            create_registry(validator, status, archive_count)
+            let replication = get_replication_status(validator, status, pruned_height);
+            create_registry(validator, replication, archive_count)
         });
         Ok(encode_metrics(registry.await?, &self.metrics, &self.config))
     }

@@ -35,6 +35,24 @@ pub struct ValidatorStatus {
     pub history_start: Height,
 }
 
+/// A validator's status, and what it has yet to get from the others after it started on an empty
+/// or damaged disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReplicationStatus {
+    pub status: ValidatorStatus,
+    /// Whether it lacks its shares of a sealing key.
+    pub lacks_shares: bool,
+    /// Whether it lacks a block that it may not prune.
+    pub lacks_history: bool,
+}
+
+impl ReplicationStatus {
+    /// Returns whether the validator holds its full part, so that another may lose its disk.
+    pub fn is_complete(&self) -> bool {
+        !(self.status.is_rejoining || self.lacks_shares || self.lacks_history)
+    }
+}
+
 impl ValidatorStatus {
     /// Returns whether a load balancer should send clients to this validator.
     pub fn is_ready(&self) -> bool {

@@ -194,9 +194,10 @@ impl Mock {
                 Reply::Configurations(self.ledger.proofs.lock().unwrap().clone())
             }
             Query::Archives => Reply::Archives(Vec::new()),
-            Query::BlockAt { .. } | Query::ArchiveStatus | Query::AccountStatement { .. } => {
-                Reply::Failed(QueryError::NotRetained)
-            }
+            Query::BlockAt { .. }
+            | Query::ArchiveStatus
+            | Query::ReplicationStatus
+            | Query::AccountStatement { .. } => Reply::Failed(QueryError::NotRetained),
             Query::ClockStatus => Reply::Failed(QueryError::Unavailable),
             Query::State { .. } | Query::BlockContent { .. } | Query::AuctionHistory { .. } => {
                 crate::auctions::answer_query(self, query).unwrap_or(not_reached)

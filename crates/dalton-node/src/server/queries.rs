@@ -19,6 +19,7 @@ use tokio::time::timeout;
 use super::blocks::DiskLane;
 use super::connection::{Connection, certify_header};
 use super::{Server, Service};
+use crate::health::get_replication_status;
 
 /// The limit over all connections. Each stream costs an encoding of every block.
 pub const MAX_BLOCK_STREAMS: usize = 256;
@@ -54,6 +55,13 @@ impl Server {
     ) -> Result<Reply, QueryError> {
         match query {
             Query::Status => Ok(Reply::Status(self.get_status().await?)),
+            Query::ReplicationStatus => {
+                let pruned_height = self.backend.reader.get_pruned_height();
+                let status = self.inspect_validator(move |validator, status| {
+                    get_replication_status(validator, status, pruned_height)
+                });
+                Ok(Reply::ReplicationStatus(status.await?))
+            }
             Query::ClockStatus => {
                 let _turn = connection.acquire_load_turn().await;
                 let status = self.inspect_validator(|validator, _| validator.get_clock_status());

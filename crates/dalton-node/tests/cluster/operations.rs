@@ -1,12 +1,19 @@
 //! The operator port, the doctor and the clean stop.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use dalton_client::protocol::{Query, Reply};
 use dalton_node::{Finding, NodeConfig, Severity, diagnose_node};
-use dalton_types::Refusal;
+use dalton_types::{Height, Refusal, ValidatorIndex};
+use dalton_validator::{Event, PeerMessage};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::harness::{Cluster, Load, await_with_timeout, wait_until};
+use crate::interception::drop_events;
 use crate::recovery::check_validator;
+use crate::repair::{commit_in_separate_blocks, damage_transaction};
 
 const ALERT_RULES: &str = include_str!("../../../../packaging/alerts.yml");
 
@@ -78,6 +85,52 @@ async fn metrics_follow_the_chain_and_include_all_that_alerts_use() {
     for name in list_names(ALERT_RULES) {
         assert!(exported.contains(&name), "an alert uses {name}, which is not in {text}");
     }
+}
+
+async fn wait_for_metric(cluster: &Cluster, name: &str, expected: f64) {
+    wait_until(async || find_metric(cluster, name).await == Some(expected)).await;
+}
+
+#[tokio::test]
+async fn a_validator_on_a_new_disk_is_rejoining_until_it_has_new_shares() {
+    let mut cluster = create_cluster();
+    cluster.start_nodes(0..4).await;
+    wait_for_metric(&cluster, "dalton_sealing_key_ready", 1.0).await;
+    (0..4).for_each(|index| cluster.stop_node(index));
+    std::fs::remove_dir_all(&cluster.configs[0].data_directory).unwrap();
+    let is_blocked = Arc::new(AtomicBool::new(true));
+    for index in 0..4 {
+        let is_blocked = is_blocked.clone();
+        let wrapper = drop_events(move |_, event| {
+            is_blocked.load(Ordering::Relaxed)
+                && matches!(event, Event::Message { message: PeerMessage::Sealing(_), .. })
+        });
+        cluster.start_node(index, Some(wrapper));
+    }
+    cluster.wait_for_status(0, |status| status.is_voting && status.is_current).await;
+    assert_eq!(find_metric(&cluster, "dalton_rejoining").await, Some(1.0));
+    let client = cluster.create_client();
+    assert!(client.get_replication_status(ValidatorIndex(0)).await.unwrap().lacks_shares);
+    is_blocked.store(false, Ordering::Relaxed);
+    wait_for_metric(&cluster, "dalton_rejoining", 0.0).await;
+}
+
+#[tokio::test]
+async fn a_validator_is_rejoining_until_its_history_is_complete() {
+    let mut cluster = create_cluster();
+    cluster.start_nodes(0..4).await;
+    let (transaction, _) = commit_in_separate_blocks(&cluster, 1).await.remove(0);
+    (0..4).for_each(|index| cluster.stop_node(index));
+    cluster.start_node(0, None);
+    damage_transaction(&cluster, 0, &transaction);
+    cluster.open_connection(0).await.send_query(Query::Transaction(transaction.get_id())).await;
+    cluster.wait_for_status(0, |status| status.history_start > Height(1)).await;
+    let reply = cluster.open_connection(0).await.send_query(Query::ReplicationStatus).await;
+    let Reply::ReplicationStatus(replication) = reply else { panic!("{reply:?}") };
+    assert!(replication.lacks_history && !replication.status.is_rejoining);
+    assert_eq!(find_metric(&cluster, "dalton_rejoining").await, Some(1.0));
+    cluster.start_nodes(1..4).await;
+    wait_for_metric(&cluster, "dalton_rejoining", 0.0).await;
 }
 
 #[tokio::test]

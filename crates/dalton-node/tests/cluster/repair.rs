@@ -73,7 +73,7 @@ async fn wait_for_history(cluster: &Cluster, index: usize) {
 }
 
 /// Overwrites the stored bytes of `transaction`.
-fn damage_transaction(cluster: &Cluster, index: usize, transaction: &Transaction) {
+pub fn damage_transaction(cluster: &Cluster, index: usize, transaction: &Transaction) {
     let path = cluster.configs[index].data_directory.join("data/000000000000");
     let (bytes, encoding) = (fs::read(&path).unwrap(), dalton_types::encode(transaction));
     let file = fs::File::options().write(true).open(path).unwrap();
@@ -84,7 +84,7 @@ fn damage_transaction(cluster: &Cluster, index: usize, transaction: &Transaction
     assert!(damaged_count > 0);
 }
 
-async fn commit_in_separate_blocks(
+pub async fn commit_in_separate_blocks(
     cluster: &Cluster,
     count: usize,
 ) -> Vec<(Transaction, TransactionCertificate)> {

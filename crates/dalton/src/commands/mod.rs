@@ -13,6 +13,7 @@ mod genesis;
 mod key;
 mod loan;
 mod node;
+mod removal_check;
 mod statement;
 mod testnet;
 mod transaction;

@@ -3,15 +3,16 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use dalton_client::LookupError;
+use dalton_client::Client;
 use dalton_client::files::{self, PROPOSAL_FILE_VERSION, ProposalFile};
 use dalton_types::{
     Approval, Capacity, ChainContext, ConfigurationChain, ConfigurationChange, ConfigurationUpdate,
-    Operation, ShareAllocation, Signer, Stake, ValidatorAddresses, ValidatorEntry, ValidatorIndex,
-    ValidatorStatus,
+    Operation, ReplicationStatus, ShareAllocation, Signer, Stake, ValidatorAddresses,
+    ValidatorEntry, ValidatorIndex,
 };
 use serde_json::json;
 
+use super::removal_check::check_removals;
 use crate::connection::ConnectionArguments;
 use crate::format::{format_capacity, format_changes, format_path, format_sealing};
 use crate::input::amount::parse_amount;
@@ -141,8 +142,9 @@ impl Command {
             Self::Submit { proposal, approvals, submission } => {
                 let (context, update) = load_proposal(&proposal, &submission.connection.genesis)?;
                 let approvals = load_approvals(&approvals, &context, &update)?;
-                let operation = Operation::UpdateConfiguration { update, approvals };
-                submission.submit_operation(output, |_| operation).await
+                let mut session = submission.open_session(output)?;
+                check_removals(&mut session, &context, &update).await?;
+                session.submit_operation(Operation::UpdateConfiguration { update, approvals }).await
             }
         }
     }
@@ -267,13 +269,10 @@ async fn list_validators(connection: &ConnectionArguments) -> Result<Report> {
     let (genesis, _) = files::load_genesis(&connection.genesis)?;
     let client = connection.create_client()?;
     let context = client.get_current_configurations().await?.get_latest().clone();
-    let fetch_state = |(index, entry): (_, &ValidatorEntry)| {
-        let (client, stake) = (client.clone(), entry.stake);
-        async move { (index, describe_state(client.get_status(index).await, stake)) }
-    };
-    let fetches: tokio::task::JoinSet<_> =
-        context.validators.iter_entries().map(fetch_state).collect();
-    let states: BTreeMap<_, _> = fetches.join_all().await.into_iter().collect();
+    let describe_status =
+        |(index, status)| (index, describe_state(status, context.validators.get_stake(index)));
+    let states: BTreeMap<_, _> =
+        fetch_statuses(&client, &context).await.into_iter().map(describe_status).collect();
     // Only the genesis file has names, and an index can change hands.
     let format_state = |index| {
         let has_index = |key| context.validators.find_index(key) == Some(index);
@@ -285,13 +284,36 @@ async fn list_validators(connection: &ConnectionArguments) -> Result<Report> {
     Ok(Report::new(text, json!({ "configuration": context.get_configuration(), "states": states })))
 }
 
-fn describe_state(status: Result<ValidatorStatus, LookupError>, stake: Stake) -> &'static str {
-    match status {
-        Err(_) => "unreachable",
-        Ok(status) if !status.is_available => "unavailable",
-        Ok(status) if status.is_voting => "voting",
-        Ok(status) if status.is_rejoining || stake > Stake(0) => "rejoining",
-        Ok(_) => "standby",
+/// An unreachable validator has `None`.
+pub(super) async fn fetch_statuses(
+    client: &Client,
+    context: &ChainContext,
+) -> BTreeMap<ValidatorIndex, Option<ReplicationStatus>> {
+    let fetch_status = |(index, _)| {
+        let client = client.clone();
+        async move { (index, client.get_replication_status(index).await.ok()) }
+    };
+    let fetches: tokio::task::JoinSet<_> =
+        context.validators.iter_entries().map(fetch_status).collect();
+    fetches.join_all().await.into_iter().collect()
+}
+
+fn describe_state(replication: Option<ReplicationStatus>, stake: Stake) -> &'static str {
+    let Some(ReplicationStatus { status, lacks_shares, lacks_history }) = replication else {
+        return "unreachable";
+    };
+    if !status.is_available {
+        "unavailable"
+    } else if !status.is_voting && (status.is_rejoining || stake > Stake(0)) {
+        "rejoining"
+    } else if lacks_history {
+        "missing_history"
+    } else if lacks_shares {
+        "missing_shares"
+    } else if status.is_voting {
+        "voting"
+    } else {
+        "standby"
     }
 }
 

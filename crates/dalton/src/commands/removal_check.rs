@@ -1,0 +1,158 @@
+//! Refuses an update that removes the validators or archives with the last copies of some blocks.
+//!
+//! The ledger cannot check this, because it does not know which blocks a validator stores.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail};
+use dalton_client::LookupError;
+use dalton_types::ConfigurationChange::{RemoveArchive, RemoveValidator};
+use dalton_types::{
+    ArchiveEntry, ChainContext, ConfigurationUpdate, Height, ReplicationStatus, Timestamp,
+    ValidatorIndex, find_archived_height,
+};
+
+use super::validator::fetch_statuses;
+use crate::submission::Session;
+
+struct HistoryCopies {
+    /// Only of validators that are reachable and current. One that is behind knows of no gap yet.
+    history_starts: BTreeMap<ValidatorIndex, Height>,
+    archives: Vec<ArchiveEntry>,
+    now_ms: Timestamp,
+}
+
+pub async fn check_removals(
+    session: &mut Session,
+    context: &ChainContext,
+    update: &ConfigurationUpdate,
+) -> Result<()> {
+    let is_removal = |change| matches!(change, &RemoveValidator { .. } | &RemoveArchive { .. });
+    if !update.changes.iter().any(is_removal) {
+        return Ok(());
+    }
+    let client = session.client.clone();
+    let fetch_copies = async {
+        // Added validators have their addresses only on the ledger.
+        client.get_current_configurations().await?;
+        let find_history_start = |(index, replication): (_, Option<ReplicationStatus>)| {
+            let status = replication?.status;
+            status.is_current.then_some((index, status.history_start))
+        };
+        let statuses = fetch_statuses(&client, context).await;
+        Ok::<_, LookupError>(HistoryCopies {
+            history_starts: statuses.into_iter().filter_map(find_history_start).collect(),
+            archives: client.list_archives().await?,
+            now_ms: client.get_cluster_time().await?,
+        })
+    };
+    session.run_lookup(fetch_copies).await?.check_update(context, update)
+}
+
+impl HistoryCopies {
+    fn check_update(&self, context: &ChainContext, update: &ConfigurationUpdate) -> Result<()> {
+        let next = context.apply_update(update)?.validators;
+        let (removed_archives, remaining_archives): (Vec<_>, Vec<_>) =
+            self.archives.iter().cloned().partition(|archive| {
+                update.changes.contains(&RemoveArchive { public_key: archive.public_key })
+            });
+        let archived_height = find_archived_height(&remaining_archives, 1, self.now_ms);
+        // A claim of more than `f` stake includes an honest one.
+        let claims = self.history_starts.iter().map(|(&index, &height)| (index, height));
+        let Some(history_start) = next.find_weighted_quantile(claims, next.get_witness_stake())
+        else {
+            bail!(
+                "nothing was submitted: validators with a third of the remaining stake must report \
+                 which blocks they hold, and too few are reachable and current"
+            );
+        };
+        let first_missing = archived_height.add_blocks(1);
+        let may_hold_more =
+            |index| self.history_starts.get(&index).is_none_or(|&start| start < history_start);
+        let removes_holder = context
+            .validators
+            .iter_entries()
+            .any(|(index, _)| next.get_entry(index).is_none() && may_hold_more(index))
+            || removed_archives.iter().any(|archive| archive.confirmation.is_some());
+        if first_missing < history_start && removes_holder {
+            bail!(
+                "nothing was submitted: the update may remove the last copies of blocks \
+                 {first_missing} to {}, which neither a remaining archive nor a third of the \
+                 remaining stake holds. Wait until `dalton validator list` shows no \
+                 missing_history, or `dalton archive status` shows them in another archive",
+                history_start.subtract_blocks(1)
+            );
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dalton_types::testing::{TestChain, derive_key};
+    use dalton_types::{ArchiveConfirmation, ConfigurationChange, Signer, StoreId};
+
+    use super::*;
+
+    fn create_archive(index: u8, height: u64) -> ArchiveEntry {
+        let confirmation = ArchiveConfirmation {
+            store_id: StoreId([index; 16]),
+            height: Height(height),
+            expiry_ms: Timestamp(1),
+        };
+        let public_key = derive_key("archive", index.into()).get_public_key();
+        ArchiveEntry { public_key, address: String::new(), confirmation: Some(confirmation) }
+    }
+
+    /// The validators beyond `history_starts`, of five, are unreachable.
+    fn is_permitted(
+        history_starts: &[u64],
+        archives: &[ArchiveEntry],
+        change: &ConfigurationChange,
+    ) -> bool {
+        let context = TestChain::new(&[1; 5], 0).context;
+        let history_starts =
+            (0..).map(ValidatorIndex).zip(history_starts.iter().copied().map(Height)).collect();
+        let copies =
+            HistoryCopies { history_starts, archives: archives.to_vec(), now_ms: Timestamp(0) };
+        let update = ConfigurationUpdate {
+            configuration_hash: context.configuration_hash,
+            changes: vec![change.clone()],
+        };
+        copies.check_update(&context, &update).is_ok()
+    }
+
+    #[test]
+    fn a_validator_is_removed_only_if_others_hold_its_blocks() {
+        let bond_recipient = derive_key("account", 0).get_public_key();
+        let removal = RemoveValidator { index: ValidatorIndex(4), bond_recipient };
+        for (history_starts, archived_height, expected) in [
+            (&[1, 1, 500, 500, 1][..], 0, true),
+            (&[1, 1], 0, true),
+            (&[1], 0, false),
+            (&[1, 500, 500, 500, 1], 0, false),
+            (&[500; 4], 0, false),
+            (&[500, 500, 500, 500, 1], 498, false),
+            (&[500, 500, 500, 500, 1], 499, true),
+            (&[500; 5], 0, true),
+        ] {
+            let archives = [create_archive(0, archived_height)];
+            assert_eq!(
+                is_permitted(history_starts, &archives, &removal),
+                expected,
+                "{history_starts:?}, {archived_height}"
+            );
+        }
+    }
+
+    #[test]
+    fn an_archive_is_removed_only_if_others_hold_the_pruned_blocks() {
+        let removal = RemoveArchive { public_key: create_archive(0, 0).public_key };
+        assert!(is_permitted(&[1; 4], &[create_archive(0, 900)], &removal));
+        // An archive whose store is unreachable confirms height 0.
+        for (heights, expected) in [([900, 499], true), ([900, 498], false), ([0, 0], false)] {
+            let archives = [create_archive(0, heights[0]), create_archive(1, heights[1])];
+            assert_eq!(is_permitted(&[500; 4], &archives, &removal), expected, "{heights:?}");
+        }
+    }
+}
