@@ -3,8 +3,10 @@
 pub mod amount;
 pub mod bid_sheet;
 pub mod columns;
+mod descriptions;
 pub mod rate;
 pub mod records;
+mod scale;
 mod table;
 pub mod text;
 pub mod time;

@@ -4,7 +4,8 @@ use anyhow::{Result, anyhow, bail, ensure};
 
 use super::amount::{find_group_separator, remove_group_separator, split_currency};
 use super::columns::{Column, ColumnKind};
-use super::table::{Row, Table, split_rows};
+use super::descriptions::check_descriptions;
+use super::table::{Row, Table};
 
 const MAX_REPORTED_ERROR_COUNT: usize = 100;
 /// The largest amount has six groups of digits and a fraction.
@@ -93,6 +94,7 @@ impl<const COUNT: usize> Records<COUNT> {
         &self,
         parse_record: impl Fn([&str; COUNT]) -> Result<T>,
     ) -> Result<Vec<T>> {
+        check_descriptions(&self.table, &self.unread_indexes)?;
         let parse_row = |row: &Row| {
             let read_cell = |field: Option<Field>| Some(field?.read_cell(row));
             let cells = self.fields.map(read_cell).map(Option::unwrap_or_default);
@@ -104,10 +106,7 @@ impl<const COUNT: usize> Records<COUNT> {
         }
         let mut values = Vec::new();
         ensure_no_errors(self.table.rows.iter().filter_map(|row| {
-            let value = self
-                .check_split_numbers(row, is_record)
-                .and_then(|()| self.check_quotes(row, is_record))
-                .and_then(|()| parse_row(row));
+            let value = self.check_split_numbers(row, is_record).and_then(|()| parse_row(row));
             let error = value.map(|value| values.push(value)).err()?;
             Some(format!("line {}: {error:#}", row.line))
         }))?;
@@ -148,7 +147,7 @@ impl<const COUNT: usize> Records<COUNT> {
                 };
                 let mut cells = row.cells.clone();
                 cells.splice(start..=end, [joined_cell]);
-                if is_record(&Row { line: row.line, cells }) {
+                if is_record(&Row { cells, ..*row }) {
                     readings
                         .push(format!("{number} in column {:?}", self.table.header.cells[start]));
                 }
@@ -160,17 +159,6 @@ impl<const COUNT: usize> Records<COUNT> {
              with a decimal point and no comma",
             readings.join(" or ")
         );
-        Ok(())
-    }
-
-    /// After a quote that is not closed, the following rows are part of one cell.
-    fn check_quotes(&self, row: &Row, is_record: impl Fn(&Row) -> bool) -> Result<()> {
-        for (_, later_lines) in row.cells.iter().filter_map(|cell| cell.split_once('\n')) {
-            ensure!(
-                !split_rows(later_lines, self.table.delimiter)?.iter().any(&is_record),
-                "a quote is not closed, so that a cell contains later rows"
-            );
-        }
         Ok(())
     }
 }
@@ -278,6 +266,16 @@ mod tests {
             ("public_key,balance\na,$1\nb,£1\n", "line 3: the amount is in £"),
             ("a,1\npublic_key,balance\nb,1\n", "line 1: the row is above the header"),
             ("public_key,balance,note\na,1,\"new\nb,2\n", "line 2: a quote is not closed"),
+            (
+                "public_key,note,balance\na,\"Acme,1\nb,\"Beta\",9\n",
+                "line 2: a quote is not closed",
+            ),
+            ("public_key,note,balance\na,\",1\nb,\",9\n", "line 2: a quote is not closed"),
+            ("public_key,balance,\"note\na,1,\"x\"\nb,9\n", "line 1: a quote is not closed"),
+            ("public_key,balance,note,remark\na,1,\"x\n\"b\",9\n", "line 2: a quote is not closed"),
+            ("public_key,balance,note\na,1,\"new\nb,2x\n", "line 2: a quote is not closed"),
+            ("Balances in millions\npublic_key,balance\na,1\n", "line 1: the title states a scale"),
+            ("public_key,balance,note\na,1,deleted in May\n", "line 2: column \"note\""),
             ("public_key,Balance ($000)\na,1\n", "line 1: the header"),
             ("a,1\n", "no header row"),
         ] {

@@ -6,6 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use dalton_types::Timestamp;
 use jiff::{Span, SpanRelativeTo};
 
+use super::table::is_listed;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TimeArgument {
     Absolute(Timestamp),
@@ -57,10 +59,29 @@ pub fn parse_duration_ms(text: &str) -> Result<u64> {
 }
 
 fn parse_duration(text: &str) -> Result<Duration> {
-    let duration = text.trim().to_lowercase().parse::<Span>().and_then(|span| {
+    let normalized = text.trim().to_lowercase();
+    let duration = normalized.parse::<Span>().and_then(|span| {
         span.to_duration(SpanRelativeTo::days_are_24_hours()).and_then(Duration::try_from)
     });
-    duration.ok().with_context(|| format!("{text:?} is not a duration; write it like 10s or 1h30m"))
+    let duration = duration
+        .ok()
+        .with_context(|| format!("{text:?} is not a duration; write it like 10s or 1h30m"))?;
+    let units = || text.split(|character: char| !character.is_alphabetic());
+    ensure!(
+        units().all(|unit| unit != "M") || units().any(|unit| ["H", "S", "PT"].contains(&unit)),
+        "{text:?} is ambiguous, because M can mean months or minutes; write days, weeks or min"
+    );
+    for (index, separator) in normalized.match_indices([',', '.']) {
+        let following = &normalized[index + 1..];
+        let unit = following.trim_start_matches(|digit: char| digit.is_ascii_digit());
+        ensure!(
+            following.len() - unit.len() != 3
+                || (separator == "." && !is_listed(unit.trim(), "ms* milli*")),
+            "{text:?} is ambiguous, because its separator can mark thousands or decimals; write it like 1500ms or 1.5s"
+        );
+    }
+    ensure!(duration.subsec_nanos() % 1_000_000 == 0, "{text:?} is finer than a millisecond");
+    Ok(duration)
 }
 
 #[cfg(test)]
@@ -84,7 +105,16 @@ mod tests {
 
     #[test]
     fn relative_times_count_from_now() {
-        for (text, expected_ms) in [("+10s", 10_007), ("+1.5m", 90_007), ("+1d 1ms", 86_400_008)] {
+        for (text, expected_ms) in [
+            ("+10s", 10_007),
+            ("+1H30M", 5_400_007),
+            ("+3MIN", 180_007),
+            ("+5MS", 12),
+            ("+1,5s", 1507),
+            ("+1.250s", 1257),
+            ("+1.5m", 90_007),
+            ("+1d 1ms", 86_400_008),
+        ] {
             assert_eq!(parse_time(text).unwrap().resolve(Timestamp(7)), Timestamp(expected_ms));
         }
     }
@@ -98,6 +128,12 @@ mod tests {
             ("2030-01-31 11:30 CST", "not a time"),
             ("01/02/2030 11:30 UTC", "not a time"),
             ("2030-01-31T11:30:00.0005Z", "finer than a millisecond"),
+            ("+3M", "months or minutes"),
+            ("+1d 3 M", "months or minutes"),
+            ("+1,500ms", "thousands or decimals"),
+            ("+3,600s", "thousands or decimals"),
+            ("+1.000ms", "thousands or decimals"),
+            ("+1.5ms", "finer than a millisecond"),
             ("+10", "not a duration"),
             ("+-10s", "not a duration"),
         ] {

@@ -1,6 +1,5 @@
 //! A bidder's bids as a table.
 
-mod descriptions;
 #[cfg(test)]
 mod tests;
 mod totals;
@@ -12,6 +11,7 @@ use dalton_types::{AuctionId, BidContent, MAX_BIDS_PER_BIDDER_TERM};
 use super::amount::{parse_amount, parse_whole_number};
 use super::columns::ColumnKind::{Amount, Identifier, Rate};
 use super::columns::{Column, Substitutes};
+use super::descriptions::check_equal_values;
 use super::rate::parse_rate;
 use super::records::{Records, ensure_no_errors};
 use super::table::normalize_name;
@@ -32,6 +32,10 @@ const COLUMNS: [Column; 6] = [
     Column::new_optional(&["auction", "auction_id"], Identifier, Substitutes::Similar(&[])),
     Column::new_optional(&["action"], Identifier, Substitutes::Similar(&[])),
 ];
+
+/// Properties that all bids of one sender in one auction share.
+const SHARED_PROPERTIES: &str =
+    "auction bidder cusip direction instrument isin maturity security side tender tenor term";
 
 #[derive(Debug)]
 pub struct BidSheet {
@@ -68,9 +72,9 @@ pub fn parse_bid_sheet(
     let (table, unread_indexes) = (&records.table, &records.unread_indexes);
     let (row_count, limit) = (table.rows.len(), MAX_BIDS_PER_BIDDER_TERM as usize);
     ensure!((1..=limit).contains(&row_count), "it has {row_count} bids; it must have 1 to {limit}");
-    totals::check_labels(&table.rows)?;
-    descriptions::check_title(table)?;
-    descriptions::check_columns(table, unread_indexes)?;
+    totals::check_labels(&table.rows, has_no_total)?;
+    let reason = "a sheet holds one bidder's bids in one auction";
+    check_equal_values(table, unread_indexes, SHARED_PROPERTIES, reason)?;
 
     let [_, _, has_bid_ids, has_versions, has_auctions, _] = records.list_present_columns();
     let values = records.parse_rows(|[amount, rate, bid_id, version, auction, action]| {

@@ -72,7 +72,7 @@ fn total_rows_are_refused() {
         (",,\n400,4.25%,Total / average", "line 5: \"Total / average\" marks a total"),
         ("400,,Summe:", "line 4: \"Summe:\" marks a total"),
         ("Grand total,400", "line 4: \"Grand total\" marks a total"),
-        ("400,4.30%,Desk A total", &format!("line 4: {unlabelled} 2 to 3")),
+        ("400,4.30%,Desk A total", "line 4: \"Desk A total\" may mark a total"),
         ("400,4.25%", &format!("line 4: {unlabelled}")),
         ("400,4.28%,合計", &format!("line 4: {unlabelled}")),
         ("400,8.50%", &format!("line 4: {unlabelled}")),
@@ -82,6 +82,88 @@ fn total_rows_are_refused() {
     }
     assert_refusal(&format!("{header}400,4.25%\n{bids}"), &format!("line 2: {unlabelled} 3 to 4"));
     assert_refusal("bid_id,amount,rate,desk\n1,100,4%,A\n2,100,4%,TOTAL\n", "line 3: \"TOTAL\"");
+}
+
+#[test]
+fn a_total_of_some_rows_is_refused() {
+    let bids = "Tranche,Amount,Rate\nA,10,NC\nB,200,4.20%\nC,300,4.25%\nD,50,4.30%\n";
+    for total in [
+        "Total competitive,550,4.3%",
+        "Total USD,123,4.23%",
+        "Total 3 bids,1,5%",
+        "Gesamtbetrag netto,7,4%",
+        "Desk A subtotals,9,4%",
+        ",500,4.23%",
+    ] {
+        let text = format!("{bids}{total}\n");
+        assert_refusal(&text, "line 6: ");
+        assert_eq!(parse_bid_sheet(&text, AUCTION_ID, 1, true).unwrap().rows.len(), 5);
+    }
+}
+
+#[test]
+fn a_scale_is_refused_wherever_it_is_stated() {
+    for scale in [
+        "Amounts in US$ millions",
+        "Bids (USD millions)",
+        "Bids ($000s)",
+        "in $MM",
+        "in TEUR",
+        "EURm",
+        "€k",
+        "USD '000",
+        "Beträge in Mio. €",
+        "en milliers",
+        "x1000",
+        "in 1 000",
+        "Amounts (m)",
+        "in cents",
+        "in 1 million",
+    ] {
+        assert_refusal(&format!("{scale}\namount,rate\n100,4%\n"), "line 1: the title");
+        assert_refusal(&format!("amount,rate,,{scale}\n100,4%\n"), "line 1: the heading");
+        assert_refusal(&format!("amount,rate,note\n100,4%,{scale}\n"), "line 2: column");
+    }
+}
+
+#[test]
+fn a_column_that_may_exclude_a_row_is_refused() {
+    for (heading, first, second) in [
+        ("Include (Y/N)", "Y", "N"),
+        ("Status", "live", "Cancelled 10:32"),
+        ("Bid status", "ok", "awaiting sign-off"),
+        ("Comment", "", "do NOT send this one"),
+        ("Comment", "", "storniert"),
+        ("Client agreed", "yes", "no"),
+        ("Desk check", "x", ""),
+        ("Freigabe", "erteilt", "offen"),
+        ("Go", "1", "0"),
+        ("Borrow/Lend", "borrow", "lend"),
+        ("Client side", "borrow", "lend"),
+        ("Currency", "$", "€"),
+    ] {
+        let message = assert_refusal(
+            &format!("amount;rate;{heading}\n100;4%;{first}\n300;5%;{second}\n"),
+            "line ",
+        );
+        assert!(message.contains(&format!("column {heading:?}")), "{message}");
+    }
+}
+
+#[test]
+fn descriptions_without_a_second_reading_are_accepted() {
+    for (title, heading, first, second) in [
+        ("MM desk bids, 3M tender of USD 500 million", "Trader", "MM", "K. Lee"),
+        ("Offering of 500,000,000.00", "Client", "Acme", "Millennium"),
+        ("Bids by M. Smith", "Comment", "\"two\nlines\"", "client wants 5 million in all"),
+        ("", "Interest", "12.50", "40"),
+        ("", "Region code", "X", "Y"),
+        ("", "Colour", "blue", "blue"),
+        ("", "Business unit", "Treasury", "Repo"),
+    ] {
+        let text = format!("{title}\namount;rate;{heading}\n100;4%;{first}\n300;5%;{second}\n");
+        assert_eq!(parse_contents(&text), [(100, 40_000), (300, 50_000)]);
+    }
 }
 
 #[test]

@@ -4,50 +4,44 @@ use anyhow::Result;
 
 use super::SheetBid;
 use crate::input::records::ensure_no_errors;
-use crate::input::table::{Row, split_words};
+use crate::input::table::{Row, has_listed_word, is_listed, split_words};
 
-const SUMMARY_WORDS: [&str; 18] = [
-    "average",
-    "avg",
-    "durchschnitt",
-    "gesamt",
-    "gesamtsumme",
-    "insgesamt",
-    "mean",
-    "moyenne",
-    "somme",
-    "subtotal",
-    "sum",
-    "suma",
-    "summe",
-    "totaal",
-    "total",
-    "totale",
-    "totals",
-    "zwischensumme",
-];
-const QUALIFIER_WORDS: [&str; 7] = ["amount", "and", "bids", "grand", "rate", "sub", "weighted"];
+const SUMMARY_WORDS: &str = "aggregate average avg durchschnitt* gesamt* insgesamt mean moyenne overall \
+    somme subtotal* sum suma summary summe tot totaal total totale totales totals totaux ttl wavg zwischensumme σ";
+const QUALIFIER_WORDS: &str = "amount and bids grand rate sub weighted";
 
-/// Refuses each row with a cell that is only a label such as "Grand total".
-pub fn check_labels(rows: &[Row]) -> Result<()> {
+/// Refuses each row with a word such as "total". With `has_no_total`, a cell must consist of such words.
+pub fn check_labels(rows: &[Row], has_no_total: bool) -> Result<()> {
     let is_label_word =
-        |word: String| SUMMARY_WORDS.contains(&&*word) || QUALIFIER_WORDS.contains(&&*word);
-    let is_label = |cell: &&String| has_summary_word(cell) && split_words(cell).all(is_label_word);
+        |word: String| is_listed(&word, SUMMARY_WORDS) || is_listed(&word, QUALIFIER_WORDS);
+    let describe_label = |cell: &String| {
+        if !has_summary_word(cell) {
+            None
+        } else if split_words(cell).all(is_label_word) {
+            Some(format!("{cell:?} marks a total, which is not a bid; remove the row"))
+        } else {
+            (!has_no_total).then(|| format!("{cell:?} may mark a total; remove the row, or if it is a bid, add --no-total-row"))
+        }
+    };
     ensure_no_errors(rows.iter().filter_map(|row| {
-        let label = row.cells.iter().find(is_label)?;
-        Some(format!(
-            "line {}: {label:?} marks a total, which is not a bid; remove the row",
-            row.line
-        ))
+        Some(format!("line {}: {}", row.line, row.cells.iter().find_map(describe_label)?))
     }))
 }
 
-/// Refuses each row whose amount is the sum of all rows above it or below it, whatever its rate.
-/// With `has_no_total`, or for the sum of one row, the row must also have a word such as "total".
+/// Refuses each row whose amount is the sum of all rows above it or below it, whatever its rate, or
+/// of consecutive rows whose average rate it may have. With `has_no_total`, or for the sum of one
+/// row, the row must also have a word such as "total".
 pub fn check_sums(rows: &[Row], bids: &[SheetBid], has_no_total: bool) -> Result<()> {
     ensure_no_errors(rows.iter().zip(bids).enumerate().filter_map(|(index, (row, own))| {
         let is_sum = |others: &&[SheetBid]| sum_amounts(*others) == sum_amounts([own]);
-        let others = [&bids[..index], &bids[index + 1..]].into_iter().find(is_sum)?;
+        let has_average_rate = |others: &&[SheetBid]| {
+            let rates = || others.iter().filter_map(|other| other.bid.content.rate_ppm);
+            let rate_ppm = own.bid.content.rate_ppm;
+            rates().min() < rate_ppm && rate_ppm < rates().max()
+        };
+        let sides = [&bids[..index], &bids[index + 1..]];
+        let runs = sides.into_iter().flat_map(|side| (2..side.len()).flat_map(|length| side.windows(length)));
+        let others = sides.into_iter().chain(runs.filter(has_average_rate)).find(is_sum)?;
         let (first_line, last_line) = (others.first()?.line, others.last()?.line);
         let remedy = if row.cells.iter().any(|cell| has_summary_word(cell)) {
             "reword its description"
@@ -67,7 +61,8 @@ pub fn check_sums(rows: &[Row], bids: &[SheetBid], has_no_total: bool) -> Result
 }
 
 fn has_summary_word(cell: &str) -> bool {
-    split_words(cell).any(|word| SUMMARY_WORDS.contains(&&*word))
+    // A common name of funds.
+    has_listed_word(&cell.to_lowercase().replace("total return", ""), SUMMARY_WORDS)
 }
 
 fn sum_amounts<'a>(rows: impl IntoIterator<Item = &'a SheetBid>) -> i128 {

@@ -1,0 +1,133 @@
+//! The title and the columns that are not read. They may describe a row, but not change its meaning.
+//!
+//! No list has every way to exclude a row. So a column whose text differs between rows is accepted
+//! only under a heading that is known to be descriptive.
+
+use anyhow::{Result, bail, ensure};
+
+use super::amount::split_currency;
+use super::scale::states_scale;
+use super::table::{Row, Table, has_listed_word, is_listed, normalize_name};
+
+const DESCRIPTIVE_HEADINGS: &str = "account* acct address* bank bemerkung* book* branch broker by \
+    client* code comment* company contact counterparty country cpty customer* date datum deal \
+    dealer* department desc description desk email entity fund id isin kommentar kunde label lei \
+    memo name* no note* notiz* nr number order organi* owner portfolio* purpose ref reference region \
+    remark* strategy tag* ticket time timestamp trader* tranche unit";
+/// The headings of columns that select which rows to use.
+const SELECTOR_HEADINGS: &str = "active enabled includ* send submit valid";
+const STATUS_HEADINGS: &str = "stage state status";
+const LIVE_STATUSES: &str = "accepted active amend amended approved confirmed final firm live new ok \
+    open ready updated valid";
+const EXCLUSION_WORDS: &str = "annul* anulad* cancel* cxl* delet* disabled disregard* don \
+    donotsend dont draft exclud* ignor* inactive nicht not obsolete omit* pulled reject* remov* \
+    revok* skip* storn* superseded suspended void* withdr* zurückgezogen";
+const TRUE_VALUES: &str = "1 j ja oui true wahr x y yes ✓ ✔ ☑ ✅";
+const FALSE_VALUES: &str = "0 falsch false faux n nein no non ✗ ✘ ☐ ❌";
+/// The headings of columns that multiply an amount or a rate.
+const SCALE_HEADINGS: &str = "amountunit* factor multiplier rateunit* scale unit units";
+
+pub fn check_descriptions(table: &Table, unread_indexes: &[usize]) -> Result<()> {
+    let remedy = "states a scale, but no value is scaled; write amounts in full";
+    for row in &table.title_rows {
+        ensure!(!states_scale(&row.cells.join(" ")), "line {}: the title {remedy}", row.line);
+    }
+    for heading in &table.header.cells {
+        ensure!(
+            !states_scale(heading),
+            "line {}: the heading {heading:?} {remedy}",
+            table.header.line
+        );
+    }
+    check_equal_values(
+        table,
+        unread_indexes,
+        "ccy currency devise währung",
+        "the ledger has one currency",
+    )?;
+    unread_indexes.iter().try_for_each(|&index| check_column(table, index))
+}
+
+/// Refuses a column with two values, if its heading has one of `heading_words`.
+pub fn check_equal_values(
+    table: &Table,
+    indexes: &[usize],
+    heading_words: &str,
+    reason: &str,
+) -> Result<()> {
+    for &index in indexes {
+        let mut rows = table.rows.iter().filter(|row| !row.get_cell(index).is_empty());
+        if has_listed_word(&table.header.cells[index], heading_words)
+            && let Some(first) = rows.next()
+            && let Some(row) = rows.find(|row| !have_equal_cells(first, row, index))
+        {
+            bail!(
+                "{}, but line {} differs; {reason}",
+                describe_cell(table, row, index),
+                first.line
+            );
+        }
+    }
+    Ok(())
+}
+
+fn check_column(table: &Table, index: usize) -> Result<()> {
+    let heading = &table.header.cells[index];
+    let get_value = |row: &Row| row.get_cell(index).to_lowercase();
+    let is_descriptive = has_listed_word(heading, DESCRIPTIVE_HEADINGS);
+    let is_number = |row: &Row| {
+        let number = split_currency(row.get_cell(index)).0;
+        number.is_empty()
+            || (number.contains(char::is_numeric) && !number.contains(char::is_alphabetic))
+    };
+    let is_numeric = table.rows.iter().all(is_number);
+    let is_flag = |value: String| {
+        value.is_empty() || is_listed(&value, TRUE_VALUES) || is_listed(&value, FALSE_VALUES)
+    };
+    // Row numbers and ids can be 0 and 1 too.
+    let has_flags = table.rows.iter().map(get_value).all(is_flag)
+        && !(is_numeric && (is_descriptive || normalize_name(heading).is_empty()));
+    let is_scale = is_listed(&normalize_name(heading), SCALE_HEADINGS);
+    let is_selector =
+        has_listed_word(heading, SELECTOR_HEADINGS) || has_listed_word(heading, EXCLUSION_WORDS);
+    let is_status = has_listed_word(heading, STATUS_HEADINGS);
+    for row in &table.rows {
+        let value = get_value(row);
+        let may_exclude = (has_flags && !is_selector && !is_listed(&value, TRUE_VALUES))
+            || has_listed_word(&value, EXCLUSION_WORDS)
+            || (!value.is_empty()
+                && (is_selector || (is_status && !is_listed(&value, LIVE_STATUSES))));
+        let cause = if (is_scale && !value.is_empty()) || states_scale(&value) {
+            "no value is scaled; write amounts and rates in full, and remove the column".to_owned()
+        } else if may_exclude {
+            "every row is used; remove the rows that must not be, and then the column".to_owned()
+        } else if !(is_descriptive
+            || is_status
+            || is_numeric
+            || have_equal_cells(&table.rows[0], row, index))
+        {
+            format!(
+                "line {} differs, and every row is used; if the column only describes the rows, \
+                 add \"note\" to its heading",
+                table.rows[0].line
+            )
+        } else {
+            continue;
+        };
+        bail!("{}, but {cause}", describe_cell(table, row, index));
+    }
+    Ok(())
+}
+
+fn have_equal_cells(first: &Row, second: &Row, index: usize) -> bool {
+    first.get_cell(index).to_lowercase() == second.get_cell(index).to_lowercase()
+}
+
+fn describe_cell(table: &Table, row: &Row, index: usize) -> String {
+    format!(
+        "line {}: column {:?} has {:?}",
+        row.line,
+        table.header.cells[index],
+        row.get_cell(index)
+    )
+}

@@ -1,0 +1,51 @@
+//! Text that states a scale for a table's numbers, such as "USD millions". No number is ever scaled.
+
+use super::amount::split_currency;
+use super::table::is_listed;
+
+const SCALE_WORDS: &str = "000s billion* bn cents crore* lakh* miliard* milion* miljard* miljoen \
+    milliard* millier* million* millon* mio mln mrd tausend* thousand* tsd";
+/// These are also initials or other words, so they count only where a unit is expected.
+const SHORT_SCALE_WORDS: &str = "000 1000 cent k lots m mil mill mm mn ths";
+const WORDS_BEFORE_UNIT: &str = "amount* balance* figure* in limit* unit* value* x";
+
+pub fn states_scale(text: &str) -> bool {
+    let text = text.to_lowercase();
+    let words = split_unit_words(&text);
+    let is_currency = |word: &str| matches!(split_currency(word), ("", Some(_)));
+    words.iter().enumerate().any(|(index, word)| {
+        let get_word = |index: usize| words.get(index).map_or("", String::as_str);
+        let (previous, next) = (get_word(index.wrapping_sub(1)), get_word(index + 1));
+        // "500 million" is one amount, and no unit.
+        if previous != "1"
+            && previous.ends_with(|last: char| last.is_ascii_digit())
+            && previous.len() <= 3
+        {
+            return false;
+        }
+        let is_unit_expected = is_listed(previous, WORDS_BEFORE_UNIT)
+            || (word != "1000" && (is_currency(previous) || is_currency(next)))
+            || (previous == "1" && is_listed(get_word(index.wrapping_sub(2)), WORDS_BEFORE_UNIT))
+            || text.contains(&format!("({word})"))
+            || text.contains(&format!("[{word}]"));
+        let (affix, currency) = split_currency(word);
+        is_listed(affix, SCALE_WORDS)
+            || word == "x1000"
+            || (currency.is_some() && affix == "t")
+            || (is_listed(affix, SHORT_SCALE_WORDS) && (is_unit_expected || currency.is_some()))
+    })
+}
+
+/// A currency sign counts as a word.
+fn split_unit_words(text: &str) -> Vec<String> {
+    let mut spaced = String::new();
+    for character in text.chars() {
+        if character.is_alphanumeric() {
+            spaced.push(character);
+        } else {
+            let sign = split_currency(character.encode_utf8(&mut [0; 4])).1.unwrap_or_default();
+            spaced.extend([" ", sign, " "]);
+        }
+    }
+    spaced.split_whitespace().map(str::to_owned).collect()
+}
