@@ -156,6 +156,22 @@ fn the_shares_of_a_rejoined_validator_count_as_lost_until_the_reshare() {
 }
 
 #[test]
+#[should_panic(expected = "one faulty validator can now prevent the reshare")]
+fn known_issue_a_direct_removal_uses_up_the_tolerance_of_sealing() {
+    let mut fixture = create_fixture_with_auction(RulesVersion::CURRENT);
+    if fixture.commit_update(&[create_removal(0, 1)]) == Applied {
+        let (state, context) = (fixture.ledger.get_sealing_state(), fixture.ledger.get_context());
+        let dealers = &state.keys[0].reshare.as_ref().unwrap().dealers;
+        let removed =
+            dealers.iter().filter(|&&index| context.validators.get_entry(index).is_none());
+        assert!(
+            3 * (removed.count() + 1) < dealers.len(),
+            "one faulty validator can now prevent the reshare"
+        );
+    }
+}
+
+#[test]
 fn holders_of_a_needed_key_are_removed_only_after_its_reshare() {
     let mut fixture = Fixture::new();
     fixture.commit_step(0, Start);

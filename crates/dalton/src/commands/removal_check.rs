@@ -1,15 +1,14 @@
-//! Refuses an update that removes the validators or archives with the last copies of some blocks.
+//! Refuses an update that removes the last copies of some blocks, or the key of an open auction.
 //!
-//! The ledger cannot check this, because it does not know which blocks a validator stores.
+//! The ledger cannot check this, because it does not know what a validator stores or whether it runs.
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail};
-use dalton_client::LookupError;
+use anyhow::{Result, bail, ensure};
 use dalton_types::ConfigurationChange::{RemoveArchive, RemoveValidator};
 use dalton_types::{
-    ArchiveEntry, ChainContext, ConfigurationUpdate, Height, ReplicationStatus, Timestamp,
-    ValidatorIndex, find_archived_height,
+    ArchiveEntry, ChainContext, ConfigurationUpdate, Height, ShareAllocation, Timestamp,
+    ValidatorIndex, ValidatorMask, find_archived_height,
 };
 
 use super::validator::fetch_statuses;
@@ -32,21 +31,54 @@ pub async fn check_removals(
         return Ok(());
     }
     let client = session.client.clone();
-    let fetch_copies = async {
-        // Added validators have their addresses only on the ledger.
-        client.get_current_configurations().await?;
-        let find_history_start = |(index, replication): (_, Option<ReplicationStatus>)| {
-            let status = replication?.status;
-            status.is_current.then_some((index, status.history_start))
-        };
-        let statuses = fetch_statuses(&client, context).await;
-        Ok::<_, LookupError>(HistoryCopies {
-            history_starts: statuses.into_iter().filter_map(find_history_start).collect(),
-            archives: client.list_archives().await?,
-            now_ms: client.get_cluster_time().await?,
+    // Added validators have their addresses only on the ledger.
+    session.run_lookup(client.get_current_configurations()).await?;
+    let statuses =
+        session.run_lookup(async { anyhow::Ok(fetch_statuses(&client, context).await) }).await?;
+    let current = statuses
+        .into_iter()
+        .filter_map(|(index, replication)| {
+            Some((index, replication.filter(|replication| replication.status.is_current)?))
         })
+        .collect::<Vec<_>>();
+    let copies = HistoryCopies {
+        history_starts: current
+            .iter()
+            .map(|(index, replication)| (*index, replication.status.history_start))
+            .collect(),
+        archives: session.run_lookup(client.list_archives()).await?,
+        now_ms: session.get_cluster_time().await?,
     };
-    session.run_lookup(fetch_copies).await?.check_update(context, update)
+    copies.check_update(context, update)?;
+    // The first page has the latest cutoffs.
+    let auctions = session.run_lookup(client.list_sealed_auctions(None)).await?.items;
+    if auctions.iter().any(|auction| auction.opening_key.is_none() && !auction.is_finished()) {
+        let dealers = current.iter().filter(|(_, replication)| !replication.lacks_shares);
+        check_shares(context, update, dealers.map(|(index, _)| *index).collect())?;
+    }
+    Ok(())
+}
+
+/// A removed validator takes no part in the reshare, so the remaining `dealers` must suffice.
+fn check_shares(
+    context: &ChainContext,
+    update: &ConfigurationUpdate,
+    dealers: ValidatorMask,
+) -> Result<()> {
+    let next = context.apply_update(update)?.validators;
+    let holders = ShareAllocation::new(&context.validators).holders;
+    let is_removed = |holder: &&ValidatorIndex| next.get_entry(**holder).is_none();
+    let lost_count =
+        holders.iter().filter(|holder| is_removed(holder) || !dealers.contains(**holder)).count();
+    if let Some(removed) = holders.iter().find(is_removed) {
+        ensure!(
+            3 * lost_count < holders.len(),
+            "nothing was submitted: {lost_count} of the {} shares of an open auction's key would be \
+             removed or unavailable. First commit --set-stake {removed} 0, so that it hands them over",
+            holders.len()
+        );
+    }
+    Ok(())
 }
 
 impl HistoryCopies {
@@ -142,6 +174,28 @@ mod tests {
                 expected,
                 "{history_starts:?}, {archived_height}"
             );
+        }
+    }
+
+    #[test]
+    fn a_holder_of_shares_is_removed_only_if_the_others_can_reshare() {
+        let bond_recipient = derive_key("account", 0).get_public_key();
+        for (removed_stake, first_dealer, expected) in [(1, 0, true), (1, 1, false), (0, 1, true)] {
+            let context = TestChain::new(&[1; 5], 0).context;
+            let create_update = |context: &ChainContext, change| ConfigurationUpdate {
+                configuration_hash: context.configuration_hash,
+                changes: vec![change],
+            };
+            let (index, stake) = (ValidatorIndex(4), dalton_types::Stake(removed_stake));
+            let context = context
+                .apply_update(&create_update(
+                    &context,
+                    ConfigurationChange::SetStake { index, stake },
+                ))
+                .unwrap();
+            let update = create_update(&context, RemoveValidator { index, bond_recipient });
+            let dealers = (first_dealer..5).map(ValidatorIndex).collect();
+            assert_eq!(check_shares(&context, &update, dealers).is_ok(), expected);
         }
     }
 
