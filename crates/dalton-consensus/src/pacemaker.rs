@@ -9,14 +9,17 @@
 //!
 //! A cutoff's block needs an extra round, so its timeout starts when the reports are due, and also
 //! allows for one fetch of votes or missing statements. Neither extension accumulates.
+//!
+//! No leader commits faster than the quorum syncs its logs, so slow syncs extend the deadline for as
+//! long as they are reported, by a multiple of their duration.
 
 use std::time::Duration;
 
-use dalton_types::MonotonicTime;
+use dalton_types::{MAX_VALIDATOR_COUNT, MonotonicTime, ValidatorMask};
 
 use crate::timing::{
     DRAIN_ALLOWANCE, FETCH_ALLOWANCE, LEADER_TERM, MAX_QUEUE_DELAY, OVERLOAD_DRAIN_ALLOWANCE,
-    PROCESSING_ALLOWANCE, VOTING_ALLOWANCE,
+    PROCESSING_ALLOWANCE, SLOW_SYNC_MARGIN, VOTING_ALLOWANCE,
 };
 
 /// A view's first commit takes five one-way delays.
@@ -26,6 +29,15 @@ const ROUND_TRIP_COUNT: u32 = 3;
 const BASE_VIEW_COUNT: u32 = 4;
 /// After that the timeout grows by half per failed view, this many times at most.
 const MAX_GROWTH_STEP_COUNT: u32 = 6;
+/// A view's first commit waits for three successive syncs, and the last report may understate one.
+const SYNC_DELAY_FACTOR: u32 = 4;
+
+/// The slow log syncs that were reported since the view's start or its last timely commit.
+#[derive(Clone, Copy, Debug, Default)]
+struct SlowSyncs {
+    max_delay: Duration,
+    reported_at: MonotonicTime,
+}
 
 #[derive(Debug)]
 pub struct Pacemaker {
@@ -35,6 +47,11 @@ pub struct Pacemaker {
     backlog_origin: MonotonicTime,
     /// Views entered since the last commit that met the base timeout.
     view_count: u32,
+    /// The reachable voters that hear a quorum and know the time.
+    pub ready_voters: ValidatorMask,
+    /// By validator, how many of `view_count` were entered while it was not in `ready_voters`.
+    missed_view_counts: [u32; MAX_VALIDATOR_COUNT],
+    slow_syncs: SlowSyncs,
     quorum_round_trip: Duration,
     queue_delay: Duration,
     is_overloaded: bool,
@@ -51,6 +68,9 @@ impl Pacemaker {
             commit_origin: now,
             backlog_origin: now,
             view_count: 0,
+            ready_voters: ValidatorMask::EMPTY,
+            missed_view_counts: [0; MAX_VALIDATOR_COUNT],
+            slow_syncs: SlowSyncs::default(),
             reports_due_at: now,
             is_cutoff_in_backlog: false,
             quorum_round_trip: Duration::ZERO,
@@ -66,6 +86,29 @@ impl Pacemaker {
     /// Extends the timeout by a wait in the validators' queues, which no other leader would avoid.
     pub fn set_queue_delay(&mut self, queue_delay: Duration) {
         self.queue_delay = queue_delay.min(MAX_QUEUE_DELAY);
+    }
+
+    /// Call this at each tick, with the wait for the log that a quorum of the ready voters does not
+    /// exceed, and the longest among them.
+    ///
+    /// Byzantine validators can claim fast disks and cast no vote, so the longest wait counts too once
+    /// the timeout has stopped growing. They can also claim any wait, so its limit doubles per view.
+    pub fn record_sync_delays(
+        &mut self,
+        now: MonotonicTime,
+        quorum_delay: Duration,
+        max_delay: Duration,
+    ) {
+        let capped_view_count = BASE_VIEW_COUNT + MAX_GROWTH_STEP_COUNT;
+        let limit = match self.count_attempted_views().saturating_sub(capped_view_count) {
+            0 => Duration::ZERO,
+            view_count => MAX_QUEUE_DELAY * 2_u32.saturating_pow(view_count - 1),
+        };
+        let delay = quorum_delay.max(max_delay.min(limit));
+        if delay > SLOW_SYNC_MARGIN {
+            self.slow_syncs =
+                SlowSyncs { max_delay: delay.max(self.slow_syncs.max_delay), reported_at: now };
+        }
     }
 
     pub fn set_overload(&mut self, is_overloaded: bool) {
@@ -105,12 +148,33 @@ impl Pacemaker {
     pub fn handle_view_entered(&mut self, now: MonotonicTime) {
         self.postpone_deadline(now);
         self.view_count = self.view_count.saturating_add(1);
+        self.slow_syncs = SlowSyncs::default();
+        for absent in
+            (ValidatorMask::from_count(MAX_VALIDATOR_COUNT) - self.ready_voters).iter_indexes()
+        {
+            let missed_count = &mut self.missed_view_counts[absent.to_usize()];
+            *missed_count = missed_count.saturating_add(1);
+        }
+    }
+
+    fn reset_timeout(&mut self) {
+        self.view_count = 0;
+        self.missed_view_counts.fill(0);
+        self.slow_syncs = SlowSyncs::default();
+    }
+
+    /// Returns `view_count` less the views that a ready voter has missed, because its absence may be
+    /// why they failed. Each voter's own count only grows, so reconnecting repeatedly gains nothing.
+    fn count_attempted_views(&self) -> u32 {
+        let missed_counts =
+            self.ready_voters.iter_indexes().map(|voter| self.missed_view_counts[voter.to_usize()]);
+        self.view_count - missed_counts.max().unwrap_or(0)
     }
 
     /// Time without a quorum or a synchronized clock is not the leader's fault, and says nothing about the delays.
     pub fn restart_deadline(&mut self, now: MonotonicTime) {
         self.postpone_deadline(now);
-        self.view_count = 0;
+        self.reset_timeout();
     }
 
     /// No leader can commit until the voters that are ready form a quorum. The honest ones do so
@@ -130,7 +194,7 @@ impl Pacemaker {
         self.commit_origin = now;
         self.backlog_origin = (self.backlog_origin + covered * 2 / 3).min(now);
         if !self.has_backlog(now, closed_at) {
-            self.view_count = 0;
+            self.reset_timeout();
             self.is_cutoff_in_backlog = false;
         }
     }
@@ -148,18 +212,21 @@ impl Pacemaker {
     }
 
     fn is_commit_overdue(&self, now: MonotonicTime, next_close_at: MonotonicTime) -> bool {
-        let step_count = self.view_count.saturating_sub(BASE_VIEW_COUNT).min(MAX_GROWTH_STEP_COUNT);
+        let view_count = self.count_attempted_views();
+        let step_count = view_count.saturating_sub(BASE_VIEW_COUNT).min(MAX_GROWTH_STEP_COUNT);
         let timeout = self.get_base_timeout() * 3_u32.pow(step_count) / 2_u32.pow(step_count);
         let fetch_time =
             (FETCH_ALLOWANCE + 2 * self.quorum_round_trip) * self.is_cutoff_in_backlog.into();
-        let doubling_count = self.view_count.saturating_sub(1).min(MAX_GROWTH_STEP_COUNT);
+        let doubling_count = view_count.saturating_sub(1).min(MAX_GROWTH_STEP_COUNT);
         let ready_at = next_close_at.max(self.reports_due_at);
         let drain_origin = ready_at.max(self.backlog_origin)
             + DRAIN_ALLOWANCE * (1 << doubling_count)
             + OVERLOAD_DRAIN_ALLOWANCE * self.is_overloaded.into();
         let origin = ready_at.max(self.commit_origin).min(drain_origin);
         let queue_delay = if self.is_overloaded { MAX_QUEUE_DELAY } else { self.queue_delay };
-        now > origin + timeout + fetch_time + queue_delay
+        let SlowSyncs { max_delay, reported_at } = self.slow_syncs;
+        let sync_time = (SYNC_DELAY_FACTOR * max_delay).min(reported_at.get_duration_since(origin));
+        now > origin + timeout + fetch_time + queue_delay.max(sync_time)
     }
 
     pub fn has_term_ended(&self, now: MonotonicTime) -> bool {
@@ -226,6 +293,42 @@ mod tests {
         assert!(pacemaker.is_commit_overdue(get_time(1151), get_time(0)));
         pacemaker.handle_commit(get_time(1000), get_time(900), Duration::from_millis(150));
         assert!(pacemaker.is_commit_overdue(get_time(1451), get_time(1050)));
+    }
+
+    #[test]
+    fn slow_syncs_of_the_quorum_extend_the_timeout_by_a_multiple_and_only_while_reported() {
+        for (delay_ms, reported_ms, deadline_ms) in
+            [(3000, 12_400, 12_400), (3000, 3000, 3400), (200, 1200, 1200)]
+        {
+            let (mut pacemaker, delay) =
+                (Pacemaker::new(get_time(0)), Duration::from_millis(delay_ms));
+            pacemaker.record_sync_delays(get_time(reported_ms), delay, delay);
+            assert!(!pacemaker.is_commit_overdue(get_time(deadline_ms), get_time(0)));
+            assert!(pacemaker.is_commit_overdue(get_time(deadline_ms + 1), get_time(0)));
+        }
+    }
+
+    #[test]
+    fn a_sync_delay_outside_the_quorum_does_not_extend_the_first_ten_views() {
+        let mut pacemaker = Pacemaker::new(get_time(0));
+        (0..10).for_each(|_| pacemaker.handle_view_entered(get_time(0)));
+        pacemaker.record_sync_delays(get_time(4600), Duration::ZERO, Duration::from_secs(60));
+        assert!(pacemaker.is_commit_overdue(get_time(4600), get_time(0)));
+    }
+
+    #[test]
+    fn a_returning_voter_resets_the_timeout_but_a_flapping_one_does_not_stop_its_growth() {
+        for (ready_interval, is_reset) in [(100, true), (2, false)] {
+            let mut pacemaker = Pacemaker::new(get_time(0));
+            for view in 1..=20 {
+                let is_ready = view % ready_interval == 0;
+                pacemaker.ready_voters = ValidatorMask::from_count(3 + usize::from(is_ready));
+                pacemaker.handle_view_entered(get_time(0));
+            }
+            pacemaker.ready_voters = ValidatorMask::from_count(4);
+            assert_eq!(pacemaker.is_commit_overdue(get_time(401), get_time(0)), is_reset);
+            assert_eq!(pacemaker.is_commit_overdue(get_time(4000), get_time(0)), is_reset);
+        }
     }
 
     #[test]

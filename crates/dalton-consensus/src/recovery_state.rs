@@ -11,7 +11,7 @@ use dalton_types::MonotonicTime;
 
 use crate::timing::{
     LONG_ROUND_TRIP, MAX_CONTACT_AGE, NORMAL_COMMIT_PAUSE, PROCESSING_ALLOWANCE,
-    RECONNECTION_PERIOD,
+    RECONNECTION_PERIOD, STATUS_RENEWAL_DELAY,
 };
 
 #[derive(Debug)]
@@ -57,6 +57,11 @@ impl RecoveryState {
 
     pub fn has_recent_reconnection(&self, now: MonotonicTime) -> bool {
         now <= self.reconnected_at + RECONNECTION_PERIOD
+    }
+
+    /// Returns whether the peers' statuses may still describe the last outage of the quorum.
+    pub fn are_statuses_outdated(&self, now: MonotonicTime) -> bool {
+        now < self.reconnected_at + STATUS_RENEWAL_DELAY + self.quorum_round_trip
     }
 
     /// Returns the time before which a message does not show that its sender is connected now. A

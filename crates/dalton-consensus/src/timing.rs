@@ -232,5 +232,7 @@ pub const FAILURE_DECAY_INTERVAL: Duration = Duration::from_secs(30);
 pub const NORMAL_COMMIT_PAUSE: Duration = Duration::from_millis(300);
 /// For this long after a reconnection, validators fetch batches that honest owners did send.
 pub const RECONNECTION_PERIOD: Duration = Duration::from_secs(1);
+/// This long and one round trip after a reconnection, the peers' heartbeats have reported it.
+pub const STATUS_RENEWAL_DELAY: Duration = Duration::from_millis(300);
 /// The longest round trip that the recovery time assumes.
 pub const LONG_ROUND_TRIP: Duration = Duration::from_millis(350);

@@ -1,9 +1,11 @@
 //! When to ask for another leader, and for which. This is local policy: safety does not depend on it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use dalton_types::{Application, MonotonicTime, ValidatorIndex, View};
 
+use super::connectivity::{hears_quorum, is_leader_connected};
 use super::{ViewChangeReason, ViewSynchronizer};
 use crate::block_rule::iter_cutoff_closes;
 use crate::chain_state::{ChainState, MAX_LAG_BLOCKS};
@@ -34,6 +36,11 @@ impl ViewSynchronizer {
             );
         if is_stalled && self.suspicion == Some(Suspicion::Silent) {
             Some(ViewChangeReason::LeaderSilent)
+        } else if (is_stalled || !hears_quorum(env, leader))
+            && !is_leader_connected(env, leader)
+            && self.find_connected_view(env, chain, self.get_lowest_next_view(chain)).is_some()
+        {
+            Some(ViewChangeReason::LeaderDisconnected)
         } else if env.peers.is_reachable(leader) && !self.is_known_voter(env, chain, leader) {
             Some(ViewChangeReason::LeaderNotVoting)
         } else if env.peers.get_requested_view(leader) > view {
@@ -91,9 +98,30 @@ impl ViewSynchronizer {
     ) -> View {
         let is_usable = |leader| self.is_usable_leader(env, chain, leader);
         // The cause of this view change would probably end the same leader's next view too.
-        self.find_view(env, first_view, |leader| Some(leader) != chain.leader && is_usable(leader))
+        let is_successor = |leader| Some(leader) != chain.leader && is_usable(leader);
+        self.find_connected_view(env, chain, first_view)
+            .or_else(|| self.find_view(env, first_view, is_successor))
             .or_else(|| self.find_view(env, first_view, is_usable))
             .unwrap_or(first_view)
+    }
+
+    /// Returns the first view from `first_view` on whose leader is another usable one that can commit
+    /// over the reported links. After a reconnection the reports are outdated, and it returns `None`.
+    fn find_connected_view(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+        first_view: View,
+    ) -> Option<View> {
+        if env.recovery.are_statuses_outdated(env.now.monotonic) {
+            return None;
+        }
+        let mut results = BTreeMap::new();
+        self.find_view(env, first_view, |leader| {
+            Some(leader) != chain.leader
+                && self.is_usable_leader(env, chain, leader)
+                && *results.entry(leader).or_insert_with(|| is_leader_connected(env, leader))
+        })
     }
 
     pub fn has_usable_successor(
@@ -250,6 +278,7 @@ impl ViewSynchronizer {
                 && self.is_preferred_leader(env, chain, leader)
                 && !self.has_slow_disk(env, chain, leader)
                 && self.is_usable_leader(env, chain, leader)
+                && is_leader_connected(env, leader)
         };
         self.find_view(env, self.get_lowest_next_view(chain), is_preferred)
     }
@@ -258,7 +287,7 @@ impl ViewSynchronizer {
         &self,
         env: &Environment,
         first_view: View,
-        is_accepted: impl Fn(ValidatorIndex) -> bool,
+        mut is_accepted: impl FnMut(ValidatorIndex) -> bool,
     ) -> Option<View> {
         let mut views = (first_view.0..first_view.0 + MAX_SKIPPED_VIEW_COUNT).map(View);
         views.find(|&view| {

@@ -6,6 +6,7 @@
 //! validator echoes and follows, and Byzantine validators cannot leave one alone in a view where it
 //! cannot vote.
 
+mod connectivity;
 mod leader_choice;
 mod silence;
 mod slowness;
@@ -35,6 +36,7 @@ use crate::{Message, Status, Suspicion};
 pub enum ViewChangeReason {
     NoLeader,
     LeaderSilent,
+    LeaderDisconnected,
     LeaderSlow,
     LeaderNotVoting,
     LeaderRequest,
@@ -54,6 +56,7 @@ impl std::fmt::Display for ViewChangeReason {
         formatter.write_str(match self {
             Self::NoLeader => "view 0 has no leader",
             Self::LeaderSilent => "the leader is silent",
+            Self::LeaderDisconnected => "the leader is outside the connected quorum",
             Self::LeaderSlow => "the leader is slow",
             Self::LeaderNotVoting => "the leader cannot vote",
             Self::LeaderRequest => "the leader asks for a view change",
@@ -214,6 +217,22 @@ impl ViewSynchronizer {
         let sync_delay = env.sync_delay.max(self.majority_sync_delay);
         self.pacemaker.set_overload(env.overload.is_overloaded());
         self.pacemaker.set_queue_delay(queue_delay.max(2 * sync_delay));
+
+        let get_delay = |voter| match voter == env.identity.index {
+            true => (voter, env.sync_delay),
+            false => {
+                (voter, Duration::from_millis(env.peers.get_status(voter).sync_delay_ms.into()))
+            }
+        };
+        let validators = &env.identity.context.validators;
+        let delays = self.pacemaker.ready_voters.iter_indexes().map(get_delay);
+        let quorum_delay =
+            validators.find_weighted_quantile(delays.clone(), validators.get_quorum_stake());
+        self.pacemaker.record_sync_delays(
+            env.now.monotonic,
+            quorum_delay.unwrap_or_default(),
+            delays.map(|(_, delay)| delay).max().unwrap_or_default(),
+        );
     }
 
     /// Handles the gain or loss of clock synchronization.
@@ -231,12 +250,15 @@ impl ViewSynchronizer {
         let validators = &env.identity.context.validators;
         let round_trip =
             env.peers.find_round_trip(validators.iter_indexes(), validators.get_quorum_stake());
-        let ready_voters = validators.iter_indexes().filter(|&index| {
+        let is_ready_voter = |&index: &_| {
             let status = self.get_known_status(env, chain, index);
             status.is_voter && status.is_ready && status.epoch >= env.identity.context.epoch
-        });
+        };
+        let ready_voters: ValidatorMask =
+            env.peers.iter_reachable().filter(is_ready_voter).collect();
+        self.pacemaker.ready_voters = ready_voters;
         let voter_round_trip =
-            env.peers.find_round_trip(ready_voters, validators.get_quorum_stake());
+            env.peers.find_round_trip(ready_voters.iter_indexes(), validators.get_quorum_stake());
         if let Some(round_trip) = voter_round_trip.or(round_trip) {
             self.pacemaker.set_quorum_round_trip(round_trip);
             env.recovery.set_quorum_round_trip(round_trip);
@@ -257,6 +279,10 @@ impl ViewSynchronizer {
             } else {
                 let reachable_stake = env.peers.get_reachable_stake();
                 tracing::warn!(%reachable_stake, "no quorum is reachable, so nothing new can commit");
+            }
+            // The peers replace a leader that hears no quorum.
+            if chain.leader == Some(env.identity.index) {
+                env.outbox.broadcast_message(Message::Status(self.get_status(env, chain)));
             }
         }
         has_changed

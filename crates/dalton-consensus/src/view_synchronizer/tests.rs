@@ -190,3 +190,60 @@ fn only_enough_unexpired_suspicions_of_the_current_view_replace_the_leader() {
         assert_eq!((views.requested_view, views.suspicion), (view, None));
     }
 }
+
+/// Validator 0 hears everyone. Each peer reports the validators for which `is_cut(peer, other)` holds.
+fn report_cut_links(fixture: &mut Fixture, is_cut: impl Fn(u16, u16) -> bool) {
+    for peer in 1..7 {
+        let silent_peers =
+            (1..7).filter(|&other| is_cut(peer, other)).map(ValidatorIndex).collect();
+        fixture.harness.change_status(peer, |status| status.silent_peers = silent_peers);
+    }
+}
+
+/// Returns a view of validator 1 that has lasted 1.5 s, after 12 failed views.
+fn create_stalled_fixture(view_index: usize) -> Fixture {
+    let context = Harness::new(7).keys.context;
+    let is_selected = |view: &View| get_leader(&context, *view) == Some(ValidatorIndex(1));
+    let last_view = (20..).map(View).filter(is_selected).nth(view_index).unwrap();
+    let mut fixture = Fixture::new(View(1));
+    (last_view.0 - 11..=last_view.0).for_each(|view| fixture.enter_view(View(view)));
+    fixture.harness.set_time(1500);
+    fixture
+}
+
+#[test]
+fn leaders_outside_the_connected_quorum_are_replaced_without_a_timeout() {
+    // Validators 1 and 2 each hear a quorum, but only the other five are fully connected.
+    let cut_links = [(1, 3), (1, 4), (2, 5), (2, 6)];
+    for view_index in 0..20 {
+        let mut fixture = create_stalled_fixture(view_index);
+        report_cut_links(&mut fixture, |peer, other| {
+            cut_links.contains(&(peer.min(other), peer.max(other)))
+        });
+        let Fixture { harness: Harness { keys, env, chain }, views } = &mut fixture;
+        views.update_request(env, chain);
+        let next_leader = get_leader(&keys.context, views.requested_view).unwrap();
+        assert!(![1, 2].contains(&next_leader.0), "next_leader={next_leader}");
+    }
+}
+
+#[test]
+fn a_leader_that_receives_nothing_is_replaced_without_a_timeout() {
+    let mut fixture = create_stalled_fixture(0);
+    report_cut_links(&mut fixture, |peer, other| peer == 1 && other != 1);
+    assert!(fixture.find_reason().is_some());
+}
+
+#[test]
+fn claims_of_cut_links_from_f_stake_replace_no_leader() {
+    let mut fixture = create_stalled_fixture(0);
+    report_cut_links(&mut fixture, |peer, _| peer >= 5);
+    assert_eq!(fixture.find_reason(), None);
+}
+
+#[test]
+fn a_leader_keeps_its_timeout_if_no_other_could_commit() {
+    let mut fixture = create_stalled_fixture(0);
+    report_cut_links(&mut fixture, |peer, other| peer != other);
+    assert_eq!(fixture.find_reason(), None);
+}
