@@ -10,10 +10,11 @@ use dalton_types::{
 };
 use futures_util::TryStreamExt;
 use object_store::path::Path;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::layout::{
-    INDEX_PREFIX, encode_envelope, get_configuration_path, get_root_path, parse_object_number,
+    INDEX_PREFIX, encode_envelope, get_configuration_path, get_index_path, get_root_path,
+    parse_object_number,
 };
 use crate::window::{Window, WindowTable};
 use crate::{ArchiveError, Result, Store, WindowNumber};
@@ -58,6 +59,7 @@ pub struct Archive {
     pub(crate) window_ms: u64,
     extent: Arc<RwLock<Option<Extent>>>,
     configurations: Arc<RwLock<Arc<ConfigurationChain>>>,
+    suspect_window: Arc<Mutex<Option<WindowNumber>>>,
 }
 
 impl Archive {
@@ -78,7 +80,9 @@ impl Archive {
         check_window_length(window_ms)?;
         let configurations = Arc::new(RwLock::new(ConfigurationChain::new(genesis.clone()).into()));
         let extent = Arc::new(RwLock::new(extent));
-        let archive = Self { store, genesis, store_id, window_ms, extent, configurations };
+        let suspect_window = Arc::default();
+        let archive =
+            Self { store, genesis, store_id, window_ms, extent, configurations, suspect_window };
         archive.refresh_end().await?;
         Ok(archive)
     }
@@ -117,10 +121,12 @@ impl Archive {
         {
             self.advance_extent(extent);
         }
-        while let Some(extent) = self.get_extent()
-            && let Some(window) = ignore_damage(self.read_window(extent.next_window).await)?
-        {
-            self.record_window(window.number, &window.table);
+        // Only a listing distinguishes a damaged or missing index from the end of the archive.
+        for number in self.list_trailing_windows().await? {
+            let window = ignore_damage(self.read_window(number).await)?;
+            if let Some(window) = window.filter(|window| !window.blocks.is_empty()) {
+                self.record_window(number, &window.table);
+            }
         }
         // The proofs are read last, because a writer stores them before the windows that need them.
         loop {
@@ -134,6 +140,25 @@ impl Archive {
             }
             self.advance_configurations(chain);
         }
+    }
+
+    /// Returns the windows after the archive's end whose commit the names of the indexes show.
+    pub(crate) async fn list_trailing_windows(&self) -> Result<Vec<WindowNumber>> {
+        let next_window = self.get_extent().map(|extent| extent.next_window);
+        let mut numbers = list_indexes(&self.store, next_window.unwrap_or(0)).await?;
+        if let Some(number) = next_window.filter(|number| numbers.first() > Some(number)) {
+            numbers.insert(0, number);
+        }
+        Ok(numbers)
+    }
+
+    /// Records that a lookup has met damage in a window.
+    pub fn report_suspect_window(&self, number: WindowNumber) {
+        *self.suspect_window.lock() = Some(number);
+    }
+
+    pub fn take_suspect_window(&self) -> Option<WindowNumber> {
+        self.suspect_window.lock().take()
     }
 
     pub fn get_end(&self) -> ArchiveEnd {
@@ -213,8 +238,21 @@ impl Archive {
 
     /// Extends the archive by a committed window.
     pub(crate) fn record_window(&self, number: WindowNumber, table: &WindowTable) {
-        let first_window = self.get_extent().map_or(number, |extent| extent.first_window);
+        let first_window = match self.get_extent() {
+            Some(extent) => extent.first_window,
+            None if table.parent.height == Height(0) => number,
+            // The first indexes are lost, and no block precedes the genesis time.
+            None => self.get_window_number(self.genesis.genesis_header.time_ms),
+        };
         self.advance_extent(create_extent(first_window, number, table));
+    }
+
+    /// Replaces the lower bound that stood in for the window of height 1 while its index was lost.
+    pub(crate) async fn set_first_window(&self, number: WindowNumber) -> Result<()> {
+        if let Some(extent) = &mut *self.extent.write() {
+            extent.first_window = number;
+        }
+        self.write_root().await
     }
 
     /// Fails if another process has initialized the store again. Two ids would make one store count
@@ -292,19 +330,29 @@ fn create_extent(first_window: u64, last_window: u64, table: &WindowTable) -> Ex
     Extent { first_window, last_window, next_window, last_header }
 }
 
-pub(crate) fn ignore_damage<T>(result: Result<T>) -> Result<Option<T>> {
+/// Turns a missing or damaged object into `None`.
+pub fn ignore_damage<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(error) if error.is_damage() => Ok(None),
         result => result.map(Some),
     }
 }
 
+/// Returns the windows from `first_window` on that have an index object, in ascending order.
+async fn list_indexes(store: &Store, first_window: WindowNumber) -> Result<Vec<WindowNumber>> {
+    let prefix = Path::from(INDEX_PREFIX);
+    let paths: Vec<_> = match first_window.checked_sub(1) {
+        Some(previous) => store.list_objects_after(&prefix, &get_index_path(previous)).await?,
+        None => store.list_objects(&prefix).try_collect().await?,
+    };
+    let mut numbers: Vec<_> = paths.iter().filter_map(parse_object_number).collect();
+    numbers.sort_unstable();
+    Ok(numbers)
+}
+
 /// Recovers a lost root from a listing of all indexes. Returns `None` if there is none.
 async fn rebuild_root(store: &Store, genesis: &ChainContext) -> Result<Option<Root>> {
-    let paths = store.list_objects(&INDEX_PREFIX.into());
-    let numbers = paths.try_filter_map(async |path| Ok(parse_object_number(&path)));
-    let mut numbers: Vec<WindowNumber> = numbers.try_collect().await?;
-    numbers.sort_unstable();
+    let numbers = list_indexes(store, 0).await?;
     let Some(&lowest) = numbers.first() else { return Ok(None) };
     let first = ignore_damage(Window::read(store, lowest).await)?;
     for &number in numbers.iter().rev() {
@@ -314,6 +362,7 @@ async fn rebuild_root(store: &Store, genesis: &ChainContext) -> Result<Option<Ro
             continue;
         };
         let first_window = match first {
+            Some(first) if first.table.last_header.height == Height(0) => first.table.next_window,
             Some(first) if first.table.parent.height == Height(0) => lowest,
             // The first indexes are lost too, and no block precedes the genesis time.
             _ => genesis.genesis_header.time_ms.0 / table.window_ms,

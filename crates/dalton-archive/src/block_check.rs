@@ -3,7 +3,7 @@
 use dalton_consensus::block_rule::{Derivation, are_all_eligible};
 use dalton_types::{
     BlockHeader, BlockRecord, CertificateError, ChainContext, CommittedBlock, ConfigurationChain,
-    Height, TimeVoteError, Timestamp, check_batches,
+    Digest, Height, TimeVoteError, Timestamp, check_batches,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,12 +36,23 @@ pub fn verify_block(
     verify_votes(configurations.find_header_context(&record.header)?, parent.time_ms, record)
 }
 
+/// Returns what a partial window has in place of the lost parent of `child`.
+pub(crate) fn create_placeholder_parent(child: &BlockHeader) -> BlockHeader {
+    let height = child.height.subtract_blocks(1);
+    BlockHeader { height, configuration_hash: Digest::ZERO, ..child.clone() }
+}
+
+pub(crate) fn is_placeholder(header: &BlockHeader) -> bool {
+    header.configuration_hash == Digest::ZERO
+}
+
 pub(crate) fn check_parent(parent: &BlockHeader, header: &BlockHeader) -> Result<(), BlockError> {
     let is_child = header.height == parent.height.add_blocks(1)
         && header.parent_hash == parent.get_hash()
         && header.time_ms > parent.time_ms
         && header.configuration_hash == parent.next_configuration_hash;
-    is_child.then_some(()).ok_or(BlockError::NotChild(parent.height))
+    let is_valid = is_child || *parent == create_placeholder_parent(header);
+    is_valid.then_some(()).ok_or(BlockError::NotChild(parent.height))
 }
 
 pub(crate) fn verify_votes(
@@ -51,7 +62,10 @@ pub(crate) fn verify_votes(
 ) -> Result<(), BlockError> {
     record.proof.verify(context, &record.header)?;
     record.time_votes.verify(context)?;
-    if !are_all_eligible(&record.time_votes.quorum, parent_time_ms) {
+    // Of the parents that `check_parent` accepts, only a placeholder has the time of its child.
+    if parent_time_ms != record.header.time_ms
+        && !are_all_eligible(&record.time_votes.quorum, parent_time_ms)
+    {
         return Err(BlockError::IneligibleTimeVote(parent_time_ms));
     }
     let Derivation { time_ms, supported_batches, .. } =

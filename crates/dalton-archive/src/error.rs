@@ -60,8 +60,12 @@ impl ArchiveError {
 
     /// Returns the window of a missing or damaged index or segment.
     pub fn find_damaged_window(&self) -> Option<crate::WindowNumber> {
+        crate::layout::parse_window_number(self.get_damaged_path()?)
+    }
+
+    pub(crate) fn get_damaged_path(&self) -> Option<&Path> {
         let (Self::Missing(path) | Self::Damaged { path, .. }) = self else { return None };
-        crate::layout::parse_window_number(path)
+        Some(path)
     }
 
     pub(crate) fn from_damage(path: &Path, detail: impl ToString) -> Self {

@@ -1,106 +1,148 @@
-//! Checking from listings that a store still holds windows that were verified earlier.
+//! The versions of the objects that have been verified, and the check that a store still has them.
 //!
 //! One listing covers up to 1,000 windows, so the check is cheap enough to precede every
-//! confirmation. A window is read only if its objects look wrong or have changed.
+//! confirmation.
 
-use std::collections::{BTreeMap, HashSet};
-use std::hash::{BuildHasher, RandomState};
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use dalton_types::Height;
-use futures_util::TryStreamExt;
+use borsh::{BorshDeserialize, BorshSerialize};
+use dalton_types::{Digest, Height, Nonce};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectMeta;
+use object_store::path::Path;
 
 use crate::archive::ignore_damage;
 use crate::layout::{
-    GROUP_SIZE, HEIGHT_PREFIX, POINTER_INTERVAL_BLOCKS, WINDOW_PREFIXES, get_group_path,
-    parse_object_number, parse_window_number,
+    GROUP_SIZE, WINDOW_PREFIXES, decode_envelope, encode_envelope, get_group_path, get_index_path,
+    get_segment_prefix, list_height_pointers, parse_window_number,
 };
-use crate::{Archive, Checks, Result, WindowNumber};
+use crate::store::REQUEST_CONCURRENCY;
+use crate::{Archive, Checks, Result, VerifiedWindow, WindowNumber};
 
-/// A window as of its last successful check.
-#[derive(Clone)]
-struct WindowRecord {
-    /// A hash of the names, sizes and versions of its index and segments.
-    fingerprint: u64,
-    /// Of the height pointers that lead to it.
-    pointer_numbers: Range<u64>,
+/// No listing selects auction pointers by time, so each costs a read. Beyond this many, the
+/// windows take turns.
+const AUCTION_POINTERS_PER_CHECK: usize = 1024;
+
+/// A window as of its last verification.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct WindowRecord {
+    /// The last block before those that the store holds of the window.
+    pub parent_height: Height,
+    pub last_height: Height,
+    /// Of the names, sizes and versions of its index, segments and height pointers.
+    fingerprint: Digest,
+    auction_pointers: Vec<(String, u64)>,
+}
+
+impl WindowRecord {
+    pub fn is_empty(&self) -> bool {
+        self.parent_height == self.last_height
+    }
 }
 
 pub struct Inventory {
     archive: Archive,
-    hasher: RandomState,
     records: BTreeMap<WindowNumber, WindowRecord>,
+    /// Where the next check of auction pointers starts.
+    auction_window: WindowNumber,
 }
-
-/// The last group of height pointers that a check has listed, and their numbers.
-type PointerListing = Option<(u64, HashSet<u64>)>;
 
 impl Inventory {
     pub fn new(archive: Archive) -> Self {
-        Self { archive, hasher: RandomState::new(), records: BTreeMap::new() }
+        Self { archive, records: BTreeMap::new(), auction_window: 0 }
     }
 
-    /// Returns the first of `numbers` with a missing, truncated or wrongly overwritten object.
-    /// `numbers` must be in [`Archive::list_all_windows`].
-    pub async fn find_damaged_window(
-        &mut self,
-        numbers: Range<WindowNumber>,
-    ) -> Result<Option<WindowNumber>> {
-        let (mut listing, mut pointers) = (BTreeMap::new(), None);
-        for number in numbers.clone() {
-            if number == numbers.start || number.is_multiple_of(GROUP_SIZE) {
-                listing = self.list_window_objects(number / GROUP_SIZE).await?;
-            }
-            let objects = listing.remove(&number).unwrap_or_default();
-            if ignore_damage(self.check_window(number, objects, &mut pointers).await)?.is_none() {
-                return Ok(Some(number));
-            }
+    /// Fails unless `bytes` come from [`Self::encode_records`] for a store with the same id.
+    pub fn from_bytes(archive: Archive, bytes: &[u8]) -> Result<Self> {
+        let records = decode_envelope(&get_checksum_path(archive.store_id), bytes)?;
+        Ok(Self { records, ..Self::new(archive) })
+    }
+
+    pub fn encode_records(&self) -> Vec<u8> {
+        encode_envelope(&get_checksum_path(self.archive.store_id), &self.records)
+    }
+
+    pub fn get_records(&self) -> &BTreeMap<WindowNumber, WindowRecord> {
+        &self.records
+    }
+
+    pub fn retain_windows(&mut self, mut is_retained: impl FnMut(WindowNumber) -> bool) {
+        self.records.retain(|&number, _| is_retained(number));
+    }
+
+    /// Verifies every byte of a window, which may be partial. It has a record only if that succeeds.
+    pub async fn verify_window(&mut self, number: WindowNumber) -> Result<VerifiedWindow> {
+        self.records.remove(&number);
+        // The versions are read first, so a change during the verification fails the next check.
+        let (store, table) = (&self.archive.store, self.archive.read_window(number).await?.table);
+        let mut paths: Vec<_> =
+            list_height_pointers(table.parent.height, table.last_header.height).collect();
+        paths.push(get_index_path(number));
+        let mut objects = Vec::new();
+        for path in &paths {
+            objects.push(store.read_metadata(path).await?);
         }
-        Ok(None)
-    }
-
-    /// Frees the memory of windows that are no longer checked.
-    pub fn forget_windows(&mut self, numbers: Range<WindowNumber>) {
-        self.records.retain(|number, _| !numbers.contains(number));
-    }
-
-    async fn check_window(
-        &mut self,
-        number: WindowNumber,
-        mut objects: Vec<ObjectMeta>,
-        pointers: &mut PointerListing,
-    ) -> Result<()> {
-        objects.sort_by(|left, right| left.location.cmp(&right.location));
-        let versions = objects
-            .iter()
-            .map(|object| (&object.location, object.size, object.last_modified, &object.e_tag));
-        let fingerprint = self.hasher.hash_one(versions.collect::<Vec<_>>());
-        let (mut is_as_expected, pointer_numbers) = match self.records.get(&number).cloned() {
-            Some(record) => (record.fingerprint == fingerprint, record.pointer_numbers),
-            None => {
-                let window = self.archive.read_window(number).await?;
-                let is_complete = window.list_object_sizes().all(|(path, size_bytes)| {
-                    objects
-                        .iter()
-                        .any(|object| (&object.location, object.size) == (&path, size_bytes))
-                });
-                let count_pointers = |height: Height| height.0.div_ceil(POINTER_INTERVAL_BLOCKS);
-                let table = &window.table;
-                (
-                    is_complete,
-                    count_pointers(table.parent.height)..count_pointers(table.last_header.height),
-                )
-            }
+        for is_repaired in [false, true] {
+            let segments = store.list_metadata(&get_segment_prefix(number, is_repaired));
+            objects.extend(segments.try_collect::<Vec<_>>().await?);
+        }
+        let window = self.archive.verify_stored_blocks(number, Checks::default()).await?;
+        let pointers = window.pointers.iter().filter(|(path, _)| !paths.contains(path));
+        let record = WindowRecord {
+            parent_height: window.parent.height,
+            last_height: window.last_header.height,
+            fingerprint: compute_fingerprint(&objects),
+            auction_pointers: pointers.map(|(path, value)| (path.to_string(), *value)).collect(),
         };
-        for pointer_number in pointer_numbers.clone() {
-            is_as_expected &= self.has_pointer(pointer_number, pointers).await?;
+        self.records.insert(number, record);
+        Ok(window)
+    }
+
+    /// Removes the record of each window with a missing, changed or additional object.
+    pub async fn forget_changed_windows(&mut self) -> Result<()> {
+        let (archive, records) = (&self.archive, &self.records);
+        let list_pointers =
+            |record: &WindowRecord| list_height_pointers(record.parent_height, record.last_height);
+        let pointer_groups: BTreeSet<_> =
+            records.values().flat_map(list_pointers).filter_map(|path| path.parent()).collect();
+        let mut pointers = HashMap::new();
+        for group in pointer_groups {
+            let mut objects = archive.store.list_metadata(&group);
+            while let Some(object) = objects.try_next().await? {
+                pointers.insert(object.location.clone(), object);
+            }
         }
-        // A listing can overlap a repair by another writer, so only a read decides.
-        if !is_as_expected {
-            self.archive.verify_window(number, Checks::default()).await?;
+        let mut changed_windows = BTreeSet::new();
+        for group in records.keys().map(|number| number / GROUP_SIZE).collect::<BTreeSet<_>>() {
+            let mut listing = self.list_window_objects(group).await?;
+            for (&number, record) in records.range(group * GROUP_SIZE..(group + 1) * GROUP_SIZE) {
+                let mut objects = listing.remove(&number).unwrap_or_default();
+                objects.extend(list_pointers(record).filter_map(|path| pointers.remove(&path)));
+                if compute_fingerprint(&objects) != record.fingerprint {
+                    changed_windows.insert(number);
+                }
+            }
         }
-        self.records.insert(number, WindowRecord { fingerprint, pointer_numbers });
+        self.retain_windows(|number| !changed_windows.contains(&number));
+        self.check_auction_pointers().await
+    }
+
+    async fn check_auction_pointers(&mut self) -> Result<()> {
+        let (archive, start, mut checks) = (&self.archive, self.auction_window, Vec::new());
+        for (&number, record) in self.records.range(start..).chain(self.records.range(..start)) {
+            if checks.len() >= AUCTION_POINTERS_PER_CHECK {
+                self.auction_window = number;
+                break;
+            }
+            checks.extend(record.auction_pointers.iter().map(|(path, value)| async move {
+                let result = archive.verify_pointer(&path.as_str().into(), *value).await;
+                ignore_damage(result).map(|intact| intact.is_none().then_some(number))
+            }));
+        }
+        let results = stream::iter(checks).buffer_unordered(REQUEST_CONCURRENCY);
+        for number in results.try_collect::<Vec<_>>().await?.into_iter().flatten() {
+            self.records.remove(&number);
+        }
         Ok(())
     }
 
@@ -119,21 +161,23 @@ impl Inventory {
         }
         Ok(listing)
     }
-
-    async fn has_pointer(&self, number: u64, listing: &mut PointerListing) -> Result<bool> {
-        let group = number / GROUP_SIZE;
-        if listing.as_ref().is_none_or(|(listed_group, _)| *listed_group != group) {
-            let paths = self.archive.store.list_objects(&get_group_path(HEIGHT_PREFIX, group));
-            let numbers = paths.try_filter_map(async |path| Ok(parse_object_number(&path)));
-            *listing = Some((group, numbers.try_collect().await?));
-        }
-        Ok(listing.as_ref().is_some_and(|(_, numbers)| numbers.contains(&number)))
-    }
 }
 
-impl Archive {
-    /// Returns the window that holds `height`, or `None` if damage prevents the lookup.
-    pub async fn find_window_number(&self, height: Height) -> Result<Option<WindowNumber>> {
-        Ok(ignore_damage(self.find_window(height).await)?.map(|window| window.number))
-    }
+/// The envelope's checksum covers this name.
+fn get_checksum_path(store_id: Nonce) -> Path {
+    format!("inventory/{store_id}").into()
+}
+
+/// A directory store derives the entity tag from the inode, the modification time and the size.
+/// S3's listings and `HEAD` responses differ in the precision of the time, so it counts only
+/// without a tag.
+fn compute_fingerprint(objects: &[ObjectMeta]) -> Digest {
+    let describe_object = |object: &ObjectMeta| {
+        let version = match &object.e_tag {
+            Some(e_tag) => e_tag.trim_matches('"').to_owned(),
+            None => object.last_modified.timestamp().to_string(),
+        };
+        (object.location.to_string(), object.size, version)
+    };
+    Digest::hash_value(&objects.iter().map(describe_object).collect::<BTreeSet<_>>())
 }

@@ -22,7 +22,9 @@ pub const INDEX_PREFIX: &str = "indexes";
 const SEGMENT_PREFIX: &str = "segments";
 const REPAIRED_SEGMENT_PREFIX: &str = "repaired-segments";
 pub const WINDOW_PREFIXES: [&str; 3] = [INDEX_PREFIX, SEGMENT_PREFIX, REPAIRED_SEGMENT_PREFIX];
-pub const HEIGHT_PREFIX: &str = "heights";
+pub const SEGMENT_PREFIXES: [&str; 2] = [SEGMENT_PREFIX, REPAIRED_SEGMENT_PREFIX];
+const HEIGHT_PREFIX: &str = "heights";
+pub const CONFIGURATION_PREFIX: &str = "configurations";
 /// Numbered objects are grouped, which keeps the directories of a local store small.
 pub const GROUP_SIZE: u64 = 1000;
 
@@ -71,12 +73,22 @@ pub fn get_height_pointer_path(height: Height) -> Path {
     get_numbered_path(HEIGHT_PREFIX, height.subtract_blocks(1).0 / POINTER_INTERVAL_BLOCKS)
 }
 
+/// Returns the pointers of the blocks after `parent_height` through `last_height`.
+pub fn list_height_pointers(
+    parent_height: Height,
+    last_height: Height,
+) -> impl Iterator<Item = Path> {
+    let [start, end] =
+        [parent_height, last_height].map(|height| height.0.div_ceil(POINTER_INTERVAL_BLOCKS));
+    (start..end).map(|number| get_numbered_path(HEIGHT_PREFIX, number))
+}
+
 pub fn get_auction_pointer_path(id: AuctionId) -> Path {
     Path::from(format!("auctions/{:02x}/{id}", id.0[0]))
 }
 
 pub fn get_configuration_path(number: u64) -> Path {
-    get_numbered_path("configurations", number)
+    get_numbered_path(CONFIGURATION_PREFIX, number)
 }
 
 /// `prefix` is one of [`SNAPSHOT_PREFIX`] and [`SNAPSHOT_MARKER_PREFIX`].

@@ -5,10 +5,14 @@
 //! Creating the index commits the window. A window without blocks has an index too, so a missing
 //! object is always damage and never means "absent".
 //!
+//! A window is *partial* if its first blocks were lost in every copy. It serves the others, and
+//! otherwise counts as damaged.
+//!
 //! Every function needs a Tokio runtime. Verification runs on the global Rayon pool.
 
 mod archive;
 mod block_check;
+mod diagnosis;
 mod error;
 mod index;
 mod inventory;
@@ -18,7 +22,9 @@ mod location;
 mod lookup;
 mod repair;
 mod scrub;
+mod search;
 mod segment;
+mod segment_scan;
 mod snapshots;
 mod store;
 #[cfg(feature = "testing")]
@@ -27,10 +33,10 @@ mod verification;
 mod window;
 mod writer;
 
-pub use archive::{Archive, ArchiveEnd, DEFAULT_WINDOW_MS};
+pub use archive::{Archive, ArchiveEnd, DEFAULT_WINDOW_MS, ignore_damage};
 pub use block_check::{BlockError, verify_block};
 pub use error::{ArchiveError, Result};
-pub use inventory::Inventory;
+pub use inventory::{Inventory, WindowRecord};
 pub use keys::{is_account_event, select_account_transactions};
 pub use location::StoreLocation;
 pub use lookup::{BlockStream, TransactionLookup};

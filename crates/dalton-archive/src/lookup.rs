@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use dalton_types::{
-    AuctionId, CertifiedHeader, CommittedBlock, DEFAULT_EXPIRY_MS, Height, MAX_EXPIRY_MS,
-    PublicKey, Timestamp, TransactionCertificate, TransactionId,
+    AuctionId, BlockHeader, CertifiedHeader, CommittedBlock, DEFAULT_EXPIRY_MS, Height,
+    MAX_EXPIRY_MS, PublicKey, Timestamp, TransactionCertificate, TransactionId,
 };
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
@@ -13,6 +13,7 @@ use object_store::path::Path;
 
 use crate::keys::IndexKey;
 use crate::layout::{POINTER_INTERVAL_BLOCKS, get_auction_pointer_path, get_height_pointer_path};
+use crate::search::HeightSearch;
 use crate::segment::decode_block;
 use crate::store::{REQUEST_CONCURRENCY, run_blocking};
 use crate::window::{BlockLocation, Window};
@@ -74,7 +75,7 @@ impl Archive {
                 return Ok(Some(TransactionLookup::Found { block, index: index as u32 }));
             }
         }
-        Ok(None)
+        window.require_all_blocks().map(|()| None)
     }
 
     /// Returns a certificate that verifies from the genesis file alone, or `None` if `block` has no
@@ -100,12 +101,24 @@ impl Archive {
         self.read_block_at(&window, location).await
     }
 
+    /// Returns the header of the parent of `child`. It does not need the window before `child`'s.
+    pub async fn read_parent_header(&self, child: &BlockHeader) -> Result<BlockHeader> {
+        let table = self.read_window(self.get_window_number(child.time_ms)).await?.table;
+        if table.parent.get_hash() == child.parent_hash {
+            return Ok(table.parent);
+        }
+        Ok(self.read_block(child.height.subtract_blocks(1)).await?.record.header.clone())
+    }
+
     /// Returns the height of the first block with a time at or after `time_ms`.
     pub async fn find_height_at_time(&self, time_ms: Timestamp) -> Result<Height> {
         let extent = self.get_extent().filter(|extent| time_ms <= extent.last_header.time_ms);
         let first_window = extent.ok_or_else(|| self.create_end_error())?.first_window;
         let window = self.read_window(self.get_window_number(time_ms).max(first_window)).await?;
         let earlier_count = window.blocks.partition_point(|block| block.time_ms < time_ms);
+        if time_ms < window.table.parent.time_ms {
+            window.require_all_blocks()?;
+        }
         Ok(window.table.parent.height.add_blocks(earlier_count as u64 + 1))
     }
 
@@ -150,6 +163,10 @@ impl Archive {
             let (archive, period) = (archive.clone(), period.clone());
             async move {
                 let window = Arc::new(archive.read_window(number).await?);
+                let parent = &window.table.parent;
+                if first_height <= parent.height && period.start < parent.time_ms {
+                    window.require_all_blocks()?;
+                }
                 let mut locations = match key {
                     Some(key) => window.search_key(&archive.store, key).await?,
                     None => window.blocks.clone(),
@@ -181,6 +198,21 @@ impl Archive {
         if !(Height(1)..=self.get_end().last_height).contains(&height) {
             return Err(self.create_end_error());
         }
+        let damage = match self.follow_pointer(height).await {
+            Err(error) if error.is_damage() => error,
+            result => return result,
+        };
+        let HeightSearch::Found(window) = self.search_height(height).await? else {
+            return Err(damage);
+        };
+        let pointer_height = height.subtract_blocks((height.0 - 1) % POINTER_INTERVAL_BLOCKS);
+        if let HeightSearch::Found(owner) = self.search_height(pointer_height).await? {
+            self.report_suspect_window(owner.number);
+        }
+        Ok(*window)
+    }
+
+    async fn follow_pointer(&self, height: Height) -> Result<Window> {
         let path = get_height_pointer_path(height);
         let mut number = self.store.read_value(&path).await?;
         let mut failure = None;

@@ -1,50 +1,92 @@
 //! Rebuilding a window from the blocks of other copies.
 //!
 //! Copies hold the same blocks but not the same bytes, so a repair takes verified blocks and not
-//! objects. It takes each block from any copy that has it intact, the damaged one included.
+//! objects. It takes each block from any copy that has it intact, starting with the damaged one,
+//! and needs no index or pointer of that copy.
 
 use std::sync::Arc;
 
-use dalton_types::{CommittedBlock, Height};
+use dalton_types::{BlockHeader, CommittedBlock, Height, Timestamp};
 use futures_util::StreamExt;
 
 use crate::archive::ignore_damage;
-use crate::block_check::verify_block;
+use crate::block_check::{create_placeholder_parent, verify_block};
 use crate::lookup::BlockStream;
+use crate::segment_scan::{SegmentReader, SegmentScan};
 use crate::writer::{WindowBuilder, delete_unreferenced_segments};
 use crate::{Archive, ArchiveError, Checks, Result, VerifiedWindow, WindowNumber};
 
-/// Rewrites one window and its pointers from blocks that the caller supplies.
+/// Rewrites one window and its pointers from its own segments and from blocks that the caller
+/// supplies.
 pub struct WindowRepair {
     archive: Archive,
     number: WindowNumber,
     builder: WindowBuilder,
+    segments: SegmentReader,
     /// Known once the window has all its blocks.
     next_window: Option<WindowNumber>,
 }
 
 impl WindowRepair {
-    /// `number` must be in [`Archive::list_all_windows`]. If its index is unreadable, that of the
-    /// window before it must be intact, so repair in ascending order.
-    pub async fn start(archive: Archive, number: WindowNumber) -> Result<Self> {
-        let numbers = archive.list_all_windows();
-        let parent = if !numbers.contains(&number) {
-            return Err(archive.create_end_error());
-        } else if number == numbers.start {
-            archive.genesis.genesis_header.clone()
-        } else if let Some(previous) = ignore_damage(archive.read_window(number - 1).await)? {
-            previous.table.last_header
-        } else {
-            archive.read_window(number).await?.table.parent
-        };
+    /// `parent` is the verified header of the last block before the window.
+    pub fn new(archive: Archive, number: WindowNumber, parent: BlockHeader) -> Self {
         let builder = WindowBuilder::new(&archive, number, parent, true);
-        Ok(Self { archive, number, builder, next_window: None })
+        let segments = SegmentReader::new(&archive, number..number + 1);
+        Self { archive, number, builder, segments, next_window: None }
     }
 
-    /// Returns the height of the block that [`Self::add_block`] needs, or `None` once the window
-    /// is complete. The last such height is that of the first block after the window.
-    pub fn get_next_height(&self) -> Option<Height> {
-        self.next_window.is_none().then(|| self.builder.get_last_header().height.add_blocks(1))
+    /// Starts a partial window with the block of the verified `header`, and with its ancestors as
+    /// far as the window's segments hold them.
+    pub async fn start_partial(archive: Archive, header: &BlockHeader) -> Result<Self> {
+        let number = archive.get_window_number(header.time_ms);
+        let (headers, mut first) = (SegmentScan::read(&archive, number).await?.headers, header);
+        while let Some(parent) = headers.get(&first.height.subtract_blocks(1))
+            && parent.get_hash() == first.parent_hash
+        {
+            first = parent;
+        }
+        Ok(Self::new(archive, number, create_placeholder_parent(first)))
+    }
+
+    /// Adds the next blocks as far as the window's segments hold them. Returns the height of the
+    /// block that [`Self::add_block`] then needs, or `None` once the window is complete. The last
+    /// such height is that of the first block after the window.
+    pub async fn add_stored_blocks(&mut self) -> Result<Option<Height>> {
+        while self.next_window.is_none() {
+            let parent = self.builder.get_last_header();
+            match self.segments.find_child(&self.archive, parent).await? {
+                Some(block) => self.add_block(block).await?,
+                None => return Ok(Some(parent.height.add_blocks(1))),
+            }
+        }
+        Ok(None)
+    }
+
+    /// For when no other copy has the next block. Returns whether the store shows that it is after
+    /// the window, which is then complete.
+    pub async fn infer_end(&mut self) -> Result<bool> {
+        let (archive, number) = (&self.archive, self.number);
+        let last_header = self.builder.get_last_header();
+        for neighbour in [number + 1, number, number.saturating_sub(1)] {
+            if let Some(window) = ignore_damage(archive.read_window(neighbour).await)? {
+                let table = window.table;
+                self.next_window = (table.last_header == *last_header)
+                    .then_some(table.next_window)
+                    .or((table.parent == *last_header).then_some(neighbour));
+            }
+            if self.next_window.is_some() {
+                break;
+            }
+        }
+        if self.next_window.is_none() {
+            let later_windows = number + 1..archive.list_all_windows().end;
+            let mut segments = SegmentReader::new(archive, later_windows);
+            let child = segments.find_child(archive, last_header).await?;
+            self.next_window =
+                child.map(|child| archive.get_window_number(child.record.header.time_ms));
+        }
+        self.next_window.take_if(|next_window| *next_window <= number);
+        Ok(self.next_window.is_some())
     }
 
     /// `block` must come from [`CommittedBlock::assemble`]. After [`ArchiveError::InvalidBlock`],
@@ -67,18 +109,39 @@ impl WindowRepair {
 
     /// Replaces the window's index, and verifies the window.
     pub async fn finish(self) -> Result<VerifiedWindow> {
-        let Self { archive, number, builder, next_window } = self;
+        let Self { archive, number, builder, next_window, .. } = self;
         let next_window = next_window.filter(|&next_window| next_window > number);
         let next_window = next_window.ok_or(ArchiveError::IncompleteRepair(number))?;
         let (path, bytes) = builder.finish_index(next_window).await?;
         archive.store.write_object(&path, bytes).await?;
-        let verified = archive.verify_window(number, Checks::default()).await?;
-        delete_unreferenced_segments(&archive, &archive.read_window(number).await?).await?;
+        let window = archive.read_window(number).await?;
+        match window.table.last_header.height {
+            Height(0) => archive.set_first_window(next_window).await?,
+            _ => archive.record_window(number, &window.table),
+        }
+        let verified = archive.verify_stored_blocks(number, Checks::default()).await?;
+        delete_unreferenced_segments(&archive, &window).await?;
         Ok(verified)
     }
 }
 
 impl Archive {
+    /// Returns the last block before a window. If its index is unreadable, that of the window
+    /// before it must be intact, so repair in ascending order.
+    pub async fn find_window_parent(&self, number: WindowNumber) -> Result<BlockHeader> {
+        let numbers = self.list_all_windows();
+        if number >= numbers.end {
+            Ok(self.get_last_header())
+        } else if number <= numbers.start {
+            Ok(self.genesis.genesis_header.clone())
+        } else if let Some(previous) = ignore_damage(self.read_window(number - 1).await)? {
+            Ok(previous.table.last_header)
+        } else {
+            let window = self.read_window(number).await?;
+            window.require_all_blocks().map(|()| window.table.parent)
+        }
+    }
+
     /// Repairs a window and any lost configuration proofs from other archives, which can have any
     /// `window_ms`.
     pub async fn repair_window(
@@ -93,39 +156,101 @@ impl Archive {
         {
             return Ok(verified);
         }
-        let mut repair = WindowRepair::start(self.clone(), number).await?;
-        let mut copies: Vec<_> = sources.iter().chain([self]).collect();
-        let (mut stream, mut errors) = (None, Vec::new());
-        while let Some(height) = repair.get_next_height() {
-            match read_next_block(copies[0], &mut stream, height).await {
+        let start_ms = self.get_window_start(number);
+        let mut parent = self.find_window_parent(number).await;
+        for source in sources {
+            if parent.is_err() {
+                parent = source.read_header_before(start_ms).await.or(parent);
+            }
+        }
+        let mut repair = WindowRepair::new(self.clone(), number, parent?);
+        let mut readers: Vec<_> =
+            sources.iter().map(|source| SourceReader::new(source, start_ms)).collect();
+        let mut causes = Vec::new();
+        while let Some(height) = repair.add_stored_blocks().await? {
+            if causes.len() == readers.len() {
+                if !repair.infer_end().await? {
+                    let last_header = repair.builder.get_last_header();
+                    let find_window = |source| self.find_window_after_end(source, last_header);
+                    let item = format!("block {height}");
+                    let error = ArchiveError::NoIntactCopy { item, causes };
+                    repair.next_window = Some(
+                        sources
+                            .iter()
+                            .filter_map(find_window)
+                            .find(|&next| next > number)
+                            .ok_or(error)?,
+                    );
+                }
+                break;
+            }
+            match readers[0].read_child(self, repair.builder.get_last_header()).await {
                 Ok(block) => {
-                    errors.clear();
+                    causes.clear();
                     repair.add_block(block).await?;
                 }
                 Err(error) => {
-                    errors.push(format!("{}: {error}", copies[0].store.get_name()));
-                    if errors.len() == copies.len() {
-                        let item = format!("block {height}");
-                        return Err(ArchiveError::NoIntactCopy { item, causes: errors });
-                    }
-                    stream = None;
-                    copies.rotate_left(1);
+                    causes.push(format!("{}: {error}", readers[0].archive.store.get_name()));
+                    readers.rotate_left(1);
                 }
             }
         }
         repair.finish().await
     }
+
+    async fn read_header_before(&self, time_ms: Timestamp) -> Result<BlockHeader> {
+        let child = self.read_block(self.find_height_at_time(time_ms).await?).await?;
+        self.read_parent_header(&child.record.header).await
+    }
+
+    /// Returns this archive's window for the child of `header`, if `source` ends with `header` and
+    /// its next window is within one of this archive.
+    fn find_window_after_end(
+        &self,
+        source: &Archive,
+        header: &BlockHeader,
+    ) -> Option<WindowNumber> {
+        let extent = source.get_extent().filter(|extent| extent.last_header == *header)?;
+        let number = self.get_window_number(source.get_window_start(extent.next_window));
+        (source.get_window_start(extent.next_window + 1) <= self.get_window_start(number + 1))
+            .then_some(number)
+    }
 }
 
-/// Continues `stream`, or starts it at `height`.
-async fn read_next_block(
-    archive: &Archive,
-    stream: &mut Option<BlockStream>,
-    height: Height,
-) -> Result<Arc<CommittedBlock>> {
-    let stream = match stream {
-        Some(stream) => stream,
-        None => stream.insert(archive.stream_blocks(height).await?),
-    };
-    stream.next().await.unwrap_or_else(|| Err(archive.create_end_error()))
+/// Reads blocks of another archive in ascending order.
+struct SourceReader<'a> {
+    archive: &'a Archive,
+    /// With the height of its next block.
+    stream: Option<(Height, BlockStream)>,
+    segments: SegmentReader,
+}
+
+impl<'a> SourceReader<'a> {
+    fn new(archive: &'a Archive, start_ms: Timestamp) -> Self {
+        let numbers = archive.list_windows(start_ms..Timestamp(u64::MAX));
+        Self { archive, stream: None, segments: SegmentReader::new(archive, numbers) }
+    }
+
+    async fn read_child(
+        &mut self,
+        target: &Archive,
+        parent: &BlockHeader,
+    ) -> Result<Arc<CommittedBlock>> {
+        match self.read_indexed_block(parent.height.add_blocks(1)).await {
+            Err(error) if error.is_damage() => {
+                self.segments.find_child(target, parent).await?.ok_or(error)
+            }
+            result => result,
+        }
+    }
+
+    async fn read_indexed_block(&mut self, height: Height) -> Result<Arc<CommittedBlock>> {
+        let mut stream = match self.stream.take() {
+            Some((next_height, stream)) if next_height == height => stream,
+            _ => self.archive.stream_blocks(height).await?,
+        };
+        let block = stream.next().await.unwrap_or_else(|| Err(self.archive.create_end_error()))?;
+        self.stream = Some((height.add_blocks(1), stream));
+        Ok(block)
+    }
 }

@@ -1,14 +1,18 @@
 //! Verifying a range of the archive, and repairing what is damaged.
 
+use std::collections::HashSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use dalton_ledger::Ledger;
 use dalton_types::{Height, SNAPSHOT_DISTANCE_BLOCKS};
 use futures_util::{StreamExt, stream};
+use object_store::path::Path;
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use crate::diagnosis::collect_damage;
+use crate::search::HeightSearch;
 use crate::{Archive, ArchiveError, Checks, Result, VerifiedWindow, WindowNumber};
 
 const WINDOW_CONCURRENCY: usize = 4;
@@ -19,7 +23,7 @@ pub struct Scrub {
     pub client_signatures: bool,
     /// It executes the blocks above its height, even those below `heights`.
     pub ledger: Option<Ledger>,
-    /// Other copies of the chain. Without one, the scrub writes nothing.
+    /// Copies of the chain, which may include this one. Without one, the scrub writes nothing.
     pub repair_sources: Vec<Archive>,
 }
 
@@ -48,11 +52,13 @@ struct Scrubber<'a, F> {
     sources: Vec<Archive>,
     checks: Checks,
     summary: ScrubSummary,
+    /// The objects that have been reported as damaged.
+    reported_paths: HashSet<Option<Path>>,
     handle_event: F,
 }
 
 impl Archive {
-    /// Continues after damage, unless it executes. A failed request ends it with an error.
+    /// Continues after damage, but then stops executing. A failed request ends it with an error.
     pub async fn run_scrub(
         &self,
         scrub: Scrub,
@@ -60,34 +66,40 @@ impl Archive {
     ) -> Result<ScrubSummary> {
         let Scrub { heights, client_signatures, ledger, repair_sources: sources } = scrub;
         let start = ledger.as_ref().map_or(heights.start().subtract_blocks(1), Ledger::get_height);
-        let concurrency = if ledger.is_some() { 1 } else { WINDOW_CONCURRENCY };
         let checks = Checks { client_signatures, ledger: ledger.map(Mutex::new).map(Arc::new) };
         let summary =
             ScrubSummary { reached_height: start, intact_height: start, ..Default::default() };
+        let reported_paths = HashSet::new();
         let mut scrubber =
-            Scrubber { archive: self, sources, checks: checks.clone(), summary, handle_event };
-        let metadata = self.verify_metadata().await;
-        scrubber.handle_result(metadata, self.repair_metadata()).await?;
-
-        let mut numbers = self.list_all_windows();
-        if start > Height(0) {
-            let window = self.find_window(start).await?;
-            numbers.start = window.number + u64::from(window.table.last_header.height == start);
+            Scrubber { archive: self, sources, checks, summary, reported_paths, handle_event };
+        scrubber.verify_metadata().await?;
+        if *heights.end() >= self.get_end().last_height {
+            scrubber.verify_trailing_indexes().await?;
         }
+
         // A snapshot is verified with the window of the first header that carries its id.
         let first_snapshot = start.add_blocks(1).subtract_blocks(SNAPSHOT_DISTANCE_BLOCKS);
-        let snapshots = self.list_snapshots(first_snapshot..=*heights.end()).await?;
+        let snapshots = self.list_snapshots(first_snapshot..=Height(u64::MAX)).await?;
         let mut snapshots = snapshots.into_iter().peekable();
-        let verify = |number| {
-            let checks = checks.clone();
-            async move { (number, self.verify_window(number, checks).await) }
+        let end_window = self.list_all_windows().end;
+        let verify_windows = |first_window, checks: Checks| {
+            let concurrency = if checks.ledger.is_some() { 1 } else { WINDOW_CONCURRENCY };
+            let verify = move |number| {
+                let checks = checks.clone();
+                async move { (number, self.verify_window(number, checks).await) }
+            };
+            stream::iter(first_window..end_window).map(verify).buffered(concurrency)
         };
-        let mut results = stream::iter(numbers).map(verify).buffered(concurrency);
+        let mut results =
+            verify_windows(self.find_window_after(start).await?, scrubber.checks.clone());
         while scrubber.summary.reached_height < *heights.end()
             && let Some((number, result)) = results.next().await
         {
-            if !scrubber.handle_window(number, result).await? && checks.ledger.is_some() {
-                break;
+            let is_intact = scrubber.handle_window(number, result).await?;
+            // A repair can show that the chain starts in a later window.
+            let next_window = self.list_all_windows().start.max(number + 1);
+            if (!is_intact && scrubber.checks.ledger.take().is_some()) || next_window > number + 1 {
+                results = verify_windows(next_window, scrubber.checks.clone());
             }
             let reached_height = scrubber.summary.reached_height;
             let max_snapshot = reached_height.subtract_blocks(SNAPSHOT_DISTANCE_BLOCKS);
@@ -99,7 +111,24 @@ impl Archive {
             }
             (scrubber.handle_event)(ScrubEvent::Progress(scrubber.summary));
         }
+        let last_height = scrubber.summary.reached_height.max(*heights.end());
+        for height in snapshots.take_while(|&height| height <= last_height) {
+            scrubber.verify_snapshot(height).await?;
+        }
         Ok(scrubber.summary)
+    }
+
+    /// Returns the first window that can hold a block after `height`.
+    async fn find_window_after(&self, height: Height) -> Result<WindowNumber> {
+        if height > self.get_end().last_height {
+            return Err(self.create_end_error());
+        }
+        Ok(match self.search_height(height).await? {
+            HeightSearch::Found(window) => {
+                window.number + u64::from(window.table.last_header.height == height)
+            }
+            HeightSearch::NotIndexed { first_window } => first_window,
+        })
     }
 
     async fn repair_snapshot(&self, height: Height, sources: &[Archive]) -> Result<()> {
@@ -119,6 +148,30 @@ impl Archive {
 }
 
 impl<F: FnMut(ScrubEvent)> Scrubber<'_, F> {
+    async fn verify_metadata(&mut self) -> Result<()> {
+        let (archive, sources) = (self.archive, self.sources.clone());
+        let repair = async {
+            for source in &sources {
+                archive.store_configurations(source.get_configurations().get_proofs()).await?;
+            }
+            archive.repair_metadata().await?;
+            archive.list_metadata_damage().await?.pop().map_or(Ok(()), Err)
+        };
+        self.handle_damage(archive.list_metadata_damage().await?, repair).await;
+        Ok(())
+    }
+
+    /// Reports the unreadable indexes after the last readable one, which an old root does not cover.
+    async fn verify_trailing_indexes(&mut self) -> Result<()> {
+        let (archive, sources) = (self.archive, self.sources.clone());
+        for number in archive.list_trailing_windows().await? {
+            let mut errors = Vec::new();
+            collect_damage(&mut errors, archive.read_window(number).await)?;
+            self.handle_damage(errors, archive.repair_window(number, &sources)).await;
+        }
+        Ok(())
+    }
+
     /// Returns whether the window is intact now.
     async fn handle_window(
         &mut self,
@@ -126,11 +179,17 @@ impl<F: FnMut(ScrubEvent)> Scrubber<'_, F> {
         result: Result<VerifiedWindow>,
     ) -> Result<bool> {
         let (archive, sources, checks) = (self.archive, self.sources.clone(), self.checks.clone());
-        let repair = async move {
-            archive.repair_window(number, &sources).await?;
-            archive.verify_window(number, checks).await
-        };
-        let Some(window) = self.handle_result(result, repair).await? else { return Ok(false) };
+        let mut errors = Vec::new();
+        let mut window = collect_damage(&mut errors, result)?;
+        if window.is_none() {
+            errors.extend(archive.list_window_damage(number).await?);
+            let repair = async move {
+                archive.repair_window(number, &sources).await?;
+                archive.verify_window(number, checks).await
+            };
+            window = self.handle_damage(errors, repair).await;
+        }
+        let Some(window) = window else { return Ok(false) };
         self.summary.reached_height = window.last_header.height;
         self.summary.block_count += window.last_header.height.0 - window.parent.height.0;
         self.summary.transaction_count += window.transaction_count;
@@ -138,34 +197,43 @@ impl<F: FnMut(ScrubEvent)> Scrubber<'_, F> {
     }
 
     async fn verify_snapshot(&mut self, height: Height) -> Result<()> {
-        let (archive, sources) = (self.archive, self.sources.clone());
-        let result = archive.read_snapshot(height).await.map(|_| ());
-        let outcome = self.handle_result(result, archive.repair_snapshot(height, &sources)).await?;
-        self.summary.snapshot_count += u64::from(outcome.is_some());
+        let (archive, sources, mut errors) = (self.archive, self.sources.clone(), Vec::new());
+        let is_intact = collect_damage(&mut errors, archive.read_snapshot(height).await)?.is_some()
+            || self
+                .handle_damage(errors, archive.repair_snapshot(height, &sources))
+                .await
+                .is_some();
+        self.summary.snapshot_count += u64::from(is_intact);
         Ok(())
     }
 
-    /// Runs `repair` if `result` is damage. Returns `None` if the damage remains.
-    async fn handle_result<T>(
+    /// Runs `repair` if there are `errors`, and reports each of their objects once. Returns the
+    /// output of a successful repair.
+    async fn handle_damage<T>(
         &mut self,
-        result: Result<T>,
+        mut errors: Vec<ArchiveError>,
         repair: impl Future<Output = Result<T>>,
-    ) -> Result<Option<T>> {
-        let damage = match result {
-            Err(error) if error.is_damage() => error,
-            result => return result.map(Some),
-        };
-        let repair_result = if self.sources.is_empty() { None } else { Some(repair.await) };
-        let repair_error = match repair_result {
-            Some(Ok(value)) => {
-                self.summary.repaired_count += 1;
-                (self.handle_event)(ScrubEvent::Repaired(damage));
-                return Ok(Some(value));
+    ) -> Option<T> {
+        let mut paths = HashSet::new();
+        errors.retain(|error| paths.insert(error.get_damaged_path().cloned()));
+        let mut repair_error = None;
+        if !errors.is_empty() && !self.sources.is_empty() {
+            match repair.await {
+                Ok(value) => {
+                    self.summary.repaired_count += 1;
+                    errors.into_iter().map(ScrubEvent::Repaired).for_each(&mut self.handle_event);
+                    return Some(value);
+                }
+                Err(error) => repair_error = Some(error),
             }
-            failed => failed.and_then(Result::err),
-        };
-        self.summary.damaged_count += 1;
-        (self.handle_event)(ScrubEvent::Damaged { damage, repair_error });
-        Ok(None)
+        }
+        for damage in errors {
+            if self.reported_paths.insert(damage.get_damaged_path().cloned()) {
+                self.summary.damaged_count += 1;
+                let repair_error = repair_error.take();
+                (self.handle_event)(ScrubEvent::Damaged { damage, repair_error });
+            }
+        }
+        None
     }
 }

@@ -73,6 +73,14 @@ impl Store {
         }
     }
 
+    pub(crate) async fn read_metadata(&self, path: &Path) -> Result<ObjectMeta> {
+        self.read_count.fetch_add(1, Ordering::Relaxed);
+        match self.objects.head(path).await {
+            Err(object_store::Error::NotFound { .. }) => Err(ArchiveError::Missing(path.clone())),
+            result => Ok(result?),
+        }
+    }
+
     pub(crate) async fn write_object(&self, path: &Path, bytes: Bytes) -> Result<()> {
         self.objects.put(path, bytes.into()).await?;
         Ok(())
@@ -110,6 +118,22 @@ impl Store {
     /// Lists the objects at any depth below `prefix`, in no defined order.
     pub(crate) fn list_objects(&self, prefix: &Path) -> impl Stream<Item = Result<Path>> + use<> {
         self.list_metadata(prefix).map_ok(|metadata| metadata.location)
+    }
+
+    /// Like [`Self::list_objects`], for the names that sort after `offset`.
+    pub(crate) async fn list_objects_after(
+        &self,
+        prefix: &Path,
+        offset: &Path,
+    ) -> Result<Vec<Path>> {
+        self.read_count.fetch_add(1, Ordering::Relaxed);
+        let objects = self.objects.list_with_offset(Some(prefix), offset);
+        Ok(objects.map_ok(|metadata| metadata.location).try_collect().await?)
+    }
+
+    pub(crate) async fn list_directories(&self, prefix: &Path) -> Result<Vec<Path>> {
+        self.read_count.fetch_add(1, Ordering::Relaxed);
+        Ok(self.objects.list_with_delimiter(Some(prefix)).await?.common_prefixes)
     }
 
     pub(crate) fn list_metadata(

@@ -10,12 +10,12 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use crate::archive::ignore_damage;
-use crate::block_check::{check_parent, verify_client_signatures, verify_votes};
+use crate::block_check::{check_parent, is_placeholder, verify_client_signatures, verify_votes};
 use crate::index::{Entry, encode_buckets, list_entries};
 use crate::keys::list_pointers;
 use crate::lookup::create_block_error;
 use crate::store::{join_task, run_blocking};
-use crate::window::{BlockLocation, BucketEntry, Window};
+use crate::window::{BlockLocation, BucketEntry, Window, require_real_parent};
 use crate::{Archive, ArchiveError, Result, WindowNumber};
 
 /// The segments of one window that are read or checked at once.
@@ -35,11 +35,17 @@ pub struct VerifiedWindow {
     pub parent: BlockHeader,
     pub last_header: BlockHeader,
     pub transaction_count: u64,
+    pub(crate) pointers: Vec<(Path, u64)>,
 }
 
 impl VerifiedWindow {
     pub fn is_empty(&self) -> bool {
         self.parent.height == self.last_header.height
+    }
+
+    /// Returns whether the store lacks the window's blocks through the height of `parent`.
+    pub fn is_partial(&self) -> bool {
+        is_placeholder(&self.parent)
     }
 }
 
@@ -58,7 +64,20 @@ impl Archive {
         number: WindowNumber,
         checks: Checks,
     ) -> Result<VerifiedWindow> {
+        let window = self.verify_stored_blocks(number, checks).await?;
+        require_real_parent(number, &window.parent).map(|()| window)
+    }
+
+    /// Like [`Self::verify_window`], but accepts a partial window unless it executes.
+    pub(crate) async fn verify_stored_blocks(
+        &self,
+        number: WindowNumber,
+        checks: Checks,
+    ) -> Result<VerifiedWindow> {
         let window = Arc::new(self.read_window(number).await?);
+        if checks.ledger.is_some() {
+            window.require_all_blocks()?;
+        }
         self.verify_links(&window).await?;
         let start_check = |index| {
             join_task(tokio::spawn(self.clone().verify_segment(
@@ -70,7 +89,7 @@ impl Archive {
         let indexes = stream::iter(0..window.table.segments.len());
         let mut segments = indexes.map(start_check).buffered(SEGMENT_CONCURRENCY);
         let mut last_header = window.table.parent.clone();
-        let (mut entries, mut transaction_count) = (Vec::new(), 0);
+        let (mut entries, mut pointers, mut transaction_count) = (Vec::new(), Vec::new(), 0);
         while let Some(segment) = segments.next().await {
             let mut blocks = Vec::new();
             for verified in segment? {
@@ -78,12 +97,8 @@ impl Archive {
                     create_block_error(&window.path, verified.header.height, error)
                 })?;
                 for (path, expected) in verified.pointers {
-                    if self.store.read_value::<u64>(&path).await? != expected {
-                        return Err(ArchiveError::from_damage(
-                            &path,
-                            format!("its value is not {expected}"),
-                        ));
-                    }
+                    self.verify_pointer(&path, expected).await?;
+                    pointers.push((path, expected));
                 }
                 transaction_count += u64::from(verified.header.transaction_count);
                 last_header = verified.header;
@@ -103,7 +118,19 @@ impl Archive {
             return Err(window.create_error("it does not match the window's blocks"));
         }
         window.read_buckets(&self.store, 0..table.buckets.len()).await?;
-        Ok(VerifiedWindow { parent: table.parent.clone(), last_header, transaction_count })
+        Ok(VerifiedWindow {
+            parent: table.parent.clone(),
+            last_header,
+            transaction_count,
+            pointers,
+        })
+    }
+
+    pub(crate) async fn verify_pointer(&self, path: &Path, expected: u64) -> Result<()> {
+        match self.store.read_value::<u64>(path).await? == expected {
+            true => Ok(()),
+            false => Err(ArchiveError::from_damage(path, format!("its value is not {expected}"))),
+        }
     }
 
     /// Checks that no block is omitted between `window` and the window before it, or after the last.
@@ -111,7 +138,9 @@ impl Archive {
         let (number, table) = (window.number, &window.table);
         let extent = self.get_extent().ok_or_else(|| self.create_end_error())?;
         let child_window = if window.blocks.is_empty() { table.next_window } else { number };
-        let follows_previous = if number <= extent.first_window {
+        let follows_previous = if is_placeholder(&table.parent) {
+            true
+        } else if number <= extent.first_window {
             table.parent == self.genesis.genesis_header
         } else {
             // An unreadable index fails the verification of its own window.

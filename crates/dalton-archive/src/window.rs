@@ -7,6 +7,7 @@ use bytes::Bytes;
 use dalton_types::{BlockHeader, ChainId, Digest, Height, Nonce, Timestamp};
 use object_store::path::Path;
 
+use crate::block_check::is_placeholder;
 use crate::index::{compute_fingerprint, get_bucket_index, search_bucket};
 use crate::keys::IndexKey;
 use crate::layout::{decode_envelope, get_envelope_size, get_index_path, get_segment_path};
@@ -24,7 +25,7 @@ pub struct WindowTable {
     pub chain_id: ChainId,
     pub store_id: Nonce,
     pub window_ms: u64,
-    /// The last block before the window.
+    /// The last block before the window, or a placeholder if the window is partial.
     pub parent: BlockHeader,
     /// It equals `parent` if the window has no block.
     pub last_header: BlockHeader,
@@ -115,13 +116,13 @@ impl Window {
         get_segment_path(self.number, self.table.is_repaired, digest)
     }
 
-    /// Returns the name and size of the index and of each segment.
-    pub fn list_object_sizes(&self) -> impl Iterator<Item = (Path, u64)> {
-        let segments = self.table.segments.iter().enumerate().map(|(index, segment)| {
-            let frame_sizes = segment.frames.iter().map(|frame| u64::from(frame.size_bytes));
-            (self.get_segment_path(index), frame_sizes.sum())
-        });
-        segments.chain([(self.path.clone(), self.get_bucket_offset(self.table.buckets.len()))])
+    pub fn list_segment_paths(&self) -> Vec<Path> {
+        (0..self.table.segments.len()).map(|index| self.get_segment_path(index)).collect()
+    }
+
+    /// Fails if the window is partial.
+    pub fn require_all_blocks(&self) -> Result<()> {
+        require_real_parent(self.number, &self.table.parent)
     }
 
     fn get_bucket_offset(&self, index: usize) -> u64 {
@@ -167,6 +168,14 @@ impl Window {
     pub fn create_error(&self, detail: impl ToString) -> ArchiveError {
         ArchiveError::from_damage(&self.path, detail)
     }
+}
+
+pub fn require_real_parent(number: WindowNumber, parent: &BlockHeader) -> Result<()> {
+    if is_placeholder(parent) {
+        let detail = format!("it lacks the window's blocks through height {}", parent.height);
+        return Err(ArchiveError::from_damage(&get_index_path(number), detail));
+    }
+    Ok(())
 }
 
 fn list_block_locations(table: &WindowTable) -> Vec<BlockLocation> {

@@ -5,7 +5,7 @@
 //! has many valid commit proofs. The conditional creation of the index selects one writer's, and
 //! comes after everything that the index needs.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -16,7 +16,7 @@ use object_store::path::Path;
 use tokio::task::JoinHandle;
 
 use crate::archive::ignore_damage;
-use crate::block_check::check_parent;
+use crate::block_check::{check_parent, create_placeholder_parent, is_placeholder};
 use crate::index::{Entry, encode_buckets, list_entries};
 use crate::keys::list_pointers;
 use crate::layout::{encode_envelope, get_index_path, get_segment_path, get_segment_prefix};
@@ -36,6 +36,14 @@ pub struct ArchiveWriter {
 impl ArchiveWriter {
     pub fn new(archive: Archive) -> Self {
         Self { archive, open_window: None }
+    }
+
+    /// Continues with the block of `first_header`, which is above the archive's end, because no copy
+    /// has its parent. Its window is partial, and the windows before it count as damaged.
+    pub fn resume_after_loss(archive: Archive, first_header: &BlockHeader) -> Self {
+        let number = archive.get_window_number(first_header.time_ms);
+        let parent = create_placeholder_parent(first_header);
+        Self { open_window: Some(WindowBuilder::new(&archive, number, parent, false)), archive }
     }
 
     /// Returns the header of the parent of the block that [`Self::append_block`] needs next.
@@ -131,8 +139,11 @@ async fn write_empty_windows(
 
 /// Deletes what crashed or slower writers uploaded. None of them can commit `window` any more.
 pub(crate) async fn delete_unreferenced_segments(archive: &Archive, window: &Window) -> Result<()> {
-    let indexes = 0..window.table.segments.len();
-    let referenced: HashSet<_> = indexes.map(|index| window.get_segment_path(index)).collect();
+    // The other segments of a partial window can hold blocks that its index does not list.
+    if is_placeholder(&window.table.parent) {
+        return Ok(());
+    }
+    let referenced = window.list_segment_paths();
     let stored = archive.store.list_objects(&get_segment_prefix(window.number, false));
     for path in stored.try_collect::<Vec<_>>().await? {
         if !referenced.contains(&path) {

@@ -20,6 +20,9 @@ pub enum DataSelection {
     Blocks { first_height: Height },
     /// Each [`DataPart::Chunk`] in order, through the first that is not full.
     Snapshot { height: Height },
+    /// The [`DataPart::Record`] of the oldest block that a validator stores. Unlike its
+    /// `history_start`, that can be before a gap.
+    FirstRecord,
 }
 
 /// A request for stored data. A validator serves it only to a registered archive.

@@ -66,6 +66,11 @@ impl Client {
         self.retry_lookup(|| self.0.validators.look_up_block_at(time_ms)).await
     }
 
+    /// Returns the verified header of the last block before `time_ms`, in a single attempt.
+    pub async fn find_header_before(&self, time_ms: Timestamp) -> Option<BlockHeader> {
+        Some(self.0.validators.look_up_block_and_parent_at(time_ms).await?.ok()?.1)
+    }
+
     /// Returns the registered archives, on which validators with more than `f` stake agree. A
     /// confirmation can be lower than the ledger's, but not higher.
     pub async fn list_archives(&self) -> Result<Vec<ArchiveEntry>, LookupError> {
@@ -244,12 +249,19 @@ impl Validators {
 
     /// Returns the first block whose time is at least `time_ms`.
     pub async fn look_up_block_at(self: &Arc<Self>, time_ms: Timestamp) -> Attempt<Block> {
+        Some(self.look_up_block_and_parent_at(time_ms).await?.map(|(block, _)| block))
+    }
+
+    async fn look_up_block_and_parent_at(
+        self: &Arc<Self>,
+        time_ms: Timestamp,
+    ) -> Attempt<(Block, BlockHeader)> {
         let verify_reply = |_, reply| {
             let Reply::BlockAt { parent, block } = reply else { return Err(UNEXPECTED_REPLY) };
             let block = self.verifier.verify_block(block, false)?;
             let is_first = is_first_block_at(&parent, &block.certified.header, time_ms);
             require_condition(is_first, "the block is not the first at the requested time")?;
-            Ok(Some(block))
+            Ok(Some((block, *parent)))
         };
         self.gather_replies(Query::BlockAt { time_ms }, verify_reply).await
     }

@@ -49,7 +49,11 @@ impl Archives {
         transaction: &Transaction,
     ) -> Option<(usize, ArchiveConfirmation)> {
         let body = transaction.get_body();
-        let Operation::ConfirmArchive { store_id, height } = body.operation else { return None };
+        let (Operation::ConfirmArchive { store_id, height }
+        | Operation::ConfirmArchiveRanges { store_id, height, .. }) = body.operation
+        else {
+            return None;
+        };
         let confirmation = ArchiveConfirmation { store_id, height, expiry_ms: body.expiry_ms };
         Some((self.find_index(&body.sender)?, confirmation))
     }

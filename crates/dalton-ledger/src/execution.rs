@@ -356,6 +356,7 @@ impl BlockState<'_> {
             Operation::RegisterAccount { .. }
             | Operation::UpdateConfiguration { .. }
             | Operation::ConfirmArchive { .. }
+            | Operation::ConfirmArchiveRanges { .. }
             | Operation::Rejoin { .. }
             | Operation::GenerateKey { .. }
             | Operation::AnnounceAuction { .. }

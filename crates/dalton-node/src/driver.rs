@@ -215,6 +215,7 @@ impl Driver {
                     let now =
                         self.machine.get_validator().get_clock().read(self.clock.read_clocks());
                     self.metrics.record_commit(&block.record.header, now.to_timestamp());
+                    self.pruning.handle_commit(&block);
                     self.storage.store_block(block.clone());
                     self.recent_blocks.publish_block(block);
                 }

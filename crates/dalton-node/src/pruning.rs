@@ -1,13 +1,15 @@
 //! The thread that prunes archived blocks, and warns while the archives hold pruning back.
 
+use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dalton_ledger::Ledger;
 use dalton_storage::{BlockPruner, BlockReader, SnapshotStore, Storage, StorageError};
 use dalton_types::{
-    Application, ArchiveEntry, Height, Operation, Parameters, RulesVersion, Transaction,
-    ValidatorStatus, find_archived_height,
+    Application, ArchiveEntry, CommittedBlock, Height, HeightRange, Operation, Parameters,
+    PublicKey, Timestamp, Transaction, ValidatorStatus, find_archived_height,
 };
 
 use crate::mailbox::Mailbox;
@@ -17,26 +19,22 @@ use crate::{NodeError, PruningConfig};
 
 /// Each advance of the pruned height costs four syncs.
 const ADVANCE_INTERVAL: Duration = Duration::from_secs(5);
-/// Before a confirmation, an archive checks this many blocks from each validator's `history_start`.
-pub(crate) const CHECKED_BLOCK_COUNT: u64 = 1 << 15;
-/// A confirmation expires at most this long after its archive has asked for `history_start`.
-pub(crate) const HISTORY_START_LIFETIME: Duration = Duration::from_secs(120);
-/// The advances during one `HISTORY_START_LIFETIME` stay within `CHECKED_BLOCK_COUNT`.
-const MAX_ADVANCE_BLOCKS: u64 =
-    CHECKED_BLOCK_COUNT / (HISTORY_START_LIFETIME.as_secs() / ADVANCE_INTERVAL.as_secs() + 1);
 /// The shortest time over which the growth of the disk's use is measured.
 const GROWTH_SAMPLE_DURATION: Duration = Duration::from_secs(600);
 const WARNING_HORIZON: Duration = Duration::from_secs(7 * 86_400);
 
 /// What the protocol thread samples twice a second.
 struct PruningInput {
-    archived_height: Height,
+    confirmations: Confirmations,
     /// The space that is left until submissions are refused.
     usable_bytes: u64,
 }
 
+/// By archive, the expiry and the ranges of its last confirmation since this process started.
+type ConfirmedRanges = HashMap<PublicKey, (Timestamp, Arc<[HeightRange]>)>;
+
 pub struct Pruning {
-    config: PruningConfig,
+    ranges: ConfirmedRanges,
     mailbox: Arc<Mailbox<Option<PruningInput>>>,
 }
 
@@ -48,7 +46,7 @@ impl Pruning {
         storage: &Storage,
     ) -> Result<Self, NodeError> {
         let mailbox = threads.create_mailbox::<Option<PruningInput>>();
-        let pruning = Self { config, mailbox: mailbox.clone() };
+        let pruning = Self { ranges: HashMap::new(), mailbox: mailbox.clone() };
         let mut worker = Worker {
             config,
             recent_window_ms: parameters.get_recent_window_ms(),
@@ -56,7 +54,6 @@ impl Pruning {
             snapshots: storage.get_snapshot_store(),
             pruner: storage.create_pruner(),
             next_advance_at: Instant::now(),
-            limiter: AdvanceLimiter::default(),
             forecast: DiskForecast::default(),
         };
         threads.spawn_thread("pruning", ThreadPriority::Low, move || {
@@ -73,17 +70,33 @@ impl Pruning {
         Ok(pruning)
     }
 
+    /// Records the ranges of confirmations, which the ledger does not keep.
+    pub fn handle_commit(&mut self, block: &CommittedBlock) {
+        for (transaction, entry) in block.iter_positioned_transactions().zip(&block.body.entries) {
+            let body = transaction.get_body();
+            if let Operation::ConfirmArchiveRanges { ranges, .. } = &body.operation
+                && entry.result.is_success()
+            {
+                self.ranges.insert(body.sender, (body.expiry_ms, ranges[..].into()));
+            }
+        }
+    }
+
     pub fn set_input(
-        &self,
+        &mut self,
         archives: &[ArchiveEntry],
         status: &ValidatorStatus,
         usable_bytes: u64,
     ) {
+        self.ranges.retain(|key, _| archives.iter().any(|archive| archive.public_key == *key));
         // A validator that is not current may have missed the lowering of a confirmation.
         let archives = if status.is_current { archives } else { &[] };
-        let copy_count = self.config.required_archive_count as usize;
-        let archived_height = find_archived_height(archives, copy_count, status.cluster_time_ms);
-        let input = PruningInput { archived_height, usable_bytes };
+        let confirmations = Confirmations {
+            archives: archives.to_vec(),
+            ranges: self.ranges.clone(),
+            now_ms: status.cluster_time_ms,
+        };
+        let input = PruningInput { confirmations, usable_bytes };
         self.mailbox.update_state(|pending| *pending = Some(input));
     }
 }
@@ -93,7 +106,7 @@ impl Pruning {
 pub fn is_needed_for_pruning(ledger: &Ledger, transaction: &Transaction) -> bool {
     let (body, context) = (transaction.get_body(), ledger.get_context());
     match &body.operation {
-        Operation::ConfirmArchive { .. } => {
+        Operation::ConfirmArchiveRanges { .. } => {
             ledger.list_archives().iter().any(|archive| archive.public_key == body.sender)
         }
         Operation::UpdateConfiguration { update, approvals } => {
@@ -114,20 +127,21 @@ struct Worker {
     snapshots: SnapshotStore,
     pruner: BlockPruner,
     next_advance_at: Instant,
-    limiter: AdvanceLimiter,
     forecast: DiskForecast,
 }
 
 impl Worker {
     fn prune_history(&mut self, input: PruningInput) -> Result<(), StorageError> {
-        let (PruningInput { archived_height, usable_bytes }, now) = (input, Instant::now());
+        let (PruningInput { confirmations, usable_bytes }, now) = (input, Instant::now());
         if now < self.next_advance_at {
             return self.pruner.prune_blocks(Height(0));
         }
         self.next_advance_at = now + ADVANCE_INTERVAL;
         let last_height = self.reader.get_last_height();
-        let history_start =
-            Height(self.reader.list_gaps(last_height).pop().map_or(1, |gap| gap.end));
+        let gaps = self.reader.list_gaps(last_height);
+        let history_start = Height(gaps.last().map_or(1, |gap| gap.end));
+        let archived_height =
+            confirmations.find_covered_height(self.config.required_archive_count as usize, &gaps);
         let unneeded_height = self.find_unneeded_height(history_start, last_height)?;
         let is_held_back = archived_height <= unneeded_height;
         if let Some(time_left) = self.forecast.record_sample(now, is_held_back, usable_bytes) {
@@ -135,22 +149,12 @@ impl Worker {
                 %archived_height,
                 required_archive_count = self.config.required_archive_count,
                 usable_mib = usable_bytes >> 20,
-                "the disk will be full in about {:.1} hours, because only archived blocks are pruned",
+                "the disk will be full in about {:.1} hours, because only blocks that the \
+                 archives have checked are pruned",
                 time_left.as_secs_f64() / 3600.0
             );
         }
-        let checked_height = self.limiter.find_checked_height(now, history_start, archived_height);
-        let height = checked_height.min(unneeded_height);
-        let is_permitted = height > self.reader.get_pruned_height()
-            && self.implies_store_check(archived_height)?;
-        self.pruner.prune_blocks(if is_permitted { height } else { Height(0) })
-    }
-
-    /// Archive nodes of release 0.2.0 confirm without checking their stores. They can read only
-    /// blocks under [`RulesVersion::V1`], so a confirmation of any later block is not theirs.
-    fn implies_store_check(&self, archived_height: Height) -> Result<bool, StorageError> {
-        let record = self.reader.read_record(archived_height)?;
-        Ok(record.is_some_and(|record| record.time_votes.rules_version != RulesVersion::V1))
+        self.pruner.prune_blocks(archived_height.min(unneeded_height))
     }
 
     /// Returns the height through which this validator and its peers need no block, or 0.
@@ -179,32 +183,38 @@ impl Worker {
     }
 }
 
-/// Keeps pruning within the blocks that the archives have checked for this validator.
-#[derive(Default)]
-struct AdvanceLimiter {
-    /// Since when the validator has been current, with enough unexpired confirmations.
-    confirmed_since: Option<Instant>,
+struct Confirmations {
+    archives: Vec<ArchiveEntry>,
+    ranges: ConfirmedRanges,
+    now_ms: Timestamp,
 }
 
-impl AdvanceLimiter {
-    /// Returns the height through which one advance may prune.
-    fn find_checked_height(
-        &mut self,
-        now: Instant,
-        history_start: Height,
-        archived_height: Height,
-    ) -> Height {
-        let since = self.confirmed_since.unwrap_or(now);
-        self.confirmed_since = (archived_height > Height(0)).then_some(since);
-        // The newest blocks are always checked. Older ones need a confirmation whose archive has
-        // asked for `history_start` since this validator's start or outage.
-        let is_checked = archived_height < history_start.add_blocks(CHECKED_BLOCK_COUNT)
-            || now > since + HISTORY_START_LIFETIME;
-        match is_checked {
-            true => archived_height.min(history_start.add_blocks(MAX_ADVANCE_BLOCKS - 1)),
-            false => Height(0),
+impl Confirmations {
+    /// Returns the height through which the checks of `copy_count` stores cover every block that is
+    /// not in `gaps`.
+    fn find_covered_height(mut self, copy_count: usize, gaps: &[Range<u64>]) -> Height {
+        for ArchiveEntry { public_key, confirmation, .. } in &mut self.archives {
+            // An expired confirmation only limits the height of other archives of its store.
+            let unexpired = confirmation.as_mut().filter(|last| self.now_ms < last.expiry_ms);
+            let Some(confirmation) = unexpired else { continue };
+            let ranges = (self.ranges.get(public_key))
+                .filter(|(expiry_ms, _)| *expiry_ms == confirmation.expiry_ms)
+                .map_or(&[][..], |(_, ranges)| ranges);
+            confirmation.height = confirmation.height.min(find_last_covered_height(ranges, gaps));
         }
+        find_archived_height(&self.archives, copy_count, self.now_ms)
     }
+}
+
+/// Returns the height through which every block is in `ranges` or in `gaps`.
+fn find_last_covered_height(ranges: &[HeightRange], gaps: &[Range<u64>]) -> Height {
+    let ranges = ranges.iter().map(|range| (range.first_height, range.last_height));
+    let gaps = gaps.iter().map(|gap| (Height(gap.start), Height(gap.end - 1)));
+    let mut spans: Vec<_> = ranges.chain(gaps).collect();
+    spans.sort_unstable();
+    spans.into_iter().fold(Height(0), |height, (first_height, last_height)| {
+        if first_height <= height.add_blocks(1) { height.max(last_height) } else { height }
+    })
 }
 
 /// The first sample of the current measurement: its time and the usable bytes.
@@ -236,26 +246,44 @@ mod tests {
     use super::*;
 
     #[test]
-    fn pruning_stays_within_the_blocks_checked_for_any_unexpired_history_start() {
-        let (mut limiter, start) = (AdvanceLimiter::default(), Instant::now());
-        let (mut history_start, archived_height) = (Height(1), Height(100_000));
-        let mut reports = Vec::new();
-        for now in (0..120).map(|index| start + index * ADVANCE_INTERVAL) {
-            reports.push((now, history_start));
-            reports.retain(|&(reported_at, _)| now <= reported_at + HISTORY_START_LIFETIME);
-            let height = limiter.find_checked_height(now, history_start, archived_height);
-            assert_eq!(height > Height(0), now > start + HISTORY_START_LIFETIME);
-            assert!(height < reports[0].1.add_blocks(CHECKED_BLOCK_COUNT));
-            history_start = height.add_blocks(1);
-        }
-        assert_eq!(history_start, archived_height.add_blocks(1));
-
-        // After an outage, only a validator without old blocks prunes at once.
-        let now = start + 120 * ADVANCE_INTERVAL;
-        for (archived, expected) in [(0, 0), (200_000, 0), (100_100, 100_100)] {
-            let height = limiter.find_checked_height(now, history_start, Height(archived));
-            assert_eq!(height, Height(expected));
-        }
+    fn pruning_stays_within_the_ranges_of_unexpired_confirmations() {
+        const EXPIRY_MS: Timestamp = Timestamp(1000);
+        type Spans<'a> = &'a [(u64, u64)];
+        // An archive is its store, the expiry of its recorded ranges, and those ranges.
+        let find_height = |archives: &[(u8, Timestamp, Spans)], gaps: Spans, now_ms| {
+            let mut confirmations =
+                Confirmations { archives: Vec::new(), ranges: HashMap::new(), now_ms };
+            for (index, &(store, expiry_ms, spans)) in (0..).zip(archives) {
+                let public_key = PublicKey([index; 32]);
+                let confirmation = Some(dalton_types::ArchiveConfirmation {
+                    store_id: dalton_types::StoreId([store; 16]),
+                    height: Height(90),
+                    expiry_ms: EXPIRY_MS,
+                });
+                let address = String::new();
+                confirmations.archives.push(ArchiveEntry { public_key, address, confirmation });
+                let ranges = spans.iter().map(|&(first, last)| HeightRange {
+                    first_height: Height(first),
+                    last_height: Height(last),
+                });
+                confirmations.ranges.insert(public_key, (expiry_ms, ranges.collect()));
+            }
+            let gaps: Vec<_> = gaps.iter().map(|&(first, last)| first..last + 1).collect();
+            confirmations.find_covered_height(2, &gaps).0
+        };
+        let now_ms = Timestamp(999);
+        let complete = (0, EXPIRY_MS, &[(1, u64::MAX)][..]);
+        let sparse = (1, EXPIRY_MS, &[(50, 95), (1, 10)][..]);
+        assert_eq!(find_height(&[complete, sparse], &[], now_ms), 10);
+        assert_eq!(find_height(&[complete, sparse], &[(1, 49)], now_ms), 90);
+        assert_eq!(find_height(&[complete, sparse], &[(1, 49)], EXPIRY_MS), 0);
+        assert_eq!(find_height(&[complete, sparse], &[(1, 48)], now_ms), 48);
+        // Block 21 is before a gap, and no check covers it.
+        assert_eq!(find_height(&[complete, sparse], &[(1, 20), (22, 60)], now_ms), 20);
+        // Each archive of a store limits it.
+        assert_eq!(find_height(&[complete, sparse, (1, EXPIRY_MS, complete.2)], &[], now_ms), 10);
+        // The ranges of an earlier confirmation do not apply to the ledger's.
+        assert_eq!(find_height(&[complete, (1, now_ms, complete.2)], &[], now_ms), 0);
     }
 
     #[test]

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::macros::define_byte_array;
 use crate::{Height, PublicKey, Timestamp};
 
 pub const MAX_ARCHIVE_COUNT: usize = 16;
+pub const MAX_RANGES_PER_CONFIRMATION: usize = 256;
 
 define_byte_array! {
     /// Random bytes that are written to an object store once. Archives that share a store share
@@ -16,7 +17,19 @@ define_byte_array! {
     StoreId(16)
 }
 
-/// An archive's claim that its store holds every block through `height`.
+/// The blocks from `first_height` through `last_height`.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+#[serde(deny_unknown_fields)]
+pub struct HeightRange {
+    pub first_height: Height,
+    pub last_height: Height,
+}
+
+/// An archive's claim that its store holds every block through `height`, except those that no
+/// validator or archive can supply any more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct ArchiveConfirmation {

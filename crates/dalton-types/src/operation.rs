@@ -152,6 +152,13 @@ pub enum Operation {
         /// One element per timelocked key, `None` if it is malformed.
         bid_keys: Vec<Option<BidKey>>,
     },
+    /// Executes as [`Self::ConfirmArchive`] does. Validators prune only blocks in `ranges`, which
+    /// the archive has just checked. The ranges are not part of the ledger's state.
+    ConfirmArchiveRanges {
+        store_id: crate::StoreId,
+        height: crate::Height,
+        ranges: Vec<crate::HeightRange>,
+    },
 }
 
 impl Operation {
@@ -234,6 +241,9 @@ impl Operation {
             }
             Self::ReportBidKeys { bid_keys, .. } => {
                 check_length("bid_keys", "entries", bid_keys.len(), MAX_BID_KEYS_PER_REPORT)
+            }
+            Self::ConfirmArchiveRanges { ranges, .. } => {
+                check_length("ranges", "entries", ranges.len(), crate::MAX_RANGES_PER_CONFIRMATION)
             }
             Self::RegisterAccount { .. }
             | Self::CreateAuction { .. }

@@ -101,6 +101,7 @@ async fn a_block_that_no_copy_has_stays_damaged_and_the_others_stay_readable() {
     for store in &stores {
         archives.push(history.write_archive(&store.store, WINDOW_MS).await.unwrap());
         store.set_object(&store.list_paths("indexes").await[1], None).await;
+        store.set_object(&store.list_paths("segments").await[1], Some("damaged".into())).await;
     }
     let (summary, errors) = run_scrub(&archives[0], vec![archives[1].clone()]).await;
     assert_eq!((summary.intact_height, summary.reached_height), (Height(3), Height(8)));
@@ -122,4 +123,155 @@ async fn the_loss_of_the_root_and_the_first_index_is_not_taken_for_a_later_start
     assert_eq!(history.count_failed_lookups(&archive).await, 3);
     assert_eq!(run_scrub(&archive, vec![source]).await.1, Vec::<String>::new());
     history.assert_complete(&store).await;
+}
+
+#[tokio::test]
+async fn a_store_rebuilds_its_pointers_and_indexes_from_its_segments() {
+    let (history, store) = (History::with_outage(), TestStore::new());
+    history.write_archive(&store.store, WINDOW_MS).await.unwrap();
+    for prefix in ["heights", "indexes"] {
+        for path in store.list_paths(prefix).await {
+            store.set_object(&path, None).await;
+        }
+        let archive = history.open_archive(&store).await;
+        assert_eq!(archive.read_block(Height(7)).await.is_ok(), prefix == "heights");
+        assert_eq!(run_scrub(&archive, vec![archive.clone()]).await.1, Vec::<String>::new());
+        history.assert_complete(&store).await;
+    }
+}
+
+#[tokio::test]
+async fn two_copies_repair_each_other_after_any_loss_that_leaves_each_segment_in_one() {
+    use rand::{RngExt, SeedableRng};
+
+    let history = History::with_outage();
+    for seed in 0..40 {
+        let mut rng = rand::rngs::StdRng::seed_from_u64(seed);
+        let (stores, mut archives) = ([TestStore::new(), TestStore::new()], Vec::new());
+        let losing_stores: [usize; 4] = std::array::from_fn(|_| rng.random_range(0..3));
+        for (index, store) in stores.iter().enumerate() {
+            archives.push(history.write_archive(&store.store, WINDOW_MS).await.unwrap());
+            let mut paths = store.list_paths("heights").await;
+            paths.extend(store.list_paths("indexes").await);
+            paths.retain(|_| rng.random());
+            let segments = store.list_paths("segments").await.into_iter().zip(losing_stores);
+            paths.extend(segments.filter_map(|(path, losing)| (losing == index).then_some(path)));
+            for path in paths {
+                store.set_object(&path, None).await;
+            }
+        }
+        for index in [0, 1] {
+            let errors = run_scrub(&archives[index], vec![archives[1 - index].clone()]).await.1;
+            assert!(errors.is_empty(), "seed {seed}: {errors:?}");
+            history.assert_complete(&stores[index]).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_window_before_a_lost_one_is_repaired() {
+    let (history, stores) = (History::with_outage(), [TestStore::new(), TestStore::new()]);
+    let mut archives = Vec::new();
+    for store in &stores {
+        archives.push(history.write_archive(&store.store, WINDOW_MS).await.unwrap());
+        store.set_object(&store.list_paths("segments").await[1], None).await;
+    }
+    stores[0].set_object(&stores[0].list_paths("segments").await[0], None).await;
+    let (summary, errors) = run_scrub(&archives[0], vec![archives[1].clone()]).await;
+    assert_eq!((summary.intact_height, errors.len()), (Height(3), 1), "{errors:?}");
+}
+
+#[tokio::test]
+async fn a_range_that_starts_in_a_window_without_an_index_is_repaired() {
+    let (history, store, source_store) =
+        (History::with_outage(), TestStore::new(), TestStore::new());
+    let archive = history.write_archive(&store.store, WINDOW_MS).await.unwrap();
+    let source = history.write_archive(&source_store.store, WINDOW_MS).await.unwrap();
+    store.set_object(&store.list_paths("indexes").await[1], None).await;
+    let (heights, repair_sources) = (Height(5)..=Height(8), vec![source]);
+    let scrub = Scrub { heights, repair_sources, ..create_scrub(&archive) };
+    assert_eq!(archive.run_scrub(scrub, drop).await.unwrap().repaired_count, 1);
+    history.assert_complete(&store).await;
+}
+
+#[tokio::test]
+async fn a_damaged_index_after_the_extent_of_an_old_root_is_not_taken_for_the_end() {
+    let (history, source_store) = (History::with_outage(), TestStore::new());
+    let source = history.write_archive(&source_store.store, WINDOW_MS).await.unwrap();
+    // The loss of the last index together with the root leaves a valid shorter archive.
+    let cases = (0..6).map(|index| (index, true)).chain((0..5).map(|index| (index, false)));
+    for (index, is_truncated) in cases {
+        for block_count in [0, 4] {
+            let (store, context) = (TestStore::new(), history.get_context());
+            let archive = Archive::open_or_create(store.store.clone(), context, WINDOW_MS);
+            let archive = archive.await.unwrap();
+            archive.store_configurations(&history.builder.proofs).await.unwrap();
+            testing::append_blocks(&archive, &history.blocks[..block_count]).await.unwrap();
+            let old_root = store.read_object(&"root".into()).await;
+            testing::append_blocks(&archive, &history.blocks).await.unwrap();
+            store.set_object(&"root".into(), Some(old_root)).await;
+            let path = &store.list_paths("indexes").await[index];
+            let bytes = store.read_object(path).await;
+            store.set_object(path, is_truncated.then(|| bytes.slice(..100))).await;
+
+            let archive = history.open_archive(&store).await;
+            let errors = run_scrub(&archive, Vec::new()).await.1;
+            assert!(errors.concat().contains(path.as_ref()), "{path}, {block_count}: {errors:?}");
+            let errors = run_scrub(&archive, vec![source.clone()]).await.1;
+            assert!(errors.is_empty(), "{path}, {block_count}: {errors:?}");
+            history.assert_complete(&store).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn each_damaged_object_is_named_with_and_without_execution() {
+    for prefixes in
+        [&["heights", "segments"][..], &["heights", "indexes"], &["indexes", "segments"]]
+    {
+        let (history, store) = (History::with_outage(), TestStore::new());
+        let archive = history.write_archive(&store.store, WINDOW_MS).await.unwrap();
+        let mut paths = store.list_paths("configurations").await;
+        paths.push("root".into());
+        for prefix in prefixes {
+            paths.extend(store.list_paths(prefix).await);
+        }
+        for path in &paths {
+            store.set_object(path, Some("damaged".into())).await;
+        }
+        let genesis = &history.builder.chain.genesis;
+        let ledger = dalton_ledger::Ledger::from_genesis(history.get_context(), genesis, None);
+        for ledger in [None, Some(ledger.unwrap())] {
+            let mut text = String::new();
+            let record_damage = |event| {
+                if let ScrubEvent::Damaged { damage, .. } = event {
+                    text += &format!("{damage}\n");
+                }
+            };
+            let scrub = Scrub { ledger, ..create_scrub(&archive) };
+            let summary = archive.run_scrub(scrub, record_damage).await.unwrap();
+            assert!(paths.iter().all(|path| text.contains(path.as_ref())), "{text}");
+            assert_eq!(summary.damaged_count, paths.len() as u64, "{text}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn consecutive_ranges_omit_no_snapshot() {
+    let (mut history, store) = (History::new(), TestStore::new());
+    (1..=400).for_each(|height| history.add_transfers(height * 150, 0));
+    let archive = history.write_archive(&store.store, WINDOW_MS).await.unwrap();
+    // The first window ends at height 199. The header for snapshot 104 is in the second.
+    for (id, bytes) in [2, 12].map(|index| history.snapshots[index].clone()) {
+        archive.store_snapshot(id, bytes.clone()).await.unwrap();
+        let path = store.list_paths("snapshots").await.pop().unwrap();
+        store.set_object(&path, Some("damaged".into())).await;
+        let scrub = Scrub { heights: Height(1)..=Height(10), ..create_scrub(&archive) };
+        let summary = archive.run_scrub(scrub, drop).await.unwrap();
+        assert_eq!((summary.reached_height, summary.damaged_count), (Height(199), 1));
+        let heights = summary.intact_height.add_blocks(1)..=archive.get_end().last_height;
+        let summary = archive.run_scrub(Scrub { heights, ..create_scrub(&archive) }, drop).await;
+        assert_eq!(summary.unwrap().damaged_count, 1);
+        archive.store_snapshot(id, bytes).await.unwrap();
+    }
 }

@@ -196,7 +196,10 @@ async fn events_are_found_by_auction_and_by_account() {
     assert!(is_account_event(&events[0], PublicKey([9; 32])));
     assert!(!is_account_event(&events[0], PublicKey::ZERO));
 
+    let mut inventory = Inventory::new(archive.clone());
+    assert!(!has_damage(&archive, &mut inventory).await);
     store.set_object(&store.list_paths("auctions").await[0], None).await;
+    assert!(has_damage(&archive, &mut inventory).await);
     assert!(run_scrub(&archive, Vec::new()).await.1[0].contains("auctions/07"));
 }
 

@@ -196,3 +196,14 @@ pub async fn verify_first_window(archive: &Archive) -> Result<Height> {
     let window = archive.verify_window(archive.list_all_windows().start, Checks::default()).await?;
     Ok(window.last_header.height)
 }
+
+/// Verifies the windows that `inventory` does not find unchanged.
+pub async fn has_damage(archive: &Archive, inventory: &mut Inventory) -> bool {
+    inventory.forget_changed_windows().await.unwrap();
+    for number in archive.list_all_windows() {
+        if !inventory.get_records().contains_key(&number) {
+            ignore_damage(inventory.verify_window(number).await).unwrap();
+        }
+    }
+    inventory.get_records().len() < archive.list_all_windows().count()
+}

@@ -3,26 +3,30 @@
 //! New windows and damaged windows are treated alike: each is in a [`Run`] until it has been read
 //! back. The verified height is the one before the first run. It is confirmed only after a check
 //! that the store still holds it.
+//!
+//! A window that no source can supply is *lost*: it is reported and retried, and the verified height
+//! passes it. That endangers no last copy, because no confirmation's ranges include a lost block.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::error::Error;
-use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_archive::{ArchiveError, Checks, VerifiedWindow, WindowNumber, WindowRepair};
-use dalton_types::{Height, StoreId};
-use serde::{Deserialize, Serialize};
+use dalton_archive::{ArchiveError, Inventory, VerifiedWindow, WindowNumber, ignore_damage};
+use dalton_types::{Digest, Height, HeightRange};
+use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep};
 
 use super::Context;
-use super::confirmation::{CheckedHeight, RENEWAL_INTERVAL, StoreChecker};
+use super::confirmation::{CheckedHeight, RENEWAL_INTERVAL};
+use super::coverage::Coverage;
+use super::progress::{Progress, Run, replace_file};
+use super::repair::{RepairError, repair_window, store_partial_window};
 use super::snapshots::scrub_snapshots;
-use super::source::BlockSource;
-use crate::config::read_toml;
+use super::source::{BlockSource, LOSS_DELAY};
 
-const PROGRESS_VERSION: u8 = 1;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A small archive is scrubbed more often than its period requires.
@@ -30,26 +34,19 @@ const MAX_SCRUB_INTERVAL: Duration = Duration::from_secs(600);
 /// With this many runs that cannot be repaired, the search for more pauses.
 const MAX_RUN_COUNT: usize = 64;
 /// While the node catches up, a check is followed by this multiple of its duration without one.
-const CHECK_PAUSE_FACTOR: u32 = 4;
-/// The end of the run of new windows. TOML has no larger integer.
-const OPEN_END: WindowNumber = i64::MAX as u64;
+/// The same applies to a failed retry of a lost window.
+const PAUSE_FACTOR: u32 = 4;
+/// After verifying changed windows for this long, a check leaves the others to the next check.
+const MAX_VERIFICATION_DURATION: Duration = Duration::from_secs(10);
+const MAX_DESCRIBED_LOSSES: usize = 4;
 
-/// Consecutive windows that are not known to be intact.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Run {
-    first_window: WindowNumber,
-    end_window: WindowNumber,
-    /// The last block before `first_window`.
-    parent_height: Height,
-}
-
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Progress {
-    version: u8,
-    store_id: StoreId,
-    scrub_window: WindowNumber,
-    /// One of them ends at [`OPEN_END`].
-    runs: Vec<Run>,
+#[derive(Debug, thiserror::Error)]
+#[error("window {number}: {damage}{cause}")]
+struct ReadBackError {
+    number: WindowNumber,
+    /// Why a repair was attempted, or empty.
+    damage: String,
+    cause: RepairError,
 }
 
 pub struct Auditor {
@@ -57,38 +54,47 @@ pub struct Auditor {
     path: PathBuf,
     progress: Progress,
     saved_progress: Option<Progress>,
-    checker: StoreChecker,
-    /// Until then, a higher verified height starts no check.
+    inventory_path: PathBuf,
+    saved_inventory_digest: Digest,
+    coverage: Coverage,
+    /// Whether another check can confirm more, even at the same verified height.
+    has_new_coverage: bool,
+    /// Until then, neither that nor a higher verified height starts a check.
     check_paused_until: Instant,
+    /// By window, a block that every source has denied holding, and since when.
+    missing_blocks: BTreeMap<WindowNumber, (Height, Instant)>,
+    /// The lost window to retry next, because the one before it has just been stored.
+    next_lost_window: Option<WindowNumber>,
 }
 
 impl Auditor {
-    /// With an unusable progress file, everything is read back again.
     pub fn load(context: Arc<Context>) -> Self {
-        let (path, store_id) =
-            (context.config.resolve_path(&context.config.progress_file), context.get_store_id());
-        let saved_progress = read_toml(&path).ok().filter(|saved: &Progress| {
-            (saved.version, saved.store_id) == (PROGRESS_VERSION, store_id)
-                && saved.runs.iter().any(|run| run.end_window == OPEN_END)
-        });
-        let mut progress = saved_progress.clone().unwrap_or_else(|| {
-            tracing::info!(path = %path.display(), "no progress is recorded for this store");
-            let run = Run { first_window: 0, end_window: OPEN_END, parent_height: Height(0) };
-            Progress { version: PROGRESS_VERSION, store_id, scrub_window: 0, runs: vec![run] }
-        });
-        // The store may have been restored from an older copy.
-        let (windows, end) = (context.archive.list_all_windows(), context.archive.get_end());
-        for run in progress.runs.iter_mut().filter(|run| run.parent_height > end.last_height) {
-            (run.first_window, run.parent_height) = (windows.end, end.last_height);
+        let (path, archive) =
+            (context.config.resolve_path(&context.config.progress_file), &context.archive);
+        let inventory_path = path.with_added_extension("inventory");
+        let inventory = (std::fs::read(&inventory_path).ok())
+            .and_then(|bytes| Inventory::from_bytes(archive.clone(), &bytes).ok())
+            .unwrap_or_else(|| Inventory::new(archive.clone()));
+        Self {
+            progress: Progress::load(&path, context.get_store_id(), archive),
+            path,
+            saved_progress: None,
+            inventory_path,
+            saved_inventory_digest: Digest::ZERO,
+            coverage: Coverage::new(archive.clone(), inventory),
+            has_new_coverage: false,
+            check_paused_until: Instant::now(),
+            missing_blocks: BTreeMap::new(),
+            next_lost_window: None,
+            context,
         }
-        let (checker, check_paused_until) = (StoreChecker::new(&context.archive), Instant::now());
-        Self { context, path, progress, saved_progress, checker, check_paused_until }
     }
 
     pub async fn audit_store(mut self) -> Infallible {
         let context = self.context.clone();
-        let (mut next_scrub_at, mut next_read_at) = (Instant::now(), Instant::now());
+        let [mut next_scrub_at, mut next_read_at, mut next_retry_at] = [Instant::now(); 3];
         loop {
+            self.coverage.survey_validators(&context).await;
             self.publish_height().await;
             let mut has_advanced = false;
             if Instant::now() >= next_read_at {
@@ -98,8 +104,17 @@ impl Auditor {
                     next_read_at = Instant::now() + RETRY_DELAY;
                 }
             }
-            let suspect_window = context.state.lock().suspect_window.take();
-            if let Some(number) = suspect_window {
+            if let Some(number) = self.coverage.select_due_window(&self.progress) {
+                let result = self.read_window_again(number).await;
+                has_advanced |= context.record_result("verify before pruning", result).is_some();
+                self.has_new_coverage = true;
+            }
+            if self.next_lost_window.is_some() || Instant::now() >= next_retry_at {
+                let started_at = Instant::now();
+                has_advanced |= self.retry_lost_window().await;
+                next_retry_at = Instant::now() + RETRY_DELAY + PAUSE_FACTOR * started_at.elapsed();
+            }
+            if let Some(number) = context.archive.take_suspect_window() {
                 context.record_result("scrub", self.check_window(number).await);
             }
             if Instant::now() >= next_scrub_at {
@@ -116,29 +131,147 @@ impl Auditor {
         }
     }
 
-    /// Reads back one window of each run. Returns whether any was intact, and a failure.
+    /// Reads back one window of each run. Returns whether any run has advanced, and a failure.
     async fn advance_runs(&mut self) -> (bool, Result<(), Box<dyn Error>>) {
         let windows = self.context.archive.list_all_windows();
+        self.progress.remove_lost_windows(0..windows.start);
         let (mut has_advanced, mut result) = (false, Ok(()));
-        for run in &mut self.progress.runs {
-            let number = run.first_window.max(windows.start);
-            if windows.contains(&number) {
-                match read_back_window(&self.context, number).await {
-                    Ok((window, was_damaged)) => {
-                        (run.first_window, run.parent_height) =
-                            (number + 1, window.last_header.height);
-                        // Damage often spans windows, so a run ends only with intact blocks.
-                        if was_damaged || window.is_empty() {
-                            run.end_window = run.end_window.max(number + 2);
-                        }
-                        has_advanced = true;
-                    }
-                    Err(error) => result = Err(format!("window {number}: {error}").into()),
+        for index in 0..self.progress.runs.len() {
+            let mut run = self.progress.runs[index];
+            run.first_window = run.first_window.max(windows.start);
+            if windows.contains(&run.first_window) {
+                match self.advance_run(run).await {
+                    Ok(rest) => (self.progress.runs[index], has_advanced) = (rest, true),
+                    Err(error) => result = Err(error),
                 }
             }
         }
         self.progress.runs.retain(|run| run.first_window < run.end_window);
         (has_advanced, result)
+    }
+
+    /// Returns the rest of `run`. Damage often spans windows, so a run ends only with intact blocks.
+    async fn advance_run(&mut self, mut run: Run) -> Result<Run, Box<dyn Error>> {
+        let is_intact = match self.read_back_window(run.first_window).await {
+            Ok((window, was_damaged)) => {
+                run.first_window += 1;
+                run.parent_height = window.last_header.height;
+                !was_damaged && !window.is_empty()
+            }
+            Err(error) => {
+                let Some(end_window) = self.find_end_of_loss(&error).await? else {
+                    return Err(error.into());
+                };
+                tracing::error!(%error, end_window, "blocks are lost; continuing without them");
+                self.progress.add_lost_run(Run { end_window, ..run });
+                run.first_window = end_window;
+                false
+            }
+        };
+        run.end_window = run.end_window.max(run.first_window + u64::from(!is_intact));
+        Ok(run)
+    }
+
+    /// Returns the end of the windows that `error` shows to be lost, or `None` if it shows no loss.
+    async fn find_end_of_loss(
+        &self,
+        &ReadBackError { number, ref cause, .. }: &ReadBackError,
+    ) -> Result<Option<WindowNumber>, ArchiveError> {
+        let earlier_loss = self.progress.find_lost_run(number.saturating_sub(1));
+        Ok(match (cause, earlier_loss) {
+            (RepairError::NoSource(_), _) => (self.missing_blocks.get(&number))
+                .filter(|(_, since)| earlier_loss.is_some() || since.elapsed() >= LOSS_DELAY)
+                .map(|_| number + 1),
+            // Over windows without any object, each failure doubles the loss. Retries undo an excess.
+            (RepairError::NoParent, Some(loss)) => {
+                let numbers = number + 1..2 * number - loss.first_window;
+                Some(self.context.archive.skip_windows_without_objects(numbers).await?)
+            }
+            _ => None,
+        })
+    }
+
+    /// Verifies a window, after rewriting it if it is damaged. Also returns whether it was.
+    async fn read_back_window(
+        &mut self,
+        number: WindowNumber,
+    ) -> Result<(VerifiedWindow, bool), ReadBackError> {
+        let (context, mut damage) = (&self.context, String::new());
+        let verify_or_repair = async {
+            context.archive.check_store_id().await?;
+            damage = match self.coverage.verify_window(number).await {
+                Ok(window) if window.is_partial() => "it lacks its first blocks, and ".to_owned(),
+                Err(error) if error.is_damage() => format!("{error}, and "),
+                result => return Ok((result?, false)),
+            };
+            repair_window(context, number).await?;
+            tracing::warn!("window {number}: {damage}it is repaired");
+            context.state.lock().repaired_window_count += 1;
+            Ok((self.coverage.verify_window(number).await?, true))
+        };
+        let result = verify_or_repair.await;
+        let missing_since = self.missing_blocks.remove(&number).map(|(_, since)| since);
+        match &result {
+            Ok(_) => self.progress.remove_lost_windows(number..number + 1),
+            Err(RepairError::NoSource(error)) if error.is_lost => {
+                let since = missing_since.unwrap_or_else(Instant::now);
+                self.missing_blocks.insert(number, (error.height, since));
+            }
+            // The window before it has been damaged since it was read back.
+            Err(RepairError::NoParent) if self.progress.find_lost_run(number - 1).is_none() => {
+                context.archive.report_suspect_window(number - 1);
+            }
+            Err(_) => {}
+        }
+        result.map_err(|cause| ReadBackError { number, damage, cause })
+    }
+
+    /// Returns whether a lost window is intact now.
+    async fn retry_lost_window(&mut self) -> bool {
+        // The store knows the header before the first window of a run, so that one is tried most.
+        let select_window = |run: &Run| match rand::random() {
+            true => run.first_window,
+            false => rand::random_range(run.list_windows()),
+        };
+        let number = (self.next_lost_window.take())
+            .filter(|&number| self.progress.find_lost_run(number).is_some())
+            .or_else(|| self.progress.lost_runs.choose(&mut rand::rng()).map(select_window));
+        let Some(number) = number else { return false };
+        // A repair reads the whole window, so the block that it lacked last time is tried first.
+        if let Some(&(height, _)) = self.missing_blocks.get(&number)
+            && self.context.archive.read_block(height).await.is_err()
+            && BlockSource::new(&self.context).read_certified_block(height).await.is_err()
+        {
+            return false;
+        }
+        let result = self.read_back_window(number).await;
+        if let Err(ReadBackError { cause: RepairError::NoSource(error), .. }) = &result {
+            self.missing_blocks.insert(number, (error.height, Instant::now()));
+        }
+        self.next_lost_window = result.is_ok().then_some(number + 1);
+        self.has_new_coverage |= result.is_ok();
+        result.is_ok()
+    }
+
+    /// Verifies a window that a validator prunes soon. Of a lost one, it stores the blocks that
+    /// validators still hold, because they could otherwise never prune past them.
+    async fn read_window_again(&mut self, number: WindowNumber) -> Result<(), RepairError> {
+        let mut window = ignore_damage(self.coverage.verify_window(number).await)?;
+        if self.progress.find_lost_run(number).is_none() {
+            if window.is_none_or(|window| window.is_partial()) {
+                self.check_window(number).await?;
+            }
+            return Ok(());
+        }
+        let mut result = Ok(());
+        for height in self.coverage.list_first_heights(number) {
+            if window.as_ref().is_none_or(|window| window.parent.height >= height) {
+                result = store_partial_window(&self.context, number, height).await;
+                window = ignore_damage(self.coverage.verify_window(number).await)?;
+            }
+        }
+        self.next_lost_window.get_or_insert(number + u64::from(window.is_some()));
+        result
     }
 
     async fn scrub_next_window(&mut self) -> Result<(), ArchiveError> {
@@ -152,30 +285,31 @@ impl Auditor {
         Ok(())
     }
 
-    /// If the window is damaged, adds a run from the last intact block before it.
+    /// If the window is damaged and in no run, adds a run from the last intact block before it.
     async fn check_window(&mut self, number: WindowNumber) -> Result<(), ArchiveError> {
-        let (archive, runs) = (&self.context.archive, &mut self.progress.runs);
-        let windows = archive.list_all_windows();
+        let (windows, progress) = (self.context.archive.list_all_windows(), &self.progress);
+        let find_run = |number| progress.find_run(number).or(progress.find_lost_run(number));
         if !windows.contains(&number)
-            || runs.len() >= MAX_RUN_COUNT
-            || runs.iter().any(|run| (run.first_window..run.end_window).contains(&number))
+            || progress.runs.len() >= MAX_RUN_COUNT
+            || find_run(number).is_some()
         {
             return Ok(());
         }
         let mut run =
             Run { first_window: number + 1, end_window: number + 1, parent_height: Height(0) };
         while run.first_window > windows.start {
-            match archive.verify_window(run.first_window - 1, Checks::default()).await {
+            if let Some(previous) = find_run(run.first_window - 1) {
+                run.parent_height = previous.parent_height;
+                break;
+            }
+            let window = ignore_damage(self.coverage.verify_window(run.first_window - 1).await)?;
+            match window.filter(|window| !window.is_partial()) {
                 // The damage can continue before the windows of an outage.
-                Ok(window) if window.is_empty() && run.first_window < run.end_window => {
-                    run.first_window -= 1
-                }
-                Ok(window) => {
+                Some(window) if !window.is_empty() || run.first_window == run.end_window => {
                     run.parent_height = window.last_header.height;
                     break;
                 }
-                Err(error) if error.is_damage() => run.first_window -= 1,
-                Err(error) => return Err(error),
+                _ => run.first_window -= 1,
             }
         }
         if run.first_window < run.end_window {
@@ -183,100 +317,103 @@ impl Auditor {
                 ?run,
                 "the store is damaged; lowering the confirmation until it is repaired"
             );
-            runs.push(run);
+            self.progress.add_run(run);
         }
         Ok(())
-    }
-
-    fn get_first_run(&self) -> Run {
-        let runs = self.progress.runs.iter();
-        *runs.min_by_key(|run| (run.parent_height, run.first_window)).expect("one run never ends")
     }
 
     /// Checks the store if the verified height has changed or the confirmation is due for renewal,
     /// and publishes the height to confirm. That is 0 if the check fails.
     async fn publish_height(&mut self) {
-        let (height, checked_at) = (self.get_first_run().parent_height, Instant::now());
-        let is_due = self.context.checked_height.borrow().is_none_or(|last| {
+        self.report_losses();
+        let (height, checked_at) = (self.progress.get_verified_height(), Instant::now());
+        let is_due = self.context.checked_height.borrow().as_ref().is_none_or(|last| {
+            let has_grown = height > last.height || self.has_new_coverage;
             height < last.height
-                || (height > last.height && checked_at >= self.check_paused_until)
+                || (has_grown && checked_at >= self.check_paused_until)
                 || checked_at >= last.checked_at + RENEWAL_INTERVAL
         });
         if is_due {
             let result = self.check_store().await;
-            let height = self.context.record_result("check the store", result);
-            let pause = height.map_or(RETRY_DELAY, |_| CHECK_PAUSE_FACTOR * checked_at.elapsed());
-            self.check_paused_until = Instant::now() + pause;
-            let checked = CheckedHeight { height: height.unwrap_or_default(), checked_at };
+            if result.is_err() {
+                self.check_paused_until = Instant::now() + RETRY_DELAY;
+            }
+            let (height, ranges) =
+                self.context.record_result("check the store", result).unwrap_or_default();
+            let checked = CheckedHeight { height, ranges, checked_at };
             self.context.checked_height.send_replace(Some(checked));
+            self.has_new_coverage = false;
+            let result = self.save_inventory();
+            self.context.record_result("save the inventory", result);
         }
     }
 
-    /// Returns the verified height, after lowering it to the block before any damage.
-    async fn check_store(&mut self) -> Result<Height, Box<dyn Error>> {
-        let (archive, run) = (&self.context.archive, self.get_first_run());
+    /// Returns the verified height, after lowering it to before any damaged or unverified object,
+    /// and the blocks that validators may prune.
+    async fn check_store(&mut self) -> Result<(Height, Vec<HeightRange>), ArchiveError> {
+        let (archive, started_at) = (&self.context.archive, Instant::now());
         // Once the store has another id, nothing may be confirmed under the old one.
         archive.check_store_id().await?;
-        match archive.verify_metadata().await {
-            Err(error) if error.is_damage() => archive.repair_metadata().await?,
-            result => result?,
+        if ignore_damage(archive.verify_metadata().await)?.is_none() {
+            archive.repair_metadata().await?;
         }
-        if run.parent_height > Height(0)
-            && let Some(number) = self
-                .checker
-                .find_damaged_window(&self.context, run.parent_height, run.first_window)
-                .await?
-        {
-            self.check_window(number).await?;
-            if self.get_first_run().first_window > number {
-                return Err(format!("window {number} is damaged").into());
+        let numbers = self.coverage.start_check(self.progress.get_first_new_window()).await?;
+        self.check_paused_until = Instant::now() + PAUSE_FACTOR * started_at.elapsed();
+        let deadline = Instant::now() + MAX_VERIFICATION_DURATION;
+        let find_last_height = |auditor: &Self, number| {
+            Some(auditor.coverage.get_inventory().get_records().get(&number)?.last_height)
+        };
+        let (mut intact_height, mut height) = (Height(0), Height(u64::MAX));
+        for number in numbers {
+            if find_last_height(self, number).is_none() && Instant::now() < deadline {
+                self.check_window(number).await?;
+            }
+            match find_last_height(self, number) {
+                Some(last_height) => intact_height = last_height,
+                None if self.progress.find_lost_run(number).is_some() => {}
+                None if self.progress.find_run(number).is_some() => {}
+                None => height = height.min(intact_height),
             }
         }
-        Ok(self.get_first_run().parent_height)
+        Ok((height.min(self.progress.get_verified_height()), self.coverage.list_ranges()))
+    }
+
+    fn report_losses(&self) {
+        let (archive, lost_runs) = (&self.context.archive, &self.progress.lost_runs);
+        let describe_run = |run: &Run| {
+            let [start_ms, end_ms] =
+                [run.first_window, run.end_window].map(|number| archive.get_window_start(number));
+            format!("from time {start_ms} until {end_ms}")
+        };
+        let periods: Vec<_> =
+            lost_runs.iter().take(MAX_DESCRIBED_LOSSES).map(describe_run).collect();
+        let window_count: usize = lost_runs.iter().map(|run| run.list_windows().count()).sum();
+        let result = match window_count {
+            0 => Ok(()),
+            _ => Err(format!(
+                "blocks of {window_count} windows are lost, and no validator or archive has \
+                 supplied them ({})",
+                periods.join("; ")
+            )),
+        };
+        self.context.record_result("serve all history", result);
     }
 
     fn save_progress(&mut self) -> Result<(), Box<dyn Error>> {
         if self.saved_progress.as_ref() != Some(&self.progress) {
-            let directory = std::path::absolute(&self.path)?.with_file_name("");
-            let mut file = tempfile::NamedTempFile::new_in(&directory)?;
-            file.write_all(toml::to_string(&self.progress)?.as_bytes())?;
-            file.as_file().sync_all()?;
-            file.persist(&self.path)?;
-            std::fs::File::open(directory)?.sync_all()?;
+            replace_file(&self.path, toml::to_string(&self.progress)?.as_bytes())?;
             self.saved_progress = Some(self.progress.clone());
         }
         Ok(())
     }
-}
 
-/// Verifies a window, after rewriting it from other copies if it is damaged. Also returns whether
-/// it was.
-async fn read_back_window(
-    context: &Context,
-    number: WindowNumber,
-) -> Result<(VerifiedWindow, bool), Box<dyn Error>> {
-    context.archive.check_store_id().await?;
-    let damage = match context.archive.verify_window(number, Checks::default()).await {
-        Err(error) if error.is_damage() => error,
-        result => return Ok((result?, false)),
-    };
-    let repair_window = async {
-        context.archive.repair_metadata().await?;
-        let mut repair = WindowRepair::start(context.archive.clone(), number).await?;
-        let mut source = BlockSource::new(context);
-        while let Some(height) = repair.get_next_height() {
-            let read = source.read_block(height, |configurations, record| {
-                let chain = configurations.find_header_context(&record.header)?;
-                Ok(record.proof.verify(chain, &record.header)?)
-            });
-            let block = read.await?;
-            context.store_configurations().await?;
-            repair.add_block(block).await?;
+    fn save_inventory(&mut self) -> std::io::Result<()> {
+        let bytes = self.coverage.get_inventory().encode_records();
+        let digest = Digest::hash_bulk(&bytes);
+        if digest != self.saved_inventory_digest {
+            replace_file(&self.inventory_path, &bytes)?;
+            self.saved_inventory_digest = digest;
         }
-        Ok::<_, Box<dyn Error>>(repair.finish().await?)
-    };
-    let window = repair_window.await.map_err(|error| format!("{damage}, and {error}"))?;
-    tracing::warn!(window = number, %damage, "repaired a window");
-    context.state.lock().repaired_window_count += 1;
-    Ok((window, true))
+        Ok(())
+    }
 }

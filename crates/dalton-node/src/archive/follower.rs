@@ -1,16 +1,17 @@
 //! Copying new blocks into the store.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_archive::{ArchiveError, ArchiveWriter, verify_block};
-use dalton_types::{BlockHeader, CommittedBlock};
+use dalton_types::{BlockHeader, CommittedBlock, Height};
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Context;
-use super::source::BlockSource;
+use super::source::{BlockSource, LOSS_DELAY};
 
 /// Lets reading and checking overlap with compression.
 const QUEUED_BLOCK_COUNT: usize = 8;
@@ -20,12 +21,20 @@ const MAX_WRITE_RETRY_DELAY: Duration = Duration::from_secs(16);
 
 pub async fn follow_chain(context: &Context) -> Infallible {
     let (archive, mut retry_delay) = (&context.archive, RETRY_DELAY);
+    let mut header_after_loss = None;
     loop {
         let (sender, receiver) = mpsc::channel(QUEUED_BLOCK_COUNT);
-        let (parent, writer) = (archive.get_last_header(), ArchiveWriter::new(archive.clone()));
-        let first_height = parent.height;
+        let writer = match header_after_loss.take() {
+            Some(header) => ArchiveWriter::resume_after_loss(archive.clone(), &header),
+            None => ArchiveWriter::new(archive.clone()),
+        };
+        let (parent, first_height) = (writer.get_last_header(), archive.get_end().last_height);
         let error = tokio::select! {
-            never = read_blocks(context, parent, sender) => match never {},
+            header = read_blocks(context, parent, sender.clone()) => {
+                tracing::error!(height = %header.height, "blocks are lost; continuing after them");
+                header_after_loss = Some(header);
+                continue;
+            }
             error = write_blocks(context, writer, receiver) => error,
         };
         context.record_result::<()>("write blocks", Err(error));
@@ -39,25 +48,45 @@ pub async fn follow_chain(context: &Context) -> Infallible {
     }
 }
 
+/// Returns only if a block is lost, with the header of the next block that a validator holds.
 async fn read_blocks(
     context: &Context,
     mut parent: BlockHeader,
     sender: mpsc::Sender<Arc<CommittedBlock>>,
-) -> Infallible {
-    let mut source = BlockSource::new(context);
+) -> BlockHeader {
+    let (mut source, mut missing_since) = (BlockSource::new(context), None);
     loop {
-        let read = source.read_block(parent.height.add_blocks(1), |configurations, record| {
+        let height = parent.height.add_blocks(1);
+        let read = source.read_block(height, |configurations, record| {
             verify_block(configurations, &parent, record)
         });
-        match context.record_result("read blocks", read.await) {
-            Some(block) => {
-                parent = block.record.header.clone();
-                // The receiver is dropped only together with this future.
-                let _ = sender.send(block).await;
-            }
-            None => sleep(RETRY_DELAY).await,
+        let result = read.await;
+        let is_lost = result.as_ref().is_err_and(|error| error.is_lost);
+        missing_since = is_lost.then(|| missing_since.unwrap_or_else(Instant::now));
+        if let Some(block) = context.record_result("read blocks", result) {
+            parent = block.record.header.clone();
+            // The receiver is dropped only together with this future.
+            let _ = sender.send(block).await;
+        } else if missing_since.is_some_and(|since| since.elapsed() >= LOSS_DELAY)
+            && let Some(header) = find_retained_header(context, height).await
+        {
+            return header;
+        } else {
+            sleep(RETRY_DELAY).await;
         }
     }
+}
+
+/// Returns the verified header of the lowest first block of a validator above `lost_height`.
+async fn find_retained_header(context: &Context, lost_height: Height) -> Option<BlockHeader> {
+    let first_blocks = context.list_first_blocks().await;
+    let heights: BTreeSet<_> = first_blocks.values().map(|block| block.height).collect();
+    for &height in heights.range(lost_height.add_blocks(1)..) {
+        if let Ok(block) = BlockSource::new(context).read_certified_block(height).await {
+            return Some(block.record.header.clone());
+        }
+    }
+    None
 }
 
 async fn write_blocks(

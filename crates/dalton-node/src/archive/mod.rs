@@ -6,8 +6,11 @@
 mod auditor;
 mod config;
 mod confirmation;
+mod coverage;
 mod follower;
 mod monitoring;
+mod progress;
+mod repair;
 mod restore;
 mod server;
 mod snapshots;
@@ -18,7 +21,7 @@ use std::fmt::Display;
 use std::net::TcpListener;
 use std::sync::Arc;
 
-use dalton_archive::{Archive, WindowNumber};
+use dalton_archive::Archive;
 use dalton_client::tls::{ClientTls, load_acceptor};
 use dalton_client::{Client, ClientConfig, files};
 use dalton_client_protocol::ArchiveStatus;
@@ -53,11 +56,9 @@ struct State {
     confirmed_height: Height,
     followed_transaction_count: u64,
     repaired_window_count: u64,
-    /// A window in which a lookup has met damage, until the auditor takes it.
-    suspect_window: Option<WindowNumber>,
     damaged_snapshots: BTreeSet<Height>,
-    /// The last addresses of the registered archives that the validators gave.
-    archive_addresses: Vec<String>,
+    /// The last addresses of the other archives that the validators gave.
+    archive_addresses: Option<Vec<String>>,
     failures: BTreeMap<&'static str, String>,
 }
 
@@ -151,9 +152,8 @@ impl Context {
             confirmed_height: Height(0),
             followed_transaction_count: 0,
             repaired_window_count: 0,
-            suspect_window: None,
             damaged_snapshots: BTreeSet::new(),
-            archive_addresses: Vec::new(),
+            archive_addresses: None,
             failures: BTreeMap::new(),
         });
         Self { config, key, client, archive, checked_height: watch::Sender::default(), state }
@@ -172,7 +172,11 @@ impl Context {
             followed_height: state.followed_header.height,
             followed_time_ms: state.followed_header.time_ms,
             stored_height: self.archive.get_end().last_height,
-            verified_height: self.checked_height.borrow().map_or(Height(0), |last| last.height),
+            verified_height: self
+                .checked_height
+                .borrow()
+                .as_ref()
+                .map_or(Height(0), |last| last.height),
             confirmed_height: state.confirmed_height,
             followed_transaction_count: state.followed_transaction_count,
             repaired_window_count: state.repaired_window_count,

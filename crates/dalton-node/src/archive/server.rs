@@ -152,7 +152,14 @@ impl Service for ArchiveServer {
                             let reply = Reply::Block(describe_block(block, include_entries));
                             client.send_reply(request_id, reply);
                         };
-                        server.stream_blocks(client, first_height, send_block).await
+                        server
+                            .stream_blocks(
+                                client,
+                                first_height,
+                                QueryError::Unavailable,
+                                send_block,
+                            )
+                            .await
                     });
                 }
                 Request::StreamData { request_id, signed } => {
@@ -206,11 +213,9 @@ impl ArchiveServer {
             }
             Query::BlockAt { time_ms } => {
                 let height = self.map_error(archive.find_height_at_time(time_ms).await)?;
-                let parent = match height.subtract_blocks(1) {
-                    Height(0) => self.context.client.get_context().genesis_header.clone(),
-                    height => self.read_block(height).await?.record.header.clone(),
-                };
                 let block = describe_block(&*self.read_block(height).await?, false);
+                let parent =
+                    self.map_error(archive.read_parent_header(&block.certified.header).await)?;
                 Reply::BlockAt { parent: Box::new(parent), block }
             }
             Query::BlockContent { height, first_index } => {
@@ -304,11 +309,13 @@ impl ArchiveServer {
         let first_height = match selection {
             DataSelection::Blocks { first_height } => first_height,
             DataSelection::Snapshot { height } => return self.send_snapshot(sender, height).await,
+            DataSelection::FirstRecord => return Err(QueryError::NotRetained),
         };
         let send_block = async |block: &CommittedBlock| {
             sender.send_block(block.record.clone(), &block.batches).await
         };
-        self.stream_blocks(connection, first_height, send_block).await
+        // Another archive must distinguish a block that this store lacks from an unreachable store.
+        self.stream_blocks(connection, first_height, QueryError::NotRetained, send_block).await
     }
 
     async fn send_snapshot(
@@ -331,13 +338,18 @@ impl ArchiveServer {
         &self,
         connection: &Connection,
         first_height: Height,
+        damage_error: QueryError,
         mut send_block: impl AsyncFnMut(&CommittedBlock),
     ) -> Result<Infallible, QueryError> {
+        let convert_error = |error: ArchiveError| {
+            let query_error = self.handle_error(&error);
+            if error.is_damage() { damage_error.clone() } else { query_error }
+        };
         let send_blocks = async {
             let mut blocks =
-                self.map_error(self.context.archive.stream_blocks(first_height).await)?;
+                self.context.archive.stream_blocks(first_height).await.map_err(convert_error)?;
             while let Some(block) = blocks.next().await {
-                send_block(&*self.map_error(block)?).await;
+                send_block(&*block.map_err(convert_error)?).await;
                 self.evict_stalled_readers();
             }
             Err(QueryError::NotRetained)
@@ -345,20 +357,24 @@ impl ArchiveServer {
         connection.run_stream(&self.stream_slots, send_blocks).await
     }
 
-    /// Damage is never reported as absence, and starts a repair.
     fn map_error<T>(&self, result: Result<T, ArchiveError>) -> Result<T, QueryError> {
-        result.map_err(|error| match error {
+        result.map_err(|error| self.handle_error(&error))
+    }
+
+    /// Damage is never reported to a client as absence, and starts a repair.
+    fn handle_error(&self, error: &ArchiveError) -> QueryError {
+        match error {
             ArchiveError::NotArchived { .. } | ArchiveError::UnknownAuction(_) => {
                 QueryError::NotRetained
             }
             error => {
                 tracing::debug!(%error, "cannot read the store for a client");
                 if let Some(number) = error.find_damaged_window() {
-                    self.context.state.lock().suspect_window = Some(number);
+                    self.context.archive.report_suspect_window(number);
                 }
                 QueryError::Unavailable
             }
-        })
+        }
     }
 }
 

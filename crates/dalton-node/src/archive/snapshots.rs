@@ -86,7 +86,7 @@ async fn repair_snapshot(context: &Context, height: Height) -> Result<(), Box<dy
         return Ok(());
     }
     let block = context.archive.read_block(height.add_blocks(SNAPSHOT_DISTANCE_BLOCKS)).await?;
-    for endpoint in context.list_archives().await {
+    for endpoint in context.list_archives().await.unwrap_or_default() {
         match copy_snapshot(context, endpoint, block.record.header.snapshot).await {
             Ok(()) => {
                 tracing::warn!(%height, "repaired a snapshot");

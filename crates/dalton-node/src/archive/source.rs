@@ -1,13 +1,17 @@
 //! Reading verified blocks from whichever validator or archive node has them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_archive::BlockError;
 use dalton_client::{DataStream, DataStreamError, Endpoint};
 use dalton_client_protocol::{ARCHIVE_INDEX, DataSelection, QueryError};
-use dalton_types::{BlockRecord, CommittedBlock, ConfigurationChain, Digest, Height};
+use dalton_types::{
+    BlockRecord, CommittedBlock, ConfigurationChain, Digest, Height, Signer, Timestamp,
+    ValidatorIndex,
+};
+use futures_util::future::join_all;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout};
 
@@ -17,12 +21,24 @@ use super::Context;
 /// a slow or lying source can cause. It is also the timeout for one block.
 const SOURCE_TERM: Duration = Duration::from_secs(30);
 const REGISTRY_TIMEOUT: Duration = Duration::from_secs(2);
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_DESCRIBED_FAILURES: usize = 4;
+/// A block counts as lost once [`NoSource::is_lost`] has held for this long.
+pub const LOSS_DELAY: Duration = Duration::from_secs(10);
+
+/// The oldest block that a validator claims to store.
+#[derive(Clone, Copy)]
+pub struct FirstBlock {
+    pub height: Height,
+    pub time_ms: Timestamp,
+}
 
 #[derive(Debug, thiserror::Error)]
 #[error("no source has block {height} ({})", causes.join("; "))]
 pub struct NoSource {
-    height: Height,
+    pub height: Height,
+    /// Whether every other archive, and validators with more than `f` stake, deny holding the block.
+    pub is_lost: bool,
     causes: Vec<String>,
 }
 
@@ -55,6 +71,17 @@ impl<'a> BlockSource<'a> {
         Self { context, open: None }
     }
 
+    pub async fn read_certified_block(
+        &mut self,
+        height: Height,
+    ) -> Result<Arc<CommittedBlock>, NoSource> {
+        let read = self.read_block(height, |configurations, record| {
+            let chain = configurations.find_header_context(&record.header)?;
+            Ok(record.proof.verify(chain, &record.header)?)
+        });
+        read.await
+    }
+
     /// Tries each source once. `check_record` must authenticate the header.
     pub async fn read_block(
         &mut self,
@@ -70,6 +97,7 @@ impl<'a> BlockSource<'a> {
         let mut endpoints: VecDeque<_> =
             open.iter().map(|open| open.endpoint.clone()).chain(endpoints).collect();
         let (mut causes, mut has_archives) = (Vec::new(), false);
+        let (mut denying_validators, mut may_be_archived) = (BTreeSet::new(), false);
         while let Some(endpoint) = endpoints.pop_front() {
             let read = self.read_from(&endpoint, open.take(), height, &check_record);
             let error = match timeout(SOURCE_TERM, read).await.unwrap_or(Err(SourceError::TimedOut))
@@ -79,23 +107,29 @@ impl<'a> BlockSource<'a> {
             };
             tracing::debug!(%height, source = endpoint.address, %error, "cannot read a block");
             causes.push(format!("{}: {error}", endpoint.address));
+            let is_denied = matches!(
+                error,
+                SourceError::Stream(DataStreamError::Refused(QueryError::NotRetained))
+            );
+            match endpoint.validator {
+                ARCHIVE_INDEX => may_be_archived |= !is_denied,
+                index if is_denied => drop(denying_validators.insert(index)),
+                _ => {}
+            }
             // What one validator has pruned, the others probably have too.
-            let is_pruned = endpoint.validator != ARCHIVE_INDEX
-                && matches!(
-                    error,
-                    SourceError::Stream(DataStreamError::Refused(QueryError::NotRetained))
-                );
+            let is_pruned = !denying_validators.is_empty();
             if !has_archives && (is_pruned || endpoints.is_empty()) {
+                let archives = self.context.list_archives().await;
                 has_archives = true;
-                self.context
-                    .list_archives()
-                    .await
-                    .into_iter()
-                    .for_each(|next| endpoints.push_front(next));
+                may_be_archived = archives.is_none();
+                archives.into_iter().flatten().for_each(|next| endpoints.push_front(next));
             }
         }
         causes.truncate(MAX_DESCRIBED_FAILURES);
-        Err(NoSource { height, causes })
+        let configurations = self.context.client.get_known_configurations();
+        let validators = &configurations.get_latest().validators;
+        let is_pruned = validators.sum_stake(denying_validators) >= validators.get_witness_stake();
+        Err(NoSource { height, is_lost: is_pruned && !may_be_archived, causes })
     }
 
     async fn read_from(
@@ -136,14 +170,29 @@ impl<'a> BlockSource<'a> {
 }
 
 impl Context {
-    /// The list includes this node, whose other blocks can be intact.
-    pub(super) async fn list_archives(&self) -> Vec<Endpoint> {
-        if let Ok(Ok(entries)) = timeout(REGISTRY_TIMEOUT, self.client.list_archives()).await {
+    /// Returns the other registered archives, or `None` if the validators have never listed them.
+    pub(super) async fn list_archives(&self) -> Option<Vec<Endpoint>> {
+        if let Ok(Ok(mut entries)) = timeout(REGISTRY_TIMEOUT, self.client.list_archives()).await {
+            entries.retain(|entry| entry.public_key != self.key.get_public_key());
             let addresses = entries.into_iter().map(|entry| entry.address).collect();
-            self.state.lock().archive_addresses = addresses;
+            self.state.lock().archive_addresses = Some(addresses);
         }
-        let mut addresses = self.state.lock().archive_addresses.clone();
+        let mut addresses = self.state.lock().archive_addresses.clone()?;
         addresses.shuffle(&mut rand::rng());
-        addresses.into_iter().map(Endpoint::from_archive_address).collect()
+        Some(addresses.into_iter().map(Endpoint::from_archive_address).collect())
+    }
+
+    /// Asks all validators at once. The answers are not verified.
+    pub(super) async fn list_first_blocks(&self) -> BTreeMap<ValidatorIndex, FirstBlock> {
+        let read_first_block = async |endpoint: Endpoint| {
+            let index = endpoint.validator;
+            let stream =
+                self.client.open_data_stream(endpoint, &self.key, DataSelection::FirstRecord);
+            let header = stream.await.ok()?.read_record().await.ok()?.header;
+            Some((index, FirstBlock { height: header.height, time_ms: header.time_ms }))
+        };
+        let endpoints = self.client.list_validator_endpoints().into_iter();
+        let reads = endpoints.map(|endpoint| timeout(SURVEY_TIMEOUT, read_first_block(endpoint)));
+        join_all(reads).await.into_iter().flatten().flatten().collect()
     }
 }

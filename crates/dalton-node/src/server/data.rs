@@ -14,7 +14,7 @@ use super::Server;
 use super::blocks::DiskLane;
 use super::connection::Connection;
 
-/// An archive has one stream of blocks, one of a snapshot and one for a repair.
+/// An archive has one stream of blocks, one of a snapshot, and one for a repair or a survey.
 pub const MAX_DATA_STREAMS: usize = 3 * MAX_ARCHIVE_COUNT;
 /// The limit for one stream: 400,000 transactions of 250 bytes per second.
 const BYTES_PER_SECOND: f64 = 100e6;
@@ -72,6 +72,7 @@ impl Server {
         match signed.request.selection {
             DataSelection::Blocks { first_height } => self.send_blocks(sender, first_height).await,
             DataSelection::Snapshot { height } => self.send_snapshot(sender, height).await,
+            DataSelection::FirstRecord => self.send_first_record(sender).await,
         }
     }
 
@@ -107,6 +108,19 @@ impl Server {
             sender.send_block(record, &batches).await;
             height = height.add_blocks(1);
         }
+    }
+
+    async fn send_first_record(
+        &self,
+        mut sender: DataSender<'_>,
+    ) -> Result<Infallible, QueryError> {
+        let read = self.blocks.read_disk(DiskLane::Archives, |reader| {
+            let gaps = reader.list_gaps(reader.get_last_height());
+            let leading_gap = gaps.first().filter(|gap| gap.start == 1);
+            reader.read_record(Height(leading_gap.map_or(1, |gap| gap.end)))
+        });
+        sender.send_block(read.await?.ok_or(QueryError::NotRetained)?, &[]).await;
+        Err(QueryError::NotRetained)
     }
 
     /// Like every stream, it ends with a failure: there is no chunk after the last.

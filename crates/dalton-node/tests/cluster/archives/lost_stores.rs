@@ -131,3 +131,67 @@ async fn stopped_nodes_permit_no_pruning_and_check_their_stores_when_they_start(
     fixture.allow_repairs("a");
     fixture.wait_for_pruning().await;
 }
+
+/// Returns a confirmed segment of the stopped archive 0. The scrub does not reach it during a test.
+async fn stop_archive_after_confirmation(fixture: &mut Fixture) -> PathBuf {
+    fixture.cluster.wait_for_height(0, Height(60)).await;
+    fixture.start_archive(0);
+    fixture.wait_for_copies(1).await;
+    fixture.wait_for_copies(1).await;
+    fixture.stop_archive(0);
+    let mut paths = list_files(&fixture.get_path("a/segments"));
+    paths.sort();
+    paths.swap_remove(8)
+}
+
+#[tokio::test]
+async fn a_segment_that_is_replaced_while_the_node_is_stopped_is_not_confirmed() {
+    let mut fixture = Fixture::start(&["a"], 200, false).await;
+    let path = stop_archive_after_confirmation(&mut fixture).await;
+    let last_height = fixture.open_store(0).await.get_end().last_height;
+    fs::write(&path, vec![0; fs::read(&path).unwrap().len()]).unwrap();
+    fixture.block_repairs("a");
+    fixture.start_archive(0);
+    fixture
+        .wait_for_archive(0, |status| {
+            assert!(status.verified_height < last_height);
+            status.failures.concat().contains("repair")
+        })
+        .await;
+    fixture.allow_repairs("a");
+    fixture.wait_for_archive(0, |status| status.repaired_window_count == 1).await;
+}
+
+#[tokio::test]
+async fn a_truncated_height_pointer_is_repaired_without_a_lookup() {
+    let mut fixture = Fixture::start(&["a"], 500, false).await;
+    fixture.start_archive(0);
+    fixture.wait_for_copies(1).await;
+    let path = fixture.get_path("a/heights/000000000/000000000000");
+    let expected = fs::read(&path).unwrap();
+    fs::write(&path, []).unwrap();
+    wait_until(async || fs::read(&path).unwrap() == expected).await;
+}
+
+#[tokio::test]
+async fn corruption_that_keeps_the_version_of_an_object_is_repaired_before_pruning() {
+    use std::os::unix::fs::FileExt;
+
+    let mut fixture = Fixture::start(&["a"], 200, false).await;
+    let path = stop_archive_after_confirmation(&mut fixture).await;
+    let last_height = fixture.open_store(0).await.get_end().last_height;
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    let modified_at = file.metadata().unwrap().modified().unwrap();
+    file.write_all_at(&[0; 64], 100).unwrap();
+    file.set_modified(modified_at).unwrap();
+    for config in &mut fixture.cluster.configs {
+        config.pruning.required_archive_count = 1;
+    }
+    fixture.advance_clocks().await;
+    fixture.start_archive(0);
+    fixture.wait_for_pruning_of(0..VALIDATOR_COUNT, last_height).await;
+    let archive = fixture.open_store(0).await;
+    for height in 1..=last_height.0 {
+        archive.read_block(Height(height)).await.unwrap();
+    }
+}

@@ -4,10 +4,12 @@ mod auctions;
 mod faults;
 mod history;
 mod http;
+mod lost_blocks;
 mod lost_stores;
 
 use std::fs;
 use std::net::TcpListener;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -206,9 +208,12 @@ impl Fixture {
     }
 
     async fn wait_for_pruning(&self) {
-        for index in 0..VALIDATOR_COUNT {
-            let old_height = self.get_old_height();
-            self.cluster.wait_for_status(index, |status| status.history_start > old_height).await;
+        self.wait_for_pruning_of(0..VALIDATOR_COUNT, self.get_old_height()).await;
+    }
+
+    async fn wait_for_pruning_of(&self, validator_indexes: Range<usize>, height: Height) {
+        for index in validator_indexes {
+            self.cluster.wait_for_status(index, |status| status.history_start > height).await;
         }
     }
 
@@ -234,7 +239,11 @@ impl Fixture {
     /// Returns the files under `prefix` that belong to the window of the first old transfer.
     fn list_old_objects(&self, prefix: &str) -> Vec<PathBuf> {
         let time_ms = self.old_transfers[0].1.block.header.time_ms;
-        let window = format!("{:012}", time_ms.0 / self.archives[0].config.window_ms);
+        self.list_window_objects(prefix, time_ms.0 / self.archives[0].config.window_ms)
+    }
+
+    fn list_window_objects(&self, prefix: &str, number: u64) -> Vec<PathBuf> {
+        let window = format!("{number:012}");
         let mut paths = list_files(&self.get_path(prefix));
         paths.retain(|path| path.iter().any(|name| *name == *window));
         assert!(!paths.is_empty(), "{prefix} has no object of window {window}");

@@ -210,7 +210,7 @@ async fn a_chain_of_release_0_3_0_continues_with_its_auction_and_arrears() {
 }
 
 #[tokio::test]
-async fn a_confirmation_that_release_0_2_0_can_make_permits_no_pruning() {
+async fn a_confirmation_that_an_earlier_release_can_make_permits_no_pruning() {
     let mut fixture = Fixture::unpack(RELEASE_0_2_0);
     for config in &mut fixture.cluster.configs {
         config.pruning.required_archive_count = 1;
@@ -222,12 +222,17 @@ async fn a_confirmation_that_release_0_2_0_can_make_permits_no_pruning() {
         let operation = Operation::ConfirmArchive { store_id, height };
         assert!(commit_operation(&client, &key, operation).await.is_success());
     };
-    confirm_height(confirmation.height).await;
-    let height = fixture.cluster.wait_for_status(0, |_| true).await.committed_height;
-    // More than the interval at which a validator prunes.
-    let height = height.add_blocks(120);
-    let status = fixture.cluster.wait_for_status(0, |status| status.committed_height > height);
-    assert_eq!(status.await.history_start, Height(1));
-    confirm_height(height).await;
+    let mut height = confirmation.height;
+    for _ in 0..2 {
+        confirm_height(height).await;
+        let status = fixture.cluster.wait_for_status(0, |_| true).await;
+        // More than the interval at which a validator prunes.
+        height = status.committed_height.add_blocks(120);
+        let status = fixture.cluster.wait_for_status(0, |status| status.committed_height > height);
+        assert_eq!(status.await.history_start, Height(1));
+    }
+    let ranges = vec![dalton_types::HeightRange { first_height: Height(1), last_height: height }];
+    let operation = Operation::ConfirmArchiveRanges { store_id, height, ranges };
+    assert!(commit_operation(&client, &key, operation).await.is_success());
     fixture.cluster.wait_for_status(0, |status| status.history_start > Height(1)).await;
 }

@@ -1,0 +1,60 @@
+//! Rewriting a damaged window from its own segments, the validators and the other archives.
+
+use dalton_archive::{ArchiveError, WindowNumber, WindowRepair};
+use dalton_types::Height;
+
+use super::Context;
+use super::source::{BlockSource, NoSource};
+
+#[derive(Debug, thiserror::Error)]
+pub enum RepairError {
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+    #[error(transparent)]
+    NoSource(#[from] NoSource),
+    #[error("no index or source has the last header before the window")]
+    NoParent,
+}
+
+pub async fn repair_window(context: &Context, number: WindowNumber) -> Result<(), RepairError> {
+    let Context { archive, client, .. } = context;
+    let parent = match archive.find_window_parent(number).await {
+        Err(error) if error.is_damage() => {
+            let header = client.find_header_before(archive.get_window_start(number)).await;
+            header.ok_or(RepairError::NoParent)?
+        }
+        result => result?,
+    };
+    complete_repair(context, WindowRepair::new(archive.clone(), number, parent)).await
+}
+
+/// Stores the blocks from `first_height` on as a partial window, unless that block is not in the
+/// window `number`.
+pub async fn store_partial_window(
+    context: &Context,
+    number: WindowNumber,
+    first_height: Height,
+) -> Result<(), RepairError> {
+    let block = BlockSource::new(context).read_certified_block(first_height).await?;
+    let (archive, header) = (context.archive.clone(), &block.record.header);
+    if archive.get_window_number(header.time_ms) != number {
+        return Ok(());
+    }
+    complete_repair(context, WindowRepair::start_partial(archive, header).await?).await
+}
+
+async fn complete_repair(context: &Context, mut repair: WindowRepair) -> Result<(), RepairError> {
+    let mut source = BlockSource::new(context);
+    while let Some(height) = repair.add_stored_blocks().await? {
+        match source.read_certified_block(height).await {
+            Ok(block) => {
+                context.store_configurations().await?;
+                repair.add_block(block).await?;
+            }
+            Err(_) if repair.infer_end().await? => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    context.archive.repair_metadata().await?;
+    Ok(repair.finish().await.map(drop)?)
+}

@@ -1,0 +1,125 @@
+//! Objects that every store has lost after the validators have pruned.
+
+use super::*;
+
+impl Fixture {
+    /// Starts the archives of the stores `a` and `b`, and waits until the old blocks are pruned.
+    async fn start_pruned() -> Self {
+        let mut fixture = Self::start(&["a", "b"], 2000, true).await;
+        (0..2).for_each(|index| fixture.start_archive(index));
+        fixture.wait_for_pruning().await;
+        fixture
+    }
+
+    async fn wait_for_loss_report(&self, index: usize) {
+        self.wait_for_archive(index, |status| status.failures.concat().contains("are lost")).await;
+    }
+
+    /// Asserts that validators prune the blocks that they hold now, and that archives serve those.
+    async fn assert_pruning_continues(&mut self) {
+        let status = self.cluster.wait_for_status(0, |_| true).await;
+        self.cluster.wait_for_height(0, status.committed_height.add_blocks(3)).await;
+        // A running node would keep its estimate of the cluster time across the step.
+        (0..2).for_each(|index| self.stop_archive(index));
+        self.advance_clocks().await;
+        (0..2).for_each(|index| self.start_archive(index));
+        self.wait_for_pruning_of(0..VALIDATOR_COUNT, status.committed_height).await;
+        for index in 0..2 {
+            self.wait_for_loss_report(index).await;
+            let archive = self.open_store(index).await;
+            for height in status.history_start.0..=status.committed_height.0 {
+                archive.read_block(Height(height)).await.unwrap();
+            }
+            let lookup = archive.find_transaction(self.old_transfers[0].0.get_id()).await;
+            assert!(lookup.unwrap_err().is_damage());
+        }
+    }
+
+    /// Atomically removes a directory of a store.
+    fn remove_directory(&self, store: &str, prefix: &str) {
+        let removed_path = self.get_path(&format!("removed-{store}-{prefix}"));
+        fs::rename(self.get_path(store).join(prefix), removed_path).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn pointers_and_indexes_are_rebuilt_from_the_segments() {
+    let mut fixture = Fixture::start_pruned().await;
+    fixture.stop_archive(1);
+    fixture.remove_directory("a", "heights");
+    fixture.remove_directory("a", "indexes");
+    fixture.wait_for_archive(0, |status| status.repaired_window_count > 0).await;
+    fixture.wait_for_copies(1).await;
+    fixture.assert_statement(&fixture.client).await;
+}
+
+#[tokio::test]
+async fn a_lost_window_stops_neither_repairs_nor_pruning() {
+    let mut fixture = Fixture::start_pruned().await;
+    let archive = fixture.open_store(0).await;
+    let (number, height) = (archive.list_all_windows().end - 1, archive.get_end().last_height);
+    let mut paths = fixture.list_window_objects("a/segments", number);
+    paths.extend(["a/segments", "b/segments"].map(|name| fixture.list_old_objects(name)).concat());
+    paths.iter().rev().for_each(|path| fs::remove_file(path).unwrap());
+    wait_until(async || archive.read_block(height).await.is_ok()).await;
+    for index in 0..2 {
+        fixture.wait_for_loss_report(index).await;
+    }
+    fixture.assert_pruning_continues().await;
+}
+
+#[tokio::test]
+async fn new_stores_take_the_blocks_that_remain_after_the_loss_of_all_stores() {
+    let mut fixture = Fixture::start_pruned().await;
+    for (index, store) in ["c", "d"].into_iter().enumerate() {
+        fixture.stop_archive(index);
+        fixture.archives[index].config.store = store.to_owned().into();
+    }
+    (0..2).for_each(|index| fixture.start_archive(index));
+    for index in 0..2 {
+        fixture.wait_for_loss_report(index).await;
+    }
+    fixture.assert_pruning_continues().await;
+
+    // The loss ends when a copy is found.
+    fixture.stop_archive(1);
+    fixture.archives[1].config.store = "b".to_owned().into();
+    fixture.start_archive(1);
+    fixture.wait_for_archive(0, |status| !status.failures.concat().contains("are lost")).await;
+    fixture.stop_archive(1);
+    fixture.assert_found(&fixture.old_transfers[0]).await;
+}
+
+#[tokio::test]
+async fn a_validator_that_no_archive_reaches_keeps_blocks_that_no_check_covers() {
+    // With 200 ms, the old blocks are not in the newest 720 windows.
+    let mut fixture = Fixture::start(&["a", "b"], 200, true).await;
+    let restart_validator = async |fixture: &mut Fixture, retained_history_seconds| {
+        fixture.cluster.stop_node(3);
+        fixture.cluster.configs[3].pruning.retained_history_seconds = retained_history_seconds;
+        fixture.cluster.start_nodes(3..4).await;
+    };
+    restart_validator(&mut fixture, 86_400).await;
+    fixture.cluster.wait_for_height(0, fixture.get_tip().await.add_blocks(20)).await;
+    let status = fixture.cluster.wait_for_status(0, |_| true).await;
+    let later_height = status.committed_height.add_blocks(20);
+    fixture.cluster.wait_for_height(0, later_height.add_blocks(3)).await;
+    fixture.advance_clocks().await;
+    for index in 0..2 {
+        fixture.archives[index].config.endpoints.truncate(3);
+        fixture.start_archive(index);
+    }
+    fixture.wait_for_pruning_of(0..3, later_height).await;
+    (0..2).for_each(|index| fixture.stop_archive(index));
+    for name in ["a/segments", "b/segments"] {
+        let paths = fixture.list_window_objects(name, status.committed_time_ms.0 / 200);
+        paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    }
+    (0..2).for_each(|index| fixture.start_archive(index));
+    fixture.wait_for_copies(2).await;
+
+    restart_validator(&mut fixture, RETAINED_HISTORY_SECONDS).await;
+    let height = fixture.get_tip().await.add_blocks(2 * PRUNING_INTERVAL_BLOCKS);
+    let last = fixture.cluster.wait_for_status(3, |last| last.committed_height >= height).await;
+    assert!(last.history_start <= status.committed_height, "the last copy is pruned");
+}
