@@ -13,5 +13,5 @@ mod slots;
 pub use budget::{Reservation, SharedBudget};
 pub use fair_queue::{FairQueue, QueueItem};
 pub use listener::{ConnectionPermit, EXTRA_DESCRIPTOR_COUNT, Listener};
-pub use origin::{Origin, Origins, Penalty, RequestGuard, Resource};
+pub use origin::{HTTP_BLOCKS_PER_ADDRESS, Origin, Origins, Penalty, RequestGuard, Resource};
 pub use slots::{Slot, Slots};

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 
 const FREE_DEBT: Duration = Duration::from_secs(2);
@@ -47,20 +48,28 @@ impl Penalty {
     }
 }
 
-/// What the connections of one address queue for one at a time, so that addresses alternate.
+/// What the connections of one address queue for, so that addresses alternate.
 #[derive(Clone, Copy, Debug)]
 pub enum Resource {
     ClientThread,
     HttpThread,
     HttpWorker,
     LargeBodyParser,
+    QueryRead,
+    QueryStart,
+    BlockLoad,
+    /// A block that the HTTP gateway has requested and not yet encoded.
+    HttpBlock,
     ArchiveStore,
 }
+
+/// The concurrent turns of one address at [`Resource::HttpBlock`]. Every other resource has one.
+pub const HTTP_BLOCKS_PER_ADDRESS: usize = 8;
 
 struct Source {
     address: IpAddr,
     debt_ends_at: Mutex<Instant>,
-    turns: [tokio::sync::Mutex<()>; Resource::ArchiveStore as usize + 1],
+    turns: [Arc<Semaphore>; Resource::ArchiveStore as usize + 1],
 }
 
 #[derive(Default)]
@@ -87,8 +96,17 @@ impl Origins {
             });
             sources.count_after_sweep = sources.by_address.len();
         }
-        let create_source =
-            || Arc::new(Source { address, debt_ends_at: now.into(), turns: Default::default() });
+        let create_turns = |index| {
+            let is_http_block = index == Resource::HttpBlock as usize;
+            Arc::new(Semaphore::new(if is_http_block { HTTP_BLOCKS_PER_ADDRESS } else { 1 }))
+        };
+        let create_source = || {
+            Arc::new(Source {
+                address,
+                debt_ends_at: now.into(),
+                turns: std::array::from_fn(create_turns),
+            })
+        };
         let connection_id = SEQUENCE.fetch_add(1, Relaxed);
         Origin(Arc::new(Connection {
             source: sources.by_address.entry(address).or_insert_with(create_source).clone(),
@@ -172,8 +190,9 @@ impl Origin {
     }
 
     /// Waits for the address's other connections, in order of arrival.
-    pub async fn acquire_turn(&self, resource: Resource) -> tokio::sync::MutexGuard<'_, ()> {
-        self.0.source.turns[resource as usize].lock().await
+    pub async fn acquire_turn(&self, resource: Resource) -> OwnedSemaphorePermit {
+        let turns = self.0.source.turns[resource as usize].clone();
+        turns.acquire_owned().await.expect("the semaphore is never closed")
     }
 
     /// Lets the current thread's other tasks run. Of those that yield in this way, one per address

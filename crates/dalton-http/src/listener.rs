@@ -21,7 +21,7 @@ use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
 
 use crate::error::ErrorCode;
-use crate::memory::{BUDGET_BYTES, MemoryBudget};
+use crate::memory::{BUDGET_BYTES, MAX_LOADED_BLOCK_COUNT, MemoryBudget};
 use crate::{Gateway, GatewayServer, endpoints};
 
 const TLS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -54,13 +54,18 @@ impl GatewayServer {
             let message = format!("the limit of {max_connections} HTTP connections is reached");
             ([(header::CONNECTION, "close")], ErrorCode::Overloaded.with_message(message))
         });
+        let block_slots = Arc::new(tokio::sync::Semaphore::new(MAX_LOADED_BLOCK_COUNT));
         loop {
             let (stream, permit) = listener.accept_connection().await;
             let gateway = Arc::new(Gateway {
                 config: self.config.clone(),
                 requests: self.requests.clone(),
                 origin: permit.origin.clone(),
-                memory: MemoryBudget { shared: budget.clone(), origin: permit.origin.clone() },
+                memory: MemoryBudget::new(
+                    budget.clone(),
+                    block_slots.clone(),
+                    permit.origin.clone(),
+                ),
                 worker: worker.clone(),
             });
             let router = if permit.is_refused { &refusing_router } else { &router }.clone();

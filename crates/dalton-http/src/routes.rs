@@ -24,6 +24,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::Gateway;
 use crate::error::{ApiError, ErrorCode};
 use crate::json::encode_json;
+use crate::memory::RequestScope;
 use crate::openapi::{Description, Operation};
 
 const MAX_BODY_BYTES: usize = 8 << 20;
@@ -147,6 +148,7 @@ impl Gateway {
         work: impl Future<Output = Result<T, ApiError>> + Send + 'static,
     ) -> Result<T, ApiError> {
         let (mut tasks, _request) = (JoinSet::new(), self.origin.start_request());
+        let _scope = RequestScope(&self.memory);
         tasks.spawn_on(work, &self.worker);
         let result = tasks.join_next().await.expect("the set has one task");
         result.map_err(|error| ErrorCode::Unavailable.with_message(error))?

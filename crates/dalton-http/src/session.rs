@@ -40,6 +40,16 @@ impl Gateway {
     }
 
     pub(crate) async fn send_query(&self, query: Query) -> Result<Reply, ApiError> {
+        if matches!(
+            query,
+            Query::Block { .. }
+                | Query::BlockAt { .. }
+                | Query::BlockContent { .. }
+                | Query::AuctionHistory { .. }
+                | Query::AccountStatement { .. }
+        ) {
+            self.memory.reserve_block().await?;
+        }
         let (reply_sender, reply_receiver) = oneshot::channel();
         self.send_request(GatewayRequest::Query { query, reply_sender }).await?;
         Ok(reply_receiver.await.map_err(|_| ProtocolError::Closed)??)
@@ -102,4 +112,60 @@ impl SessionReader {
 
 pub fn describe_unexpected_response() -> ApiError {
     ErrorCode::Unavailable.with_message("the node's client server sent an unexpected response")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use dalton_admission::{HTTP_BLOCKS_PER_ADDRESS, Origins, SharedBudget};
+    use dalton_client::SharedConfigurations;
+    use dalton_types::ValidatorIndex;
+    use dalton_types::testing::TestChain;
+    use futures_util::FutureExt;
+    use tokio::sync::{Semaphore, mpsc};
+
+    use super::*;
+    use crate::memory::{MAX_LOADED_BLOCK_COUNT, MemoryBudget};
+
+    #[tokio::test]
+    async fn a_burst_of_requests_loads_few_blocks_at_once() {
+        for (address_count, expected) in
+            [(1, HTTP_BLOCKS_PER_ADDRESS), (100, MAX_LOADED_BLOCK_COUNT)]
+        {
+            let (requests, host) = mpsc::channel(100);
+            let (origins, slots) =
+                (Origins::default(), Arc::new(Semaphore::new(MAX_LOADED_BLOCK_COUNT)));
+            let TestChain { genesis, context, .. } = TestChain::new(&[1], 0);
+            let config = Arc::new(crate::GatewayConfig {
+                genesis,
+                configurations: SharedConfigurations::new(context),
+                validator: ValidatorIndex(0),
+                regions: Default::default(),
+                max_connections: 100,
+                origins: origins.clone(),
+                tls: None,
+            });
+            let request_block = |index: u8| {
+                let origin = origins.create_origin(
+                    [127, 0, 0, index % address_count].into(),
+                    std::time::Instant::now(),
+                );
+                let gateway = Gateway {
+                    config: config.clone(),
+                    requests: requests.clone(),
+                    memory: MemoryBudget::new(SharedBudget::new(0), slots.clone(), origin.clone()),
+                    origin,
+                    worker: tokio::runtime::Handle::current(),
+                };
+                let query = Query::BlockContent { height: Height(1), first_index: Some(0) };
+                assert!(
+                    tokio::task::unconstrained(gateway.send_query(query)).now_or_never().is_none()
+                );
+                gateway
+            };
+            let _gateways: Vec<_> = (0..100).map(request_block).collect();
+            assert_eq!(host.len(), expected);
+        }
+    }
 }

@@ -1,11 +1,12 @@
 //! One client connection: its output buffer and the tasks that work for it.
 
 use std::cell::{Cell, RefCell};
+use std::cmp::Reverse;
 use std::io;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use dalton_admission::{Origin, Slots};
+use dalton_admission::{Origin, Resource, Slots};
 use dalton_client_protocol::{
     MAX_PENDING_QUERIES, QueryError, Reply, RequestId, Response, append_frame, encode_frame,
 };
@@ -50,6 +51,7 @@ pub struct Connection {
     output_queued: Notify,
     output_sent: Notify,
     aborted: Notify,
+    query_turn: Mutex<()>,
     load_turn: Mutex<()>,
     queries: RefCell<JoinSet<()>>,
 }
@@ -88,6 +90,7 @@ impl Connection {
             output_queued: Default::default(),
             output_sent: Default::default(),
             aborted: Default::default(),
+            query_turn: Default::default(),
             load_turn: Default::default(),
             queries: Default::default(),
         }
@@ -171,11 +174,18 @@ impl Connection {
         }
     }
 
+    /// Addresses start their queries in turn, and so do the connections of each address.
+    pub async fn wait_for_query_turn(&self) {
+        let _turn = self.query_turn.lock().await;
+        self.origin.yield_thread(Resource::QueryStart).await;
+    }
+
     /// Admits one loader of blocks at a time, once the output has space. So a connection has at
     /// most one disk read queued, and a stalled reader has none.
     pub async fn acquire_load_turn(&self) -> MutexGuard<'_, ()> {
         let turn = self.load_turn.lock().await;
         self.wait_for_output_space().await;
+        self.origin.yield_thread(Resource::BlockLoad).await;
         turn
     }
 
@@ -283,9 +293,13 @@ fn evict_oldest_writes<'a>(
     connections: impl Iterator<Item = &'a Rc<Connection>>,
     target_bytes: usize,
 ) -> usize {
-    let is_blocked = |connection: &&Rc<Connection>| connection.write_started_at.get().is_some();
-    let mut blocked: Vec<_> = connections.filter(is_blocked).collect();
-    blocked.sort_by_key(|connection| connection.write_started_at.get());
+    let mut blocked: Vec<_> =
+        connections.filter(|connection| connection.unsent_bytes.get() > 0).collect();
+    // A write that has not started comes last.
+    blocked.sort_by_key(|connection| {
+        let started_at = connection.write_started_at.get();
+        (started_at.is_none(), started_at, Reverse(connection.unsent_bytes.get()))
+    });
     let excess =
         blocked.iter().take_while(|connection| connection.total_output_bytes.get() > target_bytes);
     excess.map(|connection| connection.abort_connection()).count()
@@ -294,6 +308,20 @@ fn evict_oldest_writes<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn output_stays_within_its_limit_before_any_write_has_started() {
+        let (connections, origins) = (Connections::default(), dalton_admission::Origins::default());
+        let queue_output = |_| {
+            let registration =
+                connections.add_connection(origins.create_origin([0; 4].into(), Instant::now()));
+            registration.connection.append_output(|output| *output = vec![0; 1 << 20]);
+            connections.evict_stalled_readers();
+            registration
+        };
+        let _registrations: Vec<_> = (0..1000).map(queue_output).collect();
+        assert!(connections.output_bytes.get() <= MAX_TOTAL_OUTPUT_BYTES);
+    }
 
     #[test]
     fn eviction_closes_the_longest_blocked_connections_and_not_the_largest() {

@@ -77,7 +77,9 @@ pub trait Service: 'static {
     ) {
         let (server, client) = (self.clone(), connection.clone());
         let is_started = connection.spawn_query(async move {
-            let reply = server.answer_query(&client, query).await;
+            client.wait_for_query_turn().await;
+            // Boxed, so that a query that waits for its turn is small.
+            let reply = Box::pin(server.answer_query(&client, query)).await;
             client.send_reply(request_id, reply.unwrap_or_else(Reply::Failed));
             server.evict_stalled_readers();
         });
@@ -147,6 +149,7 @@ pub trait Service: 'static {
         let answer_query = async {
             connection.origin.wait_until_resumed().await;
             let _request = connection.origin.start_request();
+            connection.wait_for_query_turn().await;
             self.answer_query(connection, query).await
         };
         let reply = tokio::select! {
@@ -243,6 +246,10 @@ pub trait Service: 'static {
             connection.wait_for_output_space().await;
             let first_request = frames.read_frame().await?;
             connection.origin.wait_until_resumed().await;
+            if !matches!(first_request, Request::Submit { .. } | Request::SubmitAcknowledged { .. })
+            {
+                connection.origin.yield_thread(Resource::QueryRead).await;
+            }
             let buffered = std::iter::from_fn(|| frames.take_buffered_frame().transpose());
             let requests = std::iter::once(Ok(first_request)).chain(buffered);
             let requests = requests.map(|request| match request? {
@@ -326,5 +333,76 @@ impl Service for Server {
         self.queue_submissions(submissions);
         self.evict_stalled_readers();
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use dalton_admission::Origins;
+    use dalton_client_protocol::encode_frame;
+    use dalton_types::{ChainId, ValidatorIndex};
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+
+    #[derive(Default)]
+    struct QueryRecorder {
+        connections: Connections,
+        queries: RefCell<Vec<Query>>,
+    }
+
+    impl Service for QueryRecorder {
+        fn get_connections(&self) -> &Connections {
+            &self.connections
+        }
+
+        fn get_hello(&self) -> Hello {
+            Hello::new(ChainId::ZERO, ValidatorIndex(0))
+        }
+
+        fn get_tls(&self) -> Option<&TlsAcceptor> {
+            None
+        }
+
+        async fn answer_query(&self, _: &Connection, query: Query) -> Result<Reply, QueryError> {
+            self.queries.borrow_mut().push(query);
+            Ok(Reply::Pending)
+        }
+
+        fn handle_requests(
+            self: &Rc<Self>,
+            connection: &Rc<Connection>,
+            requests: impl Iterator<Item = Result<Request, ProtocolError>>,
+        ) -> Result<usize, ProtocolError> {
+            let start_query = |request| {
+                let Ok(Request::Query { request_id, query }) = request else { unreachable!() };
+                self.start_query(connection, request_id, query);
+            };
+            Ok(requests.map(start_query).count())
+        }
+    }
+
+    #[tokio::test]
+    async fn a_query_overtakes_the_backlog_of_another_address() {
+        let (server, origins) = (Rc::new(QueryRecorder::default()), Origins::default());
+        let (tasks, mut clients) = (tokio::task::LocalSet::new(), Vec::new());
+        for (host, query) in [(1, Query::Status); 200].into_iter().chain([(2, Query::Archives)]) {
+            let (mut client, stream) = tokio::io::duplex(1 << 16);
+            let queries = encode_frame(&Request::Query { request_id: 0, query }).repeat(64);
+            client.write_all(&[encode_frame(&server.get_hello()), queries].concat()).await.unwrap();
+            clients.push(client);
+            let origin = origins.create_origin([127, 0, 0, host].into(), Instant::now());
+            tasks.spawn_local(server.clone().serve_connection(stream, origin, None, false));
+        }
+        let wait_for_answers = async {
+            while server.queries.borrow().len() < 64 * clients.len() {
+                tokio::task::yield_now().await;
+            }
+        };
+        tasks.run_until(wait_for_answers).await;
+        let index = server.queries.borrow().iter().position(|&query| query == Query::Archives);
+        assert!(index < Some(64), "{index:?}");
     }
 }
