@@ -188,7 +188,13 @@ pub(crate) fn execute_block(
     let owner_budgets = match input.rules_version {
         RulesVersion::V1 => Arc::default(),
         RulesVersion::V2 | RulesVersion::V3 => {
-            Arc::new(parent.owner_budgets.apply_block(context, elapsed_ms, batch_ids))
+            let mut budgets = parent.owner_budgets.apply_block(context, elapsed_ms, batch_ids);
+            if let Some(next) = &next_context
+                && input.rules_version >= RulesVersion::V3
+            {
+                budgets.retain_overdrafts(context, next);
+            }
+            Arc::new(budgets)
         }
     };
     let head = Head {
