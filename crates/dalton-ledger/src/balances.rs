@@ -46,9 +46,9 @@ impl<'a> Balances<'a> {
     }
 
     /// Lists every balance that was loaded, whether or not it has changed.
-    pub fn into_changes(self) -> AccountChanges {
+    pub fn list_changes(&self) -> AccountChanges {
         let mut balances_cents: Vec<_> =
-            self.loaded_cents.into_iter().map(|(index, cents)| (index, cents.1)).collect();
+            self.loaded_cents.iter().map(|(&index, cents)| (index, cents.1)).collect();
         balances_cents.sort_unstable();
         AccountChanges { registrations: Vec::new(), balances_cents }
     }

@@ -57,7 +57,7 @@ pub(crate) fn execute_block(
 
     let mut balances = Balances::new(&state.accounts, ancestors);
     let market = MarketExecution::begin_block(parent, context, input, &mut balances);
-    let market_changes = balances.into_changes();
+    let market_changes = balances.list_changes();
 
     let transactions: Vec<&Transaction> = iter_transactions(input.batches).collect();
     let mut keys = Vec::with_capacity(2 * transactions.len());
@@ -161,12 +161,12 @@ pub(crate) fn execute_block(
         market.record_departure(departure);
     }
     let holders = market.holders;
-    let (mut market, events) = market.end_block();
+    let mut accounts = accounts.into_changes();
+    market.record_transfers(&accounts.balances_cents, &mut balances);
+    let (market, events) = market.end_block();
     let is_key_needed = |key: &_| market.is_sealing_key_needed(key);
     let (sealing, sealing_hash) =
         sealing.end_block(next_context.as_ref().unwrap_or(context), is_key_needed);
-    let mut accounts = accounts.into_changes();
-    market.collection.record_balances(accounts.balances_cents.iter().copied());
     accounts.merge_earlier(market_changes);
     let changes =
         (&accounts, auctions.list_changes(), penalties.list_changes(&parent.penalties), next_epoch);

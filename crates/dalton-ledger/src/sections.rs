@@ -7,7 +7,7 @@ use dalton_types::{AuctionId, OwnerBudgets, RulesVersion, SealingState};
 
 use crate::archives::Archives;
 use crate::collections::PersistentMap;
-use crate::market::{Collection, KeySource, Market};
+use crate::market::{Collection, Extension, KeySource, Market, Timeline};
 use crate::penalties::DriftStarts;
 use crate::state::Head;
 use crate::unusable_keys::UnusableKeys;
@@ -70,5 +70,24 @@ impl Version3Sections {
         head.owner_budgets = self.owner_budgets;
         head.market.key_sources = self.key_sources;
         Arc::make_mut(&mut head.penalties).drift_starts = self.drift_starts;
+    }
+}
+
+/// The state that only rules version 3 has. The other encodings skip it.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Version4Sections {
+    timeline: Timeline,
+    extensions: PersistentMap<AuctionId, Extension>,
+}
+
+impl Version4Sections {
+    pub fn from_head(head: &Head) -> Self {
+        Self { timeline: head.market.timeline.clone(), extensions: head.market.extensions.clone() }
+    }
+
+    pub fn move_into_head(self, head: &mut Head) {
+        head.rules_version = RulesVersion::V3;
+        head.market.timeline = self.timeline;
+        head.market.extensions = self.extensions;
     }
 }

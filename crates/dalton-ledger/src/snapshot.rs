@@ -8,7 +8,7 @@
 //! Version 2 appends the [`Sections`]. A state whose sections are all empty is written as version 1,
 //! so that the blocks of a chain that began without them give the same digests. Version 3 is the
 //! state after a block of rules version 2, and appends the [`Sections`] and the [`Version3Sections`].
-//! Version 4 is the state after a block of rules version 3.
+//! Version 4 is the state after a block of rules version 3, and also appends the [`Version4Sections`].
 
 use std::collections::VecDeque;
 use std::io::{self, BufReader, BufWriter, Read, Write};
@@ -20,7 +20,7 @@ use dalton_types::{
     SNAPSHOT_DISTANCE_BLOCKS, SnapshotId,
 };
 
-use crate::sections::{Sections, Version3Sections};
+use crate::sections::{Sections, Version3Sections, Version4Sections};
 use crate::state::{State, StateImage};
 
 const MAGIC: [u8; 8] = *b"DALTSNAP";
@@ -109,6 +109,9 @@ impl Content {
         }
         if version >= VERSION_OF_RULES_2 {
             Version3Sections::from_head(head).serialize(&mut buffered)?;
+        }
+        if version >= VERSION_OF_RULES_3 {
+            Version4Sections::from_head(head).serialize(&mut buffered)?;
         }
         let HashingWriter { mut writer, hasher } = buffered.into_inner()?;
         writer.flush()?;
@@ -253,7 +256,7 @@ pub(crate) fn read_snapshot(
         Version3Sections::deserialize_reader(&mut hashing)?.move_into_head(&mut image.head);
     }
     if version >= VERSION_OF_RULES_3 {
-        image.head.rules_version = RulesVersion::V3;
+        Version4Sections::deserialize_reader(&mut hashing)?.move_into_head(&mut image.head);
     }
     if hashing.read(&mut [0])? > 0 {
         return Err(SnapshotError::TrailingBytes);

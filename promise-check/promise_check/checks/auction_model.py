@@ -4,6 +4,7 @@ The model predicts the block that closes, extends or voids an auction at its cut
 block of a settlement or an opening timeout from the events, and predicts everything in them.
 """
 
+import math
 from collections import Counter
 from dataclasses import dataclass, field, replace
 from itertools import zip_longest
@@ -35,11 +36,12 @@ from ..formats.signatures import hash_sha256
 from ..formats.transactions import Bid, Result, Transaction
 from .clearing import clear_auction, get_max_award_cents, get_status
 from .collection_model import CollectionModel
-from .loan_model import CreditKey, LoanModel
+from .loan_model import CreditKey, Debt, LoanModel
 from .verdict import Verdict
 
 GUARD_MS = 25
 MIN_OPENING_BLOCKS = 320
+MAX_BACKLOG_BLOCKS = 576
 # An extended cutoff moves past its neighbours, 50 ms at a time.
 MAX_CUTOFF_SHIFT_MS = 500
 
@@ -123,11 +125,46 @@ class Auction:
     unopened_bidders: set[bytes] = field(default_factory=set)
     # The most that the auction needs held of each lending bidder.
     exposures: Counter[bytes] = field(default_factory=Counter)
+    # For each account with provisional limits, whether it is in arrears at the cutoff so far.
+    provisional_arrears: dict[bytes, bool] = field(default_factory=dict)
+    is_waiting: bool = False
+    # The block of the last outage's first miss, and whether a backlog can have set the cutoff.
+    first_miss_height: int | None = None
+    may_be_in_backlog: bool = False
     escrow_cents: int = 0
     result: AuctionResult | None = None
 
     def get_credit_key(self, bidder: bytes) -> CreditKey:
         return self.auctioneer, self.terms.bidder_list, bidder
+
+    def list_funded_bidders(self) -> set[bytes]:
+        return self.limits.keys() - self.unopened_bidders
+
+    def list_borrowers(self) -> set[bytes]:
+        return self.list_funded_bidders() if self.terms.is_auctioneer_lending else {self.auctioneer}
+
+    def add_to_limits(self, bidder: bytes, cents: int) -> None:
+        if bidder in self.limits:
+            funds, credit = (None if item is None else item + cents for item in self.limits[bidder])
+            self.limits[bidder] = funds, credit
+
+    def record_miss(self, genesis: Genesis, block: Block, parent_time_ms: int) -> int:
+        """Return the time from `block` to the extended cutoff."""
+        header, interval_ms = block.certified.header, genesis.block_interval_ms
+        is_consecutive = header.time_ms - parent_time_ms <= 2 * interval_ms
+        may_be_in_backlog = is_consecutive or any(
+            compute_close_status(genesis, certificate) != "missed"
+            for certificate in block.time_votes.cutoff_certificates
+        )
+        if (
+            self.first_miss_height is None
+            or header.height > self.first_miss_height + MAX_BACKLOG_BLOCKS
+            or not (may_be_in_backlog or self.may_be_in_backlog)
+        ):
+            self.first_miss_height = header.height
+        self.may_be_in_backlog = may_be_in_backlog
+        backlog_ms = (header.height - self.first_miss_height) * interval_ms
+        return max(self.terms.extension_ms, backlog_ms if is_consecutive else 0)
 
 
 class AuctionModel:
@@ -142,9 +179,8 @@ class AuctionModel:
         self.auctions: dict[bytes, Auction] = {}
         self.open_auctions: list[Auction] = []
         self.queue: list[Auction] = []
-        self.collection = CollectionModel(
-            self.loans, self.expects_funds, self.queue.__len__, self.release_unusable_hold
-        )
+        self.collection = CollectionModel(self.loans, self)
+        self.debt_times_ms: dict[bytes, int] = {}
         self.timed_out_ids: list[bytes] = []
         self.lifecycle, self.awards = Verdict(), Verdict()
         self.lifecycle_counts: Counter[str] = Counter()
@@ -154,13 +190,64 @@ class AuctionModel:
         escrow_cents = sum(item.escrow_cents for item in self.open_auctions + self.queue)
         return self.held.total() + escrow_cents + self.collection.held_cents
 
-    def expects_funds(self, account: bytes, maturity_ms: int) -> bool:
-        auctions = (item for item in self.queue if item.terms.cutoff_ms <= maturity_ms)
-        is_party = any(
-            account == item.auctioneer or account in item.limits.keys() - item.unopened_bidders
-            for item in auctions
+    def count_auctions(self) -> int:
+        return len(self.queue)
+
+    def is_party(self, account: bytes, last_ms: int) -> bool:
+        auctions = (item for item in self.queue if item.terms.cutoff_ms <= last_ms)
+        return any(account in {item.auctioneer, *item.list_funded_bidders()} for item in auctions)
+
+    def may_pay_before(self, account: bytes, time_ms: int) -> bool:
+        return any(
+            (
+                item.terms.cutoff_ms < time_ms
+                and account in {item.auctioneer, *item.list_borrowers()}
+            )
+            or (item.terms.maturity_ms < time_ms and account in item.list_funded_bidders())
+            for item in self.queue
         )
-        return is_party or self.held[account] > 0
+
+    def list_due_auctions(self) -> list[Auction]:
+        return [item for item in self.queue if item.terms.maturity_ms <= self.collection.time_ms]
+
+    def list_undecided_times(self) -> list[int]:
+        cutoffs_ms = [item.terms.cutoff_ms for item in self.queue if item.is_waiting]
+        return cutoffs_ms + [item.terms.maturity_ms for item in self.list_due_auctions()]
+
+    def update_debt_times(self) -> None:
+        auctions = sorted(self.list_due_auctions(), key=lambda item: -item.terms.maturity_ms)
+        self.debt_times_ms = {
+            account: item.terms.maturity_ms
+            for item in auctions
+            for account in item.list_borrowers()
+        }
+
+    def list_correctable_auctions(self, account: bytes, time_ms: int) -> list[Auction]:
+        later = (item for item in self.queue if item.is_waiting and item.terms.cutoff_ms > time_ms)
+        return [item for item in later if account in item.provisional_arrears]
+
+    def correct_funds(self, account: bytes, cents: int, time_ms: int) -> bool:
+        auctions = self.list_correctable_auctions(account, time_ms)
+        for auction in auctions:
+            if not auction.terms.is_auctioneer_lending:
+                auction.add_to_limits(account, cents)
+        return bool(auctions)
+
+    def correct_credit(self, debt: Debt, principal_cents: int, time_ms: int) -> None:
+        borrower = debt.loan.borrower
+        for auction in self.list_correctable_auctions(borrower, time_ms):
+            auction.provisional_arrears[borrower] = bool(self.loans.list_arrears(borrower))
+            if auction.get_credit_key(borrower) == debt.credit_key:
+                auction.add_to_limits(borrower, principal_cents)
+
+    def get_limits(self, auction: Auction, bidder: bytes) -> tuple[int | None, int | None]:
+        funds_cents, credit_cents = auction.limits[bidder]
+        if funds_cents is None:
+            is_eligible = not auction.provisional_arrears.get(bidder)
+            return None, max(0, credit_cents or 0) if is_eligible else 0
+        if bidder in auction.provisional_arrears:
+            funds_cents -= self.collection.get_reserved_cents(bidder, auction.terms.cutoff_ms - 1)
+        return max(0, funds_cents), None
 
     def create_auction(self, transaction: Transaction, terms: Terms, time_ms: int) -> Result:
         if terms.reserve_rate_ppm is None and not terms.accepts_any_rate:
@@ -199,13 +286,52 @@ class AuctionModel:
         self.balances[bidder] += self.held[bidder] - hold_cents
         self.held[bidder] = hold_cents
 
-    def release_unusable_hold(self, bidder: bytes) -> int:
-        """Reduce the hold to the bidder's greatest funds, and return the number of steps."""
-        if not self.held[bidder]:
-            return 0
-        funds_cents = (item.limits[bidder][0] or 0 for item in self.queue if bidder in item.limits)
-        self.update_hold(bidder, min(self.held[bidder], max(funds_cents, default=0)))
-        return len(self.queue) // 8
+    def compute_hold_cents(self, bidder: bytes, last_ms: float) -> int:
+        """Return the hold that the bidder's auctions with a cutoff up to `last_ms` need."""
+        exposure_cents = hold_cents = 0
+        for auction in self.queue:
+            if bidder in auction.list_funded_bidders() and auction.terms.cutoff_ms <= last_ms:
+                exposure_cents += auction.exposures[bidder]
+                funds_cents = self.get_limits(auction, bidder)[0] or 0
+                hold_cents = max(hold_cents, min(funds_cents, exposure_cents))
+        return hold_cents
+
+    def get_later_hold_cents(self, bidder: bytes, time_ms: int) -> int:
+        return max(0, self.held[bidder] - self.compute_hold_cents(bidder, time_ms))
+
+    def resize_hold(self, bidder: bytes) -> int:
+        """Hold exactly what the bidder's auctions can use, and return the number of steps."""
+        total_cents = self.balances[bidder] + self.held[bidder]
+        self.held[bidder] = min(total_cents, self.compute_hold_cents(bidder, math.inf))
+        self.balances[bidder] = total_cents - self.held[bidder]
+        return len(self.queue) // 8 if any(bidder in item.exposures for item in self.queue) else 0
+
+    def record_if_pending(self, auction: Auction, account: bytes, is_borrower: bool) -> bool:
+        """Make the account's limits provisional if an event before the cutoff can change them."""
+        collection, cutoff_ms = self.collection, auction.terms.cutoff_ms
+        may_change = not is_borrower or collection.may_owe_before(account, cutoff_ms)
+        if is_pending := may_change and collection.is_pending(account, cutoff_ms):
+            auction.provisional_arrears[account] = bool(self.loans.list_arrears(account))
+            auction.is_waiting = True
+        return is_pending
+
+    def finalize_limits(self, voided: list[SealedAuction]) -> None:
+        """`voided` are the auctions that the block voids for arrears after its collections."""
+        actual = {item.id: item for item in voided}
+        for auction in [item for item in self.queue if item.is_waiting]:
+            auction.is_waiting = any(
+                self.collection.is_pending(account, auction.terms.cutoff_ms)
+                for account in auction.provisional_arrears
+            )
+        for auction in [item for item in self.queue if not item.is_waiting]:
+            if auction.provisional_arrears.get(auction.auctioneer):
+                self.lifecycle_counts["auctioneer in arrears"] += 1
+                self.finish_auction(auction)
+                reason = VoidReason.AUCTIONEER_IN_ARREARS
+                self.compare_auction(actual.pop(auction.id, None), auction, reason)
+        for auction_id in actual:
+            self.lifecycle.add_case(False, f"auction {auction_id.hex()} is voided without arrears")
+        self.update_debt_times()
 
     def close_auction(self, auction: Auction, header: Header) -> None:
         auction.book.closing_height, auction.closing_ms = header.height, header.time_ms
@@ -215,32 +341,39 @@ class AuctionModel:
             bidder for (bidder, _), bid in auction.book.bids.items() if bid.payload is not None
         }
         for bidder in (item for item in self.balances if item in final):
+            is_pending = self.record_if_pending(
+                auction, bidder, auction.terms.is_auctioneer_lending
+            )
             if auction.terms.is_auctioneer_lending:
                 key = auction.get_credit_key(bidder)
                 credit_cents = self.credit_limits[key] - self.loans.outstanding[key]
-                is_eligible = not self.loans.list_arrears(bidder)
-                auction.limits[bidder] = (None, max(0, credit_cents) if is_eligible else 0)
+                is_eligible = is_pending or not self.loans.list_arrears(bidder)
+                auction.limits[bidder] = (None, credit_cents if is_eligible else 0)
             else:
                 reserved_cents = self.collection.get_reserved_cents(
                     bidder, auction.terms.cutoff_ms - 1
                 )
-                funds_cents = max(0, self.balances[bidder] + self.held[bidder] - reserved_cents)
+                total_cents = self.balances[bidder] + self.held[bidder]
+                funds_cents = max(0, total_cents - reserved_cents)
                 max_cents = get_max_award_cents(auction.terms)
                 auction.exposures[bidder] = (
-                    min(max_cents, funds_cents) if reserved_cents else max_cents
+                    min(max_cents, funds_cents) if reserved_cents and not is_pending else max_cents
                 )
-                auction.limits[bidder] = (funds_cents, None)
+                auction.limits[bidder] = (total_cents if is_pending else funds_cents, None)
                 self.update_hold(bidder, max(funds_cents, self.held[bidder]))
-            if any(
+            if not is_pending and any(
                 cents is not None and cents < auction.terms.lot_cents
                 for cents in auction.limits[bidder]
             ):
                 auction.unopened_bidders.add(bidder)
+        self.update_debt_times()
 
     def finish_auction(self, auction: Auction) -> None:
         self.queue.remove(auction)
         auction.book.is_finished = self.collection.needs_retry = True
-        self.balances[auction.auctioneer] += auction.escrow_cents
+        self.collection.credit_account(
+            auction.auctioneer, auction.escrow_cents, auction.terms.cutoff_ms
+        )
         for bidder in auction.limits:
             self.update_hold(bidder, self.held[bidder])
 
@@ -257,6 +390,8 @@ class AuctionModel:
     def reach_cutoffs(self, genesis: Genesis, block: Block, events: list[Event]) -> None:
         """Close, extend or void each auction whose cutoff `block` reaches, and remove its event."""
         header = block.certified.header
+        parent_time_ms, self.collection.time_ms = self.collection.time_ms, header.time_ms
+        self.update_debt_times()
         for auction in sorted(self.open_auctions, key=lambda item: (item.book.cutoff_ms, item.id)):
             terms = auction.terms
             if header.time_ms < terms.cutoff_ms:
@@ -269,7 +404,11 @@ class AuctionModel:
             )
             reason = VoidReason.MISSED_CUTOFF_CLOSE if rule == OutageRule.VOID else None
             is_borrowing = rule == OutageRule.CLOSE and not terms.is_auctioneer_lending
-            if is_borrowing and self.loans.list_arrears(auction.auctioneer):
+            if (
+                is_borrowing
+                and not self.record_if_pending(auction, auction.auctioneer, True)
+                and self.loans.list_arrears(auction.auctioneer)
+            ):
                 rule, reason = OutageRule.VOID, VoidReason.AUCTIONEER_IN_ARREARS
                 self.lifecycle_counts["auctioneer in arrears"] += 1
             else:
@@ -284,7 +423,7 @@ class AuctionModel:
             events[:] = [item for item in events if item not in changes]
             actual = changes[-1].auction if changes else None
             if rule == OutageRule.EXTEND:
-                cutoff_ms = header.time_ms + terms.extension_ms
+                cutoff_ms = header.time_ms + auction.record_miss(genesis, block, parent_time_ms)
                 if actual and 0 < actual.terms.cutoff_ms - cutoff_ms <= MAX_CUTOFF_SHIFT_MS:
                     cutoff_ms = actual.terms.cutoff_ms
                 maturity_ms = terms.maturity_ms + cutoff_ms - terms.cutoff_ms
@@ -307,7 +446,9 @@ class AuctionModel:
             if bid.payload is not None:
                 content = self.plaintexts.get(bid.payload)
                 earlier = [item for owner, item in valid.values() if owner == bidder]
-                status = get_status(auction.terms, content, earlier, *auction.limits[bidder])
+                status = get_status(
+                    auction.terms, content, earlier, *self.get_limits(auction, bidder)
+                )
                 if bidder in auction.unopened_bidders:
                     is_lending = auction.terms.is_auctioneer_lending
                     content = None
@@ -325,7 +466,8 @@ class AuctionModel:
                     valid[position] = bidder, content
         stop_out_ppm, proration, awards = clear_auction(auction.terms, valid)
         settlements, loan_count = [], 0
-        for bidder, limits in auction.limits.items():
+        for bidder in auction.limits:
+            limits = self.get_limits(auction, bidder)
             bids = tuple(
                 replace(outcome, award=awards.get(position))
                 for position, (owner, outcome) in outcomes.items()
@@ -352,6 +494,8 @@ class AuctionModel:
             else (bidder, auction.auctioneer)
         )
         awards = [bid.award for bid in settlement.bids if bid.award]
+        total_cents = sum(award.amount_cents for award in awards)
+        self.collection.credit_account(borrower, total_cents, terms.cutoff_ms)
         for index, award in enumerate(awards, start=settlement.first_loan_index):
             loan = Loan(
                 LoanId(auction.id, index),
@@ -368,21 +512,13 @@ class AuctionModel:
                 time_ms,
             )
             self.loans.open_loan(loan, auction.get_credit_key(bidder))
-        total_cents = sum(award.amount_cents for award in awards)
-        self.balances[borrower] += total_cents
         if terms.is_auctioneer_lending:
             auction.escrow_cents -= total_cents
         else:
             self.held[bidder] -= total_cents
         for later in self.queue:
-            if (
-                bidder in later.limits
-                and later.terms.is_auctioneer_lending == terms.is_auctioneer_lending
-            ):
-                funds, credit = (
-                    cents and max(0, cents - total_cents) for cents in later.limits[bidder]
-                )
-                later.limits[bidder] = funds, credit
+            if later.terms.is_auctioneer_lending == terms.is_auctioneer_lending:
+                later.add_to_limits(bidder, -total_cents)
 
     def end_auction(
         self, actual: SealedAuction, settlements: list[Settlement], header: Header
@@ -402,7 +538,8 @@ class AuctionModel:
             )
             self.compare_auction(actual, auction, VoidReason.OPENING_TIMEOUT)
         else:
-            self.lifecycle.add_case(auction is self.queue[0], f"{name} settles out of order")
+            is_next = auction is self.queue[0] and not auction.is_waiting
+            self.lifecycle.add_case(is_next, f"{name} settles out of order")
             self.compare_auction(actual, auction, None)
             auction.result, expected = self.open_bids(auction)
             self.awards.add_case(

@@ -1,11 +1,12 @@
 """The passes and rounds of docs/loans.md, which predict each block's collection events."""
 
-from collections import Counter
-from collections.abc import Callable, Iterator
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
 from dataclasses import replace
+from typing import Protocol
 
 from ..formats.auctions import LoanId, LoanStatus
-from ..formats.certificates import Header
 from ..formats.events import Event, LoanDefault
 from .debt_network import DebtNetwork
 from .loan_model import Debt, LoanModel
@@ -16,26 +17,35 @@ MAX_SUMMED_DEBTS = 16
 MAX_CENTS = 2**64 - 1
 
 
+class ClosedAuctions(Protocol):
+    """What the collection needs of the auctions that have closed and not finished."""
+
+    # By account, the first due maturity of one in which it can borrow.
+    debt_times_ms: dict[bytes, int]
+
+    def count_auctions(self) -> int: ...
+    def is_party(self, account: bytes, last_ms: int) -> bool: ...
+    def may_pay_before(self, account: bytes, time_ms: int) -> bool: ...
+    def list_undecided_times(self) -> list[int]: ...
+    def resize_hold(self, bidder: bytes) -> int: ...
+    def get_later_hold_cents(self, bidder: bytes, time_ms: int) -> int: ...
+    def correct_funds(self, account: bytes, cents: int, time_ms: int) -> bool: ...
+    def correct_credit(self, debt: Debt, principal_cents: int, time_ms: int) -> None: ...
+
+
 class CollectionModel:
     """A pass is a generator, which yields the number of steps of each action after the action."""
 
-    def __init__(
-        self,
-        loans: LoanModel,
-        expects_auction_funds: Callable[[bytes, int], bool],
-        count_closed_auctions: Callable[[], int],
-        release_unusable_hold: Callable[[bytes], int],
-    ) -> None:
-        self.loans, self.balances = loans, loans.balances
-        self.expects_auction_funds = expects_auction_funds
-        self.count_closed_auctions = count_closed_auctions
-        self.release_unusable_hold = release_unusable_hold
-        self.time_ms = self.pass_start_ms = self.last_maturity_ms = 0
+    def __init__(self, loans: LoanModel, auctions: ClosedAuctions) -> None:
+        self.loans, self.balances, self.auctions = loans, loans.balances, auctions
+        self.time_ms = self.pass_start_ms = self.last_round_ms = 0
         self.needs_retry = False
-        self.funded_defaulters: set[bytes] = set()
+        # What accounts with overdue debts have received, by effective time.
+        self.receipts: dict[bytes, Counter[int]] = defaultdict(Counter)
         self.steps: Iterator[int] = iter(())
-        self.round_maturity_ms: int | None = None
         self.held_cents = 0
+        # The accounts that the round at `last_round_ms` has not released.
+        self.round_accounts: set[bytes] = set()
         # What the round's funded accounts owe in it beyond their cash.
         self.uncovered_cents: dict[bytes, int] = {}
 
@@ -49,8 +59,8 @@ class CollectionModel:
 
     def get_reserved_cents(self, account: bytes, time_ms: int) -> int:
         payables = self.sum_payables(account, time_ms)
-        if account in self.uncovered_cents:
-            payables.pop(self.round_maturity_ms or 0, None)
+        if account in self.uncovered_cents and self.last_round_ms <= time_ms:
+            payables.pop(self.last_round_ms, None)
             return payables.total() + self.uncovered_cents[account]
         arrears = [debt.accrue_interest(time_ms) for debt in self.loans.list_arrears(account)]
         if len(payables) + len(arrears) > MAX_SUMMED_DEBTS:
@@ -60,16 +70,81 @@ class CollectionModel:
     def get_spendable_cents(self, account: bytes, time_ms: int) -> int:
         return max(0, self.balances[account] - self.get_reserved_cents(account, time_ms))
 
-    def record_balance(self, account: bytes) -> None:
-        if self.balances[account] and self.loans.list_arrears(account):
-            self.funded_defaulters.add(account)
+    def may_borrow_until(self, account: bytes, last_ms: int) -> bool:
+        return self.auctions.debt_times_ms.get(account, math.inf) <= last_ms
 
-    def record_changes(self, previous_balances: dict[bytes, int]) -> None:
-        for account, _ in self.balances.items() - previous_balances.items():
-            self.record_balance(account)
+    def may_owe_before(self, account: bytes, time_ms: int) -> bool:
+        return self.may_borrow_until(account, time_ms - 1) or bool(
+            self.loans.list_arrears(account) or self.sum_payables(account, time_ms - 1)
+        )
 
-    def collect_debts(self, header: Header) -> list[Event]:
-        self.time_ms, step_count = header.time_ms, 0
+    def has_round_before(self, account: bytes, time_ms: int) -> bool:
+        earlier = self.loans.list_debts(LoanStatus.ACTIVE, time_ms - 1)
+        return (
+            any(account in (debt.loan.borrower, debt.loan.lender) for debt in earlier)
+            or any(receipt_ms < time_ms for receipt_ms in self.receipts[account])
+            or (account in self.round_accounts and self.last_round_ms < time_ms)
+        )
+
+    def has_event_before(self, account: bytes, time_ms: int) -> bool:
+        return self.has_round_before(account, time_ms) or self.auctions.may_pay_before(
+            account, time_ms
+        )
+
+    def list_defaulters(self, lender: bytes) -> set[bytes]:
+        debts = self.loans.list_debts(LoanStatus.DEFAULTED, math.inf)
+        return {debt.loan.borrower for debt in debts if debt.loan.lender == lender}
+
+    def is_pending(self, account: bytes, time_ms: int) -> bool:
+        payers = [account]
+        for lender in payers:
+            payers += self.list_defaulters(lender).difference(payers)
+        return any(self.has_event_before(payer, time_ms) for payer in payers)
+
+    def get_last_undecided_time(self) -> int:
+        debts = self.loans.list_debts(LoanStatus.ACTIVE, self.time_ms)
+        times_ms = [debt.loan.maturity_ms for debt in debts] + self.auctions.list_undecided_times()
+        return max(times_ms, default=0)
+
+    def must_be_collected(self, loan_id: LoanId) -> bool:
+        if loan_id not in self.loans.unpaid_ids:
+            return False
+        loan, time_ms = self.loans.debts[loan_id].loan, self.get_last_undecided_time()
+        return loan.maturity_ms < time_ms and (
+            self.has_event_before(loan.borrower, time_ms)
+            or bool(self.list_defaulters(loan.borrower))
+        )
+
+    def schedule_receipt(self, account: bytes, cents: int, time_ms: int) -> None:
+        self.receipts[account][time_ms] += cents
+        self.needs_retry |= time_ms <= self.last_round_ms and not self.sum_payables(
+            account, time_ms
+        )
+
+    def credit_account(self, account: bytes, cents: int, time_ms: int) -> None:
+        """Pay `cents` from an auction whose cutoff is `time_ms`."""
+        self.balances[account] += cents
+        if cents and self.may_owe_before(account, time_ms):
+            self.schedule_receipt(account, cents, time_ms)
+        if cents and self.auctions.correct_funds(account, cents, time_ms):
+            self.auctions.resize_hold(account)
+
+    def record_transfers(self, previous_balances: dict[bytes, int]) -> None:
+        for account, balance_cents in self.balances.items() - previous_balances.items():
+            if not self.may_owe_before(account, self.time_ms + 1):
+                continue
+            cents, receipts = balance_cents - previous_balances[account], self.receipts[account]
+            if cents > 0:
+                payables = self.sum_payables(account, self.time_ms)
+                time_ms = min(payables, default=max(receipts, default=self.time_ms))
+                self.schedule_receipt(account, cents, max(time_ms, self.get_last_undecided_time()))
+            else:
+                for time_ms in sorted(receipts, reverse=True):
+                    cents += receipts[time_ms]
+                    receipts[time_ms], cents = max(0, cents), min(0, cents)
+
+    def collect_debts(self) -> list[Event]:
+        step_count = 0
         self.events: list[Event] = []
         while step_count < STEPS_PER_BLOCK:
             if added_count := next(self.steps, 0):
@@ -81,27 +156,26 @@ class CollectionModel:
         self.loans.counts["blocks at the step limit"] += 1
         return self.events
 
-    def list_maturities(self) -> list[int]:
+    def list_round_times(self) -> set[int]:
         debts = self.loans.list_debts(LoanStatus.ACTIVE, self.pass_start_ms)
-        return sorted({debt.loan.maturity_ms for debt in debts})
+        times_ms = {debt.loan.maturity_ms for debt in debts}.union(*self.receipts.values())
+        return {item for item in times_ms if self.last_round_ms < item <= self.pass_start_ms}
 
     def run_pass(self) -> Iterator[int]:
         if self.needs_retry:
-            self.needs_retry, self.last_maturity_ms = False, 0
-        if self.funded_defaulters:
-            accounts, self.funded_defaulters = self.funded_defaulters, set()
-            yield from Round(self, None, accounts).run_steps()
-        while later := [item for item in self.list_maturities() if item > self.last_maturity_ms]:
-            self.last_maturity_ms = later[0]
-            yield from Round(self, later[0], set()).run_steps()
+            self.needs_retry, self.last_round_ms = False, 0
+        while times_ms := self.list_round_times():
+            self.last_round_ms = min(times_ms)
+            yield from Round(self, self.last_round_ms).run_steps()
 
 
 class Round:
-    def __init__(
-        self, model: CollectionModel, maturity_ms: int | None, accounts: set[bytes]
-    ) -> None:
+    def __init__(self, model: CollectionModel, time_ms: int) -> None:
         self.model, self.loans, self.balances = model, model.loans, model.balances
-        self.maturity_ms, self.start_ms, self.accounts = maturity_ms, model.time_ms, accounts
+        self.time_ms, self.auctions = time_ms, model.auctions
+        self.accounts = model.round_accounts = {
+            account for account, receipts in model.receipts.items() if time_ms in receipts
+        }
         # The balances are in order of registration.
         self.indexes = {account: index for index, account in enumerate(model.balances)}
         self.network = DebtNetwork()
@@ -110,7 +184,7 @@ class Round:
 
     def load_debts(self, debts: list[Debt]) -> Iterator[int]:
         for loan_id in sorted(debt.loan.id for debt in debts):
-            debt = self.loans.debts[loan_id].accrue_interest(self.start_ms)
+            debt = self.loans.debts[loan_id].accrue_interest(self.time_ms)
             if debt.loan.status != LoanStatus.REPAID:
                 borrower, lender = debt.loan.borrower, debt.loan.lender
                 self.network.claims[self.indexes[borrower]][self.indexes[lender]] += (
@@ -121,30 +195,36 @@ class Round:
                 self.loans.round_ids.add(loan_id)
                 yield 1
 
-    def take_cash(self, account: bytes) -> int:
-        model, index = self.model, self.indexes[account]
-        owed_cents = self.network.claims[index].total()
-        step_count = model.release_unusable_hold(account) if owed_cents else 0
-        earlier_ms = self.maturity_ms - 1 if self.maturity_ms else model.time_ms
-        payables = model.sum_payables(account, earlier_ms)
-        cash_cents = min(owed_cents, max(0, self.balances[account] - payables.total()))
+    def get_cash_cents(self, account: bytes) -> int:
+        receipts = self.model.receipts[account].items()
+        later_cents = sum(cents for time_ms, cents in receipts if time_ms > self.time_ms)
+        later_cents -= self.auctions.get_later_hold_cents(account, self.time_ms)
+        return max(0, self.balances[account] - max(0, later_cents))
+
+    def take_cash(self, account: bytes) -> Iterator[int]:
+        model, network, index = self.model, self.network, self.indexes[account]
+        owed_cents, time_ms = network.claims[index].total(), self.time_ms
+        step_count = 1 + (self.auctions.resize_hold(account) if owed_cents else 0)
+        cash_cents = min(owed_cents, self.get_cash_cents(account))
+        is_short = cash_cents < owed_cents
+        if owed_cents and (
+            model.may_owe_before(account, time_ms) or model.may_borrow_until(account, time_ms)
+        ):
+            network.indebted.add(index)
+        if may_wait := is_short or index in network.indebted:
+            step_count += self.auctions.count_auctions() // 8
+            if model.has_round_before(account, time_ms) or self.auctions.is_party(
+                account, time_ms if is_short else time_ms - 1
+            ):
+                network.waiting.add(index)
+                cash_cents = 0 if index in network.indebted else cash_cents
         self.balances[account] -= cash_cents
+        self.auctions.correct_funds(account, -cash_cents, time_ms)
         model.held_cents += cash_cents
         model.uncovered_cents[account] = owed_cents - cash_cents
-        self.network.cash[index] = cash_cents
-        step_count += 1 + (len(payables) if owed_cents else 0)
-        if self.maturity_ms and cash_cents < owed_cents:
-            step_count += model.count_closed_auctions() // 8
-            earlier = self.loans.list_debts(LoanStatus.ACTIVE, earlier_ms)
-            if any(account in (debt.loan.borrower, debt.loan.lender) for debt in earlier) or (
-                model.expects_auction_funds(account, self.maturity_ms)
-            ):
-                self.network.waiting.add(index)
-        return step_count
-
-    def add_defaulters(self, lender: bytes) -> Iterator[int]:
-        debts = self.loans.list_debts(LoanStatus.DEFAULTED, self.model.time_ms)
-        for borrower in {debt.loan.borrower for debt in debts if debt.loan.lender == lender}:
+        network.cash[index] = cash_cents
+        yield step_count
+        for borrower in model.list_defaulters(account) if may_wait else ():
             self.accounts.add(borrower)
             yield 1
 
@@ -173,30 +253,39 @@ class Round:
             debt = replace(debt, loan=replace(debt.loan, status=LoanStatus.DEFAULTED))
             self.loans.debts[loan.id] = debt
             events.append(LoanDefault(debt.loan))
+        principal_cents = loan.principal_cents - debt.loan.principal_cents
+        if len(events) > event_count:
+            self.auctions.correct_credit(debt, principal_cents, self.time_ms)
         return STEPS_PER_PAYMENT if len(events) > event_count else 1
 
     def release_account(self, account: bytes) -> int:
-        payout_cents = self.network.get_payout_cents(self.indexes[account])
+        model, index, time_ms = self.model, self.indexes[account], self.time_ms
+        payout_cents, receipts = self.network.get_payout_cents(index), model.receipts[account]
         self.balances[account] += payout_cents
-        self.model.held_cents -= payout_cents
-        del self.model.uncovered_cents[account]
-        if self.maturity_ms or payout_cents:
-            self.model.record_balance(account)
+        model.held_cents -= payout_cents
+        del model.uncovered_cents[account]
+        self.accounts.remove(account)
+        if self.auctions.correct_funds(account, payout_cents, time_ms):
+            self.auctions.resize_hold(account)
+        previous_cents = receipts.pop(time_ms, None)
+        if not model.may_owe_before(account, time_ms):
+            return 1
+        if index in self.network.postponed or not self.loans.list_arrears(account):
+            cents = max(0, (previous_cents or 0) + payout_cents - self.network.cash[index])
+            if cents or previous_cents is not None:
+                receipts[time_ms] = cents
+        elif cents := self.get_cash_cents(account):
+            receipts[time_ms], model.needs_retry = cents, True
         return 1
 
     def run_steps(self) -> Iterator[int]:
-        self.model.round_maturity_ms = self.maturity_ms
-        due = self.loans.list_debts(LoanStatus.ACTIVE, self.start_ms)
-        yield from self.load_debts(
-            [debt for debt in due if debt.loan.maturity_ms == self.maturity_ms]
-        )
+        due = self.loans.list_debts(LoanStatus.ACTIVE, self.time_ms)
+        yield from self.load_debts([debt for debt in due if debt.loan.maturity_ms == self.time_ms])
         yield 1
         while unfunded := self.accounts - self.model.uncovered_cents.keys():
             account = min(unfunded, key=self.indexes.__getitem__)
             yield from self.load_debts(self.loans.list_arrears(account))
-            yield self.take_cash(account)
-            if self.maturity_ms and self.model.uncovered_cents[account]:
-                yield from self.add_defaulters(account)
+            yield from self.take_cash(account)
         yield 1
         yield from self.network.solve_payments()
         yield from (self.pay_debt(self.debts[loan_id]) for loan_id in sorted(self.debts))

@@ -16,6 +16,8 @@ class DebtNetwork:
         self.losses: dict[int, Counter[int]] = defaultdict(Counter)
         self.cash: Counter[int] = Counter()
         self.waiting: set[int] = set()
+        # The accounts that are postponed if they are waiting, even without a shortfall.
+        self.indebted: set[int] = set()
         self.postponed: set[int] = set()
         self.revision_counts: Counter[int] = Counter()
         self.revised: set[int] = set()
@@ -67,15 +69,19 @@ class DebtNetwork:
                 self.losses[member][lender] = cents - payments.get((member, lender), cents)
         return set(members).union(*system.claims.values())
 
+    def needs_visit(self, account: int) -> bool:
+        return self.get_uncovered_cents(account) > 0 or account in self.waiting & self.indebted
+
     def solve_payments(self) -> Iterator[int]:
         """Yield 1 for each step."""
         unchecked, previous = set(self.claims), -1
-        while unchecked := {item for item in unchecked if self.get_uncovered_cents(item)}:
+        while unchecked := {item for item in unchecked if self.needs_visit(item)}:
             account = min([item for item in unchecked if item > previous] or unchecked)
             unchecked.remove(previous := account)
             yield 1
             shortfall_cents = self.get_missing_cents(account)
-            if shortfall_cents > 0 and account in self.waiting - self.postponed:
+            may_default = shortfall_cents > 0 or account in self.indebted
+            if may_default and account in self.waiting - self.postponed:
                 shortfall_cents = self.claims[account].total()
                 self.postponed.add(account)
                 self.waiting.update(self.claims[account])

@@ -5,7 +5,16 @@ from functools import lru_cache
 from itertools import zip_longest
 
 from ..evidence import Evidence, Position
-from ..formats.auctions import AuctionResult, AuctionSummary, Loan, LoanId, Phase, Settlement, Terms
+from ..formats.auctions import (
+    AuctionResult,
+    AuctionSummary,
+    Loan,
+    LoanId,
+    Phase,
+    Settlement,
+    Terms,
+    VoidReason,
+)
 from ..formats.certificates import Header
 from ..formats.events import AuctionChange, Event, LoanDefault, LoanPayment
 from ..formats.requests import StateQuery
@@ -78,7 +87,10 @@ class LedgerModel:
             case Repayment() as repayment:
                 sender = transaction.sender
                 reserved_cents = self.sealed.collection.get_reserved_cents(sender, time_ms)
-                expected = loans.execute_repayment(sender, repayment, time_ms, reserved_cents)
+                must_be_collected = self.sealed.collection.must_be_collected(repayment.loan_id)
+                expected = loans.execute_repayment(
+                    sender, repayment, time_ms, reserved_cents, must_be_collected
+                )
                 if isinstance(expected, Result):
                     return expected
                 loans.compare_event(
@@ -118,21 +130,25 @@ class LedgerModel:
         return events
 
     def execute_events(self, events: list[Event], header: Header) -> None:
+        voided = []
         for event in events:
             match event:
                 case Settlement():
                     self.settlements[event.auction_id].append(event)
+                case AuctionChange(auction) if (
+                    auction.void_reason == VoidReason.AUCTIONEER_IN_ARREARS
+                ):
+                    voided.append(auction)
                 case AuctionChange(auction) if auction.phase >= Phase.SETTLED:
                     self.sealed.end_auction(auction, self.settlements.pop(auction.id, []), header)
                 case AuctionChange(auction):
                     message = f"block {header.height} closes or extends {auction.id.hex()} early"
                     self.sealed.lifecycle.add_case(False, message)
-        self.sealed.collection.record_changes(self.balances_by_height.get(header.height - 1, {}))
+        self.sealed.update_debt_times()
         collected = [event for event in events if isinstance(event, LoanPayment | LoanDefault)]
-        for actual, expected in zip_longest(
-            collected, self.sealed.collection.collect_debts(header)
-        ):
+        for actual, expected in zip_longest(collected, self.sealed.collection.collect_debts()):
             self.sealed.loans.compare_event(actual, expected, header.height)
+        self.sealed.finalize_limits(voided)
 
     def execute_block(self, block: Block) -> None:
         header, transactions = block.certified.header, self.evidence.transactions
@@ -158,7 +174,7 @@ class LedgerModel:
         for position, transaction in own:
             result = self.execute_transaction(transaction, position, payments)
             self.expected_results.append((position, transaction, result))
-        self.sealed.collection.record_changes(previous_balances)
+        self.sealed.collection.record_transfers(previous_balances)
         self.balances_by_height[header.height] = dict(self.balances)
         self.free_cents_by_height[header.height] = (
             self.funded_cents - self.sealed.sum_reserved_cents()

@@ -93,7 +93,12 @@ class LoanModel:
         return LoanPayment(loan, principal_cents, paid_cents)
 
     def execute_repayment(
-        self, sender: bytes, repayment: Repayment, time_ms: int, reserved_cents: int
+        self,
+        sender: bytes,
+        repayment: Repayment,
+        time_ms: int,
+        reserved_cents: int,
+        must_be_collected: bool,
     ) -> Result | LoanPayment:
         if repayment.loan_id not in self.debts:
             return Result.UNKNOWN_LOAN
@@ -101,10 +106,12 @@ class LoanModel:
         loan, due_cents = debt.loan, debt.get_due_cents()
         if sender != loan.borrower:
             return Result.MISSING_ROLE
-        if loan.id in self.round_ids:
+        if loan.id in self.round_ids or must_be_collected:
             return Result.LOAN_IN_COLLECTION
         if loan.status == LoanStatus.REPAID:
             return Result.LOAN_ALREADY_REPAID
+        if repayment.principal_cents == 0:
+            return Result.INVALID_REPAYMENT
         paid_cents = repayment.principal_cents or 0
         if repayment.principal_cents in (None, loan.principal_cents):
             paid_cents = due_cents

@@ -20,6 +20,7 @@ class Genesis:
     configuration_hashes: tuple[bytes, ...]
     public_keys: tuple[bytes, ...]
     stakes: tuple[int, ...]
+    block_interval_ms: int
 
     def sum_stake(self, validators: Iterable[int]) -> int:
         return sum(self.stakes[index] for index in set(validators))
@@ -79,6 +80,7 @@ def load_genesis(path: Path) -> Genesis:
         ),
         public_keys=tuple(bytes.fromhex(validator["public_key"]) for validator in validators),
         stakes=tuple(validator["stake"] for validator in validators),
+        block_interval_ms=document["parameters"]["block_interval_ms"],
     )
 
 

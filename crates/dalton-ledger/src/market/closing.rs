@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    AuctionId, AuctionPhase, AuctionTerms, BidContent, BlockInput, CUTOFF_GUARD_MS, Direction,
-    LedgerEvent, MIN_CUTOFF_SPACING_MS, OutageRule, Timestamp, VoidReason, implement_borsh,
+    AuctionId, AuctionPhase, BidContent, BlockInput, CUTOFF_GUARD_MS, Direction, LedgerEvent,
+    OutageRule, SealedAuction, Timestamp, VoidReason, implement_borsh,
 };
 
 use super::book::{Bidder, OpenBook};
@@ -13,14 +13,13 @@ use super::credit::ListId;
 use super::holds::FundsClaim;
 use super::opening_job::OpeningCache;
 use super::settlement::Settlement;
-use super::{Market, MarketExecution, Party};
-use crate::auctions::{Auctions, find_conflicting_cutoff, record_closing, record_cutoff_close};
+use super::timeline::{Correction, Corrections, PendingAccounts};
+use super::{MarketExecution, Party};
+use crate::auctions::{Auctions, record_closing, record_cutoff_close};
 use crate::balances::Balances;
 use crate::collections::CowVec;
 use crate::departure::Departure;
 
-/// After this many extensions, another missed cutoff close voids the auction.
-pub const MAX_EXTENSION_COUNT: u32 = 64;
 /// The opening timeout also needs this many blocks after the closing one. Validators release their
 /// shares only when that block commits. After a stall it is followed by the blocks of up to 256
 /// retained time votes, which cannot hold the key, and then block time moves forward at once.
@@ -76,16 +75,6 @@ impl ClosedAuction {
     }
 }
 
-impl Market {
-    /// Returns whether arrears exclude `account`, which borrows if the auction has `direction`.
-    fn is_ineligible_borrower(&self, id: AuctionId, account: u32, direction: Direction) -> bool {
-        self.collection.debts.is_in_arrears(account)
-            && self.get_auction(&id).is_some_and(|auction| {
-                auction.has_rules_version_2 && auction.terms.clearing.direction == direction
-            })
-    }
-}
-
 impl MarketExecution<'_> {
     pub fn record_departure(&mut self, departure: Departure) {
         let keys =
@@ -107,6 +96,7 @@ impl MarketExecution<'_> {
         let last_cutoff_ms = self.time_ms.add_ms(CUTOFF_GUARD_MS);
         let keys = self.market.open_books.keys().copied();
         let near_keys: Vec<_> = keys.take_while(|key| key.0 <= last_cutoff_ms).collect();
+        let mut cache = None::<PendingAccounts>;
         for (cutoff_ms, id) in near_keys {
             if cutoff_ms > self.time_ms {
                 let summary = &self.market.auctions[&id].summary;
@@ -117,11 +107,14 @@ impl MarketExecution<'_> {
                 continue;
             }
             let book = self.market.open_books.remove(&(cutoff_ms, id)).expect("the key was listed");
-            let is_ineligible = self.market.is_ineligible_borrower(
-                id,
-                book.auctioneer.index,
-                Direction::LowestRateFirst,
-            );
+            cache.take_if(|pending| pending.time_ms != cutoff_ms);
+            let pending = cache.get_or_insert_with(|| PendingAccounts::new(self, cutoff_ms));
+            let (auction, auctioneer) = (&self.market.auctions[&id], book.auctioneer.index);
+            let is_excludable = auction.has_rules_version_2
+                && auction.terms.clearing.direction == Direction::LowestRateFirst;
+            let is_pending = is_excludable && self.is_pending_borrower(auctioneer, pending);
+            let is_in_arrears = self.market.collection.debts.is_in_arrears(auctioneer);
+            let is_ineligible = is_excludable && is_in_arrears && !is_pending;
             let auction = self.edit_auction(id);
             let closed_summary = record_closing(&auction.summary, input, parent_time_ms);
             let is_observed = auction.summary.is_cutoff_close_observed;
@@ -134,22 +127,28 @@ impl MarketExecution<'_> {
                 OutageRule::Close => {
                     (auction.summary, auction.phase) = (closed_summary, AuctionPhase::Closed);
                     let auction = Box::new(*auction);
-                    self.queue_auction(id, &auction.terms, &book, balances);
+                    let mut corrections = Corrections::default();
+                    let correction = Correction { is_in_arrears, ..Correction::default() };
+                    corrections.extend(is_pending.then_some((auctioneer, correction)));
+                    self.queue_auction(&auction, &book, corrections, pending, balances);
                     self.market.usage.release_book(&book, true);
                     self.events.push(LedgerEvent::AuctionClosed { auction });
                 }
                 OutageRule::Extend { extension_ms }
-                    if auction.extension_count < MAX_EXTENSION_COUNT =>
+                    if let Some(extension) =
+                        self.plan_extension(id, extension_ms, parent_time_ms, input) =>
                 {
-                    self.extend_auction(id, book, extension_ms, announced);
+                    self.extend_auction(id, book, extension, announced);
+                    continue;
                 }
                 OutageRule::Void | OutageRule::Extend { .. } => {
-                    auction.summary = closed_summary;
-                    *balances.get_balance_mut(book.auctioneer.index) += book.escrow_cents;
+                    self.edit_auction(id).summary = closed_summary;
+                    self.credit_account(auctioneer, book.escrow_cents, cutoff_ms, balances);
                     self.market.usage.release_book(&book, false);
                     self.record_voiding(id, VoidReason::MissedCutoffClose);
                 }
             }
+            self.market.extensions.remove(&id);
         }
     }
 
@@ -157,19 +156,31 @@ impl MarketExecution<'_> {
         let mut released_count = 0;
         while released_count < self.get_bidder_budget()
             && let Some(index) = self.market.queue.iter().position(|closed| self.is_overdue(closed))
-            && let Some(closed) = Arc::make_mut(&mut self.market.queue).remove(index)
         {
-            *balances.get_balance_mut(closed.auctioneer.index) += closed.escrow_cents;
-            for participant in closed.book.participants.iter() {
-                self.market.usage.release_bidder(participant.account_index, &participant.bidder);
-                if let Some(claim) = participant.funds {
-                    self.market.holds.release_claim(participant.account_index, claim, 0, balances);
-                }
-            }
-            self.market.key_sources.remove(&closed.id);
-            released_count += closed.book.participants.len();
-            self.record_voiding(closed.id, VoidReason::OpeningTimeout);
+            released_count += self.void_queued_auction(index, VoidReason::OpeningTimeout, balances);
         }
+    }
+
+    /// Returns the number of bidders that it releases.
+    pub(super) fn void_queued_auction(
+        &mut self,
+        queue_index: usize,
+        reason: VoidReason,
+        balances: &mut Balances<'_>,
+    ) -> usize {
+        let closed = Arc::make_mut(&mut self.market.queue).remove(queue_index);
+        let closed = closed.expect("the caller found the auction");
+        let cutoff_ms = self.market.auctions[&closed.id].summary.cutoff_ms;
+        self.credit_account(closed.auctioneer.index, closed.escrow_cents, cutoff_ms, balances);
+        for participant in closed.book.participants.iter() {
+            self.market.usage.release_bidder(participant.account_index, &participant.bidder);
+            if let Some(claim) = participant.funds {
+                self.market.holds.release_claim(participant.account_index, claim, 0, balances);
+            }
+        }
+        self.market.key_sources.remove(&closed.id);
+        self.record_voiding(closed.id, reason);
+        closed.book.participants.len()
     }
 
     fn is_overdue(&self, closed: &ClosedAuction) -> bool {
@@ -186,69 +197,30 @@ impl MarketExecution<'_> {
         self.finish_auction(id, AuctionPhase::Voided { height, time_ms, reason });
     }
 
-    fn extend_auction(
-        &mut self,
-        id: AuctionId,
-        book: OpenBook,
-        extension_ms: u64,
-        announced: &Auctions,
-    ) {
-        let mut cutoff_ms = self.time_ms.add_ms(extension_ms);
-        while let Some(other_ms) = find_conflicting_cutoff(announced, &self.market, cutoff_ms) {
-            let is_later = other_ms > cutoff_ms;
-            cutoff_ms = if is_later { other_ms } else { other_ms.add_ms(MIN_CUTOFF_SPACING_MS) };
-        }
-        self.market.open_books.insert((cutoff_ms, id), book);
-        let auction = self.edit_auction(id);
-        let delay_ms = cutoff_ms.get_ms_since(auction.summary.cutoff_ms);
-        auction.terms.maturity_ms = auction.terms.maturity_ms.add_ms(delay_ms);
-        (auction.summary.cutoff_ms, auction.terms.clearing.cutoff_ms) = (cutoff_ms, cutoff_ms);
-        auction.extension_count += 1;
-        let auction = Box::new(*auction);
-        self.events.push(LedgerEvent::AuctionExtended { auction });
+    /// Returns whether earlier events can still change whether a borrower is in arrears at the cutoff,
+    /// or its credit.
+    fn is_pending_borrower(&self, account: u32, pending: &mut PendingAccounts) -> bool {
+        self.may_owe_before(account, pending.time_ms) && pending.is_pending(self, account)
     }
 
     fn queue_auction(
         &mut self,
-        id: AuctionId,
-        terms: &AuctionTerms,
+        auction: &SealedAuction,
         book: &OpenBook,
+        mut corrections: Corrections,
+        pending: &mut PendingAccounts,
         balances: &mut Balances<'_>,
     ) {
-        let (market, list) = (&mut self.market, ListId::from_terms(book.auctioneer, terms));
-        let has_rules_version_2 = market.auctions[&id].has_rules_version_2;
-        let create_participant = |(&account_index, bidder): (&u32, &Arc<Bidder>)| {
-            bidder.iter_bids().next()?;
-            let line = list.map(|list| market.credit_lines.get_line(list, bidder.key));
-            let unused_cents = line.map_or(u64::MAX, |line| line.get_unused_cents());
-            // Only public values decide the hold, so it reveals nothing about the bids.
-            let exposure_cents = terms.get_max_awarded_cents().min(unused_cents);
-            let funds = (terms.clearing.direction == Direction::LowestRateFirst).then(|| {
-                let reserved_cents = market
-                    .get_reserved_cents(account_index, terms.clearing.cutoff_ms.subtract_ms(1));
-                market.holds.add_claim(account_index, exposure_cents, reserved_cents, balances)
-            });
-            let is_ineligible =
-                market.is_ineligible_borrower(id, account_index, Direction::HighestRateFirst);
-            let credit_ceiling_cents =
-                line.map(|line| if is_ineligible { 0 } else { line.get_ceiling_cents() });
-            let bidder = Arc::clone(bidder);
-            let participant = Participant {
-                account_index,
-                bidder,
-                funds,
-                credit_ceiling_cents,
-                is_unfunded: false,
-            };
-            let shortfall =
-                market.get_limits(&participant, list).find_shortfall(terms.clearing.lot_cents);
-            Some(Participant {
-                is_unfunded: has_rules_version_2 && shortfall.is_some(),
-                ..participant
-            })
-        };
-        let participants = book.bidders.iter().filter_map(create_participant).collect();
-        Arc::make_mut(&mut market.queue).push_back(ClosedAuction {
+        let (id, list) = (auction.summary.id, ListId::from_terms(book.auctioneer, &auction.terms));
+        let bidders = book.bidders.iter().filter(|(_, bidder)| bidder.iter_bids().next().is_some());
+        let participants = bidders.map(|(&account, bidder)| {
+            let (participant, correction) =
+                self.create_participant(auction, list, (account, bidder), pending, balances);
+            corrections.extend(correction.map(|correction| (account, correction)));
+            participant
+        });
+        let participants = participants.collect();
+        let closed = ClosedAuction {
             id,
             auctioneer: book.auctioneer,
             escrow_cents: book.escrow_cents,
@@ -257,6 +229,61 @@ impl MarketExecution<'_> {
             opened_count: 0,
             contents: CowVec::default(),
             settlement: None,
+        };
+        if self.has_timeline() {
+            self.pending_index.add_auction(&self.market, &closed, self.time_ms);
+            self.market.timeline.limits.add_auction((auction.summary.cutoff_ms, id), corrections);
+        }
+        Arc::make_mut(&mut self.market.queue).push_back(closed);
+    }
+
+    /// Fixes the bidder's funds and credit. They are provisional if it also returns a correction.
+    fn create_participant(
+        &mut self,
+        auction: &SealedAuction,
+        list: Option<ListId>,
+        (account_index, bidder): (u32, &Arc<Bidder>),
+        pending: &mut PendingAccounts,
+        balances: &mut Balances<'_>,
+    ) -> (Participant, Option<Correction>) {
+        let terms = &auction.terms;
+        let is_lender = terms.clearing.direction == Direction::LowestRateFirst;
+        let is_pending = match is_lender {
+            true => pending.is_pending(self, account_index),
+            false => self.is_pending_borrower(account_index, pending),
+        };
+        let market = &mut self.market;
+        let line = list.map(|list| market.credit_lines.get_line(list, bidder.key));
+        let max_credit_cents = line.map_or(u64::MAX, |line| {
+            if is_pending { line.limit_cents } else { line.get_unused_cents() }
         });
+        // Only public values decide the hold, so it reveals nothing about the bids.
+        let exposure_cents = terms.get_max_awarded_cents().min(max_credit_cents);
+        let funds = is_lender.then(|| {
+            let reserved_cents =
+                market.get_reserved_cents(account_index, terms.clearing.cutoff_ms.subtract_ms(1));
+            let holds = &mut market.holds;
+            holds.add_claim(account_index, exposure_cents, reserved_cents, is_pending, balances)
+        });
+        let is_in_arrears = market.collection.debts.is_in_arrears(account_index);
+        let is_final = auction.has_rules_version_2 && !is_pending;
+        let is_ineligible = is_final && is_in_arrears && !is_lender;
+        let mut participant = Participant {
+            account_index,
+            bidder: Arc::clone(bidder),
+            funds,
+            credit_ceiling_cents: line
+                .map(|line| if is_ineligible { 0 } else { line.get_ceiling_cents() }),
+            is_unfunded: false,
+        };
+        let limits = market.get_limits(&participant, list);
+        participant.is_unfunded =
+            is_final && limits.find_shortfall(terms.clearing.lot_cents).is_some();
+        // Repayments free credit only once the principal is within the limit.
+        let excess_cents =
+            line.map_or(0, |line| line.outstanding_cents.saturating_sub(line.limit_cents));
+        let correction =
+            Correction { funds_cents: 0, credit_cents: -i128::from(excess_cents), is_in_arrears };
+        (participant, is_pending.then_some(correction))
     }
 }

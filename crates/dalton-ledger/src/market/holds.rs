@@ -31,6 +31,22 @@ pub(super) struct FundsClaim {
     ceiling_cents: u128,
 }
 
+impl FundsClaim {
+    pub fn add_funds(self, cents: i128) -> Self {
+        Self { ceiling_cents: self.ceiling_cents.saturating_add_signed(cents), ..self }
+    }
+}
+
+/// Returns the least hold that keeps the invariant for `claims`, each with its funds, in queue order.
+pub(super) fn compute_required_cents(claims: impl Iterator<Item = (FundsClaim, u64)>) -> u64 {
+    let mut exposure_cents = 0_u64;
+    let required_cents = claims.map(|(claim, funds_cents)| {
+        exposure_cents = exposure_cents.saturating_add(claim.exposure_cents);
+        funds_cents.min(exposure_cents)
+    });
+    required_cents.max().unwrap_or(0)
+}
+
 /// By account index.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Holds(PersistentMap<u32, Hold>);
@@ -44,26 +60,53 @@ impl Holds {
         self.0.values().map(|hold| u128::from(hold.held_cents)).sum()
     }
 
-    /// The claim cannot use `reserved_cents` of the funds, which overdue loans need.
+    pub fn has_claim(&self, account: u32) -> bool {
+        self.0.contains_key(&account)
+    }
+
+    /// The claim cannot use `reserved_cents` of the funds, which overdue loans need. If it
+    /// `is_provisional`, only the hold leaves them out, and the caller corrects the claim's funds.
     pub fn add_claim(
         &mut self,
         account: u32,
         mut exposure_cents: u64,
         reserved_cents: u64,
+        is_provisional: bool,
         balances: &mut Balances<'_>,
     ) -> FundsClaim {
         let (hold, balance_cents) =
             (self.0.entry(account).or_default(), balances.get_balance_mut(account));
         let total_cents = hold.held_cents + *balance_cents;
         let funds_cents = total_cents.saturating_sub(reserved_cents);
-        if reserved_cents > 0 {
+        if reserved_cents > 0 && !is_provisional {
             exposure_cents = exposure_cents.min(funds_cents);
         }
         hold.claim_count += 1;
         hold.exposure_cents += u128::from(exposure_cents);
         hold.held_cents = hold.held_cents.max(hold.exposure_cents.min(funds_cents.into()) as u64);
         *balance_cents = total_cents - hold.held_cents;
-        FundsClaim { exposure_cents, ceiling_cents: hold.paid_cents + u128::from(funds_cents) }
+        let claimed_cents = if is_provisional { total_cents } else { funds_cents };
+        FundsClaim { exposure_cents, ceiling_cents: hold.paid_cents + u128::from(claimed_cents) }
+    }
+
+    /// Holds `required_cents`, as far as the hold and the balance have them.
+    pub fn set_held_cents(
+        &mut self,
+        account: u32,
+        required_cents: u64,
+        balances: &mut Balances<'_>,
+    ) {
+        let (hold, balance_cents) = (&mut self.0[&account], balances.get_balance_mut(account));
+        let total_cents = hold.held_cents + *balance_cents;
+        hold.held_cents = required_cents.min(total_cents);
+        *balance_cents = total_cents - hold.held_cents;
+    }
+
+    /// Reduces the corrected `funds_cents` of the first claim if they allow an award above the hold.
+    /// That takes a loan of rules version 1, which is collected from reserved funds too.
+    pub fn limit_to_hold(&self, account: u32, claim: FundsClaim, funds_cents: u64) -> u64 {
+        let held_cents = self.get_held_cents(account);
+        if held_cents < claim.exposure_cents { funds_cents.min(held_cents) } else { funds_cents }
     }
 
     /// Returns the funds that the auction of `claim` may use.

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_auction::Accrual;
 use dalton_types::{
     AuctionId, AuctionTerms, BidAward, DayCountBasis, Direction, LedgerEvent, Loan, LoanId,
-    LoanStatus, PublicKey, Timestamp, TransactionResult,
+    LoanStatus, PublicKey, RulesVersion, Timestamp, TransactionResult,
 };
 
 use super::credit::ListId;
@@ -103,6 +103,10 @@ impl AccruedLoan {
     /// Returns what an active loan will be due at its maturity.
     pub fn get_maturity_cents(&self) -> u64 {
         self.accrue_interest(self.terms.maturity_ms).get_due_cents()
+    }
+
+    pub fn is_overdue_before(&self, time_ms: Timestamp) -> bool {
+        self.record.status != LoanStatus::Repaid && self.terms.maturity_ms < time_ms
     }
 
     /// Applies `paid_cents`, which is at most [`Self::get_due_cents`], to the principal first.
@@ -251,6 +255,11 @@ impl Loans {
         self.books.get(&auction_id).map(|book| book.terms)
     }
 
+    /// Returns whether `account` lends or borrows in a retained loan of the auction.
+    pub(super) fn has_party(&self, auction_id: AuctionId, account: u32) -> bool {
+        self.account_ranges.contains_key(&(account, auction_id))
+    }
+
     pub(super) fn store_loan(&mut self, loan: &AccruedLoan) {
         self.books[&loan.id.auction_id].records.insert(loan.id.index, loan.record);
     }
@@ -290,15 +299,21 @@ impl MarketExecution<'_> {
         if loan.get_parties().1.index != sender_index {
             return Err(TransactionResult::MissingRole);
         }
-        if self.market.collection.is_in_round(id) {
+        if self.market.collection.is_in_round(id) || self.must_be_collected(&loan) {
             return Err(TransactionResult::LoanInCollection);
         }
         let (previous, payment) = (loan, loan.compute_payment(principal_cents)?);
+        if principal_cents == Some(0) && self.rules_version >= RulesVersion::V3 {
+            return Err(TransactionResult::InvalidRepayment);
+        }
         match pay_lender(payment.paid_cents) {
             TransactionResult::Applied => self.record_payment(&mut loan, payment),
             failure => return Err(failure),
         }
         self.market.collection.debts.update_active_loan(&previous, &loan);
+        // Rounds may have postponed other payments for this loan.
+        self.market.collection.needs_retry |=
+            self.has_timeline() && loan.terms.maturity_ms <= self.time_ms;
         Ok(())
     }
 

@@ -71,8 +71,7 @@ impl MarketExecution<'_> {
             let Some((key, pass)) = first.filter(|(key, _)| key.0 <= self.time_ms) else { return };
             let rules_version = self.market.get_loan_rules(key.1);
             if rules_version > max_version
-                || (rules_version == RulesVersion::V1
-                    && self.market.collection.has_round_before(key.0))
+                || (rules_version == RulesVersion::V1 && self.market.has_round_before(key.0))
             {
                 return;
             }
@@ -140,9 +139,11 @@ impl MarketExecution<'_> {
         let can_wait = self.time_ms < loan.terms.maturity_ms.add_ms(VERSION_1_POSTPONEMENT_MS);
         match loan.compute_payment(None) {
             Ok(payment) if payment.paid_cents <= balance_cents => {
-                *balances.get_balance_mut(borrower.index) -= payment.paid_cents;
-                *balances.get_balance_mut(lender.index) += payment.paid_cents;
+                let maturity_ms = loan.terms.maturity_ms;
+                self.debit_account(borrower.index, payment.paid_cents, maturity_ms, balances);
+                self.credit_account(lender.index, payment.paid_cents, maturity_ms, balances);
                 self.record_payment(loan, payment);
+                self.market.correct_credit(loan, payment.principal_cents, maturity_ms);
             }
             Ok(payment) if payment.paid_cents <= funds_cents && can_wait => {}
             _ => self.record_default(loan),

@@ -5,7 +5,8 @@
 //! number of the queue's bidders, and visits a bounded number of due loans.
 //!
 //! Nothing that happens after a cutoff changes the outcome: the closing block fixes each bidder's
-//! funds and credit, and takes the most that it can owe out of its balance.
+//! funds and credit, and takes the most that it can owe out of its balance. Only the events before
+//! the cutoff that are unfinished then can correct those limits: see [`timeline`].
 //!
 //! All collections here share structure, so an overlay holds the whole market and pays only for
 //! what its block writes.
@@ -15,6 +16,7 @@ mod book;
 mod closing;
 mod collection;
 mod credit;
+mod extension;
 mod holds;
 mod key_reports;
 mod loans;
@@ -23,6 +25,7 @@ mod opening;
 mod opening_job;
 mod settlement;
 mod settlement_order;
+mod timeline;
 mod usage;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -38,11 +41,13 @@ pub(crate) use self::bidding::BidRequest;
 pub use self::bidding::{EVENTS_PER_BID_ID, MAX_UNBACKED_EVENTS, SPARE_BID_IDS};
 use self::book::OpenBook;
 use self::closing::ClosedAuction;
-pub use self::closing::{MAX_EXTENSION_COUNT, MIN_OPENING_TIMEOUT_BLOCKS};
+pub use self::closing::MIN_OPENING_TIMEOUT_BLOCKS;
 pub(crate) use self::collection::Collection;
 pub use self::collection::{COLLECTION_STEPS_PER_BLOCK, MAX_SUMMED_DEBTS};
 use self::credit::CreditLines;
 pub use self::credit::{MAX_CREDIT_LINES, MAX_CREDIT_LINES_PER_AUCTIONEER};
+pub(crate) use self::extension::Extension;
+pub use self::extension::{MAX_BACKLOG_BLOCKS, MAX_EXTENSION_COUNT};
 use self::holds::Holds;
 pub(crate) use self::key_reports::KeySource;
 pub use self::key_reports::MAX_EXECUTED_PAIRINGS;
@@ -51,6 +56,8 @@ pub use self::loans::{MAX_LOANS, MAX_LOANS_PER_AUCTIONEER};
 pub use self::maturity::{DEFAULTED_LOAN_RETENTION_MS, LOANS_PER_BLOCK, REPAID_LOAN_RETENTION_MS};
 pub use self::opening_job::OpeningJob;
 pub use self::settlement_order::SETTLED_BIDDERS_PER_BLOCK;
+use self::timeline::PendingIndex;
+pub(crate) use self::timeline::Timeline;
 use self::usage::Usage;
 pub use self::usage::{MAX_BIDDER_PART, MAX_SEALED_BIDS, RETAINED_FINISHED_AUCTIONS};
 use crate::balances::Balances;
@@ -91,6 +98,12 @@ pub(crate) struct Market {
     /// Of the unopened books in `queue`. In [`crate::sections::Version3Sections`].
     #[borsh(skip)]
     pub key_sources: PersistentMap<AuctionId, KeySource>,
+    /// In [`crate::sections::Version4Sections`].
+    #[borsh(skip)]
+    pub timeline: Timeline,
+    /// The last one of each open auction. In [`crate::sections::Version4Sections`].
+    #[borsh(skip)]
+    pub extensions: PersistentMap<AuctionId, Extension>,
 }
 
 impl Market {
@@ -156,6 +169,7 @@ pub(crate) struct MarketExecution<'a> {
     activities: BTreeMap<AuctionId, (Option<Height>, u32)>,
     /// The validators that have submitted a wrong opening key in this block.
     rejected_validators: BTreeSet<ValidatorIndex>,
+    pending_index: PendingIndex,
 }
 
 impl<'a> MarketExecution<'a> {
@@ -176,13 +190,31 @@ impl<'a> MarketExecution<'a> {
             events: Vec::new(),
             activities: BTreeMap::new(),
             rejected_validators: BTreeSet::new(),
+            pending_index: PendingIndex::default(),
         };
+        if execution.has_timeline() && parent.rules_version < RulesVersion::V3 {
+            execution.schedule_funded_defaulters(parent.time_ms, balances);
+        }
+        execution.update_pending_index();
         execution.apply_cutoffs(&parent.auctions, parent.time_ms, input, balances);
+        let queued_count = execution.market.queue.len();
         execution.void_timed_out_auctions(balances);
         execution.open_queued_bids();
         execution.settle_queued_auctions(balances);
+        if execution.market.queue.len() < queued_count {
+            execution.update_pending_index();
+        }
         execution.process_due_loans(balances);
+        if execution.finalize_limits(balances) {
+            execution.update_pending_index();
+        }
         execution
+    }
+
+    fn update_pending_index(&mut self) {
+        if self.has_timeline() {
+            self.pending_index = PendingIndex::new(&self.market, self.time_ms);
+        }
     }
 
     pub fn end_block(mut self) -> (Market, Vec<LedgerEvent>) {
@@ -213,6 +245,7 @@ impl<'a> MarketExecution<'a> {
         self.market
             .release_slots(auction.summary.auctioneer, auction.summary.bid_count - loan_count);
         self.market.usage.record_finish(&auction);
+        self.market.timeline.limits.remove_auction((auction.summary.cutoff_ms, id));
         self.events.push(LedgerEvent::AuctionFinished { auction });
         self.market.collection.needs_retry = true;
         Arc::make_mut(&mut self.market.finished_ids).push_back(id);

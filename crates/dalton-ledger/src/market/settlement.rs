@@ -33,6 +33,18 @@ impl ClosedAuction {
             self.settlement.as_ref().map_or(0, |progress| progress.settled_bidder_count);
         self.book.participants.get(settled_count as usize..).unwrap_or_default()
     }
+
+    /// Also returns the participant's limits if the auction is cleared.
+    pub fn find_unsettled_participant(
+        &self,
+        account: u32,
+    ) -> Option<(&Participant, Option<BidderLimits>)> {
+        let unsettled = self.get_unsettled_participants();
+        let index = unsettled.binary_search_by_key(&account, |own| own.account_index).ok()?;
+        let get_limits =
+            |progress: &Settlement| progress.limits[progress.settled_bidder_count as usize + index];
+        Some((&unsettled[index], self.settlement.as_ref().map(get_limits)))
+    }
 }
 
 impl Market {
@@ -54,7 +66,10 @@ impl Market {
     fn clear_auction(&self, closed: &ClosedAuction, terms: &AuctionTerms) -> Settlement {
         let (participants, list) =
             (&closed.book.participants, ListId::from_terms(closed.auctioneer, terms));
-        let get_limits = |participant| self.get_limits(participant, list);
+        let get_limits = |participant| {
+            self.find_corrected_limits(closed.id, participant, list)
+                .unwrap_or_else(|| self.get_limits(participant, list))
+        };
         let limits: Arc<[_]> = participants.iter().map(get_limits).collect();
 
         let mut ledger_order = Vec::with_capacity(closed.contents.get_length() as usize);
@@ -115,7 +130,8 @@ impl MarketExecution<'_> {
                 balances,
             ));
         }
-        *balances.get_balance_mut(closed.auctioneer.index) += closed.escrow_cents;
+        let cutoff_ms = terms.clearing.cutoff_ms;
+        self.credit_account(closed.auctioneer.index, closed.escrow_cents, cutoff_ms, balances);
         self.market.schedule_first_visit(closed.id);
         let (height, time_ms, result) = (self.height, self.time_ms, settlement.result);
         self.finish_auction(closed.id, AuctionPhase::Settled { height, time_ms, result });
@@ -143,14 +159,15 @@ impl MarketExecution<'_> {
         let awards: Vec<BidAward> = bids.iter().filter_map(|bid| bid.award).collect();
         let awarded_cents = awards.iter().map(|award| award.amount_cents).sum();
 
-        let market = &mut self.market;
+        let cutoff_ms = terms.clearing.cutoff_ms;
         if let Some(claim) = participant.funds {
-            market.holds.release_claim(bidder.index, claim, awarded_cents, balances);
-            *balances.get_balance_mut(closed.auctioneer.index) += awarded_cents;
+            self.market.holds.release_claim(bidder.index, claim, awarded_cents, balances);
+            self.credit_account(closed.auctioneer.index, awarded_cents, cutoff_ms, balances);
         } else if awarded_cents > 0 {
             closed.escrow_cents -= awarded_cents;
-            *balances.get_balance_mut(bidder.index) += awarded_cents;
+            self.credit_account(bidder.index, awarded_cents, cutoff_ms, balances);
         }
+        let market = &mut self.market;
         if !awards.is_empty() {
             if let Some(list) = ListId::from_terms(closed.auctioneer, terms) {
                 market.credit_lines.edit_line(list, bidder.key).draw_credit(awarded_cents);

@@ -40,7 +40,10 @@ impl SettlementBudget {
 
 impl Market {
     fn can_clear(&self, closed: &ClosedAuction) -> bool {
-        closed.is_opened() && self.auctions[&closed.id].opening_key.is_some()
+        let auction = &self.auctions[&closed.id];
+        closed.is_opened()
+            && auction.opening_key.is_some()
+            && !self.timeline.limits.is_waiting((auction.summary.cutoff_ms, closed.id))
     }
 
     /// Returns, for each auctioneer that has any, the auctions that can settle one after the other

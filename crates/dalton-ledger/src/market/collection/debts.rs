@@ -87,6 +87,14 @@ impl Debts {
         self.active_ids.range((first_ms, FIRST_LOAN_ID)..).next().map(|(key, _)| key.0)
     }
 
+    /// Returns the last maturity of an active loan, up to `last_ms`.
+    pub fn find_last_maturity(&self, last_ms: Timestamp) -> Option<Timestamp> {
+        self.active_ids
+            .range(..(last_ms.add_ms(1), FIRST_LOAN_ID))
+            .next_back()
+            .map(|(key, _)| key.0)
+    }
+
     pub fn find_active_id(&self, maturity_ms: Timestamp, after: Option<LoanId>) -> Option<LoanId> {
         iter_ids_after(&self.active_ids, maturity_ms, after).next()
     }
@@ -112,6 +120,18 @@ impl Debts {
         last_ms: Timestamp,
     ) -> impl Iterator<Item = u128> {
         self.payable_cents.iter_totals(account, last_ms)
+    }
+
+    /// Returns the first maturity up to `last_ms` at which the account owes anything.
+    pub fn find_first_payable(&self, account: u32, last_ms: Timestamp) -> Option<Timestamp> {
+        let keys = (account, Timestamp(0))..=(account, last_ms);
+        self.payable_cents.0.find_first_key(keys).map(|(_, maturity_ms)| maturity_ms)
+    }
+
+    pub fn list_defaulters(&self) -> Vec<u32> {
+        let mut accounts = Vec::from_iter(self.defaulted_ids.keys().map(|key| key.0));
+        accounts.dedup();
+        accounts
     }
 
     /// Returns whether the account lends or owes in an active loan with a maturity up to `last_ms`.

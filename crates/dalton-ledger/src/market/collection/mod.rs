@@ -1,8 +1,9 @@
 //! Collects the loans of rules version 2: at maturity, and from later receipts after a default.
 //!
-//! A *round* settles one set of loans as if all payments were simultaneous: those of one maturity,
-//! or none, plus the defaulted loans of every account that the payments can reach. A *pass* is one
-//! round for the defaulters that have received funds, then one per due maturity, in ascending order.
+//! A *round* settles one set of loans as if all payments were simultaneous: those that mature at its
+//! time, plus the defaulted loans of every account that the payments can reach. A *pass* is one round
+//! per due maturity or effective time of a receipt, in ascending order: see [`super::timeline`]. In a
+//! block of rules version 2, receipts have no time, and the pass starts with one round for all of them.
 //! A block advances the current round by a bounded number of steps.
 //!
 //! From a loan's maturity until it is paid, its amount is *reserved*: no transaction or bid of the
@@ -41,10 +42,10 @@ pub(crate) struct Collection {
     /// The auctions of rules version 2 that have a retained loan.
     pub(super) auction_ids: PersistentMap<AuctionId, ()>,
     pub(super) debts: Debts,
-    /// The defaulters with funds that no round has taken yet.
-    funded_defaulters: PersistentMap<u32, ()>,
+    /// Under rules version 2, the defaulters with funds that no round has taken yet.
+    pub(super) funded_defaulters: PersistentMap<u32, ()>,
     /// The postponed loans of rules version 1, by lender and maturity.
-    postponed_version_1_ids: PersistentMap<(u32, Timestamp, LoanId), ()>,
+    pub(super) postponed_version_1_ids: PersistentMap<(u32, Timestamp, LoanId), ()>,
     round: Option<Round>,
     /// The loans that are still active at an earlier maturity are postponed.
     next_maturity_ms: Timestamp,
@@ -66,11 +67,20 @@ impl Collection {
         self.round.as_ref().is_some_and(|round| round.loan_ids.contains_key(&id))
     }
 
-    /// Returns whether the round of a maturity before `time_ms` is in progress or has not begun.
-    pub(super) fn has_round_before(&self, time_ms: Timestamp) -> bool {
-        let current_ms = self.round.as_ref().and_then(|round| round.maturity_ms);
-        let first_ms = current_ms.or_else(|| self.debts.find_maturity(self.next_maturity_ms));
-        first_ms.is_some_and(|maturity_ms| maturity_ms < time_ms)
+    /// Returns the effective time of the current round.
+    pub(super) fn get_round_time(&self) -> Option<Timestamp> {
+        self.round.as_ref().map(Round::get_effective_time)
+    }
+
+    /// Returns whether the current round is before `time_ms` and has yet to release `account`.
+    pub(super) fn is_in_round_before(&self, account: u32, time_ms: Timestamp) -> bool {
+        let round = self.round.as_ref().filter(|round| round.get_effective_time() < time_ms);
+        round.is_some_and(|round| round.has_account(account))
+    }
+
+    /// Makes a pass reach `time_ms`, even if one has been there.
+    pub(super) fn schedule_round(&mut self, time_ms: Timestamp) {
+        self.needs_retry |= time_ms < self.next_maturity_ms;
     }
 
     /// Must be called after each visit to a loan of rules version 1.
@@ -101,6 +111,20 @@ impl Collection {
 }
 
 impl Market {
+    /// Returns the first maturity or time of a receipt, from `first_ms` on.
+    pub(super) fn find_round_time(&self, first_ms: Timestamp) -> Option<Timestamp> {
+        let maturity_ms = self.collection.debts.find_maturity(first_ms);
+        maturity_ms.into_iter().chain(self.timeline.receipts.find_time(first_ms)).min()
+    }
+
+    /// Returns whether a round with a time before `time_ms` is in progress or has not begun.
+    pub(super) fn has_round_before(&self, time_ms: Timestamp) -> bool {
+        let Collection { round, next_maturity_ms, .. } = &self.collection;
+        let current_ms = round.as_ref().and_then(|round| round.maturity_ms);
+        let first_ms = current_ms.or_else(|| self.find_round_time(*next_maturity_ms));
+        first_ms.is_some_and(|maturity_ms| maturity_ms < time_ms)
+    }
+
     /// The auction must have a retained loan.
     pub(super) fn get_loan_rules(&self, id: AuctionId) -> RulesVersion {
         if self.collection.auction_ids.contains_key(&id) {
@@ -124,7 +148,8 @@ impl Market {
     fn sum_overdue_cents(&self, account: u32, time_ms: Timestamp) -> u64 {
         let Collection { debts, round, .. } = &self.collection;
         // A round that has taken the account's funds knows its arrears.
-        let node = round.as_ref().and_then(|round| round.find_funded_node(account));
+        let round = round.as_ref().filter(|round| round.get_effective_time() <= time_ms);
+        let node = round.and_then(|round| round.find_funded_node(account));
         let defaulted_ids = debts.iter_defaulted_ids(account, None).take_while(|_| node.is_none());
         let arrears = defaulted_ids.filter_map(|id| self.loans.find_loan(id, time_ms));
         let mut amounts = debts
@@ -178,7 +203,9 @@ impl MarketExecution<'_> {
     }
 
     pub(super) fn collect_debts(&mut self, balances: &mut Balances<'_>) {
-        self.market.collection.record_balances(balances.iter_changes());
+        if !self.has_timeline() {
+            self.market.collection.record_balances(balances.iter_changes());
+        }
         let blocking_ms = self.find_pending_version_1_visit();
         let mut step_count = 0;
         while step_count < COLLECTION_STEPS_PER_BLOCK
@@ -207,15 +234,18 @@ impl MarketExecution<'_> {
 
     /// At most one pass begins in a block. No maturity from `blocking_ms` on gets a round.
     fn start_round(&mut self, blocking_ms: Option<Timestamp>) -> Option<Round> {
-        let (collection, time_ms) = (&mut self.market.collection, self.time_ms);
+        let (has_timeline, time_ms) = (self.has_timeline(), self.time_ms);
         loop {
-            let next_ms = collection.debts.find_maturity(collection.next_maturity_ms);
+            let next_ms = self.market.find_round_time(self.market.collection.next_maturity_ms);
+            let Market { collection, timeline, .. } = &mut self.market;
             if let Some(maturity_ms) = next_ms.filter(|&next| next <= collection.pass_start_ms) {
                 if blocking_ms.is_some_and(|blocking_ms| blocking_ms <= maturity_ms) {
                     return None;
                 }
                 collection.next_maturity_ms = maturity_ms.add_ms(1);
-                return Some(Round::for_maturity(maturity_ms, time_ms));
+                let start_ms = if has_timeline { maturity_ms } else { time_ms };
+                let accounts = timeline.receipts.get_accounts(maturity_ms);
+                return Some(Round::for_maturity(maturity_ms, accounts, start_ms));
             }
             if std::mem::replace(&mut collection.pass_start_ms, time_ms) == time_ms {
                 // Otherwise a loan that opens after its maturity would continue this pass.

@@ -13,6 +13,7 @@
 //! Invariant, once no account needs a revision: `cash + receipts >= owed - shortfall` for each.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use dalton_types::RulesVersion;
 use num_bigint::BigUint;
 
 use super::direct_solution::DirectSolution;
@@ -42,6 +43,12 @@ pub(super) struct Node {
 impl Node {
     pub fn get_funds_cents(&self) -> u128 {
         u128::from(self.cash_cents) + self.receipt_cents
+    }
+
+    /// Returns whether the account waits even if it can pay in full. What it waits for may pay its
+    /// arrears at an earlier time, at which its lenders need the money.
+    fn waits_without_shortfall(&self, rules_version: RulesVersion) -> bool {
+        rules_version >= RulesVersion::V3 && self.can_wait && self.owed_cents > self.maturing_cents
     }
 
     /// Returns what is left of the cash and the receipts after the payments.
@@ -113,8 +120,15 @@ impl Network {
         }
     }
 
+    /// Replaces [`Self::fund_account`] for an account that owes something and pays nothing, whatever
+    /// it receives.
+    pub fn postpone_account(&mut self, account: u32) {
+        self.fund_account(account, 0, true);
+        self.nodes[&account].is_postponed = true;
+    }
+
     /// Takes one step. Returns `false` if the payments are final.
-    pub fn advance_solution(&mut self) -> bool {
+    pub fn advance_solution(&mut self, rules_version: RulesVersion) -> bool {
         if self.uncharged_step_count > 0 {
             self.uncharged_step_count -= 1;
             return true;
@@ -126,22 +140,28 @@ impl Network {
             return true;
         }
         if let Some(revision) = self.revision.take()
-            && self.revise_next_claim(revision)
+            && self.revise_next_claim(revision, rules_version)
         {
             return true;
         }
         let later = self.unchecked_accounts.range(self.next_account..).map(|(account, _)| account);
         let next = later.chain(self.unchecked_accounts.keys()).next().copied();
-        next.map(|account| self.check_account(account)).is_some()
+        next.map(|account| self.check_account(account, rules_version)).is_some()
     }
 
-    fn check_account(&mut self, account: u32) {
+    fn check_account(&mut self, account: u32, rules_version: RulesVersion) {
         self.unchecked_accounts.remove(&account);
         self.next_account = account + 1;
         let mut node = self.nodes[&account];
         let uncovered_cents = node.owed_cents - u128::from(node.cash_cents);
         let missing_cents = uncovered_cents.saturating_sub(node.receipt_cents);
-        let shortfall_cents = if missing_cents > 0 && node.can_wait && !node.is_postponed {
+        let starts_postponement = match node.is_postponed {
+            true => node.shortfall_cents < node.owed_cents,
+            false => {
+                (missing_cents > 0 && node.can_wait) || node.waits_without_shortfall(rules_version)
+            }
+        };
+        let shortfall_cents = if starts_postponement {
             node.is_postponed = true;
             node.owed_cents
         } else if missing_cents > node.shortfall_cents {
@@ -179,7 +199,7 @@ impl Network {
 
     /// The lenders up to this one together lose their share of the shortfall, rounded down, except
     /// that rounding never reduces a loss. Returns `false` if no lender is left.
-    fn revise_next_claim(&mut self, mut revision: Revision) -> bool {
+    fn revise_next_claim(&mut self, mut revision: Revision, rules_version: RulesVersion) -> bool {
         let borrower = revision.borrower;
         let next =
             self.claims.range((borrower, revision.next_lender)..=(borrower, u32::MAX)).next();
@@ -199,7 +219,9 @@ impl Network {
             let creditor = &mut self.nodes[&lender];
             creditor.receipt_cents -= added_cents;
             creditor.can_wait |= debtor.is_postponed;
-            if u128::from(creditor.cash_cents) < creditor.owed_cents {
+            if u128::from(creditor.cash_cents) < creditor.owed_cents
+                || creditor.waits_without_shortfall(rules_version)
+            {
                 self.unchecked_accounts.insert(lender, ());
             }
         }

@@ -49,7 +49,7 @@ impl Phase {
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Round {
-    /// `None` if the round collects only arrears.
+    /// `None` if a block of rules version 2 began the round to collect only arrears.
     pub maturity_ms: Option<Timestamp>,
     /// Defaulted loans are collected with their interest up to this time.
     start_ms: Timestamp,
@@ -74,9 +74,21 @@ impl Round {
         }
     }
 
-    pub fn for_maturity(maturity_ms: Timestamp, start_ms: Timestamp) -> Self {
-        let empty = Self::for_arrears(PersistentMap::default(), start_ms);
-        Self { maturity_ms: Some(maturity_ms), ..empty }
+    /// `accounts` have a receipt at `maturity_ms`.
+    pub fn for_maturity(
+        maturity_ms: Timestamp,
+        accounts: PersistentMap<u32, ()>,
+        start_ms: Timestamp,
+    ) -> Self {
+        Self { maturity_ms: Some(maturity_ms), ..Self::for_arrears(accounts, start_ms) }
+    }
+
+    pub fn get_effective_time(&self) -> Timestamp {
+        self.maturity_ms.unwrap_or(self.start_ms)
+    }
+
+    pub fn has_account(&self, account: u32) -> bool {
+        self.network.nodes.contains_key(&account) || self.unfunded_accounts.contains_key(&account)
     }
 
     pub fn is_finished(&self) -> bool {
@@ -117,15 +129,32 @@ impl Market {
         self.holds.release_excess(account, claims, balances);
     }
 
+    /// Returns the part of the balance that the account has at the effective time `time_ms`.
+    fn get_cash_cents(&self, account: u32, time_ms: Timestamp, balances: &mut Balances<'_>) -> u64 {
+        let later_receipts = self.timeline.receipts.iter_receipts(account, time_ms.add_ms(1));
+        let mut later_cents = later_receipts.map(|(_, cents)| cents).fold(0, u64::saturating_add);
+        // The holds of later cutoffs count as taken from the later receipts.
+        let held_cents = self.holds.get_held_cents(account);
+        if later_cents > 0 && held_cents > 0 {
+            let earlier_cents = self.compute_hold_cents(account, time_ms);
+            later_cents = later_cents.saturating_sub(held_cents.saturating_sub(earlier_cents));
+        }
+        balances.get_balance_mut(account).saturating_sub(later_cents)
+    }
+
     /// Returns whether the account may get funds from a hold, or from a closed auction whose cutoff
     /// is at or before `maturity_ms`.
     fn expects_auction_funds(&self, account: u32, maturity_ms: Timestamp) -> bool {
-        self.holds.get_held_cents(account) > 0
-            || self.queue.iter().any(|closed| {
-                let is_party = closed.auctioneer.index == account
-                    || closed.find_participant(account).is_some_and(|own| !own.is_unfunded);
-                is_party && self.auctions[&closed.id].summary.cutoff_ms <= maturity_ms
-            })
+        self.holds.get_held_cents(account) > 0 || self.is_auction_party(account, maturity_ms)
+    }
+
+    /// Returns whether a queued auction with a cutoff up to `last_ms` can change the account's funds.
+    fn is_auction_party(&self, account: u32, last_ms: Timestamp) -> bool {
+        self.queue.iter().any(|closed| {
+            let is_party = closed.auctioneer.index == account
+                || closed.find_participant(account).is_some_and(|own| !own.is_unfunded);
+            is_party && self.auctions[&closed.id].summary.cutoff_ms <= last_ms
+        })
     }
 }
 
@@ -158,7 +187,7 @@ impl MarketExecution<'_> {
                 round.add_account(borrower);
                 Phase::for_next_defaulter(debts, lender, borrower + 1)
             }
-            Phase::Solve if round.network.advance_solution() => Phase::Solve,
+            Phase::Solve if round.network.advance_solution(self.rules_version) => Phase::Solve,
             Phase::Solve | Phase::PayLoans => match round.loan_ids.pop_first() {
                 Some((id, ())) => {
                     round.phase = Phase::PayLoans;
@@ -194,7 +223,9 @@ impl MarketExecution<'_> {
         round.phase = Phase::LoadAccounts { arrears: None };
         round.unfunded_accounts.remove(&account);
         let owed_cents = round.network.nodes.get(&account).map_or(0, |node| node.owed_cents);
-        if owed_cents == 0 {
+        if self.has_timeline() {
+            return self.take_effective_cash(round, account, owed_cents, balances);
+        } else if owed_cents == 0 {
             return 1;
         }
         let mut step_count = 1;
@@ -223,6 +254,50 @@ impl MarketExecution<'_> {
         step_count
     }
 
+    /// Takes what the account has at the round's effective time, up to `owed_cents`. Returns the
+    /// number of steps.
+    fn take_effective_cash(
+        &mut self,
+        round: &mut Round,
+        account: u32,
+        owed_cents: u128,
+        balances: &mut Balances<'_>,
+    ) -> usize {
+        if owed_cents == 0 {
+            // Its release removes its receipt.
+            round.network.fund_account(account, 0, false);
+            return 1;
+        }
+        let (time_ms, queue_step_count) = (round.get_effective_time(), self.market.queue.len() / 8);
+        let earlier_ms = time_ms.subtract_ms(1);
+        let mut step_count =
+            1 + usize::from(self.market.holds.has_claim(account)) * queue_step_count;
+        self.market.resize_hold(account, balances);
+        let (market, debts) = (&self.market, &self.market.collection.debts);
+        let cash_cents = owed_cents.min(market.get_cash_cents(account, time_ms, balances).into());
+        let is_short = cash_cents < owed_cents;
+        // An earlier debt that ends in a default shares in all that the account has at this time.
+        let has_other_debts =
+            self.may_owe_before(account, time_ms) || self.may_borrow_until(account, time_ms);
+        let can_wait = (is_short || has_other_debts) && {
+            step_count += queue_step_count;
+            round.phase = Phase::for_next_defaulter(debts, account, 0);
+            debts.has_active_loan(account, earlier_ms)
+                || market.timeline.receipts.has_receipt_before(account, time_ms)
+                || market.collection.expects_version_1_receipt(account, time_ms)
+                || market.is_auction_party(account, if is_short { time_ms } else { earlier_ms })
+        };
+        if can_wait && has_other_debts {
+            round.network.postpone_account(account);
+            return step_count;
+        }
+        *balances.get_balance_mut(account) -= cash_cents as u64;
+        round.held_cents += cash_cents as u64;
+        round.network.fund_account(account, cash_cents as u64, can_wait);
+        self.market.timeline.limits.add_funds(account, -(cash_cents as i128), time_ms);
+        step_count
+    }
+
     fn pay_loan(&mut self, round: &mut Round, id: LoanId) -> usize {
         let mut loan = round.read_loan(&self.market, id);
         let ((lender, borrower), due_cents) = (loan.get_parties(), loan.get_due_cents());
@@ -243,7 +318,11 @@ impl MarketExecution<'_> {
         if is_maturing && !payment.is_final {
             self.record_default(&mut loan);
         }
-        if is_maturing || has_payment { STEPS_PER_PAYMENT } else { 1 }
+        if !is_maturing && !has_payment {
+            return 1;
+        }
+        self.market.correct_credit(&loan, payment.principal_cents, round.get_effective_time());
+        STEPS_PER_PAYMENT
     }
 
     fn release_account(
@@ -263,9 +342,39 @@ impl MarketExecution<'_> {
         {
             collection.debts.add_payable(account, maturity_ms, -(node.maturing_cents as i128));
         }
-        // A round of arrears that has moved nothing of the account must not schedule another.
-        if round.maturity_ms.is_some() || payout_cents > 0 {
-            collection.record_balances([(account, *balance_cents)].into_iter());
+        if self.has_timeline() {
+            let time_ms = round.get_effective_time();
+            self.market.correct_funds(account, payout_cents.into(), time_ms, balances);
+            self.update_receipt(account, node, time_ms, balances);
+        } else if round.maturity_ms.is_some() || payout_cents > 0 {
+            // A round of arrears that has moved nothing of the account must not schedule another.
+            self.market.collection.record_balances([(account, *balance_cents)].into_iter());
+        }
+    }
+
+    /// Replaces the receipt of an account that the round at `time_ms` has released.
+    fn update_receipt(
+        &mut self,
+        account: u32,
+        node: &Node,
+        time_ms: Timestamp,
+        balances: &mut Balances<'_>,
+    ) {
+        let previous_cents = self.market.timeline.receipts.remove_receipt(account, time_ms);
+        if !self.may_owe_before(account, time_ms) {
+            return;
+        }
+        let market = &mut self.market;
+        if node.is_postponed || !market.collection.debts.is_in_arrears(account) {
+            let total_cents = previous_cents.unwrap_or(0).saturating_add(node.get_payout_cents());
+            let cents = total_cents.saturating_sub(node.cash_cents);
+            if cents > 0 || previous_cents.is_some() {
+                market.timeline.receipts.add_receipt(account, cents, time_ms);
+            }
+        } else if let cents @ 1.. = market.get_cash_cents(account, time_ms, balances) {
+            // The defaulter received this after the round took its cash.
+            market.timeline.receipts.add_receipt(account, cents, time_ms);
+            market.collection.schedule_round(time_ms);
         }
     }
 }

@@ -121,7 +121,12 @@ impl Harness {
         let sealer = self.sealers.entry((auction_id, bidder)).or_insert_with(|| {
             BidSealer::new(&derive_key("account", bidder), chain_id, auction_id, &key).unwrap()
         });
-        let payload = sealer.seal_bid(bid_id, version, &content.to_plaintext());
+        let payload = sealer.seal_bid_with_nonce(
+            bid_id,
+            version,
+            &content.to_plaintext(),
+            Default::default(),
+        );
         Operation::Bid { auction_id, bid_id, version, payload }
     }
 
@@ -155,7 +160,10 @@ impl Harness {
         };
         let transactions: Vec<_> = self.pending.drain(..).map(set_expiry).collect();
         let block = self.fixture.create_child(time_ms, &transactions).with_closes(&[time_ms; 6]);
-        let block = block.with_close_status(self.close_status);
+        let block = match self.close_status {
+            CloseStatus::Missed => block,
+            status => block.with_close_status(status),
+        };
         let output = block.commit_to(&mut self.fixture.ledger);
         self.blocks.push((block, output.clone()));
         for event in output.events.iter().flat_map(|events| events.get_events()) {

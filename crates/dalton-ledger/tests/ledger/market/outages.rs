@@ -4,6 +4,7 @@ use dalton_ledger::*;
 use dalton_types::*;
 
 use super::harness::*;
+use super::opening::check_replay;
 
 /// Creates a lending auction with one bid, and skips its cutoff close.
 fn miss_cutoff_close(harness: &mut Harness, outage_rule: OutageRule) -> AuctionId {
@@ -99,12 +100,54 @@ fn extension_keeps_its_distance_from_other_cutoffs() {
 #[test]
 fn extensions_end_in_a_voiding() {
     let mut harness = Harness::new();
-    let id = miss_cutoff_close(&mut harness, OutageRule::Extend { extension_ms: 3000 });
-    for _ in 0..MAX_EXTENSION_COUNT {
+    let outage_rule = OutageRule::Extend { extension_ms: 3000 };
+    let id = harness.create_auction(AuctionTerms { outage_rule, ..harness.create_terms() });
+    harness.commit_after(3000);
+    for _ in 0..=MAX_EXTENSION_COUNT {
         assert_eq!(get_void_reason(&harness, id), None);
-        harness.commit_after(3000);
+        // A block after an outage has no cutoff close.
+        harness.fixture.commit_transactions(harness.fixture.get_time_after(3000), &[]);
     }
     assert_eq!(get_void_reason(&harness, id), Some(VoidReason::MissedCutoffClose));
+}
+
+/// The backlog has 256 regular blocks, and then 100 for other auctions' cutoff closes.
+#[test]
+fn backlog_of_one_stall_costs_one_extension() {
+    for rules_version in [RulesVersion::CURRENT, RulesVersion::V2] {
+        let mut harness = Harness::with_rules(rules_version);
+        let id = miss_cutoff_close(&mut harness, OutageRule::Extend { extension_ms: 2000 });
+        (0..256).for_each(|_| drop(harness.commit_after(INTERVAL_MS)));
+        let events = harness.iter_events();
+        let miss_count = events
+            .filter(|(_, event)| matches!(event, LedgerEvent::AuctionExtended { .. }))
+            .count();
+        (0..100).for_each(|_| drop(harness.commit_after(5000)));
+        check_replay(&harness, 2, true, 0);
+        if rules_version == RulesVersion::V2 {
+            assert_eq!(
+                (miss_count, get_void_reason(&harness, id)),
+                (19, Some(VoidReason::MissedCutoffClose))
+            );
+            continue;
+        }
+        harness.fixture.commit_transactions(harness.fixture.get_time_after(DAY_MS), &[]);
+        let auction = harness.get_auction(id);
+        assert_eq!((miss_count, auction.extension_count), (6, 1));
+        assert_eq!(auction.summary.cutoff_ms, harness.fixture.get_time_after(2000));
+        harness.fixture.commit_transactions(harness.fixture.get_time_after(DAY_MS), &[]);
+        assert_eq!(harness.get_auction(id).extension_count, 2);
+        harness.close_auction(id);
+        assert_eq!(harness.settle_auction(id).total_awarded_cents, 3000);
+    }
+}
+
+#[test]
+fn misses_that_outlast_a_backlog_count_again() {
+    let mut harness = Harness::new();
+    let id = miss_cutoff_close(&mut harness, OutageRule::Extend { extension_ms: 2000 });
+    (0..2 * MAX_BACKLOG_BLOCKS).for_each(|_| drop(harness.commit_after(INTERVAL_MS)));
+    assert_eq!(harness.get_auction(id).extension_count, 2);
 }
 
 #[test]

@@ -155,7 +155,10 @@ fn sum_reserved_cents(
 fn replay_funds(harness: &Harness) -> Vec<u64> {
     let initial = (0..GENESIS_ACCOUNT_COUNT).map(|index| (get_key(index), INITIAL_BALANCE_CENTS));
     let mut funds: BTreeMap<PublicKey, u64> = initial.collect();
-    let mut funds_at_cutoff = BTreeMap::new();
+    let mut funds_at_cutoff = BTreeMap::<AuctionId, BTreeMap<PublicKey, u64>>::new();
+    let has_timeline = harness.fixture.rules_version >= RulesVersion::V3;
+    let (mut cutoffs, mut default_times) = (BTreeMap::new(), BTreeMap::new());
+    let mut ambiguous_keys = BTreeSet::new();
     let (mut maturities, mut debts) = (BTreeMap::new(), BTreeMap::new());
     let move_funds = |funds: &mut BTreeMap<_, u64>, from: PublicKey, to: PublicKey, cents| {
         // Payments and transfers of one block are replayed out of order.
@@ -168,7 +171,8 @@ fn replay_funds(harness: &Harness) -> Vec<u64> {
                 LedgerEvent::AuctionClosed { auction } => {
                     let (mut usable_funds, time_ms) =
                         (funds.clone(), auction.summary.cutoff_ms.subtract_ms(1));
-                    for (&account, cents) in &mut usable_funds {
+                    cutoffs.insert(auction.summary.id, auction.summary.cutoff_ms);
+                    for (&account, cents) in usable_funds.iter_mut().filter(|_| !has_timeline) {
                         *cents = cents.saturating_sub(sum_reserved_cents(&debts, account, time_ms));
                     }
                     funds_at_cutoff.insert(auction.summary.id, usable_funds);
@@ -179,13 +183,22 @@ fn replay_funds(harness: &Harness) -> Vec<u64> {
                     let awards = bids.iter().filter_map(|bid| bid.award);
                     let cents = awards.clone().map(|award| award.amount_cents).sum();
                     if let Some(funds_cents) = limits.funds_cents {
-                        assert_eq!(funds_cents, funds_at_cutoff[&auction_id][&bidder]);
+                        if !ambiguous_keys.contains(&(auction_id, bidder)) {
+                            assert_eq!(funds_cents, funds_at_cutoff[&auction_id][&bidder]);
+                        }
                         for funds in funds_at_cutoff.values_mut() {
-                            funds.insert(bidder, funds[&bidder].saturating_sub(cents));
+                            let cents =
+                                if has_timeline { cents } else { funds[&bidder].min(cents) };
+                            move_funds(funds, bidder, get_key(AUCTIONEER), cents);
                         }
                         move_funds(&mut funds, bidder, get_key(AUCTIONEER), cents);
                     } else {
                         move_funds(&mut funds, get_key(AUCTIONEER), bidder, cents);
+                        for (id, funds) in funds_at_cutoff.iter_mut().filter(|_| has_timeline) {
+                            if cutoffs[&auction_id] < cutoffs[id] {
+                                move_funds(funds, get_key(AUCTIONEER), bidder, cents);
+                            }
+                        }
                         for (award, index) in awards.zip(settlement.first_loan_index..) {
                             let debt = Debt {
                                 borrower: bidder,
@@ -201,6 +214,17 @@ fn replay_funds(harness: &Harness) -> Vec<u64> {
                 }
                 LedgerEvent::LoanPayment { loan, principal_cents, paid_cents } => {
                     move_funds(&mut funds, loan.borrower, loan.lender, *paid_cents);
+                    let previous_ms = default_times.get(&loan.id).copied();
+                    let time_ms = previous_ms.map_or(loan.maturity_ms, |_| loan.accrued_until_ms);
+                    default_times.entry(loan.id).and_modify(|until_ms| *until_ms = time_ms);
+                    for (&id, funds) in funds_at_cutoff.iter_mut().filter(|_| has_timeline) {
+                        if time_ms < cutoffs[&id] {
+                            move_funds(funds, loan.borrower, loan.lender, *paid_cents);
+                        } else if previous_ms == Some(time_ms) && loan.maturity_ms < cutoffs[&id] {
+                            // Arrears that opened after the cutoff do not show the round's time.
+                            ambiguous_keys.extend([(id, loan.borrower), (id, loan.lender)]);
+                        }
+                    }
                     if loan.status == LoanStatus::Repaid {
                         debts.remove(&loan.id);
                     } else if let Some(debt) = debts.get_mut(&loan.id) {
@@ -211,6 +235,7 @@ fn replay_funds(harness: &Harness) -> Vec<u64> {
                     }
                 }
                 LedgerEvent::LoanDefaulted { loan } => {
+                    default_times.insert(loan.id, loan.accrued_until_ms);
                     debts.entry(loan.id).and_modify(|debt| debt.maturity_ms = None);
                 }
                 _ => {}
@@ -229,19 +254,21 @@ fn replay_funds(harness: &Harness) -> Vec<u64> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(24))]
+    #![proptest_config(ProptestConfig::with_cases(48))]
 
     #[test]
     fn money_is_conserved_and_every_validator_agrees(
         steps in prop::collection::vec(generate_step(), 0..150),
         ancestor_count in 0..6usize,
         worker_steps in 0..3usize,
+        rules_version in select(&[RulesVersion::V2, RulesVersion::V3]),
     ) {
-        let mut harness = Harness::new();
+        let mut harness = Harness::with_rules(rules_version);
         (1..4).for_each(|bidder| harness.set_credit_limit(bidder, 900_000));
         let mut ids = vec![harness.create_auction(harness.create_terms())];
         steps.into_iter().for_each(|step| apply_step(&mut harness, &mut ids, step));
         // Every auction finishes, by voiding if not otherwise, and every loan is dropped.
+        harness.close_status = CloseStatus::Missed;
         (0..MIN_OPENING_TIMEOUT_BLOCKS + SNAPSHOT_DISTANCE_BLOCKS).for_each(|_| drop(harness.commit_after(DAY_MS)));
 
         prop_assert_eq!(harness.fixture.ledger.sum_auction_held_cents(), 0);

@@ -22,7 +22,7 @@ fn create_network(debts: &[Debt], cash_cents: &[u64]) -> Network {
 /// Returns the final network and its step count.
 fn solve_network(debts: &[Debt], cash_cents: &[u64]) -> (Network, usize) {
     let mut network = create_network(debts, cash_cents);
-    let step_count = (0..).take_while(|_| network.advance_solution()).count();
+    let step_count = (0..).take_while(|_| network.advance_solution(RulesVersion::CURRENT)).count();
     let sum_cents =
         |get_cents: fn(&Node) -> u64| network.nodes.values().map(get_cents).sum::<u64>();
     assert_eq!(sum_cents(Node::get_payout_cents), sum_cents(|node| node.cash_cents));
@@ -47,7 +47,7 @@ fn debts_beyond_64_bits_are_paid_pro_rata() {
     let (mut network, lenders) = (Network::default(), [1, 1, 1, 2]);
     lenders.into_iter().for_each(|lender| network.add_debt(0, lender, u64::MAX, true));
     network.fund_account(0, 400, false);
-    while network.advance_solution() {}
+    while network.advance_solution(RulesVersion::CURRENT) {}
     assert_eq!(lenders.map(|lender| network.allocate_payment(0, lender, u64::MAX)), [Some(100); 4]);
     assert_eq!(Vec::from_iter(network.nodes.values().map(Node::get_payout_cents)), [0, 300, 100]);
 }
@@ -140,7 +140,7 @@ fn direct_solution_resumes_from_its_encoding_after_every_step() {
     let (expected, expected_step_count) = solve_network(&debts, &[101]);
     let (mut network, mut step_count) = (create_network(&debts, &[101]), 0);
     let mut has_direct_solution = false;
-    while network.advance_solution() {
+    while network.advance_solution(RulesVersion::CURRENT) {
         network = borsh::from_slice(&borsh::to_vec(&network).unwrap()).unwrap();
         has_direct_solution |= network.solution.is_some();
         step_count += 1;

@@ -10,8 +10,12 @@ const BORROWER: usize = MEMBERS[0];
 
 /// The borrower owes two lenders 3,000 and 1,000 cents, and has 400.
 fn create_short_borrower() -> Scenario {
+    create_short_borrower_with_rules(RulesVersion::CURRENT)
+}
+
+fn create_short_borrower_with_rules(rules_version: RulesVersion) -> Scenario {
     let debts = [create_debt(BORROWER, MEMBERS[1], 3000), create_debt(BORROWER, MEMBERS[2], 1000)];
-    Scenario::new(&debts, [400, 0, 0, 0, 0])
+    Scenario::with_rules(rules_version, &debts, [400, 0, 0, 0, 0])
 }
 
 #[test]
@@ -66,7 +70,7 @@ fn borrower_that_is_8_cents_short_owes_8_cents_also_without_a_credit_line() {
     harness.commit_operation(2, create_transfer(1, 10));
     harness.commit_after(1);
     assert_eq!(harness.list_balances()[..2], [1_001_000, 2]);
-    harness.commit_after(DAY_MS - 1);
+    harness.commit_after(DAY_MS - 2);
     assert_eq!(get_state(&harness), Some((Repaid, 0, 1000)));
     harness.commit_after(DAY_MS);
     assert_eq!(get_state(&harness), None);
@@ -78,8 +82,10 @@ fn unpaid_principal_accrues_interest() {
     let mut scenario = Scenario::new(&[debt], [180_000, 0, 0, 0, 0]);
     scenario.commit_maturity();
     let owed_cents = scenario.list_owed_cents()[0];
-    scenario.harness.commit_operation(TREASURY, create_transfer(BORROWER, owed_cents + 300));
+    scenario.harness.queue_operation(TREASURY, create_transfer(BORROWER, owed_cents + 300));
     scenario.harness.commit_after(5 * DAY_MS);
+    // An outage between the receipt and its collection costs no interest.
+    scenario.harness.commit_after(DAY_MS / 2);
     assert_eq!(scenario.list_balances()[..2], [50, 180_000 + owed_cents + 250]);
 }
 
@@ -178,11 +184,11 @@ fn arrears_in_the_closing_block_exclude_a_borrower() {
     }
 }
 
-/// One block reaches both the maturity and the later cutoff, and closes the auction first.
+/// One block reaches both the maturity and the later cutoff. Rules version 2 closes the auction first.
 #[test]
 fn default_after_the_closing_cancels_no_bid_and_the_award_pays_the_arrears() {
     for direction in [LowestRateFirst, HighestRateFirst] {
-        let mut scenario = create_short_borrower();
+        let mut scenario = create_short_borrower_with_rules(RulesVersion::V2);
         let id =
             scenario.create_financing(BORROWER, 5000, direction, scenario.maturity_ms.add_ms(1));
         scenario.harness.close_auction(id);

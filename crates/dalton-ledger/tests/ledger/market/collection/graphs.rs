@@ -30,7 +30,7 @@ fn compute_expected_payments(due: &Matrix<u64>, cash_cents: [u64; 5]) -> Matrix<
 }
 
 /// Gives account 0 `loan_count` debts to other accounts, which move the block boundaries of a round.
-fn add_unrelated_loans(harness: &mut Harness, loan_count: usize, maturity_ms: Timestamp) {
+pub fn add_unrelated_loans(harness: &mut Harness, loan_count: usize, maturity_ms: Timestamp) {
     let mut terms = AuctionTerms { maturity_ms, ..harness.create_terms() };
     (terms.clearing.lot_cents, terms.clearing.max_bids_per_bidder) = (1, 100);
     let id = harness.create_auction(terms);

@@ -1,8 +1,11 @@
-//! Collection under rules version 2.
+//! Collection of the loans of rules version 2 and later.
 
 mod arrears;
 mod graphs;
+mod histories;
+mod ordering;
 mod postponement;
+mod reference_model;
 
 use dalton_types::TransactionResult::*;
 use dalton_types::*;
@@ -39,7 +42,11 @@ struct Scenario {
 
 impl Scenario {
     fn new(debts: &[Debt], balances_cents: [u64; 5]) -> Self {
-        let harness = Harness::new();
+        Self::with_rules(RulesVersion::CURRENT, debts, balances_cents)
+    }
+
+    fn with_rules(rules_version: RulesVersion, debts: &[Debt], balances_cents: [u64; 5]) -> Self {
+        let harness = Harness::with_rules(rules_version);
         let maturity_ms = harness.fixture.get_time_after(10 * DAY_MS);
         Self::from_harness(harness, maturity_ms, debts, balances_cents)
     }

@@ -1,0 +1,82 @@
+//! The outage rule `extend`.
+//!
+//! A stall is followed by a *backlog*: the blocks of the time votes that validators retained during
+//! it. A cutoff that such a block sets can be in the past when it commits, and is then missed again.
+//! Under rules version 3 that miss belongs to the same outage. It does not count as an extension,
+//! and it doubles the distance from the first miss, so that few closes are needed to pass the backlog.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use dalton_types::{
+    AuctionId, BlockInput, Height, LedgerEvent, MIN_CUTOFF_SPACING_MS, RulesVersion, Timestamp,
+};
+
+use super::MarketExecution;
+use super::book::OpenBook;
+use crate::auctions::{Auctions, find_conflicting_cutoff};
+
+/// After this many extensions, another outage at the cutoff close voids the auction.
+pub const MAX_EXTENSION_COUNT: u32 = 64;
+/// A validator retains 256 regular time votes and 256 for cutoff closes.
+pub const MAX_BACKLOG_BLOCKS: u64 = 2 * 256 + 64;
+
+/// An extension, which the state keeps while its auction is open.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Extension {
+    /// The block of the outage's first miss.
+    first_height: Height,
+    /// Whether the block that set the cutoff can be part of a backlog.
+    may_be_in_backlog: bool,
+    /// From that block to the cutoff.
+    delay_ms: u64,
+}
+
+impl MarketExecution<'_> {
+    /// Returns the extension for a miss in this block, or `None` if the auction has none left.
+    pub(super) fn plan_extension(
+        &self,
+        id: AuctionId,
+        extension_ms: u64,
+        parent_time_ms: Timestamp,
+        input: &BlockInput<'_>,
+    ) -> Option<Extension> {
+        let interval_ms = self.context.parameters.block_interval_ms;
+        let is_consecutive = self.time_ms.get_ms_since(parent_time_ms) <= 2 * interval_ms;
+        let may_be_in_backlog = is_consecutive || input.cutoff_close.is_some();
+        let previous = self.market.extensions.get(&id).filter(|previous| {
+            (previous.may_be_in_backlog || may_be_in_backlog)
+                && self.height <= previous.first_height.add_blocks(MAX_BACKLOG_BLOCKS)
+        });
+        let first_height = previous.map_or(self.height, |previous| previous.first_height);
+        let backlog_ms =
+            if is_consecutive { (self.height.0 - first_height.0) * interval_ms } else { 0 };
+        let delay_ms = extension_ms.max(backlog_ms);
+        (previous.is_some() || self.market.auctions[&id].extension_count < MAX_EXTENSION_COUNT)
+            .then_some(Extension { first_height, may_be_in_backlog, delay_ms })
+    }
+
+    pub(super) fn extend_auction(
+        &mut self,
+        id: AuctionId,
+        book: OpenBook,
+        extension: Extension,
+        announced: &Auctions,
+    ) {
+        let mut cutoff_ms = self.time_ms.add_ms(extension.delay_ms);
+        while let Some(other_ms) = find_conflicting_cutoff(announced, &self.market, cutoff_ms) {
+            let is_later = other_ms > cutoff_ms;
+            cutoff_ms = if is_later { other_ms } else { other_ms.add_ms(MIN_CUTOFF_SPACING_MS) };
+        }
+        self.market.open_books.insert((cutoff_ms, id), book);
+        if self.rules_version >= RulesVersion::V3 {
+            self.market.extensions.insert(id, extension);
+        }
+        let is_new_outage = extension.first_height == self.height;
+        let auction = self.edit_auction(id);
+        let delay_ms = cutoff_ms.get_ms_since(auction.summary.cutoff_ms);
+        auction.terms.maturity_ms = auction.terms.maturity_ms.add_ms(delay_ms);
+        (auction.summary.cutoff_ms, auction.terms.clearing.cutoff_ms) = (cutoff_ms, cutoff_ms);
+        auction.extension_count += u32::from(is_new_outage);
+        let auction = Box::new(*auction);
+        self.events.push(LedgerEvent::AuctionExtended { auction });
+    }
+}

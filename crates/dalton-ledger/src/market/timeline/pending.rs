@@ -1,0 +1,145 @@
+//! Finds the accounts that are *pending* at a time: an unfinished event with an earlier effective
+//! time can still pay them or collect from them.
+
+use dalton_types::{AuctionId, Direction, RulesVersion, Timestamp};
+use foldhash::HashMap;
+
+use crate::market::closing::ClosedAuction;
+use crate::market::{Market, MarketExecution};
+
+/// The parties of the queued auctions and of the due loans of rules version 1. Each block derives it.
+#[derive(Default)]
+pub(in crate::market) struct PendingIndex {
+    /// By account, the first effective time at which a queued auction or its loans can pay it.
+    receipt_times_ms: HashMap<u32, Timestamp>,
+    /// By account, the first maturity of a queued auction in which it can borrow, if that is due.
+    debt_times_ms: HashMap<u32, Timestamp>,
+    /// The last maturity of a queued auction that is due.
+    pub(super) last_maturity_ms: Option<Timestamp>,
+    /// The maturities and auctions of the loans of rules version 1 whose first visit is due.
+    version_1_keys: Vec<(Timestamp, AuctionId)>,
+}
+
+impl PendingIndex {
+    pub fn new(market: &Market, time_ms: Timestamp) -> Self {
+        let due_keys = market.loans.schedule.keys().copied().take_while(|key| key.0 <= time_ms);
+        let is_first_visit = |&(due_ms, id): &(Timestamp, AuctionId)| {
+            market.get_loan_rules(id) == RulesVersion::V1
+                && market.loans.get_terms(id).is_some_and(|terms| terms.maturity_ms == due_ms)
+        };
+        let version_1_keys = due_keys.filter(is_first_visit).collect();
+        let mut index = Self { version_1_keys, ..Self::default() };
+        market.queue.iter().for_each(|closed| index.add_auction(market, closed, time_ms));
+        index
+    }
+
+    /// What a lending bidder pays is not recorded, because its hold orders its awards.
+    pub fn add_auction(&mut self, market: &Market, closed: &ClosedAuction, time_ms: Timestamp) {
+        let terms = &market.auctions[&closed.id].terms;
+        let is_due = terms.maturity_ms <= time_ms;
+        self.last_maturity_ms = self.last_maturity_ms.max(is_due.then_some(terms.maturity_ms));
+        let mut add_party = |account: u32, is_borrower: bool| {
+            let record_time = |times_ms: &mut HashMap<u32, Timestamp>, time_ms: Timestamp| {
+                let first_ms = times_ms.entry(account).or_insert(time_ms);
+                *first_ms = time_ms.min(*first_ms);
+            };
+            let is_paid = is_borrower || account == closed.auctioneer.index;
+            let receipt_ms = if is_paid { terms.clearing.cutoff_ms } else { terms.maturity_ms };
+            record_time(&mut self.receipt_times_ms, receipt_ms);
+            if is_borrower && is_due {
+                record_time(&mut self.debt_times_ms, terms.maturity_ms);
+            }
+        };
+        let is_auctioneer_lending = terms.clearing.direction == Direction::HighestRateFirst;
+        add_party(closed.auctioneer.index, !is_auctioneer_lending);
+        if is_auctioneer_lending || is_due {
+            let funded = closed.book.participants.iter().filter(|own| !own.is_unfunded);
+            funded.for_each(|own| add_party(own.account_index, is_auctioneer_lending));
+        }
+    }
+}
+
+/// Caches which accounts are pending at `time_ms`, until the next payment.
+pub(in crate::market) struct PendingAccounts {
+    pub time_ms: Timestamp,
+    /// `None` if no account is pending.
+    results: Option<HashMap<u32, bool>>,
+}
+
+impl PendingAccounts {
+    pub fn new(execution: &MarketExecution<'_>, time_ms: Timestamp) -> Self {
+        let (market, index) = (&execution.market, &execution.pending_index);
+        let first_times_ms = [
+            market.collection.get_round_time(),
+            market.find_round_time(Timestamp(0)),
+            market.queue.front().map(|closed| market.auctions[&closed.id].summary.cutoff_ms),
+            index.version_1_keys.first().map(|key| key.0),
+        ];
+        let has_event = first_times_ms.into_iter().flatten().any(|first_ms| first_ms < time_ms);
+        Self { time_ms, results: (has_event && execution.has_timeline()).then(HashMap::default) }
+    }
+
+    /// A defaulter passes its receipts on, so the lenders of a pending one are pending too.
+    pub fn is_pending(&mut self, execution: &MarketExecution<'_>, account: u32) -> bool {
+        let Some(results) = &mut self.results else { return false };
+        if let Some(&is_pending) = results.get(&account) {
+            return is_pending;
+        }
+        // A depth-first search. `path` has the lenders of `next`, each with its next defaulter.
+        let (mut path, mut visited, mut next) = (Vec::new(), Vec::new(), account);
+        loop {
+            let cached = results.get(&next).copied();
+            if cached.unwrap_or_else(|| execution.has_event_before(next, self.time_ms)) {
+                // A visited account can reach `path` through a cycle, so its result is unknown.
+                visited.iter().for_each(|account| _ = results.remove(account));
+                results.extend(path.iter().map(|&(lender, _)| (lender, true)));
+                results.insert(next, true);
+                return true;
+            }
+            if cached.is_none() {
+                results.insert(next, false);
+                visited.push(next);
+                path.push((next, 0));
+            }
+            next = loop {
+                let Some((lender, first_borrower)) = path.pop() else { return false };
+                let debts = &execution.market.collection.debts;
+                if let Some(borrower) = debts.find_defaulter(lender, first_borrower) {
+                    path.push((lender, borrower + 1));
+                    break borrower;
+                }
+            };
+        }
+    }
+}
+
+impl MarketExecution<'_> {
+    /// Returns whether the account is in arrears, or owes or can yet owe at a maturity before
+    /// `time_ms`, which is at most 1 ms after the block's time.
+    #[inline]
+    pub(in crate::market) fn may_owe_before(&self, account: u32, time_ms: Timestamp) -> bool {
+        let (debts, last_ms) = (&self.market.collection.debts, time_ms.subtract_ms(1));
+        self.may_borrow_until(account, last_ms)
+            || (debts.may_be_overdue(account, last_ms)
+                && (debts.is_in_arrears(account)
+                    || debts.find_first_payable(account, last_ms).is_some()))
+    }
+
+    /// Returns whether a queued auction can give the account a loan that is due by `last_ms`.
+    #[inline]
+    pub(in crate::market) fn may_borrow_until(&self, account: u32, last_ms: Timestamp) -> bool {
+        self.pending_index.debt_times_ms.get(&account).is_some_and(|&due_ms| due_ms <= last_ms)
+    }
+
+    /// Returns whether the account itself is a party to an unfinished event before `time_ms`.
+    pub(in crate::market) fn has_event_before(&self, account: u32, time_ms: Timestamp) -> bool {
+        let (Market { collection, timeline, loans, .. }, index) =
+            (&self.market, &self.pending_index);
+        let mut version_1_keys = index.version_1_keys.iter().take_while(|key| key.0 < time_ms);
+        index.receipt_times_ms.get(&account).is_some_and(|&first_ms| first_ms < time_ms)
+            || collection.debts.has_active_loan(account, time_ms.subtract_ms(1))
+            || timeline.receipts.has_receipt_before(account, time_ms)
+            || collection.is_in_round_before(account, time_ms)
+            || version_1_keys.any(|key| loans.has_party(key.1, account))
+    }
+}

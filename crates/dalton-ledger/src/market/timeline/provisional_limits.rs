@@ -1,0 +1,227 @@
+//! The funds, credit and arrears of accounts that are pending at an auction's cutoff.
+//!
+//! The closing block records them as they are. Each later payment whose effective time is before the
+//! cutoff corrects them, and nothing else does.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use dalton_types::{AuctionId, BidderLimits, Timestamp, VoidReason};
+
+use super::PendingAccounts;
+use crate::balances::Balances;
+use crate::collections::PersistentMap;
+use crate::market::closing::{ClosedAuction, Participant};
+use crate::market::credit::ListId;
+use crate::market::holds::compute_required_cents;
+use crate::market::loans::AccruedLoan;
+use crate::market::{Market, MarketExecution};
+
+/// An auction's cutoff and id.
+type AuctionKey = (Timestamp, AuctionId);
+
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(in crate::market) struct Correction {
+    pub funds_cents: i128,
+    pub credit_cents: i128,
+    pub is_in_arrears: bool,
+}
+
+/// By account.
+pub(in crate::market) type Corrections = PersistentMap<u32, Correction>;
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(in crate::market) struct ProvisionalLimits {
+    /// Of the queued auctions that had a pending account in their closing block.
+    corrections: PersistentMap<AuctionId, Corrections>,
+    /// Those of them that still have one.
+    waiting_keys: PersistentMap<AuctionKey, ()>,
+}
+
+impl ProvisionalLimits {
+    pub fn add_auction(&mut self, key: AuctionKey, corrections: Corrections) {
+        if !corrections.is_empty() {
+            self.corrections.insert(key.1, corrections);
+            self.waiting_keys.insert(key, ());
+        }
+    }
+
+    pub fn remove_auction(&mut self, key: AuctionKey) {
+        self.corrections.remove(&key.1);
+        self.waiting_keys.remove(&key);
+    }
+
+    pub fn is_waiting(&self, key: AuctionKey) -> bool {
+        self.waiting_keys.contains_key(&key)
+    }
+
+    /// Returns the last cutoff whose limits can still change.
+    pub fn find_last_cutoff(&self) -> Option<Timestamp> {
+        self.waiting_keys.get_max().map(|(key, ())| key.0)
+    }
+
+    fn find_correction(&self, id: AuctionId, account: u32) -> Option<&Correction> {
+        self.corrections.get(&id)?.get(&account)
+    }
+
+    /// Calls `edit` for each waiting auction with a cutoff after `time_ms` that has a correction for
+    /// `account`. Returns whether there is one.
+    fn edit_corrections(
+        &mut self,
+        account: u32,
+        time_ms: Timestamp,
+        mut edit: impl FnMut(AuctionId, &mut Correction),
+    ) -> bool {
+        let mut is_edited = false;
+        for (&(_, id), ()) in self.waiting_keys.range((time_ms.add_ms(1), AuctionId::ZERO)..) {
+            if self.corrections[&id].contains_key(&account) {
+                edit(id, &mut self.corrections[&id][&account]);
+                is_edited = true;
+            }
+        }
+        is_edited
+    }
+
+    /// Returns whether the funds of an auction have changed.
+    pub fn add_funds(&mut self, account: u32, cents: i128, time_ms: Timestamp) -> bool {
+        self.edit_corrections(account, time_ms, |_, correction| correction.funds_cents += cents)
+    }
+}
+
+impl Market {
+    /// Must be called after a payment with the effective time `time_ms` has changed the balance by
+    /// `cents`, while no round has the account's cash.
+    pub(in crate::market) fn correct_funds(
+        &mut self,
+        account: u32,
+        cents: i128,
+        time_ms: Timestamp,
+        balances: &mut Balances<'_>,
+    ) {
+        if self.timeline.limits.add_funds(account, cents, time_ms) {
+            self.resize_hold(account, balances);
+        }
+    }
+
+    /// Must be called after a collection at `time_ms` has defaulted `loan` or paid `principal_cents`.
+    pub(in crate::market) fn correct_credit(
+        &mut self,
+        loan: &AccruedLoan,
+        principal_cents: u64,
+        time_ms: Timestamp,
+    ) {
+        let (limits, borrower) = (&mut self.timeline.limits, loan.get_parties().1.index);
+        limits.edit_corrections(borrower, time_ms, |_, correction| {
+            correction.is_in_arrears = self.collection.debts.is_in_arrears(borrower);
+        });
+        limits.edit_corrections(loan.record.bidder.index, time_ms, |id, correction| {
+            let (auction, auctioneer) = (&self.auctions[&id], loan.terms.auctioneer);
+            if auction.summary.auctioneer == auctioneer.key
+                && ListId::from_terms(auctioneer, &auction.terms) == loan.terms.list
+            {
+                correction.credit_cents += i128::from(principal_cents);
+            }
+        });
+    }
+
+    /// Returns the participant's limits, without regard to its hold.
+    fn apply_correction(
+        &self,
+        id: AuctionId,
+        participant: &Participant,
+        list: Option<ListId>,
+    ) -> Option<BidderLimits> {
+        let account = participant.account_index;
+        let correction = self.timeline.limits.find_correction(id, account)?;
+        let auction = &self.auctions[&id];
+        let funds = participant.funds.map(|claim| {
+            let last_ms = auction.summary.cutoff_ms.subtract_ms(1);
+            let reserved_cents = self.get_reserved_cents(account, last_ms);
+            claim.add_funds(correction.funds_cents - i128::from(reserved_cents))
+        });
+        let is_ineligible =
+            correction.is_in_arrears && auction.has_rules_version_2 && funds.is_none();
+        let credit_ceiling_cents = participant.credit_ceiling_cents.map(|cents| {
+            if is_ineligible { 0 } else { cents.saturating_add_signed(correction.credit_cents) }
+        });
+        let corrected = Participant { funds, credit_ceiling_cents, ..participant.clone() };
+        Some(self.get_limits(&corrected, list))
+    }
+
+    /// Returns the limits with which the auction is cleared, if the participant has a correction.
+    pub(in crate::market) fn find_corrected_limits(
+        &self,
+        id: AuctionId,
+        participant: &Participant,
+        list: Option<ListId>,
+    ) -> Option<BidderLimits> {
+        let limits = self.apply_correction(id, participant, list)?;
+        let funds_cents = participant.funds.zip(limits.funds_cents).map(|(claim, cents)| {
+            self.holds.limit_to_hold(participant.account_index, claim, cents)
+        });
+        Some(BidderLimits { funds_cents, ..limits })
+    }
+
+    /// Returns the hold that the account's auctions with a cutoff up to `last_ms` need.
+    pub(in crate::market) fn compute_hold_cents(&self, account: u32, last_ms: Timestamp) -> u64 {
+        let find_claim = |closed: &ClosedAuction| {
+            let (participant, cleared_limits) = closed.find_unsettled_participant(account)?;
+            let is_included =
+                !participant.is_unfunded && self.auctions[&closed.id].summary.cutoff_ms <= last_ms;
+            let claim = participant.funds.filter(|_| is_included)?;
+            let limits = cleared_limits
+                .or_else(|| self.apply_correction(closed.id, participant, None))
+                .unwrap_or_else(|| self.get_limits(participant, None));
+            Some((claim, limits.funds_cents?))
+        };
+        compute_required_cents(self.queue.iter().filter_map(find_claim))
+    }
+
+    /// Moves money between the account's balance and its hold, if it has one, so that the hold has
+    /// exactly what its auctions can use.
+    pub(in crate::market) fn resize_hold(&mut self, account: u32, balances: &mut Balances<'_>) {
+        if self.holds.has_claim(account) {
+            let required_cents = self.compute_hold_cents(account, Timestamp(u64::MAX));
+            self.holds.set_held_cents(account, required_cents, balances);
+        }
+    }
+}
+
+impl MarketExecution<'_> {
+    /// Ends the wait of each auction that has no pending account, and voids it if its auctioneer was
+    /// in arrears at the cutoff. Returns whether it voids any.
+    pub(in crate::market) fn finalize_limits(&mut self, balances: &mut Balances<'_>) -> bool {
+        let (queued_count, mut released_count) = (self.market.queue.len(), 0);
+        for key @ (_, id) in self.list_decided_keys() {
+            let Market { queue, timeline, .. } = &mut self.market;
+            let index = queue.iter().position(|closed| closed.id == id);
+            let index = index.expect("a waiting auction is queued");
+            // Only an auctioneer that arrears would exclude has a correction.
+            let correction = timeline.limits.find_correction(id, queue[index].auctioneer.index);
+            if !correction.is_some_and(|correction| correction.is_in_arrears) {
+                timeline.limits.waiting_keys.remove(&key);
+            } else if released_count < self.get_bidder_budget() {
+                released_count +=
+                    self.void_queued_auction(index, VoidReason::AuctioneerInArrears, balances);
+            }
+        }
+        self.market.queue.len() < queued_count
+    }
+
+    fn list_decided_keys(&self) -> Vec<AuctionKey> {
+        let (limits, mut cache) = (&self.market.timeline.limits, None::<PendingAccounts>);
+        let is_decided = |&(cutoff_ms, id): &AuctionKey| {
+            cache.take_if(|pending| pending.time_ms != cutoff_ms);
+            let pending = cache.get_or_insert_with(|| PendingAccounts::new(self, cutoff_ms));
+            !limits.corrections[&id].keys().any(|&account| pending.is_pending(self, account))
+                || self.may_wait_in_cycle(cutoff_ms)
+        };
+        limits.waiting_keys.keys().copied().filter(is_decided).collect()
+    }
+
+    /// A loan of rules version 1 waits for the holds of later cutoffs too, so an auction must not
+    /// wait for a round that such a loan postpones.
+    fn may_wait_in_cycle(&self, cutoff_ms: Timestamp) -> bool {
+        self.market.collection.postponed_version_1_ids.keys().any(|&(lender, maturity_ms, _)| {
+            maturity_ms < cutoff_ms && self.may_owe_before(lender, cutoff_ms)
+        })
+    }
+}

@@ -1,0 +1,159 @@
+//! Maturities, cutoffs and receipts that one block reaches together, or in another order.
+
+use dalton_types::Direction::*;
+use dalton_types::LoanStatus::*;
+
+use super::*;
+
+impl Scenario {
+    /// Creates an auction without bids, which returns `cents` of the member's balance at its end.
+    fn create_escrow(&mut self, member: usize, cents: u64, cutoff_ms: Timestamp) -> AuctionId {
+        let limits = vec![CreditLimit { bidder: get_key(TREASURY), limit_cents: 1 }];
+        self.harness.queue_operation(member, Operation::SetCreditLimits { bidder_list: 0, limits });
+        let mut terms = self.create_terms(HighestRateFirst, cutoff_ms);
+        terms.clearing.offering_cents = cents;
+        self.create_auction(member, terms)
+    }
+
+    /// Creates an auction of account 0 in which `lender` bids `cents`.
+    fn create_investment(&mut self, lender: usize, cents: u64, cutoff_ms: Timestamp) -> AuctionId {
+        let id = self.create_auction(AUCTIONEER, self.create_terms(LowestRateFirst, cutoff_ms));
+        self.harness.queue_bid(id, lender, 0, cents, 0);
+        assert_eq!(self.harness.commit_after(1), [BidInTime]);
+        id
+    }
+
+    fn create_repayment(&self, debt_index: usize, principal_cents: Option<u64>) -> Operation {
+        Operation::RepayLoan { loan_id: self.loan_ids[debt_index], principal_cents }
+    }
+}
+
+fn create_later_debt(borrower: usize, lender: usize, principal_cents: u64) -> Debt {
+    Debt { delay_ms: 3000, ..create_debt(borrower, lender, principal_cents) }
+}
+
+#[test]
+fn postponed_borrower_shares_a_later_receipt_between_both_maturities() {
+    let [a, b, c, d, _] = MEMBERS;
+    let debts = [
+        create_debt(a, b, 1000),
+        create_later_debt(a, c, 1000),
+        create_later_debt(b, d, 400),
+        create_later_debt(d, a, 1000),
+    ];
+    let mut scenario = Scenario::new(&debts, [0, 0, 0, 1000, 0]);
+    let id =
+        scenario.create_auction(a, scenario.create_terms(LowestRateFirst, scenario.maturity_ms));
+    scenario.harness.commit_at(scenario.maturity_ms.add_ms(4000));
+    assert_eq!(scenario.list_statuses(), [Active, Active, Active, Repaid]);
+    scenario.harness.settle_auction(id);
+    assert_eq!((scenario.list_owed_cents(), scenario.count_defaults()), (vec![500, 500, 0, 0], 2));
+}
+
+#[test]
+fn receipt_before_the_cutoff_funds_a_bid_after_an_outage_and_is_held() {
+    let [a, b, ..] = MEMBERS;
+    let mut scenario = Scenario::new(&[create_debt(a, b, 1000)], [1000, 0, 0, 0, 0]);
+    let id = scenario.create_investment(b, 1000, scenario.maturity_ms.add_ms(1));
+    scenario.harness.queue_operation(b, create_transfer(TREASURY, 1));
+    let entries = scenario.harness.commit_at(scenario.maturity_ms.add_ms(4000));
+    assert_eq!(entries[0].result, InsufficientFunds);
+    assert_eq!(scenario.harness.settle_auction(id).total_awarded_cents, 1000);
+}
+
+#[test]
+fn default_before_the_cutoff_excludes_the_borrower_after_an_outage() {
+    let [a, b, ..] = MEMBERS;
+    let mut scenario = Scenario::new(&[create_debt(a, b, 1000)], [0; 5]);
+    let cutoff_ms = scenario.maturity_ms.add_ms(1);
+    let [own_id, other_id] = [LowestRateFirst, HighestRateFirst]
+        .map(|direction| scenario.create_financing(a, 1000, direction, cutoff_ms));
+    scenario.harness.commit_at(cutoff_ms);
+    let phase = scenario.harness.get_auction(own_id).phase;
+    assert!(matches!(phase, AuctionPhase::Voided { reason: VoidReason::AuctioneerInArrears, .. }));
+    assert_eq!(scenario.harness.settle_auction(other_id).total_awarded_cents, 0);
+}
+
+#[test]
+fn transactions_after_the_cutoff_do_not_fund_a_bid_through_a_postponed_loan() {
+    let [a, b, c, ..] = MEMBERS;
+    let mut scenario = Scenario::new(&[create_debt(a, b, 1000)], [400, 0, 5, 0, 0]);
+    let escrow_id = scenario.create_escrow(a, 400, scenario.maturity_ms);
+    let cutoff_ms = scenario.maturity_ms.add_ms(100);
+    let id = scenario.create_investment(b, 401, cutoff_ms);
+    let unrelated_id = scenario.create_financing(c, 5, LowestRateFirst, cutoff_ms);
+    scenario.harness.close_auction(id);
+    scenario.harness.queue_operation(TREASURY, create_transfer(a, 1000));
+    scenario.harness.queue_operation(TREASURY, create_transfer(b, 1000));
+    scenario.harness.queue_operation(a, scenario.create_repayment(0, None));
+    assert_eq!(scenario.harness.commit_after(1), [Applied, Applied, LoanInCollection]);
+    scenario.harness.queue_opening_key(id);
+    scenario.harness.settle_auction(unrelated_id);
+    scenario.harness.settle_auction(escrow_id);
+    assert_eq!(scenario.harness.settle_auction(id).total_awarded_cents, 0);
+    assert_eq!(scenario.harness.list_settlements(id)[0].limits.funds_cents, Some(400));
+    assert_eq!(scenario.list_balances(), [400, 2000, 10, 0, 0]);
+}
+
+#[test]
+fn transfer_during_a_postponement_prevents_the_default() {
+    let [a, b, ..] = MEMBERS;
+    let mut scenario = Scenario::new(&[create_debt(a, b, 1000)], [400, 0, 0, 0, 0]);
+    let id = scenario.create_escrow(a, 400, scenario.maturity_ms);
+    scenario.harness.close_auction(id);
+    scenario.harness.commit_operation(TREASURY, create_transfer(a, 600));
+    scenario.harness.settle_auction(id);
+    assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid], 0));
+}
+
+#[test]
+fn released_escrow_is_shared_pro_rata_between_arrears_and_a_loan_that_matures_at_the_cutoff() {
+    let [a, b, c, ..] = MEMBERS;
+    let debts = [create_debt(a, b, 1000), create_later_debt(a, c, 1000)];
+    let mut scenario = Scenario::new(&debts, [1500, 0, 0, 0, 0]);
+    let id = scenario.create_escrow(a, 1500, scenario.maturity_ms.add_ms(3000));
+    scenario.harness.close_auction(id);
+    scenario.harness.settle_auction(id);
+    assert_eq!(scenario.list_balances(), [0, 750, 750, 0, 0]);
+}
+
+/// Rules version 2 leaves the arrears uncollected, so the upgrade must find them.
+#[test]
+fn arrears_are_collected_in_the_block_after_a_repayment_ends_the_reservation() {
+    let [a, b, c, ..] = MEMBERS;
+    for rules_version in [RulesVersion::CURRENT, RulesVersion::V2] {
+        let debts =
+            [create_debt(a, b, 100), create_later_debt(a, b, 1000), create_later_debt(c, a, 500)];
+        let mut scenario = Scenario::with_rules(rules_version, &debts, [1, 0, 500, 0, 0]);
+        let id = scenario.create_escrow(a, 1, scenario.maturity_ms.add_ms(3000));
+        scenario.harness.queue_bid(id, TREASURY, 0, 1, 0);
+        scenario.harness.close_auction(id);
+        scenario.commit_blocks(2);
+        scenario.harness.queue_operation(TREASURY, create_transfer(a, 1000));
+        scenario.harness.queue_operation(a, scenario.create_repayment(1, None));
+        assert_eq!(scenario.harness.commit_after(1), [Applied; 2]);
+        scenario.harness.fixture.rules_version = RulesVersion::CURRENT;
+        scenario.commit_blocks(1);
+        assert!(rules_version == RulesVersion::V2 || scenario.list_statuses() == [Repaid; 3]);
+        scenario.harness.settle_auction(id);
+        assert_eq!(scenario.list_balances(), [400, 1100, 0, 0, 0]);
+    }
+}
+
+#[test]
+fn repayment_of_0_is_invalid_also_if_only_interest_is_owed() {
+    let [a, b, ..] = MEMBERS;
+    for (rules_version, expected) in [
+        (RulesVersion::CURRENT, [InvalidRepayment, Applied, InvalidRepayment, Applied]),
+        (RulesVersion::V2, [InsufficientFunds, Applied, Applied, LoanAlreadyRepaid]),
+    ] {
+        let debt = Debt { rate_ppm: 100_000, ..create_debt(a, b, 36_000) };
+        let mut scenario = Scenario::with_rules(rules_version, &[debt], [36_000, 0, 0, 0, 0]);
+        scenario.commit_maturity();
+        scenario.harness.queue_operation(a, scenario.create_repayment(0, Some(0)));
+        scenario.harness.queue_operation(TREASURY, create_transfer(a, 1000));
+        scenario.harness.queue_operation(a, scenario.create_repayment(0, Some(0)));
+        scenario.harness.queue_operation(a, scenario.create_repayment(0, None));
+        assert_eq!(scenario.harness.commit_after(1), expected);
+    }
+}
