@@ -154,6 +154,12 @@ impl Ledger {
         self.state.head.penalties.get_skew_limit_ms(self.get_time_ms())
     }
 
+    /// Returns whether `validator` was added after genesis and has committed no `Rejoin` since.
+    pub fn is_unstarted(&self, validator: ValidatorIndex) -> bool {
+        self.state.context.validators.get_entry(validator).is_some()
+            && self.state.head.penalties.is_unstarted(validator)
+    }
+
     /// Returns one element per validator index, vacant ones included.
     pub fn list_standings(&self) -> Vec<Standing> {
         self.state.head.penalties.list_standings(&self.state.context.validators, self.get_time_ms())

@@ -78,7 +78,9 @@ impl Auditor {
     ) -> Vec<Transaction> {
         let (identity, ledger) = (replica.get_identity(), replica.get_application());
         let now = clock.get_last_reading().monotonic;
-        let rejoin = (replica.needs_new_epoch() && now >= self.next_rejoin_at).then(|| {
+        // An added validator that still has a log votes at once, but the ledger cannot know that.
+        let needs_rejoin = replica.needs_new_epoch() || ledger.is_unstarted(identity.index);
+        let rejoin = (needs_rejoin && now >= self.next_rejoin_at).then(|| {
             self.next_rejoin_at = now + REJOIN_INTERVAL;
             Operation::Rejoin { incarnation: identity.incarnation }
         });

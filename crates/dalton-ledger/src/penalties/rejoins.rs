@@ -20,6 +20,10 @@ pub(super) struct RejoinLimit {
 }
 
 impl Penalties {
+    pub fn is_unstarted(&self, validator: ValidatorIndex) -> bool {
+        self.records.get(validator.to_usize()).is_some_and(|record| record.is_unstarted)
+    }
+
     /// Returns whether the `Rejoin` of `validator` must wait, because an earlier block has just
     /// applied one. The sender repeats it, and shares the next epoch end with all that waited.
     pub fn defer_rejoin(&mut self, validator: ValidatorIndex, time_ms: Timestamp) -> bool {
@@ -28,7 +32,7 @@ impl Penalties {
             (1..MIN_REJOIN_SPACING_MS).contains(&elapsed_ms)
         });
         // It votes from the next epoch whoever starts that, and then sends no further `Rejoin`.
-        if is_deferred && self.records[validator.to_usize()].is_unstarted {
+        if is_deferred && self.is_unstarted(validator) {
             self.edit_record(validator).is_unstarted = false;
         }
         is_deferred

@@ -218,3 +218,30 @@ async fn a_validator_that_was_down_while_all_its_peers_left_learns_the_new_set()
     commit_transaction(&client, cluster.sign_transfer(3)).await;
     cluster.check_load(load, 3).await;
 }
+
+#[tokio::test]
+async fn a_validator_that_is_added_again_with_its_log_counts_as_started() {
+    let mut cluster = Cluster::start(4).await;
+    let client = cluster.create_client();
+    // It learns of its removal from `endpoints` if its peers disconnect before it commits that block.
+    cluster.stop_node(3);
+    cluster.configs[3].endpoints = cluster.list_running_endpoints();
+    cluster.start_nodes(3..4).await;
+    cluster.remove_validators(&client, 3..4).await;
+    let addresses = Some(ValidatorAddresses {
+        peer: cluster.peer_sockets[3].local_addr().unwrap().to_string(),
+        client: cluster.client_listeners[3].local_addr().unwrap().to_string(),
+    });
+    let public_key = cluster.chain.validator_keys[3].get_public_key();
+    let validator = ValidatorEntry { public_key, stake: Stake(0), addresses };
+    cluster.commit_update(&client, vec![AddValidator { validator, bond_cents: 100 }]).await;
+    cluster.start_node(3, None);
+
+    // Only its `Rejoin` ends a third epoch.
+    wait_until(async || {
+        commit_transaction(&client, cluster.sign_transfer(3)).await.block.header.epoch > Epoch(2)
+    })
+    .await;
+    cluster.commit_update(&client, vec![create_restake(3, 4)]).await;
+    commit_transaction(&client, cluster.sign_transfer(3)).await;
+}
