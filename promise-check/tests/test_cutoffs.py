@@ -14,10 +14,15 @@ from promise_check.formats.transactions import Bid, Result, Transaction
 
 
 def find_complete_auction(recording: Evidence) -> AuctionChange:
+    """`complete_close` judges only original cutoffs, so an extended auction does not qualify."""
+    times = availability.list_auction_times(recording)
     return find_event(
         recording,
         AuctionChange,
-        lambda item: item.auction.summary.close_status == CloseStatus.COMPLETE,
+        lambda item: (
+            item.auction.summary.close_status == CloseStatus.COMPLETE
+            and item.auction.terms.cutoff_ms == times[item.auction.id].cutoff_ms
+        ),
     )
 
 
