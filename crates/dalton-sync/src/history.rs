@@ -35,6 +35,9 @@ struct Request {
     source: ValidatorIndex,
     started_at: MonotonicTime,
     is_urgent: bool,
+    /// Whether the first block of the answer may be below `last_height`.
+    skips_gap: bool,
+    has_stored_block: bool,
     first_height: Height,
     last_height: Height,
     next_height: Height,
@@ -79,12 +82,17 @@ impl HistoryFetcher {
         let (first_height, last_height) =
             (Height(gap.start.max(first_retained)), Height(gap.end - 1));
         let configuration_number = host.get_configurations().get_latest().configuration_number;
-        let request = SyncRequest::History { configuration_number, first_height, last_height };
+        // Only once every peer has failed at every gap, so that a liar cannot divert the download.
+        let skips_gap = skipped_count >= gaps.len();
+        let request =
+            SyncRequest::History { configuration_number, first_height, last_height, skips_gap };
         host.send_message(source, SyncMessage::Request(request));
         self.request = Some(Request {
             source,
             started_at: now,
             is_urgent: top_height > progress.committed_height,
+            skips_gap,
+            has_stored_block: false,
             first_height,
             last_height,
             next_height: last_height,
@@ -100,20 +108,23 @@ impl HistoryFetcher {
         record: BlockRecord,
         host: &mut impl Host,
     ) {
+        let height = record.header.height;
         let Some(request) = self.request.as_mut().filter(|request| {
             request.source == sender
                 && request.partial_block.is_none()
                 && request.size_bytes < HISTORY_RESPONSE_BYTES
-                && request.next_height >= request.first_height
-                && request.next_height == record.header.height
+                && (request.first_height..=request.next_height).contains(&height)
+                && (height == request.next_height
+                    || (request.skips_gap && !request.has_stored_block))
         }) else {
             return;
         };
         if !is_authentic(&record, host) {
-            tracing::debug!(%sender, height = %record.header.height, "an invalid history record");
+            tracing::debug!(%sender, %height, "an invalid history record");
             return self.finish_request(now);
         }
         request.size_bytes += get_block_bytes(&record);
+        request.next_height = height;
         request.partial_block = Some((record, Vec::new()));
         self.store_complete_block(now, host);
     }
@@ -160,6 +171,7 @@ impl HistoryFetcher {
         };
         host.store_block(Arc::new(block));
         request.next_height = height.subtract_blocks(1);
+        request.has_stored_block = true;
 
         // Damage rarely stops at a block's boundary, and reading the neighbours reveals it.
         let previous_height = std::mem::replace(&mut self.last_stored_height, height);
@@ -172,7 +184,7 @@ impl HistoryFetcher {
 
     fn finish_request(&mut self, now: MonotonicTime) {
         let Some(request) = self.request.take() else { return };
-        let is_success = request.next_height < request.last_height;
+        let is_success = request.has_stored_block;
         self.sources.record_result(request.source, request.started_at, now, is_success);
         self.failure_count = if is_success { 0 } else { self.failure_count.saturating_add(1) };
         self.next_request_at = match (is_success, request.is_urgent) {

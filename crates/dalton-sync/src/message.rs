@@ -24,8 +24,14 @@ pub enum SyncRequest {
     /// Answered by [`SyncMessage::Chunk`].
     Chunk { height: Height, index: u32 },
     /// Answered, from `last_height` down, by each block's record and batches, and then by
-    /// [`SyncMessage::HistoryEnd`].
-    History { configuration_number: u64, first_height: Height, last_height: Height },
+    /// [`SyncMessage::HistoryEnd`]. With `skips_gap`, a peer that lacks the block at `last_height`
+    /// starts at the next lower one that it has.
+    History {
+        configuration_number: u64,
+        first_height: Height,
+        last_height: Height,
+        skips_gap: bool,
+    },
     /// Answered by the proofs alone, if there are any.
     Configurations { configuration_number: u64 },
 }

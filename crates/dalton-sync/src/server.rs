@@ -1,6 +1,7 @@
 //! Answering peers, one message per peer in turn and within one rate limit.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use dalton_types::{
     CertifiedHeader, Digest, Height, MonotonicTime, SNAPSHOT_CHUNK_BYTES, SnapshotId,
@@ -20,6 +21,8 @@ const BURST_BYTES: u64 = 256 << 10;
 const MESSAGE_OVERHEAD_BYTES: u64 = 4 << 10;
 /// A further request is dropped, and times out. An honest peer has at most six.
 const MAX_REQUESTS_PER_PEER: usize = 16;
+/// Requests must not make a validator read a damaged snapshot over and over.
+const OFFER_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 struct Client {
     peer: ValidatorIndex,
@@ -34,6 +37,8 @@ pub struct Server {
     next_send_at: MonotonicTime,
     /// The chunk digests of the snapshot that was offered last.
     offered: Option<(SnapshotId, Vec<Digest>)>,
+    /// Set if those digests are missing or wrong.
+    offer_retry_at: Option<MonotonicTime>,
 }
 
 impl Server {
@@ -61,7 +66,7 @@ impl Server {
             if client.messages.is_empty()
                 && let Some(request) = client.requests.pop_front()
             {
-                client.messages = self.answer_request(request, host).into();
+                client.messages = self.answer_request(now, request, host).into();
             }
             let Some(message) = client.messages.pop_front() else { continue };
             let size_bytes = get_encoded_size(&message) as u64 + MESSAGE_OVERHEAD_BYTES;
@@ -74,7 +79,12 @@ impl Server {
         }
     }
 
-    fn answer_request(&mut self, request: SyncRequest, host: &impl Host) -> Vec<SyncMessage> {
+    fn answer_request(
+        &mut self,
+        now: MonotonicTime,
+        request: SyncRequest,
+        host: &impl Host,
+    ) -> Vec<SyncMessage> {
         let mut messages = Vec::new();
         match request {
             SyncRequest::Configurations { configuration_number } => {
@@ -82,16 +92,21 @@ impl Server {
             }
             SyncRequest::Offer { configuration_number } => {
                 messages.extend(list_configurations(configuration_number, host));
-                messages.push(SyncMessage::Offer(self.create_offer(host).map(Box::new)));
+                messages.push(SyncMessage::Offer(self.create_offer(now, host).map(Box::new)));
             }
             SyncRequest::Chunk { height, index } => {
                 let bytes = host.read_chunk(height, index).unwrap_or_default();
                 messages.push(SyncMessage::Chunk { height, index, bytes });
             }
-            SyncRequest::History { configuration_number, first_height, last_height } => {
+            SyncRequest::History { configuration_number, first_height, last_height, skips_gap } => {
                 messages.extend(list_configurations(configuration_number, host));
                 let mut total_bytes = 0;
-                for height in (first_height.0..=last_height.0).rev().map(Height) {
+                let top_gap = (skips_gap && last_height <= host.get_last_height())
+                    .then(|| host.list_gaps(last_height).pop())
+                    .flatten();
+                let top_gap = top_gap.filter(|gap| gap.contains(&last_height.0));
+                let top_height = top_gap.map_or(last_height.0, |gap| gap.start - 1);
+                for height in (first_height.0..=top_height).rev().map(Height) {
                     let Some(record) = host.read_record(height) else { break };
                     let Some(batches) = host.read_batches(height) else { break };
                     total_bytes += get_block_bytes(&record);
@@ -107,17 +122,20 @@ impl Server {
         messages
     }
 
-    fn create_offer(&mut self, host: &impl Host) -> Option<SnapshotOffer> {
+    fn create_offer(&mut self, now: MonotonicTime, host: &impl Host) -> Option<SnapshotOffer> {
         let record = host.read_record(host.get_last_height())?;
         let id = record.header.snapshot;
-        if self.offered.as_ref().is_none_or(|(offered_id, _)| *offered_id != id) {
-            // A failure is remembered too, so that requests cannot repeat the reading.
-            self.offered = Some((id, hash_chunks(id.height, host).unwrap_or_default()));
+        if self.offered.as_ref().is_none_or(|(offered_id, _)| *offered_id != id)
+            || self.offer_retry_at.is_some_and(|retry_at| now >= retry_at)
+        {
+            let digests = hash_chunks(id.height, host).unwrap_or_default();
+            let is_valid = SnapshotId::compute_digest(&digests) == id.digest;
+            self.offer_retry_at = (!is_valid).then(|| now + OFFER_RETRY_INTERVAL);
+            self.offered = Some((id, digests));
         }
         let (_, chunk_digests) = self.offered.clone()?;
         let block = CertifiedHeader { header: record.header, proof: record.proof };
-        (SnapshotId::compute_digest(&chunk_digests) == id.digest)
-            .then_some(SnapshotOffer { block, chunk_digests })
+        self.offer_retry_at.is_none().then_some(SnapshotOffer { block, chunk_digests })
     }
 }
 

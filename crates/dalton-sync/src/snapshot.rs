@@ -115,14 +115,18 @@ impl SnapshotFetcher {
         else {
             return;
         };
-        // Only the latest configuration counts, because the keys of earlier ones may have leaked.
+        // The keys of earlier configurations may have leaked. Their only header that counts is the one
+        // that proves the latest configuration, which may need this validator for its first block.
+        let chain = host.get_configurations();
+        let boundary_header = chain.get_proofs().last().map(|proof| &proof.block.header);
         // An old header could name a snapshot that honest peers have deleted.
         let offer = offer.filter(|offer| {
             let header = &offer.block.header;
             header.snapshot.height >= self.get_min_height(now, progress, host)
                 && header.height.add_blocks(MAX_OFFER_AGE_BLOCKS) >= progress.witnessed_height
                 && SnapshotId::compute_digest(&offer.chunk_digests) == header.snapshot.digest
-                && offer.block.verify(host.get_configurations().get_latest()).is_ok()
+                && (Some(header) == boundary_header
+                    || offer.block.verify(chain.get_latest()).is_ok())
         });
         self.sources.record_result(sender, asked_at, now, offer.is_some());
         self.download = offer.map(|offer| {

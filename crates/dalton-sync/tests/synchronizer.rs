@@ -53,6 +53,8 @@ struct MemoryHost {
     blocks: BTreeMap<Height, Arc<CommittedBlock>>,
     snapshot: Option<Vec<Bytes>>,
     committed_height: Height,
+    /// `None` is the genesis configuration alone.
+    configurations: Option<Arc<ConfigurationChain>>,
     outbox: Vec<(ValidatorIndex, SyncMessage)>,
 }
 
@@ -62,11 +64,14 @@ impl Host for MemoryHost {
     }
 
     fn get_configurations(&self) -> Arc<ConfigurationChain> {
-        Arc::new(ConfigurationChain::new(CHAIN.context.clone()))
+        let create_chain = || Arc::new(ConfigurationChain::new(CHAIN.context.clone()));
+        self.configurations.clone().unwrap_or_else(create_chain)
     }
 
-    fn append_configurations(&mut self, _: &[ConfigurationProof]) {
-        panic!("this chain has one configuration");
+    fn append_configurations(&mut self, proofs: &[ConfigurationProof]) {
+        let mut chain = self.get_configurations();
+        Arc::make_mut(&mut chain).append_proofs(proofs).unwrap();
+        self.configurations = Some(chain);
     }
 
     fn get_last_height(&self) -> Height {
@@ -136,7 +141,7 @@ impl Cluster {
                 .collect(),
             snapshot: Some(CHUNKS.clone()),
             committed_height: LAST_HEIGHT,
-            outbox: Vec::new(),
+            ..MemoryHost::default()
         };
         let hosts = [MemoryHost::default()].into_iter().chain((1..4).map(create_full_host));
         let nodes =
@@ -297,6 +302,65 @@ fn a_block_that_no_peer_has_does_not_hide_lower_gaps() {
 }
 
 #[test]
+fn a_new_disk_fetches_the_history_below_blocks_that_no_peer_has() {
+    let mut cluster = Cluster::new();
+    for (_, host) in &mut cluster.nodes {
+        host.blocks.retain(|height, _| ![5, 20, 21, 22].contains(&height.0));
+    }
+    cluster.run_for(Duration::from_secs(15), |_| true);
+    assert_eq!(cluster.nodes[0].1.list_gaps(SNAPSHOT_HEIGHT), [5..6, 20..23]);
+}
+
+/// Makes the peers' last block the end of the genesis configuration.
+fn end_configuration(cluster: &mut Cluster) {
+    let configuration = Configuration { number: 1, ..CHAIN.context.get_configuration() };
+    let CommittedBlock { record, batches, .. } = &**BLOCKS.last().unwrap();
+    let next_configuration_hash = configuration.get_hash();
+    let header = BlockHeader { next_configuration_hash, ends_epoch: true, ..record.header.clone() };
+    let proof = certify_header(&header, 4);
+    let record = BlockRecord { header: header.clone(), proof: proof.clone(), ..record.clone() };
+    let block = CommittedBlock::assemble(CHAIN.context.chain_id, record, batches.clone());
+    let block = Arc::new(block.unwrap());
+    let proofs = [ConfigurationProof { block: CertifiedHeader { header, proof }, configuration }];
+    for (_, host) in &mut cluster.nodes[1..] {
+        host.blocks.insert(LAST_HEIGHT, block.clone());
+        host.append_configurations(&proofs);
+    }
+}
+
+#[test]
+fn the_block_that_starts_the_latest_configuration_is_a_valid_offer() {
+    let mut cluster = Cluster::new();
+    end_configuration(&mut cluster);
+    // The retired set's quorum certifies another header, which must not count.
+    let false_chunk = Bytes::from_static(b"false state");
+    cluster.run_for(Duration::from_secs(15), |message| {
+        match message {
+            SyncMessage::Offer(Some(offer)) => {
+                offer.chunk_digests = vec![Digest::hash_bulk(&false_chunk)];
+                offer.block.header.snapshot.digest =
+                    SnapshotId::compute_digest(&offer.chunk_digests);
+                offer.block.proof = certify_header(&offer.block.header, 4);
+            }
+            SyncMessage::Chunk { bytes, .. } => *bytes = false_chunk.clone(),
+            _ => {}
+        }
+        true
+    });
+    assert_eq!(cluster.nodes[0].1.committed_height, SNAPSHOT_HEIGHT);
+}
+
+#[test]
+fn a_snapshot_that_was_unreadable_is_offered_later_although_the_chain_is_halted() {
+    let mut cluster = Cluster::new();
+    for snapshot in [None, Some(CHUNKS.clone())] {
+        cluster.nodes[1..].iter_mut().for_each(|(_, host)| host.snapshot = snapshot.clone());
+        cluster.run_for(Duration::from_secs(15), |_| true);
+    }
+    assert_eq!(cluster.nodes[0].1.committed_height, SNAPSHOT_HEIGHT);
+}
+
+#[test]
 fn serving_stays_within_its_rate_however_much_is_requested() {
     let mut cluster = Cluster::new();
     for _ in 0..200 {
@@ -305,7 +369,12 @@ fn serving_stays_within_its_rate_however_much_is_requested() {
         let extremes = [
             SyncRequest::Offer { configuration_number: u64::MAX },
             SyncRequest::Chunk { height: last_height, index: u32::MAX },
-            SyncRequest::History { configuration_number: u64::MAX, first_height, last_height },
+            SyncRequest::History {
+                configuration_number: u64::MAX,
+                first_height,
+                last_height,
+                skips_gap: true,
+            },
         ];
         let flood = [SyncRequest::Chunk { height: SNAPSHOT_HEIGHT, index: 0 }; 100];
         let requests = extremes
