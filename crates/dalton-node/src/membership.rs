@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use dalton_client::{Endpoint, SharedConfigurations};
 use dalton_network::Network;
-use dalton_storage::{Storage, read_configuration_proofs};
+use dalton_storage::{Storage, read_configuration_proofs, read_validator_index};
 use dalton_types::{
     BlockRecord, CertifiedHeader, ChainContext, ConfigurationProof, PublicKey, Signer,
     ValidatorIndex,
@@ -67,7 +67,8 @@ impl Membership {
         Self::load_proofs(config, genesis_context, public_key, None)
     }
 
-    /// Acts as [`Self::load`], but uses the peer links too before it refuses the key.
+    /// Acts as [`Self::load`], but always asks the endpoints if there is no data directory yet, and
+    /// uses the peer links too before it refuses the key.
     pub fn load_with_peers(
         genesis_context: Arc<ChainContext>,
         exchange: &ProofExchange,
@@ -102,7 +103,11 @@ impl Membership {
             };
             Ok((index, chain.get_latest().clone(), config.list_peer_addresses(&chain, index)?))
         };
-        let links = resolve_links().or_else(|_| {
+        // A start binds a new directory to the index, and a genesis key may have another one by now.
+        let is_unbound =
+            exchange.is_some() && read_validator_index(&config.data_directory).is_none();
+        let stored_links = resolve_links().ok().filter(|_| !is_unbound);
+        let links = stored_links.map(Ok).unwrap_or_else(|| {
             let endpoints = list_endpoints(config, &configurations.get_latest());
             // On a thread of its own, because the caller may be inside another runtime.
             let fetch_proofs = || {

@@ -47,11 +47,20 @@ impl Cluster {
 
     /// Adds standbys with new keys, ports and directories, and waits until they have rejoined.
     pub async fn add_standbys(&mut self, client: &Client, indexes: std::ops::Range<usize>) {
+        self.add_standbys_with_keys(client, indexes, PrivateKey::generate).await;
+    }
+
+    async fn add_standbys_with_keys(
+        &mut self,
+        client: &Client,
+        indexes: std::ops::Range<usize>,
+        create_key: impl Fn() -> PrivateKey,
+    ) {
         let (endpoints, mut changes) = (self.list_running_endpoints(), Vec::new());
         for index in indexes.clone() {
             let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
             let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-            let (key, mut config) = (PrivateKey::generate(), self.configs[0].clone());
+            let (key, mut config) = (create_key(), self.configs[0].clone());
             config.peer_listen_address = peer.local_addr().unwrap();
             config.client_listen_address = listener.local_addr().unwrap();
             config.data_directory.set_file_name(format!("data-{}", key.get_public_key()));
@@ -154,6 +163,15 @@ async fn a_rotated_key_stops_its_process_and_the_new_key_votes_on_the_same_direc
     let certificate = commit_transaction(&client, cluster.sign_transfer(3)).await;
     assert_eq!((certificate.block.header.epoch, certificate.configurations.len()), (Epoch(1), 1));
     cluster.check_load(load, 1).await;
+}
+
+#[tokio::test]
+async fn a_genesis_key_that_is_added_again_at_another_index_starts_on_an_empty_directory() {
+    let mut cluster = Cluster::start(4).await;
+    let (client, key) = (cluster.create_client(), cluster.chain.validator_keys[2].clone());
+    cluster.remove_validators(&client, 2..3).await;
+    cluster.add_standbys(&client, 2..3).await;
+    cluster.add_standbys_with_keys(&client, 4..5, || key.clone()).await;
 }
 
 #[tokio::test]
