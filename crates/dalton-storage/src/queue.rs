@@ -59,13 +59,18 @@ impl<T> Queue<T> {
     /// Waits for items and returns all of them, or `None` once the queue is closed and empty.
     pub fn take_items(&self) -> Option<Vec<T>> {
         let is_idle = |state: &mut State<T>| !state.is_ready && !state.is_closed;
-        let mut state =
-            self.ready.wait_while(lock_mutex(&self.state), is_idle).expect(POISON_MESSAGE);
+        drop(self.ready.wait_while(lock_mutex(&self.state), is_idle).expect(POISON_MESSAGE));
+        Some(self.take_queued_items()).filter(|items| !items.is_empty())
+    }
+
+    /// Returns all items without waiting. A queue has one consumer.
+    pub fn take_queued_items(&self) -> Vec<T> {
+        let mut state = lock_mutex(&self.state);
         if state.size_bytes >= self.capacity_bytes {
             self.drained.notify_all();
         }
         (state.size_bytes, state.is_ready) = (0, false);
-        Some(std::mem::take(&mut state.items)).filter(|items| !items.is_empty())
+        std::mem::take(&mut state.items)
     }
 
     /// Refuses further items. The consumer still receives the queued ones.

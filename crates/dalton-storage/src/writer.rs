@@ -1,5 +1,6 @@
 //! The two writer threads, one per log, so that an entry without proposals waits for no batch.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
@@ -23,6 +24,14 @@ pub struct WalRequest {
     pub entry: LogEntry,
     /// The data log sync that must complete first.
     pub data_sync: Option<PendingSync>,
+}
+
+impl WalRequest {
+    /// Returns whether the entry can be written without waiting for the data log.
+    fn poll_data_sync(&mut self) -> bool {
+        self.data_sync.take_if(|data_sync| data_sync.0.try_recv().is_ok());
+        self.data_sync.is_none()
+    }
 }
 
 /// A sync of the data log that has been requested.
@@ -110,28 +119,20 @@ impl Writers {
 
     fn write_wal(&self, mut wal: Wal) -> Result<()> {
         while let Some(requests) = self.wal_queue.take_items() {
-            let mut group: Option<(u64, LogEntry)> = None;
-            for WalRequest { sequence, mut entry, data_sync } in requests {
-                if let Some(data_sync) = data_sync {
-                    // Earlier entries must not wait for this entry's batches.
-                    self.persist_group(&mut wal, group.take())?;
-                    data_sync.wait_for_completion()?;
+            let mut requests = VecDeque::from(requests);
+            while let Some(WalRequest { mut sequence, mut entry, data_sync }) = requests.pop_front()
+            {
+                data_sync.map(PendingSync::wait_for_completion).transpose()?;
+                requests.extend(self.wal_queue.take_queued_items());
+                // Later entries share this sync, unless it would have to wait for their batches.
+                while let Some(later) = requests.pop_front_if(WalRequest::poll_data_sync) {
+                    (sequence, entry.voting_state) = (later.sequence, later.entry.voting_state);
+                    entry.proposals.extend(later.entry.proposals);
                 }
-                if let Some((_, earlier)) = group {
-                    entry.proposals.splice(..0, earlier.proposals);
-                }
-                group = Some((sequence, entry));
+                let data_sync_point = *lock_mutex(&self.data_sync_point);
+                wal.persist_entry(entry, data_sync_point)?;
+                self.report_event(StorageEvent::Persisted { sequence });
             }
-            self.persist_group(&mut wal, group)?;
-        }
-        Ok(())
-    }
-
-    fn persist_group(&self, wal: &mut Wal, group: Option<(u64, LogEntry)>) -> Result<()> {
-        if let Some((sequence, entry)) = group {
-            let data_sync_point = *lock_mutex(&self.data_sync_point);
-            wal.persist_entry(entry, data_sync_point)?;
-            self.report_event(StorageEvent::Persisted { sequence });
         }
         Ok(())
     }

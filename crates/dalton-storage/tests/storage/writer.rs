@@ -1,9 +1,10 @@
 //! The queues and threads: ordering, backpressure and failure.
 
 use std::fs;
+use std::sync::mpsc::channel;
 use std::thread;
 
-use dalton_storage::{StorageError, StorageEvent};
+use dalton_storage::{Storage, StorageError, StorageEvent};
 use dalton_types::Height;
 
 use crate::support::*;
@@ -118,4 +119,28 @@ fn blocks_are_stored_in_any_order_and_only_once() {
     let expected = read_data_files();
     store_blocks(&mut (0..60));
     assert!(read_data_files().eq(expected));
+}
+
+#[test]
+fn queued_entries_whose_batches_are_durable_share_one_sync() {
+    let fixture = Fixture::new();
+    // The log's thread blocks in its first report, until `resume_sender` is dropped.
+    let ((event_sender, events), (resume_sender, resume)) = (channel(), channel::<()>());
+    let handle_event = move |event| {
+        let _ = (event_sender.send(event), resume.recv());
+    };
+    let (mut storage, _) = Storage::open(&fixture.config, handle_event).unwrap();
+    storage.persist_entry(0, create_entry(0, Vec::new()));
+    events.recv_timeout(TIMEOUT).unwrap();
+    let proposals: Vec<_> = BLOCKS[..32].iter().map(|block| create_proposal(block)).collect();
+    for (proposal, sequence) in proposals.iter().zip(1..) {
+        storage.persist_entry(sequence, create_entry(sequence, vec![proposal.clone()]));
+    }
+    // This waits for all earlier syncs of the data log.
+    storage.get_snapshot_store().write_snapshot(Height(0), |_| Ok(())).unwrap();
+    drop(resume_sender);
+    let event = events.recv_timeout(TIMEOUT).unwrap();
+    assert!(matches!(event, StorageEvent::Persisted { sequence: 32 }), "{event:?}");
+    drop(storage);
+    assert_eq!(fixture.open_session().recovered.proposals, proposals);
 }
