@@ -134,7 +134,7 @@ impl Node {
             }
             result => result?,
         };
-        let secrets = load_secrets(&storage, &mut recovered.voting_state);
+        let secrets = load_secrets(&storage)?;
         if recovered.voting_state.requires_rejoin {
             tracing::warn!(
                 "the data directory does not show this validator's earlier votes, so it follows \

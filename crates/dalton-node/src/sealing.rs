@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use dalton_sealing::{Job, Lane, Secrets};
 use dalton_storage::Storage;
-use dalton_types::VotingState;
 use dalton_validator::Event;
 
 use crate::NodeError;
@@ -53,15 +52,13 @@ impl SealingWorkers {
     }
 }
 
-/// Damaged secrets require a `Rejoin`, which makes the others deal this validator new shares.
-pub fn load_secrets(storage: &Storage, voting_state: &mut VotingState) -> Secrets {
-    let read_secrets = || -> Result<_, Box<dyn std::error::Error>> {
-        let bytes = storage.get_secret_store().read_secrets()?;
-        Ok(bytes.map(|bytes| Secrets::decode_bytes(&bytes)).transpose()?.unwrap_or_default())
-    };
-    read_secrets().unwrap_or_else(|error| {
-        tracing::error!(%error, "the sealing secrets are unreadable, so this validator rejoins");
-        voting_state.requires_rejoin = true;
-        Secrets::default()
-    })
+/// Damaged secrets count as missing ones: the validator keeps voting, and asks for new shares.
+pub fn load_secrets(storage: &Storage) -> Result<Secrets, NodeError> {
+    match storage.get_secret_store().read_secrets(Secrets::decode_bytes) {
+        Err(error) if error.is_damage() => {
+            tracing::error!(%error, "the sealing secrets are damaged, so their shares are lost");
+            Ok(Secrets::default())
+        }
+        result => Ok(result?.unwrap_or_default()),
+    }
 }

@@ -49,7 +49,7 @@ pub fn recover_data_log(directory: &Directory, synced_position: Position) -> Res
         synced_position = synced_position.max(file.find_synced_position(first_offset)?);
     }
 
-    let pruned = PrunedPrefix::read(directory);
+    let pruned = PrunedPrefix::read(directory)?;
     let retained_segments = pruned.first_segment..last_segment + 1;
     let (segment, checkpoint) = find_checkpoint(directory, retained_segments.clone())?;
     let replay = |index: &Index, first_segment, checkpoint| {
@@ -227,7 +227,7 @@ pub fn scan_segment(
             let item_position =
                 frame.get_body_position().add_bytes((frame.body.len() - start.len()) as u64);
             let item = Item::deserialize(&mut remaining).map_err(|error| {
-                StorageError::from_corruption(&file.path, item_position.offset, error)
+                StorageError::from_unknown_format(&file.path, item_position.offset, error)
             })?;
             let item_bytes = &start[..start.len() - remaining.len()];
             visit_item(item, Location::new(directory.salt, item_position, item_bytes), position)?;

@@ -1,18 +1,21 @@
 //! The data directory: its manifest, lock and file names, and atomic file replacement.
 
 use std::fs::{self, File, TryLockError};
-use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{ChainContext, ChainId, ValidatorIndex};
+use dalton_types::{ChainContext, ChainId, ValidatorIndex, decode};
 
 use crate::error::{IoContext, Result, StorageError};
 use crate::frame::Salt;
+use crate::index::INDEX_FILE;
+use crate::sectors::read_file;
 
-pub const FORMAT_VERSION: u32 = 1;
+/// It must increase in each release that can write anything that the previous one cannot read.
+/// Opening raises both manifests to it before any other write, so older releases refuse the directory.
+pub const FORMAT_VERSION: u32 = 2;
 
 const MANIFEST_FILE: &str = "manifest";
 /// Without the salt no other file is readable, so the manifest is stored twice.
@@ -86,7 +89,7 @@ impl Directory {
         let lock = lock_directory(root)?;
         let directory = Self { config: config.clone(), salt: Salt(rand::random()), lock };
         let marker_path = root.join(CREATION_MARKER_FILE);
-        let was_interrupted = marker_path.exists() && !root.join(MANIFEST_FILE).exists();
+        let was_interrupted = is_creation_interrupted(root)?;
         for entry in fs::read_dir(root).add_context("list", root)? {
             // The root of a new file system holds this.
             if entry.add_context("list", root)?.file_name() != "lost+found" && !was_interrupted {
@@ -105,8 +108,15 @@ impl Directory {
 
     pub fn finish_creation(&self) -> Result<()> {
         self.write_manifests()?;
+        self.remove_creation_marker()
+    }
+
+    fn remove_creation_marker(&self) -> Result<()> {
         let marker_path = self.get_path(CREATION_MARKER_FILE);
-        fs::remove_file(&marker_path).add_context("remove", &marker_path)
+        match fs::remove_file(&marker_path).add_context("remove", &marker_path) {
+            Ok(()) | Err(StorageError::MissingFile(_)) => sync_path(&self.config.directory),
+            Err(error) => Err(error),
+        }
     }
 
     fn write_manifests(&self) -> Result<()> {
@@ -124,18 +134,22 @@ impl Directory {
 
     pub fn open(config: &StorageConfig) -> Result<Self> {
         let path = config.directory.clone();
-        let is_creating = path.join(CREATION_MARKER_FILE).exists();
-        let copies =
-            [MANIFEST_FILE, MANIFEST_COPY_FILE].map(|name| read_manifest(&path.join(name)));
+        if is_creation_interrupted(&path)? {
+            return Err(StorageError::NotInitialized(path));
+        }
+        let copies = [
+            read_manifest(&path.join(MANIFEST_FILE))?,
+            read_manifest(&path.join(MANIFEST_COPY_FILE))?,
+        ];
         let needs_repair = copies.iter().any(Result::is_err);
+        let needs_upgrade = copies.iter().flatten().any(|copy| copy.version < FORMAT_VERSION);
         let manifest = match copies {
-            [Ok(first), Ok(second)] if first != second => {
+            // The versions differ after an interrupted upgrade.
+            [Ok(first), Ok(second)] if first != (Manifest { version: first.version, ..second }) => {
                 let detail = format!("it differs from {MANIFEST_COPY_FILE}");
                 return Err(StorageError::from_corruption(&path.join(MANIFEST_FILE), 0, detail));
             }
-            [Err(StorageError::MissingFile(_)), copy]
-                if is_creating || matches!(copy, Err(StorageError::MissingFile(_))) =>
-            {
+            [Err(StorageError::MissingFile(_)), Err(StorageError::MissingFile(_))] => {
                 return Err(StorageError::NotInitialized(path));
             }
             [Ok(manifest), _] | [_, Ok(manifest)] => manifest,
@@ -152,14 +166,17 @@ impl Directory {
         let lock = lock_directory(&path)?;
         let directory = Self { config: config.clone(), salt: manifest.salt, lock };
         for name in [DATA_DIRECTORY, SNAPSHOT_DIRECTORY] {
-            if !path.join(name).exists() {
+            if read_file_size(&path.join(name))?.is_none() {
                 recreate_directory(&path.join(name))?;
             }
         }
         if needs_repair {
             tracing::warn!(path = %path.display(), "restoring a damaged manifest from its copy");
+        }
+        if needs_repair || needs_upgrade {
             directory.write_manifests()?;
         }
+        directory.remove_creation_marker()?;
         Ok(directory)
     }
 
@@ -169,13 +186,10 @@ impl Directory {
 
     /// Returns the content of a file with a checksum, or `None` if there is no such file.
     pub fn read_checked_file(&self, name: &str) -> Result<Option<Vec<u8>>> {
-        let path = self.get_path(name);
-        let bytes = match fs::read(&path).add_context("read", &path) {
-            Err(StorageError::MissingFile(_)) => return Ok(None),
-            result => result?,
-        };
-        let content = self.salt.decode_checked(&bytes).map(Some);
-        content.ok_or_else(|| StorageError::from_corruption(&path, 0, "the checksum fails"))
+        match read_checked_value(&self.get_path(name), self.salt) {
+            Err(StorageError::MissingFile(_)) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     pub fn get_numbered_path(&self, subdirectory: &str, number: u64) -> PathBuf {
@@ -213,7 +227,7 @@ impl Directory {
 
 /// Returns the index that the data directory `root` is bound to, if it has a readable manifest.
 pub fn read_validator_index(root: &Path) -> Option<ValidatorIndex> {
-    let read_index = |name| Some(read_manifest(&root.join(name)).ok()?.validator);
+    let read_index = |name| Some(read_manifest(&root.join(name)).ok()?.ok()?.validator);
     [MANIFEST_FILE, MANIFEST_COPY_FILE].into_iter().find_map(read_index)
 }
 
@@ -239,35 +253,68 @@ fn lock_directory(path: &Path) -> Result<File> {
     }
 }
 
-fn read_manifest(path: &Path) -> Result<Manifest> {
-    let mut bytes = Vec::new();
-    let file = File::open(path).add_context("open", path)?;
-    file.take(MAX_MANIFEST_BYTES).read_to_end(&mut bytes).add_context("read", path)?;
+/// Returns `None` if nothing is at `path`. Unlike [`Path::exists`], it reports other errors.
+pub fn read_file_size(path: &Path) -> Result<Option<u64>> {
+    match fs::metadata(path).add_context("stat", path) {
+        Err(StorageError::MissingFile(_)) => Ok(None),
+        result => Ok(Some(result?.len())),
+    }
+}
+
+/// Releases through 0.3.0 can leave the marker in a directory that they go on to use. So it does
+/// not count beside indexed blocks.
+fn is_creation_interrupted(root: &Path) -> Result<bool> {
+    let read_size = |name| read_file_size(&root.join(name));
+    Ok(read_size(CREATION_MARKER_FILE)?.is_some()
+        && read_size(MANIFEST_FILE)?.is_none()
+        && read_size(INDEX_FILE)?.unwrap_or(0) == 0)
+}
+
+/// Reads a file that holds the result of [`Salt::encode_checked`].
+pub fn read_checked_value<T: BorshDeserialize>(path: &Path, salt: Salt) -> Result<T> {
+    let bytes = read_file(path, u64::MAX)?;
+    let content = salt.strip_checksum(&bytes);
+    decode(content.ok_or_else(|| StorageError::from_corruption(path, 0, "the checksum fails"))?)
+        .map_err(|error| StorageError::from_unknown_format(path, 0, error))
+}
+
+/// An inner error is damage, which the other copy may repair. An outer one forbids opening.
+fn read_manifest(path: &Path) -> Result<Result<Manifest>> {
+    let bytes = match read_file(path, MAX_MANIFEST_BYTES) {
+        Err(error) if error.is_damage() => return Ok(Err(error)),
+        result => result?,
+    };
     match <([u8; 8], u32)>::deserialize(&mut &bytes[..]) {
-        Ok((MANIFEST_MAGIC, found)) if found != FORMAT_VERSION => {
-            Err(StorageError::UnsupportedVersion { path: path.to_owned(), found })
+        Ok((MANIFEST_MAGIC, found)) if !(1..=FORMAT_VERSION).contains(&found) => {
+            let error = StorageError::UnsupportedVersion { path: path.to_owned(), found };
+            if MANIFEST_SALT.strip_checksum(&bytes).is_some() { Err(error) } else { Ok(Err(error)) }
         }
-        _ => MANIFEST_SALT
+        _ => Ok(MANIFEST_SALT
             .decode_checked(&bytes)
-            .ok_or_else(|| StorageError::from_corruption(path, 0, "the manifest is invalid")),
+            .ok_or_else(|| StorageError::from_corruption(path, 0, "the manifest is invalid"))),
     }
 }
 
 /// Leaves an empty directory at `path`. A crash leaves the whole old content or none of it.
 pub fn recreate_directory(path: &Path) -> Result<()> {
-    let parent = path.parent().expect("the path is inside the data directory");
+    remove_directory(path)?;
+    fs::create_dir(path).add_context("create", path)?;
+    sync_path(path.parent().expect("the path is inside the data directory"))
+}
+
+/// Durably removes the directory at `path`, if any. A crash leaves all of it or nothing at `path`.
+pub fn remove_directory(path: &Path) -> Result<()> {
     let discarded_path = path.with_extension("discarded");
     let remove_discarded =
         || match fs::remove_dir_all(&discarded_path).add_context("remove", &discarded_path) {
             Err(StorageError::MissingFile(_)) => Ok(()),
             result => result,
         };
-    if path.exists() {
+    if read_file_size(path)?.is_some() {
         remove_discarded()?;
         fs::rename(path, &discarded_path).add_context("rename", path)?;
+        sync_path(path.parent().expect("the path is inside the data directory"))?;
     }
-    fs::create_dir(path).add_context("create", path)?;
-    sync_path(parent)?;
     remove_discarded()
 }
 

@@ -19,8 +19,14 @@ pub enum StorageError {
     NotInitialized(PathBuf),
     #[error("the data directory {0} is locked by another process")]
     Locked(PathBuf),
-    #[error("{path} has format version {found}, but this release reads version {FORMAT_VERSION}")]
+    #[error(
+        "{path} has format version {found}, but this release reads versions 1 to {FORMAT_VERSION}"
+    )]
     UnsupportedVersion { path: PathBuf, found: u32 },
+    #[error(
+        "{path} has intact data of an unknown format at offset {offset}, probably from a newer release: {detail}"
+    )]
+    UnknownFormat { path: PathBuf, offset: u64, detail: String },
     #[error("the data directory {path} belongs to chain {found}, not to chain {expected}")]
     WrongChain { path: PathBuf, found: ChainId, expected: ChainId },
     #[error("the data directory {path} belongs to validator {found}, not to validator {expected}")]
@@ -42,6 +48,11 @@ impl StorageError {
 
     pub(crate) fn from_corruption(path: &Path, offset: u64, detail: impl ToString) -> Self {
         Self::Corrupt { path: path.to_owned(), offset, detail: detail.to_string() }
+    }
+
+    /// For bytes that pass their checksum and do not decode. They must not be repaired.
+    pub(crate) fn from_unknown_format(path: &Path, offset: u64, detail: impl ToString) -> Self {
+        Self::UnknownFormat { path: path.to_owned(), offset, detail: detail.to_string() }
     }
 }
 

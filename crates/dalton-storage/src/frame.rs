@@ -14,10 +14,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{decode, encode};
 use memmap2::{Advice, MmapMut};
 use rustix::fs::OFlags;
-use rustix::io::Errno;
 use twox_hash::XxHash3_64;
 
 use crate::error::{IoContext, Result, StorageError};
+use crate::sectors::is_device_error;
 
 pub const PAGE_BYTES: usize = 4096;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -50,8 +50,13 @@ impl Salt {
     }
 
     pub fn decode_checked<T: BorshDeserialize>(self, bytes: &[u8]) -> Option<T> {
+        decode(self.strip_checksum(bytes)?).ok()
+    }
+
+    /// Returns the bytes before the checksum, if that is valid.
+    pub fn strip_checksum(self, bytes: &[u8]) -> Option<&[u8]> {
         let (content, checksum) = bytes.split_last_chunk::<CHECKSUM_BYTES>()?;
-        (self.compute_checksum(content).to_le_bytes() == *checksum).then(|| decode(content).ok())?
+        (self.compute_checksum(content).to_le_bytes() == *checksum).then_some(content)
     }
 }
 
@@ -215,7 +220,7 @@ impl FrameWriter {
 pub fn read_bytes_at(file: &File, path: &Path, bytes: &mut [u8], offset: u64) -> Result<bool> {
     match file.read_exact_at(bytes, offset) {
         Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
-        Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => Ok(false),
+        Err(error) if is_device_error(&error) => Ok(false),
         result => result.map(|()| true).add_context("read", path),
     }
 }

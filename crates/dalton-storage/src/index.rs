@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,8 +11,9 @@ use rustix::fs::{FallocateFlags, fallocate};
 use crate::data_recovery::{open_segment, scan_segment};
 use crate::directory::Directory;
 use crate::error::{IoContext, Result, StorageError};
-use crate::frame::{CHECKSUM_BYTES, Position, Salt, read_bytes_at};
+use crate::frame::{CHECKSUM_BYTES, PAGE_BYTES, Position, Salt, read_bytes_at};
 use crate::item::{Item, Location, TransactionFilter};
+use crate::sectors::overwrite_bytes_at;
 
 pub const INDEX_FILE: &str = "index";
 const ENTRY_BYTES: usize = 96 + CHECKSUM_BYTES;
@@ -96,12 +96,15 @@ impl Index {
 
     pub fn write_entry(&self, entry: &IndexEntry) -> Result<()> {
         let bytes = self.salt.encode_checked(entry);
-        self.file.write_all_at(&bytes, get_offset(entry.height)).add_context("write", &self.path)
+        overwrite_bytes_at(&self.file, &bytes, get_offset(entry.height))
+            .add_context("write", &self.path)
     }
 
     /// Frees the disk space of the entries through `last_height`. The file keeps its length.
     pub fn free_entries(&self, last_height: Height) -> Result<()> {
-        let size_bytes = get_offset(last_height.add_blocks(1));
+        // Zeroing a part of a page frees nothing, and fails if its sector is unreadable.
+        let end_offset = get_offset(last_height.add_blocks(1));
+        let size_bytes = end_offset - end_offset % PAGE_BYTES as u64;
         if size_bytes == 0 {
             return Ok(());
         }

@@ -131,6 +131,6 @@ impl<'a> ItemReader<'a> {
         if self.directory.salt.compute_checksum(&bytes) != location.checksum {
             return Err(self.create_error(location, "the item fails its checksum"));
         }
-        decode(&bytes).map_err(|error| self.create_error(location, error))
+        decode(&bytes).map_err(|error| StorageError::from_unknown_format(&path, offset, error))
     }
 }

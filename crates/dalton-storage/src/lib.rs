@@ -16,9 +16,11 @@ mod pruning;
 mod queue;
 mod reader;
 mod secrets;
+mod sectors;
 mod snapshot;
 mod storage;
 mod sync_marker;
+mod tail_copy;
 mod wal;
 mod writer;
 

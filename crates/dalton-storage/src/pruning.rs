@@ -10,8 +10,10 @@ use dalton_types::Height;
 
 use crate::BlockReader;
 use crate::data_recovery::read_checkpoint;
-use crate::directory::{DATA_DIRECTORY, Directory, recreate_directory, write_atomically};
-use crate::error::{IoContext, Result};
+use crate::directory::{
+    DATA_DIRECTORY, Directory, read_checked_value, recreate_directory, write_atomically,
+};
+use crate::error::{IoContext, Result, StorageError};
 use crate::frame::Salt;
 
 /// Without the record, every pruned segment would count as missing, so it is stored twice.
@@ -33,13 +35,20 @@ pub struct PrunedPrefix {
 
 impl PrunedPrefix {
     /// Returns the newer valid copy. With none, pruned blocks are gaps until they are pruned again.
-    pub fn read(directory: &Directory) -> Self {
-        let read_copy = |name| {
-            let bytes = fs::read(directory.get_path(PREFIX_DIRECTORY).join(name)).ok()?;
-            let (version, prefix): (u8, Self) = get_salt(directory).decode_checked(&bytes)?;
-            (version == PREFIX_VERSION).then_some(prefix)
-        };
-        PREFIX_FILES.into_iter().filter_map(read_copy).max().unwrap_or_default()
+    pub fn read(directory: &Directory) -> Result<Self> {
+        let mut newest = Self::default();
+        for path in PREFIX_FILES.map(|name| directory.get_path(PREFIX_DIRECTORY).join(name)) {
+            match read_checked_value(&path, get_salt(directory)) {
+                Ok((PREFIX_VERSION, prefix)) => newest = newest.max(prefix),
+                Ok((version, _)) => {
+                    let detail = format!("the record has version {version}");
+                    return Err(StorageError::from_unknown_format(&path, 0, detail));
+                }
+                Err(error) if error.is_damage() => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(newest)
     }
 
     fn write(self, directory: &Directory) -> Result<()> {

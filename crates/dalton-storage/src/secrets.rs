@@ -4,10 +4,11 @@ use std::fs::{self, DirBuilder, Permissions};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::sync::Arc;
 
+use dalton_types::DecodeError;
 use zeroize::Zeroizing;
 
 use crate::directory::{Directory, replace_file, sync_path};
-use crate::error::{IoContext, Result};
+use crate::error::{IoContext, Result, StorageError};
 
 const SECRETS_DIRECTORY: &str = "sealing";
 const SECRETS_FILE: &str = "sealing/secrets";
@@ -34,7 +35,13 @@ impl SecretStore {
     }
 
     /// Returns `None` if no secrets have been written.
-    pub fn read_secrets(&self) -> Result<Option<Zeroizing<Vec<u8>>>> {
-        Ok(self.directory.read_checked_file(SECRETS_FILE)?.map(Zeroizing::new))
+    pub fn read_secrets<T>(
+        &self,
+        decode_secrets: impl FnOnce(&[u8]) -> std::result::Result<T, DecodeError>,
+    ) -> Result<Option<T>> {
+        let bytes = self.directory.read_checked_file(SECRETS_FILE)?.map(Zeroizing::new);
+        bytes.map(|bytes| decode_secrets(&bytes)).transpose().map_err(|error| {
+            StorageError::from_unknown_format(&self.directory.get_path(SECRETS_FILE), 0, error)
+        })
     }
 }

@@ -6,12 +6,12 @@
 //! power loss.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use crate::directory::Directory;
 use crate::error::{IoContext, Result};
 use crate::frame::{CHECKSUM_BYTES, Position, Salt, read_bytes_at};
+use crate::sectors::overwrite_bytes_at;
 
 const MARKER_FILE: &str = "synced";
 const MARKER_BYTES: usize = 16 + CHECKSUM_BYTES;
@@ -24,10 +24,15 @@ pub struct SyncMarker {
 
 impl SyncMarker {
     pub fn open(directory: &Directory, subdirectory: &str) -> Result<Self> {
-        let path = directory.get_path(subdirectory).join(MARKER_FILE);
+        let salt = directory.salt.derive_for_directory(subdirectory);
+        Self::open_in(&directory.get_path(subdirectory), salt)
+    }
+
+    pub fn open_in(log_directory: &Path, salt: Salt) -> Result<Self> {
+        let path = log_directory.join(MARKER_FILE);
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
         let file = file.add_context("open", &path)?;
-        Ok(Self { file, path, salt: directory.salt.derive_for_directory(subdirectory) })
+        Ok(Self { file, path, salt })
     }
 
     /// Returns the start of the log if the marker is new or invalid, because its write can be torn.
@@ -39,6 +44,6 @@ impl SyncMarker {
 
     pub fn write_position(&self, synced_position: Position) -> Result<()> {
         let bytes = self.salt.encode_checked(&synced_position);
-        self.file.write_all_at(&bytes, 0).add_context("write", &self.path)
+        overwrite_bytes_at(&self.file, &bytes, 0).add_context("write", &self.path)
     }
 }

@@ -3,25 +3,33 @@
 //! Segment `n` overwrites file `n % 2`. Both files are written in full in advance, so a sync
 //! changes no file system metadata. The first frame of a segment holds all live state, which makes
 //! the previous segment obsolete as soon as that frame is synced. Each frame is synced before the
-//! next is written, so a crash leaves at most one torn frame and no valid frame after it.
+//! next is written, so a crash leaves at most one torn frame and no valid frame after it. A
+//! [copy](crate::tail_copy) of that frame is synced with it.
 
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::{fs, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{Height, LogEntry, Proposal, Timestamp, VotingState, decode};
 
 use crate::data_log::SyncPoint;
-use crate::directory::{Directory, WAL_DIRECTORY, recreate_directory, sync_path, write_atomically};
-use crate::error::{Result, StorageError};
+use crate::directory::{
+    Directory, WAL_DIRECTORY, read_file_size, recreate_directory, remove_directory, sync_path,
+    write_atomically,
+};
+use crate::error::{IoContext, Result, StorageError};
 use crate::frame::{FrameBuffer, FrameReader, FrameWriter, Position, Salt};
 use crate::sync_marker::SyncMarker;
+use crate::tail_copy::{TailCopyWriter, read_last_copy};
 
 /// A segment ends when the frames after its first one have this size.
 const SEGMENT_BYTES: u64 = 1 << 20;
 /// The initial size of a file. It grows if the live proposals need more.
 const FILE_BYTES: usize = 3 << 19;
+/// Holds a log that was found damaged, until its replacement records a vote.
+const DAMAGED_DIRECTORY: &str = "wal.damaged";
 
 struct WalRecord {
     /// The data log was durable below this position, with all that the entry depends on.
@@ -60,6 +68,7 @@ pub struct WalState {
     pub voting_state: VotingState,
     pub proposals: Vec<Proposal>,
     segment: u64,
+    last_copy_index: usize,
 }
 
 impl WalState {
@@ -81,24 +90,51 @@ impl WalState {
     /// Reads the log. A damaged one is replaced with one that requires a `Rejoin`; a crash meanwhile
     /// leaves the old log, the new one, or another damaged one.
     pub fn recover(directory: &Arc<Directory>) -> Result<Self> {
-        match Self::read(directory) {
+        let mut state = match Self::read(directory, WAL_DIRECTORY) {
             Err(error) if error.is_damage() => {
                 tracing::error!(%error, "the write-ahead log is damaged, so voting needs a Rejoin");
-                recreate_directory(&directory.get_path(WAL_DIRECTORY))?;
+                let [path, damaged_path] =
+                    [WAL_DIRECTORY, DAMAGED_DIRECTORY].map(|name| directory.get_path(name));
+                if read_file_size(&path)?.is_some() && read_file_size(&damaged_path)?.is_none() {
+                    fs::rename(&path, &damaged_path).add_context("rename", &path)?;
+                }
+                recreate_directory(&path)?;
                 Wal::create(directory, VotingState::create_for_rejoin())?;
-                Self::read(directory)
+                Self::read(directory, WAL_DIRECTORY)?
             }
-            result => result,
+            result => result?,
+        };
+        if state.voting_state.requires_rejoin {
+            match Self::read(directory, DAMAGED_DIRECTORY) {
+                Err(error) if error.is_damage() => {}
+                result => state.restore_votes(result?),
+            }
         }
+        Ok(state)
     }
 
-    fn read(directory: &Directory) -> Result<Self> {
-        let open_file =
-            |segment| FrameReader::open(&get_path(directory, segment), get_salt(directory));
+    /// A device can fail reads for a while, and a `Rejoin` may have no quorum.
+    fn restore_votes(&mut self, replaced: Self) {
+        tracing::warn!("the replaced write-ahead log is readable again, so its votes are restored");
+        let (state, old_state) = (&mut self.voting_state, replaced.voting_state);
+        state.requires_rejoin = old_state.requires_rejoin;
+        (state.epoch, state.view) = (old_state.epoch, old_state.view);
+        state.last_prepared = old_state.last_prepared;
+        state.highest_certificate = old_state.highest_certificate;
+        state.reserved_slot_ms = state.reserved_slot_ms.max(old_state.reserved_slot_ms);
+        self.proposals = replaced.proposals;
+    }
+
+    fn read(directory: &Directory, subdirectory: &str) -> Result<Self> {
+        let open_file = |segment| {
+            let path = directory.get_numbered_path(subdirectory, segment);
+            FrameReader::open(&path, get_salt(directory))
+        };
         let files = [open_file(0)?, open_file(1)?];
         let get_file = |segment: u64| &files[(segment % 2) as usize];
 
-        let mut synced_position = SyncMarker::open(directory, WAL_DIRECTORY)?.read_position()?;
+        let (root, salt) = (directory.get_path(subdirectory), get_salt(directory));
+        let mut synced_position = SyncMarker::open_in(&root, salt)?.read_position()?;
         let mut state = Self::default();
         for file in &files {
             synced_position = synced_position.max(file.find_synced_position(0)?);
@@ -112,14 +148,27 @@ impl WalState {
         let file = get_file(state.segment);
         let mut position = Position::from_segment(state.segment);
         while let Some(frame) = file.read_frame(position)? {
-            let record = decode(&frame.body)
-                .map_err(|error| StorageError::from_corruption(&file.path, position.offset, error));
+            let record = decode(&frame.body).map_err(|error| {
+                StorageError::from_unknown_format(&file.path, position.offset, error)
+            });
             state.apply_record(record?);
             position = frame.get_end_position();
         }
         if position < synced_position || position.offset == 0 {
             let position = position.max(Position::from_segment(synced_position.segment));
             return Err(get_file(position.segment).create_lost_frame_error(position));
+        }
+
+        if let Some(copy) = read_last_copy(&root, salt)? {
+            state.last_copy_index = copy.file_index;
+            // The first frame of a segment holds all live state, and any other needs those before it.
+            if copy.position > position && copy.position.offset > 0 {
+                return Err(get_file(copy.position.segment).create_lost_frame_error(copy.position));
+            }
+            if copy.position >= position {
+                state.segment = state.segment.max(copy.position.segment.saturating_sub(1));
+                state.apply_record(copy.record);
+            }
         }
         Ok(state)
     }
@@ -131,6 +180,9 @@ pub struct Wal {
     writer: FrameWriter,
     buffer: FrameBuffer,
     marker: SyncMarker,
+    tail_copies: TailCopyWriter,
+    /// Whether [`DAMAGED_DIRECTORY`] may exist.
+    has_damaged_log: bool,
     /// The offset from which no frame of the current segment starts.
     segment_end_offset: u64,
 }
@@ -157,13 +209,18 @@ impl Wal {
         let mut wal = Self {
             writer: FrameWriter::open(&path, get_salt(&directory), Position::default())?,
             marker: SyncMarker::open(&directory, WAL_DIRECTORY)?,
+            tail_copies: TailCopyWriter::open(
+                &directory.get_path(WAL_DIRECTORY),
+                get_salt(&directory),
+                state.last_copy_index,
+            )?,
+            has_damaged_log: true,
             buffer: FrameBuffer::default(),
             segment_end_offset: 0,
             directory,
             state,
         };
         wal.start_segment()?;
-        wal.sync_frames()?;
         Ok(wal)
     }
 
@@ -176,22 +233,20 @@ impl Wal {
         let record = WalRecord { data_position: data.position, entry };
         let is_segment_full = self.writer.position.offset >= self.segment_end_offset;
         if !is_segment_full {
-            self.buffer.append_value(&record);
-            self.writer.write_frame(&mut self.buffer)?;
+            self.persist_record(&record)?;
         }
         self.state.apply_record(record);
         self.state.drop_committed_proposals(data.height);
         if is_segment_full {
             self.start_segment()?;
         }
-        self.sync_frames()
+        Ok(())
     }
 
     fn start_segment(&mut self) -> Result<()> {
         self.state.segment += 1;
-        let WalState { data_position, ref voting_state, ref proposals, segment } = self.state;
+        let WalState { data_position, ref voting_state, ref proposals, segment, .. } = self.state;
         let entry = LogEntry { voting_state: voting_state.clone(), proposals: proposals.clone() };
-        self.buffer.append_value(&WalRecord { data_position, entry });
 
         let path = get_path(&self.directory, segment);
         let synced_position = self.writer.synced_position;
@@ -199,13 +254,28 @@ impl Wal {
             FrameWriter::open(&path, get_salt(&self.directory), Position::from_segment(segment))?;
         // If this frame is torn, recovery must find nothing that claims the new segment.
         self.writer.synced_position = synced_position;
-        self.writer.write_frame(&mut self.buffer)?;
+        self.persist_record(&WalRecord { data_position, entry })?;
         self.segment_end_offset = self.writer.position.offset + SEGMENT_BYTES;
         Ok(())
     }
 
-    fn sync_frames(&mut self) -> Result<()> {
-        self.writer.sync_frames(self.directory.config.extra_sync_latency)?;
+    fn persist_record(&mut self, record: &WalRecord) -> Result<()> {
+        let copy_writer =
+            self.tail_copies.write_copy(&mut self.buffer, self.writer.position, record)?;
+        self.buffer.append_value(record);
+        let config = &self.directory.config;
+        // The two syncs overlap, so that a vote waits for about one.
+        thread::scope(|scope| {
+            let sync_copy = || copy_writer.sync_frames(config.extra_sync_latency);
+            let copy_thread = thread::Builder::new().spawn_scoped(scope, sync_copy);
+            let copy_thread = copy_thread.add_context("start a thread for", &config.directory)?;
+            self.writer.write_frame(&mut self.buffer)?;
+            self.writer.sync_frames(config.extra_sync_latency)?;
+            copy_thread.join().expect("a sync does not panic")
+        })?;
+        if !record.entry.voting_state.requires_rejoin && std::mem::take(&mut self.has_damaged_log) {
+            remove_directory(&self.directory.get_path(DAMAGED_DIRECTORY))?;
+        }
         self.marker.write_position(self.writer.synced_position)
     }
 }

@@ -144,3 +144,27 @@ async fn without_a_quorum_a_validator_gives_only_certified_answers() {
     cluster.start_nodes(1..3).await;
     cluster.commit_transfers(1).await;
 }
+
+#[tokio::test]
+async fn unreadable_or_damaged_sealing_secrets_keep_the_voting_state() {
+    // With three validators, nothing could commit a Rejoin.
+    let mut cluster = Cluster::start(3).await;
+    let path = cluster.configs[0].data_directory.join("sealing/secrets");
+    wait_until(async || path.exists()).await;
+    cluster.stop_node(0);
+    fs::write(&path, b"damaged").unwrap();
+    cluster.start_node(0, None);
+    assert!(!cluster.wait_for_status(0, |_| true).await.is_rejoining);
+    cluster.commit_transfers(1).await;
+
+    // A symbolic link to itself fails with ELOOP, also for root.
+    cluster.stop_node(0);
+    let moved_path = path.with_extension("moved");
+    fs::rename(&path, &moved_path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    let error = dalton_node::Node::start(&cluster.configs[0], Default::default()).err().unwrap();
+    assert!(error.to_string().contains("sealing/secrets"), "{error}");
+    fs::rename(&moved_path, &path).unwrap();
+    cluster.start_node(0, None);
+    cluster.commit_transfers(1).await;
+}

@@ -127,6 +127,30 @@ proptest! {
 }
 
 #[test]
+fn damage_to_the_last_wal_frame_after_a_power_loss_forgets_no_entry() {
+    type ApplyDamage = fn(bytes: &mut Vec<u8>, old: &[u8]);
+    let damages: [ApplyDamage; 4] = [
+        |bytes, old| *bytes.iter_mut().zip(old).find(|(new, old)| *new != *old).unwrap().0 ^= 1,
+        |bytes, old| *bytes = old.to_vec(),
+        |bytes, _| bytes.fill(0),
+        |bytes, _| bytes.truncate(PAGE_BYTES),
+    ];
+    for (index, Interval { before, after }) in WAL_INTERVALS.iter().enumerate() {
+        let written_paths = after.keys().filter(|&path| before[path] != after[path]);
+        for (path, damage) in written_paths.flat_map(|path| damages.map(|damage| (path, damage))) {
+            let (mut image, marker_path) = (after.clone(), Path::new("wal/synced"));
+            damage(image.get_mut(path).unwrap(), &before[path]);
+            image.insert(marker_path.into(), WAL_INTERVALS[0].before[marker_path].clone());
+            let recovered = Fixture::from_image(&image).open_session().recovered;
+            if !recovered.voting_state.requires_rejoin {
+                assert_eq!(recovered.voting_state.view.0 as usize, index + 5, "{path:?}");
+                assert_eq!(recovered.proposals, [create_proposal(&BLOCKS[3])]);
+            }
+        }
+    }
+}
+
+#[test]
 fn wal_intervals_overwrite_both_files() {
     for path in ["wal/000000000000", "wal/000000000001"].map(Path::new) {
         let changes_first_page = |interval: &Interval| {

@@ -59,7 +59,7 @@ fn open_refuses_another_validator_chain_or_version() {
     fixture.flip_byte("manifest", 8);
     assert!(matches!(
         fixture.get_open_error(),
-        StorageError::UnsupportedVersion { found: 254, .. }
+        StorageError::UnsupportedVersion { found: 253, .. }
     ));
 }
 
@@ -80,4 +80,78 @@ fn open_refuses_the_files_of_another_directory() {
     let (fixture, other) = (Fixture::new(), Fixture::new());
     fs::copy(other.get_path("manifest"), fixture.get_path("manifest")).unwrap();
     assert!(matches!(fixture.get_open_error(), StorageError::Corrupt { .. }));
+}
+
+#[test]
+fn a_leftover_creation_marker_and_a_lost_manifest_erase_nothing() {
+    // In the first case the marker predates a start, and the directory holds only a vote.
+    for block_count in [0, 3] {
+        let fixture = Fixture::new();
+        fs::write(fixture.get_path("creating"), []).unwrap();
+        let mut session = fixture.open_session();
+        session.commit_blocks(&BLOCKS[..block_count]);
+        session.persist_view(7, Vec::new());
+        drop(session);
+        if block_count > 0 {
+            fs::write(fixture.get_path("creating"), []).unwrap();
+        }
+        fs::remove_file(fixture.get_path("manifest")).unwrap();
+        let result = Storage::create_for_rejoin(&fixture.config);
+        assert!(matches!(result, Err(StorageError::NotEmpty(_))));
+        let session = fixture.open_session();
+        assert_eq!(session.recovered.voting_state.view.0, 7);
+        check_blocks(&session.reader, &BLOCKS[..block_count]).unwrap();
+    }
+}
+
+#[test]
+fn a_replaced_log_that_becomes_readable_is_used_unless_the_validator_has_voted_since() {
+    for has_voted in [false, true] {
+        let fixture = Fixture::new();
+        fixture.open_session().prepare_block(&BLOCKS[0]);
+        fixture.flip_byte("wal/000000000000", 0);
+        let mut damaged_image = fixture.capture_image();
+        let mut session = fixture.open_session();
+        assert!(session.recovered.voting_state.requires_rejoin);
+        if has_voted {
+            session.persist_view(2, Vec::new());
+        }
+        let mut entry = create_entry(3, Vec::new());
+        entry.voting_state.requires_rejoin = true;
+        session.storage.persist_entry(3, entry);
+        session.wait_until_persisted(3);
+        drop(session);
+
+        assert_eq!(fixture.get_path("wal.damaged").exists(), !has_voted);
+        if !has_voted {
+            let expected = damaged_image.remove(std::path::Path::new("wal/000000000000"));
+            assert!(fs::read(fixture.get_path("wal.damaged/000000000000")).ok() == expected);
+            fixture.flip_byte("wal.damaged/000000000000", 0);
+        }
+        for _ in 0..2 {
+            let recovered = fixture.open_session().recovered;
+            assert_eq!(recovered.voting_state.requires_rejoin, has_voted);
+            assert_eq!(recovered.voting_state.reserved_slot_ms.0, 3);
+            if !has_voted {
+                assert_eq!(recovered.voting_state.view.0, 1);
+                assert_eq!(recovered.proposals, [create_proposal(&BLOCKS[0])]);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_failed_read_is_not_damage() {
+    // A symbolic link to itself fails with ELOOP, also for root.
+    for path in ["manifest", "data/manifest", "pruned/0"] {
+        let fixture = Fixture::new();
+        fs::create_dir(fixture.get_path("pruned")).unwrap();
+        let _ = fs::remove_file(fixture.get_path(path));
+        std::os::unix::fs::symlink(fixture.get_path(path), fixture.get_path(path)).unwrap();
+        let image = fixture.capture_image();
+        assert!(matches!(fixture.get_open_error(), StorageError::Io { .. }), "{path}");
+        assert!(
+            image.iter().all(|(path, bytes)| fs::read(fixture.get_path(path)).unwrap() == *bytes)
+        );
+    }
 }

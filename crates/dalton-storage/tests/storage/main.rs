@@ -6,4 +6,5 @@ mod pruning;
 mod round_trip;
 mod snapshot;
 mod support;
+mod versions;
 mod writer;
