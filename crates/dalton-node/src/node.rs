@@ -101,13 +101,7 @@ impl Node {
     /// Recovers the data directory, then starts the node's threads.
     pub fn start(config: &NodeConfig, options: NodeOptions) -> Result<Self, NodeError> {
         memory::configure_allocator(config.limits.reserved_memory_mib);
-        let credentials = Credentials::load_with(config, |context, private_key| {
-            let peer_socket = options.peer_socket.as_ref();
-            Membership::load_with_peers(
-                context,
-                &ProofExchange { config, private_key, peer_socket },
-            )
-        })?;
+        let credentials = Credentials::load_with_peers(config, options.peer_socket.as_ref())?;
         let Credentials { genesis, private_key, identity, membership, tls } = &credentials;
         let context = &identity.context;
         let _span = tracing::info_span!("validator", index = %identity.index).entered();
@@ -347,9 +341,20 @@ impl Node {
 }
 
 impl Credentials {
-    pub(crate) fn load(config: &NodeConfig) -> Result<Self, NodeError> {
+    fn load(config: &NodeConfig) -> Result<Self, NodeError> {
         Self::load_with(config, |context, private_key| {
             Membership::load(config, context, private_key.get_public_key())
+        })
+    }
+
+    /// `peer_socket` replaces `peer_listen_address`.
+    pub(crate) fn load_with_peers(
+        config: &NodeConfig,
+        peer_socket: Option<&UdpSocket>,
+    ) -> Result<Self, NodeError> {
+        Self::load_with(config, |context, private_key| {
+            let exchange = ProofExchange { config, private_key, peer_socket };
+            Membership::load_with_peers(context, &exchange)
         })
     }
 

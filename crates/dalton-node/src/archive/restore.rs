@@ -21,7 +21,7 @@ pub async fn restore_validator(
     config: &NodeConfig,
     store: Store,
 ) -> Result<RestoredRange, NodeError> {
-    let credentials = Credentials::load(config)?;
+    let credentials = Credentials::load_with_peers(config, None)?;
     let storage_config = credentials.create_storage_config(config);
     let archive = Archive::open(store, storage_config.context.clone()).await?;
     let mut max_height = archive.get_end().last_height;
