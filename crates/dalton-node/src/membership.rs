@@ -12,14 +12,16 @@ use std::time::{Duration, Instant};
 use dalton_client::{Endpoint, SharedConfigurations};
 use dalton_network::Network;
 use dalton_storage::{Storage, read_configuration_proofs, read_validator_index};
+use dalton_sync::SyncMessage;
 use dalton_types::{
-    BlockRecord, CertifiedHeader, ChainContext, ConfigurationProof, PublicKey, Signer,
-    ValidatorIndex,
+    BlockRecord, CertifiedHeader, ChainContext, ConfigurationChain, ConfigurationProof, PublicKey,
+    Signer, ValidatorIndex,
 };
-use dalton_validator::Validator;
+use dalton_validator::{PeerMessage, Validator};
 use rand::seq::SliceRandom;
 
 use crate::error::describe_system_error;
+use crate::peers::send_message;
 use crate::proof_exchange::ProofExchange;
 use crate::threads::{ThreadGroup, ThreadPriority};
 use crate::{NodeConfig, NodeError};
@@ -31,6 +33,8 @@ const ENDPOINTS_PER_FETCH: usize = 3;
 /// How long a validator whose key has left the set keeps serving the epoch's last block and its
 /// proof to peers and clients.
 const RETIREMENT_DELAY: Duration = Duration::from_secs(2);
+/// How long the links of retired keys stay open, so that the last votes and the proof reach them.
+const LINK_DRAIN_DELAY: Duration = Duration::from_millis(400);
 /// How long frames from the previous configuration's links may still be queued.
 const RELINK_DELAY: Duration = Duration::from_secs(2);
 /// How long the link to an unconnected validator waits for each key of an uncommitted rotation.
@@ -51,6 +55,7 @@ pub struct Membership {
     prepared_keys: BTreeMap<ValidatorIndex, PublicKey>,
     next_key_switch_at: Instant,
     last_commit_at: Instant,
+    drained_at: Option<Instant>,
     relinked_at: Option<Instant>,
     retires_at: Option<Instant>,
     needs_proofs: Arc<AtomicBool>,
@@ -150,6 +155,7 @@ impl Membership {
             prepared_keys: BTreeMap::new(),
             next_key_switch_at: Instant::now(),
             last_commit_at: Instant::now(),
+            drained_at: None,
             relinked_at: None,
             retires_at: None,
             needs_proofs: Arc::default(),
@@ -233,7 +239,9 @@ impl Membership {
             if now >= *self.retires_at.get_or_insert(now + RETIREMENT_DELAY) {
                 return Err(describe_retirement(latest, self.index));
             }
-        } else if number > self.linked_context.configuration_number {
+        } else if number > self.linked_context.configuration_number
+            && self.drain_retired_links(&chain, network, now)
+        {
             tracing::info!(number, "connecting to the validators of a new configuration");
             self.peer_addresses = self.config.list_peer_addresses(&chain, self.index)?;
             network.set_validators(&latest.validators, &self.peer_addresses)?;
@@ -242,6 +250,28 @@ impl Membership {
             self.relinked_at = Some(now);
         }
         Ok(())
+    }
+
+    /// Sends each retired key the proof, without which its process may never learn that it must
+    /// exit. Returns whether those links can be closed.
+    fn drain_retired_links(
+        &mut self,
+        chain: &ConfigurationChain,
+        network: &Network,
+        now: Instant,
+    ) -> bool {
+        if self.drained_at.is_none() {
+            let proof = &chain.get_proofs()[self.linked_context.configuration_number as usize];
+            let message = PeerMessage::Sync(SyncMessage::Configurations(vec![proof.clone()]));
+            for (index, entry) in self.linked_context.validators.iter_entries() {
+                if chain.get_latest().validators.find_index(&entry.public_key) != Some(index) {
+                    send_message(&network.get_sender(), Some(index), &message);
+                    self.drained_at = Some(now + LINK_DRAIN_DELAY);
+                }
+            }
+        }
+        self.drained_at.take_if(|drained_at| now >= *drained_at);
+        self.drained_at.is_none()
     }
 
     /// While commits stall at a prepared key rotation, alternates the link to each unconnected
@@ -254,7 +284,7 @@ impl Membership {
         network: &Network,
     ) -> Result<(), NodeError> {
         let (now, linked) = (Instant::now(), &self.linked_context);
-        if now < self.next_key_switch_at {
+        if now < self.next_key_switch_at || self.drained_at.is_some() {
             return Ok(());
         }
         let prepared = validator.find_prepared_context().filter(|prepared| {

@@ -11,11 +11,11 @@ use std::time::Duration;
 use dalton_node::{Node, NodeError, NodeOptions, WrapValidator};
 use dalton_types::ConfigurationChange::*;
 use dalton_types::*;
-use dalton_validator::{Action, StateMachine, Validator};
+use dalton_validator::{Action, Event, StateMachine, Validator};
 use parking_lot::Mutex;
 
 use crate::harness::{Cluster, commit_transaction, wait_until};
-use crate::interception::replace_actions;
+use crate::interception::{drop_events, replace_actions};
 
 /// How long after the first crash the other validators have to reach their own crash points.
 const CRASH_WINDOW: Duration = Duration::from_millis(500);
@@ -351,4 +351,24 @@ async fn a_lost_proof_of_the_last_block_is_rebuilt_without_peers() {
     }
     scenario.start_with_new_key(&mut cluster, 0).await;
     cluster.commit_transfers(1).await;
+}
+
+#[tokio::test]
+async fn a_validator_that_misses_the_votes_for_its_retirement_exits() {
+    let mut cluster = Cluster::create(4, |_| {});
+    let connection_count = Arc::new(Mutex::new(0));
+    let counter = connection_count.clone();
+    let drop_messages = drop_events(move |_, event| {
+        *counter.lock() += i32::from(matches!(event, Event::PeerConnected(_)));
+        *counter.lock() -= i32::from(matches!(event, Event::PeerDisconnected(_)));
+        matches!(event, Event::Message { .. })
+    });
+    cluster.start_nodes(0..3).await;
+    let client = cluster.create_client();
+    cluster.start_node(3, Some(drop_messages));
+    wait_until(async || *connection_count.lock() == 3).await;
+    let public_key = PrivateKey::generate().get_public_key();
+    cluster.commit_update(&client, vec![RotateKey { index: ValidatorIndex(3), public_key }]).await;
+    let error = cluster.wait_for_failure(3).await;
+    assert!(matches!(error, NodeError::KeyReplaced { .. }), "{error}");
 }
