@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex};
 
 use dalton_types::{
-    Digest, Height, MonotonicTime, Operation, SharedKey, Timestamp, ValidatorIndex,
+    Digest, Height, MonotonicTime, Operation, SealingState, SharedKey, Timestamp, ValidatorIndex,
     get_encoded_size,
 };
 
@@ -64,6 +64,8 @@ pub struct Coordinator {
     lanes: [LaneState; 2],
     view: LedgerView,
     held_keys: Vec<Arc<HeldKey>>,
+    /// The state of the last job in [`Lane::Generation`], from which `held_keys` follows.
+    loaded_state: Arc<SealingState>,
     is_rolled_back: bool,
 }
 
@@ -79,6 +81,7 @@ impl Coordinator {
             lanes: Default::default(),
             view: LedgerView::default(),
             held_keys: Vec::new(),
+            loaded_state: Arc::default(),
             is_rolled_back: false,
         }
     }
@@ -160,6 +163,9 @@ impl Coordinator {
             messages: state.take_messages(self.view.height),
             reconnected_peers: std::mem::take(&mut state.reconnected_peers),
         };
+        if lane == Lane::Generation {
+            self.loaded_state = Arc::clone(&self.view.state);
+        }
         let worker = match lane {
             Lane::Generation => Worker::Generator {
                 generator: Arc::clone(&self.generator),
@@ -170,6 +176,28 @@ impl Coordinator {
                 held_keys: self.held_keys.clone(),
             },
         };
+        Some(Job { worker, input: Arc::new(input) })
+    }
+
+    /// Returns a job in [`Lane::Generation`] that only loads the shares for the closed auctions. It
+    /// erases and publishes nothing, so the view may have any age.
+    pub fn take_loading_job(&mut self, now: MonotonicTime) -> Option<Job> {
+        let state = &mut self.lanes[Lane::Generation as usize];
+        if state.is_running
+            || self.view.closed_auctions.is_empty()
+            || Arc::ptr_eq(&self.loaded_state, &self.view.state)
+        {
+            return None;
+        }
+        (state.is_due, state.is_running) = (true, true);
+        self.loaded_state = Arc::clone(&self.view.state);
+        let input = Input {
+            now,
+            view: self.view.clone(),
+            messages: Vec::new(),
+            reconnected_peers: BTreeSet::new(),
+        };
+        let worker = Worker::ShareLoader { generator: Arc::clone(&self.generator) };
         Some(Job { worker, input: Arc::new(input) })
     }
 

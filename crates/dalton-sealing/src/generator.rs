@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use dalton_types::{KeyGenerationStep, Nonce, Operation, Round, RoundNumber};
+use dalton_types::{
+    KeyGenerationStep, Nonce, Operation, Round, RoundNumber, SealingState, SharedKey,
+};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
@@ -52,17 +54,7 @@ impl Generator {
         let mut steps = Vec::from_iter(state.is_empty().then_some(KeyGenerationStep::Start));
         // Completed rounds come first, since a reshare deals their shares.
         for shared in &state.keys {
-            let number = shared.round.number;
-            self.finish_round(&shared.round);
-            if let Entry::Vacant(entry) = self.held_keys.entry(number)
-                && let Some(finished) = self.secrets.finished.get(&number)
-                && let Some(held_key) = HeldKey::new(shared, self.member.index, &finished.shares)
-            {
-                if held_key.lacks_shares(self.member.index) {
-                    tracing::warn!(key = %shared.key, "this validator has lost its shares, and gets new ones from the next reshare");
-                }
-                entry.insert(Arc::new(held_key));
-            }
+            self.load_key(shared);
         }
         for round in state.iter_pending_rounds() {
             self.finish_round(round);
@@ -90,6 +82,34 @@ impl Generator {
         let bytes = self.secrets.encode_bytes();
         let hash = blake3::hash(&bytes);
         (std::mem::replace(&mut self.stored_hash, hash) != hash).then_some(bytes)
+    }
+
+    /// Returns the shares of the keys in `state`, which may be older than the secrets.
+    pub fn load_shares(&mut self, state: &SealingState) -> Vec<Arc<HeldKey>> {
+        let Secrets { pending, finished } = &self.secrets;
+        let numbers: Vec<_> = pending.keys().chain(finished.keys()).copied().collect();
+        let is_erased =
+            |number| !numbers.contains(&number) && numbers.iter().any(|&later| later > number);
+        let keys = state.keys.iter().filter(|shared| !is_erased(shared.round.number));
+        keys.filter_map(|shared| {
+            self.load_key(shared);
+            self.held_keys.get(&shared.round.number).cloned()
+        })
+        .collect()
+    }
+
+    fn load_key(&mut self, shared: &SharedKey) {
+        let number = shared.round.number;
+        self.finish_round(&shared.round);
+        if let Entry::Vacant(entry) = self.held_keys.entry(number)
+            && let Some(finished) = self.secrets.finished.get(&number)
+            && let Some(held_key) = HeldKey::new(shared, self.member.index, &finished.shares)
+        {
+            if held_key.lacks_shares(self.member.index) {
+                tracing::warn!(key = %shared.key, "this validator has lost its shares, and gets new ones from the next reshare");
+            }
+            entry.insert(Arc::new(held_key));
+        }
     }
 
     /// Ends the round for this validator if the ledger holds enough valid logs, and otherwise

@@ -54,6 +54,7 @@ pub(crate) struct Input {
 #[derive(Clone)]
 pub(crate) enum Worker {
     Generator { generator: Arc<Mutex<Generator>>, is_rolled_back: bool },
+    ShareLoader { generator: Arc<Mutex<Generator>> },
     Recovery { recovery: Arc<Mutex<Recovery>>, held_keys: Vec<Arc<HeldKey>> },
 }
 
@@ -66,7 +67,7 @@ pub struct Job {
 impl Job {
     pub fn get_lane(&self) -> Lane {
         match self.worker {
-            Worker::Generator { .. } => Lane::Generation,
+            Worker::Generator { .. } | Worker::ShareLoader { .. } => Lane::Generation,
             Worker::Recovery { .. } => Lane::Recovery,
         }
     }
@@ -93,6 +94,11 @@ impl Job {
                 {
                     store_secrets(&secrets)?;
                 }
+            }
+            // The stored dealings and the ledger give the same shares again, so nothing is stored.
+            Worker::ShareLoader { generator } => {
+                let mut generator = generator.lock().expect("a panic stops the process");
+                outcome.held_keys = generator.load_shares(&self.input.view.state);
             }
             Worker::Recovery { recovery, held_keys } => {
                 let mut recovery = recovery.lock().expect("a panic stops the process");

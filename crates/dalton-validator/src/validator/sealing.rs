@@ -42,7 +42,7 @@ impl Validator {
             });
         }
         if self.replica.needs_new_epoch() {
-            return sealing.handle_rollback();
+            sealing.handle_rollback();
         }
         self.actions.extend(
             sealing
@@ -50,15 +50,13 @@ impl Validator {
                 .map(Task::RunSealingJob)
                 .map(Action::RunTask),
         );
-        // After a restart, the ledger can be older than the secrets until it has caught up.
-        if sealing.is_job_due(Lane::Generation)
-            && self.is_current(now)
-            && self.get_identity().is_member()
-        {
-            let job = self
-                .sealing
-                .as_mut()
-                .and_then(|sealing| sealing.take_job(Lane::Generation, now.monotonic));
+        if sealing.is_job_due(Lane::Generation) && self.get_identity().is_member() {
+            // After a restart, the ledger can be older than the secrets until it has caught up.
+            let can_generate = self.is_current(now) && !self.replica.needs_new_epoch();
+            let job = self.sealing.as_mut().and_then(|sealing| match can_generate {
+                true => sealing.take_job(Lane::Generation, now.monotonic),
+                false => sealing.take_loading_job(now.monotonic),
+            });
             self.actions.extend(job.map(Task::RunSealingJob).map(Action::RunTask));
         }
     }
