@@ -29,6 +29,9 @@ const FIRST_SUBMITTER_COUNT: usize = 8;
 const SUBMISSION_DELAY: Duration = Duration::from_secs(1);
 /// Keys are handed over in small groups, so that the first does not wait for the hundredth.
 const MAX_RECOVERIES_PER_JOB: usize = 8;
+/// Signing alternates with recovery after this many partial signatures, so that keys commit at a
+/// steady rate, which defers the opening timeout of the remaining auctions.
+const MAX_SIGNATURES_PER_JOB: usize = 256;
 
 struct ClosedAuction {
     id: AuctionId,
@@ -48,12 +51,19 @@ pub(crate) struct Recovery {
     auctions: BTreeMap<AuctionId, ClosedAuction>,
     /// Those that sent an invalid partial signature are ignored for all auctions of that round.
     faulty_senders: BTreeMap<RoundNumber, BTreeSet<ValidatorIndex>>,
+    has_last_job_signed: bool,
 }
 
 impl Recovery {
     pub fn new(member: Member, seed: [u8; 32]) -> Self {
         let rng = ChaCha20Rng::from_seed(seed);
-        Self { member, rng, auctions: BTreeMap::new(), faulty_senders: BTreeMap::new() }
+        Self {
+            member,
+            rng,
+            auctions: BTreeMap::new(),
+            faulty_senders: BTreeMap::new(),
+            has_last_job_signed: false,
+        }
     }
 
     pub fn run_step(&mut self, input: &Input, held_keys: &[Arc<HeldKey>], outcome: &mut Outcome) {
@@ -64,18 +74,18 @@ impl Recovery {
             let Some(held_key) = held_keys.iter().find(|held| held.key == *key) else { continue };
             // Partial signatures from before and after a reshare do not combine.
             let known = earlier.remove(id).filter(|known| Arc::ptr_eq(&known.held_key, held_key));
-            outcome.has_more_work |= known.is_none();
-            let auction = known.unwrap_or_else(|| ClosedAuction::sign(&self.member, *id, held_key));
+            let auction = known.unwrap_or_else(|| ClosedAuction::new(&self.member, *id, held_key));
             self.auctions.insert(*id, auction);
         }
         for (sender, message) in &input.messages {
             self.accept_partials(*sender, message.round, &message.content);
         }
+        self.has_last_job_signed = self.sign_auctions(input, outcome);
         for held_key in held_keys {
             self.send_partials(held_key, input, outcome);
         }
         // Peers wait for new partial signatures, so those leave before any recovery.
-        if !outcome.has_more_work {
+        if !self.has_last_job_signed {
             self.recover_keys(input.now, outcome);
         }
         outcome.operations.extend(self.auctions.values().filter_map(|auction| {
@@ -85,6 +95,25 @@ impl Recovery {
                 opening_key: Box::new(opening_key),
             })
         }));
+    }
+
+    /// Signs the next auctions in order of closing, unless the last job did. Returns whether it has.
+    fn sign_auctions(&mut self, input: &Input, outcome: &mut Outcome) -> bool {
+        let mut signature_count = 0;
+        for (id, _) in &input.view.closed_auctions {
+            if let Some(auction) = self.auctions.get_mut(id)
+                && !auction.held_key.shares.is_empty()
+                && !auction.partials.contains_key(&self.member.index)
+            {
+                outcome.has_more_work = true;
+                if self.has_last_job_signed || signature_count >= MAX_SIGNATURES_PER_JOB {
+                    break;
+                }
+                auction.sign(&self.member);
+                signature_count += auction.held_key.shares.len();
+            }
+        }
+        signature_count > 0
     }
 
     fn accept_partials(&mut self, sender: ValidatorIndex, round: RoundNumber, content: &Content) {
@@ -145,23 +174,25 @@ impl Recovery {
 }
 
 impl ClosedAuction {
-    fn sign(member: &Member, id: AuctionId, held_key: &Arc<HeldKey>) -> Self {
-        let identity = get_identity(member.chain_id, id);
+    fn sign(&mut self, member: &Member) {
+        let identity = get_identity(member.chain_id, self.id);
         let sign_share = |share| {
             encode_array(
                 &threshold::sign_message::<MinPk>(share, TIMELOCK_NAMESPACE, &identity).value,
             )
         };
-        let own_partials: Vec<Partial> = held_key.shares.iter().map(sign_share).collect();
+        self.partials.insert(member.index, self.held_key.shares.iter().map(sign_share).collect());
+    }
+
+    fn new(member: &Member, id: AuctionId, held_key: &Arc<HeldKey>) -> Self {
         let hash_validator = |index: ValidatorIndex| Digest::hash_value(&(id, index));
         let holders = held_key.round.players.iter().map(|(holder, _)| hash_validator(*holder));
         let rank = holders.collect::<BTreeSet<_>>().range(..hash_validator(member.index)).count();
-        let partials = (!own_partials.is_empty()).then_some((member.index, own_partials));
         Self {
             id,
             held_key: Arc::clone(held_key),
             rank,
-            partials: partials.into_iter().collect(),
+            partials: BTreeMap::new(),
             resend_at: None,
             opening_key: None,
         }

@@ -126,6 +126,45 @@ fn reconnected_peer_gets_the_partial_signatures_at_once() {
 }
 
 #[test]
+fn the_first_keys_are_recovered_before_the_last_auctions_are_signed() {
+    const AUCTION_COUNT: usize = 300;
+    let mut cluster = Cluster::start(&[1; 4]);
+    let key = cluster.finish_rounds().key;
+    let view = LedgerView {
+        height: cluster.ledger.get_height(),
+        state: cluster.get_state(),
+        closed_auctions: (0..AUCTION_COUNT)
+            .map(|index| (AuctionId(Digest::hash_value(&index).0), key))
+            .collect(),
+    };
+    let mut coordinators: Vec<_> =
+        cluster.nodes.into_iter().filter_map(|node| node.coordinator).collect();
+    coordinators.iter_mut().for_each(|coordinator| coordinator.set_view(view.clone()));
+    let (mut signed_count, mut recovered_count) = (0, 0);
+    for index in (0..coordinators.len()).cycle().take(400) {
+        let Some(job) = coordinators[index].take_job(Lane::Recovery, MonotonicTime(0)) else {
+            continue;
+        };
+        let outcome = job.run_job(|_| Err("a recovery job stores no secrets")).unwrap();
+        coordinators[index].handle_outcome(&outcome, Timestamp(0), Timestamp(0), |_| true);
+        for (_, message) in outcome.messages {
+            if let (0, Content::Partials(entries)) = (index, &message.content) {
+                signed_count += entries.len();
+            }
+            for peer in (0..coordinators.len()).filter(|&peer| peer != index) {
+                coordinators[peer].handle_message(convert_index(index), message.clone());
+            }
+        }
+        recovered_count += if index == 0 { outcome.opening_keys.len() } else { 0 };
+        assert!(
+            signed_count < AUCTION_COUNT || recovered_count > 0,
+            "signed_count={signed_count}, recovered_count={recovered_count}"
+        );
+    }
+    assert_eq!((signed_count, recovered_count), (AUCTION_COUNT, AUCTION_COUNT));
+}
+
+#[test]
 fn a_few_validators_submit_a_key_at_once_and_all_repeat_it_until_it_commits() {
     let mut cluster = Cluster::start(&[1; 10]);
     let key = cluster.finish_rounds().key;
