@@ -90,8 +90,30 @@ pub(crate) fn verify_client_signatures(
             batch.decode(context.chain_id)
         }
     });
+    let decoded =
+        decoded.map(|batch| batch.restrict_to_rules(block.record.time_votes.rules_version));
     let checked = check_batches(context, decoded.collect());
     let is_equal =
         checked.iter().map(dalton_types::BlockBatch::from).eq(block.record.batches.iter().copied());
     is_equal.then_some(()).ok_or(BlockError::WrongBatchValidity)
+}
+
+#[cfg(test)]
+mod tests {
+    use dalton_types::RulesVersion;
+    use dalton_types::testing::TestChain;
+
+    use super::*;
+
+    #[test]
+    fn a_batch_is_valid_only_under_rules_that_know_its_encoding() {
+        let chain = TestChain::new(&[1; 4], 1);
+        for rules_version in [RulesVersion::V1, RulesVersion::V2] {
+            for is_valid in [false, true] {
+                let block = chain.commit_version_2_operation(rules_version, is_valid);
+                let is_accepted = verify_client_signatures(&chain.context, &block).is_ok();
+                assert_eq!(is_accepted, is_valid == (rules_version == RulesVersion::V2));
+            }
+        }
+    }
 }

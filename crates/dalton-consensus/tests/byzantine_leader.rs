@@ -50,6 +50,12 @@ impl Fixture {
         while let Some(action) = self.replica.poll_action() {
             match action {
                 Action::Persist { sequence, .. } => self.replica.handle_persisted(sequence),
+                Action::CheckBatches(batches) => {
+                    let checked = decode_and_check_batches(&self.chain.context, &batches);
+                    self.replica.handle_checked_batches(checked);
+                    self.replica.handle_timers();
+                }
+                Action::Halt { reason } => panic!("{reason}"),
                 Action::Send { message, .. } | Action::Broadcast(message) => messages.push(message),
                 _ => {}
             }
@@ -159,4 +165,24 @@ fn a_start_view_from_another_validator_does_not_keep_the_leader_from_starting_it
     }
     let is_start = |message| matches!(message, Message::StartView(start) if start.view == view);
     assert!(sent.into_iter().any(is_start), "the leader did not start view {view}");
+}
+
+#[test]
+fn a_batch_with_an_encoding_of_later_rules_is_void_in_a_fetched_block() {
+    for (rules_version, is_valid) in [(RulesVersion::V1, false), (RulesVersion::V2, true)] {
+        let mut fixture = Fixture::new(4);
+        let CommittedBlock { record, batches, .. } =
+            fixture.chain.commit_version_2_operation(rules_version, is_valid);
+        let BlockRecord { header, time_votes, proof, .. } = record;
+        let block = StoredBlock { header: header.clone(), time_votes, proof: Some(proof) };
+        let status = Status { committed_height: Height(1), ..Status::default() };
+        for message in [
+            Message::Status(status),
+            Message::Block(Box::new(block)),
+            Message::FetchedBatch(Arc::clone(&batches[0])),
+        ] {
+            fixture.deliver_message(ValidatorIndex(1), message);
+        }
+        assert_eq!(fixture.replica.get_committed_header(), &header);
+    }
 }

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChainContext, ChainId, Digest, Domain, Parameters, Signable, Signature, SignatureCheck,
-    Timestamp, Transaction, ValidatorIndex,
+    ChainContext, ChainId, ConfigurationChange, Digest, Domain, Evidence, Operation, Parameters,
+    RulesVersion, Signable, Signature, SignatureCheck, Timestamp, Transaction, ValidatorIndex,
 };
 
 /// The furthest that a batch's flush time may lie after the time of its block.
@@ -130,6 +130,59 @@ pub struct CheckedBatch {
     pub id: BatchId,
     /// `None` if a transaction has an invalid format or signature, which voids the whole batch.
     pub transactions: Option<Arc<[Transaction]>>,
+}
+
+impl CheckedBatch {
+    /// Voids the batch if a release of `rules_version` cannot decode it.
+    pub fn restrict_to_rules(self, rules_version: RulesVersion) -> Self {
+        let is_decodable = |transaction: &Transaction| {
+            transaction.get_body().operation.get_first_rules_version() <= rules_version
+        };
+        let transactions = self
+            .transactions
+            .filter(|all| rules_version == RulesVersion::CURRENT || all.iter().all(is_decodable));
+        Self { transactions, ..self }
+    }
+}
+
+impl Operation {
+    /// Returns the first rules under which this encoding exists.
+    fn get_first_rules_version(&self) -> RulesVersion {
+        let sets_capacity = |change: &_| matches!(change, ConfigurationChange::SetCapacity { .. });
+        match self {
+            Self::ConfirmArchiveRanges { .. } => RulesVersion::V3,
+            Self::ReportBidKeys { .. }
+            | Self::SubmitEvidence { evidence: Evidence::ConflictingBatches(_) } => {
+                RulesVersion::V2
+            }
+            Self::UpdateConfiguration { update, .. }
+                if update.changes.iter().any(sets_capacity) =>
+            {
+                RulesVersion::V2
+            }
+            Self::CreateAuction { terms }
+                if terms.clearing.accepts_any_rate
+                    || terms.clearing.noncompetitive_total_cents.is_some() =>
+            {
+                RulesVersion::V2
+            }
+            Self::Transfer { .. }
+            | Self::RegisterAccount { .. }
+            | Self::AnnounceAuction { .. }
+            | Self::Bid { .. }
+            | Self::ReportClock { .. }
+            | Self::SubmitEvidence { .. }
+            | Self::Rejoin { .. }
+            | Self::UpdateConfiguration { .. }
+            | Self::GenerateKey { .. }
+            | Self::CreateAuction { .. }
+            | Self::WithdrawBid { .. }
+            | Self::SetCreditLimits { .. }
+            | Self::RepayLoan { .. }
+            | Self::SubmitOpeningKey { .. }
+            | Self::ConfirmArchive { .. } => RulesVersion::V1,
+        }
+    }
 }
 
 pub fn decode_and_check_batches(

@@ -199,6 +199,40 @@ impl TestChain {
         };
         CommittedBlock { record, batches, body }
     }
+
+    /// Certifies a first block of `rules_version` whose only batch has an operation of version 2.
+    pub fn commit_version_2_operation(
+        &self,
+        rules_version: crate::RulesVersion,
+        is_valid: bool,
+    ) -> CommittedBlock {
+        let terms = Box::new(create_auction_terms(GENESIS_TIME_MS.add_ms(5000)));
+        let creation = self.sign_operation(
+            0,
+            GENESIS_TIME_MS.add_ms(5000),
+            Operation::CreateAuction { terms },
+        );
+        let batch = Arc::new(Batch::new(ValidatorIndex(1), GENESIS_TIME_MS.add_ms(1), &[creation]));
+        let CommittedBlock { mut record, batches, mut body } =
+            self.commit_block(&self.context.genesis_header, vec![batch]);
+        if !is_valid {
+            body =
+                BlockBody::new(vec![CheckedBatch { id: batches[0].id, transactions: None }], &[]);
+            (record.batches, record.results) = (body.list_batches(), Vec::new());
+        }
+        Arc::make_mut(&mut record.time_votes).rules_version = rules_version;
+        record.header = BlockHeader {
+            time_votes_hash: record.time_votes.get_hash(),
+            batches_hash: Digest::hash_value(&record.batches),
+            transaction_count: body.entries.len() as u32,
+            transactions_root: body.tree.get_root(),
+            ..record.header
+        };
+        let signers = self.context.validators.iter_indexes();
+        record.proof.votes =
+            Arc::new(self.sign_quorum(Phase::Commit, &record.header, View(1), signers));
+        CommittedBlock { record, batches, body }
+    }
 }
 
 /// Returns the terms of an auction that is open from genesis and borrows 1,000 cents.
@@ -258,9 +292,12 @@ impl StubApplication {
 impl Application for StubApplication {
     type Overlay = Arc<()>;
 
-    fn execute_block(&self, _: &[&Arc<()>], _: &BlockInput<'_>) -> (BlockOutput, Arc<()>) {
+    fn execute_block(&self, _: &[&Arc<()>], input: &BlockInput<'_>) -> (BlockOutput, Arc<()>) {
         let output = BlockOutput {
-            results: Vec::new(),
+            results: vec![
+                Some(TransactionResult::Applied);
+                iter_transactions(input.batches).count()
+            ],
             state_changes_hash: Digest::ZERO,
             events: None,
             snapshot: self.context.genesis_header.snapshot,

@@ -175,9 +175,10 @@ impl<A: Application> Replica<A> {
         self.backlog.execution_delay = now.get_duration_since(ready_at);
         let get_batch = |id| {
             let pooled = self.batches.pool.get_batch(id)?;
+            let decoded = pooled.load_decoded(self.env.identity.context.chain_id).clone();
             Some((
                 Arc::clone(&pooled.batch),
-                pooled.load_decoded(self.env.identity.context.chain_id).clone(),
+                decoded.restrict_to_rules(pending.derivation.rules_version),
             ))
         };
         let batches: Option<(Vec<_>, Vec<_>)> =
