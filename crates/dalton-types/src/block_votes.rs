@@ -113,7 +113,7 @@ impl BlockVotes {
         let certificate = self.find_deciding_certificate(context)?;
         Some(CutoffClose {
             close_ms: certificate.close_ms,
-            status: certificate.get_status(context),
+            status: certificate.get_status(context, self.rules_version),
             unconfirmed_validators: certificate.list_unconfirmed_validators(context),
         })
     }

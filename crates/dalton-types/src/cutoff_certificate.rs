@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     BatchId, CUTOFF_GUARD_MS, ChainContext, Citations, CutoffReport, CutoffReportContent,
     CutoffVoteContent, ListDigest, MAX_VALIDATOR_COUNT, MissingContent, MissingStatement,
-    PackedTimeVote, QuorumError, SignedBatchId, SignedCutoffVote, Stake, TimeReading,
+    PackedTimeVote, QuorumError, RulesVersion, SignedBatchId, SignedCutoffVote, Stake, TimeReading,
     TimeVoteError, TimeVoteSet, Timestamp, ValidatorIndex, ValidatorMask, is_bid_slot_of_cutoff,
 };
 
@@ -35,8 +35,8 @@ use crate::{
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum CloseStatus {
-    /// Every timely bid counts: more than `2f` stake voted, no batch is missing, and no validator
-    /// is unconfirmed.
+    /// Every timely bid counts: more than `2f` stake voted, no supported batch is missing, and no
+    /// validator is unconfirmed.
     Complete,
     /// The close has a block, but its votes cannot show that every timely bid is in it.
     Degraded,
@@ -136,7 +136,7 @@ impl CutoffCertificate {
     }
 
     /// The certificate must be verified.
-    pub fn get_status(&self, context: &ChainContext) -> CloseStatus {
+    pub fn get_status(&self, context: &ChainContext, rules_version: RulesVersion) -> CloseStatus {
         if self.is_missed(context) {
             return CloseStatus::Missed;
         }
@@ -148,7 +148,18 @@ impl CutoffCertificate {
             stake.0 > 2 * validators.get_max_faulty_stake().0
         };
         let owners = ValidatorMask::from_count(validators.get_count()) - self.get_equivocators();
-        if !owners.iter_indexes().all(has_enough_lists) || !self.list_missing(context).is_empty() {
+        // Byzantine validators can list an id that does not exist, but cannot give it support.
+        let degrades_close = |id: &BatchId| {
+            rules_version < RulesVersion::V3
+                || self
+                    .votes
+                    .dictionary
+                    .binary_search(id)
+                    .is_ok_and(|index| self.has_support(context, index))
+        };
+        if !owners.iter_indexes().all(has_enough_lists)
+            || self.list_missing(context).iter().any(degrades_close)
+        {
             CloseStatus::Degraded
         } else if self.list_unconfirmed_validators(context).is_empty() {
             CloseStatus::Complete
@@ -164,10 +175,7 @@ impl CutoffCertificate {
         let (cutoff_ms, missing) =
             (self.close_ms.add_ms(CUTOFF_GUARD_MS), self.list_missing(context));
         let is_supported = |index: usize| {
-            let listers = votes.iter().filter(|vote| vote.lists_index(index));
-            validators.sum_stake(listers.map(|vote| vote.reading.validator))
-                >= validators.get_witness_stake()
-                && missing.binary_search(&dictionary[index]).is_err()
+            self.has_support(context, index) && missing.binary_search(&dictionary[index]).is_err()
         };
         let is_confirmed = |vote: &PackedTimeVote, last_slot_ms: Timestamp| {
             let owner = vote.reading.validator;
@@ -186,6 +194,13 @@ impl CutoffCertificate {
             .filter(|(vote, slot_ms)| slot_ms.is_some_and(|slot_ms| is_confirmed(vote, slot_ms)));
         Citations::cite_everyone(validators).voters
             - confirmed.map(|(vote, _)| vote.reading.validator).collect()
+    }
+
+    /// Returns whether more than `f` stake lists the id at `index` of the dictionary.
+    fn has_support(&self, context: &ChainContext, index: usize) -> bool {
+        let listers = self.votes.votes.iter().filter(|vote| vote.lists_index(index));
+        context.validators.sum_stake(listers.map(|vote| vote.reading.validator))
+            >= context.validators.get_witness_stake()
     }
 
     /// Returns the batches that a quorum does not hold, in ascending order.

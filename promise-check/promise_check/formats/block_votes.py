@@ -1,6 +1,7 @@
 """All signed statements of a block, and the time that follows from them."""
 
 from dataclasses import dataclass
+from functools import partial
 
 from .borsh import Reader
 from .cutoff_certificates import CutoffCertificate, read_cutoff_certificate
@@ -23,7 +24,8 @@ def read_block_votes(reader: Reader) -> BlockVotes:
     if reader.data.startswith(VERSION_TAG, start):
         rules_version = reader.read_array(len(VERSION_TAG) + 1)[-1]
     quorum = read_time_vote_set(reader)
-    certificates = reader.read_list(read_cutoff_certificate) if rules_version >= 2 else ()
+    read_certificate = partial(read_cutoff_certificate, rules_version=rules_version)
+    certificates = reader.read_list(read_certificate) if rules_version >= 2 else ()
     return BlockVotes(reader.data[start : reader.offset], quorum, certificates)
 
 

@@ -50,6 +50,8 @@ class CutoffCertificate:
     equivocations: tuple[Equivocation, ...]
     unfetched_batches: tuple[bytes, ...]
     missing_statements: tuple[MissingStatement, ...]
+    # Of its block.
+    rules_version: int
 
 
 def get_validator_index(encoding: bytes) -> int:
@@ -87,7 +89,7 @@ def read_list_digests(reader: Reader) -> tuple[bytes, ...]:
     return reader.read_list(lambda item: item.read_array(LIST_DIGEST_BYTES))
 
 
-def read_cutoff_certificate(reader: Reader) -> CutoffCertificate:
+def read_cutoff_certificate(reader: Reader, rules_version: int) -> CutoffCertificate:
     return CutoffCertificate(
         reader.read_integer(8),
         reader.read_list(read_report),
@@ -97,6 +99,7 @@ def read_cutoff_certificate(reader: Reader) -> CutoffCertificate:
         reader.read_list(read_equivocation),
         reader.read_list(lambda item: item.read_array(BATCH_ID_BYTES)),
         reader.read_list(read_missing_statement),
+        rules_version,
     )
 
 
@@ -123,12 +126,22 @@ def list_missing_batches(genesis: Genesis, certificate: CutoffCertificate) -> se
     }
 
 
-def list_unconfirmed_validators(genesis: Genesis, certificate: CutoffCertificate) -> frozenset[int]:
-    """Return the validators for which the votes do not show that their timely bids count."""
-    votes, missing = certificate.votes, list_missing_batches(genesis, certificate)
+def list_supported_batches(genesis: Genesis, certificate: CutoffCertificate) -> set[bytes]:
+    votes = certificate.votes
     support: Counter[bytes] = Counter()
     for vote in votes.votes:
         support.update(dict.fromkeys(votes.list_batches(vote), genesis.stakes[vote.validator]))
+    return {
+        batch_id for batch_id, stake in support.items() if stake > genesis.get_max_faulty_stake()
+    }
+
+
+def list_unconfirmed_validators(genesis: Genesis, certificate: CutoffCertificate) -> frozenset[int]:
+    """Return the validators for which the votes do not show that their timely bids count."""
+    votes = certificate.votes
+    included = list_supported_batches(genesis, certificate) - list_missing_batches(
+        genesis, certificate
+    )
     unconfirmed = {index for index, stake in enumerate(genesis.stakes) if stake}
     for vote, last_slot_ms in zip(votes.votes, certificate.last_bid_slots_ms, strict=True):
         needed = {
@@ -139,10 +152,7 @@ def list_unconfirmed_validators(genesis: Genesis, certificate: CutoffCertificate
             and slot_ms % BID_SLOT_PERIOD_MS == 0
             and slot_ms - certificate.close_ms in BID_SLOT_OFFSETS_MS
         }
-        if max(needed, default=0) == last_slot_ms and all(
-            support[batch_id] > genesis.get_max_faulty_stake() and batch_id not in missing
-            for batch_id in needed.values()
-        ):
+        if max(needed, default=0) == last_slot_ms and included.issuperset(needed.values()):
             unconfirmed.discard(vote.validator)
     return frozenset(unconfirmed)
 
@@ -156,7 +166,10 @@ def compute_close_status(genesis: Genesis, certificate: CutoffCertificate) -> st
         > 2 * max_faulty_stake
         for owner in range(len(genesis.stakes))
     )
-    if not has_enough_lists or list_missing_batches(genesis, certificate):
+    missing = list_missing_batches(genesis, certificate)
+    if certificate.rules_version >= 3:
+        missing &= list_supported_batches(genesis, certificate)
+    if not has_enough_lists or missing:
         return "degraded"
     return "partial" if list_unconfirmed_validators(genesis, certificate) else "complete"
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use dalton_types::{
     BatchId, ChainContext, Citations, CloseStatus, CutoffCertificate, CutoffReport,
-    CutoffReportContent, MissingContent, MissingStatement, MonotonicTime, Timestamp,
+    CutoffReportContent, MissingContent, MissingStatement, MonotonicTime, RulesVersion, Timestamp,
     ValidatorIndex,
 };
 
@@ -92,7 +92,7 @@ impl Assembler {
             // Until the leader has reported, votes that make the close complete may be in flight.
             if self.reports.contains_key(&context.env.identity.index)
                 || matches!(
-                    certificate.get_status(chain),
+                    certificate.get_status(chain, RulesVersion::CURRENT),
                     CloseStatus::Complete | CloseStatus::Partial
                 )
             {

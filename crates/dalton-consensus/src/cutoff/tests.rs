@@ -185,7 +185,7 @@ impl Cluster {
     }
 
     fn derive_close(&self, certificate: CutoffCertificate) -> (CloseStatus, Vec<BatchId>) {
-        let status = certificate.get_status(&self.chain.context);
+        let status = certificate.get_status(&self.chain.context, RulesVersion::CURRENT);
         let quorum = TimeVoteSet::pack(&self.chain.sign_time_votes(GENESIS_TIME_MS, CLOSE_MS, &[]));
         let votes = BlockVotes { cutoff_certificates: vec![certificate], ..quorum.into() };
         (status, Derivation::from_block_votes(&self.chain.context, &votes).supported_batches)
@@ -216,7 +216,7 @@ fn an_owner_is_unconfirmed_if_its_bid_reached_at_most_f_stake() {
         BYZANTINE.iter().for_each(|&voter| cluster.send_byzantine_vote(voter, 0, &[]));
         let (mut certificate, context) =
             (cluster.run_exchange(10).unwrap(), &cluster.chain.context);
-        assert_eq!(certificate.get_status(context), status);
+        assert_eq!(certificate.get_status(context, RulesVersion::CURRENT), status);
         assert_eq!(certificate.list_unconfirmed_validators(context), unconfirmed);
         certificate.last_bid_slots_ms[1] = Some(Timestamp(0));
         assert!(certificate.verify(context).is_err(), "the leader cannot change the statement");
@@ -330,6 +330,26 @@ fn only_a_batch_that_no_honest_validator_holds_is_missing() {
     certifier.request_missing(env, CLOSE_MS, vec![held, lost]);
     let certificate = cluster.run_exchange(300).unwrap();
     assert_eq!(cluster.derive_close(certificate), (CloseStatus::Degraded, vec![held]));
+}
+
+#[test]
+fn a_leader_cannot_degrade_a_close_with_an_invented_id() {
+    let mut cluster = Cluster::new();
+    let (bid, invented) = (cluster.give_batch(0..5, create_id(1, 0, 1)), create_id(0, 0, 1));
+    cluster.give_batch([0], invented);
+    cluster.cast_votes(0..5);
+    BYZANTINE.iter().for_each(|&voter| cluster.send_byzantine_vote(voter, 0, &[]));
+    cluster.run_exchange(250).unwrap();
+    cluster.nodes[0].batches.remove(&invented);
+    let Node { env, certifier, .. } = &mut cluster.nodes[0];
+    certifier.request_missing(env, CLOSE_MS, vec![invented]);
+    let (certificate, context) = (cluster.run_exchange(300).unwrap(), &cluster.chain.context);
+    assert_eq!(certificate.list_missing(context), [invented]);
+    assert_eq!(cluster.derive_close(certificate.clone()), (CloseStatus::Complete, vec![bid]));
+
+    let (rules_version, cutoff_certificates) = (RulesVersion::V2, vec![certificate]);
+    let votes = BlockVotes { rules_version, cutoff_certificates, ..BlockVotes::default() };
+    assert_eq!(votes.find_cutoff_close(context).unwrap().status, CloseStatus::Degraded);
 }
 
 #[test]

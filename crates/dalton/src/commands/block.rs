@@ -102,7 +102,8 @@ fn describe_block(context: &ChainContext, block: &Block) -> Result<Report> {
     );
     let mut cutoff_closes = Vec::new();
     for certificate in &block.time_votes.cutoff_certificates {
-        let (close_ms, status) = (certificate.close_ms, json!(certificate.get_status(context)));
+        let status = certificate.get_status(context, block.time_votes.rules_version);
+        let (close_ms, status) = (certificate.close_ms, json!(status));
         text += &format!("\nThe cutoff close at {} is {status}.\n", format_time(close_ms));
         let marker = (context.validators.get_max_faulty_stake(), "  <- a third of the stake");
         let votes = (!certificate.is_missed(context))
