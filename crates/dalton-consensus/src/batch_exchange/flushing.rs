@@ -76,10 +76,10 @@ impl BatchExchange {
             self.slots
                 .find_slot_at(env, SlotKind::Regular, flush_ms)
                 .is_some_and(|slot_ms| is_reserved(SlotKind::Regular, slot_ms))
-                || chain
-                    .application
-                    .find_next_cutoff(now_ms)
-                    .is_some_and(|cutoff_ms| is_reserved(SlotKind::Bid, cutoff_ms))
+                || chain.application.find_next_cutoff(now_ms).is_some_and(|cutoff_ms| {
+                    is_reserved(SlotKind::Bid, cutoff_ms)
+                        && self.slots.has_extended_slots_at(now_ms)
+                })
         } else {
             self.slots.get_used_lead_ms(env, SlotKind::Regular) <= MAX_SLOT_WAIT_MS
         };
@@ -117,7 +117,8 @@ impl BatchExchange {
         let window_ms = (CUTOFF_GUARD_MS + lead.as_millis() as u64).min(BID_SLOT_WINDOW_MS);
         let window_start = env.now.get_monotonic_time_at(cutoff_ms.subtract_ms(window_ms));
         let flush_count = get_listing_limit(&env.identity.context) as u64 / 2;
-        let delay = Duration::from_millis(BID_SLOT_WINDOW_MS.div_ceil(flush_count));
+        let spacing_ms = self.slots.get_spacing_ms(env, SlotKind::Bid);
+        let delay = Duration::from_millis(BID_SLOT_WINDOW_MS.div_ceil(flush_count).max(spacing_ms));
         env.timers.schedule(Timer::FlushBids, window_start.max(env.now.monotonic + delay));
     }
 

@@ -3,6 +3,7 @@
 use dalton_types::{Application, BID_SLOT_WINDOW_MS, BatchId, SlotKind, Timestamp};
 
 use super::BatchExchange;
+use super::slots::SlotAllocator;
 use crate::allowance::Allowance;
 use crate::batch_builder::NextCutoff;
 use crate::chain_state::ChainState;
@@ -26,10 +27,12 @@ impl BatchExchange {
             let lead_ms = cutoff_ms.get_ms_since(now_ms);
             let window_lead_ms =
                 lead_ms.saturating_sub(BID_SLOT_WINDOW_MS).max(MAX_BID_SLOT_LEAD_MS);
+            let has_reserved_slots = SlotAllocator::is_reservation_current(env)
+                || self.slots.has_extended_slots_at(now_ms.add_ms(window_lead_ms));
             NextCutoff {
                 is_near: lead_ms <= CUTOFF_QUIET_PERIOD_MS,
-                are_bid_slots_used: self.slots.get_used_lead_ms(env, SlotKind::Bid)
-                    > window_lead_ms,
+                are_bid_slots_used: !has_reserved_slots
+                    || self.slots.get_used_lead_ms(env, SlotKind::Bid) > window_lead_ms,
             }
         };
         let next_cutoff =

@@ -2,24 +2,33 @@
 //!
 //! A slot is a label, not a deadline: a batch takes the current slot of its kind if that is free,
 //! and otherwise the next one, up to [`MAX_SLOT_LEAD_MS`] ahead.
+//!
+//! Every second bid slot is *extended*: the log reserves it 30 s further than the other slots. So an
+//! owner with a stalled disk has the extended bid slots, a restarted one has the others, and no slot
+//! is signed twice, whatever the clock reads.
 
 use dalton_types::{MonotonicTime, SlotKind, Timestamp};
 
 use crate::environment::Environment;
 use crate::timing::{MAX_OBSERVED_SLOT_LEAD_MS, MAX_SLOT_LEAD_MS, RESERVATION_RENEWAL_MS};
 
+const EXTENDED_SLOT_PERIOD_MS: u64 = 2 * SlotKind::Bid.get_spacing_ms();
+
 #[derive(Debug)]
 pub(super) struct SlotAllocator {
-    /// By kind, the last slot that this process or an earlier one may have signed.
+    /// By kind, the last slot that this process or an earlier one may have signed, except as below.
     last_slots_ms: [Timestamp; 2],
+    /// The last extended slot that an earlier process may have signed.
+    inherited_extended_slot_ms: Timestamp,
     started_at: MonotonicTime,
 }
 
 impl SlotAllocator {
     pub fn new(env: &Environment) -> Self {
+        let reservation = &env.outbox.slot_reservation;
         Self {
-            last_slots_ms: [SlotKind::Regular, SlotKind::Bid]
-                .map(|kind| env.outbox.slot_reservation.get_durable_ms(kind)),
+            last_slots_ms: [reservation.get_durable_ms(SlotKind::Regular); 2],
+            inherited_extended_slot_ms: reservation.get_durable_ms(SlotKind::Bid),
             started_at: env.now.monotonic,
         }
     }
@@ -40,12 +49,45 @@ impl SlotAllocator {
         // On a slow disk the reservation trails the clock, and its last slots are still unexpired.
         let max_age_ms = env.identity.context.parameters.get_batch_lifetime_ms() / 2;
         let after_ms = now_ms
-            .subtract_ms(kind.get_spacing_ms())
+            .subtract_ms(self.get_spacing_ms(env, kind))
             .min(reserved_ms.subtract_ms(RESERVATION_RENEWAL_MS))
             .max(now_ms.subtract_ms(max_age_ms))
             .max(self.get_last_used_ms(env, kind));
         let last_ms = now_ms.add_ms(MAX_SLOT_LEAD_MS).min(reserved_ms);
-        kind.iter_slots(after_ms, last_ms).next()
+        kind.iter_slots(after_ms, last_ms).find(|&slot_ms| self.is_reserved(env, slot_ms))
+    }
+
+    /// Returns whether the log allows `slot_ms`, which must be after `last_slots_ms`.
+    fn is_reserved(&self, env: &Environment, slot_ms: Timestamp) -> bool {
+        let reservation = &env.outbox.slot_reservation;
+        if slot_ms.0.is_multiple_of(EXTENDED_SLOT_PERIOD_MS) {
+            self.inherited_extended_slot_ms < slot_ms
+                && slot_ms <= reservation.get_durable_ms(SlotKind::Bid)
+        } else {
+            slot_ms <= reservation.get_durable_ms(SlotKind::Regular)
+        }
+    }
+
+    /// Returns whether no earlier process can have signed an extended slot from `time_ms` on.
+    pub fn has_extended_slots_at(&self, time_ms: Timestamp) -> bool {
+        self.inherited_extended_slot_ms < time_ms
+    }
+
+    /// Returns whether the log reserves the slots that are not extended, as far as a flush may lead.
+    pub fn is_reservation_current(env: &Environment) -> bool {
+        env.now.to_timestamp().add_ms(MAX_SLOT_LEAD_MS)
+            <= env.outbox.slot_reservation.get_durable_ms(SlotKind::Regular)
+    }
+
+    /// Returns the largest distance between two consecutive slots of `kind` that may be signed now.
+    pub fn get_spacing_ms(&self, env: &Environment, kind: SlotKind) -> u64 {
+        let has_all_slots =
+            self.has_extended_slots_at(env.now.to_timestamp()) && Self::is_reservation_current(env);
+        if kind == SlotKind::Bid && !has_all_slots {
+            EXTENDED_SLOT_PERIOD_MS
+        } else {
+            kind.get_spacing_ms()
+        }
     }
 
     /// Returns how far the used slots of `kind` are ahead of the clock.

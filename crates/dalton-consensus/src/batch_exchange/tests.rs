@@ -231,3 +231,35 @@ fn a_bid_is_refused_while_a_stalled_disk_could_keep_it_from_being_flushed() {
         assert_eq!(fixture.admit_transaction(bid), expected);
     }
 }
+
+proptest::proptest! {
+    #[test]
+    fn no_slot_is_signed_twice_across_disk_stalls_and_restarts_with_any_clock(
+        steps in proptest::collection::vec((0..4_u8, 0..3000_u64), 1..30),
+    ) {
+        let (mut fixture, mut now_ms) = (Fixture::new(), 100_000);
+        let mut signed_slots = std::collections::BTreeSet::new();
+        for (kind, duration_ms) in steps {
+            if kind == 0 {
+                now_ms -= duration_ms;
+                fixture.harness.set_time(now_ms);
+                fixture.batches = BatchExchange::new(&fixture.harness.env);
+                continue;
+            }
+            for _ in 0..duration_ms / 10 {
+                now_ms += 10;
+                fixture.harness.set_time(now_ms);
+                if kind > 1 {
+                    fixture.sync_reservation();
+                }
+                let slots = &mut fixture.batches.slots;
+                for kind in [SlotKind::Regular, SlotKind::Bid] {
+                    if let Some(slot_ms) = slots.find_free_slot(&fixture.harness.env, kind) {
+                        slots.record_slot(kind, slot_ms);
+                        proptest::prop_assert!(signed_slots.insert(slot_ms), "slot_ms={slot_ms}");
+                    }
+                }
+            }
+        }
+    }
+}

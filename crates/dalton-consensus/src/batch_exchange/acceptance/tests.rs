@@ -233,6 +233,17 @@ fn a_lost_bid_is_reported_at_an_extended_cutoff() {
     }
 }
 
+#[test]
+fn a_restarted_owner_flushes_bids_in_bid_slots() {
+    let mut fixture = Fixture::new(5000);
+    fixture.restart_process(true);
+    fixture.commit_blocks_until(4500);
+    assert_eq!(fixture.submit_bids(1, LONG_LIFETIME_MS), 1);
+    fixture.flush_batches_until(4550);
+    let kinds = fixture.sent_batches.iter().map(|batch| SlotKind::from_slot(batch.id.flush_ms));
+    assert_eq!(Vec::from_iter(kinds), [Some(SlotKind::Bid)]);
+}
+
 #[derive(Clone, Debug)]
 enum Step {
     SubmitBids { bid_count: usize, lifetime_ms: u64 },
