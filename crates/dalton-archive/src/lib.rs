@@ -14,6 +14,7 @@ mod archive;
 mod block_check;
 mod diagnosis;
 mod error;
+mod http_client;
 mod index;
 mod inventory;
 mod keys;

@@ -5,21 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, fs};
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
+use object_store::{ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
+use crate::http_client::IdleTimeoutConnector;
 use crate::{ArchiveError, Result, Store};
 
 /// The library retries a request for this long. Its default of 3 minutes would hide an outage.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
-/// The library's default of 30 s covers the body, and would fail the download of a large snapshot.
-const REQUEST_TIMEOUT: &str = "15m";
-/// The limit on the wait for a response, upload included, and for each part of its body.
-const READ_TIMEOUT: &str = "60s";
 /// The value of `credentials` that selects the `AWS_*` variables and, without keys in them, the
 /// role of the container or instance. Nothing else contacts a metadata service.
 const ENVIRONMENT_CREDENTIALS: &str = "environment";
@@ -126,8 +123,7 @@ fn open_bucket(text: &str, base_directory: &Path) -> OpenResult {
     }
     let retry = RetryConfig { retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() };
     let store = (builder.with_bucket_name(bucket).with_retry(retry))
-        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), REQUEST_TIMEOUT)
-        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), READ_TIMEOUT)
+        .with_http_connector(IdleTimeoutConnector)
         .build()?;
     Ok(Arc::new(PrefixStore::new(store, object_store::path::Path::from_url_path(url.path())?)))
 }

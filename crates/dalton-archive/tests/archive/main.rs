@@ -5,5 +5,6 @@ mod faults;
 mod inventory;
 mod location;
 mod lookup;
+mod slow_uploads;
 mod support;
 mod verification;

@@ -19,7 +19,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const REPAIR_INTERVAL: Duration = Duration::from_secs(5);
 /// They bound what a lying source costs. A million accounts take 71 MB.
 const MAX_SNAPSHOT_BYTES: usize = 2 << 30;
-const COPY_TIMEOUT: Duration = Duration::from_secs(120);
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 /// The scrub finds further ones again in its next pass.
 const MAX_DAMAGED_COUNT: usize = 1024;
 
@@ -103,7 +103,7 @@ async fn copy_snapshot(
     endpoint: Endpoint,
     id: SnapshotId,
 ) -> Result<(), Box<dyn Error>> {
-    let copy = async {
+    let download = async {
         let selection = DataSelection::Snapshot { height: id.height };
         let mut stream = context.client.open_data_stream(endpoint, &context.key, selection).await?;
         let mut bytes = Vec::new();
@@ -111,10 +111,11 @@ async fn copy_snapshot(
             let chunk = stream.read_chunk().await?;
             bytes.extend(&chunk);
             if chunk.len() < SNAPSHOT_CHUNK_BYTES {
-                return Ok(context.archive.store_snapshot(id, bytes.into()).await?);
+                return Ok::<_, Box<dyn Error>>(bytes);
             }
         }
         Err(format!("snapshot {} has more than {MAX_SNAPSHOT_BYTES} bytes", id.height).into())
     };
-    timeout(COPY_TIMEOUT, copy).await?
+    let bytes = timeout(DOWNLOAD_TIMEOUT, download).await??;
+    Ok(context.archive.store_snapshot(id, bytes.into()).await?)
 }
