@@ -296,7 +296,9 @@ impl ArchiveServer {
                 entries.extend((index >= first_index).then(create_entry));
             }
         }
-        Ok(StatementPage { entries, next: page_end_ms.into(), is_last: page_end_ms == end_ms })
+        // The archive can end before `start`.
+        let next = start.max(page_end_ms.into());
+        Ok(StatementPage { entries, next, is_last: page_end_ms == end_ms })
     }
 
     async fn stream_data(

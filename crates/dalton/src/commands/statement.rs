@@ -16,6 +16,12 @@ use crate::output::Report;
 
 /// Bounds the command's memory.
 const MAX_ENTRY_COUNT: usize = 1_000_000;
+/// What no statement lists, as JSON and the text name it. The ledger has no event for the first two.
+const OMISSIONS: [(&str, &str); 3] = [
+    ("holds", "escrow and other money that is held and released"),
+    ("bond_refunds", "refunds of bonds"),
+    ("withheld_entries", "any entry that every answering archive lacks or withholds"),
+];
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -71,11 +77,14 @@ impl Arguments {
         if !is_complete {
             text += " Later blocks are not included: repeat the command from that time.";
         }
+        text +=
+            &format!("\nNot listed: {}.", OMISSIONS.map(|(_, description)| description).join("; "));
         let json = json!({
             "account": account,
             "from_ms": from,
             "until_ms": covered_end_ms,
             "is_complete": is_complete,
+            "omissions": OMISSIONS.map(|(name, _)| name),
             "entries": entries,
         });
         Ok(Report::new(text, json))

@@ -37,6 +37,10 @@ async fn archive_serves_history_over_http() {
     }
     let expected = fixture.old_transfers.iter().map(|(transfer, _)| transfer.get_id());
     assert_eq!(ids, Vec::from_iter(expected));
+    // A cursor after the end of the archive does not move back.
+    let start_ms = header.time_ms.add_ms(86_400_000);
+    let path = format!("/v1/accounts/{sender}/statement?start_ms={start_ms}&end_ms={}", u64::MAX);
+    assert_eq!(client.get_answer(&path).await["next_start_ms"], start_ms.to_string());
     let answer = client.get_json(&format!("/v1/accounts/{sender}?height=1")).await;
     assert_error(answer, (410, "not_retained"), "does not hold");
 }

@@ -6,6 +6,7 @@ mod history;
 mod http;
 mod lost_blocks;
 mod lost_stores;
+mod statements;
 
 use std::fs;
 use std::net::TcpListener;
@@ -153,22 +154,29 @@ impl Fixture {
         dalton_archive::Archive::open(store, self.cluster.chain.context.clone()).await.unwrap()
     }
 
-    /// Asserts that the statement of the old transfers' sender lists exactly those.
-    async fn assert_statement(&self, client: &Client) {
+    /// Returns the statement of the old transfers' sender.
+    async fn list_statement_entries(&self, client: &Client) -> Vec<StatementEntry> {
         let account = self.cluster.chain.account_keys[1].get_public_key();
-        let (mut cursor, mut listed) = (Timestamp(0).into(), Vec::new());
+        let (mut cursor, mut entries) = (Timestamp(0).into(), Vec::new());
         loop {
             let page = client.get_statement_page(account, cursor, Timestamp(u64::MAX));
             let page = page.await.unwrap();
-            listed.extend(page.entries.into_iter().map(|entry| match entry {
-                StatementEntry::Transaction(found) => found.transaction,
-                entry => panic!("found {entry:?}"),
-            }));
+            entries.extend(page.entries);
             cursor = page.next;
             if page.is_last {
-                break;
+                return entries;
             }
         }
+    }
+
+    /// Asserts that the statement of the old transfers' sender lists exactly those.
+    async fn assert_statement(&self, client: &Client) {
+        let get_transaction = |entry| match entry {
+            StatementEntry::Transaction(found) => found.transaction,
+            entry => panic!("found {entry:?}"),
+        };
+        let listed: Vec<_> =
+            self.list_statement_entries(client).await.into_iter().map(get_transaction).collect();
         assert_eq!(listed.len(), self.old_transfers.len());
         assert!(listed.iter().eq(self.old_transfers.iter().map(|(transfer, _)| transfer)));
     }

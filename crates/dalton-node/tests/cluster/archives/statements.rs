@@ -1,0 +1,111 @@
+//! Statements from archives that lag, fail or answer slowly.
+
+use dalton_client::protocol::{
+    ARCHIVE_INDEX, FrameReader, Hello, MAX_RESPONSE_BYTES, Request, Response, StatementCursor,
+    StatementPage, encode_frame,
+};
+use tokio::io::AsyncWriteExt;
+
+use super::*;
+
+impl Fixture {
+    /// Returns the statement of the old transfers' sender, and leaves no archive running.
+    async fn fetch_entries(&mut self) -> Vec<StatementEntry> {
+        let indexes = 0..self.archives.len();
+        indexes.clone().for_each(|index| self.start_archive(index));
+        self.wait_for_copies(indexes.len()).await;
+        let entries = self.list_statement_entries(&self.client).await;
+        indexes.for_each(|index| self.stop_archive(index));
+        entries
+    }
+
+    /// Answers at the address of an archive. It closes the connection if there is no page.
+    async fn serve_pages(
+        &self,
+        index: usize,
+        mut create_page: impl AsyncFnMut(StatementCursor) -> Option<StatementPage>,
+    ) {
+        let listener = self.archives[index].listener.try_clone().unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let listener = tokio::net::TcpListener::from_std(listener).unwrap();
+        let hello = Hello::new(self.cluster.chain.context.chain_id, ARCHIVE_INDEX);
+        loop {
+            let (reader, mut writer) = listener.accept().await.unwrap().0.into_split();
+            let mut frames = FrameReader::new(reader, MAX_RESPONSE_BYTES);
+            if writer.write_all(&encode_frame(&hello)).await.is_ok()
+                && frames.read_hello(&hello).await.is_ok()
+                && let Ok(Request::Query { request_id, query }) = frames.read_frame().await
+                && let Query::AccountStatement { start, .. } = query
+                && let Some(page) = create_page(start).await
+            {
+                let response = Response::Reply { request_id, reply: Reply::AccountStatement(page) };
+                // The client closes the connection at a timeout.
+                let _ = writer.write_all(&encode_frame(&response)).await;
+            }
+        }
+    }
+}
+
+fn get_time_ms(entry: &StatementEntry) -> Timestamp {
+    entry.get_block().header.time_ms
+}
+
+fn select_page(all: &[StatementEntry], start: StatementCursor, max_count: usize) -> StatementPage {
+    let count_before = |time_ms| all.partition_point(|entry| get_time_ms(entry) < time_ms);
+    let first_index = count_before(start.time_ms) + start.skipped_count as usize;
+    let end_index = all.len().min(first_index + max_count);
+    let end_ms = get_time_ms(all.last().unwrap()).add_ms(1);
+    let time_ms = all.get(end_index).map_or(end_ms, get_time_ms);
+    StatementPage {
+        entries: all[first_index..end_index].to_vec(),
+        next: StatementCursor {
+            time_ms,
+            skipped_count: (end_index - count_before(time_ms)) as u32,
+        },
+        is_last: end_index == all.len(),
+    }
+}
+
+#[tokio::test]
+async fn a_lagging_archive_does_not_move_the_cursor_back_while_another_fails() {
+    let mut fixture = Fixture::start(&["a", "b"], 500, false).await;
+    let (entries, mut query_count) = (fixture.fetch_entries().await, 0);
+    let fail_temporarily = async |start| {
+        query_count += 1;
+        (!(2..5).contains(&query_count)).then(|| select_page(&entries, start, 100))
+    };
+    let end_early = async |_| {
+        Some(StatementPage { entries: Vec::new(), next: Timestamp(1).into(), is_last: true })
+    };
+    let check_statement = async {
+        fixture.assert_statement(&fixture.client).await;
+        let account = fixture.old_transfers[0].0.get_body().sender;
+        let start = get_time_ms(entries.last().unwrap()).add_ms(1000).into();
+        let page = fixture.client.get_statement_page(account, start, Timestamp(u64::MAX)).await;
+        assert_eq!(page, Ok(StatementPage { entries: Vec::new(), next: start, is_last: true }));
+    };
+    tokio::select! {
+        () = fixture.serve_pages(0, fail_temporarily) => unreachable!(),
+        () = fixture.serve_pages(1, end_early) => unreachable!(),
+        () = check_statement => {}
+    }
+}
+
+#[tokio::test]
+async fn a_block_whose_entries_take_longer_than_the_timeouts_is_listed() {
+    let mut fixture = Fixture::start(&["a"], 500, false).await;
+    let entries = fixture.fetch_entries().await;
+    let blocks = entries.chunk_by(|left, right| get_time_ms(left) == get_time_ms(right));
+    let largest_block = blocks.max_by_key(|block| block.len()).unwrap();
+    let create_slow_page = async |start: StatementCursor| {
+        if start.time_ms == get_time_ms(&largest_block[0]) {
+            tokio::time::sleep(Duration::from_secs(17) / largest_block.len() as u32).await;
+        }
+        Some(select_page(&entries, start, 1))
+    };
+    let client = fixture.create_client(Duration::from_secs(16));
+    tokio::select! {
+        () = fixture.serve_pages(0, create_slow_page) => unreachable!(),
+        () = fixture.assert_statement(&client) => {}
+    }
+}
