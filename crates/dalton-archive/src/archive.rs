@@ -346,6 +346,8 @@ async fn list_indexes(store: &Store, first_window: WindowNumber) -> Result<Vec<W
         None => store.list_objects(&prefix).try_collect().await?,
     };
     let mut numbers: Vec<_> = paths.iter().filter_map(parse_object_number).collect();
+    // Some S3-compatible stores ignore the offset of a listing.
+    numbers.retain(|&number| number >= first_window);
     numbers.sort_unstable();
     Ok(numbers)
 }

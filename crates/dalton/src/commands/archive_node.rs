@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf, absolute};
 
@@ -156,6 +157,17 @@ async fn describe_archives(client: &Client) -> Result<Report> {
         has_failure |= !failures.is_empty();
         archives.push(json!({ "entry": entry, "status": status, "failures": failures }));
     }
+    let mut archive_counts = BTreeMap::<_, usize>::new();
+    for confirmation in entries.iter().filter_map(|entry| entry.confirmation) {
+        *archive_counts.entry(confirmation.store_id).or_default() += 1;
+    }
+    archive_counts.retain(|_, archive_count| *archive_count > 1);
+    for (store_id, archive_count) in &archive_counts {
+        text += &format!(
+            "{archive_count} archives have the same store id {store_id}, and count as one store. \
+             A copy of a store keeps its id: start that archive with an empty store instead.\n"
+        );
+    }
     let copy_count = dalton_node::PruningConfig::default().required_archive_count;
     let height = find_archived_height(&entries, copy_count as usize, now_ms);
     text += &match (entries.len(), height.0) {
@@ -164,5 +176,10 @@ async fn describe_archives(client: &Client) -> Result<Report> {
         _ => format!("{copy_count} distinct stores are confirmed through height {height}."),
     };
     let status = if has_failure { ExitStatus::Failure } else { ExitStatus::Success };
-    Ok(Report { text, json: json!({ "archives": archives, "archived_height": height }), status })
+    let json = json!({
+        "archives": archives,
+        "archived_height": height,
+        "shared_store_ids": Vec::from_iter(archive_counts.into_keys()),
+    });
+    Ok(Report { text, json, status })
 }

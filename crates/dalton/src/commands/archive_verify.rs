@@ -41,7 +41,7 @@ pub struct Arguments {
     /// The account table that the genesis file names, for --execute
     #[arg(long, value_name = "FILE", requires = "execute")]
     account_table: Option<PathBuf>,
-    /// Another archive of the chain, from which to repair damage; repeat for each
+    /// An archive of the chain from which to repair damage, possibly this one; repeat for each
     #[arg(long, value_name = "STORE")]
     repair_from: Vec<String>,
     /// Save progress in this file, and continue from it if it exists
@@ -125,15 +125,26 @@ impl Arguments {
         context: Arc<ChainContext>,
         first_height: Height,
     ) -> Result<Ledger> {
-        if let Some(height) = archive.find_snapshot(first_height.subtract_blocks(1)).await? {
-            let snapshot = archive.read_snapshot(height).await.map_err(convert_error)?;
-            return Ok(Ledger::from_snapshot(context, &snapshot.bytes[..])?);
+        // The scrub reports or repairs a skipped snapshot, because it then starts below it.
+        let (mut end_height, mut damage) = (first_height, None);
+        while let Some(height) = archive.find_snapshot(end_height.subtract_blocks(1)).await?
+            && height < end_height
+        {
+            match archive.read_snapshot(height).await {
+                Err(error) if error.is_damage() => (end_height, damage) = (height, Some(error)),
+                snapshot => return Ok(Ledger::from_snapshot(context, &snapshot?.bytes[..])?),
+            }
         }
         let read_table = |path: &PathBuf| {
             fs::read(path).with_context(|| format!("cannot read {}", path.display()))
         };
         let table = self.account_table.as_ref().map(read_table).transpose()?;
-        Ok(Ledger::from_genesis(context, genesis, table.as_deref())?)
+        Ledger::from_genesis(context, genesis, table.as_deref()).map_err(|error| match damage {
+            Some(damage) => ExitStatus::InvalidCertificate.create_error(format!(
+                "{damage}, and execution cannot start from genesis: {error}"
+            )),
+            None => error.into(),
+        })
     }
 
     fn load_checkpoint(&self, archive: &Archive) -> Result<Checkpoint> {

@@ -27,7 +27,9 @@ fn a_killed_archive_resumes_and_serves_a_statement() {
     let statement = workspace.run_json(0, command);
     assert_eq!(statement["entries"].as_array().unwrap().len(), 1);
     assert_eq!(statement["entries"][0]["transaction_id"], committed["transaction_id"]);
-    assert!(workspace.run_text(0, command).contains("12.50 from"));
+    assert_eq!(statement["omissions"][1], "bond_refunds");
+    let text = workspace.run_text(0, command);
+    assert!(text.contains("12.50 from") && text.contains("Not listed: escrow"), "{text}");
     assert!(workspace.run_text(0, &command.replace("bob", "alice")).contains("-12.50  12.50 to"));
     let time = get_text(
         &workspace.run_json(0, &format!("block get {}", committed["height"]))["block_time"],
@@ -90,4 +92,23 @@ fn an_archive_alone_serves_an_audit_a_statement_and_a_transaction() {
     );
     let unknown = format!("auction audit {} {option}", "0".repeat(id.len()));
     workspace.assert_error(7, &unknown, "does not prove");
+}
+
+#[test]
+fn the_status_names_archives_with_the_same_store_id() {
+    let workspace = Workspace::new();
+    workspace.run_json(0, "testnet start --archives 2");
+    let stores = [0, 1].map(|index| workspace.get_path(&format!("testnet/archive-{index}/store")));
+    wait_until("both stores have a window", || {
+        stores.iter().all(|store| store.join("indexes").exists())
+    });
+    workspace.run_json(0, "testnet stop");
+    std::fs::remove_dir_all(&stores[1]).unwrap();
+    let output = workspace.create_command("cp").arg("-r").args(stores).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    workspace.run_json(0, "testnet start");
+    wait_until("the status names the shared store id", || {
+        let output = workspace.create_command(PROGRAM).args(["archive", "status"]).output();
+        String::from_utf8(output.unwrap().stdout).unwrap().contains("have the same store id")
+    });
 }

@@ -77,3 +77,15 @@ fn damage_is_reported_until_it_is_repaired() {
     let report = workspace.run_json(0, VERIFY);
     assert_eq!((&report["block_count"], &report["transaction_count"]), (&159.into(), &159.into()));
 }
+
+#[test]
+fn execution_starts_before_a_damaged_snapshot_and_repairs_it() {
+    let workspace = create_archives();
+    let name = "snapshots/000000000/000000000016";
+    fs::write(workspace.get_path("first").join(name), "damaged").unwrap();
+    let command = format!("{VERIFY} --execute --from-height 150");
+    assert!(workspace.run_text(6, &command).contains(name));
+    let report = workspace.run_json(0, &format!("{command} --repair-from second"));
+    assert_eq!((&report["first_height"], &report["repaired_count"]), (&1.into(), &1.into()));
+    assert_eq!(workspace.run_json(0, &command)["first_height"], 17);
+}

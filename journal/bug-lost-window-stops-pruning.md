@@ -1,0 +1,26 @@
+# One lost window stopped all pruning and later repairs
+
+**Found by** an independent model tester.
+
+**How it showed.** Both stores lost an old, pruned segment. Both confirmed 0 for good, and a recent segment that the validators
+still held was not repaired. Separately, a store that began as a copy never counted, and nothing said why.
+
+**Cause.** The confirmed height was the one before the first damage, and the check looked only below it. The follower also could
+not pass a lost block, so no new store could be filled.
+
+**Failed attempt.** A store without its first index starts at the genesis time, which in the tests is 150 million windows before
+block 1. The first version listed every group of those, and stalled for 40 s. Searches now list the groups that exist, a loss
+doubles over windows without objects, and finding block 1 moves the store's first window.
+
+**Fix.** The check covers all windows, whatever waits for a repair. A window is lost once every other archive, and validators with
+more than `f` stake, have denied holding a block of it for 10 s. The loss is saved, reported and retried, and the confirmed height
+passes it. That is safe because of the [ranges](bug-unchecked-blocks-pruned.md) in a confirmation. Validators' history usually
+starts inside a window. If that one is lost, they could never prune its remainder, so the node stores it as a partial window. The
+follower resumes the same way. `archive status` names a store id that several archives have.
+
+**Cost.** A confirmed height no longer means that the store has every earlier block. A partial window does not serve intact blocks
+before its hole, although their segments stay. There is no way to silence the report of a loss.
+
+**Tests.** `archives::lost_blocks::a_lost_window_stops_neither_repairs_nor_pruning`,
+`new_stores_take_the_blocks_that_remain_after_the_loss_of_all_stores`, and the command-line test
+`the_status_names_archives_with_the_same_store_id`. All failed before the fix.

@@ -1,0 +1,24 @@
+# Stores that together held every block could not repair each other
+
+**Found by** an independent model tester.
+
+**How it showed.** One store lost its oldest window with its height pointer, and the other lost the next segment. Neither the
+nodes nor `--repair-from` repaired anything. `--from-height` inside a window without an index failed before any repair.
+
+**Cause.** Repairs read blocks only by height, which needed the pointer and the index. A repair also needed the first block of the
+next window, to know where its own ends.
+
+**Fix.** A lookup by height falls back to a binary search of the readable indexes. A repair first splits the window's own segments
+into frames, and verifies each block against its parent. The command does the same with its sources' segments. If nobody has the
+next window's first block, the neighbouring indexes give the end. The header before a window can come from another archive's
+index.
+
+**Cost.** A lost pointer still rewrites its whole window. Running nodes get from each other only what has an index, so some losses
+of adjacent indexes in both stores need `--repair-from`.
+
+**Tests.** In `dalton-archive`'s `damage` module: `a_store_rebuilds_its_pointers_and_indexes_from_its_segments`,
+`two_copies_repair_each_other_after_any_loss_that_leaves_each_segment_in_one` (40 seeds),
+`the_window_before_a_lost_one_is_repaired` and `a_range_that_starts_in_a_window_without_an_index_is_repaired`. On nodes:
+`archives::lost_blocks::pointers_and_indexes_are_rebuilt_from_the_segments`. All failed before the fix.
+`a_block_that_no_copy_has_stays_damaged_and_the_others_stay_readable` removed only an index, which is now repaired, so it destroys
+the segment too.
