@@ -14,5 +14,5 @@ rest cannot reshare, and names the safe order: stake 0 first, because a standby 
 **Open.** After a direct removal, a validator that fails in the next seconds, or a liar that withholds its dealing, still prevents the
 reshare. The complete fix lets a removed validator deal before it leaves.
 
-**Tests.** `a_holder_of_shares_is_removed_only_if_the_others_can_reshare` in `crates/dalton/src/commands/removal_check.rs`, and the expected
+**Tests.** `a_holder_of_shares_is_removed_only_if_the_others_can_reshare` in `crates/dalton/src/commands/update_check.rs`, and the expected
 failure `known_issue_a_direct_removal_uses_up_the_tolerance_of_sealing` in `crates/dalton-ledger`.

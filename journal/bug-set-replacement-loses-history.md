@@ -20,4 +20,4 @@ that may hold blocks which neither a remaining archive nor more than `f` of the 
 A block that every validator has lost keeps the signal at 1.
 
 **Tests.** `a_validator_is_rejoining_until_its_history_is_complete` in `crates/dalton-node/tests/cluster/operations.rs`, and those in
-`crates/dalton/src/commands/removal_check.rs`.
+`crates/dalton/src/commands/update_check.rs`.

@@ -41,7 +41,9 @@ tests:
       - { series: 'dalton_sealing_keys_without_shares{job="dalton", instance="failing"}', values: 1+0x90 }
       - { series: 'dalton_archive_lag_blocks{job="dalton", instance="healthy"}', values: 400+0x90 }
       - { series: 'dalton_archive_lag_blocks{job="dalton", instance="failing"}', values: 0+400x90 }
+      - { series: 'dalton_disk_stalled{job="dalton", instance="healthy"}', values: 0+0x90 }
+      - { series: 'dalton_disk_stalled{job="dalton", instance="failing"}', values: 1+0x90 }
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 80m
-        exp_samples: [{ labels: '{instance="failing"}', value: 15 }]
+        exp_samples: [{ labels: '{instance="failing"}', value: 16 }]

@@ -78,6 +78,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Submissions are refused. On a full disk the validator exits.
+      - alert: DaltonDiskStalled
+        expr: dalton_disk_stalled == 1
+        labels: { severity: critical }
+        annotations:
+          summary: The write-ahead log does not sync, so the validator counts as down.
       - alert: DaltonSealingKeyMissing
         expr: dalton_sealing_key_ready == 0
         for: 5m

@@ -21,6 +21,7 @@ mod link;
 mod lookup;
 mod outcome;
 pub mod prepared;
+mod probe;
 mod stream;
 pub mod tls;
 mod tracker;
@@ -35,6 +36,7 @@ pub use dalton_client_protocol as protocol;
 pub use data_stream::{DataStream, DataStreamError};
 pub use files::Endpoint;
 pub use outcome::*;
+pub use probe::probe_endpoint;
 pub use protocol::submitter::{Fanout, SubmitterStatistics};
 pub use stream::BlockStream;
 

@@ -61,10 +61,16 @@ pub async fn diagnose_node(
 ) -> Result<Vec<Finding>, NodeError> {
     let context = Arc::new(files::load_genesis(&config.genesis_file)?.1);
     let public_key = files::load_private_key(&config.key_file)?.get_public_key();
-    let membership = Membership::load(config, context.clone(), public_key)?;
+    let membership = Membership::load_latest(config, context.clone(), public_key)?;
     let identity = format!("validator {} of chain {}", membership.index, context.chain_id);
     let mut findings = vec![
-        Severity::Ok.create_finding("identity", identity),
+        match dalton_storage::read_validator_index(&config.data_directory) {
+            Some(index) if index != membership.index => Severity::Error.create_finding(
+                "identity",
+                format!("{identity}, but the data directory is of validator {index}"),
+            ),
+            _ => Severity::Ok.create_finding("identity", identity),
+        },
         check_listener("peer_listen_address", config.peer_listen_address, UdpSocket::bind),
         check_listener("client_listen_address", config.client_listen_address, TcpListener::bind),
     ];

@@ -183,7 +183,12 @@ impl Driver {
 
     fn get_status(&self, now: ClockReading) -> ValidatorStatus {
         let status = self.machine.get_validator().get_status(now);
-        ValidatorStatus { is_available: status.is_available && !self.health.is_disk_full, ..status }
+        let is_log_syncing = !self.machine.get_validator().is_log_stalled();
+        ValidatorStatus {
+            is_voting: status.is_voting && is_log_syncing,
+            is_available: status.is_available && is_log_syncing && !self.health.is_disk_full,
+            ..status
+        }
     }
 
     fn execute_actions(&mut self) -> Result<(), NodeError> {

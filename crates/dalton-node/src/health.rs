@@ -22,6 +22,7 @@ pub struct HealthMonitor {
     stall: Option<(Diagnosis, Instant)>,
     next_progress_log_at: Instant,
     is_history_complete: bool,
+    is_log_stalled: bool,
 }
 
 impl HealthMonitor {
@@ -36,6 +37,7 @@ impl HealthMonitor {
             stall: None,
             next_progress_log_at: now,
             is_history_complete: true,
+            is_log_stalled: false,
         }
     }
 
@@ -70,6 +72,14 @@ impl HealthMonitor {
         let context = &validator.get_identity().context;
         let now = Instant::now();
         self.next_check_at = now + CHECK_INTERVAL;
+        let is_log_stalled = validator.is_log_stalled();
+        match (std::mem::replace(&mut self.is_log_stalled, is_log_stalled), is_log_stalled) {
+            (false, true) => {
+                tracing::error!(cause = "disk_stalled", "the write-ahead log does not sync")
+            }
+            (true, false) => tracing::info!("the write-ahead log syncs again"),
+            _ => {}
+        }
         let (height, view, elapsed) =
             (status.committed_height, status.view, now - self.committed_at);
         if height != self.committed_height {

@@ -69,7 +69,16 @@ impl Membership {
         genesis_context: Arc<ChainContext>,
         public_key: PublicKey,
     ) -> Result<Self, NodeError> {
-        Self::load_proofs(config, genesis_context, public_key, None)
+        Self::load_proofs(config, genesis_context, public_key, None, false)
+    }
+
+    /// Acts as [`Self::load`], but always asks the endpoints.
+    pub fn load_latest(
+        config: &NodeConfig,
+        genesis_context: Arc<ChainContext>,
+        public_key: PublicKey,
+    ) -> Result<Self, NodeError> {
+        Self::load_proofs(config, genesis_context, public_key, None, true)
     }
 
     /// Acts as [`Self::load`], but always asks the endpoints if there is no data directory yet, and
@@ -79,7 +88,9 @@ impl Membership {
         exchange: &ProofExchange,
     ) -> Result<Self, NodeError> {
         let public_key = exchange.private_key.get_public_key();
-        Self::load_proofs(exchange.config, genesis_context, public_key, Some(exchange))
+        // A start binds a new directory to the index, and a genesis key may have another one by now.
+        let is_unbound = read_validator_index(&exchange.config.data_directory).is_none();
+        Self::load_proofs(exchange.config, genesis_context, public_key, Some(exchange), is_unbound)
     }
 
     fn load_proofs(
@@ -87,6 +98,7 @@ impl Membership {
         genesis_context: Arc<ChainContext>,
         public_key: PublicKey,
         exchange: Option<&ProofExchange>,
+        needs_latest: bool,
     ) -> Result<Self, NodeError> {
         let configurations = SharedConfigurations::new(genesis_context);
         if let Err(error) =
@@ -108,10 +120,7 @@ impl Membership {
             };
             Ok((index, chain.get_latest().clone(), config.list_peer_addresses(&chain, index)?))
         };
-        // A start binds a new directory to the index, and a genesis key may have another one by now.
-        let is_unbound =
-            exchange.is_some() && read_validator_index(&config.data_directory).is_none();
-        let stored_links = resolve_links().ok().filter(|_| !is_unbound);
+        let stored_links = resolve_links().ok().filter(|_| !needs_latest);
         let links = stored_links.map(Ok).unwrap_or_else(|| {
             let endpoints = list_endpoints(config, &configurations.get_latest());
             // On a thread of its own, because the caller may be inside another runtime.

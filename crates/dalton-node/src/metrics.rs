@@ -80,6 +80,11 @@ pub fn create_registry(
             "1 while it lacks its log, its sealing shares or blocks",
             (!replication.is_complete()).into(),
         ),
+        (
+            "disk_stalled",
+            "1 if the write-ahead log does not sync",
+            validator.is_log_stalled().into(),
+        ),
         ("admission_limited", "1 if it refuses submissions because of overload", is_limited.into()),
         ("connected_stake", "The reachable stake, its own included", status.connected_stake.0),
         ("quorum_stake", "The stake that a commit needs", validators.get_quorum_stake().0),
@@ -87,8 +92,8 @@ pub fn create_registry(
     ] {
         registry.register(name, help, ConstGauge::new(value as f64));
     }
-    let age_s = status.cluster_time_ms.get_ms_since(status.committed_time_ms) as f64 / 1e3;
-    let help = "The corrected clock minus the time of the last committed block";
+    let age_s = validator.get_block_age_ms(validator.get_clock().get_last_reading()) as f64 / 1e3;
+    let help = "The age of the last block, and at least the time since its commit";
     registry.register("last_block_age_seconds", help, ConstGauge::new(age_s));
     register_clock_metrics(&mut registry, validator);
     registry

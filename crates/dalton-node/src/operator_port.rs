@@ -146,6 +146,8 @@ fn check_readiness(validator: &Validator, status: ValidatorStatus) -> Result<(),
         Ok(())
     } else if validator.is_stopping() {
         Err("stopping: the validator is handing over".to_owned())
+    } else if validator.is_log_stalled() {
+        Err("disk_stalled: the write-ahead log does not sync, so no vote leaves".to_owned())
     } else if status.is_current {
         Err("disk_full: the free space is below limits.min_free_disk_mib".to_owned())
     } else {

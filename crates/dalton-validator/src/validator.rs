@@ -29,6 +29,8 @@ pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A validator whose last block is older than this, beyond one block interval, may have missed
 /// commits. It covers a view change.
 const MAX_STALENESS_MS: u64 = 3000;
+/// A log that has completed no pending sync for this long counts as stalled.
+const MAX_LOG_SYNC_DELAY: Duration = Duration::from_secs(10);
 
 pub struct Validator {
     replica: Replica<Ledger>,
@@ -43,6 +45,10 @@ pub struct Validator {
     last_time_vote: Option<(TimeReading, MonotonicTime)>,
     /// When this validator last became available, while it is.
     available_since_ms: Option<Timestamp>,
+    /// Or the start, before the first commit.
+    last_commit_at: MonotonicTime,
+    /// The sequence number and time of the first log entry since all awaited ones were durable.
+    awaited_entry: Option<(u64, MonotonicTime)>,
     /// A snapshot that waits for this validator's turn to write.
     deferred_snapshot: Option<Snapshot>,
     actions: VecDeque<Action>,
@@ -77,6 +83,8 @@ impl Validator {
             next_heartbeat_at: now.monotonic,
             last_time_vote: None,
             available_since_ms: None,
+            last_commit_at: now.monotonic,
+            awaited_entry: None,
             deferred_snapshot: None,
             actions: VecDeque::new(),
         };
@@ -189,10 +197,22 @@ impl Validator {
         }
     }
 
+    /// Returns the age of the last block. The clock alone understates it while it is behind.
+    pub fn get_block_age_ms(&self, now: ClockReading) -> u64 {
+        let clock_age_ms =
+            self.clock.read(now).to_timestamp().get_ms_since(self.get_ledger().get_time_ms());
+        clock_age_ms.max(now.monotonic.get_duration_since(self.last_commit_at).as_millis() as u64)
+    }
+
+    /// Returns whether this validator sends no vote, because its log does not become durable.
+    pub fn is_log_stalled(&self) -> bool {
+        let now = self.clock.get_last_reading().monotonic;
+        self.awaited_entry.is_some_and(|(_, queued_at)| now > queued_at + MAX_LOG_SYNC_DELAY)
+    }
+
     /// Hearing a quorum is not enough: its messages can be old, and it can commit without telling.
     fn is_current(&self, now: ClockReading) -> bool {
-        let age_ms =
-            self.clock.read(now).to_timestamp().get_ms_since(self.get_ledger().get_time_ms());
+        let age_ms = self.get_block_age_ms(now);
         let interval_ms = self.get_identity().context.parameters.block_interval_ms;
         // A block that closed after a start or a reconnection follows all that was certified before.
         let has_caught_up = self
@@ -318,7 +338,13 @@ impl Validator {
     fn collect_actions(&mut self) {
         while let Some(action) = self.replica.poll_action() {
             match action.convert_types() {
+                action @ Action::Persist { sequence, .. } => {
+                    self.awaited_entry
+                        .get_or_insert((sequence, self.clock.get_last_reading().monotonic));
+                    self.actions.push_back(action);
+                }
                 Action::Commit(block) => {
+                    self.last_commit_at = self.clock.get_last_reading().monotonic;
                     let ledger = self.replica.get_application();
                     if block.record.header.ends_epoch {
                         self.clock.set_context(Arc::clone(ledger.get_context()));
@@ -380,6 +406,9 @@ impl Validator {
 impl StateMachine for Validator {
     fn handle_event(&mut self, now: ClockReading, event: Event) {
         self.update_clock(now);
+        if let Event::Persisted { sequence } = event {
+            self.awaited_entry.take_if(|(awaited, _)| *awaited <= sequence);
+        }
         match event {
             Event::PeerConnected(peer) => {
                 self.connected_peers.insert(peer);

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use dalton_client::protocol::{Query, Reply};
-use dalton_node::{Finding, NodeConfig, Severity, diagnose_node};
-use dalton_types::{Height, Refusal, ValidatorIndex};
+use dalton_node::{Finding, NodeConfig, NodeError, Severity, diagnose_node};
+use dalton_types::{ConfigurationChange, Height, PrivateKey, Refusal, Signer, ValidatorIndex};
 use dalton_validator::{Event, PeerMessage};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -87,6 +87,37 @@ async fn metrics_follow_the_chain_and_include_all_that_alerts_use() {
     }
 }
 
+#[tokio::test]
+async fn a_stall_shows_while_the_clock_is_behind_the_last_block() {
+    let mut cluster = create_cluster();
+    for config in &mut cluster.configs {
+        config.emulation.get_or_insert_default().source_clock.offset_ms = 3.6e6;
+    }
+    cluster.start_nodes(0..4).await;
+    for index in 0..4 {
+        cluster.wait_for_height(index, Height(1)).await;
+    }
+    for index in 0..4 {
+        cluster.stop_node(index);
+        cluster.configs[index].emulation.get_or_insert_default().source_clock.offset_ms = 0.0;
+    }
+    (0..4).for_each(|index| cluster.start_node(index, None));
+    wait_until(async || find_metric(&cluster, "dalton_last_block_age_seconds").await > Some(4.0))
+        .await;
+    wait_until(async || fetch_path(&cluster, 0, "/ready").await.1.starts_with("clock_behind"))
+        .await;
+}
+
+#[tokio::test]
+async fn a_validator_whose_log_does_not_sync_is_neither_ready_nor_voting() {
+    let mut cluster = create_cluster();
+    cluster.start_node(0, Some(drop_events(|_, event| matches!(event, Event::Persisted { .. }))));
+    cluster.start_nodes(1..4).await;
+    wait_until(async || fetch_path(&cluster, 0, "/ready").await.1.starts_with("disk_stalled"))
+        .await;
+    assert_eq!(find_metric(&cluster, "dalton_voting").await, Some(0.0));
+}
+
 async fn wait_for_metric(cluster: &Cluster, name: &str, expected: f64) {
     wait_until(async || find_metric(cluster, name).await == Some(expected)).await;
 }
@@ -160,6 +191,24 @@ async fn a_stopping_leader_is_replaced_while_it_still_runs() {
 async fn run_check(config: &NodeConfig, check: &str) -> Finding {
     let findings = diagnose_node(config, None).await.unwrap();
     findings.into_iter().find(|finding| finding.check == check).unwrap()
+}
+
+#[tokio::test]
+async fn the_doctor_refuses_a_retired_key_on_an_empty_disk() {
+    let cluster = Cluster::start(4).await;
+    let public_key = PrivateKey::generate().get_public_key();
+    let rotation = ConfigurationChange::RotateKey { index: ValidatorIndex(0), public_key };
+    cluster.commit_update(&cluster.create_client(), vec![rotation]).await;
+    cluster.wait_for_status(1, |status| status.configuration_number == 1).await;
+    let mut config = cluster.configs[0].clone();
+    config.endpoints = cluster.list_running_endpoints();
+    config.data_directory.set_file_name("empty");
+    let result = diagnose_node(&config, None).await;
+    assert!(matches!(result, Err(NodeError::KeyReplaced { .. })));
+
+    config = cluster.configs[1].clone();
+    config.data_directory.clone_from(&cluster.configs[2].data_directory);
+    assert_eq!(run_check(&config, "identity").await.severity, Severity::Error);
 }
 
 #[tokio::test]

@@ -72,7 +72,7 @@ impl Command {
         match self {
             Self::Init(arguments) => arguments.run(),
             Self::Start { config } => {
-                prepare_daemon(output)?;
+                let _log = prepare_daemon(output)?;
                 ArchiveNode::start(&ArchiveConfig::load(&config)?, None)?.run_until_signal()?;
                 Ok(Report::new("The archive node has stopped.", json!({ "status": "stopped" })))
             }

@@ -13,11 +13,11 @@ mod genesis;
 mod key;
 mod loan;
 mod node;
-mod removal_check;
 mod statement;
 mod testnet;
 mod transaction;
 mod transfer;
+mod update_check;
 mod validator;
 mod verify;
 

@@ -1,15 +1,16 @@
+use std::fs::File;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf, absolute};
-
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use dalton_client::tls::ClientTls;
-use dalton_client::{Client, ClientConfig, files};
+use dalton_client::{files, probe_endpoint};
 use dalton_node::{Finding, NodeConfig, PeerConfig, Severity};
 use dalton_types::{Genesis, Height, Signer};
 use serde_json::json;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
@@ -191,21 +192,21 @@ impl InitArguments {
     }
 }
 
-/// Fails if one of the configured endpoints has a block. Silence proves nothing.
+/// Fails unless each configured endpoint is unreachable or shows that it has no block of this chain.
 async fn check_chain_is_new(config: &NodeConfig, tls: Option<ClientTls>) -> Result<()> {
-    let context = Arc::new(files::load_genesis(&config.genesis_file)?.1);
-    let client_config = ClientConfig { tls, ..ClientConfig::new(config.endpoints.clone()) };
-    let Ok(client) = Client::new(context, client_config) else {
-        return Ok(());
-    };
+    let chain_id = files::load_genesis(&config.genesis_file)?.1.chain_id;
+    let remedy = "`node start` creates the data directory and rejoins; use --join to create only a config file";
     for endpoint in &config.endpoints {
-        let status = client.get_status(endpoint.validator).await;
+        let name = format!("validator {} at {}", endpoint.validator, endpoint.address);
+        let status = probe_endpoint(chain_id, endpoint, tls.clone()).await.with_context(|| {
+            format!(
+                "the chain may have started: {name} runs and gives no status. If it requires TLS, \
+                 add --tls or --tls-ca. On a running chain, {remedy}"
+            )
+        })?;
         ensure!(
-            !status.is_ok_and(|status| status.committed_height > Height(0)),
-            "the chain has started: validator {} at {} has blocks. `node start` creates the data \
-             directory and rejoins; use --join to create only a config file",
-            endpoint.validator,
-            endpoint.address
+            status.is_none_or(|status| status.committed_height == Height(0)),
+            "the chain has started: {name} has blocks. {remedy}"
         );
     }
     Ok(())
@@ -248,23 +249,30 @@ fn report_findings(findings: &[Finding]) -> Report {
     Report { status, ..Report::new(text, json!({ "findings": findings })) }
 }
 
-/// Sets up the log and the limits of a long-running process.
-pub fn prepare_daemon(output: Output) -> Result<()> {
+/// Sets up the log and the limits of a long-running process. Dropping the result flushes the log.
+pub fn prepare_daemon(output: Output) -> Result<WorkerGuard> {
+    const MAX_QUEUED_LINE_COUNT: usize = 8192;
     dalton_testnet::exit_with_owner();
     dalton_testnet::raise_descriptor_limit();
     let filter =
         EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env()?;
-    let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // A blocked write must not hold the lock of `Stderr`, which a panic needs.
+    let stream = File::from(std::io::stderr().as_fd().try_clone_to_owned()?);
+    let (writer, guard) = NonBlockingBuilder::default()
+        .buffered_lines_limit(MAX_QUEUED_LINE_COUNT)
+        .thread_name("log")
+        .finish(stream);
+    let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     if output.is_json {
         subscriber.json().init();
     } else {
         subscriber.with_ansi(false).init();
     }
-    Ok(())
+    Ok(guard)
 }
 
 fn start_node(config_file: &Path, output: Output) -> Result<Report> {
-    prepare_daemon(output)?;
+    let _log = prepare_daemon(output)?;
     dalton_node::run_node(&NodeConfig::load(config_file)?)?;
     Ok(Report::new("The validator has stopped.", json!({ "status": "stopped" })))
 }

@@ -12,7 +12,7 @@ use dalton_types::{
 };
 use serde_json::json;
 
-use super::removal_check::check_removals;
+use super::update_check::check_update;
 use crate::connection::ConnectionArguments;
 use crate::format::{format_capacity, format_changes, format_path, format_sealing};
 use crate::input::amount::parse_amount;
@@ -143,7 +143,7 @@ impl Command {
                 let (context, update) = load_proposal(&proposal, &submission.connection.genesis)?;
                 let approvals = load_approvals(&approvals, &context, &update)?;
                 let mut session = submission.open_session(output)?;
-                check_removals(&mut session, &context, &update).await?;
+                check_update(&mut session, &context, &update).await?;
                 session.submit_operation(Operation::UpdateConfiguration { update, approvals }).await
             }
         }
@@ -306,6 +306,8 @@ fn describe_state(replication: Option<ReplicationStatus>, stake: Stake) -> &'sta
         "unavailable"
     } else if !status.is_voting && (status.is_rejoining || stake > Stake(0)) {
         "rejoining"
+    } else if !status.is_current {
+        "stalled"
     } else if lacks_history {
         "missing_history"
     } else if lacks_shares {

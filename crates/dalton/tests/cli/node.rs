@@ -1,6 +1,12 @@
+use std::io::Write;
+use std::net::TcpListener;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::process::Stdio;
+
 use rustix::process::Signal;
 
-use crate::support::{Workspace, read_lines_until};
+use crate::support::{PROGRAM, Process, Workspace, read_lines_until, wait_until};
 
 const START: &str = "node start --config node/config.toml";
 
@@ -37,6 +43,39 @@ fn manually_configured_validator_commits_and_stops_on_sigterm() {
     workspace.assert_error(1, START, "another process");
     node.send_signal(Signal::TERM);
     node.wait_for_exit(0);
+}
+
+#[test]
+fn a_validator_commits_although_its_log_is_closed_or_blocked() {
+    for is_closed in [true, false] {
+        let workspace = init_validator();
+        let (reader, mut writer) = UnixStream::pair().unwrap();
+        writer.set_nonblocking(true).unwrap();
+        while writer.write(&[0; 64]).is_ok() {}
+        writer.set_nonblocking(false).unwrap();
+        let _reader = (!is_closed).then_some(reader);
+        let mut command = workspace.create_command(PROGRAM);
+        command.args(START.split(' ')).stdout(Stdio::piped()).stderr(OwnedFd::from(writer));
+        let mut node = Process(command.spawn().unwrap());
+        wait_until("the validator takes part in a key generation", || {
+            assert_eq!(node.0.try_wait().unwrap(), None);
+            workspace.get_path("node/data/sealing/secrets").exists()
+        });
+        node.send_signal(Signal::TERM);
+        assert!(node.0.wait().unwrap().success());
+    }
+}
+
+#[test]
+fn new_chain_is_refused_while_an_endpoint_runs_and_gives_no_status() {
+    let workspace = init_validator();
+    // As a port that requires TLS does, it closes the connection.
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || listener.accept().map(drop));
+    let init = "node init --new-chain --config b.toml --genesis genesis.json --key validator.key";
+    let endpoints = format!("--endpoint 0=127.0.0.1:1 --endpoint 0={address}");
+    workspace.assert_error(1, &format!("{init} {endpoints}"), "the chain may have started");
 }
 
 #[test]

@@ -17,6 +17,19 @@ fn approve_proposal(workspace: &Workspace, proposal: &str) -> String {
 }
 
 #[test]
+fn an_update_whose_quorum_needs_an_absent_validator_is_not_submitted() {
+    let workspace = Workspace::new();
+    let mut testnet = workspace.start_testnet(4);
+    testnet.kill_validators(&[dalton_types::ValidatorIndex(3)]).unwrap();
+    let prepare_update = |name, index| {
+        workspace.run_json(0, &format!("validator propose -o {name} --set-stake {index} 0"));
+        format!("{} --key operator.key", approve_proposal(&workspace, name))
+    };
+    workspace.assert_error(1, &prepare_update("unsafe", 2), "would need some of validators [3]");
+    workspace.run_json(0, &prepare_update("safe", 3));
+}
+
+#[test]
 fn a_validator_is_proposed_approved_added_and_staked() {
     let workspace = Workspace::new();
     let testnet = workspace.start_testnet(4);

@@ -1,14 +1,14 @@
-//! Refuses an update that removes the last copies of some blocks, or the key of an open auction.
+//! Refuses an update that would halt the chain, or lose blocks or the key of an open auction.
 //!
 //! The ledger cannot check this, because it does not know what a validator stores or whether it runs.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
-use dalton_types::ConfigurationChange::{RemoveArchive, RemoveValidator};
+use dalton_types::ConfigurationChange::{AddValidator, RemoveArchive, RemoveValidator, SetStake};
 use dalton_types::{
-    ArchiveEntry, ChainContext, ConfigurationUpdate, Height, ShareAllocation, Timestamp,
-    ValidatorIndex, ValidatorMask, find_archived_height,
+    ArchiveEntry, ChainContext, ConfigurationUpdate, Height, ReplicationStatus, ShareAllocation,
+    Timestamp, ValidatorIndex, ValidatorMask, ValidatorSet, find_archived_height,
 };
 
 use super::validator::fetch_statuses;
@@ -21,13 +21,17 @@ struct HistoryCopies {
     now_ms: Timestamp,
 }
 
-pub async fn check_removals(
+pub async fn check_update(
     session: &mut Session,
     context: &ChainContext,
     update: &ConfigurationUpdate,
 ) -> Result<()> {
-    let is_removal = |change| matches!(change, &RemoveValidator { .. } | &RemoveArchive { .. });
-    if !update.changes.iter().any(is_removal) {
+    let changes_validators = |change| matches!(change, &SetStake { .. } | &AddValidator { .. });
+    let has_removal = update
+        .changes
+        .iter()
+        .any(|change| matches!(change, RemoveValidator { .. } | RemoveArchive { .. }));
+    if !has_removal && !update.changes.iter().any(changes_validators) {
         return Ok(());
     }
     let client = session.client.clone();
@@ -35,6 +39,13 @@ pub async fn check_removals(
     session.run_lookup(client.get_current_configurations()).await?;
     let statuses =
         session.run_lookup(async { anyhow::Ok(fetch_statuses(&client, context).await) }).await?;
+    let has_log = |(&index, replication): (_, &Option<ReplicationStatus>)| {
+        (!replication.as_ref()?.status.is_rejoining).then_some(index)
+    };
+    check_quorum(context, update, statuses.iter().filter_map(has_log).collect())?;
+    if !has_removal {
+        return Ok(());
+    }
     let current = statuses
         .into_iter()
         .filter_map(|(index, replication)| {
@@ -56,6 +67,29 @@ pub async fn check_removals(
         let dealers = current.iter().filter(|(_, replication)| !replication.lacks_shares);
         check_shares(context, update, dealers.map(|(index, _)| *index).collect())?;
     }
+    Ok(())
+}
+
+/// A validator without its log rejoins only through a quorum of the others. So a quorum that needs
+/// one never forms, and no later update can undo that.
+fn check_quorum(
+    context: &ChainContext,
+    update: &ConfigurationUpdate,
+    voters: ValidatorMask,
+) -> Result<()> {
+    let has_quorum = |validators: &ValidatorSet| {
+        validators.sum_stake(voters.iter_indexes()) >= validators.get_quorum_stake()
+    };
+    let next = context.apply_update(update)?.validators;
+    let absent =
+        next.iter_entries().filter(|(index, entry)| entry.stake.0 > 0 && !voters.contains(*index));
+    // The endpoints need not include a quorum. They then show nothing about the next one.
+    ensure!(
+        has_quorum(&next) || !has_quorum(&context.validators),
+        "nothing was submitted: after the update a quorum would need some of validators {:?}, which \
+         are unreachable or rejoining",
+        absent.map(|(index, _)| index.0).collect::<Vec<_>>()
+    );
     Ok(())
 }
 
@@ -187,12 +221,8 @@ mod tests {
                 changes: vec![change],
             };
             let (index, stake) = (ValidatorIndex(4), dalton_types::Stake(removed_stake));
-            let context = context
-                .apply_update(&create_update(
-                    &context,
-                    ConfigurationChange::SetStake { index, stake },
-                ))
-                .unwrap();
+            let context =
+                context.apply_update(&create_update(&context, SetStake { index, stake })).unwrap();
             let update = create_update(&context, RemoveValidator { index, bond_recipient });
             let dealers = (first_dealer..5).map(ValidatorIndex).collect();
             assert_eq!(check_shares(&context, &update, dealers).is_ok(), expected);

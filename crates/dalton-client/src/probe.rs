@@ -1,0 +1,55 @@
+//! One status query to one endpoint, which tells an absent validator from one that does not answer.
+
+use std::time::Duration;
+
+use dalton_types::{ChainId, ValidatorStatus};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use crate::connection::{Connection, ConnectionError, Transport, write_frames};
+use crate::protocol::{
+    HandshakeError, ProtocolError, Query, Reply, Request, Response, encode_frame,
+};
+use crate::tls::ClientTls;
+use crate::verifier::VerifyError;
+use crate::{Endpoint, LookupError};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Returns `None` if nothing accepts a connection at `endpoint`, or it serves another chain.
+pub async fn probe_endpoint(
+    chain_id: ChainId,
+    endpoint: &Endpoint,
+    tls: Option<ClientTls>,
+) -> Result<Option<ValidatorStatus>, LookupError> {
+    if !matches!(timeout(PROBE_TIMEOUT, TcpStream::connect(&endpoint.address)).await, Ok(Ok(_))) {
+        return Ok(None);
+    }
+    match query_status(chain_id, endpoint, &Transport { tls, emulated_delay: None }).await {
+        Ok(status) => Ok(Some(status)),
+        Err(ConnectionError::Protocol(ProtocolError::Handshake(HandshakeError::WrongChain {
+            ..
+        }))) => Ok(None),
+        Err(error) => Err(LookupError::ValidatorFailed {
+            validator: endpoint.validator,
+            address: endpoint.address.clone(),
+            detail: error.to_string(),
+        }),
+    }
+}
+
+async fn query_status(
+    chain_id: ChainId,
+    endpoint: &Endpoint,
+    transport: &Transport,
+) -> Result<ValidatorStatus, ConnectionError> {
+    let mut connection = Connection::open(chain_id, endpoint, transport).await?;
+    let request = Request::Query { request_id: 0, query: Query::Status };
+    write_frames(&mut connection.writer, &encode_frame(&request)).await?;
+    let response = timeout(PROBE_TIMEOUT, connection.reader.read_frame()).await;
+    match response.map_err(|_| ConnectionError::TimedOut(PROBE_TIMEOUT))?? {
+        Response::Reply { reply: Reply::Status(status), .. } => Ok(status),
+        Response::Closing { reason } => Err(ConnectionError::from_closing(&reason)),
+        _ => Err(VerifyError::Response("the reply is not a status").into()),
+    }
+}
