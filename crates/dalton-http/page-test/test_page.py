@@ -229,3 +229,79 @@ def test_page_fits_a_phone_and_reports_an_unreachable_node(page: Page) -> None:
     expect(page.locator("#connection")).to_have_text("Live")
     expect(page.locator("#blocks tr")).to_have_count(15)
     assert page.evaluate("document.documentElement.scrollWidth") == 390
+
+
+def hold_requests(page: Page, pattern: str) -> None:
+    page.route(pattern, lambda route: None)
+
+
+def test_lookup_is_dated_and_never_shows_another_result(page: Page, cluster: Cluster) -> None:
+    command = "transfer --key testnet/alice.key --to testnet/bob.key --amount 1"
+    path = f"/v1/transactions/{cluster.run_command(command)['transaction_id']}"
+    while (answer := page.request.get(cluster.url + path).json()).get("status") != "committed":
+        page.wait_for_timeout(100)
+    answer["transaction"]["body"]["operation"] = {"kind": "repay_loan", "principal_cents": None}
+    page.route(f"**{path}", lambda route: route.fulfill(json=answer))
+    look_up_transaction(page, path[-80:])
+    expect(page.locator("#lookup")).to_contain_text("PrincipalAll")
+    expect(page.locator("#lookup")).to_contain_text(re.compile(r"As of \d{4}-"))
+    hold_requests(page, "**/v1/transactions/*")
+    look_up_transaction(page, "f" * 80)
+    expect(page.locator("#lookup h2")).to_have_text("Looking up")
+
+
+def test_selected_auction_stays_when_it_leaves_a_full_list(page: Page, cluster: Cluster) -> None:
+    auction_id = cluster.create_auction("+3h --open +2h")
+    page.locator("#auction-list button", has_text="Not open yet").click()
+    expect(page.locator("#auction")).to_contain_text("Bids, withdrawn ones included")
+    answer = page.request.get(f"{cluster.url}/v1/auctions").json()
+    auctions = answer["statement"]["state"]["answer"]["sealed_auctions"]
+    summary = auctions[0]["summary"]
+    auctions[:] = [auctions[0] | {"summary": summary | {"id": f"{i:064x}"}} for i in range(64)]
+    page.route("**/v1/auctions", lambda route: route.fulfill(json=answer))
+    expect(page.locator("#auction-list")).to_contain_text("Only the 64 auctions")
+    expect(page.locator("#auction code")).to_have_text(auction_id)
+
+
+def test_failed_requests_are_marked_and_retried(page: Page, cluster: Cluster) -> None:
+    auction_id = cluster.create_auction("+10s")
+    cluster.run_command(f"auction show {auction_id} --wait")
+    for pattern in ["**/demand", "**/v1/validators"]:
+        page.route(pattern, lambda route: route.abort())
+    page.reload()
+    page.locator("#auction-list button", has_text="Settled").first.click()
+    expect(page.locator("#auction")).to_contain_text("The demand curve is unavailable")
+    expect(page.locator("#validators")).to_contain_text("The clocks are unavailable")
+    page.unroute_all(behavior="wait")
+    expect(page.locator("#auction")).not_to_contain_text("unavailable")
+    expect(page.locator("#validators")).to_contain_text("london")
+
+
+def test_halted_chain_has_no_rate_and_frozen_node_is_not_live(page: Page, cluster: Cluster) -> None:
+    expect(page.locator("#connection")).to_have_text("Live")
+    block = page.request.get(f"{cluster.url}/v1/blocks/1").json()
+    body = ""
+    for time_ms in ["1000", "2000"]:
+        block["block"]["header"] |= {"time_ms": time_ms, "transaction_count": 7}
+        body += f"event: block\ndata: {json.dumps(block)}\n\n"
+    hold_requests(page, "**/v1/stream*")
+    page.route(
+        "**/v1/stream*",
+        lambda route: route.fulfill(body=body, content_type="text/event-stream"),
+        times=1,
+    )
+    page.reload()
+    rate = page.locator("#summary dt:text-is('Transactions per second') + dd")
+    expect(rate).to_have_text("7")
+    status = page.request.get(f"{cluster.url}/v1/status").json()
+    page.route("**/v1/status", lambda route: route.fulfill(json=status | {"is_current": False}))
+    expect(rate).to_have_text("0")
+    hold_requests(page, "**/v1/status")
+    expect(page.locator("#connection")).to_have_text("Node not answering")
+
+
+def test_validator_without_a_clock_reply_is_unreachable(page: Page, cluster: Cluster) -> None:
+    answer = page.request.get(f"{cluster.url}/v1/validators").json()
+    answer["validators"][1]["clock"] = None
+    page.route("**/v1/validators", lambda route: route.fulfill(json=answer))
+    expect(page.locator("#validators")).to_contain_text("Unreachable")

@@ -8,24 +8,28 @@ import {
 
 const PHASE_CLASSES = { open: "accent", closed: "warning", opening: "warning", settled: "good", voided: "bad" };
 const CLOSE_CLASSES = { complete: "good", partial: "warning", observed: "accent", degraded: "warning", missed: "bad" };
+const PAGE_LENGTH = 64;
 
 let auctions = [];
-let selectedId = null;
+let selected = null;
+let clusterTimeMs = 0;
 /** The JSON of what is shown. Unchanged elements stay, and keep their focus and selection. */
 let shownList = null;
 let shownDetails = null;
 
-const getSelected = () => auctions.find(({ summary }) => summary.id === selectedId) ?? auctions[0];
+const isSelected = ({ summary }) => summary.id === selected?.summary.id;
+const getPhaseName = ({ phase, terms }) =>
+  (phase.kind === "open" && clusterTimeMs < Number(terms.clearing.open_ms) ? "not_open_yet" : phase.kind);
 const getAction = ({ direction }) => (direction === "lowest_rate_first" ? "Borrow" : "Lend");
 
 function createListItem(auction) {
-  const { summary, terms: { clearing }, phase } = auction;
-  const button = createElement("button", { "aria-pressed": auction === getSelected() },
+  const { summary, terms: { clearing } } = auction;
+  const button = createElement("button", { "aria-pressed": isSelected(auction) },
     `${getAction(clearing)} ${formatCents(clearing.offering_cents)}`,
-    createBadge(formatName(phase.kind), PHASE_CLASSES[phase.kind]),
+    createBadge(formatName(getPhaseName(auction)), PHASE_CLASSES[getPhaseName(auction)]),
     createElement("span", { class: "note" }, `Cutoff ${formatTime(summary.cutoff_ms)}`));
   button.addEventListener("click", () => {
-    selectedId = summary.id;
+    selected = auctions.find((listed) => listed.summary.id === summary.id) ?? auction;
     showAuctions().catch(showAuctionError);
   });
   return button;
@@ -35,7 +39,7 @@ function listFields({ summary, terms, phase }) {
   const fields = {
     "Cutoff": formatTime(summary.cutoff_ms),
     "Pricing": formatName(terms.clearing.pricing),
-    "Bids": formatCount(summary.bid_count),
+    "Bids, withdrawn ones included": formatCount(summary.bid_count),
     "Maturity": formatTime(terms.maturity_ms),
   };
   if (phase.kind === "open") fields["Closes in"] = createElement("span", { id: "countdown" });
@@ -65,29 +69,41 @@ async function createDemand(auction) {
 }
 
 async function showAuctions() {
-  const auction = getSelected();
-  const [list, details] = [[selectedId, auctions.map(({ summary, phase }) => [summary.id, summary.cutoff_ms, phase])], auction ?? 0]
-    .map((value) => JSON.stringify(value));
+  const list = JSON.stringify(auctions.map((auction) =>
+    [auction.summary.id, auction.summary.cutoff_ms, getPhaseName(auction), isSelected(auction)]));
   if (list !== shownList) {
     shownList = list;
-    getElement("auction-list").replaceChildren(
-      ...(auction ? auctions.map(createListItem) : [createNote("The ledger holds no sealed auction.")]));
+    const items = auctions.length ? auctions.map(createListItem) : [createNote("The ledger holds no sealed auction.")];
+    if (auctions.length === PAGE_LENGTH) {
+      items.unshift(createNote(`Only the ${PAGE_LENGTH} auctions with the latest cutoffs are listed. Others may close sooner.`));
+    }
+    getElement("auction-list").replaceChildren(...items);
   }
+  const details = JSON.stringify(selected);
   if (details === shownDetails) return;
   shownDetails = details;
-  const children = !auction ? [] : [
-    createElement("code", {}, auction.summary.id),
-    createElement("dl", { class: "fields" }, ...createFields(listFields(auction))),
-    await createDemand(auction).catch((error) => createNote(`The demand curve is unavailable: ${error.message}`)),
-  ];
-  if (details === shownDetails) getElement("auction").replaceChildren(...children);
+  const section = getElement("auction");
+  if (!selected) return section.replaceChildren();
+  // While a failed request is retried, its error stays.
+  const demand = section.firstChild?.textContent === selected.summary.id ? section.lastChild.cloneNode(true) : createNote("");
+  section.replaceChildren(createElement("code", {}, selected.summary.id),
+    createElement("dl", { class: "fields" }, ...createFields(listFields(selected))), demand);
+  demand.replaceWith(await createDemand(selected).catch((error) => {
+    shownDetails = null;
+    return createNote(`The demand curve is unavailable: ${error.message}`);
+  }));
 }
 
+const fetchAuctions = async (path) => (await fetchJson(path)).statement.state.answer.sealed_auctions;
+
 export async function refreshAuctions() {
-  const [{ statement }, time] = await Promise.all([fetchJson("auctions"), fetchJson("time")]);
-  auctions = statement.state.answer.sealed_auctions;
+  const [listed, time] = await Promise.all([fetchAuctions("auctions"), fetchJson("time")]);
+  const previous = selected;
+  const current = previous ? listed.find(isSelected) ?? (await fetchAuctions(`auctions/${previous.summary.id}`))[0] : listed[0];
+  if (selected === previous) selected = current ?? previous;
+  [auctions, clusterTimeMs] = [listed, Number(time.cluster_time_ms)];
   await showAuctions();
-  const seconds = Math.max(0, Math.ceil((Number(getSelected()?.summary.cutoff_ms) - Number(time.cluster_time_ms)) / 1000));
+  const seconds = Math.max(0, Math.ceil((Number(selected?.summary.cutoff_ms) - clusterTimeMs) / 1000));
   const parts = [Math.floor(seconds / 3600), Math.floor(seconds / 60) % 60, seconds % 60];
   getElement("countdown")?.replaceChildren(parts.map((part) => String(part).padStart(2, "0")).join(":"));
 }

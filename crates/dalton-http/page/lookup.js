@@ -19,6 +19,7 @@ function decodeMemo(hex) {
 
 function describeField([name, value]) {
   if (name === "memo") return ["Memo", decodeMemo(value)];
+  if (value === null) return name === "principal_cents" ? ["Principal", "All"] : [formatName(name), "–"];
   if (name.endsWith("_cents")) return [formatName(name.replace("_cents", "")), formatCents(value)];
   if (name.endsWith("_ms")) return [formatName(name.replace("_ms", "")), formatTime(value)];
   return [formatName(name), createCode(typeof value === "string" ? value : JSON.stringify(value))];
@@ -74,11 +75,15 @@ async function showLookup() {
   const section = getElement("lookup");
   section.hidden ||= !id;
   if (!id) return;
+  const heading = createElement("h2", {}, "Looking up");
+  section.replaceChildren(heading, createCode(id));
+  section.hidden = false;
+  const note = createNote(`As of ${formatTime(Date.now())} by this device's clock. Look it up again for the current state.`);
   const [status, details] = await (/^[0-9a-f]{64}-\d+$/i.test(id) ? describeLoan(id) : describeTransaction(id))
     .catch((error) => ["Lookup failed", [createNote(formatName(error.message))]]);
-  if (id !== location.hash.slice(1)) return;
-  section.replaceChildren(createElement("h2", {}, status), createCode(id), ...details);
-  section.hidden = false;
+  if (!heading.isConnected) return;
+  heading.textContent = status;
+  section.append(...details, note);
 }
 
 export function enableLookup() {

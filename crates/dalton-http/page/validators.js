@@ -42,7 +42,7 @@ function createRows({ index, clock, standing }) {
     createElement("td", {}, name),
     createElement("td", { class: "number" }, clock ? formatOffset(convertToMs(clock.offset_ns), 1) : "no reply"),
     createOffsetPlot(clock ? createClockMarks(clock, regionClass) : []),
-    createElement("td", {}, createBadge(formatName(standing.state), STANDING_CLASSES[standing.state])));
+    createElement("td", {}, clock ? createBadge(formatName(standing.state), STANDING_CLASSES[standing.state]) : createBadge("Unreachable", "bad")));
   const penalty = standing.last_penalty;
   if (!penalty) return [row];
   const text = `${formatName(penalty.offence.kind)} at height ${formatCount(penalty.height)}: ` +
@@ -66,4 +66,9 @@ export async function refreshValidators() {
   table.replaceChildren(table.tHead, ...regions.map(createRegionBody));
   getElement("legend").replaceChildren(
     ...regions.map((region) => createElement("span", { class: getRegionClass(region) }, `● ${region}`)));
+}
+
+export function showValidatorError(error) {
+  const [table, cell] = [getElement("validators"), createElement("td", { colspan: 4 }, `The clocks are unavailable: ${error.message}`)];
+  table.replaceChildren(table.tHead, createElement("tbody", {}, createElement("tr", {}, cell)));
 }

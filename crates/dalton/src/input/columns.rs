@@ -55,7 +55,7 @@ impl Column {
     /// If `heading` names this column, returns the rate unit that it states, or an empty string.
     pub fn match_heading(&self, heading: &str) -> Option<&'static str> {
         let mut heading = heading.to_lowercase();
-        heading.retain(|character| character.is_alphanumeric() || "$%‰‱".contains(character));
+        heading.retain(|character| character.is_alphanumeric() || "$¢%‰‱".contains(character));
         self.names.iter().find_map(|name| {
             let unit = heading.strip_prefix(&normalize_name(name))?;
             self.match_unit(unit).or_else(|| self.match_unit(unit.strip_prefix("in")?))

@@ -214,7 +214,9 @@ fn columns_that_change_the_meaning_of_a_row_are_refused() {
         let text = format!("amount,rate,{heading}\n100,4%,{first}\n200,5%,{second}\n");
         assert_refusal(&text, expected_start);
     }
-    for header in ["Amount (millions),Rate", "Amount (%),Rate", "Amount,Rate (‰)"] {
+    for header in
+        ["Amount (millions),Rate", "Amount (%),Rate", "Amount (¢),Rate", "Amount,Rate (‰)"]
+    {
         assert_refusal(&format!("{header}\n100,4%\n"), "line 1: the header");
     }
     assert_refusal("Amounts in EUR millions\nAmount,Rate\n100,4%\n", "line 1: the title");
