@@ -6,7 +6,8 @@ use std::io;
 use std::process::Child;
 use std::time::{Duration, Instant};
 
-use dalton_types::ValidatorIndex;
+use dalton_storage::read_configuration_proofs;
+use dalton_types::{ConfigurationProof, ValidatorIndex};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -81,10 +82,20 @@ impl Testnet {
         Ok(())
     }
 
-    /// Starts every validator that is not running.
+    /// Starts every validator that is not running, except those that the chain has removed.
     pub fn start_all(&mut self, launcher: &Launcher) -> Result<(), TestnetError> {
+        let read_proofs =
+            |validator| read_configuration_proofs(&self.layout.get_data_directory(validator));
+        let proofs =
+            self.layout.iter_validators().map(read_proofs).max_by_key(Vec::len).unwrap_or_default();
         for validator in self.layout.iter_validators() {
-            if self.find_pid(validator)?.is_none() {
+            let find_key = |proof: &ConfigurationProof| {
+                Some(proof.configuration.validators.get(validator.to_usize())?.as_ref()?.public_key)
+            };
+            let is_removed = proofs.iter().any(|proof| find_key(proof).is_none())
+                && proofs.last().and_then(find_key)
+                    != self.layout.get_context().validators.get_public_key(validator);
+            if !is_removed && self.find_pid(validator)?.is_none() {
                 self.start_validator(validator, launcher)?;
             }
         }

@@ -2,6 +2,9 @@
 
 use std::net::{TcpListener, UdpSocket};
 
+use dalton_testnet::{Launcher, Layout, Lifetime, Testnet, TestnetSpec, Topology};
+use dalton_types::ValidatorIndex;
+
 use crate::support::*;
 
 /// Has validators 0 to 2 approve `proposal`, and returns the arguments that submit it.
@@ -20,13 +23,66 @@ fn approve_proposal(workspace: &Workspace, proposal: &str) -> String {
 fn an_update_whose_quorum_needs_an_absent_validator_is_not_submitted() {
     let workspace = Workspace::new();
     let mut testnet = workspace.start_testnet(4);
-    testnet.kill_validators(&[dalton_types::ValidatorIndex(3)]).unwrap();
+    testnet.kill_validators(&[ValidatorIndex(3)]).unwrap();
     let prepare_update = |name, index| {
         workspace.run_json(0, &format!("validator propose -o {name} --set-stake {index} 0"));
         format!("{} --key operator.key", approve_proposal(&workspace, name))
     };
     workspace.assert_error(1, &prepare_update("unsafe", 2), "would need some of validators [3]");
     workspace.run_json(0, &prepare_update("safe", 3));
+}
+
+#[test]
+fn a_testnet_resumes_after_a_removal() {
+    let workspace = Workspace::new();
+    workspace.run_json(0, "testnet start");
+    workspace.run_json(0, "validator propose -o removal --remove 3 testnet/alice.key");
+    let submit = format!("{} --key testnet/operator.key", approve_proposal(&workspace, "removal"));
+    // It is refused while a busy host keeps the validators from being current.
+    wait_until("the removal commits", || {
+        workspace.create_command(PROGRAM).args(submit.split(' ')).output().unwrap().status.success()
+    });
+    workspace.run_json(0, "testnet stop");
+    assert_eq!(workspace.run_json(0, "testnet start")["validators"][3]["state"], "stopped");
+}
+
+#[test]
+fn organizations_that_come_before_the_first_block_start_with_new_chain() {
+    let workspace = Workspace::new();
+    let spec = TestnetSpec::new(4, Topology::create_local());
+    let layout = Layout::create(&workspace.get_path("testnet"), &spec, |_, config| {
+        config.limits.min_free_disk_mib = 0
+    })
+    .unwrap();
+    let mut testnet = Testnet::new(layout, Lifetime::Attached).unwrap();
+    for index in 0..4 {
+        std::fs::remove_dir_all(testnet.get_layout().get_data_directory(ValidatorIndex(index)))
+            .unwrap();
+        let init = format!("node init --new-chain --config testnet/validator-{index}/config.toml");
+        // It is refused while the previous validator listens and does not answer yet.
+        wait_until(&init, || {
+            workspace
+                .create_command(PROGRAM)
+                .args(init.split(' '))
+                .output()
+                .unwrap()
+                .status
+                .success()
+        });
+        testnet
+            .start_validator(
+                ValidatorIndex(index),
+                &Launcher::new(PROGRAM, ["node", "start", "--config"]),
+            )
+            .unwrap();
+    }
+    wait_until("all vote", || {
+        workspace.run_json(0, "validator list")["states"]
+            .as_object()
+            .unwrap()
+            .values()
+            .all(|state| state == "voting")
+    });
 }
 
 #[test]
