@@ -110,6 +110,7 @@ def test_tls_needs_a_trusted_certificate(tmp_path: Path) -> None:
         run_dalton("testnet", "stop", "--directory", cluster.directory)
         authority, pem_file = trustme.CA(), tmp_path / "node.pem"
         authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(pem_file)
+        pem_file.chmod(0o600)
         config_file = cluster.directory / "validator-0/config.toml"
         with config_file.open("a") as file:
             file.write(f'[tls]\ncertificate_file = "{pem_file}"\nprivate_key_file = "{pem_file}"\n')

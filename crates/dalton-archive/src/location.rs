@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, fs};
 
+use dalton_client::files::read_private_file;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
@@ -101,9 +102,9 @@ fn open_bucket(text: &str, base_directory: &Path) -> OpenResult {
     } else {
         let path = base_directory.join(&*credentials);
         let describe_error = |cause: &dyn fmt::Display| format!("{}: {cause}", path.display());
-        let content = fs::read_to_string(&path).map_err(|error| describe_error(&error))?;
+        let content = read_private_file("credentials", &path)?;
         // The parser's message can quote a secret.
-        let file: CredentialsFile = toml::from_str(&content).map_err(|_| {
+        let file: CredentialsFile = toml::from_slice(&content).map_err(|_| {
             describe_error(&"expected TOML with the strings access_key_id and secret_access_key")
         })?;
         AmazonS3Builder::new()

@@ -179,15 +179,23 @@ pub fn save_private_key(path: &Path, key: &PrivateKey) -> Result<(), FileError> 
     name_file("key", path, || save_json(path, PRIVATE_MODE, &file))
 }
 
-/// Refuses a key file to which the group or other users have any access.
-pub fn load_private_key(path: &Path) -> Result<PrivateKey, FileError> {
-    name_file("key", path, || {
+/// Refuses a file to which the group or other users have any access. `kind` names it in errors.
+pub fn read_private_file(kind: &'static str, path: &Path) -> Result<Zeroizing<Vec<u8>>, FileError> {
+    name_file(kind, path, || {
         let file = File::open(path)?;
         let mode = file.metadata()?.permissions().mode() & 0o7777;
         let bytes = Zeroizing::new(read_bytes(file)?);
         if mode & 0o077 != 0 {
             return Err(FileErrorCause::InsecureMode { mode, path: path.to_owned() });
         }
+        Ok(bytes)
+    })
+}
+
+/// Refuses a key file to which the group or other users have any access.
+pub fn load_private_key(path: &Path) -> Result<PrivateKey, FileError> {
+    let bytes = read_private_file("key", path)?;
+    name_file("key", path, || {
         let content: KeyFile = parse_json(&bytes, KEY_FILE_VERSION)?;
         let mut seed = Zeroizing::new([0; 32]);
         hex::decode_to_slice(content.private_key.trim(), &mut *seed)

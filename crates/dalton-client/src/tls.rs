@@ -16,10 +16,14 @@ pub use tokio_rustls::TlsAcceptor;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
+use crate::files::{FileError, read_private_file};
+
 #[derive(Debug, thiserror::Error)]
 pub enum TlsError {
     #[error("cannot use the TLS file {path}: {cause}")]
     File { path: PathBuf, cause: String },
+    #[error(transparent)]
+    KeyFile(#[from] FileError),
     #[error("the system has no trusted TLS certificates; name a certificate authority's file")]
     NoSystemRoots,
 }
@@ -69,7 +73,7 @@ pub fn load_acceptor(
     private_key_file: &Path,
 ) -> Result<TlsAcceptor, TlsError> {
     let certificates = load_certificates(certificate_file)?;
-    let key = PrivateKeyDer::from_pem_file(private_key_file)
+    let key = PrivateKeyDer::from_pem_slice(&read_private_file("TLS key", private_key_file)?)
         .map_err(describe_file_error(private_key_file))?;
     let builder = select_versions(ServerConfig::builder_with_provider(default_provider().into()));
     let config = builder.with_no_client_auth().with_single_cert(certificates, key);

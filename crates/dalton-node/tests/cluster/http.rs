@@ -268,12 +268,19 @@ async fn forgeries_and_replays_do_not_use_up_an_accounts_rate_limit() {
 #[tokio::test]
 async fn both_ports_serve_tls_and_refuse_plaintext() {
     let directory = tempfile::tempdir().unwrap();
+    let set_mode = |path: &std::path::Path, mode| {
+        std::fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(mode)).unwrap()
+    };
     let [trusted, untrusted] = ["trusted", "untrusted"].map(|name| {
         let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
         let [certificate_file, private_key_file] =
             ["pem", "key"].map(|extension| directory.path().join(name).with_extension(extension));
         std::fs::write(&certificate_file, certified.cert.pem()).unwrap();
         std::fs::write(&private_key_file, certified.signing_key.serialize_pem()).unwrap();
+        set_mode(&private_key_file, 0o640);
+        let error = dalton_client::tls::load_acceptor(&certificate_file, &private_key_file).err();
+        assert!(error.is_some_and(|error| error.to_string().contains("chmod 600")));
+        set_mode(&private_key_file, 0o600);
         TlsConfig { certificate_file, private_key_file }
     });
     let cluster = Cluster::start_with_http(1, |config| config.tls = Some(trusted.clone())).await;
