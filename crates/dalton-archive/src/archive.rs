@@ -258,12 +258,14 @@ impl Archive {
     /// Fails if another process has initialized the store again. Two ids would make one store count
     /// as two copies.
     pub async fn check_store_id(&self) -> Result<()> {
-        match ignore_damage(self.store.read_value::<Root>(&get_root_path()).await)? {
-            Some(Root { store_id: found, .. }) if found != self.store_id => {
-                Err(ArchiveError::ReplacedStore { found, expected: self.store_id })
-            }
-            _ => Ok(()),
-        }
+        ignore_damage(self.verify_root().await).map(drop)
+    }
+
+    /// Like [`Self::check_store_id`], but also fails if the root is missing or damaged.
+    pub async fn verify_root(&self) -> Result<()> {
+        let Root { store_id: found, .. } = self.store.read_value(&get_root_path()).await?;
+        let expected = self.store_id;
+        (found == expected).then_some(()).ok_or(ArchiveError::ReplacedStore { found, expected })
     }
 
     pub(crate) async fn write_root(&self) -> Result<()> {

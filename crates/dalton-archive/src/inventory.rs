@@ -13,8 +13,8 @@ use object_store::path::Path;
 
 use crate::archive::ignore_damage;
 use crate::layout::{
-    GROUP_SIZE, WINDOW_PREFIXES, decode_envelope, encode_envelope, get_group_path, get_index_path,
-    get_segment_prefix, list_height_pointers, parse_window_number,
+    GROUP_SIZE, decode_envelope, encode_envelope, get_index_path, get_segment_prefix,
+    list_height_pointers,
 };
 use crate::store::REQUEST_CONCURRENCY;
 use crate::{Archive, Checks, Result, VerifiedWindow, WindowNumber};
@@ -114,7 +114,7 @@ impl Inventory {
         }
         let mut changed_windows = BTreeSet::new();
         for group in records.keys().map(|number| number / GROUP_SIZE).collect::<BTreeSet<_>>() {
-            let mut listing = self.list_window_objects(group).await?;
+            let mut listing = archive.list_window_objects(group).await?;
             for (&number, record) in records.range(group * GROUP_SIZE..(group + 1) * GROUP_SIZE) {
                 let mut objects = listing.remove(&number).unwrap_or_default();
                 objects.extend(list_pointers(record).filter_map(|path| pointers.remove(&path)));
@@ -144,22 +144,6 @@ impl Inventory {
             self.records.remove(&number);
         }
         Ok(())
-    }
-
-    async fn list_window_objects(
-        &self,
-        group: u64,
-    ) -> Result<BTreeMap<WindowNumber, Vec<ObjectMeta>>> {
-        let mut listing = BTreeMap::<_, Vec<_>>::new();
-        for prefix in WINDOW_PREFIXES {
-            let mut objects = self.archive.store.list_metadata(&get_group_path(prefix, group));
-            while let Some(object) = objects.try_next().await? {
-                if let Some(number) = parse_window_number(&object.location) {
-                    listing.entry(number).or_default().push(object);
-                }
-            }
-        }
-        Ok(listing)
     }
 }
 

@@ -28,6 +28,7 @@ mod segment;
 mod segment_scan;
 mod snapshots;
 mod store;
+mod sweep;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod verification;
@@ -45,6 +46,7 @@ pub use repair::WindowRepair;
 pub use scrub::{Scrub, ScrubEvent, ScrubSummary};
 pub use snapshots::ArchivedSnapshot;
 pub use store::Store;
+pub use sweep::DeletionSweep;
 pub use verification::{Checks, VerifiedWindow};
 pub use window::WindowNumber;
 pub use writer::ArchiveWriter;

@@ -14,14 +14,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_archive::{ArchiveError, Inventory, VerifiedWindow, WindowNumber, ignore_damage};
+use dalton_archive::{
+    ArchiveError, DeletionSweep, Inventory, VerifiedWindow, WindowNumber, ignore_damage,
+};
 use dalton_types::{Digest, Height, HeightRange};
 use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep};
 
 use super::Context;
 use super::confirmation::{CheckedHeight, RENEWAL_INTERVAL};
-use super::coverage::Coverage;
+use super::coverage::{Coverage, MIN_CHECKED_WINDOW_COUNT};
 use super::progress::{Progress, Run, replace_file};
 use super::repair::{RepairError, repair_window, store_partial_window};
 use super::snapshots::scrub_snapshots;
@@ -31,10 +33,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A small archive is scrubbed more often than its period requires.
 const MAX_SCRUB_INTERVAL: Duration = Duration::from_secs(600);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(20);
 /// With this many runs that cannot be repaired, the search for more pauses.
 const MAX_RUN_COUNT: usize = 64;
 /// While the node catches up, a check is followed by this multiple of its duration without one.
-/// The same applies to a failed retry of a lost window.
+/// The same applies to a failed retry of a lost window, and to the first pass of the sweep.
 const PAUSE_FACTOR: u32 = 4;
 /// After verifying changed windows for this long, a check leaves the others to the next check.
 const MAX_VERIFICATION_DURATION: Duration = Duration::from_secs(10);
@@ -57,6 +60,8 @@ pub struct Auditor {
     inventory_path: PathBuf,
     saved_inventory_digest: Digest,
     coverage: Coverage,
+    sweep: DeletionSweep,
+    next_sweep_at: Instant,
     /// Whether another check can confirm more, even at the same verified height.
     has_new_coverage: bool,
     /// Until then, neither that nor a higher verified height starts a check.
@@ -82,6 +87,8 @@ impl Auditor {
             inventory_path,
             saved_inventory_digest: Digest::ZERO,
             coverage: Coverage::new(archive.clone(), inventory),
+            sweep: DeletionSweep::default(),
+            next_sweep_at: Instant::now(),
             has_new_coverage: false,
             check_paused_until: Instant::now(),
             missing_blocks: BTreeMap::new(),
@@ -116,6 +123,9 @@ impl Auditor {
             }
             if let Some(number) = context.archive.take_suspect_window() {
                 context.record_result("scrub", self.check_window(number).await);
+            }
+            if Instant::now() >= self.next_sweep_at {
+                context.record_result("list old windows", self.sweep_old_windows().await);
             }
             if Instant::now() >= next_scrub_at {
                 let window_count = context.archive.list_all_windows().count().max(1);
@@ -272,6 +282,24 @@ impl Auditor {
         }
         self.next_lost_window.get_or_insert(number + u64::from(window.is_some()));
         result
+    }
+
+    /// Looks for deletions before the windows that every check lists.
+    async fn sweep_old_windows(&mut self) -> Result<(), ArchiveError> {
+        let (archive, started_at) = (&self.context.archive, Instant::now());
+        self.next_sweep_at = started_at + SWEEP_INTERVAL;
+        let numbers = archive.list_all_windows().start
+            ..self.progress.get_first_new_window().saturating_sub(MIN_CHECKED_WINDOW_COUNT);
+        let suspects = self.sweep.list_suspect_windows(archive, &numbers).await?;
+        if !self.sweep.has_listed_all(&numbers) {
+            self.next_sweep_at = Instant::now() + RETRY_DELAY + PAUSE_FACTOR * started_at.elapsed();
+        }
+        // A run continues over consecutive damage, and the next step finds the rest.
+        let deadline = Instant::now() + MAX_VERIFICATION_DURATION;
+        for number in suspects.into_iter().take_while(|_| Instant::now() < deadline) {
+            self.check_window(number).await?;
+        }
+        Ok(())
     }
 
     async fn scrub_next_window(&mut self) -> Result<(), ArchiveError> {

@@ -20,7 +20,7 @@ use super::progress::Progress;
 use super::source::FirstBlock;
 
 /// The newest windows that are checked whatever the validators report: a day by default.
-const MIN_CHECKED_WINDOW_COUNT: u64 = 720;
+pub const MIN_CHECKED_WINDOW_COUNT: u64 = 720;
 const SURVEY_INTERVAL: Duration = Duration::from_secs(10);
 /// How long the read of a window permits its pruning.
 const READ_LIFETIME: Duration = Duration::from_secs(60);

@@ -17,7 +17,7 @@ impl MonitoredNode for Context {
 
     /// The node serves history while validators are down, so only its store decides.
     async fn check_readiness(&self) -> Result<(), String> {
-        let result = timeout(INSPECTION_TIMEOUT, self.archive.check_store_id()).await;
+        let result = timeout(INSPECTION_TIMEOUT, self.archive.verify_root()).await;
         let result = result.map_err(|_| format!("store: no answer within {INSPECTION_TIMEOUT:?}"));
         result?.map_err(|error| format!("store: {error}"))
     }

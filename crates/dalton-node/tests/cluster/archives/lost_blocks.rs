@@ -123,3 +123,22 @@ async fn a_validator_that_no_archive_reaches_keeps_blocks_that_no_check_covers()
     let last = fixture.cluster.wait_for_status(3, |last| last.committed_height >= height).await;
     assert!(last.history_start <= status.committed_height, "the last copy is pruned");
 }
+
+#[tokio::test]
+async fn a_repeated_deletion_by_age_is_repaired_each_time() {
+    // With 200 ms, the blocks before the step of the clocks are not in the newest 720 windows.
+    let mut fixture = Fixture::start(&["a", "b"], 200, false).await;
+    fixture.cluster.wait_for_height(0, Height(80)).await;
+    fixture.advance_clocks().await;
+    (0..2).for_each(|index| fixture.start_archive(index));
+    fixture.wait_for_pruning_of(0..VALIDATOR_COUNT, Height(70)).await;
+    let mut paths = list_files(&fixture.get_path("a/indexes"));
+    paths.sort();
+    for oldest_paths in paths.chunks(4).take(2) {
+        fixture.wait_for_copies(2).await;
+        fixture.stop_archive(0);
+        oldest_paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+        fixture.start_archive(0);
+        wait_until(async || oldest_paths.iter().all(|path| path.exists())).await;
+    }
+}

@@ -195,3 +195,27 @@ async fn corruption_that_keeps_the_version_of_an_object_is_repaired_before_pruni
         archive.read_block(Height(height)).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_node_whose_store_has_disappeared_is_not_ready() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let mut fixture = Fixture::start(&["a"], 500, false).await;
+    // The listener holds this port on 127.0.0.1, so no other test is given it.
+    let address =
+        ([127, 0, 0, 2], fixture.archives[0].listener.local_addr().unwrap().port()).into();
+    fixture.archives[0].config.operator_listen_address = Some(address);
+    fixture.start_archive(0);
+    let fetch_readiness = async || {
+        let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
+        stream.write_all(b"GET /ready HTTP/1.1\r\n\r\n").await.unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).await.unwrap();
+        response
+    };
+    wait_until(async || fetch_readiness().await.starts_with("HTTP/1.1 200")).await;
+    symlink("missing/store", fixture.get_path("link")).unwrap();
+    fixture.exchange_stores("a", "link");
+    let response = fetch_readiness().await;
+    assert!(response.starts_with("HTTP/1.1 503"), "{response}");
+}
