@@ -72,7 +72,9 @@ def parse_options() -> Namespace:
         command.add_argument("--rate", type=float, default=60, help="operations per second")
     for command in (local, check):
         command.add_argument(
-            "--report-timing-only", action="store_true", help="do not enforce timing promises"
+            "--report-timing-only",
+            action="store_true",
+            help="only warn about delays that a starved host can cause",
         )
     return parser.parse_args()
 

@@ -24,7 +24,7 @@ MAX_PRINTED_VIOLATIONS = 5
 @dataclass(frozen=True)
 class Promise:
     check: Callable[[Evidence], Verdict]
-    # A starved host can break the promise without a product bug.
+    # A starved host can break the promise without a product bug. A severe violation still fails.
     is_timing: bool = False
     # Whether a run without a single case fails, because the workload always produces cases.
     is_required: bool = False
@@ -64,7 +64,7 @@ PROMISES = (
     Promise(auctions.check_auction_lifecycle, is_required=True),
     Promise(auctions.check_auction_awards, is_required=True),
     Promise(auctions.check_auctions_end, is_required=True),
-    Promise(auctions.check_auctions_open, is_timing=True),
+    Promise(auctions.check_auctions_open),
     Promise(auctions.check_no_early_opening, is_required=True),
     Promise(auctions.check_loan_events, is_required=True),
     Promise(auctions.check_loan_results, is_required=True),
@@ -80,7 +80,7 @@ PROMISES = (
 def print_verdict(name: str, verdict: Verdict, is_enforced: bool, is_required: bool) -> bool:
     """Print `verdict`, and return whether it lets the run pass."""
     if verdict.violations:
-        status = "FAIL" if is_enforced else "warn"
+        status = "FAIL" if is_enforced or verdict.has_severe_violation else "warn"
     elif verdict.case_count:
         status = "pass"
     else:

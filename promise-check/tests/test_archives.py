@@ -114,3 +114,4 @@ def test_pruning_without_current_confirmations(
         answers.append(Answer(0, time_ms, time_ms, StatusQuery(), status))
     tampered = replace(recording, answers=answers)
     assert_detected(archives.check_checked_pruning, recording, tampered, text)
+    assert archives.check_checked_pruning(tampered).has_severe_violation

@@ -33,9 +33,23 @@ def test_slow_recovery(recording: Evidence) -> None:
 
 def test_slow_resumption_or_restart_excuses_no_recovery(recording: Evidence) -> None:
     first_ms = recording.sightings[0].received_ms
-    for paused, delay_ms in ((recording.validators, 2001), ([], 4501)):
+    for paused, delay_ms in ((recording.validators, 2001), ([], 2001)):
         fault = Fault("stop", 0, first_ms - delay_ms, [], paused=paused)
         assert len(availability.check_recovery(replace(recording, faults=[fault])).violations) == 1
+
+
+def test_only_a_short_miss_is_a_warning(recording: Evidence) -> None:
+    first_ms = recording.sightings[0].received_ms
+    for delay_ms, is_passed in ((14_999, True), (15_001, False)):
+        tampered = replace(recording, faults=[Fault("crash", 0, first_ms - delay_ms, [])])
+        verdict = availability.check_recovery(tampered)
+        assert print_verdict("recovery", verdict, is_enforced=False, is_required=False) == is_passed
+
+
+def test_fault_excuses_only_the_bids_that_it_can_affect(recording: Evidence) -> None:
+    tampered = replace(recording, sightings=[], faults=[Fault("crash", 10_000, 11_000, [])])
+    for sent_ms, is_judged in ((7700, True), (7701, False), (12_999, False), (13_000, True)):
+        assert bool(availability.list_healthy_validators(tampered, sent_ms, 14_000)) == is_judged
 
 
 def test_no_recovery(recording: Evidence) -> None:

@@ -13,7 +13,7 @@ from tampering import (
 )
 
 from promise_check.checks import chain, timestamps
-from promise_check.evidence import Evidence
+from promise_check.evidence import Answer, Evidence
 from promise_check.formats.requests import BlockQuery, StatusQuery, TransactionQuery
 from promise_check.formats.responses import Status
 from promise_check.formats.statements import ExpiredStatement
@@ -110,6 +110,23 @@ def test_backdated_transaction(recording: Evidence) -> None:
     header = replace(position.header, time_ms=int(recording.first_sent_ms[position.entry.id]) - 51)
     tampered = replace_header(recording, find_block(recording, position), header)
     assert_detected(timestamps.check_no_backdating, recording, tampered, position.entry.id.hex())
+
+
+def test_backdating_is_judged_by_the_measured_clocks(recording: Evidence) -> None:
+    position = find_position(recording)
+    sent_ms = int(recording.first_sent_ms[position.entry.id])
+    header = replace(position.header, time_ms=sent_ms - 20)
+    tampered = replace_header(recording, find_block(recording, position), header)
+    for offset_ms, is_detected in ((-10, True), (-18, False)):
+        answers = [item for item in tampered.answers if not isinstance(item.reply, Status)]
+        for time_ms in (sent_ms - 500, sent_ms, sent_ms + 500):
+            status = replace(Status(True, 0, 1, 0, True, True), cluster_time_ms=time_ms + offset_ms)
+            answers += [
+                Answer(index, time_ms, time_ms, StatusQuery(), status)
+                for index in recording.validators
+            ]
+        violations = timestamps.check_no_backdating(replace(tampered, answers=answers)).violations
+        assert any(position.entry.id.hex() in item for item in violations) == is_detected
 
 
 def test_empty_recording_fails(recording: Evidence) -> None:

@@ -98,3 +98,10 @@ def test_only_a_fault_of_the_accepting_validator_excuses_a_late_bid(recording: E
     for validator in recording.validators:
         expected_count = int(validator != tampered.submissions[-1].validator)
         assert count_violations_after_crash(tampered, cutoff_ms, validator) == expected_count
+
+
+def test_late_bid_is_a_wrong_answer_only_if_its_validator_is_confirmed(recording: Evidence) -> None:
+    for status in (CloseStatus.COMPLETE, CloseStatus.PARTIAL):
+        verdict = cutoffs.check_accepted_bids(accept_late_bid(recording, 250.0, status)[0])
+        assert len(verdict.violations) == 1
+        assert verdict.has_severe_violation == (status == CloseStatus.COMPLETE)

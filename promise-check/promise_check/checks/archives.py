@@ -124,7 +124,9 @@ def check_checked_pruning(evidence: Evidence) -> Verdict:
     for time_ms, reply in evidence.confirmations:
         expiry_ms = max((entry.expiry_ms for entry in reply.entries), default=0)
         if expiry_ms > time_ms + MAX_CONFIRMATION_LIFETIME_MS + evidence.tolerance_ms:
-            verdict.violations.append(f"a confirmation seen at {time_ms} expires at {expiry_ms}")
+            verdict.add_case(
+                False, f"a confirmation seen at {time_ms} expires at {expiry_ms}", is_severe=True
+            )
     for answer_index, height in list_prunings(evidence).items():
         answer = evidence.answers[answer_index]
         # A current validator may act on a ledger state of that age.
@@ -135,10 +137,17 @@ def check_checked_pruning(evidence: Evidence) -> Verdict:
             if start_ms <= time_ms <= end_ms
         ]
         if store_counts:
+            # A starved recorder can miss a state, so a severe violation needs every earlier list of
+            # confirmations, and the next one.
+            count = sum(time_ms <= end_ms for time_ms, _ in evidence.confirmations) + 1
+            replies = (reply for _, reply in evidence.confirmations[:count])
+            all_seen = Archives(tuple(entry for reply in replies for entry in reply.entries))
+            seen_store_count = count_confirmed_stores(all_seen, height, start_ms)
             verdict.add_case(
                 max(store_counts) >= REQUIRED_ARCHIVE_COUNT,
                 f"validator {answer.validator} pruned block {height} at {answer.received_ms}, "
                 f"with unexpired confirmations of {max(store_counts)} stores",
+                is_severe=seen_store_count < REQUIRED_ARCHIVE_COUNT,
             )
     return verdict
 

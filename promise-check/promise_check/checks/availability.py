@@ -7,15 +7,12 @@ from ..evidence import Evidence, Submission
 from ..faults import Fault
 from ..formats.auctions import Terms
 from ..formats.transactions import Announcement, Bid, Creation, Result, Transaction
+from .auction_model import GUARD_MS
 from .refusals import TRANSIENT_REFUSALS
-from .verdict import Verdict
+from .verdict import MAX_HOST_DELAY_MS, Verdict
 
 RECOVERY_MS = 2000
-# From the command that restarts a validator until it counts toward a quorum, at the latest.
-MAX_RESTART_MS = 2500
 SAFE_LEAD_MS = 250
-# A fault can affect timeliness from before its interval until its validators have caught up.
-FAULT_MARGIN_MS = 3000
 # A fault can take effect this long before its recorded start.
 INJECTION_MARGIN_MS = 300
 
@@ -45,20 +42,8 @@ def check_quorum_required(evidence: Evidence) -> Verdict:
 
 
 def find_quorum_time_ms(evidence: Evidence, fault: Fault) -> float:
-    """Return when a quorum existed: a restarted validator counts from its first answer."""
-    if fault.get_quorum(evidence.genesis):
-        return fault.start_ms
-    running = {validator for group in fault.groups for validator in group} | set(fault.paused)
-    running |= set(range(len(evidence.genesis.stakes))) - set(evidence.validators)
-    if evidence.genesis.is_quorum(running):
-        return fault.end_ms
-    latest_ms = fault.end_ms + MAX_RESTART_MS
-    for answer in evidence.answers:
-        if fault.end_ms < answer.received_ms < latest_ms and answer.validator >= 0:
-            running.add(answer.validator)
-            if evidence.genesis.is_quorum(running):
-                return answer.received_ms
-    return latest_ms
+    """Return when a quorum existed. A validator's start and replay count toward the recovery."""
+    return fault.start_ms if fault.get_quorum(evidence.genesis) else fault.end_ms
 
 
 def check_recovery(evidence: Evidence) -> Verdict:
@@ -73,7 +58,11 @@ def check_recovery(evidence: Evidence) -> Verdict:
         )
         delay_ms = min(commit_times_ms, default=math.inf) - find_quorum_time_ms(evidence, fault)
         delays.append((delay_ms, fault.name))
-        verdict.add_case(delay_ms <= RECOVERY_MS, f"no commit for {delay_ms:.0f} ms after {fault}")
+        verdict.add_case(
+            delay_ms <= RECOVERY_MS,
+            f"no commit for {delay_ms:.0f} ms after {fault}",
+            is_severe=delay_ms > MAX_HOST_DELAY_MS,
+        )
     if delays:
         verdict.note = "longest {:.0f} ms, for {}".format(*max(delays))
     return verdict
@@ -110,6 +99,7 @@ def check_commit_progress(evidence: Evidence) -> Verdict:
         verdict.add_case(
             gap_ms <= RECOVERY_MS,
             f"a quorum committed nothing for {gap_ms:.0f} ms after {previous_ms:.0f}",
+            is_severe=gap_ms > MAX_HOST_DELAY_MS,
         )
     verdict.note = f"longest gap {max_gap_ms:.0f} ms"
     return verdict
@@ -124,14 +114,29 @@ def is_sent_in_time(evidence: Evidence, submission: Submission, times: Announcem
     )
 
 
+def list_healthy_validators(evidence: Evidence, start_ms: float, cutoff_ms: int) -> set[int]:
+    """Return those that stayed in a quorum from `start_ms` until the cutoff's block committed.
+
+    Cutoff votes are not synced, so a fault can void them until then. What was sent at `start_ms`
+    must commit within 2 s, so a later fault is no excuse.
+    """
+    commit_times_ms = (
+        sighting.received_ms
+        for sighting in evidence.first_sightings
+        if sighting.certified.header.time_ms >= cutoff_ms - GUARD_MS
+    )
+    end_ms = min(next(commit_times_ms, math.inf), start_ms + RECOVERY_MS)
+    healthy = set(range(len(evidence.genesis.stakes)))
+    for fault in evidence.faults or []:
+        if fault.start_ms - INJECTION_MARGIN_MS < end_ms and start_ms < fault.end_ms + RECOVERY_MS:
+            healthy &= fault.get_quorum(evidence.genesis)
+    return healthy
+
+
 def is_covered(evidence: Evidence, submission: Submission, times: Announcement) -> bool:
     """Return whether the faults left a quorum, and spared the recipient and more than `f` stake."""
     genesis = evidence.genesis
-    healthy = set(range(len(genesis.stakes)))
-    for fault in evidence.faults or []:
-        is_before_cutoff = fault.start_ms - FAULT_MARGIN_MS < times.cutoff_ms
-        if is_before_cutoff and fault.end_ms + FAULT_MARGIN_MS > submission.sent_ms:
-            healthy &= fault.get_quorum(genesis)
+    healthy = list_healthy_validators(evidence, submission.sent_ms, times.cutoff_ms)
     return (
         submission.validator in healthy
         and genesis.sum_stake(healthy) > genesis.get_max_faulty_stake()

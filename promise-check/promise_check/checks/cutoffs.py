@@ -10,16 +10,12 @@ from ..formats.transactions import Bid, Transaction
 from .auction_model import GUARD_MS
 from .auctions import add_counts
 from .availability import (
-    FAULT_MARGIN_MS,
     INJECTION_MARGIN_MS,
-    MAX_RESTART_MS,
     SAFE_LEAD_MS,
     list_auction_times,
+    list_healthy_validators,
 )
 from .verdict import Verdict
-
-# A fault that starts this long after a cutoff cannot affect its votes.
-COMMIT_MARGIN_MS = 1500
 
 
 def map_close_statuses(evidence: Evidence) -> dict[int, CloseStatus]:
@@ -66,11 +62,7 @@ def check_complete_close(evidence: Evidence) -> Verdict:
     if evidence.faults is None:
         return verdict
     for cutoff_ms in sorted({times.cutoff_ms for times in list_auction_times(evidence).values()}):
-        healthy = set(range(len(genesis.stakes)))
-        for fault in evidence.faults:
-            recovered_ms = fault.end_ms + MAX_RESTART_MS + FAULT_MARGIN_MS
-            if fault.start_ms - COMMIT_MARGIN_MS < cutoff_ms < recovered_ms:
-                healthy &= fault.get_quorum(genesis)
+        healthy = list_healthy_validators(evidence, cutoff_ms - SAFE_LEAD_MS, cutoff_ms)
         if not genesis.is_quorum(healthy):
             verdict.skipped_count += 1
         elif cutoff_ms <= evidence.blocks[-1].certified.header.time_ms:
@@ -97,12 +89,13 @@ def check_accepted_bids(evidence: Evidence) -> Verdict:
     """A bid that is accepted by the safe lead counts, or the close is degraded or missed.
 
     Only a fault of the accepting validator excuses it, and only if that one is unconfirmed.
+    If it is confirmed, a lost bid makes the close a wrong answer.
     """
     verdict, statuses = Verdict(), map_close_statuses(evidence)
     if evidence.faults is None:
         return verdict
     auctions, cutoffs_ms, accepted_ids = list_auction_times(evidence), {}, set()
-    confirmed = map_confirmed_validators(evidence)
+    confirmed, confirmed_ids = map_confirmed_validators(evidence), set()
     for submission in evidence.submissions:
         match submission.content, submission.accepted_ms:
             case Transaction(bid_id, _, Bid(auction_id)), float(time_ms) if auction_id in auctions:
@@ -110,6 +103,8 @@ def check_accepted_bids(evidence: Evidence) -> Verdict:
                 if time_ms <= cutoff_ms - SAFE_LEAD_MS - evidence.clock_error_ms:
                     accepted_ids.add(bid_id)
                     is_confirmed = submission.validator in confirmed.get(cutoff_ms, ())
+                    if is_confirmed:
+                        confirmed_ids.add(bid_id)
                     if is_confirmed or not is_cut_off(
                         evidence, submission.validator, time_ms, cutoff_ms
                     ):
@@ -124,5 +119,6 @@ def check_accepted_bids(evidence: Evidence) -> Verdict:
         verdict.add_case(
             is_counted or status in (CloseStatus.DEGRADED, CloseStatus.MISSED),
             f"accepted bid {bid_id.hex()} missed cutoff {cutoff_ms}, whose close is {status!r}",
+            is_severe=bid_id in confirmed_ids,
         )
     return add_counts(verdict, +lost_counts)

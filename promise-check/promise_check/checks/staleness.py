@@ -9,7 +9,7 @@ from ..evidence import Evidence
 from ..formats.requests import BlockQuery, TransactionQuery
 from ..formats.responses import Block, Pending, Status
 from ..formats.transactions import Refusal, Registration, Transaction
-from .verdict import Verdict
+from .verdict import MAX_HOST_DELAY_MS, Verdict
 
 MAX_STALENESS_MS = 3000
 # A crash can erase the newest commits from the peers' disks too, until they vote on them again.
@@ -68,6 +68,7 @@ def check_stale_answers(evidence: Evidence) -> Verdict:
             height >= known_height and not is_cut_off,
             f"validator {validator} answered at {sent_ms} from height {height}; height "
             f"{known_height} was certified {MAX_STALENESS_MS} ms earlier, is_cut_off={is_cut_off}",
+            is_severe=height < get_known_height(sent_ms - MAX_HOST_DELAY_MS),
         )
     return verdict
 
