@@ -50,28 +50,41 @@ fn delay_that_changes_direction_abruptly_lifts_no_cap() {
     }
 }
 
+/// Moves 100 ms of delay to the other direction in 500 s. Returns the mesh and the largest error.
+fn shift_delay_slowly(discipline_interval_ns: i64) -> (Mesh, f64) {
+    let mut mesh = create_mesh(1, 0, 4);
+    for machine in &mut mesh.machines {
+        machine.discipline_interval_ns = discipline_interval_ns;
+    }
+    add_one_way_delay(&mut mesh, 100 * MILLISECOND);
+    add_reverse_delay(&mut mesh, 100 * MILLISECOND);
+    let mut mesh = mesh.start_all();
+    let shift_delay = |_| {
+        add_one_way_delay(&mut mesh, MILLISECOND / 5);
+        add_reverse_delay(&mut mesh, -MILLISECOND / 5);
+        mesh.run_for(SECOND).error_ms
+    };
+    let error_ms = (0..500).map(shift_delay).fold(0.0, f64::max);
+    println!("discipline interval {discipline_interval_ns} ns: error {error_ms:.1} ms");
+    (mesh, error_ms)
+}
+
 /// Without discipline, every measurement equals that of sources which drift apart by 200 ppm.
 #[test]
 fn delay_that_changes_direction_slowly_lifts_only_the_caps_of_undisciplined_sources() {
     for (discipline_interval_ns, is_capped) in [(16 * SECOND, true), (i64::MAX, false)] {
-        let mut mesh = create_mesh(1, 0, 4);
-        for machine in &mut mesh.machines {
-            machine.discipline_interval_ns = discipline_interval_ns;
-        }
-        add_one_way_delay(&mut mesh, 100 * MILLISECOND);
-        add_reverse_delay(&mut mesh, 100 * MILLISECOND);
-        let mut mesh = mesh.start_all();
-        let shift_delay = |_| {
-            add_one_way_delay(&mut mesh, MILLISECOND / 5);
-            add_reverse_delay(&mut mesh, -MILLISECOND / 5);
-            mesh.run_for(SECOND).error_ms
-        };
-        let error_ms = (0..500).map(shift_delay).fold(0.0, f64::max);
-        println!("discipline interval {discipline_interval_ns} ns: error {error_ms:.1} ms");
+        let (mesh, error_ms) = shift_delay_slowly(discipline_interval_ns);
         assert_eq!(mesh.get_clock(0).is_cap_lifted(), !is_capped);
         // A lifted cap allows half of the 200 ms of asymmetry beyond a source error of 20 ms.
         assert!(error_ms <= if is_capped { 45.1 } else { 120.0 });
     }
+}
+
+#[test]
+#[should_panic(expected = "time_accuracy: a corrected clock is")]
+fn known_issue_shifting_asymmetry_moves_undisciplined_clocks() {
+    let (_, error_ms) = shift_delay_slowly(i64::MAX);
+    assert!(error_ms <= 50.0, "time_accuracy: a corrected clock is {error_ms:.1} ms off");
 }
 
 #[test]

@@ -159,10 +159,12 @@ fn control_frames_that_overload_a_slow_link_back_off() {
         };
         mesh.run_steps(3000, send_load);
         (mesh.nodes[0].sent_packet_count, mesh.nodes[0].dropped_packet_count) = (0, 0);
-        mesh.run_steps(35_000, send_load);
-        let Node { sent_packet_count, dropped_packet_count, .. } = mesh.nodes[0];
-        println!("{delay_ms} ms: {dropped_packet_count} of {sent_packet_count} dropped");
-        assert!(dropped_packet_count * 10 < sent_packet_count);
+        for step_count in [20_000, 15_000] {
+            mesh.run_steps(step_count, send_load);
+            let Node { sent_packet_count, dropped_packet_count, .. } = mesh.nodes[0];
+            println!("{delay_ms} ms: {dropped_packet_count} of {sent_packet_count} dropped");
+            assert!(dropped_packet_count * 10 < sent_packet_count);
+        }
         assert_eq!(mesh.nodes[0].session_count, 1);
     }
 }

@@ -232,3 +232,40 @@ fn a_quorum_of_64_validators_fits_three_packets() {
     let find_id = |slot| ids.iter().copied().find(|id| get_slot(id) == slot);
     assert_eq!(compact.expand_message(find_id), Ok(message));
 }
+
+#[test]
+#[should_panic(expected = "one peer's invented id forces full ids on another link")]
+fn known_issue_one_peer_forces_full_ids_on_all_links() {
+    let (mut pair, other_peer) = (Pair::new(), ValidatorIndex(3));
+    pair.codecs[0].links.insert(other_peer, Link::default());
+    let ids = [create_id(2, 0, 0), create_id(2, 1, 0)];
+    ids.iter().for_each(|&id| pair.give_id(0, id));
+    let (chain, codec) = (&pair.chain, &mut pair.codecs[0]);
+    let now = read_clocks(NOW_MS);
+    let create_votes = |id| {
+        let mut votes = chain.sign_time_votes(GENESIS_TIME_MS, GENESIS_TIME_MS.add_ms(150), &[]);
+        votes[1].batches = vec![id];
+        Message::TimeVotes(Arc::new(TimeVoteSet::pack(&votes)))
+    };
+    let count_full_ids = |codec: &mut DictionaryCodec<Endpoint>, id| {
+        codec.inner.outgoing = Some(create_votes(id));
+        let counts = std::iter::from_fn(|| codec.poll_action()).filter_map(|action| match action {
+            Action::Send { recipient, message: PeerMessage::Compact(compact) }
+                if recipient == other_peer =>
+            {
+                Some(compact.iter_full_ids().count())
+            }
+            _ => None,
+        });
+        counts.last().unwrap()
+    };
+    codec.handle_event(now, Event::Timer);
+    assert_eq!(count_full_ids(codec, ids[0]), 0);
+
+    let invented = BatchId { flush_ms: ids[0].flush_ms.subtract_ms(600), ..ids[0] };
+    let compact = CompactMessage::new(&create_votes(invented), |_| false).unwrap();
+    let message = PeerMessage::Compact(Arc::new(compact));
+    codec.handle_event(now, Event::Message { sender: PEER, message, received_at: now });
+    let full_count = count_full_ids(codec, ids[1]);
+    assert_eq!(full_count, 0, "one peer's invented id forces full ids on another link");
+}

@@ -80,3 +80,22 @@ fn accurate_witnesses_do_not_convict_a_drifted_validator() {
     }
     assert_eq!(fixture.list_penalized(), [0; 0]);
 }
+
+#[test]
+#[should_panic(expected = "2 s of proven skew are not penalized")]
+fn known_issue_validator_that_attests_nothing_escapes_the_skew_penalty() {
+    let is_penalized_after = |hour_count: u32| {
+        let mut fixture = Fixture::with_stakes(&[1; 4]);
+        // Only validator 3 attests no accuracy.
+        (0..1200 * hour_count).for_each(|_| fixture.commit_accusations(3, 0));
+        for _ in 0..20 {
+            fixture.commit_reports(0..4, |reporter, report| {
+                let proven_ms = if reporter < 3 { 2000 } else { 0 };
+                report.skews[3] = Skew { proven_ms, ..Skew::default() };
+            });
+        }
+        fixture.list_penalized() == [3]
+    };
+    assert!(is_penalized_after(1));
+    assert!(is_penalized_after(3), "2 s of proven skew are not penalized");
+}
