@@ -1,5 +1,6 @@
 //! `simulate --seeds`: one child process per seed, so that a panic fails only that seed.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::ops::Range;
 use std::path::Path;
@@ -47,7 +48,7 @@ pub fn parse_seeds(text: &str) -> Result<Range<u64>> {
     Ok(seeds)
 }
 
-/// Prints each failing seed with its first cause, and the distribution of the recovery times.
+/// Prints each failing seed with one cause per guarantee, and the distribution of the recovery times.
 /// Returns whether all seeds passed.
 pub fn simulate_seeds(scenario: &Path, seeds: Range<u64>) -> Result<bool> {
     let (program, summary) = (std::env::current_exe()?, Mutex::<Summary>::default());
@@ -77,9 +78,11 @@ pub fn simulate_seeds(scenario: &Path, seeds: Range<u64>) -> Result<bool> {
 }
 
 fn find_cause(report: &Value) -> Option<String> {
-    let violation = &report["violations"][0];
-    match violation["guarantee"].as_str().zip(violation["detail"].as_str()) {
-        Some((guarantee, detail)) => Some(format!("violation of {guarantee}: {detail}")),
-        None => Some(format!("failure: {}", report["failures"][0].as_str()?)),
+    let mut causes = BTreeMap::new();
+    for violation in report["violations"].as_array()? {
+        let (guarantee, detail) = (violation["guarantee"].as_str()?, violation["detail"].as_str()?);
+        causes.entry(guarantee).or_insert_with(|| format!("violation of {guarantee}: {detail}"));
     }
+    let failure = report["failures"][0].as_str().map(|failure| format!("failure: {failure}"));
+    causes.into_values().chain(failure).reduce(|all, cause| format!("{all}; {cause}"))
 }

@@ -1,7 +1,7 @@
 //! `dalton-bench` on real validator processes.
 //!
-//! These tests assert safety only: a busy machine can break a guarantee on timing, and the report
-//! then says so. The simulator's tests assert timing.
+//! A busy machine can break a guarantee on timing, so these tests permit that, unless commits pause
+//! for much longer than the machine stalled. The simulator's tests assert timing.
 
 use std::fs;
 use std::net::TcpListener;
@@ -16,7 +16,9 @@ use tempfile::TempDir;
 const BASE_SCENARIO: &str = "warm_up_s = 0\nduration_s = 3\nsnapshot_interval_blocks = 8\n\
                              [load]\ntx_per_s = 300\nexpiry_ms = 100_000\n";
 const TIMING_GUARANTEES: [&str; 5] =
-    ["recovery", "timely_inclusion", "bounded_influence", "fair_capacity", "time_accuracy"];
+    ["recovery", "timely_inclusion", "bounded_influence", "fair_capacity", "median_accuracy"];
+/// The limit on a commit gap, beyond the longest stall and the longest sync.
+const MAX_COMMIT_GAP_MS: f64 = 15_000.0;
 
 fn create_command(directory: &Path, arguments: &[&str]) -> Command {
     let mut command = Command::new(std::env::var_os("CARGO_BIN_EXE_dalton-bench").unwrap());
@@ -55,6 +57,9 @@ fn assert_all_certified(output: &Output) -> Value {
     for violation in violations {
         assert!(TIMING_GUARANTEES.iter().any(|&name| violation["guarantee"] == name), "{report:#}");
     }
+    let [gap_ms, stall_ms, sync_ms] = ["max_commit_gap_ms", "stall_max_ms", "slow_sync_max_ms"]
+        .map(|field| report[field].as_f64().unwrap_or(0.0));
+    assert!(gap_ms <= MAX_COMMIT_GAP_MS + stall_ms + sync_ms, "{report:#}");
     assert_eq!(report["failures"], serde_json::json!([]), "{report:#}");
     assert_eq!(report["uncertified_count"], 0, "{report:#}");
     assert_eq!(report["failed_transfer_count"], 0, "{report:#}");

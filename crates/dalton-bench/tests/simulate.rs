@@ -1,5 +1,7 @@
 //! Runs every file in `tests/scenarios` in the simulator. A file passes if no guarantee is
-//! violated and its `[expect]` bounds hold.
+//! violated and its `[expect]` bounds hold, apart from its `expected_failures`, which must fail.
+
+mod common;
 
 use std::fs;
 use std::hash::{DefaultHasher, Hasher};
@@ -11,6 +13,8 @@ use dalton_bench::report::Report;
 use dalton_bench::scenario::{Scenario, Selector};
 use dalton_bench::simulator::simulate;
 use rayon::prelude::*;
+
+use self::common::{check_failures, list_failed_checks};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -47,10 +51,17 @@ fn check_all_scenarios(adjust_scenario: impl Fn(Scenario) -> Scenario + Sync) {
     let paths: Vec<PathBuf> = entries.map(|entry| entry.unwrap().path()).collect();
     assert!(!paths.is_empty());
     let run_scenario = |path: &PathBuf| {
-        let plan = Plan::new(adjust_scenario(read_scenario(path)));
+        let original = read_scenario(path);
+        let plan = Plan::new(adjust_scenario(original.clone()));
         let plan = plan.unwrap_or_else(|error| panic!("{}: {error}", path.display()));
         let report = simulate(Arc::new(plan), &mut |_, _, _| {});
-        (!report.is_success()).then(|| format!("{}\n{report}\n", path.display()))
+        let mut expected = original.expected_failures;
+        // A known issue need not show in a cluster of another size.
+        if report.validator_count != original.validators.count {
+            expected = &expected & &list_failed_checks(&report);
+        }
+        let error = check_failures(&[report], &expected).err()?;
+        Some(format!("{}: {error}\n", path.display()))
     };
     let failures: Vec<String> = paths.par_iter().filter_map(run_scenario).collect();
     assert!(failures.is_empty(), "\n{}", failures.join("\n"));
@@ -81,11 +92,10 @@ fn check_seeds(path: &str, seed_count: u64) {
     let scenario = read_scenario(Path::new(path));
     let run_seed = |seed| {
         let plan = Plan::new(Scenario { seed, ..scenario.clone() }).unwrap();
-        let report = simulate(Arc::new(plan), &mut |_, _, _| {});
-        (!report.is_success()).then(|| report.to_string())
+        simulate(Arc::new(plan), &mut |_, _, _| {})
     };
-    let failures: Vec<String> = (0..seed_count).into_par_iter().filter_map(run_seed).collect();
-    assert!(failures.is_empty(), "\n{}", failures.join("\n\n"));
+    let reports: Vec<Report> = (0..seed_count).into_par_iter().map(run_seed).collect();
+    check_failures(&reports, &scenario.expected_failures).unwrap_or_else(|error| panic!("{error}"));
 }
 
 /// Returns the report, and a hash of every observation with its time.

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use dalton_types::ValidatorMask;
+use dalton_types::{ValidatorIndex, ValidatorMask};
 
 use crate::faults::{FaultState, LinkFault};
 use crate::history::{ReferenceTime, STALL_THRESHOLD_MS};
@@ -14,15 +14,6 @@ use crate::plan::Plan;
 
 /// A validator counts as late for this long after its fault, which is the limit of `recovery`.
 const SETTLING_MS: f64 = 2000.0;
-
-/// Returns whether the links cannot carry the peak load, even if it enters evenly and only once.
-pub(super) fn does_load_exceed_bandwidth(plan: &Plan) -> bool {
-    let load = &plan.scenario.load;
-    let tx_per_s = load.segments.iter().map(|it| it.tx_per_s).fold(load.tx_per_s, f64::max);
-    let size_bytes = load.mix.iter().map(|entry| entry.size_bytes).min().unwrap_or(0);
-    let link_mbit_per_s = tx_per_s * size_bytes as f64 * 8e-6 / plan.validators.len() as f64;
-    plan.scenario.network.bandwidth_mbit_per_s.is_some_and(|limit| link_mbit_per_s > limit)
-}
 
 /// What the faults did in some period.
 #[derive(Clone, Copy, Default)]
@@ -42,6 +33,39 @@ impl FaultEffects {
     }
 }
 
+/// The periods in which validators had an injected latency, in ms. A period that has not ended
+/// lasts until [`ReferenceTime::MAX`].
+#[derive(Default)]
+struct Slowdowns(Vec<(Range<ReferenceTime>, ValidatorIndex, f64)>);
+
+impl Slowdowns {
+    fn set_latency(&mut self, at: ReferenceTime, validator: ValidatorIndex, latency_ms: f64) {
+        if let Some((period, _, previous_ms)) = (self.0.iter_mut())
+            .rfind(|(period, index, _)| *index == validator && period.end == ReferenceTime::MAX)
+        {
+            // A sync that has begun and a packet in flight keep their latency.
+            period.end = at.add_ms(*previous_ms);
+        }
+        if latency_ms > 0.0 {
+            self.0.push((at..ReferenceTime::MAX, validator, latency_ms));
+        }
+    }
+
+    fn iter_latencies(
+        &self,
+        period: &Range<ReferenceTime>,
+    ) -> impl Iterator<Item = (ValidatorIndex, f64)> {
+        (self.0.iter())
+            .filter(|(slow, ..)| slow.start <= period.end && period.start < slow.end)
+            .map(|&(_, validator, latency_ms)| (validator, latency_ms))
+    }
+
+    fn find_maximum_ms(&self, validator: ValidatorIndex, period: &Range<ReferenceTime>) -> f64 {
+        let latencies = self.iter_latencies(period).filter(|&(index, _)| index == validator);
+        latencies.map(|(_, latency_ms)| latency_ms).fold(0.0, f64::max)
+    }
+}
+
 pub(super) struct FaultTimeline {
     /// Until then the runner keeps the honest validators from connecting.
     pub links_start: ReferenceTime,
@@ -51,8 +75,9 @@ pub(super) struct FaultTimeline {
     plans: Vec<(ReferenceTime, Arc<Plan>)>,
     /// By validator, the present latency that the scenario adds to a sync.
     sync_latencies_ms: Vec<f64>,
-    /// A period that has not ended lasts until [`ReferenceTime::MAX`].
-    slow_disks: Vec<(Range<ReferenceTime>, ValidatorMask)>,
+    slow_disks: Slowdowns,
+    /// A delay counts for the end of its links that has less stake.
+    delays: Slowdowns,
 }
 
 impl FaultTimeline {
@@ -63,7 +88,8 @@ impl FaultTimeline {
             late: vec![(start, plan.get_all())],
             plans: vec![(start, Arc::clone(plan))],
             sync_latencies_ms: vec![0.0; plan.validators.len()],
-            slow_disks: Vec::new(),
+            slow_disks: Slowdowns::default(),
+            delays: Slowdowns::default(),
         };
         timeline.add_sync_latency(start, plan.get_all(), plan.scenario.validators.fsync_latency_ms);
         timeline
@@ -73,17 +99,25 @@ impl FaultTimeline {
         let plan = self.get_plan_at(at);
         let connected = faults.find_connected_quorum(plan, plan.get_all()).unwrap_or_default();
         let mut late = (plan.get_all() - connected) | damaged;
+        let mut delays_ms = vec![0.0; plan.validators.len()];
         for fault in &faults.link_faults {
             late |= match *fault {
                 // Removing either end of the delayed links leaves a cluster without extra delay.
-                LinkFault::Delay { from, to, .. } => {
-                    std::cmp::min_by_key(from, to, |&end| plan.sum_stake(end))
+                LinkFault::Delay { from, to, delay_ns } => {
+                    let end = std::cmp::min_by_key(from, to, |&end| plan.sum_stake(end));
+                    for validator in end.iter_indexes() {
+                        delays_ms[validator.to_usize()] += delay_ns as f64 / 1e6;
+                    }
+                    end
                 }
                 LinkFault::PacketLoss { validators, .. } => validators,
                 LinkFault::Partition { .. } => ValidatorMask::EMPTY,
             };
         }
         self.late.push((at, late));
+        for (index, delay_ms) in (0..).zip(delays_ms) {
+            self.delays.set_latency(at, ValidatorIndex(index), delay_ms);
+        }
     }
 
     /// Adds a fault without a duration.
@@ -101,16 +135,9 @@ impl FaultTimeline {
     pub fn add_sync_latency(&mut self, at: ReferenceTime, disks: ValidatorMask, latency_ms: f64) {
         for validator in disks.iter_indexes() {
             let total_ms = &mut self.sync_latencies_ms[validator.to_usize()];
-            if let Some((period, _)) = (self.slow_disks.iter_mut()).rfind(|(period, disk)| {
-                *disk == validator.into() && period.end == ReferenceTime::MAX
-            }) {
-                // A sync that has begun keeps its latency.
-                period.end = at.add_ms(*total_ms);
-            }
             *total_ms += latency_ms;
-            if *total_ms >= STALL_THRESHOLD_MS {
-                self.slow_disks.push((at..ReferenceTime::MAX, validator.into()));
-            }
+            let slow_ms = if *total_ms >= STALL_THRESHOLD_MS { *total_ms } else { 0.0 };
+            self.slow_disks.set_latency(at, validator, slow_ms);
         }
     }
 
@@ -118,29 +145,28 @@ impl FaultTimeline {
         &self.plans[self.plans.partition_point(|(since, _)| *since <= at).saturating_sub(1)].1
     }
 
-    pub fn find_slow_disks(&self, period: &Range<ReferenceTime>) -> ValidatorMask {
-        let slow_disks = self.slow_disks.iter();
-        slow_disks
-            .filter(|(slow, _)| slow.start <= period.end && period.start < slow.end)
-            .fold(ValidatorMask::EMPTY, |all, &(_, disk)| all | disk)
+    pub fn find_extra_delay_ms(
+        &self,
+        validator: ValidatorIndex,
+        period: &Range<ReferenceTime>,
+    ) -> f64 {
+        self.delays.find_maximum_ms(validator, period)
     }
 
-    /// Returns whether no disk is slow, and no fault begins or ends, in `period` and the
-    /// [`SETTLING_MS`] before it.
-    pub fn is_settled(&self, period: Range<ReferenceTime>) -> bool {
-        let period = period.start.add_ms(-SETTLING_MS)..period.end;
-        let count_changes = |end| self.late.partition_point(|(at, _)| *at <= end);
-        count_changes(period.start) == count_changes(period.end)
-            && period.start >= self.links_start
-            && self.find_slow_disks(&period).is_empty()
+    pub fn find_sync_latency_ms(
+        &self,
+        validator: ValidatorIndex,
+        period: &Range<ReferenceTime>,
+    ) -> f64 {
+        self.slow_disks.find_maximum_ms(validator, period)
     }
 
     /// Includes the [`SETTLING_MS`] before `period`.
     pub fn find_effects(&self, period: Range<ReferenceTime>) -> FaultEffects {
         let period = period.start.add_ms(-SETTLING_MS)..period.end;
         let first = self.late.partition_point(|(at, _)| *at <= period.start).saturating_sub(1);
-        let mut effects =
-            FaultEffects { slow_disks: self.find_slow_disks(&period), ..FaultEffects::default() };
+        let slow_disks = self.slow_disks.iter_latencies(&period).map(|(index, _)| index).collect();
+        let mut effects = FaultEffects { slow_disks, ..FaultEffects::default() };
         for &(at, late) in self.late[first..].iter().take_while(|(at, _)| *at <= period.end) {
             let plan = self.get_plan_at(at);
             effects.late |= late;

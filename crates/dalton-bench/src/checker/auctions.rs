@@ -1,4 +1,4 @@
-//! `timely_inclusion`, and the figures on bids, for auctions with and without sealing.
+//! `timely_inclusion`, `confirmed_inclusion` and the figures on bids, for auctions with and without sealing.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,7 +9,6 @@ use dalton_types::{
 use foldhash::HashMap;
 
 use super::Context;
-use super::assumptions::does_load_exceed_bandwidth;
 use super::clocks::ClockChecker;
 use super::transactions::{Latencies, TransactionChecker};
 use crate::history::{AuctionIndex, Purpose, ReferenceTime, TransactionKey, TransactionRecord};
@@ -18,6 +17,8 @@ use crate::workload::iter_cutoffs;
 
 /// Validators schedule a cutoff's close only once they have committed the auction's creation.
 const MIN_CREATION_LEAD_MS: f64 = 1000.0;
+/// After any configuration update, even one that changes no stake, auctions wait for a new key.
+const KEY_GENERATION_MS: f64 = 5000.0;
 const LAST_SECOND_MS: Range<f64> = 0.0..1000.001;
 
 #[derive(Default)]
@@ -60,8 +61,8 @@ pub(super) struct AuctionChecker {
     /// The close of the last committed block.
     last_close: ReferenceTime,
     safe_lead_ms: f64,
-    /// In time order, each change between an honest and a Byzantine leader, with `true` for the latter.
-    leader_changes: Vec<(ReferenceTime, bool)>,
+    /// When the scenario submitted each configuration update.
+    update_times: Vec<ReferenceTime>,
 }
 
 impl AuctionChecker {
@@ -76,21 +77,13 @@ impl AuctionChecker {
             auctions,
             acceptances: HashMap::default(),
             last_close: ReferenceTime::default(),
-            leader_changes: Vec::new(),
+            update_times: Vec::new(),
             safe_lead_ms: context.plan.get_safe_lead_ms(),
         }
     }
 
-    pub(super) fn add_leader(&mut self, at: ReferenceTime, is_byzantine: bool) {
-        if self.leader_changes.last().is_none_or(|last| last.1 != is_byzantine) {
-            self.leader_changes.push((at, is_byzantine));
-        }
-    }
-
-    fn has_byzantine_leader(&self, period: &Range<ReferenceTime>) -> bool {
-        let count_changes = |end| self.leader_changes.partition_point(|&(at, _)| at <= end);
-        let indexes = count_changes(period.start).saturating_sub(1)..count_changes(period.end);
-        self.leader_changes[indexes].iter().any(|&(_, is_byzantine)| is_byzantine)
+    pub(super) fn add_configuration_update(&mut self, at: ReferenceTime) {
+        self.update_times.push(at);
     }
 
     pub(super) fn add_acceptance(
@@ -190,25 +183,12 @@ impl AuctionChecker {
     ) -> ValidatorMask {
         let timeline = &context.timeline;
         let is_known = creation.clone().is_some_and(|creation| {
-            // Each Byzantine leader may hold up the creation for a view timeout. The result must say so.
-            let is_held_up = self.has_byzantine_leader(&creation)
-                && matches!(
-                    self.cutoffs[&cutoff].status,
-                    Some(CloseStatus::Missed | CloseStatus::Degraded)
-                );
-            // So may a Byzantine entry validator, after which the ledger rejects the short notice.
-            // It also rejects a creation while they delay the generation of the sealing key.
-            let is_held_up = is_held_up
-                || (!context.plan.byzantine.is_empty()
-                    && matches!(
-                        auction.creation_result,
-                        Some(
-                            TransactionResult::InvalidAuctionTimes
-                                | TransactionResult::SealingKeyUnavailable
-                        )
-                    ));
+            let key_period = creation.start.add_ms(-KEY_GENERATION_MS)..creation.end;
+            let awaits_new_key = auction.creation_result
+                == Some(TransactionResult::SealingKeyUnavailable)
+                && self.update_times.iter().any(|at| key_period.contains(at));
             (auction.is_created() && cutoff.get_ms_since(creation.end) >= MIN_CREATION_LEAD_MS)
-                || (!is_held_up && timeline.find_effects(creation).is_empty())
+                || (!awaits_new_key && timeline.find_effects(creation).is_empty())
         });
         let (plan, effects) =
             (timeline.get_plan_at(cutoff), timeline.find_effects(arrival..cutoff));
@@ -221,7 +201,6 @@ impl AuctionChecker {
         let are_assumptions_kept = is_known
             && clocks.are_sources_accurate_at(cutoff)
             && !effects.lacks_quorum
-            && !does_load_exceed_bandwidth(plan)
             && has_timely_votes;
         if are_assumptions_kept { timely } else { ValidatorMask::EMPTY }
     }
@@ -257,6 +236,9 @@ impl AuctionChecker {
             })
         });
         context.report.cases.add_case(Guarantee::TimelyInclusion, timely_arrival.is_some());
+        if confirmed_acceptance.is_some() {
+            context.report.cases.add_judged(Guarantee::ConfirmedInclusion);
+        }
         let is_missed = !auction.is_created() || is_missed(bid.purpose, result);
         if let Some((validator, at)) = timely_arrival.filter(|_| is_missed) {
             let first_acceptance = self.acceptances.get(&bid.key).and_then(|all| all.first());
@@ -272,8 +254,11 @@ impl AuctionChecker {
                 auction.creation_result,
                 self.cutoffs[&auction.cutoff].status,
             );
-            let period = at..auction.cutoff;
-            context.report.add_timing_violation(Guarantee::TimelyInclusion, period, detail);
+            let guarantee = match confirmed_acceptance {
+                Some(_) => Guarantee::ConfirmedInclusion,
+                None => Guarantee::TimelyInclusion,
+            };
+            context.report.add_timing_violation(guarantee, at..auction.cutoff, detail);
         }
     }
 

@@ -1,4 +1,4 @@
-//! `honest_time_range`, `time_accuracy` and `bounded_influence`.
+//! `honest_time_range`, `time_accuracy`, `median_accuracy` and `bounded_influence`.
 //!
 //! A block is judged at its first honest commit, against the honest votes cast until then: a
 //! later vote was not among the leader's choices.
@@ -153,6 +153,18 @@ impl BlockTimeChecker {
                 "the time of block {height} is {error_ms:.1} ms from the honest clock readings"
             );
             report.add_violation(Guarantee::TimeAccuracy, detail);
+        }
+        // Correct clocks meet `time_accuracy` however late they are read. This check counts that.
+        let median_error_ms = time.get_ms_since(read_at);
+        let is_judged = are_sources_accurate && has_started;
+        report.cases.add_case(Guarantee::MedianAccuracy, is_judged);
+        if median_error_ms.abs() > MAX_TIME_ERROR_MS && is_judged {
+            let detail = format_args!(
+                "the time of block {height} is {median_error_ms:.1} ms from the median honest clock \
+                 reading"
+            );
+            let period = time.min(read_at)..time.max(read_at);
+            report.add_timing_violation(Guarantee::MedianAccuracy, period, detail);
         }
 
         let previous_close_ms = self.previous_close_ms.replace(close_ms).unwrap_or(close_ms);

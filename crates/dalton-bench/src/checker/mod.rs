@@ -202,7 +202,6 @@ impl Checker {
             Observation::EpochStarted { epoch, ref stakes } => self.add_epoch(at, epoch, stakes),
             Observation::ViewEntered { epoch, view, leader } => {
                 self.progress.add_view(context, at, (epoch, view), leader);
-                self.auctions.add_leader(at, context.plan.byzantine.contains(leader));
             }
             Observation::AuctionClosed { cutoff_ms, status, unconfirmed } => {
                 self.auctions.add_closing(cutoff_ms, status, unconfirmed);
@@ -268,6 +267,9 @@ impl Checker {
             FaultEvent::Simulated(SimulatedFault::RestoreDisk(validators)) => {
                 self.damaged_at_start |= validators;
                 self.votes.add_rollback(validators);
+            }
+            FaultEvent::Simulated(SimulatedFault::Restake { .. }) => {
+                self.auctions.add_configuration_update(at);
             }
             // The others show in observations and in later faults.
             FaultEvent::Simulated(_) | FaultEvent::Stop { .. } => {}
@@ -350,9 +352,6 @@ impl Checker {
     fn change_faults(&mut self, at: ReferenceTime, event: FaultEvent) {
         self.context.faults.apply_event(event);
         self.update_assumptions(at);
-        if event.is_effective_fault() {
-            self.progress.add_disruption(at);
-        }
     }
 
     fn add_commit(

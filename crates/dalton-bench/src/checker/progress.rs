@@ -1,5 +1,6 @@
 //! `quorum_required`, `recovery`, the commits of `fair_capacity`, and the figures on commit gaps.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use dalton_types::{Epoch, ValidatorIndex, ValidatorMask, View};
@@ -7,15 +8,20 @@ use dalton_types::{Epoch, ValidatorIndex, ValidatorMask, View};
 use super::Context;
 use super::block_time::BlockClose;
 use super::view_timeout::compute_view_timeout_ms;
-use crate::faults::LinkFault;
 use crate::history::{CommitObservation, ReferenceTime};
+use crate::plan::Plan;
 use crate::report::{Guarantee, Samples, update_maximum};
 
 const RECOVERY_LIMIT_MS: f64 = 2000.0;
 /// The 2 s limit assumes one-way delays up to those of the reference topology, with some jitter.
 const MAX_ASSUMED_DELAY_MS: f64 = 175.0;
-/// The limit on any wait for a commit with a connected quorum, whatever the other faults.
-const LIVENESS_LIMIT_MS: f64 = 20_000.0;
+/// The one-way trips in a row of a view change (request, `NewView`, view start) and a block (time
+/// vote, proposal, prepare vote, commit vote).
+const COMMIT_TRIP_COUNT: f64 = 7.0;
+/// Those of a session's handshake and a clock probe, which precede them after an outage.
+const RECONNECTION_TRIP_COUNT: f64 = 5.0;
+/// The log syncs in a row: one in progress, the `NewView`, the prepare vote and the commit vote.
+const COMMIT_SYNC_COUNT: f64 = 4.0;
 /// A commit gap of more than this many block intervals leaves a backlog.
 const BACKLOG_GAP_INTERVALS: f64 = 3.0;
 
@@ -27,16 +33,63 @@ struct CommitWait {
     /// Whether time votes went on before the wait, because only the Byzantine validators' votes
     /// were missing. Their blocks commit first, so any commit shows that commits have resumed.
     has_backlog: bool,
-    /// Whether a slow link or a further fault has broken the timing assumptions.
-    is_disturbed: bool,
+    /// When the limit began: at `since`, or when a fault last took the leader or a needed member
+    /// from the quorum.
+    limit_start: ReferenceTime,
+    /// The honest validators that are connected.
+    members: ValidatorMask,
     /// The views of the wait, with the one in which it began.
     view_count: u32,
-    /// The timeouts of the views with a reachable Byzantine leader.
-    allowance_ms: f64,
-    /// The last view that counts in `allowance_ms`.
+    /// The timeouts of the views with a reachable Byzantine leader. `fair_capacity` assumes an
+    /// honest leader; `recovery` does not, and has no such allowance.
+    leader_allowance_ms: f64,
+    /// The last view that counts in `leader_allowance_ms`.
     extended_view: Option<(Epoch, View)>,
-    /// The end of the limit under the timing assumptions. No later event excuses a violation.
-    deadline: ReferenceTime,
+}
+
+impl CommitWait {
+    /// Returns the end of the limit. A fault that begins after it does not extend it.
+    fn compute_deadline(&self, context: &Context) -> ReferenceTime {
+        let base = (self.limit_start.max(context.timeline.links_start))
+            .add_ms(RECOVERY_LIMIT_MS + self.leader_allowance_ms);
+        let mut deadline = base;
+        loop {
+            let extended = base.add_ms(self.compute_injected_wait_ms(context, deadline));
+            if extended <= deadline {
+                return deadline;
+            }
+            deadline = extended;
+        }
+    }
+
+    /// Returns what the delays and sync times injected until `end` cost the fastest quorum.
+    fn compute_injected_wait_ms(&self, context: &Context, end: ReferenceTime) -> f64 {
+        let Context { plan, timeline, max_delay_ms, .. } = context;
+        let period = self.limit_start..end;
+        let trip_count =
+            COMMIT_TRIP_COUNT + if self.is_recovery { RECONNECTION_TRIP_COUNT } else { 0.0 };
+        let wait_ms = find_quorum_maximum(plan, self.members, |validator| {
+            let delay_ms = max_delay_ms + timeline.find_extra_delay_ms(validator, &period);
+            trip_count * (delay_ms - MAX_ASSUMED_DELAY_MS).max(0.0)
+                + COMMIT_SYNC_COUNT * timeline.find_sync_latency_ms(validator, &period)
+        });
+        wait_ms.unwrap_or(0.0)
+    }
+}
+
+/// Returns the least value that the values of a quorum of `members` do not exceed.
+fn find_quorum_maximum<T: PartialOrd + Copy>(
+    plan: &Plan,
+    members: ValidatorMask,
+    get_value: impl Fn(ValidatorIndex) -> T,
+) -> Option<T> {
+    let mut values: Vec<_> = members.iter_indexes().map(|it| (get_value(it), it)).collect();
+    values.sort_by(|left, right| left.partial_cmp(right).expect("no value is NaN"));
+    let mut quorum = ValidatorMask::EMPTY;
+    values.into_iter().find_map(|(value, validator)| {
+        quorum |= validator.into();
+        plan.is_quorum(quorum).then_some(value)
+    })
 }
 
 struct Backlog {
@@ -50,8 +103,10 @@ pub(super) struct ProgressChecker {
     outage_since: Option<ReferenceTime>,
     /// `None` while the honest validators have no connected quorum.
     wait: Option<CommitWait>,
-    /// The members of the latest connected honest quorum.
-    quorum: ValidatorMask,
+    /// Since when each member of the connected honest quorum has been in it.
+    connected_since: BTreeMap<ValidatorIndex, ReferenceTime>,
+    /// The connected quorum with its Byzantine members, or none.
+    reachable: ValidatorMask,
     view: (Epoch, View),
     leader: ValidatorMask,
     /// The time of the last first commit, and its lag behind its close.
@@ -63,30 +118,37 @@ pub(super) struct ProgressChecker {
 impl ProgressChecker {
     pub(super) fn update_connectivity(&mut self, context: &mut Context, at: ReferenceTime) {
         let Context { plan, faults, damaged, report, .. } = context;
-        let has_quorum = faults.find_connected_quorum(plan, plan.get_all()).is_some();
+        let reachable = faults.find_connected_quorum(plan, plan.get_all()).unwrap_or_default();
+        let has_quorum = !reachable.is_empty();
         let had_quorum = self.outage_since.is_none();
         self.outage_since = if has_quorum { None } else { self.outage_since.or(Some(at)) };
         if had_quorum && !has_quorum && self.last_commit.is_some() {
             report.cases.add_judged(Guarantee::QuorumRequired);
         }
         let honest_quorum = faults.find_connected_quorum(plan, plan.get_honest() - *damaged);
-        self.quorum = honest_quorum.unwrap_or(self.quorum);
-        if honest_quorum.is_none() {
-            self.end_wait(context, at);
-        } else if self.wait.is_none() {
-            self.begin_wait(context, at, self.last_commit.is_some());
-            if let Some(wait) = &mut self.wait {
-                wait.has_backlog = had_quorum;
+        let Some(members) = honest_quorum else {
+            self.connected_since.clear();
+            return self.end_wait(context, at);
+        };
+        self.connected_since = (members.iter_indexes())
+            .map(|member| (member, self.connected_since.get(&member).copied().unwrap_or(at)))
+            .collect();
+        match &mut self.wait {
+            None => self.begin_wait(context, at, self.last_commit.is_some(), had_quorum),
+            Some(wait) if at <= wait.compute_deadline(context) => {
+                let plan = &context.plan;
+                let quorum_since =
+                    find_quorum_maximum(plan, members, |member| self.connected_since[&member]);
+                wait.limit_start = wait.limit_start.max(quorum_since.unwrap_or(at));
+                wait.members = members;
+                if !(self.leader & (self.reachable - reachable)).is_empty() {
+                    wait.limit_start = at;
+                }
             }
+            Some(_) => {}
         }
+        self.reachable = reachable;
         self.extend_wait(context, at);
-    }
-
-    /// Notes a fault that takes a validator or a link out of a quorum that stays connected.
-    pub(super) fn add_disruption(&mut self, at: ReferenceTime) {
-        if let Some(wait) = &mut self.wait {
-            wait.is_disturbed |= at <= wait.deadline;
-        }
     }
 
     pub(super) fn add_view(
@@ -110,18 +172,15 @@ impl ProgressChecker {
 
     /// Adds one view timeout, once per view, if the leader is Byzantine and reachable.
     fn extend_wait(&mut self, context: &Context, at: ReferenceTime) {
-        let Context { plan, faults, .. } = context;
-        let reachable = faults.find_connected_quorum(plan, plan.get_all()).unwrap_or_default();
         if let Some(wait) = &mut self.wait
-            && !(self.leader & plan.byzantine & reachable).is_empty()
+            && !wait.is_recovery
+            && !(self.leader & context.plan.byzantine & self.reachable).is_empty()
+            && at <= wait.compute_deadline(context)
             && wait.extended_view.replace(self.view) != Some(self.view)
         {
             let last_close = self.last_commit.map_or(wait.since, |(at, lag_ms)| at.add_ms(-lag_ms));
-            let timeout_ms = compute_view_timeout_ms(context, wait.view_count, last_close..at);
-            wait.allowance_ms += timeout_ms;
-            if at <= wait.deadline {
-                wait.deadline = wait.deadline.add_ms(timeout_ms);
-            }
+            wait.leader_allowance_ms +=
+                compute_view_timeout_ms(context, wait.view_count, last_close..at);
         }
     }
 
@@ -149,7 +208,7 @@ impl ProgressChecker {
                 update_maximum(&mut context.report.recovery_max_ms, at.get_ms_since(wait.since));
             }
             self.end_wait(context, at);
-            self.begin_wait(context, at, false);
+            self.begin_wait(context, at, false, false);
         }
         self.measure_lag(context, at, at.get_ms_since(close.read_at));
     }
@@ -163,54 +222,45 @@ impl ProgressChecker {
         context.report.commit_lag_p50_ms = self.lags_ms.find_quantile(0.5);
     }
 
-    fn begin_wait(&mut self, context: &Context, since: ReferenceTime, is_recovery: bool) {
-        let has_extra_delay = context
-            .faults
-            .link_faults
-            .iter()
-            .any(|fault| !matches!(fault, LinkFault::Partition { .. }));
+    fn begin_wait(
+        &mut self,
+        context: &Context,
+        since: ReferenceTime,
+        is_recovery: bool,
+        has_backlog: bool,
+    ) {
         self.wait = Some(CommitWait {
             since,
             is_recovery,
-            has_backlog: false,
-            is_disturbed: has_extra_delay || context.max_delay_ms > MAX_ASSUMED_DELAY_MS,
+            has_backlog,
+            limit_start: since,
+            members: self.connected_since.keys().copied().collect(),
             view_count: 1,
-            allowance_ms: 0.0,
+            leader_allowance_ms: 0.0,
             extended_view: None,
-            deadline: since.add_ms(RECOVERY_LIMIT_MS),
         });
         self.extend_wait(context, since);
     }
 
     fn end_wait(&mut self, context: &mut Context, at: ReferenceTime) {
         let Some(wait) = self.wait.take() else { return };
-        let (period, timeline) = (wait.since..at, &context.timeline);
-        let judged = wait.since..at.min(wait.deadline);
-        let (guarantee, are_assumptions_kept) = match wait.is_recovery {
-            true => {
-                (Guarantee::Recovery, (timeline.find_slow_disks(&judged) & self.quorum).is_empty())
-            }
-            false => (Guarantee::FairCapacity, timeline.is_settled(judged)),
-        };
-        let is_strict = are_assumptions_kept && !wait.is_disturbed;
-        let allowance_ms = wait.allowance_ms;
-        let limit_ms = if is_strict { RECOVERY_LIMIT_MS } else { LIVENESS_LIMIT_MS } + allowance_ms;
+        let guarantee =
+            if wait.is_recovery { Guarantee::Recovery } else { Guarantee::FairCapacity };
+        let limit_ms = wait.compute_deadline(context).get_ms_since(wait.since);
         let (waited_ms, since_s) =
             (at.get_ms_since(wait.since), context.convert_to_seconds(wait.since));
-        if is_strict && wait.is_recovery {
-            let net_ms = (waited_ms - allowance_ms).max(0.0);
+        if wait.is_recovery {
+            let net_ms = (waited_ms - (limit_ms - RECOVERY_LIMIT_MS)).max(0.0);
             tracing::info!(since_s, waited_ms, net_ms, "a recovery has ended");
             update_maximum(&mut context.report.recovery_net_max_ms, net_ms);
         }
-        let is_halt = waited_ms > LIVENESS_LIMIT_MS + allowance_ms;
-        let guarantee = if is_halt { Guarantee::Recovery } else { guarantee };
-        context.report.cases.add_case(guarantee, is_strict || is_halt);
+        context.report.cases.add_judged(guarantee);
         if waited_ms > limit_ms {
             let detail = format_args!(
                 "from {since_s:.3} s, a connected quorum committed no new block for \
                  {waited_ms:.0} ms; the limit is {limit_ms:.0} ms"
             );
-            context.report.add_timing_violation(guarantee, period, detail);
+            context.report.add_timing_violation(guarantee, wait.since..at, detail);
         }
     }
 

@@ -11,7 +11,7 @@ mod sealed_auctions;
 mod selector;
 mod validation;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use chaos::ChaosConfig;
 pub use fault::{Direction, FaultConfig, FaultKind};
@@ -61,6 +61,8 @@ pub struct Scenario {
     pub chaos: Option<ChaosConfig>,
     /// Bounds on report fields, by field name.
     pub expect: BTreeMap<String, Bounds>,
+    /// The guarantees and `expect` fields that a known issue breaks. Only the tests read this.
+    pub expected_failures: BTreeSet<String>,
 }
 
 impl Default for Scenario {
@@ -85,6 +87,7 @@ impl Default for Scenario {
             byzantine: Vec::new(),
             chaos: None,
             expect: BTreeMap::new(),
+            expected_failures: BTreeSet::new(),
         }
     }
 }

@@ -5,6 +5,7 @@ use dalton_types::CloseStatus;
 use super::*;
 
 const VIOLATED: &[Guarantee] = &[Guarantee::TimelyInclusion];
+const WRONG_CLOSE: &[Guarantee] = &[Guarantee::ConfirmedInclusion];
 
 /// Returns a history in which a probe bid with `lead_ms` is late.
 fn create_late_bid(lead_ms: i32) -> History {
@@ -67,6 +68,27 @@ fn failed_creation_excuses_a_bid_only_with_a_fault() {
     let fault = SimulatedFault::SlowDisk { validators: create_mask(&[1]), latency_ns: 1 << 30 };
     history.inject(2200, FaultEvent::Simulated(fault));
     assert_eq!(get_cases(&history.assert_violations(&[]), Guarantee::TimelyInclusion), (0, 1));
+}
+
+#[test]
+fn only_a_configuration_update_excuses_a_missing_sealing_key() {
+    let mut history = History::new();
+    history.scenario += "\n[[auctions]]\ncutoff_s = 4.825";
+    let result = TransactionResult::SealingKeyUnavailable;
+    history.certify(Purpose::Announcement { auction: 1 }, 2100, result);
+    history.commit_until(4500);
+    history.certify(Purpose::Bid { auction: 1 }, 4400, TransactionResult::UnknownAuction);
+    history.assert_violations(VIOLATED);
+    let (validator, stake) = (ValidatorIndex(0), dalton_types::Stake(1));
+    history.inject(1500, FaultEvent::Simulated(SimulatedFault::Restake { validator, stake }));
+    history.assert_violations(&[]);
+}
+
+#[test]
+fn load_beyond_the_bandwidth_excuses_no_late_bid() {
+    let mut history = create_late_bid(90);
+    history.scenario += "\n[network]\nbandwidth_mbit_per_s = 1\n[load]\ntx_per_s = 10_000";
+    history.assert_violations(VIOLATED);
 }
 
 #[test]
@@ -156,7 +178,7 @@ fn restart_after_the_cutoff_excuses_no_late_bid_if_the_close_is_complete() {
 
 #[test]
 fn late_links_excuse_an_accepted_bid_only_if_the_result_names_its_validator() {
-    for (unconfirmed, expected) in [(0, &[][..]), (1, VIOLATED)] {
+    for (unconfirmed, expected) in [(0, &[][..]), (1, WRONG_CLOSE)] {
         let mut history = create_late_bid(90);
         let key = history.transactions.last().unwrap().key;
         let loss = LinkFault::PacketLoss { validators: create_mask(&[0]), loss_ppm: 500_000 };

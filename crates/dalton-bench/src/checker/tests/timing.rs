@@ -9,11 +9,12 @@ fn wrong_time_violates_time_accuracy_only_with_accurate_sources() {
     history.assert_violations(&[]);
     history.commit_block(3300, Deviation { clock_error_ms: 51, ..Deviation::default() });
     history.observe_source_error(3200, 20);
-    let report = history.assert_violations(&[Guarantee::TimeAccuracy]);
+    let violated = [Guarantee::TimeAccuracy, Guarantee::MedianAccuracy];
+    let report = history.assert_violations(&violated);
     assert_eq!(report.time_error_max_ms, Some(51.0));
     // Only an error that the scenario injects voids the assumption.
     history.observe_source_error(3200, 21);
-    history.assert_violations(&[Guarantee::TimeAccuracy]);
+    history.assert_violations(&violated);
     history.scenario += "\n[[clocks]]\ndrift_ppm = 7000";
     assert_eq!(get_cases(&history.assert_violations(&[]), Guarantee::TimeAccuracy), (20, 2));
 }
@@ -25,12 +26,13 @@ fn late_time_vote_violates_bounded_influence_unless_a_fault_caused_it() {
         Deviation { time_shift_ms: 80, lateness_ms: [0, 0, 80], ..Deviation::default() };
     history.commit_block(3150, deviation);
     history.observe(3230, 2, Observation::Stall { since: get_time(3150) });
-    let report = history.assert_violations(&[Guarantee::BoundedInfluence]);
+    let report =
+        history.assert_violations(&[Guarantee::MedianAccuracy, Guarantee::BoundedInfluence]);
     assert_eq!((report.untimely_block_count, report.violations[0].stalls.len()), (0, 1));
 
     history.inject(3140, FaultEvent::Pause(create_mask(&[2])));
     history.inject(3230, FaultEvent::Resume(create_mask(&[2])));
-    let report = history.assert_violations(&[]);
+    let report = history.assert_violations(&[Guarantee::MedianAccuracy]);
     assert_eq!(get_cases(&report, Guarantee::BoundedInfluence), (20, 1));
     assert_eq!(report.untimely_block_count, 1);
     assert_eq!(report.leader_influence_p99_ms, Some(80.0));
@@ -102,38 +104,76 @@ fn slow_resumption_violates_recovery() {
 }
 
 #[test]
-fn reachable_byzantine_leader_extends_the_recovery_limit_by_one_view_timeout() {
+fn byzantine_leader_does_not_extend_the_recovery_limit() {
     let (epoch, leader) = (dalton_types::Epoch(0), BYZANTINE_VALIDATOR);
-    for (is_running, commit_ms, expected) in [
-        (true, 12_400, &[][..]),
-        (true, 12_401, &[Guarantee::Recovery]),
-        (false, 12_001, &[Guarantee::Recovery]),
-    ] {
-        let mut history = create_recovery(commit_ms);
-        history.scenario = history.scenario.replace("4.525", "24.525");
-        if is_running {
-            history.observe(10_000, leader.0, Observation::Started);
-        }
-        history.observe(10_500, 0, Observation::ViewEntered { epoch, view: View(2), leader });
+    let mut history = create_recovery(12_001);
+    history.observe(10_000, leader.0, Observation::Started);
+    history.observe(10_500, 0, Observation::ViewEntered { epoch, view: View(2), leader });
+    history.assert_violations(&[Guarantee::Recovery]);
+}
+
+/// Asserts that `limit_ms` is the longest permitted gap after the commit at 3,100 ms.
+#[track_caller]
+fn assert_gap_limit(limit_ms: u64, add_faults: impl Fn(&mut History)) {
+    for (excess_ms, expected) in [(0, &[][..]), (1, &[Guarantee::FairCapacity])] {
+        let mut history = History::new();
+        add_faults(&mut history);
+        history.commit_block(3000 + limit_ms + excess_ms, Deviation::default());
         history.assert_violations(expected);
+    }
+}
+
+fn enter_view(history: &mut History, at_ms: u64, view: u64, leader: ValidatorIndex) {
+    let (epoch, view) = (dalton_types::Epoch(0), View(view));
+    history.observe(at_ms, 0, Observation::ViewEntered { epoch, view, leader });
+}
+
+#[test]
+fn reachable_byzantine_leader_extends_the_gap_limit_by_one_view_timeout() {
+    for (down, limit_ms) in [(ValidatorMask::EMPTY, 2400), (BYZANTINE_VALIDATOR.into(), 2000)] {
+        assert_gap_limit(limit_ms, |history| {
+            history.scenario = history.scenario.replace("4.525", "24.525");
+            history.inject(1000, FaultEvent::Kill(down));
+            enter_view(history, 3500, 2, BYZANTINE_VALIDATOR);
+        });
     }
 }
 
 #[test]
 fn view_timeout_grows_from_the_fifth_view_and_covers_an_uncommitted_cutoff() {
-    let (epoch, leader) = (dalton_types::Epoch(0), BYZANTINE_VALIDATOR);
     // The second to fifth views have 400, 400, 400 and 600 ms, and each 400 ms for the cutoff.
-    for (commit_ms, expected) in [(15_400, &[][..]), (15_401, &[Guarantee::Recovery])] {
-        let mut history = create_recovery(commit_ms);
-        history.observe(10_000, leader.0, Observation::Started);
-        for view in (2..6).map(View) {
-            history.observe(
-                10_000 + 400 * view.0,
-                0,
-                Observation::ViewEntered { epoch, view, leader },
-            );
-        }
-        history.assert_violations(expected);
+    assert_gap_limit(5400, |history| {
+        (2..6).for_each(|view| enter_view(history, 3800 + 400 * view, view, BYZANTINE_VALIDATOR));
+    });
+}
+
+#[test]
+fn delay_extends_the_limit_only_by_what_it_costs_the_fastest_honest_quorum() {
+    for (validator, delay_ms, limit_ms) in [(0, 175, 2000), (0, 275, 2700), (3, 1000, 2000)] {
+        let (from, to) = (create_mask(&[validator]), create_mask(&[0, 1, 2, 3]));
+        let delay = LinkFault::Delay { from, to, delay_ns: delay_ms * 1_000_000 };
+        assert_gap_limit(limit_ms, |history| history.inject(1000, FaultEvent::AddLinkFault(delay)));
+        assert_gap_limit(2000, |history| {
+            history.inject(1000, FaultEvent::AddLinkFault(delay));
+            history.inject(2000, FaultEvent::Heal);
+        });
+    }
+}
+
+#[test]
+fn only_the_loss_of_the_leader_or_of_a_needed_member_restarts_the_limit() {
+    let kill = |validator| FaultEvent::Kill(create_mask(&[validator]));
+    for (leader, is_needed, limit_ms) in [(0, false, 2000), (1, false, 2900), (0, true, 2400)] {
+        assert_gap_limit(limit_ms, |history| {
+            // With these stakes, validator 0 and either 1 or 2 are a quorum.
+            history.scenario += "\n[validators]\nstakes = [6, 3, 3, 1]";
+            enter_view(history, 100, 1, ValidatorIndex(leader));
+            if is_needed {
+                history.inject(1000, kill(2));
+                history.observe(3500, 2, Observation::Started);
+            }
+            history.inject(4000, kill(1));
+        });
     }
 }
 
@@ -169,9 +209,14 @@ fn injected_slow_disk_excuses_a_recovery_only_within_its_quorum_and_period() {
                 FaultEvent::Simulated(SimulatedFault::SlowDisk { validators, latency_ns }),
             );
         }
-        let report = history.assert_violations(expected);
-        assert_eq!(get_cases(&report, Guarantee::Recovery).1, u64::from(expected.is_empty()));
+        assert_eq!(get_cases(&history.assert_violations(expected), Guarantee::Recovery), (1, 0));
     }
+}
+
+#[test]
+fn slow_disk_in_the_quorum_extends_the_limit_by_four_syncs() {
+    let fault = SimulatedFault::SlowDisk { validators: create_mask(&[0]), latency_ns: 50_000_000 };
+    assert_gap_limit(2200, |history| history.inject(1000, FaultEvent::Simulated(fault)));
 }
 
 #[test]
@@ -185,24 +230,24 @@ fn commit_gap_without_an_injected_fault_violates_fair_capacity() {
 }
 
 #[test]
-fn commit_gap_long_after_a_tolerated_crash_violates_fair_capacity() {
-    for (kill_ms, expected) in [(2000, &[][..]), (500, &[Guarantee::FairCapacity])] {
-        let mut history = History::new();
-        history.inject(kill_ms, FaultEvent::Kill(BYZANTINE_VALIDATOR.into()));
-        history.commit_block(15_000, Deviation::default());
-        history.assert_violations(expected);
+fn tolerated_crash_or_packet_loss_excuses_no_commit_gap() {
+    let loss = LinkFault::PacketLoss { validators: create_mask(&[0]), loss_ppm: 1000 };
+    for fault in [FaultEvent::Kill(BYZANTINE_VALIDATOR.into()), FaultEvent::AddLinkFault(loss)] {
+        for at_ms in [500, 2000, 4000] {
+            assert_gap_limit(2000, |history| history.inject(at_ms, fault));
+        }
     }
 }
 
 #[test]
 fn fault_after_the_deadline_excuses_no_recovery() {
-    let validators = create_mask(&[0]);
+    let (validators, to) = (create_mask(&[0]), create_mask(&[1, 2]));
     for fault in [
-        FaultEvent::AddLinkFault(LinkFault::PacketLoss { validators, loss_ppm: 1000 }),
+        FaultEvent::AddLinkFault(LinkFault::Delay { from: validators, to, delay_ns: 1 << 30 }),
         FaultEvent::Simulated(SimulatedFault::SlowDisk { validators, latency_ns: 1 << 30 }),
     ] {
         for (at_ms, expected) in [(11_900, &[][..]), (12_100, &[Guarantee::Recovery])] {
-            let mut history = create_recovery(25_000);
+            let mut history = create_recovery(15_000);
             history.inject(at_ms, fault);
             history.assert_violations(expected);
         }
@@ -227,14 +272,14 @@ fn rejoin_that_never_ends_counts_until_the_end_of_the_run() {
 }
 
 #[test]
-fn halt_until_the_end_of_the_run_violates_recovery_despite_other_faults() {
+fn halt_until_the_end_of_the_run_violates_fair_capacity_despite_other_faults() {
     let mut history = History::new();
     let loss = LinkFault::PacketLoss { validators: create_mask(&[0]), loss_ppm: 1000 };
     history.inject(3200, FaultEvent::AddLinkFault(loss));
-    history.observe_source_error(23_000, 0);
+    history.observe_source_error(5100, 0);
     history.assert_violations(&[]);
     history.observe_source_error(25_000, 0);
-    let report = history.assert_violations(&[Guarantee::Recovery]);
+    let report = history.assert_violations(&[Guarantee::FairCapacity]);
     assert_eq!(report.max_commit_gap_ms, Some(21_900.0));
 }
 
