@@ -93,6 +93,35 @@ impl Client {
         Ok(page.await?.items)
     }
 
+    /// Returns what [`Self::get_sealed_auction`] and [`Self::list_open_bids`] do, at one height.
+    pub async fn get_auction_with_bids(
+        &self,
+        auction_id: AuctionId,
+        bidder: PublicKey,
+    ) -> Result<(StateAtHeight<SealedAuction>, Vec<OpenBid>), LookupError> {
+        self.retry_lookup(|| async {
+            let validators = self.get_validators();
+            let height = *validators.find_recent_heights().await?.end();
+            let look_up_answer = async |query| match validators
+                .look_up_signed_statement(Query::State { query, height })
+                .await?
+            {
+                Ok(Statement::State { answer, .. }) => Some(answer),
+                _ => None,
+            };
+            match tokio::join!(
+                look_up_answer(StateQuery::SealedAuction(auction_id)),
+                look_up_answer(StateQuery::OpenBids { auction_id, bidder })
+            ) {
+                (Some(StateAnswer::SealedAuctions(items)), Some(StateAnswer::OpenBids(bids))) => {
+                    Some(Ok((Page { height, items }.into_state(), bids)))
+                }
+                _ => None,
+            }
+        })
+        .await
+    }
+
     /// As [`Self::list_open_bids`], but first waits for a block that closes after this call, so that
     /// the list reflects what another client has just got certified.
     pub async fn list_current_bids(

@@ -158,6 +158,11 @@ impl Client {
         self.read_clock(MAX_COARSE_SAMPLE_AGE).await
     }
 
+    /// As [`Self::get_cluster_time`], from a measurement that began at most 2 s ago.
+    pub async fn measure_cluster_time(&self) -> Result<Timestamp, LookupError> {
+        self.read_clock(Duration::from_secs(2)).await
+    }
+
     async fn read_clock(&self, max_age: Duration) -> Result<Timestamp, LookupError> {
         let ClientState { clock, validators, .. } = &*self.0;
         self.retry_lookup(|| async { clock.read_time(validators, max_age).await.map(Ok) }).await
@@ -312,7 +317,14 @@ impl Client {
                 attempt_count += 1;
             }
         };
-        timeout(self.0.lookup_timeout, attempts).await.unwrap_or_else(|_| {
+        self.limit_lookup(attempts).await
+    }
+
+    pub(crate) async fn limit_lookup<T>(
+        &self,
+        lookup: impl Future<Output = Result<T, LookupError>>,
+    ) -> Result<T, LookupError> {
+        timeout(self.0.lookup_timeout, lookup).await.unwrap_or_else(|_| {
             let detail = self.0.validators.describe_failures();
             Err(LookupError::TimedOut { timeout: self.0.lookup_timeout, detail })
         })

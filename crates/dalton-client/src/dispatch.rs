@@ -90,6 +90,8 @@ async fn run_connection(
         let round_trip_count = if link.transport.tls.is_some() { 3 } else { 2 };
         record_frame(tracker, link, Some(started_at.elapsed() / round_trip_count));
         link.clear_failure();
+        // Its reply names the configuration, which a refusal or an unsigned answer does not.
+        link.queue_probe(false);
         read_responses(tracker, link, &mut connection.reader).await
     };
     tokio::select! {

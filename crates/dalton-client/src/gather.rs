@@ -63,7 +63,8 @@ impl Validators {
         self.start_survey();
         let configuration_number = self.get_context().configuration_number;
         let mut replies = JoinSet::new();
-        let [mut asked, mut not_retained, mut not_reached] = [ValidatorMask::EMPTY; 3];
+        let [mut asked, mut answered, mut not_retained, mut not_reached] =
+            [ValidatorMask::EMPTY; 4];
         let mut query_next = |replies: &mut JoinSet<_>| {
             let index = self.rank_validators().into_iter().find(|&index| !asked.contains(index))?;
             asked |= index.into();
@@ -110,13 +111,26 @@ impl Validators {
                     reliable |= index.into();
                 }
             }
-            let deadline =
-                Instant::now() + if group.is_empty() { FINAL_TIMEOUT } else { hedge_delay };
+            // Those that have answered may answer otherwise soon, so a silent one must not delay the retry.
+            let is_retry_due = (query == Query::Status && self.has_witness_stake(answered))
+                || self.has_quorum_stake(not_reached);
+            let is_final = group.is_empty() && !is_retry_due;
+            let deadline = Instant::now()
+                + if is_final {
+                    FINAL_TIMEOUT
+                } else if group.is_empty() {
+                    HEDGE_DELAY
+                } else {
+                    hedge_delay
+                };
             while let Ok(Some(Ok((index, reply)))) = timeout_at(deadline, replies.join_next()).await
             {
                 // Earlier replies may be from validators whose index has changed hands since.
                 if self.get_context().configuration_number != configuration_number {
                     return None;
+                }
+                if reply.is_some() {
+                    answered |= ValidatorMask::from(index);
                 }
                 match reply {
                     None => {}
@@ -169,10 +183,13 @@ fn reads_memory(query: Query) -> bool {
 }
 
 /// A state query names the newest height that any validator reported, so it waits for the others.
+/// A query by time can name the next block.
 async fn fetch_reply(link: &Link, query: Query) -> Option<Reply> {
     for _ in 0..MAX_HEIGHT_POLL_COUNT {
         match link.send_query(query).await? {
-            Reply::Failed(QueryError::HeightNotReached { .. }) if is_state_query(query) => {
+            Reply::Failed(QueryError::HeightNotReached { .. })
+                if is_state_query(query) || matches!(query, Query::BlockAt { .. }) =>
+            {
                 sleep(HEIGHT_POLL_INTERVAL).await;
             }
             reply => return Some(reply),

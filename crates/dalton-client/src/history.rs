@@ -58,7 +58,7 @@ impl Client {
     }
 
     /// As [`Self::get_auction_result`], but waits until the auction is settled or voided, however
-    /// long that takes.
+    /// long that takes. It fails if the cluster gives no answer or block for `lookup_timeout`.
     pub async fn wait_for_auction_result(
         &self,
         id: AuctionId,
@@ -76,7 +76,7 @@ impl Client {
         };
         let mut stream = self.stream_blocks(open_height.add_blocks(1), false);
         loop {
-            let certified = stream.read_block().await?.certified;
+            let certified = self.limit_lookup(stream.read_block()).await?.certified;
             if certified.header.has_events()
                 && let Some(certificate) = self
                     .get_events(certified.header.height, |event| event.is_result_of(id))

@@ -114,7 +114,10 @@ impl Validators {
     ) -> Attempt<Statement> {
         // The upper end, because a Byzantine validator can then delay the answer but not make it
         // stale.
-        let query = create_query(*self.find_recent_heights().await?.end());
+        self.look_up_signed_statement(create_query(*self.find_recent_heights().await?.end())).await
+    }
+
+    pub async fn look_up_signed_statement(self: &Arc<Self>, query: Query) -> Attempt<Statement> {
         let mut tally = StatementTally::new(self);
         let verify_reply = |index, reply| match reply {
             Reply::Signed(signed) => tally.add_statement((index, query), *signed),

@@ -5,7 +5,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use dalton_types::{
-    ChainContext, Operation, PublicKey, Refusal, Signer, Timestamp, Transaction, ValidatorIndex,
+    ChainContext, Digest, Nonce, Operation, PublicKey, Refusal, Signer, TRANSACTION_VERSION,
+    Timestamp, Transaction, TransactionBody, ValidatorIndex,
 };
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,8 @@ use crate::files::{FileError, PRIVATE_MODE, load_json, name_file, save_json};
 
 pub const PREPARED_FILE_VERSION: u8 = 1;
 pub const MAX_PREPARED_OPERATIONS: usize = 1024;
+/// Starts a nonce that covers the whole file. Release 0.3.0 wrote random nonces.
+const NONCE_TAG: &[u8; 8] = b"prepared";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -43,6 +46,14 @@ pub enum PreparedFileError {
     UnexpectedExpiry(usize),
     #[error("transactions[{index}] was changed after it was prepared: {refusal}")]
     InvalidTransaction { index: usize, refusal: Refusal },
+    #[error("its cutoff_ms or its list of transactions was changed after it was prepared")]
+    ChangedList,
+}
+
+/// Makes each signature cover the cutoff and all operations.
+fn derive_nonce(cutoff_ms: Timestamp, operations: &[Operation]) -> Nonce {
+    let digest = Digest::hash_value(&(cutoff_ms, operations));
+    Nonce([NONCE_TAG, &digest.0[..8]].concat().try_into().expect("a nonce has 16 bytes"))
 }
 
 impl PreparedFile {
@@ -54,8 +65,18 @@ impl PreparedFile {
         operations: Vec<Operation>,
     ) -> Self {
         let chain_id = client.get_context().chain_id;
-        let sign_operation =
-            |operation| Transaction::create(sender, chain_id, Timestamp(0), operation);
+        let nonce = derive_nonce(cutoff_ms, &operations);
+        let sign_operation = |operation| {
+            let body = TransactionBody {
+                version: TRANSACTION_VERSION,
+                chain_id,
+                sender: sender.get_public_key(),
+                nonce,
+                expiry_ms: Timestamp(0),
+                operation,
+            };
+            Transaction::sign(sender, body)
+        };
         let convert_round_trip = |(validator, round_trip): (ValidatorIndex, Duration)| {
             (validator.0, round_trip.as_millis().try_into().unwrap_or(u16::MAX))
         };
@@ -111,6 +132,11 @@ impl PreparedFile {
                 Ok(body.operation.clone())
             }
         };
-        self.transactions.iter().enumerate().map(verify_operation).collect()
+        let operations: Vec<_> =
+            self.transactions.iter().enumerate().map(verify_operation).collect::<Result<_, _>>()?;
+        let expected = derive_nonce(self.cutoff_ms, &operations);
+        let mut nonces = self.transactions.iter().map(|transaction| transaction.get_body().nonce);
+        let is_changed = nonces.any(|nonce| nonce.0.starts_with(NONCE_TAG) && nonce != expected);
+        if is_changed { Err(PreparedFileError::ChangedList) } else { Ok(operations) }
     }
 }

@@ -160,6 +160,11 @@ impl Validators {
         validators.sum_stake(set.iter_indexes()) >= validators.get_witness_stake()
     }
 
+    pub fn has_quorum_stake(&self, set: ValidatorMask) -> bool {
+        let validators = &self.get_context().validators;
+        validators.sum_stake(set.iter_indexes()) >= validators.get_quorum_stake()
+    }
+
     /// Explains to a user why no answer came.
     pub fn describe_failures(&self) -> String {
         let describe_failure = |link: &Link| {

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use dalton_client::files::{self, CertificateFile};
 use dalton_client::{Client, Fanout, Outcome, SubmitOptions, SubmitResult, UndeterminedCause};
 use dalton_types::{
@@ -243,8 +243,12 @@ impl Session {
 
 /// Finds the failures of saving a file that can be known before money moves or time is spent.
 pub fn check_creatable(path: &Path) -> Result<()> {
-    ensure!(path.symlink_metadata().is_err(), "it already exists; choose another path");
-    let is_directory = path.file_name().is_none() || format_path(path).ends_with('/');
+    match path.symlink_metadata() {
+        Ok(_) => bail!("it already exists; choose another path"),
+        Err(error) => ensure!(error.kind() == std::io::ErrorKind::NotFound, error),
+    }
+    let is_directory = path.file_name().is_none()
+        || ["/", "/."].iter().any(|suffix| format_path(path).ends_with(suffix));
     ensure!(!is_directory, "the path must name a file, not a directory");
     tempfile::tempfile_in(std::path::absolute(path)?.with_file_name(""))?;
     Ok(())
@@ -265,8 +269,12 @@ fn report_commit(
         report.add_field("Auction", auction_id, "auction_id", auction_id);
     }
     let file = CertificateFile { certificate, transaction: Some(transaction) };
-    // A failure to save leaves the exit status alone, so that a script does not pay twice.
-    match files::save_certificate(path, &file) {
+    save_certificate(report, &file, path)
+}
+
+/// A failure leaves the exit status alone, so that a script does not pay twice.
+pub fn save_certificate(mut report: Report, file: &CertificateFile, path: &Path) -> Report {
+    match files::save_certificate(path, file) {
         Ok(()) => {
             report.add_field("Certificate", path.display(), "certificate_file", format_path(path))
         }

@@ -14,6 +14,11 @@ pub fn answer_query(mock: &Mock, query: Query) -> Option<Reply> {
     let blocks = mock.ledger.blocks.borrow();
     let get_block = |height: Height| blocks.get(height.0.checked_sub(1)? as usize);
     let content = match query {
+        Query::State { query: query @ StateQuery::OpenBids { .. }, height } => {
+            let bid = OpenBid { bid_id: 0, version: height.0 as u32, is_withdrawn: false };
+            let answer = StateAnswer::OpenBids(vec![bid]);
+            return Some(mock.sign_statement(Statement::State { query, height, answer }));
+        }
         Query::State { query, height } => {
             let events =
                 blocks.get(..height.0 as usize)?.iter().flat_map(|block| block.record.get_events());
@@ -222,4 +227,27 @@ async fn waiting_returns_the_certified_result() {
     certificate.verify(client.get_context()).unwrap();
     assert_eq!(certificate.block.header.height, Height(6));
     assert_eq!(client.get_auction_result(AUCTION_ID).await, Ok(certificate));
+}
+
+#[tokio::test]
+async fn waiting_for_a_result_ends_when_no_block_arrives() {
+    let mut cluster = Cluster::start(&[1; 4]).await;
+    cluster.config.lookup_timeout = std::time::Duration::from_secs(1);
+    open_auction(&cluster);
+    let result =
+        await_with_timeout(cluster.create_client().wait_for_auction_result(AUCTION_ID)).await;
+    assert!(matches!(result, Err(LookupError::TimedOut { .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn an_auction_and_its_bids_are_read_at_one_height() {
+    let cluster = Cluster::start(&[1]).await;
+    open_auction(&cluster);
+    cluster.set_all_faults(Fault::rewrite_replies(|mock, _| mock.ledger.commit_empty_blocks(1)));
+    let (state, bids) = cluster
+        .create_client()
+        .get_auction_with_bids(AUCTION_ID, PublicKey([0; 32]))
+        .await
+        .unwrap();
+    assert_eq!(u64::from(bids[0].version), state.height.0);
 }

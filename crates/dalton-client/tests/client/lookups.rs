@@ -26,6 +26,40 @@ async fn get_balance(cluster: &Cluster) -> Result<(Height, u64), LookupError> {
 }
 
 #[tokio::test]
+async fn a_new_client_learns_the_configuration_from_answers_that_name_none() {
+    let cluster = Cluster::start(&[1; 4]).await;
+    cluster.ledger.retire_configuration();
+    let (client, id) = (cluster.create_client(), cluster.sign_transfer(1000).get_id());
+    cluster.set_all_faults(Fault::rewrite_replies(|_, reply| {
+        if *reply == Reply::Pending {
+            *reply = Reply::Failed(QueryError::Unavailable);
+        }
+    }));
+    tokio::select! {
+        result = client.get_transaction(id) => panic!("{result:?}"),
+        () = wait_until(|| client.get_known_configurations().get_proofs().len() == 1) => {}
+    }
+}
+
+#[tokio::test]
+async fn a_frozen_validator_does_not_delay_the_retry_of_a_lookup() {
+    let mut cluster = Cluster::start(&[1; 4]).await;
+    // Less than the wait for a validator that may still give the answer.
+    cluster.config.lookup_timeout = Duration::from_millis(4900);
+    let recovered_at = Instant::now() + Duration::from_millis(300);
+    cluster.set_all_faults(Fault::rewrite_replies(move |_, reply| {
+        if let Reply::Status(status) = reply {
+            status.is_current = Instant::now() > recovered_at;
+        }
+    }));
+    cluster.mocks[3].set_fault(Fault::Silence);
+    let client = cluster.create_client();
+    client.get_cluster_time().await.unwrap();
+    let result = client.get_block(Some(Height(9)), false).await;
+    assert_eq!(result.err(), Some(LookupError::HeightNotReached(Height(9))));
+}
+
+#[tokio::test]
 async fn false_balance_and_false_height_from_one_validator_are_ignored() {
     let create_height_lie = |height| {
         Fault::rewrite_replies(move |_, reply| {

@@ -2,14 +2,14 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use dalton_client::TransactionState;
-use dalton_client::files::{self, CertificateFile};
+use dalton_client::files::CertificateFile;
 use dalton_client::protocol::CommittedTransaction;
 use dalton_types::TransactionId;
 
 use crate::connection::HistoryArguments;
-use crate::format::{describe_certificate, format_path};
+use crate::format::describe_certificate;
 use crate::output::Report;
-use crate::submission::{report_open_outcome, report_uncommitted};
+use crate::submission::{report_open_outcome, report_uncommitted, save_certificate};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -41,14 +41,10 @@ impl Command {
                     return Ok(add_id_warning(report_open_outcome(id, "pending", cause)));
                 }
             };
-        let mut report =
-            describe_certificate(client.get_context(), &certificate, Some(&transaction));
-        if let Some(path) = path {
-            let file = CertificateFile { certificate, transaction: Some(transaction) };
-            files::save_certificate(&path, &file)?;
-            report.add_field("Certificate", path.display(), "certificate_file", format_path(&path));
-        }
-        Ok(report)
+        let report = describe_certificate(client.get_context(), &certificate, Some(&transaction));
+        let Some(path) = path else { return Ok(report) };
+        let file = CertificateFile { certificate, transaction: Some(transaction) };
+        Ok(save_certificate(report, &file, &path))
     }
 }
 

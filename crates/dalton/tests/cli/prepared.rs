@@ -1,9 +1,10 @@
 use std::os::unix::fs::PermissionsExt;
+use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
 use serde_json::{Value, json};
 
-use crate::support::{Workspace, get_text};
+use crate::support::{PROGRAM, Process, Workspace, get_text, read_lines_until};
 
 const CREATE: &str = "auction create --key operator.key --offering 60.00 --lot 10.00 --maturity +30d \
                       --cutoff +1h --direction borrow --no-reserve-rate";
@@ -22,6 +23,12 @@ fn assert_changed_files_are_refused(workspace: &Workspace) {
         ("/version", json!(2), "version is 2, but this release reads version 1"),
         ("/cutoff_ms", json!([]), "invalid JSON content"),
         ("/transactions", json!([]), "it has 0 transactions"),
+        (
+            "/transactions",
+            json!([read_json(workspace, "bids.json")["transactions"][0]]),
+            "list of transactions was changed",
+        ),
+        ("/cutoff_ms", json!(1), "list of transactions was changed"),
         ("/transactions/1", transfer, "transactions[1] is neither a bid nor a withdrawal"),
         ("/transactions/0/body/operation/bid_id", json!(9), "transactions[0] was changed"),
         ("/transactions/0/body/chain_id", json!("00".repeat(32)), "another chain"),
@@ -42,6 +49,19 @@ fn assert_changed_files_are_refused(workspace: &Workspace) {
     workspace.assert_error(1, send, "certificate file");
 }
 
+/// The command gets SIGHUP while it waits.
+fn send_under_nohup(workspace: &Workspace, lead_ms: u64) -> Value {
+    let mut command = workspace.create_command("nohup");
+    command.arg(PROGRAM).args(
+        format!("--json auction send bids.json --key alice.key --lead {lead_ms}ms").split(' '),
+    );
+    let mut process =
+        Process(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap());
+    read_lines_until(process.0.stderr.as_mut().unwrap(), "Sending at");
+    process.send_signal(rustix::process::Signal::HUP);
+    serde_json::from_str(&process.wait_for_exit(0).0).unwrap()
+}
+
 #[test]
 fn prepared_bids_and_withdrawal_are_checked_and_sent_at_a_lead_or_without_a_lookup() {
     let workspace = Workspace::new();
@@ -53,6 +73,11 @@ fn prepared_bids_and_withdrawal_are_checked_and_sent_at_a_lead_or_without_a_look
         1,
         &format!("{bid} --amount 15 --rate 4% --prepare bids.json"),
         "multiple",
+    );
+    workspace.assert_error(
+        1,
+        &format!("{bid} --amount 10 --rate 4% --bid-version {}", u32::MAX),
+        "could not be withdrawn",
     );
     let prepared = workspace.run_json(0, &format!("{bid} --sheet bids.csv --prepare bids.json"));
     assert_eq!(prepared["status"], "prepared");
@@ -67,8 +92,7 @@ fn prepared_bids_and_withdrawal_are_checked_and_sent_at_a_lead_or_without_a_look
     let send_at = SystemTime::UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(2);
     let send_at_ms = send_at.as_millis() as u64;
     let lead_ms = prepared["cutoff_ms"].as_u64().unwrap() - send_at_ms;
-    let sent = workspace
-        .run_json(0, &format!("auction send bids.json --key alice.key --lead {lead_ms}ms"));
+    let sent = send_under_nohup(&workspace, lead_ms);
     assert_eq!(sent["success_count"], 2);
     assert!(
         sent["transactions"][0]["block_time_ms"].as_u64().unwrap() + 100 >= send_at_ms,

@@ -69,6 +69,16 @@ fn transfers_report_each_outcome_with_its_exit_status() {
     workspace.assert_error(1, &format!("{TRANSFER} --amount 1 --certificate a/b.json"), "a/b.json");
     let failed = workspace.run_json(3, &format!("{TRANSFER} --amount 87.51"));
     assert_eq!(failed["result"], "insufficient_funds");
+    for path in ["a".repeat(300), "absent/.".to_owned()] {
+        workspace.assert_error(
+            1,
+            &format!("{TRANSFER} --amount 1 --certificate {path}"),
+            "certificate file",
+        );
+    }
+    let lookup =
+        format!("transaction get {} --certificate paid.json", get_text(&failed["transaction_id"]));
+    assert!(workspace.run_json(0, &lookup)["certificate_error"].is_string());
     assert_eq!(workspace.run_json(0, "account get alice.key")["balance_cents"], 8750);
 
     let block = workspace.run_json(0, &format!("block get {} --transactions", failed["height"]));

@@ -84,6 +84,11 @@ impl BidArguments {
             let message = format!("the ledger holds no sealed auction {auction_id}");
             ExitStatus::NotFound.create_error(message)
         })?;
+        ensure!(
+            bids.iter().all(|bid| bid.version < u32::MAX),
+            "nothing was submitted: a bid with version {} could not be withdrawn",
+            u32::MAX
+        );
         check_bids(&auction.terms, &labels, &bids).context("nothing was submitted")?;
         if let Some(sheet) = &sheet {
             check_amendments(sheet, &placed_bids).context("nothing was submitted")?;

@@ -1,5 +1,6 @@
 //! Bids and withdrawals that are checked and sealed now, and sent later without a lookup.
 
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -117,19 +118,52 @@ impl SendClock {
         Timestamp(local_ms.0.saturating_add_signed(offset_ms))
     }
 
+    /// A measurement is late by up to its duration, so a slow one refutes little.
+    fn apply_measurement(
+        &mut self,
+        measured_ms: Timestamp,
+        local_period: RangeInclusive<Timestamp>,
+    ) {
+        let get_offset_ms = |local_ms: &Timestamp| measured_ms.0.wrapping_sub(local_ms.0) as i64;
+        self.offset_ms = self
+            .offset_ms
+            .min(get_offset_ms(local_period.start()))
+            .max(get_offset_ms(local_period.end()));
+    }
+
     /// Measures the offset meanwhile, which also opens the connections. An unreachable cluster
     /// leaves the last offset in use, and never delays the return.
     async fn wait_until(&mut self, client: &Client, time_ms: Timestamp) -> Result<()> {
         let get_remaining =
             |clock: &Self| Duration::from_millis(time_ms.get_ms_since(clock.read_time()));
         while !get_remaining(self).is_zero() {
+            let started_ms = read_local_time();
             if let Ok(Ok(now_ms)) =
-                tokio::time::timeout(get_remaining(self), client.get_cluster_time()).await
+                tokio::time::timeout(get_remaining(self), client.measure_cluster_time()).await
             {
-                self.offset_ms = now_ms.0.wrapping_sub(read_local_time().0) as i64;
+                self.apply_measurement(now_ms, started_ms..=read_local_time());
             }
             tokio::time::sleep(get_remaining(self).min(MAX_SLEEP)).await;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_fast_measurement_sets_the_clock_back() {
+        for (measured_ms, started_ms, expected_offset_ms) in
+            [(9000, 9000, 0), (9000, 9990, -990), (11_000, 9000, 1000)]
+        {
+            let mut clock = SendClock { offset_ms: 0 };
+            clock.apply_measurement(
+                Timestamp(measured_ms),
+                Timestamp(started_ms)..=Timestamp(10_000),
+            );
+            assert_eq!(clock.offset_ms, expected_offset_ms);
+        }
     }
 }

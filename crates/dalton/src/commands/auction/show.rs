@@ -39,9 +39,18 @@ impl Arguments {
     pub async fn run(self) -> Result<Report> {
         let (id, client) = (self.auction, self.connection.create_current_client().await?);
         let needs_result = self.wait || self.certificate.is_some();
-        let StateAtHeight { height, value } = client.get_sealed_auction(id).await?;
+        let (StateAtHeight { height, value }, bids) = match self.bidder {
+            Some(bidder) => client.get_auction_with_bids(id, bidder).await?,
+            None => (client.get_sealed_auction(id).await?, Vec::new()),
+        };
         if let Some(auction) = value.filter(|auction| !auction.is_finished() && !needs_result) {
-            return describe_unfinished_auction(&client, &auction, self.bidder, height).await;
+            return describe_unfinished_auction(
+                &client,
+                &auction,
+                self.bidder.and(Some(bids)),
+                height,
+            )
+            .await;
         }
         if value.is_none()
             && let StateAtHeight { height, value: Some(summary) } = client.get_auction(id).await?
@@ -89,13 +98,12 @@ impl Arguments {
 async fn describe_unfinished_auction(
     client: &Client,
     auction: &SealedAuction,
-    bidder: Option<PublicKey>,
+    bids: Option<Vec<OpenBid>>,
     height: Height,
 ) -> Result<Report> {
     let mut report = Report::new(format_auction(auction), json!({ "auction": auction }));
     if auction.summary.closing.is_none() {
-        if let Some(bidder) = bidder {
-            let bids = client.list_open_bids(auction.summary.id, bidder).await?;
+        if let Some(bids) = bids {
             for OpenBid { bid_id, version, is_withdrawn } in &bids {
                 let state = if *is_withdrawn { "withdrawn" } else { "sealed" };
                 report.text += &format_field(
