@@ -247,7 +247,8 @@ def test_lookup_is_dated_and_never_shows_another_result(page: Page, cluster: Clu
     expect(page.locator("#lookup")).to_contain_text(re.compile(r"As of \d{4}-"))
     hold_requests(page, "**/v1/transactions/*")
     look_up_transaction(page, "f" * 80)
-    expect(page.locator("#lookup h2")).to_have_text("Looking up")
+    expect(page.get_by_label("Looking up")).to_be_visible()
+    expect(page.locator("#lookup")).to_have_text("")
 
 
 def test_selected_auction_stays_when_it_leaves_a_full_list(page: Page, cluster: Cluster) -> None:

@@ -75,15 +75,13 @@ async function showLookup() {
   const section = getElement("lookup");
   section.hidden ||= !id;
   if (!id) return;
-  const heading = createElement("h2", {}, "Looking up");
-  section.replaceChildren(heading, createCode(id));
+  const progress = createElement("progress", { "aria-label": "Looking up" });
+  section.replaceChildren(progress);
   section.hidden = false;
   const note = createNote(`As of ${formatTime(Date.now())} by this device's clock. Look it up again for the current state.`);
   const [status, details] = await (/^[0-9a-f]{64}-\d+$/i.test(id) ? describeLoan(id) : describeTransaction(id))
     .catch((error) => ["Lookup failed", [createNote(formatName(error.message))]]);
-  if (!heading.isConnected) return;
-  heading.textContent = status;
-  section.append(...details, note);
+  if (progress.isConnected) section.replaceChildren(createElement("h2", {}, status), createCode(id), ...details, note);
 }
 
 export function enableLookup() {
