@@ -32,7 +32,7 @@ impl BatchExchange {
         cutoff_ms: Option<Timestamp>,
     ) -> Result<(), Refusal> {
         let is_bid = transaction.get_body().operation.is_bid();
-        if !self.can_sign_in_time(env, chain, is_bid) {
+        if !self.can_sign_in_time(env, chain, is_bid, cutoff_ms) {
             return Err(Refusal::Unavailable);
         }
         let is_first = !self.builder.has_unflushed();
@@ -59,12 +59,13 @@ impl BatchExchange {
         Ok(())
     }
 
-    /// Returns whether a slot will be usable soon, which for a bid is before the next cutoff.
+    /// Returns whether a slot will be usable soon, which for a bid is before its cutoff.
     fn can_sign_in_time(
         &self,
         env: &Environment,
         chain: &ChainState<impl Application>,
         is_bid: bool,
+        cutoff_ms: Option<Timestamp>,
     ) -> bool {
         let (now_ms, reservation) = (env.now.to_timestamp(), &env.outbox.slot_reservation);
         let is_reserved = |kind, until_ms| {
@@ -76,10 +77,12 @@ impl BatchExchange {
             self.slots
                 .find_slot_at(env, SlotKind::Regular, flush_ms)
                 .is_some_and(|slot_ms| is_reserved(SlotKind::Regular, slot_ms))
-                || chain.application.find_next_cutoff(now_ms).is_some_and(|cutoff_ms| {
-                    is_reserved(SlotKind::Bid, cutoff_ms)
-                        && self.slots.has_extended_slots_at(now_ms)
-                })
+                || cutoff_ms.or_else(|| chain.application.find_next_cutoff(now_ms)).is_some_and(
+                    |cutoff_ms| {
+                        is_reserved(SlotKind::Bid, cutoff_ms)
+                            && self.slots.has_extended_slots_at(now_ms)
+                    },
+                )
         } else {
             self.slots.get_used_lead_ms(env, SlotKind::Regular) <= MAX_SLOT_WAIT_MS
         };

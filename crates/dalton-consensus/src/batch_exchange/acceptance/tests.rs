@@ -244,6 +244,15 @@ fn a_restarted_owner_flushes_bids_in_bid_slots() {
     assert_eq!(Vec::from_iter(kinds), [Some(SlotKind::Bid)]);
 }
 
+#[test]
+fn an_owner_with_a_stalled_disk_accepts_only_bids_whose_own_cutoff_is_reserved() {
+    let mut fixture = Fixture::new(29_000);
+    fixture.harness.set_time(25_000);
+    assert_eq!(fixture.submit_bids(1, LONG_LIFETIME_MS), 1);
+    fixture.cutoff_ms = 33_000;
+    assert_eq!(fixture.submit_bids(1, LONG_LIFETIME_MS), 0);
+}
+
 #[derive(Clone, Debug)]
 enum Step {
     SubmitBids { bid_count: usize, lifetime_ms: u64 },
