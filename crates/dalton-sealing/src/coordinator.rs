@@ -64,7 +64,7 @@ pub struct Coordinator {
     lanes: [LaneState; 2],
     view: LedgerView,
     held_keys: Vec<Arc<HeldKey>>,
-    /// The state of the last job in [`Lane::Generation`], from which `held_keys` follows.
+    /// The state for which no further shares can be loaded.
     loaded_state: Arc<SealingState>,
     is_rolled_back: bool,
 }
@@ -155,6 +155,12 @@ impl Coordinator {
         if !self.is_job_due(lane) {
             return None;
         }
+        // The recovery lane gets the shares without waiting for the pending rounds.
+        if lane == Lane::Generation
+            && let Some(job) = self.take_loading_job(now)
+        {
+            return Some(job);
+        }
         let state = &mut self.lanes[lane as usize];
         (state.is_due, state.is_running) = (false, true);
         let input = Input {
@@ -179,13 +185,20 @@ impl Coordinator {
         Some(Job { worker, input: Arc::new(input) })
     }
 
-    /// Returns a job in [`Lane::Generation`] that only loads the shares for the closed auctions. It
-    /// erases and publishes nothing, so the view may have any age.
+    pub fn has_closed_auctions(&self) -> bool {
+        !self.view.closed_auctions.is_empty()
+    }
+
+    /// Returns a job in [`Lane::Generation`] that only loads shares. It erases and publishes
+    /// nothing, so the view may have any age.
     pub fn take_loading_job(&mut self, now: MonotonicTime) -> Option<Job> {
         let state = &mut self.lanes[Lane::Generation as usize];
+        let is_held = |shared: &SharedKey| {
+            self.held_keys.iter().any(|held| held.round.number == shared.round.number)
+        };
         if state.is_running
-            || self.view.closed_auctions.is_empty()
             || Arc::ptr_eq(&self.loaded_state, &self.view.state)
+            || self.view.state.keys.iter().all(is_held)
         {
             return None;
         }
@@ -217,6 +230,13 @@ impl Coordinator {
             self.held_keys.clone_from(&outcome.held_keys);
         }
         let lane = &mut self.lanes[outcome.lane as usize];
+        if outcome.is_loading {
+            lane.is_running = false;
+            if outcome.has_more_work {
+                self.loaded_state = Arc::default();
+            }
+            return;
+        }
         (lane.is_running, lane.has_operations) = (false, !outcome.operations.is_empty());
         lane.is_due |= outcome.has_more_work;
         // Block time stands still in a stall, so copies do not pile up.

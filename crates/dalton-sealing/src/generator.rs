@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use dalton_types::{
-    KeyGenerationStep, Nonce, Operation, Round, RoundNumber, SealingState, SharedKey,
-};
+use dalton_types::{KeyGenerationStep, Nonce, Operation, Round, RoundNumber, SharedKey};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
@@ -15,7 +13,7 @@ use crate::job::Input;
 use crate::keys::HeldKey;
 use crate::secrets::PendingRound;
 use crate::session::Session;
-use crate::{Member, Outcome, SecretBytes, Secrets};
+use crate::{LedgerView, Member, Outcome, SecretBytes, Secrets};
 
 pub(crate) struct Generator {
     member: Member,
@@ -57,7 +55,12 @@ impl Generator {
             self.load_key(shared);
         }
         for round in state.iter_pending_rounds() {
-            self.finish_round(round);
+            // Once a round has finished, its confirmation does not wait for the others' logs.
+            if !outcome.has_more_work || !self.sessions.contains_key(&round.number) {
+                let finished_count = self.secrets.finished.len();
+                self.finish_round(round);
+                outcome.has_more_work |= self.secrets.finished.len() > finished_count;
+            }
             steps.extend(self.advance_round(round, input, outcome));
         }
 
@@ -84,18 +87,30 @@ impl Generator {
         (std::mem::replace(&mut self.stored_hash, hash) != hash).then_some(bytes)
     }
 
-    /// Returns the shares of the keys in `state`, which may be older than the secrets.
-    pub fn load_shares(&mut self, state: &SealingState) -> Vec<Arc<HeldKey>> {
+    /// Loads the shares of the keys in `view`, which may be older than the secrets.
+    ///
+    /// Computing the shares of a missed round takes seconds. So a job either loads stored shares or
+    /// computes those of one key, a closed auction's first.
+    pub fn load_shares(&mut self, view: &LedgerView, outcome: &mut Outcome) {
         let Secrets { pending, finished } = &self.secrets;
         let numbers: Vec<_> = pending.keys().chain(finished.keys()).copied().collect();
         let is_erased =
             |number| !numbers.contains(&number) && numbers.iter().any(|&later| later > number);
-        let keys = state.keys.iter().filter(|shared| !is_erased(shared.round.number));
-        keys.filter_map(|shared| {
-            self.load_key(shared);
-            self.held_keys.get(&shared.round.number).cloned()
-        })
-        .collect()
+        let (stored, missed): (Vec<_>, Vec<_>) = (view.state.keys.iter())
+            .filter(|it| {
+                !self.held_keys.contains_key(&it.round.number) && !is_erased(it.round.number)
+            })
+            .partition(|shared| finished.contains_key(&shared.round.number));
+        let held_count = self.held_keys.len();
+        let get_queue_index = |shared: &&&SharedKey| {
+            view.closed_auctions.iter().take_while(|(_, key)| *key != shared.key).count()
+        };
+        let next_missed = missed.iter().min_by_key(get_queue_index).filter(|_| stored.is_empty());
+        stored.iter().chain(next_missed).for_each(|shared| self.load_key(shared));
+        outcome.has_more_work = self.held_keys.len() > held_count;
+        let held_keys =
+            view.state.keys.iter().filter_map(|it| self.held_keys.get(&it.round.number));
+        outcome.held_keys.extend(held_keys.cloned());
     }
 
     fn load_key(&mut self, shared: &SharedKey) {

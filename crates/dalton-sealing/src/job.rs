@@ -86,6 +86,7 @@ impl Job {
             operations: Vec::new(),
             held_keys: Vec::new(),
             has_more_work: false,
+            is_loading: matches!(self.worker, Worker::ShareLoader { .. }),
         };
         match self.worker {
             Worker::Generator { generator, is_rolled_back } => {
@@ -98,7 +99,7 @@ impl Job {
             // The stored dealings and the ledger give the same shares again, so nothing is stored.
             Worker::ShareLoader { generator } => {
                 let mut generator = generator.lock().expect("a panic stops the process");
-                outcome.held_keys = generator.load_shares(&self.input.view.state);
+                generator.load_shares(&self.input.view, &mut outcome);
             }
             Worker::Recovery { recovery, held_keys } => {
                 let mut recovery = recovery.lock().expect("a panic stops the process");
@@ -127,6 +128,8 @@ pub struct Outcome {
     pub operations: Vec<Operation>,
     pub(crate) held_keys: Vec<Arc<HeldKey>>,
     pub(crate) has_more_work: bool,
+    /// The job only loaded shares, so `operations` says nothing.
+    pub(crate) is_loading: bool,
 }
 
 impl Outcome {

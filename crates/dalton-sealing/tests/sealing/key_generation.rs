@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
-use dalton_sealing::Content;
 use dalton_sealing::testing::{Coalition, TestSealingKey};
+use dalton_sealing::{Content, Lane, LedgerView};
 use dalton_types::testing::create_auction_terms;
 use dalton_types::*;
 use rand::{RngExt, SeedableRng};
@@ -165,4 +165,34 @@ fn key_that_no_auction_needs_is_dropped_with_its_shares() {
     cluster.finish_rounds();
     assert!(cluster.get_state().find_key(&old.key).is_none());
     assert_eq!(cluster.recover_from_disks(&old), Err(0));
+}
+
+#[test]
+fn after_missed_reshares_the_first_job_computes_only_the_shares_of_a_closed_auction() {
+    let mut cluster = Cluster::start(&[1; 7]);
+    cluster.stop_nodes(0..1);
+    for _ in 0..2 {
+        cluster.finish_rounds();
+        cluster.create_auction();
+        cluster.rejoin_with_empty_disk(1);
+        cluster.run_blocks(70);
+    }
+    cluster.finish_rounds();
+    let (height, state) = (cluster.ledger.get_height(), cluster.get_state());
+    assert_eq!(state.keys.len(), 3);
+    cluster.start_nodes(0..1);
+    let coordinator = cluster.nodes[0].coordinator.as_mut().unwrap();
+    let closed_auctions = vec![(AUCTION, state.keys[1].key)];
+    coordinator.set_view(LedgerView { height, state, closed_auctions });
+    let [_, messages] = [Lane::Generation, Lane::Recovery].map(|lane| {
+        let job = coordinator.take_job(lane, MonotonicTime(0)).unwrap();
+        let outcome = job.run_job(|_| Ok::<_, ()>(())).unwrap();
+        coordinator.handle_outcome(&outcome, Timestamp(0), Timestamp(0), |_| true);
+        outcome.messages
+    });
+    assert!(matches!(messages[0].1.content, Content::Partials(_)));
+    assert_eq!(coordinator.count_keys_without_shares(convert_index(0)), 2);
+    cluster.run_blocks(1);
+    let coordinator = cluster.nodes[0].coordinator.as_ref().unwrap();
+    assert_eq!(coordinator.count_keys_without_shares(convert_index(0)), 0);
 }

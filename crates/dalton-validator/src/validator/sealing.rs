@@ -55,7 +55,8 @@ impl Validator {
             let can_generate = self.is_current(now) && !self.replica.needs_new_epoch();
             let job = self.sealing.as_mut().and_then(|sealing| match can_generate {
                 true => sealing.take_job(Lane::Generation, now.monotonic),
-                false => sealing.take_loading_job(now.monotonic),
+                false if sealing.has_closed_auctions() => sealing.take_loading_job(now.monotonic),
+                false => None,
             });
             self.actions.extend(job.map(Task::RunSealingJob).map(Action::RunTask));
         }
