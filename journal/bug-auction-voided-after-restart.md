@@ -12,4 +12,5 @@ It also finishes a round that completed while the validator was down, which read
 
 **Cost.** None found. Key generation and reshares still wait until the validator is current.
 
-**Test.** The simulator scenario `sealed-backlog-after-restart.toml`, in which the auction was voided before the fix.
+**Test.** The simulator scenario `sealed-backlog-after-restart.toml`, in which the auction was voided before the fix. A later change of the extension rule made its backlog drain in time
+either way, so `a_restarted_validator_releases_its_shares_at_the_start_of_a_backlog` checks the release itself. It was seen to fail without the loading job.
