@@ -22,6 +22,7 @@ use dalton_types::{
 };
 
 use crate::account_shares::Headroom;
+use crate::allowance::LocalBucket;
 use crate::environment::Environment;
 use crate::timing::{
     CONGESTED_LINK_DELAY, CONGESTION_MEMORY, CUTOFF_LINK_DELAY_TARGET, CUTOFF_QUIET_PERIOD_MS,
@@ -39,6 +40,8 @@ const RATE_SAMPLE_COUNT: usize = 16;
 /// repairs, and for repeating the bids in bid slots.
 const USABLE_FRACTION: f64 = 0.85;
 const BID_FRACTION: f64 = 0.5;
+/// The bids that keep their reliable copy on saturated links: half of the lowest rate estimate.
+const COPIED_BID_BYTES_PER_S: u64 = 16_000;
 const MAX_BID_BURST: Duration = Duration::from_millis(300);
 /// More than an owner's slots between two heartbeats.
 pub const MAX_ARRIVAL_COUNT: usize = 128;
@@ -107,6 +110,7 @@ pub struct DeliveryMonitor {
     bid_queue: Option<LinkQueue>,
     /// When the admitted bids would have departed at [`BID_FRACTION`] of that link's rate.
     bids_paced_until: MonotonicTime,
+    copy_bucket: LocalBucket,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -290,6 +294,13 @@ impl DeliveryMonitor {
 
     pub fn is_limiting_bids(&self) -> bool {
         self.bid_queue.is_some()
+    }
+
+    /// Returns whether the links can afford a reliable copy of the batch. Random loss delays batches
+    /// as a queue does, and is when a light load of bids needs the copy most.
+    pub fn try_charge_copy(&mut self, now: MonotonicTime, id: &BatchId) -> bool {
+        self.copy_bucket.set_rate(now, COPIED_BID_BYTES_PER_S, COPIED_BID_BYTES_PER_S / 2);
+        !self.is_limiting_bids() || self.copy_bucket.refill(now).try_charge_batch(id, 0)
     }
 
     /// Returns whether own batches wait for longer than the limit on transfers would allow.

@@ -75,9 +75,10 @@ impl BatchExchange {
         let is_streaming = self.dissemination.get_config().stream_batches;
         // A small batch of bids also travels with the votes, where no transfer can delay it. With
         // its mirror that triples its size, which congested links cannot afford.
-        let is_congested =
-            self.builder.send_window.is_limiting() || self.delivery.is_limiting_bids();
-        if !is_streaming || (whole.get_priority() == Priority::Control && !is_congested) {
+        let is_copied = whole.get_priority() == Priority::Control
+            && !self.builder.send_window.is_limiting()
+            && self.delivery.try_charge_copy(env.now.monotonic, &batch.id);
+        if !is_streaming || is_copied {
             env.outbox.broadcast_message(whole);
         }
         if is_streaming {

@@ -253,6 +253,24 @@ fn an_owner_with_a_stalled_disk_accepts_only_bids_whose_own_cutoff_is_reserved()
     assert_eq!(fixture.submit_bids(1, LONG_LIFETIME_MS), 0);
 }
 
+#[test]
+fn a_light_load_of_bids_keeps_its_reliable_copy_on_links_that_seem_saturated() {
+    let mut fixture = Fixture::new(4000);
+    fixture.commit_blocks_until(2900);
+    fixture.submit_bids(5, LONG_LIFETIME_MS);
+    fixture.commit_blocks_until(3450);
+    let (env, delivery) = (&fixture.harness.env, &mut fixture.batches.delivery);
+    for peer in (1..4).map(ValidatorIndex) {
+        delivery.handle_receipt(env, peer, BatchReceipt::default(), MonotonicTime(0));
+    }
+    delivery.update_limits(env, 0, 0);
+    assert!(delivery.is_limiting_bids());
+    assert_eq!(fixture.submit_bids(1, LONG_LIFETIME_MS), 1);
+    fixture.batches.handle_bid_timer(&mut fixture.harness.env, &fixture.harness.chain);
+    let messages = fixture.harness.take_messages();
+    assert!(messages.iter().any(|(_, message)| matches!(message, crate::Message::Batch { .. })));
+}
+
 #[derive(Clone, Debug)]
 enum Step {
     SubmitBids { bid_count: usize, lifetime_ms: u64 },
