@@ -6,12 +6,14 @@
 
 use std::collections::VecDeque;
 
-use dalton_types::{SlotKind, Timestamp};
+use dalton_types::{CorrectedReading, SlotKind, Timestamp};
 
 use crate::timing::{BID_SLOT_RESERVATION_MS, RESERVATION_RENEWAL_MS, SLOT_RESERVATION_MS};
 
 /// A stalled disk gets no further entries for the reservation alone.
 const MAX_PENDING_RENEWAL_COUNT: usize = 16;
+/// A reservation cannot be undone, so it follows a larger forward step only once a block has.
+const MAX_UNCONFIRMED_STEP_MS: u64 = 5000;
 
 #[derive(Debug)]
 struct PendingEntry {
@@ -25,6 +27,8 @@ pub struct SlotReservation {
     target_ms: Timestamp,
     pending: VecDeque<PendingEntry>,
     durable_ms: Timestamp,
+    /// The time at the monotonic clock's origin, by the first aligned reading or a later block.
+    confirmed_origin_ms: Option<Timestamp>,
 }
 
 impl SlotReservation {
@@ -38,6 +42,18 @@ impl SlotReservation {
             SlotKind::Regular => self.durable_ms,
             SlotKind::Bid => self.durable_ms.add_ms(BID_SLOT_RESERVATION_MS),
         }
+    }
+
+    /// Returns the time from which to reserve. `committed_ms` is that of the last committed block.
+    pub fn limit_clock_step(
+        &mut self,
+        now: CorrectedReading,
+        committed_ms: Timestamp,
+    ) -> Timestamp {
+        let (now_ms, monotonic_ms) = (now.to_timestamp(), now.monotonic.0 / 1_000_000);
+        let origin_ms = self.confirmed_origin_ms.get_or_insert(now_ms.subtract_ms(monotonic_ms));
+        *origin_ms = committed_ms.subtract_ms(monotonic_ms).max(*origin_ms);
+        now_ms.min(origin_ms.add_ms(monotonic_ms + MAX_UNCONFIRMED_STEP_MS))
     }
 
     /// Advances the reservation of later entries, and returns whether one must be written now.

@@ -186,3 +186,22 @@ fn a_batch_with_an_encoding_of_later_rules_is_void_in_a_fetched_block() {
         assert_eq!(fixture.replica.get_committed_header(), &header);
     }
 }
+
+#[test]
+fn a_forward_clock_step_that_no_block_confirms_reserves_no_distant_slot() {
+    let (mut fixture, mut reserved_ms) = (Fixture::new(4), Timestamp(0));
+    for peer in (1..4).map(ValidatorIndex) {
+        fixture
+            .deliver_message(peer, Message::Status(Status { is_voter: true, ..Status::default() }));
+    }
+    let corrected = CorrectedTime::from_timestamp(GENESIS_TIME_MS.add_ms(86_400_000));
+    fixture.replica.set_time(CorrectedReading { monotonic: NOW, corrected }, true);
+    fixture.replica.handle_clock_step();
+    while let Some(action) = fixture.replica.poll_action() {
+        if let Action::Persist { entry, .. } = action {
+            reserved_ms = entry.voting_state.reserved_slot_ms;
+        }
+    }
+    let offset_ms = reserved_ms.get_ms_since(GENESIS_TIME_MS);
+    assert!((60_000..70_000).contains(&offset_ms), "offset_ms={offset_ms}");
+}

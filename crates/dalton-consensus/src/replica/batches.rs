@@ -53,9 +53,13 @@ impl<A: Application> Replica<A> {
 
     /// Keeps the slots of the next batches reserved in the log.
     pub(super) fn reserve_slots(&mut self) {
-        if self.env.can_close()
-            && self.env.outbox.slot_reservation.update_target(self.env.now.to_timestamp())
-        {
+        if !self.env.can_close() {
+            return;
+        }
+        let reservation = &mut self.env.outbox.slot_reservation;
+        let now_ms =
+            reservation.limit_clock_step(self.env.now, self.chain.tree.committed_header.time_ms);
+        if reservation.update_target(now_ms) {
             self.persist_voting_state();
         }
     }
