@@ -21,7 +21,7 @@ pub struct Progress {
     pub witnessed_height: Height,
     /// The reachable peers, nearest first, and the heights that they claim.
     pub peer_heights: Vec<(ValidatorIndex, Height)>,
-    /// Nothing is fetched while this is set.
+    /// No history is fetched in the background while this is set.
     pub is_disk_full: bool,
 }
 

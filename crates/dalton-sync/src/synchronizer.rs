@@ -98,10 +98,13 @@ impl Synchronizer {
             self.samples_until_restore = RESTORE_RETRY_SAMPLE_COUNT;
         }
         // The ledger is ahead of the last sample, which would make every gap look urgent.
-        if !self.progress.is_disk_full && self.samples_until_restore == 0 {
+        if self.samples_until_restore == 0 {
             self.snapshot.send_requests(now, &self.progress, host);
             let top_height = self.stored_height.max(self.progress.committed_height);
-            self.history.send_request(now, top_height, &self.progress, host);
+            // Only a current validator prunes, so a nearly full disk must not prevent the restore.
+            if !self.progress.is_disk_full || top_height > self.progress.committed_height {
+                self.history.send_request(now, top_height, &self.progress, host);
+            }
         }
         let download_check_at = self.snapshot.is_busy().then(|| now + DOWNLOAD_CHECK_INTERVAL);
         let deadlines =

@@ -55,6 +55,7 @@ struct MemoryHost {
     committed_height: Height,
     /// `None` is the genesis configuration alone.
     configurations: Option<Arc<ConfigurationChain>>,
+    is_disk_full: bool,
     outbox: Vec<(ValidatorIndex, SyncMessage)>,
 }
 
@@ -165,6 +166,7 @@ impl Cluster {
                         peer_heights: peers
                             .map(|peer| (ValidatorIndex(peer), LAST_HEIGHT))
                             .collect(),
+                        is_disk_full: host.is_disk_full,
                         ..Progress::default()
                     });
                 }
@@ -358,6 +360,17 @@ fn a_snapshot_that_was_unreadable_is_offered_later_although_the_chain_is_halted(
         cluster.run_for(Duration::from_secs(15), |_| true);
     }
     assert_eq!(cluster.nodes[0].1.committed_height, SNAPSHOT_HEIGHT);
+}
+
+#[test]
+fn a_nearly_full_disk_fetches_only_what_it_needs_to_become_current_and_prune() {
+    let mut cluster = Cluster::new();
+    cluster.nodes[0].1.is_disk_full = true;
+    cluster.run_for(Duration::from_secs(15), |_| true);
+    assert_eq!(cluster.nodes[0].1.committed_height, SNAPSHOT_HEIGHT);
+    cluster.nodes[0].1.blocks.remove(&Height(1));
+    cluster.run_for(Duration::from_secs(5), |_| true);
+    assert!(!cluster.nodes[0].1.blocks.contains_key(&Height(1)));
 }
 
 #[test]
