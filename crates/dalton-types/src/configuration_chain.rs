@@ -25,6 +25,7 @@ impl ConfigurationProof {
         let error = CertificateError::InvalidConfigurationProof(configuration.number);
         // The votes can be for a descendant, so `header` alone could prove an earlier configuration.
         if header.next_configuration_hash != configuration.get_hash()
+            || !header.ends_epoch
             || configuration.number != previous.configuration_number + 1
         {
             return Err(error);

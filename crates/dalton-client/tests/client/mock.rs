@@ -93,6 +93,7 @@ impl Ledger {
         let configuration = Configuration { number: 1, ..self.chain.context.get_configuration() };
         let header = BlockHeader {
             next_configuration_hash: configuration.get_hash(),
+            ends_epoch: true,
             ..self.build_block(&[]).record.header
         };
         let signers = self.chain.context.validators.iter_indexes();

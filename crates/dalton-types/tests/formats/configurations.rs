@@ -25,6 +25,7 @@ fn a_proof_must_be_certified_by_the_previous_configuration_and_lead_to_the_next(
     let create_child = |parent: &BlockHeader, next: &Configuration| BlockHeader {
         configuration_hash: parent.next_configuration_hash,
         next_configuration_hash: next.get_hash(),
+        ends_epoch: true,
         ..chain.commit_block(parent, Vec::new()).record.header
     };
     let [first, second] =
@@ -45,6 +46,10 @@ fn a_proof_must_be_certified_by_the_previous_configuration_and_lead_to_the_next(
     forged.validators.truncate(1);
     for invalid in [
         proofs[1].clone(),
+        create_proof(
+            certify(&BlockHeader { ends_epoch: false, ..first_header.clone() }, Vec::new(), 3),
+            &first,
+        ),
         create_proof(certify(&first_header, Vec::new(), 2), &first),
         create_proof(proofs[0].block.clone(), &forged),
     ] {
