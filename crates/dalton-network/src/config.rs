@@ -13,7 +13,8 @@ pub struct NetworkConfig {
     pub context: Arc<ChainContext>,
     /// The key of one validator in `context`.
     pub private_key: PrivateKey,
-    /// One `host:port` per index. Those of vacant indexes and of this validator are ignored.
+    /// One `host:port` per index, or several with spaces between, which are dialled in turn.
+    /// Those of vacant indexes and of this validator are ignored.
     pub addresses: Vec<String>,
     /// A session ends when the peer acknowledges nothing for this long.
     pub silence_timeout: Duration,

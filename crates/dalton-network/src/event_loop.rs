@@ -35,7 +35,7 @@ pub(crate) struct EventLoop {
     poll: Poll,
     sender: NetworkSender,
     handle_event: Box<dyn FnMut(NetworkEvent) + Send>,
-    addresses: Vec<Option<PeerAddress>>,
+    addresses: Vec<Vec<PeerAddress>>,
     /// For emulation, which has to know a packet's link before QUIC has authenticated it.
     peers_by_address: HashMap<SocketAddr, ValidatorIndex>,
     delay_queues: Option<DelayQueues>,
@@ -62,7 +62,7 @@ impl EventLoop {
             sender: NetworkSender::new(Waker::new(poll.registry(), Token(MAX_SOCKET_COUNT))?),
             poll,
             handle_event,
-            addresses: (0..MAX_VALIDATOR_COUNT).map(|_| None).collect(),
+            addresses: (0..MAX_VALIDATOR_COUNT).map(|_| Vec::new()).collect(),
             peers_by_address: HashMap::new(),
             delay_queues: config.emulator.map(DelayQueues::new),
             traffic: config.traffic,
@@ -245,13 +245,16 @@ impl EventLoop {
 
     fn set_routes(&mut self, now: Instant, routes: Routes) {
         for (peer, route) in (0..).map(ValidatorIndex).zip(routes) {
-            let (config, address) = route.unzip();
+            let (config, addresses) = route.unzip();
             self.transport.set_peer(now, peer, config);
             let current = &mut self.addresses[peer.to_usize()];
-            if current.as_ref().map(PeerAddress::get_text)
-                != address.as_ref().map(PeerAddress::get_text)
+            let addresses = addresses.unwrap_or_default();
+            if current
+                .iter()
+                .map(PeerAddress::get_text)
+                .ne(addresses.iter().map(PeerAddress::get_text))
             {
-                *current = address;
+                *current = addresses;
             }
             self.apply_address(peer);
         }
@@ -259,11 +262,11 @@ impl EventLoop {
 
     fn apply_address(&mut self, peer: ValidatorIndex) {
         self.peers_by_address.retain(|_, index| *index != peer);
-        if let Some(address) = &self.addresses[peer.to_usize()] {
-            let routes = address.list_routes(self.has_ipv6);
-            self.peers_by_address.extend(routes.iter().map(|route| (route.address, peer)));
-            self.transport.set_routes(peer, routes);
-        }
+        let addresses = self.addresses[peer.to_usize()].iter();
+        let routes: Vec<_> =
+            addresses.flat_map(|address| address.list_routes(self.has_ipv6)).collect();
+        self.peers_by_address.extend(routes.iter().map(|route| (route.address, peer)));
+        self.transport.set_routes(peer, routes);
     }
 
     /// Also refreshes the addresses of the peers that have no session.
@@ -273,7 +276,8 @@ impl EventLoop {
         let mut disconnected_peers = ValidatorMask::from_count(MAX_VALIDATOR_COUNT)
             - statuses.iter().map(|status| status.peer).collect();
         for peer in disconnected_peers.iter_indexes() {
-            match self.addresses[peer.to_usize()].as_mut().map(PeerAddress::refresh_resolution) {
+            let addresses = self.addresses[peer.to_usize()].iter_mut();
+            match addresses.map(PeerAddress::refresh_resolution).max() {
                 Some(true) => self.apply_address(peer),
                 Some(false) => {}
                 None => disconnected_peers = disconnected_peers - peer.into(),

@@ -24,9 +24,23 @@ pub enum ProbeError {
     Io(#[from] io::Error),
 }
 
-/// Returns the round trip to `address`, if it names a compatible protocol version, `chain_id`,
-/// `index` and `public_key`. The claim is not authenticated.
+/// Returns the round trip to a peer that names a compatible protocol version, `chain_id`,
+/// `index` and `public_key`. The claim is not authenticated. `addresses` is an element of
+/// [`crate::NetworkConfig::addresses`].
 pub fn probe_peer(
+    addresses: &str,
+    chain_id: ChainId,
+    index: ValidatorIndex,
+    public_key: PublicKey,
+) -> Result<Duration, ProbeError> {
+    let mut result = Err(ProbeError::Timeout);
+    for address in addresses.split(' ') {
+        result = result.or_else(|_| probe_address(address, chain_id, index, public_key));
+    }
+    result
+}
+
+fn probe_address(
     address: &str,
     chain_id: ChainId,
     index: ValidatorIndex,

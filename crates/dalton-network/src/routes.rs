@@ -7,7 +7,7 @@ use crate::address::PeerAddress;
 use crate::{NetworkConfig, StartError};
 
 /// One element per possible index, `None` for a vacant one and for the local validator.
-pub(crate) type Routes = Vec<Option<(PeerConfig, PeerAddress)>>;
+pub(crate) type Routes = Vec<Option<(PeerConfig, Vec<PeerAddress>)>>;
 
 pub(crate) struct RouteBuilder {
     pub local_index: ValidatorIndex,
@@ -37,10 +37,13 @@ impl RouteBuilder {
         for (index, entry) in validators.iter_entries().filter(|entry| entry.0 != self.local_index)
         {
             let (text, public_key) = (&addresses[index.to_usize()], entry.public_key);
-            let address = PeerAddress::parse_text(text)
+            let addresses = text
+                .split(' ')
+                .map(PeerAddress::parse_text)
+                .collect::<Option<_>>()
                 .ok_or_else(|| StartError::InvalidAddress(index, text.clone()))?;
             let crypto = self.identity.create_peer_crypto(&public_key)?;
-            routes[index.to_usize()] = Some((PeerConfig { public_key, crypto }, address));
+            routes[index.to_usize()] = Some((PeerConfig { public_key, crypto }, addresses));
         }
         Ok(routes)
     }

@@ -25,7 +25,9 @@ pub enum ConfigError {
     Serialize(#[from] toml::ser::Error),
     #[error("config key {name} is {value}; it must be from {minimum} to {maximum}")]
     OutOfRange { name: &'static str, value: f64, minimum: f64, maximum: f64 },
-    #[error("config key peers lists {0}, which is not the public key of a genesis validator")]
+    #[error(
+        "config key peers lists {0}, which is not the public key of a genesis validator or a later one"
+    )]
     UnknownPeer(PublicKey),
     #[error("config key peers lists public key {0} more than once")]
     DuplicatePeer(PublicKey),
@@ -50,7 +52,8 @@ pub struct NodeConfig {
     /// Where the HTTP API and the web page are served. Without it they are off.
     pub http_listen_address: Option<SocketAddr>,
     /// One entry, by its genesis key, for every other validator without addresses on the ledger.
-    /// An entry for this validator is ignored, so that all validators can share one list.
+    /// An entry for this validator is ignored, so that all validators can share one list. An
+    /// entry for a validator with addresses on the ledger is dialled besides those.
     #[serde(default)]
     pub peers: Vec<PeerConfig>,
     /// Client addresses at which to learn of validator-set changes that this validator missed.
@@ -226,20 +229,26 @@ impl NodeConfig {
     ) -> Result<Vec<String>, ConfigError> {
         let (genesis, validators) =
             (&chain.get_contexts()[0].validators, &chain.get_latest().validators);
-        let mut addresses = vec![None; validators.get_count()];
-        for PeerConfig { public_key, address } in &self.peers {
-            let index =
-                genesis.find_index(public_key).ok_or(ConfigError::UnknownPeer(*public_key))?;
-            if addresses[index.to_usize()].replace(address.clone()).is_some() {
+        let mut addresses = vec![Vec::new(); validators.get_count()];
+        for (position, PeerConfig { public_key, address }) in self.peers.iter().enumerate() {
+            let mut contexts = chain.get_contexts().iter().rev();
+            let index = contexts.find_map(|context| context.validators.find_index(public_key));
+            let index = index.ok_or(ConfigError::UnknownPeer(*public_key))?;
+            if self.peers[..position].iter().any(|peer| peer.public_key == *public_key) {
                 return Err(ConfigError::DuplicatePeer(*public_key));
             }
+            addresses[index.to_usize()].push(address.clone());
         }
-        addresses[own_index.to_usize()] = Some(self.peer_listen_address.to_string());
-        let require_address = |(index, address): (ValidatorIndex, Option<String>)| {
+        addresses[own_index.to_usize()] = vec![self.peer_listen_address.to_string()];
+        let require_address = |(index, mut addresses): (ValidatorIndex, Vec<String>)| {
             let Some(entry) = validators.get_entry(index) else { return Ok(String::new()) };
-            let on_ledger = entry.addresses.as_ref().map(|addresses| addresses.peer.clone());
+            // Either can be outdated: without a quorum, nobody can correct the ledger's address.
+            addresses.extend(entry.addresses.as_ref().map(|addresses| addresses.peer.clone()));
+            addresses.dedup();
+            addresses.reverse();
             let public_key = genesis.get_entry(index).unwrap_or(entry).public_key;
-            on_ledger.or(address).ok_or(ConfigError::MissingPeer { index, public_key })
+            let error = ConfigError::MissingPeer { index, public_key };
+            (!addresses.is_empty()).then(|| addresses.join(" ")).ok_or(error)
         };
         validators.iter_indexes().zip(addresses).map(require_address).collect()
     }

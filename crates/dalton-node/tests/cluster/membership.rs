@@ -263,3 +263,31 @@ async fn a_validator_that_is_added_again_with_its_log_counts_as_started() {
     cluster.commit_update(&client, vec![create_restake(3, 4)]).await;
     commit_transaction(&client, cluster.sign_transfer(3)).await;
 }
+
+#[tokio::test]
+async fn validators_that_moved_without_a_quorum_are_reached_at_their_configured_addresses() {
+    let mut cluster = Cluster::start(1).await;
+    let client = cluster.create_client();
+    cluster.add_standbys(&client, 1..2).await;
+    let addresses = ValidatorAddresses {
+        peer: cluster.configs[0].peer_listen_address.to_string(),
+        client: cluster.configs[0].client_listen_address.to_string(),
+    };
+    let changes = vec![SetAddresses { index: ValidatorIndex(0), addresses }, create_restake(1, 1)];
+    cluster.commit_update(&client, changes).await;
+    cluster.commit_transfers(1).await;
+
+    // Either end can dial, so each case lists one validator: the genesis one, then the added one.
+    let mut old_sockets = Vec::new();
+    for listed_index in 0..2 {
+        (0..2).for_each(|index| cluster.stop_node(index));
+        old_sockets.append(&mut cluster.peer_sockets);
+        cluster.peer_sockets.resize_with(2, || UdpSocket::bind("127.0.0.1:0").unwrap());
+        let public_key = cluster.chain.validator_keys[listed_index].get_public_key();
+        let address = cluster.peer_sockets[listed_index].local_addr().unwrap().to_string();
+        cluster.configs[1 - listed_index].peers =
+            vec![dalton_node::PeerConfig { public_key, address }];
+        cluster.start_nodes(0..2).await;
+        cluster.commit_transfers(1).await;
+    }
+}
