@@ -29,7 +29,7 @@ pub use configurations::read_configuration_proofs;
 pub use directory::{FORMAT_VERSION, StorageConfig, read_free_bytes, read_validator_index};
 pub use error::StorageError;
 pub use pruning::BlockPruner;
-pub use reader::{BlockReader, TransactionLookup};
+pub use reader::{BlockReader, TransactionLookup, TransactionSearch};
 pub use secrets::SecretStore;
 pub use snapshot::{SnapshotReader, SnapshotStore};
 pub use storage::{BlockWriter, Storage, StorageEvent};

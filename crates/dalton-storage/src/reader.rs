@@ -1,18 +1,19 @@
 //! Reading committed blocks from any thread.
 
+mod search;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
-use dalton_types::{
-    Batch, BatchId, BlockRecord, CommittedBlock, Height, MAX_EXPIRY_MS, Timestamp, TransactionId,
-};
+use dalton_types::{Batch, BatchId, BlockRecord, CommittedBlock, Height, Timestamp};
 use rangemap::RangeSet;
 
+pub use self::search::TransactionSearch;
 use crate::directory::Directory;
 use crate::error::{Result, StorageError};
 use crate::index::{Index, IndexEntry};
-use crate::item::{ItemReader, compute_fingerprint};
+use crate::item::ItemReader;
 use crate::pruning::PrunedPrefix;
 use crate::queue::lock_mutex;
 
@@ -217,58 +218,6 @@ impl BlockReader {
         let catalog = lock_mutex(&self.0.catalog);
         let run = catalog.stored_heights.overlapping(0..end).next_back();
         Ok(run.map(|run| Height(run.end.min(end) - 1)))
-    }
-
-    /// Searches the blocks of the [`MAX_EXPIRY_MS`] before the id's expiry.
-    pub fn find_transaction(&self, id: &TransactionId) -> Result<TransactionLookup> {
-        let searched_height = self.get_last_height();
-        let start_ms = id.get_expiry_ms().subtract_ms(MAX_EXPIRY_MS);
-        let end = searched_height.0 + 1;
-        let mut height =
-            self.find_height_at_or_after(start_ms)?.map_or(end, |height| height.0.min(end));
-        // The search skips gaps, so only the block before it proves that it started early enough.
-        let mut is_complete = height == 1
-            || self.read_time_ms(Height(height - 1))?.is_some_and(|time_ms| time_ms < start_ms);
-        let mut items = self.create_item_reader();
-        while let Some(stored_height) = self.find_stored_height(height..end) {
-            is_complete &= stored_height.0 == height;
-            height = stored_height.0 + 1;
-            let mut is_expired = false;
-            let candidate = self.read_stored(stored_height, |source| {
-                is_expired = id.is_expired_at(source.get_time_ms());
-                let may_hold = !is_expired && self.may_hold_transaction(&mut items, &source, id)?;
-                may_hold.then(|| self.load_block(source)).transpose()
-            })?;
-            is_complete &= candidate.is_some();
-            if let Some(block) = candidate.flatten()
-                && let Some(index) = block.body.entries.iter().position(|entry| entry.id == *id)
-            {
-                return Ok(TransactionLookup::Found { block, index: index as u32 });
-            }
-            if is_expired {
-                height = end;
-            }
-        }
-        Ok(match self.read_time_ms(searched_height)? {
-            Some(searched_time_ms) if is_complete && height == end => {
-                TransactionLookup::Absent { searched_height, searched_time_ms }
-            }
-            _ => TransactionLookup::Incomplete,
-        })
-    }
-
-    fn may_hold_transaction(
-        &self,
-        items: &mut ItemReader,
-        source: &BlockSource,
-        id: &TransactionId,
-    ) -> Result<bool> {
-        let BlockSource::Disk(IndexEntry { filter, .. }) = source else { return Ok(true) };
-        if !(filter.min_expiry_ms..=filter.max_expiry_ms).contains(&id.get_expiry_ms()) {
-            return Ok(false);
-        }
-        let fingerprint = compute_fingerprint(self.0.directory.salt, id);
-        Ok(items.read_fingerprints(filter.fingerprints)?.as_chunks().0.contains(&fingerprint))
     }
 
     /// Returns the time of a stored block, or of the genesis block for height 0.

@@ -17,6 +17,7 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Mutex, MutexGuard, Notify};
 use tokio::task::JoinSet;
 
+use super::expired::ExpiredSubmission;
 use crate::admission::ConnectionId;
 use crate::throttle::LogThrottle;
 
@@ -38,6 +39,8 @@ pub struct Connection {
     /// It is plaintext on a port with TLS. It may still fetch configuration proofs, because other
     /// validators do so without knowing this one's certificate authority.
     pub lacks_tls: Cell<bool>,
+    /// Present while a query searches for them.
+    pub(super) expired_submissions: RefCell<Option<Vec<ExpiredSubmission>>>,
     queued_output: RefCell<Vec<u8>>,
     /// The queued bytes plus those of the write in progress.
     unsent_bytes: Cell<usize>,
@@ -82,6 +85,7 @@ impl Connection {
             awaited_count: Default::default(),
             has_stream: Default::default(),
             lacks_tls: Default::default(),
+            expired_submissions: Default::default(),
             queued_output: Default::default(),
             unsent_bytes: Default::default(),
             write_started_at: Default::default(),

@@ -7,6 +7,7 @@ mod auctions;
 mod blocks;
 mod connection;
 mod data;
+mod expired;
 mod listener;
 mod queries;
 mod submissions;

@@ -19,6 +19,7 @@ use tokio::task::{unconstrained, yield_now};
 
 use super::blocks::DiskLane;
 use super::connection::{Connection, ProofSource};
+use super::expired::ExpiredSubmission;
 use super::{Server, Service};
 use crate::admission::{AdmissionResult, Submission, SubmissionContext};
 
@@ -239,12 +240,14 @@ impl Server {
                     self.queue_resubmission(&connection, submission_context, height, index)
                 }
                 AdmissionResult::PastExpiry(refusal) => {
-                    let search = self.clone().certify_expired(
-                        connection.clone(),
-                        submission_context,
-                        refusal,
-                    );
-                    connection.spawn_query(search).then_some(()).ok_or(Refusal::Overloaded)
+                    let SubmissionContext { request_id, transaction_id, .. } = submission_context;
+                    let budget = &self.submissions.resubmission_budget;
+                    let reservation = budget.reserve_amount(&connection.origin, 1);
+                    reservation.ok_or(Refusal::Overloaded).and_then(|_reservation| {
+                        let submission =
+                            ExpiredSubmission { request_id, transaction_id, refusal, _reservation };
+                        self.queue_expired_submission(&connection, submission)
+                    })
                 }
             };
             if let Err(refusal) = result {
@@ -307,21 +310,6 @@ impl Server {
             }
             self.evict_stalled_readers();
             yield_now().await;
-        }
-    }
-
-    /// Sends `refusal` only if no block holds the transaction.
-    async fn certify_expired(
-        self: Rc<Self>,
-        connection: Rc<Connection>,
-        submission_context: SubmissionContext,
-        refusal: Refusal,
-    ) {
-        let _turn = connection.acquire_load_turn().await;
-        match self.blocks.search_expired_transaction(submission_context.transaction_id).await {
-            Ok(Some((block, index))) => connection.send_proof(&ProofSource::new(&block), index),
-            Ok(None) => connection.send_refusal(submission_context.request_id, refusal),
-            Err(_) => connection.send_refusal(submission_context.request_id, Refusal::Unavailable),
         }
     }
 }

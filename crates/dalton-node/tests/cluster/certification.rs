@@ -8,7 +8,8 @@ use dalton_types::{
 };
 
 use crate::harness::{
-    Cluster, assert_same_position, await_with_timeout, commit_transaction, get_unix_time_ms,
+    Cluster, assert_same_position, await_with_timeout, commit_transaction, encode_submission,
+    get_unix_time_ms,
 };
 
 async fn certify_transfers(validator_count: usize) {
@@ -97,6 +98,45 @@ async fn after_the_expiry_only_an_absent_transaction_is_reported_as_expired() {
     assert_same_position(&connection.submit_transaction(&committed).await.unwrap(), &certificate);
     assert_eq!(client.get_transaction(absent.get_id()).await.unwrap(), TransactionState::Expired);
     assert!(matches!(connection.submit_transaction(&absent).await, Err(Refusal::Expired { .. })));
+}
+
+#[tokio::test]
+async fn many_transactions_that_are_resubmitted_after_their_expiry_all_get_their_outcome() {
+    let cluster = Cluster::start(1).await;
+    let mut connection = cluster.open_connection(0).await;
+    let (mut transactions, mut expected, mut expiry_ms) =
+        (Vec::new(), Vec::new(), get_unix_time_ms());
+    // Each round has its own blocks, and one transaction that is not submitted.
+    while expected.len() < 600 {
+        expiry_ms = get_unix_time_ms().add_ms(3000);
+        transactions.push(cluster.chain.sign_transfer(1, expiry_ms));
+        for _ in 0..200 {
+            let transaction = cluster.chain.sign_transfer(1, expiry_ms);
+            connection.send_bytes(&encode_submission(0, &transaction)).await;
+            transactions.push(transaction);
+        }
+        let status =
+            cluster.wait_for_status(0, |status| status.committed_time_ms > expiry_ms).await;
+        let mut stream = cluster.create_client().stream_blocks(Height(1), true);
+        expected.clear();
+        for _ in 0..status.committed_height.0 {
+            let entries = await_with_timeout(stream.read_block()).await.unwrap().entries.unwrap();
+            expected.extend(entries.iter().map(|entry| entry.id));
+        }
+        expected.retain(|&id| transactions.iter().any(|transaction| transaction.get_id() == id));
+    }
+    cluster.wait_for_status(0, |status| status.committed_time_ms > expiry_ms.add_ms(1000)).await;
+
+    let mut connection = cluster.open_connection(0).await;
+    let frames = transactions.iter().zip(0..).map(|(it, id)| encode_submission(id, it));
+    connection.send_bytes(&frames.flatten().collect::<Vec<_>>()).await;
+    for _ in &transactions {
+        match connection.read_outcome().await {
+            Ok(certificate) => expected.retain(|&id| id != certificate.inclusion.entry.id),
+            Err((_, refusal)) => assert!(matches!(refusal, Refusal::Expired { .. }), "{refusal}"),
+        }
+    }
+    assert_eq!(expected, []);
 }
 
 #[tokio::test]

@@ -119,3 +119,29 @@ fn absence_is_reported_only_if_no_missing_block_could_hold_the_transaction() {
         }
     }
 }
+
+#[test]
+fn one_search_finds_each_block_once_and_reports_a_gap() {
+    let fixture = Fixture::new();
+    let mut session = fixture.open_session();
+    let entries = [3, 17, 41].iter().flat_map(|height| &BLOCKS[height - 1].body.entries);
+    let ids: std::collections::HashSet<_> = entries.map(|entry| entry.id).collect();
+    for (missing_height, expected_heights) in [(17, &[3, 41][..]), (0, &[3, 17, 41])] {
+        let blocks = BLOCKS.iter().filter(|block| block.record.header.height.0 != missing_height);
+        blocks.for_each(|block| session.storage.store_block(block.clone()));
+        // This waits until the blocks are read from the disk, through their fingerprints.
+        session.storage.get_snapshot_store().write_snapshot(Height(0), |_| Ok(())).unwrap();
+        let mut search = session.reader.start_search(ids.clone()).unwrap();
+        let mut heights = Vec::new();
+        let result = loop {
+            match search.find_next_block().unwrap() {
+                TransactionLookup::Found { block, .. } => {
+                    heights.push(block.record.header.height.0)
+                }
+                result => break result,
+            }
+        };
+        assert_eq!(heights, expected_heights);
+        assert_eq!(matches!(result, TransactionLookup::Incomplete), missing_height > 0);
+    }
+}
