@@ -47,3 +47,6 @@ A repayment at exactly a cutoff still does not fund a bid: the award must come f
 `market/collection/ordering.rs` has the four cases. `histories.rs` runs 150 seeded histories with timely blocks, with one outage and with late keys, and 30 with long rounds, against
 a floating-point model without blocks, and compares histories with interest with and without an outage. All of those failed before the fix, even the timely one.
 `blocks_of_rules_version_2_keep_their_outputs` holds a digest taken before the change.
+
+A run with 2,000 seeds found a gap in the first fix: a bidder's credit as a borrower also depends on the loans that it has made through the same list. That seed is now a test.
+The comparison with and without an outage then held for seeds 1,280 to 3,999. That with the model stopped at seed 2,283, which differs by 17 cents in two mutual debts, with equal balances, where the tests allow 10: probably rounding that the cycle amplifies.

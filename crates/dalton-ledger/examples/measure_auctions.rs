@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clap::Parser;
-use dalton_ledger::Ledger;
+use dalton_ledger::{CLOSED_BIDDERS_PER_BLOCK, Ledger};
 use dalton_sealing::BidSealer;
 use dalton_sealing::testing::TestSealingKey;
 use dalton_types::testing::{TestChain, create_auction_terms};
@@ -161,7 +161,12 @@ fn main() {
         "bids",
         bids.chunks(BIDS_PER_BLOCK).map(|bids| runner.commit_block(150, bids)).collect(),
     );
-    print_stage("close", vec![runner.commit_block(60_000, &[])]);
+    let block_count = (ids.len() * bidders.len()).div_ceil(CLOSED_BIDDERS_PER_BLOCK);
+    let intervals_ms = std::iter::once(60_000).chain(std::iter::repeat(150)).take(block_count);
+    print_stage(
+        "close",
+        intervals_ms.map(|interval_ms| runner.commit_block(interval_ms, &[])).collect(),
+    );
 
     let submit_key = |&auction_id: &AuctionId| {
         let key = sealing_key.create_opening_key(chain.context.chain_id, auction_id);

@@ -7,7 +7,7 @@ use dalton_types::{AuctionId, OwnerBudgets, RulesVersion, SealingState};
 
 use crate::archives::Archives;
 use crate::collections::PersistentMap;
-use crate::market::{Collection, Extension, KeySource, Market, Timeline};
+use crate::market::{Collection, DeferredBooks, Extension, KeySource, Market, Timeline};
 use crate::penalties::DriftStarts;
 use crate::state::Head;
 use crate::unusable_keys::UnusableKeys;
@@ -78,16 +78,19 @@ impl Version3Sections {
 pub(crate) struct Version4Sections {
     timeline: Timeline,
     extensions: PersistentMap<AuctionId, Extension>,
+    deferred: DeferredBooks,
 }
 
 impl Version4Sections {
     pub fn from_head(head: &Head) -> Self {
-        Self { timeline: head.market.timeline.clone(), extensions: head.market.extensions.clone() }
+        let Market { timeline, extensions, deferred, .. } = head.market.clone();
+        Self { timeline, extensions, deferred }
     }
 
     pub fn move_into_head(self, head: &mut Head) {
         head.rules_version = RulesVersion::V3;
         head.market.timeline = self.timeline;
         head.market.extensions = self.extensions;
+        head.market.restore_deferred_books(self.deferred);
     }
 }

@@ -309,7 +309,11 @@ class AuctionModel:
     def record_if_pending(self, auction: Auction, account: bytes, is_borrower: bool) -> bool:
         """Make the account's limits provisional if an event before the cutoff can change them."""
         collection, cutoff_ms = self.collection, auction.terms.cutoff_ms
-        may_change = not is_borrower or collection.may_owe_before(account, cutoff_ms)
+        may_change = (
+            not is_borrower
+            or bool(self.list_due_auctions())
+            or self.loans.has_unpaid_loan(account, cutoff_ms - 1)
+        )
         if is_pending := may_change and collection.is_pending(account, cutoff_ms):
             auction.provisional_arrears[account] = bool(self.loans.list_arrears(account))
             auction.is_waiting = True

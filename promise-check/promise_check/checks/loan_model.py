@@ -66,6 +66,13 @@ class LoanModel:
             if debt.loan.status == status and debt.loan.maturity_ms <= last_maturity_ms
         ]
 
+    def has_unpaid_loan(self, account: bytes, last_maturity_ms: int) -> bool:
+        loans = (self.debts[loan_id].loan for loan_id in self.unpaid_ids)
+        return any(
+            loan.maturity_ms <= last_maturity_ms and account in (loan.lender, loan.borrower)
+            for loan in loans
+        )
+
     def list_arrears(self, borrower: bytes) -> list[Debt]:
         debts = self.list_debts(LoanStatus.DEFAULTED, math.inf)
         return [debt for debt in debts if debt.loan.borrower == borrower]

@@ -205,6 +205,9 @@ impl MarketExecution<'_> {
         let book = &mut market.open_books[&(auction.summary.cutoff_ms, id)];
         let create_bidder = || Arc::new(Bidder { key: bidder.key, versions: Vec::new() });
         let own = Arc::make_mut(book.bidders.entry(bidder.index).or_insert_with(create_bidder));
+        if own.versions.is_empty() {
+            market.usage.add_bidder(id, bidder.index);
+        }
         let replaced = own.versions.extract_if(.., |other| other.bid_id == version.bid_id).next();
         let was_early = replaced.as_ref().is_some_and(BidVersion::is_early_withdrawal);
         let is_early = version.is_early_withdrawal();

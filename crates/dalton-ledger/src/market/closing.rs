@@ -5,15 +5,14 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
     AuctionId, AuctionPhase, BidContent, BlockInput, CUTOFF_GUARD_MS, Direction, LedgerEvent,
-    OutageRule, SealedAuction, Timestamp, VoidReason, implement_borsh,
+    OutageRule, Timestamp, VoidReason, implement_borsh,
 };
 
 use super::book::{Bidder, OpenBook};
-use super::credit::ListId;
 use super::holds::FundsClaim;
 use super::opening_job::OpeningCache;
 use super::settlement::Settlement;
-use super::timeline::{Correction, Corrections, PendingAccounts};
+use super::timeline::{Correction, PendingAccounts};
 use super::{MarketExecution, Party};
 use crate::auctions::{Auctions, record_closing, record_cutoff_close};
 use crate::balances::Balances;
@@ -121,17 +120,17 @@ impl MarketExecution<'_> {
             match if is_observed { OutageRule::Close } else { auction.terms.outage_rule } {
                 OutageRule::Close if is_ineligible => {
                     auction.summary = closed_summary;
-                    self.market.usage.release_book(&book, false);
                     self.record_voiding(id, VoidReason::AuctioneerInArrears);
                 }
                 OutageRule::Close => {
                     (auction.summary, auction.phase) = (closed_summary, AuctionPhase::Closed);
                     let auction = Box::new(*auction);
-                    let mut corrections = Corrections::default();
-                    let correction = Correction { is_in_arrears, ..Correction::default() };
-                    corrections.extend(is_pending.then_some((auctioneer, correction)));
-                    self.queue_auction(&auction, &book, corrections, pending, balances);
-                    self.market.usage.release_book(&book, true);
+                    if is_pending {
+                        let correction = Correction { is_in_arrears, ..Correction::default() };
+                        let corrections = self.market.timeline.limits.add_auction((cutoff_ms, id));
+                        corrections.insert(auctioneer, correction);
+                    }
+                    self.queue_auction(id, &book);
                     self.events.push(LedgerEvent::AuctionClosed { auction });
                 }
                 OutageRule::Extend { extension_ms }
@@ -144,11 +143,11 @@ impl MarketExecution<'_> {
                 OutageRule::Void | OutageRule::Extend { .. } => {
                     self.edit_auction(id).summary = closed_summary;
                     self.credit_account(auctioneer, book.escrow_cents, cutoff_ms, balances);
-                    self.market.usage.release_book(&book, false);
                     self.record_voiding(id, VoidReason::MissedCutoffClose);
                 }
             }
             self.market.extensions.remove(&id);
+            self.visit_or_defer_book((cutoff_ms, id), book, pending, balances);
         }
     }
 
@@ -197,93 +196,19 @@ impl MarketExecution<'_> {
         self.finish_auction(id, AuctionPhase::Voided { height, time_ms, reason });
     }
 
-    /// Returns whether earlier events can still change whether a borrower is in arrears at the cutoff,
-    /// or its credit.
-    fn is_pending_borrower(&self, account: u32, pending: &mut PendingAccounts) -> bool {
-        self.may_owe_before(account, pending.time_ms) && pending.is_pending(self, account)
-    }
-
-    fn queue_auction(
-        &mut self,
-        auction: &SealedAuction,
-        book: &OpenBook,
-        mut corrections: Corrections,
-        pending: &mut PendingAccounts,
-        balances: &mut Balances<'_>,
-    ) {
-        let (id, list) = (auction.summary.id, ListId::from_terms(book.auctioneer, &auction.terms));
-        let bidders = book.bidders.iter().filter(|(_, bidder)| bidder.iter_bids().next().is_some());
-        let participants = bidders.map(|(&account, bidder)| {
-            let (participant, correction) =
-                self.create_participant(auction, list, (account, bidder), pending, balances);
-            corrections.extend(correction.map(|correction| (account, correction)));
-            participant
-        });
-        let participants = participants.collect();
+    /// The auction has no participants until its book is visited.
+    fn queue_auction(&mut self, id: AuctionId, book: &OpenBook) {
         let closed = ClosedAuction {
             id,
             auctioneer: book.auctioneer,
             escrow_cents: book.escrow_cents,
             closed_ms: self.time_ms,
-            book: ClosedBook { participants, cache: Arc::default() },
+            book: ClosedBook { participants: Arc::default(), cache: Arc::default() },
             opened_count: 0,
             contents: CowVec::default(),
             settlement: None,
         };
-        if self.has_timeline() {
-            self.pending_index.add_auction(&self.market, &closed, self.time_ms);
-            self.market.timeline.limits.add_auction((auction.summary.cutoff_ms, id), corrections);
-        }
+        self.pending_index.add_auction(&self.market, &closed, self.time_ms);
         Arc::make_mut(&mut self.market.queue).push_back(closed);
-    }
-
-    /// Fixes the bidder's funds and credit. They are provisional if it also returns a correction.
-    fn create_participant(
-        &mut self,
-        auction: &SealedAuction,
-        list: Option<ListId>,
-        (account_index, bidder): (u32, &Arc<Bidder>),
-        pending: &mut PendingAccounts,
-        balances: &mut Balances<'_>,
-    ) -> (Participant, Option<Correction>) {
-        let terms = &auction.terms;
-        let is_lender = terms.clearing.direction == Direction::LowestRateFirst;
-        let is_pending = match is_lender {
-            true => pending.is_pending(self, account_index),
-            false => self.is_pending_borrower(account_index, pending),
-        };
-        let market = &mut self.market;
-        let line = list.map(|list| market.credit_lines.get_line(list, bidder.key));
-        let max_credit_cents = line.map_or(u64::MAX, |line| {
-            if is_pending { line.limit_cents } else { line.get_unused_cents() }
-        });
-        // Only public values decide the hold, so it reveals nothing about the bids.
-        let exposure_cents = terms.get_max_awarded_cents().min(max_credit_cents);
-        let funds = is_lender.then(|| {
-            let reserved_cents =
-                market.get_reserved_cents(account_index, terms.clearing.cutoff_ms.subtract_ms(1));
-            let holds = &mut market.holds;
-            holds.add_claim(account_index, exposure_cents, reserved_cents, is_pending, balances)
-        });
-        let is_in_arrears = market.collection.debts.is_in_arrears(account_index);
-        let is_final = auction.has_rules_version_2 && !is_pending;
-        let is_ineligible = is_final && is_in_arrears && !is_lender;
-        let mut participant = Participant {
-            account_index,
-            bidder: Arc::clone(bidder),
-            funds,
-            credit_ceiling_cents: line
-                .map(|line| if is_ineligible { 0 } else { line.get_ceiling_cents() }),
-            is_unfunded: false,
-        };
-        let limits = market.get_limits(&participant, list);
-        participant.is_unfunded =
-            is_final && limits.find_shortfall(terms.clearing.lot_cents).is_some();
-        // Repayments free credit only once the principal is within the limit.
-        let excess_cents =
-            line.map_or(0, |line| line.outstanding_cents.saturating_sub(line.limit_cents));
-        let correction =
-            Correction { funds_cents: 0, credit_cents: -i128::from(excess_cents), is_in_arrears };
-        (participant, is_pending.then_some(correction))
     }
 }

@@ -92,9 +92,12 @@ impl MarketExecution<'_> {
             self.market.queue.iter().all(|closed| closed.auctioneer.index != auctioneer_index);
         let CreditLines { mut lines, mut line_counts } = self.market.credit_lines.clone();
         let other_count = lines.len() as u32 - line_counts.remove(&auctioneer_index).unwrap_or(0);
+        let mut deferred = self.market.deferred.clone();
         for &CreditLimit { bidder, limit_cents } in limits {
             let key = (ListId { auctioneer_index, number }, bidder);
             let line = lines.entry(key).or_default();
+            let change_cents = i128::from(limit_cents) - i128::from(line.limit_cents);
+            deferred.log_credit_limit(key, change_cents, self.time_ms);
             line.limit_cents = limit_cents;
             if limit_cents == 0 && line.outstanding_cents == 0 && can_remove {
                 lines.remove(&key);
@@ -120,6 +123,7 @@ impl MarketExecution<'_> {
             line_counts.insert(auctioneer_index, own_count);
         }
         self.market.credit_lines = CreditLines { lines, line_counts };
+        self.market.deferred = deferred;
         Ok(())
     }
 }

@@ -31,6 +31,18 @@ pub(super) struct FundsClaim {
     ceiling_cents: u128,
 }
 
+pub(super) struct ClaimRequest {
+    pub exposure_cents: u64,
+    /// The part of the funds that overdue loans need.
+    pub reserved_cents: u64,
+    /// The net receipts since the cutoff, which are not part of the funds.
+    pub later_cents: i128,
+    /// If so, only the hold leaves out `reserved_cents`, and the caller corrects the claim's funds.
+    pub is_provisional: bool,
+    /// Whether a later auction may already have a claim, whose part of the hold must stay.
+    pub may_precede_claims: bool,
+}
+
 impl FundsClaim {
     pub fn add_funds(self, cents: i128) -> Self {
         Self { ceiling_cents: self.ceiling_cents.saturating_add_signed(cents), ..self }
@@ -64,28 +76,36 @@ impl Holds {
         self.0.contains_key(&account)
     }
 
-    /// The claim cannot use `reserved_cents` of the funds, which overdue loans need. If it
-    /// `is_provisional`, only the hold leaves them out, and the caller corrects the claim's funds.
     pub fn add_claim(
         &mut self,
         account: u32,
-        mut exposure_cents: u64,
-        reserved_cents: u64,
-        is_provisional: bool,
+        request: ClaimRequest,
         balances: &mut Balances<'_>,
     ) -> FundsClaim {
+        let ClaimRequest {
+            mut exposure_cents,
+            reserved_cents,
+            later_cents,
+            is_provisional,
+            may_precede_claims,
+        } = request;
         let (hold, balance_cents) =
             (self.0.entry(account).or_default(), balances.get_balance_mut(account));
         let total_cents = hold.held_cents + *balance_cents;
-        let funds_cents = total_cents.saturating_sub(reserved_cents);
+        let cutoff_cents = (i128::from(total_cents) - later_cents).clamp(0, u64::MAX.into()) as u64;
+        let funds_cents = cutoff_cents.saturating_sub(reserved_cents);
         if reserved_cents > 0 && !is_provisional {
             exposure_cents = exposure_cents.min(funds_cents);
         }
+        if may_precede_claims && hold.claim_count > 0 {
+            hold.held_cents = hold.held_cents.saturating_add(exposure_cents.min(funds_cents));
+        }
         hold.claim_count += 1;
         hold.exposure_cents += u128::from(exposure_cents);
-        hold.held_cents = hold.held_cents.max(hold.exposure_cents.min(funds_cents.into()) as u64);
+        let required_cents = hold.exposure_cents.min(funds_cents.into()) as u64;
+        hold.held_cents = hold.held_cents.max(required_cents).min(total_cents);
         *balance_cents = total_cents - hold.held_cents;
-        let claimed_cents = if is_provisional { total_cents } else { funds_cents };
+        let claimed_cents = if is_provisional { cutoff_cents } else { funds_cents };
         FundsClaim { exposure_cents, ceiling_cents: hold.paid_cents + u128::from(claimed_cents) }
     }
 
@@ -102,7 +122,7 @@ impl Holds {
         *balance_cents = total_cents - hold.held_cents;
     }
 
-    /// Reduces the corrected `funds_cents` of the first claim if they allow an award above the hold.
+    /// Reduces the `funds_cents` of the first claim if they allow an award above the hold.
     /// That takes a loan of rules version 1, which is collected from reserved funds too.
     pub fn limit_to_hold(&self, account: u32, claim: FundsClaim, funds_cents: u64) -> u64 {
         let held_cents = self.get_held_cents(account);

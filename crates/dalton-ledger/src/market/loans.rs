@@ -307,7 +307,7 @@ impl MarketExecution<'_> {
             return Err(TransactionResult::InvalidRepayment);
         }
         match pay_lender(payment.paid_cents) {
-            TransactionResult::Applied => self.record_payment(&mut loan, payment),
+            TransactionResult::Applied => self.record_payment(&mut loan, payment, self.time_ms),
             failure => return Err(failure),
         }
         self.market.collection.debts.update_active_loan(&previous, &loan);
@@ -323,8 +323,13 @@ impl MarketExecution<'_> {
         self.events.push(LedgerEvent::LoanDefaulted { loan: Box::new(loan.to_view()) });
     }
 
-    /// The caller has moved the money.
-    pub(super) fn record_payment(&mut self, loan: &mut AccruedLoan, payment: Payment) {
+    /// The caller has moved the money. `time_ms` is its effective time.
+    pub(super) fn record_payment(
+        &mut self,
+        loan: &mut AccruedLoan,
+        payment: Payment,
+        time_ms: Timestamp,
+    ) {
         let Payment { principal_cents, paid_cents, is_final } = payment;
         loan.record.principal_cents -= principal_cents;
         // An unpaid loan states the interest that is still owed, and a repaid one all of it.
@@ -339,6 +344,11 @@ impl MarketExecution<'_> {
         if let Some(list) = loan.terms.list.filter(|_| principal_cents > 0) {
             let line = self.market.credit_lines.edit_line(list, loan.record.bidder.key);
             line.outstanding_cents -= principal_cents;
+            self.market.deferred.log_repayment(
+                (list, loan.record.bidder.key),
+                principal_cents,
+                time_ms,
+            );
         }
         self.market.loans.store_loan(loan);
         let loan = Box::new(loan.to_view());

@@ -136,13 +136,14 @@ impl MarketExecution<'_> {
         let (lender, borrower) = loan.get_parties();
         let balance_cents = *balances.get_balance_mut(borrower.index);
         let funds_cents = balance_cents + self.market.holds.get_held_cents(borrower.index);
+        let balance_cents = balance_cents.saturating_sub(self.get_deferred_cents(borrower.index));
         let can_wait = self.time_ms < loan.terms.maturity_ms.add_ms(VERSION_1_POSTPONEMENT_MS);
         match loan.compute_payment(None) {
             Ok(payment) if payment.paid_cents <= balance_cents => {
                 let maturity_ms = loan.terms.maturity_ms;
                 self.debit_account(borrower.index, payment.paid_cents, maturity_ms, balances);
                 self.credit_account(lender.index, payment.paid_cents, maturity_ms, balances);
-                self.record_payment(loan, payment);
+                self.record_payment(loan, payment, maturity_ms);
                 self.market.correct_credit(loan, payment.principal_cents, maturity_ms);
             }
             Ok(payment) if payment.paid_cents <= funds_cents && can_wait => {}

@@ -16,6 +16,7 @@ mod book;
 mod closing;
 mod collection;
 mod credit;
+mod deferred_books;
 mod extension;
 mod holds;
 mod key_reports;
@@ -23,6 +24,7 @@ mod loans;
 mod maturity;
 mod opening;
 mod opening_job;
+mod participants;
 mod settlement;
 mod settlement_order;
 mod timeline;
@@ -46,6 +48,8 @@ pub(crate) use self::collection::Collection;
 pub use self::collection::{COLLECTION_STEPS_PER_BLOCK, MAX_SUMMED_DEBTS};
 use self::credit::CreditLines;
 pub use self::credit::{MAX_CREDIT_LINES, MAX_CREDIT_LINES_PER_AUCTIONEER};
+pub use self::deferred_books::CLOSED_BIDDERS_PER_BLOCK;
+pub(crate) use self::deferred_books::DeferredBooks;
 pub(crate) use self::extension::Extension;
 pub use self::extension::{MAX_BACKLOG_BLOCKS, MAX_EXTENSION_COUNT};
 use self::holds::Holds;
@@ -64,6 +68,9 @@ use crate::balances::Balances;
 use crate::collections::PersistentMap;
 use crate::shared_limit::HolderCounts;
 use crate::state::Head;
+
+/// An auction's cutoff and id, which give the order of the queue.
+type AuctionKey = (Timestamp, AuctionId);
 
 /// An account's key and index.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -104,6 +111,9 @@ pub(crate) struct Market {
     /// The last one of each open auction. In [`crate::sections::Version4Sections`].
     #[borsh(skip)]
     pub extensions: PersistentMap<AuctionId, Extension>,
+    /// In [`crate::sections::Version4Sections`].
+    #[borsh(skip)]
+    pub deferred: DeferredBooks,
 }
 
 impl Market {
@@ -170,6 +180,8 @@ pub(crate) struct MarketExecution<'a> {
     /// The validators that have submitted a wrong opening key in this block.
     rejected_validators: BTreeSet<ValidatorIndex>,
     pending_index: PendingIndex,
+    /// The spent part of [`CLOSED_BIDDERS_PER_BLOCK`].
+    closed_bidder_count: usize,
 }
 
 impl<'a> MarketExecution<'a> {
@@ -191,12 +203,14 @@ impl<'a> MarketExecution<'a> {
             activities: BTreeMap::new(),
             rejected_validators: BTreeSet::new(),
             pending_index: PendingIndex::default(),
+            closed_bidder_count: 0,
         };
         if execution.has_timeline() && parent.rules_version < RulesVersion::V3 {
             execution.schedule_funded_defaulters(parent.time_ms, balances);
         }
         execution.update_pending_index();
         execution.apply_cutoffs(&parent.auctions, parent.time_ms, input, balances);
+        execution.visit_deferred_books(balances);
         let queued_count = execution.market.queue.len();
         execution.void_timed_out_auctions(balances);
         execution.open_queued_bids();

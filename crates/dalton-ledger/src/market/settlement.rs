@@ -63,12 +63,17 @@ impl Market {
         }
     }
 
-    fn clear_auction(&self, closed: &ClosedAuction, terms: &AuctionTerms) -> Settlement {
+    fn clear_auction(
+        &self,
+        closed: &ClosedAuction,
+        terms: &AuctionTerms,
+        has_timeline: bool,
+    ) -> Settlement {
         let (participants, list) =
             (&closed.book.participants, ListId::from_terms(closed.auctioneer, terms));
-        let get_limits = |participant| {
-            self.find_corrected_limits(closed.id, participant, list)
-                .unwrap_or_else(|| self.get_limits(participant, list))
+        let get_limits = |participant| match has_timeline {
+            true => self.get_corrected_limits(closed.id, participant, list),
+            false => self.get_limits(participant, list),
         };
         let limits: Arc<[_]> = participants.iter().map(get_limits).collect();
 
@@ -114,7 +119,7 @@ impl MarketExecution<'_> {
         let mut closed = closed.expect("the caller found the auction");
         let terms = self.edit_auction(closed.id).terms;
         let mut settlement = (closed.settlement.take())
-            .unwrap_or_else(|| self.market.clear_auction(&closed, &terms));
+            .unwrap_or_else(|| self.market.clear_auction(&closed, &terms, self.has_timeline()));
         while let Some(next) =
             closed.book.participants.get(settlement.settled_bidder_count as usize)
         {

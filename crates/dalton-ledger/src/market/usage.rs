@@ -9,7 +9,7 @@ use dalton_types::{AuctionId, Height, PublicKey, RulesVersion, SealedAuction};
 use imbl::{OrdMap, OrdSet};
 
 use super::book::{Bidder, OpenBook};
-use super::{MAX_LOANS, MAX_LOANS_PER_AUCTIONEER, Market};
+use super::{DeferredBooks, MAX_LOANS, MAX_LOANS_PER_AUCTIONEER, Market};
 use crate::shared_limit::{HolderCounts, SharedLimit};
 
 /// The shared limit on distinct bids in all unfinished sealed auctions together.
@@ -66,6 +66,8 @@ pub(super) struct Usage {
     bidder_bids: Counter<u32>,
     /// The withdrawals in open auctions that no bid has preceded or followed, by account index.
     early_withdrawals: Counter<u32>,
+    /// By account index, the open and deferred books in which it has a bid or withdrawal.
+    book_ids: OrdSet<(u32, AuctionId)>,
     /// Each auctioneer's retained auctions, by the height at which they finished.
     finished_auctions: OrdMap<PublicKey, OrdSet<(Height, AuctionId)>>,
 }
@@ -80,6 +82,27 @@ impl Usage {
         self.bidder_bids.add_count(account, 1);
     }
 
+    pub fn add_bidder(&mut self, id: AuctionId, account: u32) {
+        self.book_ids.insert((account, id));
+    }
+
+    pub fn has_bids(&self, account: u32) -> bool {
+        self.bidder_bids.get_count(account) > 0
+    }
+
+    pub fn iter_book_ids(&self, account: u32) -> impl Iterator<Item = &AuctionId> {
+        let keys = self.book_ids.range((account, AuctionId::ZERO)..(account + 1, AuctionId::ZERO));
+        keys.map(|(_, id)| id)
+    }
+
+    fn add_book(&mut self, id: AuctionId, book: &OpenBook) {
+        for (&account, bidder) in book.bidders.iter() {
+            self.add_bidder(id, account);
+            self.bidder_bids.add_count(account, bidder.count_bids().into());
+            self.add_early_withdrawals(account, bidder.count_early_withdrawals().into());
+        }
+    }
+
     pub fn add_early_withdrawals(&mut self, account: u32, change: i64) {
         self.early_withdrawals.add_count(account, change);
     }
@@ -91,8 +114,9 @@ impl Usage {
 
     /// Releases what the bidders of a book hold when it stops being open. If it `is_queued`, those
     /// with a bid in force keep their bids until [`Self::release_bidder`].
-    pub fn release_book(&mut self, book: &OpenBook, is_queued: bool) {
+    pub fn release_book(&mut self, id: AuctionId, book: &OpenBook, is_queued: bool) {
         for (&account, bidder) in book.bidders.iter() {
+            self.book_ids.remove(&(account, id));
             self.add_early_withdrawals(account, -i64::from(bidder.count_early_withdrawals()));
             if !is_queued || bidder.iter_bids().next().is_none() {
                 self.release_bidder(account, bidder);
@@ -118,6 +142,12 @@ impl Market {
         self.usage = self.compute_usage();
     }
 
+    /// Must be called after [`Self::restore_usage`].
+    pub fn restore_deferred_books(&mut self, deferred: DeferredBooks) {
+        deferred.books.iter().for_each(|(key, book)| self.usage.add_book(key.1, book));
+        self.deferred = deferred;
+    }
+
     /// Returns whether the counts are those that a validator restores from a snapshot.
     pub fn is_usage_consistent(&self) -> bool {
         self.usage == self.compute_usage()
@@ -132,9 +162,8 @@ impl Market {
                 usage.record_finish(auction);
             }
         }
-        for (&account, bidder) in self.open_books.values().flat_map(|book| book.bidders.iter()) {
-            usage.bidder_bids.add_count(account, bidder.count_bids().into());
-            usage.add_early_withdrawals(account, bidder.count_early_withdrawals().into());
+        for (key, book) in self.open_books.iter().chain(self.deferred.books.iter()) {
+            usage.add_book(key.1, book);
         }
         for participant in self.queue.iter().flat_map(|closed| closed.get_unsettled_participants())
         {

@@ -181,12 +181,13 @@ impl MarketExecution<'_> {
     /// repaid only if the balance covers all overdue loans, so that no lender is preferred.
     #[inline]
     pub fn get_withheld_cents(&self, sender_index: u32, operation: &Operation) -> u64 {
-        match self.market.get_reserved_cents(sender_index, self.time_ms) {
+        let reserved_cents = match self.market.get_reserved_cents(sender_index, self.time_ms) {
             0 => 0,
             reserved_cents => {
                 reserved_cents.saturating_sub(self.get_overdue_payment_cents(operation))
             }
-        }
+        };
+        reserved_cents.saturating_add(self.get_deferred_cents(sender_index))
     }
 
     #[cold]

@@ -287,14 +287,15 @@ impl MarketExecution<'_> {
                 || market.collection.expects_version_1_receipt(account, time_ms)
                 || market.is_auction_party(account, if is_short { time_ms } else { earlier_ms })
         };
-        if can_wait && has_other_debts {
+        let is_deferred = self.pending_index.deferred.has_bid_until(market, account, time_ms);
+        if (can_wait && has_other_debts) || is_deferred {
             round.network.postpone_account(account);
             return step_count;
         }
         *balances.get_balance_mut(account) -= cash_cents as u64;
         round.held_cents += cash_cents as u64;
         round.network.fund_account(account, cash_cents as u64, can_wait);
-        self.market.timeline.limits.add_funds(account, -(cash_cents as i128), time_ms);
+        self.market.record_funds(account, -(cash_cents as i128), time_ms);
         step_count
     }
 
@@ -313,7 +314,7 @@ impl MarketExecution<'_> {
             debts.record_arrears(&loan, payment.paid_cents - payment.principal_cents);
         }
         if has_payment {
-            self.record_payment(&mut loan, payment);
+            self.record_payment(&mut loan, payment, round.get_effective_time());
         }
         if is_maturing && !payment.is_final {
             self.record_default(&mut loan);

@@ -15,6 +15,7 @@
 //!
 //! An event waits only for earlier ones, so the earliest always finishes.
 
+mod deferred_bidders;
 mod pending;
 mod provisional_limits;
 mod receipts;
@@ -23,8 +24,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{RulesVersion, Timestamp};
 
 pub(super) use self::pending::{PendingAccounts, PendingIndex};
+pub(super) use self::provisional_limits::Correction;
 use self::provisional_limits::ProvisionalLimits;
-pub(super) use self::provisional_limits::{Correction, Corrections};
 use self::receipts::Receipts;
 use super::MarketExecution;
 use super::loans::AccruedLoan;
@@ -79,6 +80,11 @@ impl MarketExecution<'_> {
         }
         let min_time_ms = self.get_last_undecided_time();
         for &(account, cents) in balances_cents {
+            if !self.market.deferred.books.is_empty() {
+                let change_cents =
+                    i128::from(cents) - i128::from(*previous.get_balance_mut(account));
+                self.market.log_funds(account, change_cents, self.time_ms);
+            }
             if self.may_owe_before(account, self.time_ms.add_ms(1)) {
                 let previous_cents = *previous.get_balance_mut(account);
                 if cents > previous_cents {
@@ -120,6 +126,7 @@ impl MarketExecution<'_> {
             && loan.is_overdue_before(time_ms)
             && collection.auction_ids.contains_key(&loan.id.auction_id)
             && (self.has_event_before(borrower, time_ms)
+                || self.pending_index.deferred.has_bid_until(&self.market, borrower, time_ms)
                 || collection.debts.find_defaulter(borrower, 0).is_some())
     }
 

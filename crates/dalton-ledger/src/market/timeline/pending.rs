@@ -1,23 +1,59 @@
 //! Finds the accounts that are *pending* at a time: an unfinished event with an earlier effective
 //! time can still pay them or collect from them.
 
+use std::cell::OnceCell;
+
 use dalton_types::{AuctionId, Direction, RulesVersion, Timestamp};
 use foldhash::HashMap;
 
+use super::deferred_bidders::DeferredBidders;
 use crate::market::closing::ClosedAuction;
-use crate::market::{Market, MarketExecution};
+use crate::market::{LOANS_PER_BLOCK, Market, MarketExecution};
 
 /// The parties of the queued auctions and of the due loans of rules version 1. Each block derives it.
 #[derive(Default)]
 pub(in crate::market) struct PendingIndex {
-    /// By account, the first effective time at which a queued auction or its loans can pay it.
-    receipt_times_ms: HashMap<u32, Timestamp>,
+    /// By account, the first effective time at which a queued auction or its loans can pay it. It is
+    /// built on first use, because most blocks of a long settlement do not need it.
+    receipt_times_ms: OnceCell<FirstTimes>,
     /// By account, the first maturity of a queued auction in which it can borrow, if that is due.
-    debt_times_ms: HashMap<u32, Timestamp>,
+    debt_times_ms: FirstTimes,
     /// The last maturity of a queued auction that is due.
-    pub(super) last_maturity_ms: Option<Timestamp>,
+    pub last_maturity_ms: Option<Timestamp>,
     /// The maturities and auctions of the loans of rules version 1 whose first visit is due.
     version_1_keys: Vec<(Timestamp, AuctionId)>,
+    pub deferred: DeferredBidders,
+}
+
+#[derive(Default)]
+struct FirstTimes(HashMap<u32, Timestamp>);
+
+impl FirstTimes {
+    fn add_time(&mut self, account: u32, time_ms: Timestamp) {
+        let first_ms = self.0.entry(account).or_insert(time_ms);
+        *first_ms = time_ms.min(*first_ms);
+    }
+
+    fn add_bidders(&mut self, closed: &ClosedAuction, time_ms: Timestamp) {
+        let funded = closed.book.participants.iter().filter(|own| !own.is_unfunded);
+        funded.for_each(|own| self.add_time(own.account_index, time_ms));
+    }
+
+    /// What a lending bidder pays is not recorded, because its hold orders its awards.
+    fn add_recipients(&mut self, market: &Market, closed: &ClosedAuction, time_ms: Timestamp) {
+        let terms = &market.auctions[&closed.id].terms;
+        self.add_time(closed.auctioneer.index, terms.clearing.cutoff_ms);
+        if terms.clearing.direction == Direction::HighestRateFirst {
+            self.add_bidders(closed, terms.clearing.cutoff_ms);
+        } else if terms.maturity_ms <= time_ms {
+            self.add_bidders(closed, terms.maturity_ms);
+        }
+    }
+
+    #[inline]
+    fn has_time_until(&self, account: u32, last_ms: Timestamp) -> bool {
+        self.0.get(&account).is_some_and(|&first_ms| first_ms <= last_ms)
+    }
 }
 
 impl PendingIndex {
@@ -27,35 +63,40 @@ impl PendingIndex {
             market.get_loan_rules(id) == RulesVersion::V1
                 && market.loans.get_terms(id).is_some_and(|terms| terms.maturity_ms == due_ms)
         };
-        let version_1_keys = due_keys.filter(is_first_visit).collect();
+        let version_1_keys = due_keys.take(LOANS_PER_BLOCK).filter(is_first_visit).collect();
         let mut index = Self { version_1_keys, ..Self::default() };
         market.queue.iter().for_each(|closed| index.add_auction(market, closed, time_ms));
+        for (&key, book) in market.deferred.books.iter() {
+            index.deferred.add_book(market, key, book, time_ms);
+        }
         index
     }
 
-    /// What a lending bidder pays is not recorded, because its hold orders its awards.
+    /// Must be called again once the auction has its participants.
     pub fn add_auction(&mut self, market: &Market, closed: &ClosedAuction, time_ms: Timestamp) {
-        let terms = &market.auctions[&closed.id].terms;
-        let is_due = terms.maturity_ms <= time_ms;
-        self.last_maturity_ms = self.last_maturity_ms.max(is_due.then_some(terms.maturity_ms));
-        let mut add_party = |account: u32, is_borrower: bool| {
-            let record_time = |times_ms: &mut HashMap<u32, Timestamp>, time_ms: Timestamp| {
-                let first_ms = times_ms.entry(account).or_insert(time_ms);
-                *first_ms = time_ms.min(*first_ms);
-            };
-            let is_paid = is_borrower || account == closed.auctioneer.index;
-            let receipt_ms = if is_paid { terms.clearing.cutoff_ms } else { terms.maturity_ms };
-            record_time(&mut self.receipt_times_ms, receipt_ms);
-            if is_borrower && is_due {
-                record_time(&mut self.debt_times_ms, terms.maturity_ms);
-            }
-        };
-        let is_auctioneer_lending = terms.clearing.direction == Direction::HighestRateFirst;
-        add_party(closed.auctioneer.index, !is_auctioneer_lending);
-        if is_auctioneer_lending || is_due {
-            let funded = closed.book.participants.iter().filter(|own| !own.is_unfunded);
-            funded.for_each(|own| add_party(own.account_index, is_auctioneer_lending));
+        if let Some(receipt_times_ms) = self.receipt_times_ms.get_mut() {
+            receipt_times_ms.add_recipients(market, closed, time_ms);
         }
+        let terms = &market.auctions[&closed.id].terms;
+        if terms.maturity_ms <= time_ms {
+            self.last_maturity_ms = self.last_maturity_ms.max(Some(terms.maturity_ms));
+            match terms.clearing.direction {
+                Direction::HighestRateFirst => {
+                    self.debt_times_ms.add_bidders(closed, terms.maturity_ms)
+                }
+                Direction::LowestRateFirst => {
+                    self.debt_times_ms.add_time(closed.auctioneer.index, terms.maturity_ms)
+                }
+            }
+        }
+    }
+
+    fn get_receipt_times(&self, market: &Market, time_ms: Timestamp) -> &FirstTimes {
+        self.receipt_times_ms.get_or_init(|| {
+            let mut times_ms = FirstTimes::default();
+            market.queue.iter().for_each(|closed| times_ms.add_recipients(market, closed, time_ms));
+            times_ms
+        })
     }
 }
 
@@ -128,7 +169,8 @@ impl MarketExecution<'_> {
     /// Returns whether a queued auction can give the account a loan that is due by `last_ms`.
     #[inline]
     pub(in crate::market) fn may_borrow_until(&self, account: u32, last_ms: Timestamp) -> bool {
-        self.pending_index.debt_times_ms.get(&account).is_some_and(|&due_ms| due_ms <= last_ms)
+        self.pending_index.debt_times_ms.has_time_until(account, last_ms)
+            || self.pending_index.deferred.may_borrow_until(&self.market, account, last_ms)
     }
 
     /// Returns whether the account itself is a party to an unfinished event before `time_ms`.
@@ -136,8 +178,10 @@ impl MarketExecution<'_> {
         let (Market { collection, timeline, loans, .. }, index) =
             (&self.market, &self.pending_index);
         let mut version_1_keys = index.version_1_keys.iter().take_while(|key| key.0 < time_ms);
-        index.receipt_times_ms.get(&account).is_some_and(|&first_ms| first_ms < time_ms)
-            || collection.debts.has_active_loan(account, time_ms.subtract_ms(1))
+        let last_ms = time_ms.subtract_ms(1);
+        index.get_receipt_times(&self.market, self.time_ms).has_time_until(account, last_ms)
+            || index.deferred.has_bid_until(&self.market, account, last_ms)
+            || collection.debts.has_active_loan(account, last_ms)
             || timeline.receipts.has_receipt_before(account, time_ms)
             || collection.is_in_round_before(account, time_ms)
             || version_1_keys.any(|key| loans.has_party(key.1, account))

@@ -13,10 +13,7 @@ use crate::market::closing::{ClosedAuction, Participant};
 use crate::market::credit::ListId;
 use crate::market::holds::compute_required_cents;
 use crate::market::loans::AccruedLoan;
-use crate::market::{Market, MarketExecution};
-
-/// An auction's cutoff and id.
-type AuctionKey = (Timestamp, AuctionId);
+use crate::market::{AuctionKey, Market, MarketExecution};
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(in crate::market) struct Correction {
@@ -37,11 +34,10 @@ pub(in crate::market) struct ProvisionalLimits {
 }
 
 impl ProvisionalLimits {
-    pub fn add_auction(&mut self, key: AuctionKey, corrections: Corrections) {
-        if !corrections.is_empty() {
-            self.corrections.insert(key.1, corrections);
-            self.waiting_keys.insert(key, ());
-        }
+    /// Makes the auction wait, at least until the end of the block's collection.
+    pub fn add_auction(&mut self, key: AuctionKey) -> &mut Corrections {
+        self.waiting_keys.insert(key, ());
+        self.corrections.entry(key.1).or_default()
     }
 
     pub fn remove_auction(&mut self, key: AuctionKey) {
@@ -79,14 +75,21 @@ impl ProvisionalLimits {
         }
         is_edited
     }
-
-    /// Returns whether the funds of an auction have changed.
-    pub fn add_funds(&mut self, account: u32, cents: i128, time_ms: Timestamp) -> bool {
-        self.edit_corrections(account, time_ms, |_, correction| correction.funds_cents += cents)
-    }
 }
 
 impl Market {
+    /// Like [`Self::correct_funds`], but leaves the hold. Returns whether it needs another size.
+    pub(in crate::market) fn record_funds(
+        &mut self,
+        account: u32,
+        cents: i128,
+        time_ms: Timestamp,
+    ) -> bool {
+        self.log_funds(account, cents, time_ms);
+        let limits = &mut self.timeline.limits;
+        limits.edit_corrections(account, time_ms, |_, correction| correction.funds_cents += cents)
+    }
+
     /// Must be called after a payment with the effective time `time_ms` has changed the balance by
     /// `cents`, while no round has the account's cash.
     pub(in crate::market) fn correct_funds(
@@ -96,7 +99,7 @@ impl Market {
         time_ms: Timestamp,
         balances: &mut Balances<'_>,
     ) {
-        if self.timeline.limits.add_funds(account, cents, time_ms) {
+        if self.record_funds(account, cents, time_ms) {
             self.resize_hold(account, balances);
         }
     }
@@ -146,18 +149,21 @@ impl Market {
         Some(self.get_limits(&corrected, list))
     }
 
-    /// Returns the limits with which the auction is cleared, if the participant has a correction.
-    pub(in crate::market) fn find_corrected_limits(
+    /// Returns the limits with which rules version 3 clears the auction.
+    pub(in crate::market) fn get_corrected_limits(
         &self,
         id: AuctionId,
         participant: &Participant,
         list: Option<ListId>,
-    ) -> Option<BidderLimits> {
-        let limits = self.apply_correction(id, participant, list)?;
-        let funds_cents = participant.funds.zip(limits.funds_cents).map(|(claim, cents)| {
+    ) -> BidderLimits {
+        let limits = self
+            .apply_correction(id, participant, list)
+            .unwrap_or_else(|| self.get_limits(participant, list));
+        let claim = participant.funds.filter(|_| !participant.is_unfunded);
+        let funds_cents = claim.zip(limits.funds_cents).map(|(claim, cents)| {
             self.holds.limit_to_hold(participant.account_index, claim, cents)
         });
-        Some(BidderLimits { funds_cents, ..limits })
+        BidderLimits { funds_cents: funds_cents.or(limits.funds_cents), ..limits }
     }
 
     /// Returns the hold that the account's auctions with a cutoff up to `last_ms` need.
@@ -208,11 +214,18 @@ impl MarketExecution<'_> {
 
     fn list_decided_keys(&self) -> Vec<AuctionKey> {
         let (limits, mut cache) = (&self.market.timeline.limits, None::<PendingAccounts>);
-        let is_decided = |&(cutoff_ms, id): &AuctionKey| {
+        let is_decided = |&key @ (cutoff_ms, id): &AuctionKey| {
             cache.take_if(|pending| pending.time_ms != cutoff_ms);
             let pending = cache.get_or_insert_with(|| PendingAccounts::new(self, cutoff_ms));
-            !limits.corrections[&id].keys().any(|&account| pending.is_pending(self, account))
-                || self.may_wait_in_cycle(cutoff_ms)
+            let (deferred, accounts) = (&self.pending_index.deferred, &limits.corrections[&id]);
+            let is_deferred = self.market.deferred.books.contains_key(&key)
+                || (deferred.has_book_before(key)
+                    && accounts
+                        .keys()
+                        .any(|&account| deferred.has_bid_before(&self.market, account, key)));
+            !is_deferred
+                && (!accounts.keys().any(|&account| pending.is_pending(self, account))
+                    || self.may_wait_in_cycle(cutoff_ms))
         };
         limits.waiting_keys.keys().copied().filter(is_decided).collect()
     }

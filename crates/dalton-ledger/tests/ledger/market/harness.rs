@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use dalton_auction::{RecordedEvent, audit_auction};
+use dalton_ledger::CLOSED_BIDDERS_PER_BLOCK;
 use dalton_sealing::BidSealer;
 use dalton_sealing::testing::TestSealingKey;
 use dalton_types::testing::{INITIAL_BALANCE_CENTS, create_auction_terms, derive_key};
@@ -240,6 +241,34 @@ impl Harness {
         self.commit_unrecorded(0, indexes.clone().map(|index| create_registration(index, roles)));
         self.account_count = indexes.end;
         indexes
+    }
+
+    /// Registers enough accounts without funds to use up the closing budget of a block.
+    pub fn register_idle_bidders(&mut self) -> Vec<PublicKey> {
+        let keys = Vec::from_iter((1000..).take(CLOSED_BIDDERS_PER_BLOCK).map(get_key));
+        for &public_key in &keys {
+            self.queue_operation(
+                0,
+                Operation::RegisterAccount { public_key, roles: Roles::default() },
+            );
+        }
+        self.commit_after(1);
+        keys
+    }
+
+    /// Puts `bidders` into the auction's book with withdrawals, which need no settlement.
+    pub fn enlarge_book(&mut self, id: AuctionId, bidders: &[PublicKey]) {
+        let SealedAuction { summary, terms, .. } = self.get_auction(id);
+        for (bidder_list, keys) in terms.bidder_list.into_iter().cycle().zip(bidders.chunks(400)) {
+            let limits =
+                keys.iter().map(|&bidder| CreditLimit { bidder, limit_cents: 1 }).collect();
+            self.queue_from_key(
+                summary.auctioneer,
+                Operation::SetCreditLimits { bidder_list, limits },
+            );
+        }
+        bidders.iter().for_each(|&key| self.queue_from_key(key, create_withdrawal(id, 0, 0)));
+        assert_eq!(self.commit_after(1).pop(), Some(TransactionResult::WithdrawalBeforeBid));
     }
 
     pub fn register_auctioneer(&mut self) -> usize {

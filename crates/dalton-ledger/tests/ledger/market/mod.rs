@@ -2,6 +2,7 @@
 
 mod bidding;
 mod collection;
+mod deferred_books;
 mod funds;
 mod harness;
 mod key_reports;

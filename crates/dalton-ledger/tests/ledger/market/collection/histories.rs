@@ -195,6 +195,34 @@ impl Run<'_> {
         self.commit_keys(30, 1.0, generator);
     }
 
+    /// Enlarges most books, and adds as many large ones with an earlier cutoff.
+    fn defer_books(&mut self, seed: u64) {
+        let bidders = self.scenario.harness.register_idle_bidders();
+        for (&id, _) in self.auction_ids.iter().zip(seed..).filter(|(_, index)| index % 4 > 0) {
+            self.scenario.harness.enlarge_book(id, &bidders);
+        }
+        let terms = self
+            .scenario
+            .create_terms(Direction::LowestRateFirst, self.scenario.maturity_ms.subtract_ms(50));
+        for auction in &self.history.auctions {
+            let id = self.scenario.create_auction(MEMBERS[auction.auctioneer], terms);
+            self.scenario.harness.enlarge_book(id, &bidders);
+        }
+    }
+
+    fn queue_random_transactions(&mut self, generator: &mut Generator) {
+        let Scenario { harness, loan_ids, .. } = &mut self.scenario;
+        for sender in MEMBERS.into_iter().chain(MEMBERS).chain([TREASURY]) {
+            let recipient = MEMBERS[generator.random_range(0..5)];
+            harness.queue_operation(sender, create_transfer(recipient, generate_cents(generator)));
+        }
+        for (debt, &loan_id) in self.history.debts.iter().zip(&*loan_ids) {
+            let principal_cents = generator.random_bool(0.7).then_some(500);
+            harness
+                .queue_operation(debt.borrower, Operation::RepayLoan { loan_id, principal_cents });
+        }
+    }
+
     fn read_outcome(&self) -> Outcome {
         let harness = &self.scenario.harness;
         assert_eq!(harness.fixture.ledger.sum_auction_held_cents(), 0);
@@ -264,6 +292,12 @@ fn outage_matches_the_reference_model() {
     (0..SEED_COUNT).for_each(|seed| check_against_model(seed, Schedule::Outage, 0));
 }
 
+/// In this history a loan that a bidder has made frees the credit with which it borrows.
+#[test]
+fn credit_that_both_directions_share_matches_the_reference_model() {
+    check_against_model(1287, Schedule::Outage, 0);
+}
+
 #[test]
 fn late_opening_keys_match_the_reference_model() {
     (0..SEED_COUNT).for_each(|seed| check_against_model(seed, Schedule::Random, 0));
@@ -277,6 +311,44 @@ fn round_that_spans_later_cutoffs_matches_the_reference_model() {
             Schedule::Random,
             430 + seed as usize % 30 + 512 * (seed as usize % 4),
         );
+    }
+}
+
+/// Each block visits one of the large books, so they are deferred past later ticks and small books.
+#[test]
+fn deferred_books_match_the_reference_model() {
+    for seed in 0..SEED_COUNT / 10 {
+        let history = History::generate(seed, 0);
+        let mut run = history.start_run(RulesVersion::CURRENT, 0);
+        run.defer_books(seed);
+        run.commit_ticks(Schedule::Random, seed, None);
+        run.check_outcome(
+            &compute_expected_outcome(&history, &run.auction_ids),
+            seed,
+            Schedule::Random,
+        );
+    }
+}
+
+#[test]
+fn transactions_after_the_cutoffs_change_no_award() {
+    for seed in (0..SEED_COUNT).map(|index| 2 * index) {
+        let (history, generator) =
+            (History::generate(seed, 0), &mut Generator::seed_from_u64(!seed));
+        let mut run =
+            history.start_run(RulesVersion::CURRENT, if seed % 7 == 0 { 1000 } else { 0 });
+        if seed % 17 == 0 {
+            run.defer_books(seed);
+        }
+        run.queue_random_transactions(generator);
+        run.scenario.harness.commit_at(run.scenario.maturity_ms.add_ms(TICK_COUNT * TICK_MS - 400));
+        for _ in 0..20 {
+            run.queue_random_transactions(generator);
+            run.commit_keys(1, 0.2, generator);
+        }
+        run.commit_keys(30, 1.0, generator);
+        let expected = compute_expected_outcome(&history, &run.auction_ids);
+        assert_eq!(run.read_outcome().awards_cents, expected.awards_cents, "seed {seed}");
     }
 }
 

@@ -157,3 +157,29 @@ fn repayment_of_0_is_invalid_also_if_only_interest_is_owed() {
         assert_eq!(scenario.harness.commit_after(1), expected);
     }
 }
+
+/// The older loan is paid after the block's collection step, because an earlier round precedes it.
+#[test]
+fn version_1_receipt_pays_arrears_and_funds_a_bid_after_an_outage() {
+    let mut harness = Harness::with_rules(RulesVersion::V1);
+    harness.set_credit_limit(TREASURY, 1000);
+    let terms = harness.create_lending_terms();
+    let auction_id = harness.create_auction(terms);
+    harness.queue_bid(auction_id, TREASURY, 0, 1000, 0);
+    harness.close_auction(auction_id);
+    harness.settle_auction(auction_id);
+    harness.fixture.rules_version = RulesVersion::CURRENT;
+
+    let (debts, earlier_ms) =
+        ([create_debt(AUCTIONEER, MEMBERS[0], 300)], terms.maturity_ms.subtract_ms(1));
+    let mut scenario = Scenario::from_harness(harness, earlier_ms, &debts, [0; 5]);
+    let terms = scenario.create_terms(LowestRateFirst, terms.maturity_ms.add_ms(1));
+    let id = scenario.create_auction(MEMBERS[1], terms);
+    scenario.harness.queue_bid(id, AUCTIONEER, 0, 700, 0);
+    scenario.harness.commit_operation(AUCTIONEER, create_transfer(TREASURY, 999_300));
+    scenario.harness.commit_at(terms.clearing.cutoff_ms);
+    scenario.commit_blocks(2);
+    assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid], 1));
+    scenario.harness.settle_auction(id);
+    assert_eq!(scenario.harness.list_settlements(id)[0].limits.funds_cents, Some(700));
+}

@@ -1,0 +1,148 @@
+//! The budget of closing. A deferred book gives its bidders the limits that they had at the cutoff.
+
+use dalton_types::TransactionResult::*;
+use dalton_types::*;
+
+use super::harness::*;
+use super::opening::check_replay;
+use crate::fixture::*;
+
+/// Returns the ids in queue order. Each book uses the budget of one block.
+fn create_large_books<const COUNT: usize>(
+    harness: &mut Harness,
+    terms: AuctionTerms,
+) -> [AuctionId; COUNT] {
+    let bidders = harness.register_idle_bidders();
+    let mut ids = [(); COUNT].map(|()| harness.create_auction(terms));
+    ids.iter().for_each(|&id| harness.enlarge_book(id, &bidders));
+    ids.sort();
+    ids
+}
+
+fn commit_cutoff(harness: &mut Harness, terms: AuctionTerms) -> Vec<TransactionResult> {
+    harness.commit_after(terms.clearing.cutoff_ms.get_ms_since(harness.fixture.get_time_after(0)))
+}
+
+fn settle_and_list_limits(harness: &mut Harness, ids: &[AuctionId]) -> Vec<BidderLimits> {
+    ids.iter().for_each(|&id| _ = harness.settle_auction(id));
+    let settlements = ids.iter().flat_map(|&id| harness.list_settlements(id));
+    settlements.map(|settlement| settlement.limits).collect()
+}
+
+#[test]
+fn each_block_visits_one_large_book_and_another_auctioneer_does_not_wait() {
+    let mut harness = Harness::with_snapshot_interval(1024);
+    let (other, mut terms) = (harness.register_auctioneer(), harness.create_terms());
+    terms.clearing.offering_cents = 1000;
+    let ids: [_; 6] = create_large_books(&mut harness, terms);
+    ids.iter().for_each(|&id| harness.queue_bid(id, 1, 0, 1000, 0));
+    terms.clearing.cutoff_ms.0 += INTERVAL_MS;
+    let other_id = harness.create_auction_as(other, terms);
+    harness.queue_bid(other_id, 2, 0, 1000, 0);
+    harness.close_auction(ids[0]);
+    assert!(ids.iter().all(|&id| harness.get_auction(id).phase == AuctionPhase::Closed));
+    assert_eq!(harness.list_balances()[1], 999_000);
+    harness.commit_after(INTERVAL_MS);
+    ids.iter().for_each(|&id| harness.queue_opening_key(id));
+    assert_eq!(harness.settle_auction(other_id).total_awarded_cents, 1000);
+    assert_eq!(harness.list_balances()[1], 996_000);
+    assert_eq!(harness.settle_auction(ids[5]).total_awarded_cents, 1000);
+}
+
+#[test]
+fn bidder_of_a_deferred_book_can_neither_remove_nor_add_funds() {
+    let mut harness = Harness::new();
+    let terms = harness.create_terms();
+    let ids: [_; 4] = create_large_books(&mut harness, terms);
+    harness.queue_bid(ids[3], 1, 0, 900_000, 50);
+    harness.queue_bid(ids[3], 2, 0, 1_200_000, 0);
+    // The snapshot after the closing block has deferred books and logged changes.
+    while harness.fixture.ledger.get_height().0 < 2 * SNAPSHOT_INTERVAL_BLOCKS - 1 {
+        harness.commit_after(1);
+    }
+    harness.queue_operation(1, create_transfer(2, 400_001));
+    harness.queue_operation(1, create_transfer(2, 400_000));
+    assert_eq!(commit_cutoff(&mut harness, terms), [InsufficientFunds, Applied]);
+    let limits = settle_and_list_limits(&mut harness, &ids);
+    assert!(limits.iter().map(|limits| limits.funds_cents).eq([Some(1_000_000); 2]));
+    assert_eq!(harness.list_balances(), [1_600_000, 0, 1_400_000, 1_000_000]);
+    check_replay(&harness, 2, true, 0);
+}
+
+#[test]
+fn new_limits_and_repayments_do_not_change_the_credit_in_a_deferred_book() {
+    let mut harness = Harness::new();
+    (1..4).for_each(|bidder| harness.set_credit_limit(bidder, 5000));
+    let auction_id = harness.create_auction(harness.create_lending_terms());
+    harness.queue_bid(auction_id, 1, 0, 2000, 0);
+    harness.close_auction(auction_id);
+    harness.settle_auction(auction_id);
+    let mut terms = harness.create_lending_terms();
+    terms.clearing.offering_cents = 100_000;
+    let ids: [_; 4] = create_large_books(&mut harness, terms);
+    (1..4).for_each(|bidder| harness.queue_bid(ids[3], bidder, 0, 1000, 0));
+    harness.close_auction(ids[0]);
+    harness.queue_operation(
+        1,
+        Operation::RepayLoan { loan_id: LoanId { auction_id, index: 0 }, principal_cents: None },
+    );
+    harness.set_credit_limit(2, 0);
+    harness.set_credit_limit(3, 9000);
+    let limits = settle_and_list_limits(&mut harness, &ids);
+    assert!(limits.iter().map(|limits| limits.credit_cents).eq([3000, 5000, 5000].map(Some)));
+}
+
+#[test]
+fn later_auction_that_is_visited_first_keeps_its_hold_and_draws_second() {
+    let mut harness = Harness::new();
+    let (other, terms) = (harness.register_auctioneer(), harness.create_terms());
+    let ids: [_; 3] = create_large_books(&mut harness, terms);
+    let mut later_terms = terms;
+    later_terms.clearing.cutoff_ms.0 += INTERVAL_MS;
+    let later_id = harness.create_auction_as(other, later_terms);
+    [ids[2], later_id].into_iter().for_each(|id| harness.queue_bid(id, 1, 0, 600_000, 0));
+    harness.commit_after(1);
+    harness.queue_operation(2, create_transfer(1, 200_000));
+    commit_cutoff(&mut harness, terms);
+    commit_cutoff(&mut harness, later_terms);
+    harness.queue_opening_key(later_id);
+    for _ in 0..4 {
+        assert_eq!(harness.commit_operation(1, create_transfer(2, 1)), InsufficientFunds);
+    }
+    let limits = settle_and_list_limits(&mut harness, &[&ids[..], &[later_id]].concat());
+    assert!(limits.iter().map(|limits| limits.funds_cents).eq([1_000_000, 600_000].map(Some)));
+}
+
+#[test]
+fn deferred_book_of_a_voided_auction_withholds_nothing() {
+    let mut harness = Harness::new();
+    let terms = AuctionTerms { outage_rule: OutageRule::Void, ..harness.create_terms() };
+    let ids: [_; 3] = create_large_books(&mut harness, terms);
+    harness.queue_bid(ids[2], 1, 0, 1000, 0);
+    while harness.fixture.ledger.get_height().0 < 2 * SNAPSHOT_INTERVAL_BLOCKS - 1 {
+        harness.commit_after(1);
+    }
+    harness.queue_operation(1, create_transfer(2, 1_000_000));
+    assert_eq!(commit_cutoff(&mut harness, terms), [Applied]);
+    assert!(ids.iter().all(|&id| harness.get_auction(id).is_finished()));
+    (0..SNAPSHOT_INTERVAL_BLOCKS).for_each(|_| drop(harness.commit_after(1)));
+    check_replay(&harness, 0, true, 0);
+}
+
+/// The budget counts whole books, so a block's work still grows with the bidders of one auction.
+#[test]
+#[should_panic(expected = "the closing block visits more than CLOSED_BIDDERS_PER_BLOCK bidders")]
+fn known_issue_one_book_can_exceed_the_closing_budget() {
+    let mut harness = Harness::with_snapshot_interval(1024);
+    let terms = harness.create_terms();
+    let [id] = create_large_books(&mut harness, terms);
+    let last_bidder = harness.register_accounts(1, Roles::default()).start;
+    harness.queue_operation(1, create_transfer(last_bidder, 1000));
+    harness.queue_bid(id, last_bidder, 0, 1000, 0);
+    harness.close_auction(id);
+    let held_cents = harness.fixture.ledger.sum_auction_held_cents();
+    assert_eq!(
+        held_cents, 0,
+        "the closing block visits more than CLOSED_BIDDERS_PER_BLOCK bidders"
+    );
+}

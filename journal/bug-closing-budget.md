@@ -1,0 +1,39 @@
+# Closing many large books stopped commits
+
+## How it showed
+
+An independent model tester placed 1.48 million bids in 256 auctions with one cutoff, within the limits. Commits paused for 3 to 5 s, and up to 8 of 8 unrelated
+auctions were voided because their closes were missed.
+
+## Cause
+
+The closing block visited every bidder of every book, to fix its funds and credit before any later transaction.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| A faster visit | The work would still grow with the books |
+| Fewer bids per cutoff | It narrows the limits, and an outage joins cutoffs anyway |
+| Visit a bidder when something first touches its account | A transfer of 1 cent would force hundreds of visits |
+
+These were rejected on paper.
+
+## Fix
+
+Under rules version 3 a block starts on no further book after 16,384 bidders (`market/deferred_books.rs`). For the bidders of a deferred book the ledger withholds what the
+auction could hold, postpones their payments, and logs later changes to their funds and credit, which the visit undoes. In the tester's case the longest gap
+was then 556 ms on a loaded host, and no auction was voided.
+
+## Cost
+
+- Until its book is visited, a lender cannot spend money that arrives meanwhile, up to what it could lend there.
+- An index of 36 bytes per bidder and open auction.
+
+The budget counts whole books, and clearing one has none. A single auction with hundreds of thousands of registered bidders therefore still makes a long block, at about 1 µs each for the visit.
+Splitting a book needs half-visited participants in every reader of the queue, and was not attempted.
+
+## Tests
+
+`each_block_visits_one_large_book_and_another_auctioneer_does_not_wait` fails without the budget. Three more tests in `market/deferred_books.rs` and
+`transactions_after_the_cutoffs_change_no_award` fail without the logs. `known_issue_one_book_can_exceed_the_closing_budget` shows what remains.
