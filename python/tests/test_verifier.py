@@ -200,7 +200,9 @@ def test_retired_validators_certify_only_their_term() -> None:
         with pytest.raises(VerificationError, match="beyond the term"):
             verifier.verify_block(FIRST.certify_header(header), 0)
     fork = replace(FIRST.configuration, number=1)
-    header = FIRST.create_header(height=2, time_ms=1, next_configuration_hash=hash_value(fork))
+    header = FIRST.create_header(
+        height=2, time_ms=1, next_configuration_hash=hash_value(fork), ends_epoch=True
+    )
     with pytest.raises(VerificationError, match="differs from the one verified"):
         verifier.add_proofs(
             [replace(PROOF, block=FIRST.certify_header(header), configuration=fork)]
@@ -213,3 +215,12 @@ def test_statements_of_replaced_keys_stop_counting() -> None:
     assert cluster.is_attested(signers)
     cluster.verifier.add_proofs([PROOF])
     assert not cluster.is_attested(signers)
+
+
+def test_configuration_proof_must_end_its_epoch() -> None:
+    validators, successor = ValidatorSet(), ValidatorSet(number=1).configuration
+    proof = validators.prove_successor(successor)
+    block = validators.certify_header(replace(proof.block.header, ends_epoch=False))
+    with pytest.raises(VerificationError, match="not of configuration 1"):
+        Verifier(validators.genesis).add_proofs([replace(proof, block=block)])
+    Verifier(validators.genesis).add_proofs([proof])

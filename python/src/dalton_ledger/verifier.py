@@ -171,6 +171,7 @@ class Verifier:
             successor = proof.configuration
             require(
                 proof.block.header.next_configuration_hash == hash_value(successor)
+                and proof.block.header.ends_epoch
                 and successor.number == number + 1,
                 f"the proof is not of configuration {number + 1}",
             )
