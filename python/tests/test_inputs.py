@@ -146,3 +146,16 @@ def test_the_noncompetitive_limit_covers_a_bidders_total_if_the_terms_have_a_tot
     terms = create_terms(1000, noncompetitive_limit_cents=10_000, noncompetitive_total_cents=90_000)
     with pytest.raises(FormatError, match="noncompetitive bids total 20000 cents"):
         check_bids(terms.clearing, bids)
+
+
+@pytest.mark.parametrize("amount_cents", [250050.0, True, Decimal("1.5"), "1"])
+def test_only_an_integer_amount_is_formatted(amount_cents: Any) -> None:
+    with pytest.raises(FormatError, match="amount_cents"):
+        format_amount(amount_cents)
+
+
+def test_bid_version_leaves_room_for_a_withdrawal() -> None:
+    terms = create_terms(1000).clearing
+    check_bids(terms, [Bid(amount_cents=10_000, rate_ppm=0, version=2**32 - 2)])
+    with pytest.raises(FormatError, match="could not be withdrawn"):
+        check_bids(terms, [Bid(amount_cents=10_000, rate_ppm=0, version=2**32 - 1)])

@@ -3,6 +3,7 @@
 import re
 from decimal import Decimal
 from fractions import Fraction
+from numbers import Integral
 
 from .codec import UINT64, Integer, create_error
 
@@ -45,5 +46,7 @@ def parse_rate(rate: str) -> int:
 
 def format_amount(amount_cents: int) -> str:
     """Returns text such as `25,000.00`."""
+    if not isinstance(amount_cents, Integral) or isinstance(amount_cents, bool):
+        raise create_error("amount_cents as an int", amount_cents)
     units, cents = divmod(abs(amount_cents), 100)
     return f"{'-' if amount_cents < 0 else ''}{units:,}.{cents:02}"

@@ -11,6 +11,8 @@ from .errors import FormatError
 from .operations import SubmitBid
 
 PLAINTEXT_BYTES = 32
+# A withdrawal needs a greater version than its bid.
+MAX_BID_VERSION = 2**32 - 2
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -64,6 +66,11 @@ def check_bids(terms: ClearingTerms, bids: Sequence[Bid]) -> None:
             continue
         if bid.bid_id in bid_ids:
             violations.append(f"bids[{index}]: bid_id {bid.bid_id} is repeated")
+        elif bid.version > MAX_BID_VERSION:
+            violations.append(
+                f"bids[{index}]: version {bid.version} exceeds {MAX_BID_VERSION}, "
+                "so the bid could not be withdrawn"
+            )
         elif violation := find_violation(terms, bid):
             violations.append(f"bids[{index}]: {violation}")
         bid_ids.add(bid.bid_id)
