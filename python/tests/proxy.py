@@ -1,6 +1,7 @@
 """A lying node: a loopback proxy that rewrites a real validator's answers."""
 
 import json
+import socket
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
@@ -51,6 +52,18 @@ class Reply:
 Behaviour = Callable[[Request], Reply]
 
 
+class ProxyServer(ThreadingHTTPServer):
+    # The default of 5 drops connections of concurrent lookups.
+    request_queue_size = 256
+
+
+@contextmanager
+def create_frozen_node(validator: int | None) -> Iterator[Endpoint]:
+    """The kernel accepts its connections, and nothing reads them."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        yield Endpoint(validator, f"http://127.0.0.1:{listener.getsockname()[1]}")
+
+
 @contextmanager
 def start_proxy(upstream: Endpoint, prefix: str, behaviour: Behaviour) -> Iterator[Endpoint]:
     """Applies `behaviour` to the paths that start with `prefix`, of which there must be one."""
@@ -80,7 +93,7 @@ def start_proxy(upstream: Endpoint, prefix: str, behaviour: Behaviour) -> Iterat
         def log_message(self, *arguments: object) -> None:
             pass
 
-    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+    with ProxyServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
         try:
             yield Endpoint(upstream.validator, f"http://127.0.0.1:{server.server_port}")

@@ -1,5 +1,6 @@
 """Withdrawals of unknown ids, and bids that are sealed long before they are sent."""
 
+import gc
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -174,3 +175,39 @@ def test_transfer_avoids_a_distant_first_endpoint(cluster: Cluster) -> None:
         client.get_height()
         client.send_transfer(cluster.bob, cluster.bob.public_key, amount_cents=1)
     assert "/v1/submissions" not in paths
+
+
+def test_stored_bytes_of_a_renewed_bid_give_its_position(cluster: Cluster, client: Client) -> None:
+    key, auction_id = cluster.alice, cluster.create_auction(client, DAY_MS)
+    send_at_ms = client.get_time_ms() - 600_000
+    sent, unsent = (
+        client.seal_bids(key, auction_id, [BID], send_at_ms=send_at_ms)[0] for _ in range(2)
+    )
+    with Client.from_files(cluster.genesis_file) as new_client:
+        assert new_client.submit_transactions([unsent]) == [Expired()]
+        original = client.execute_transaction(sent)
+        resubmitted = new_client.execute_transaction(Transaction.from_bytes(sent.encoding))
+        assert resubmitted.certificate.inclusion == original.certificate.inclusion
+        # It has the same bid_id and version, but is not the bid in force.
+        assert new_client.submit_transactions([unsent]) == [Expired()]
+
+
+def test_sealing_client_returns_the_position_that_another_client_obtained(
+    cluster: Cluster, client: Client
+) -> None:
+    auction_id = cluster.create_auction(client, 10_000)
+    send_at_ms = client.get_time_ms() - 101_000
+    (sealed,) = client.seal_bids(cluster.alice, auction_id, [BID], send_at_ms=send_at_ms)
+    with Client.from_files(cluster.genesis_file) as other_client:
+        original = other_client.execute_transaction(sealed)
+    client.wait_for_result(auction_id)
+    assert (
+        client.execute_transaction(sealed).certificate.inclusion == original.certificate.inclusion
+    )
+
+
+def test_early_bid_is_submittable_from_its_encoding_alone(cluster: Cluster, client: Client) -> None:
+    auction_id, send_at_ms = cluster.create_auction(client, DAY_MS), client.get_time_ms() - 600_000
+    encoding = client.seal_bids(cluster.alice, auction_id, [BID], send_at_ms=send_at_ms)[0].encoding
+    gc.collect()
+    assert client.execute_transaction(Transaction.from_bytes(encoding)).result == "bid_in_time"

@@ -8,6 +8,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from typing import Any
@@ -30,7 +31,7 @@ from dalton_ledger.operations import Transfer
 from dalton_ledger.verifier import MerkleTree, verify_path
 
 from .cluster import Cluster, run_dalton, start_cluster
-from .proxy import EQUAL_ROUND_TRIPS_S, Behaviour, Reply, Request, start_proxy
+from .proxy import EQUAL_ROUND_TRIPS_S, Behaviour, Reply, Request, create_frozen_node, start_proxy
 
 NOT_RETAINED = Reply({"error": {"code": "not_retained", "message": ""}}, 410)
 
@@ -120,18 +121,19 @@ def history(tmp_path_factory: pytest.TempPathFactory) -> Iterator[History]:
         yield History(cluster, sent[0], certified, unsent)
 
 
+def deny_history(request: Request) -> Reply:
+    if request.body:
+        refusal = {"status": "failed", "error": {"code": "unavailable", "message": ""}}
+        outcomes = [refusal] * len(json.loads(request.body)["transactions"])
+        return Reply({"configurations": [], "blocks": [], "outcomes": outcomes})
+    is_history = request.path.startswith(("/v1/transactions", "/v1/blocks", "/v1/stream"))
+    return NOT_RETAINED if is_history else request.forward()
+
+
 @contextmanager
 def connect_after_pruning(
     history: History, *archives: Endpoint, timeout_s: float = 60
 ) -> Iterator[Client]:
-    def deny_history(request: Request) -> Reply:
-        if request.body:
-            refusal = {"status": "failed", "error": {"code": "unavailable", "message": ""}}
-            outcomes = [refusal] * len(json.loads(request.body)["transactions"])
-            return Reply({"configurations": [], "blocks": [], "outcomes": outcomes})
-        is_history = request.path.startswith(("/v1/transactions", "/v1/blocks", "/v1/stream"))
-        return NOT_RETAINED if is_history else request.forward()
-
     with (
         start_proxy(history.cluster.endpoints[0], "/v1/", deny_history) as validator,
         Client(history.cluster.genesis, [validator, *archives], timeout_s=timeout_s) as client,
@@ -209,3 +211,85 @@ def test_merkle_paths_lead_to_the_root(leaf_count: int) -> None:
     tree = MerkleTree(leaves)
     for index, leaf in enumerate(leaves):
         verify_path(leaf, index, leaf_count, tree.get_path(index), tree.get_root())
+
+
+def test_large_pruned_resubmission_needs_few_lookups_at_validators(history: History) -> None:
+    cluster, body, paths = history.cluster, history.unsent.body, list[str]()
+    unsent = [
+        Transaction.sign(cluster.alice, body.chain_id, body.operation, body.expiry_ms - index)
+        for index in range(500)
+    ]
+
+    def record_path(request: Request) -> Reply:
+        paths.append(request.path)
+        return deny_history(request)
+
+    with (
+        start_proxy(cluster.endpoints[0], "/v1/", record_path) as validator,
+        Client(cluster.genesis, [validator, cluster.endpoints[1]]) as client,
+    ):
+        committed, *outcomes = client.submit_transactions([history.committed, *unsent])
+    assert isinstance(committed, Committed)
+    assert outcomes == [Expired()] * len(unsent)
+    assert len({path for path in paths if path.startswith("/v1/transactions")}) < 100
+
+
+def test_frozen_archive_does_not_extend_the_timeout(
+    history: History, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(lookup, "ARCHIVE_TIMEOUT_S", 3600)
+    with (
+        ThreadPoolExecutor() as executor,
+        create_frozen_node(None) as archive,
+        connect_after_pruning(history, archive, timeout_s=2) as client,
+    ):
+        call = executor.submit(client.get_transaction, history.unsent.id)
+        assert isinstance(call.exception(timeout=40), UnavailableError)
+
+
+def test_lookup_leaves_a_frozen_archive(history: History, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(lookup, "ARCHIVE_TIMEOUT_S", 3600)
+    with (
+        ThreadPoolExecutor() as executor,
+        create_frozen_node(None) as frozen,
+        connect_after_pruning(history, frozen, history.cluster.endpoints[1]) as client,
+    ):
+        assert executor.submit(client.get_transaction, history.unsent.id).result(60) == Expired()
+
+
+def test_scan_continues_where_the_previous_call_timed_out(history: History) -> None:
+    remaining_block_count = 0
+
+    def limit_blocks(block: Any) -> Any:
+        nonlocal remaining_block_count
+        remaining_block_count -= 1
+        return block if remaining_block_count >= 0 else {}
+
+    with (
+        start_proxy(
+            history.cluster.endpoints[1], "/v1/", create_lying_archive(limit_blocks)
+        ) as archive,
+        connect_after_pruning(history, archive, timeout_s=2) as client,
+    ):
+        outcomes: list[object] = []
+        while Expired() not in outcomes:
+            assert len(outcomes) < 40, outcomes[-1]
+            # The first call cannot finish, because block 1 precedes the expiry.
+            remaining_block_count = 20 if outcomes else 1
+            outcomes += client.submit_transactions([history.unsent])
+        assert isinstance(outcomes[0], Undetermined)
+        # The scan for another id has passed this one's block.
+        remaining_block_count = sys.maxsize
+        assert client.submit_transactions([history.committed]) != [Expired()]
+
+
+def test_stream_reaches_an_archive_behind_64_validators(history: History) -> None:
+    cluster, height = history.cluster, history.certified.height
+    with start_proxy(cluster.endpoints[0], "/v1/stream", deny_history) as proxy:
+        validators = [Endpoint(index, proxy.address) for index in range(64)]
+        endpoints, round_trips_s = (
+            [*validators, cluster.endpoints[1]],
+            dict.fromkeys(range(64), 0.4),
+        )
+        with Client(cluster.genesis, endpoints, round_trips_s=round_trips_s) as client:
+            assert next(client.stream_blocks(height)).header.height == height

@@ -1,17 +1,15 @@
 """What a client remembers of auctions, and of the bids that it has sealed and sent."""
 
 import threading
-import weakref
 from collections.abc import Callable, Iterable, Iterator
 
 from .auctions import SealedAuction
 from .crypto import PrivateKey
 from .operations import SubmitBid
+from .renewal import compute_copy_index, derive_copy
 from .transactions import Transaction
 
-# A transaction lives for at most 120 s. The difference covers the error of the cluster's time.
-BID_LIFETIME_MS = 115_000
-MIN_REMAINING_LIFETIME_MS = 15_000
+MAX_SEALED_BID_COUNT = 1 << 20
 MAX_SENT_BID_COUNT = 65_536
 MAX_AUCTION_COUNT = 4_096
 
@@ -29,9 +27,10 @@ class BidRegistry:
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        # A sealed bid maps to its sender's key until its first submission. If it was signed again
-        # then, it maps to that transaction, so that every later submission sends the same bytes.
-        self._sealed = weakref.WeakKeyDictionary[Transaction, PrivateKey | Transaction]()
+        # By id, the sender's key of each sealed bid until its first submission, oldest first.
+        self._sealed: dict[bytes, PrivateKey] = {}
+        # By id, the copy that was signed then, so that every later submission sends the same bytes.
+        self._renewed: dict[bytes, Transaction] = {}
         # The auction id, bidder and bid id of each bid that may have committed or may still,
         # oldest first, with the number of its submissions that have not failed.
         self._sent: dict[BidKey, int] = {}
@@ -51,28 +50,24 @@ class BidRegistry:
 
     def record_sealed(self, key: PrivateKey, transactions: Iterable[Transaction]) -> None:
         with self._lock:
-            self._sealed.update(dict.fromkeys(transactions, key))
+            for transaction in transactions:
+                self._sealed[transaction.id] = key
+                if len(self._sealed) > MAX_SEALED_BID_COUNT:
+                    del self._sealed[next(iter(self._sealed))]
 
     def renew_bid(self, transaction: Transaction, get_time_ms: Callable[[], int]) -> Transaction:
-        """Returns the transaction to send: a new one for an unsent bid near or past its expiry.
-
-        The ledger accepts each version of a bid once, so the two cannot both take effect.
-        """
-        body = transaction.body
-        if not isinstance(body.operation, SubmitBid) or transaction not in self._sealed:
-            return transaction
-        time_ms = get_time_ms()
+        """Returns the transaction to send: a later copy of an unsent bid near or past expiry."""
         with self._lock:
-            entry = self._sealed.get(transaction, transaction)
-            if isinstance(entry, Transaction):
-                return entry
-            if body.expiry_ms - time_ms >= MIN_REMAINING_LIFETIME_MS:
-                del self._sealed[transaction]
-                return transaction
-            expiry_ms = time_ms + BID_LIFETIME_MS
-            renewed = Transaction.sign(entry, body.chain_id, body.operation, expiry_ms)
-            self._sealed[transaction] = renewed
-            return renewed
+            if transaction.id not in self._sealed:
+                return self._renewed.get(transaction.id, transaction)
+        index = compute_copy_index(transaction.body, get_time_ms())
+        with self._lock:
+            if (key := self._sealed.pop(transaction.id, None)) and index > 0:
+                body = derive_copy(transaction.body, index)
+                self._renewed[transaction.id] = Transaction.sign_body(key, body)
+                if len(self._renewed) > MAX_SENT_BID_COUNT:
+                    del self._renewed[next(iter(self._renewed))]
+            return self._renewed.get(transaction.id, transaction)
 
     def record_sent(self, transactions: Iterable[Transaction]) -> None:
         with self._lock:

@@ -5,26 +5,26 @@ import ssl
 import time
 import weakref
 from collections.abc import Callable, Generator, Iterable, Mapping
-from contextlib import closing
 from functools import partial
 from pathlib import Path
 from typing import Self, TypeVar
 
 from . import state
+from .auction_lookup import AuctionLookup
 from .auctions import AuctionTerms, BidderSettlement, Open, SealedAuction, Settled, Voided
-from .bid_registry import BID_LIFETIME_MS, BidRegistry
+from .bid_registry import BidRegistry
 from .bids import Bid, OpenBid, seal_bids
 from .chain import Account, Genesis
-from .clock import MAX_COARSE_AGE_S, ClusterClock
+from .clock import ClusterClock
 from .cluster import Cluster, check_endpoints
 from .codec import UINT64, Bytes
 from .crypto import PrivateKey
 from .dispatcher import logger
 from .errors import DaltonError, FormatError, NotFoundError
 from .files import Endpoint, FilePath, load_endpoints, load_genesis
-from .history import Block, BlockStream, Certified, fetch_event
+from .history import Block, BlockStream, Certified
 from .loans import Loan, LoanId
-from .lookup import TransactionLookup
+from .lookup import StatusSearch
 from .operations import CreateAuction, Operation, RepayLoan, Transfer, WithdrawBid
 from .outcomes import (
     Committed,
@@ -34,7 +34,9 @@ from .outcomes import (
     SubmissionInterrupt,
     TransactionError,
     describe_interruption,
+    is_failure,
 )
+from .renewal import BID_LIFETIME_MS, sign_renewable_bid
 from .runner import Runner
 from .submission import submit_transactions
 from .transactions import Transaction
@@ -43,6 +45,8 @@ from .verifier import MAX_LIFETIME_MS, Verifier
 T = TypeVar("T")
 DEFAULT_LIFETIME_MS = 30_000
 MIN_POLL_INTERVAL_S, MAX_POLL_INTERVAL_S = 0.1, 10.0
+# With a shorter `timeout_s`, such as 0, `wait_for_result` can still fetch a result that exists.
+MIN_RESULT_TIMEOUT_S = 2.0
 
 
 class Client:
@@ -143,12 +147,13 @@ class Client:
             logger.info("submitting transaction %s", transaction.id.hex())
         self._bids.record_sent(sent)
         try:
-            outcomes = self._runner.run(submit_transactions(self._cluster, sent, deadline, fanout))
+            outcomes = self._runner.run(
+                submit_transactions(self._cluster, self._clock, sent, deadline, fanout)
+            )
             self._bids.record_failed(
                 transaction
                 for transaction, outcome in zip(sent, outcomes, strict=True)
-                if isinstance(outcome, Expired)
-                or (isinstance(outcome, Committed) and not outcome.is_success)
+                if is_failure(outcome)
             )
         except DaltonError:
             # It is raised only before anything is sent.
@@ -206,6 +211,7 @@ class Client:
 
         The bytes are valid for 115 s from `send_at_ms`, which defaults to now. This client can also
         submit them later: it then signs the sealed bids again, so that the outcomes have new ids.
+        Any client that resubmits the bytes returns the outcome of the copy that succeeded.
         """
         auction = self._find_terms(auction_id)
         operations = seal_bids(key, self.verifier.chain_id, auction, list(bids))
@@ -213,7 +219,7 @@ class Client:
             self._estimate_time_ms() if send_at_ms is None else send_at_ms
         ) + BID_LIFETIME_MS
         chain_id = self.verifier.chain_id
-        transactions = [Transaction.sign(key, chain_id, bid, expiry_ms) for bid in operations]
+        transactions = [sign_renewable_bid(key, chain_id, bid, expiry_ms) for bid in operations]
         self._bids.record_sealed(key, transactions)
         return transactions
 
@@ -248,8 +254,14 @@ class Client:
 
     def get_transaction(self, transaction_id: bytes) -> Committed | Expired | Pending:
         """A mistyped id gives `Expired` or `Pending`, whatever became of the intended one."""
-        lookup = TransactionLookup(self._cluster, Bytes(40).encode(transaction_id))
-        return self._runner.run(lookup.find_status(self._compute_deadline()))
+        transaction_id = Bytes(40).encode(transaction_id)
+
+        async def find_status() -> Committed | Expired | Pending:
+            search = StatusSearch(self._cluster, [transaction_id])
+            await search.run(self._compute_deadline())
+            return search.statuses[transaction_id]
+
+        return self._runner.run(find_status())
 
     def get_account(self, public_key: bytes) -> Account | None:
         return self._read_state(state.select_account(public_key)).value
@@ -285,23 +297,23 @@ class Client:
     def wait_for_result(
         self, auction_id: bytes, *, timeout_s: float = math.inf
     ) -> Certified[SealedAuction]:
-        """Waits until the auction is settled or voided, or raises `TimeoutError`."""
+        """Waits until the auction is settled or voided, or raises `TimeoutError`.
+
+        Raises `NotFoundError` if neither the ledger nor an archive holds the auction.
+        """
         deadline = time.monotonic() + timeout_s
-        while (auction := self.get_auction(auction_id)) and not isinstance(
+        lookup_deadline = max(deadline, time.monotonic() + MIN_RESULT_TIMEOUT_S)
+        create_lookup = partial(self._create_auction_lookup, auction_id, lookup_deadline)
+        while (auction := self._runner.run(create_lookup().find_auction())) and not isinstance(
             auction.phase, Settled | Voided
         ):
-            if (remaining_s := deadline - time.monotonic()) <= 0:
-                raise TimeoutError(f"auction {auction_id.hex()} is {auction.phase.KIND}")
-            notice_s = (auction.summary.cutoff_ms - self.get_time_ms()) / 1000
+            self._bids.record_auctions([auction])
+            notice_s = (auction.summary.cutoff_ms - self._estimate_time_ms(lookup_deadline)) / 1000
+            remaining_s = max(0, deadline - time.monotonic())
             time.sleep(min(max(notice_s, MIN_POLL_INTERVAL_S), MAX_POLL_INTERVAL_S, remaining_s))
-        verify = partial(self.verifier.verify_result, auction_id=auction_id)
-        path = f"auctions/{auction_id.hex()}/result"
-        result = self._runner.run(
-            fetch_event(self._cluster, path, verify, self._compute_deadline())
-        )
-        if result is None:
-            raise NotFoundError(f"auction {auction_id.hex()} has no result")
-        return result
+            if time.monotonic() >= deadline:
+                raise TimeoutError(f"auction {auction_id.hex()} is {auction.phase.KIND}")
+        return self._runner.run(create_lookup().fetch_result(is_in_ledger=auction is not None))
 
     def get_settlement(
         self, auction_id: bytes, bidder: bytes
@@ -309,11 +321,10 @@ class Client:
         """Returns the opened bids and awards of `bidder` in a finished auction.
 
         `None` means that the auction was voided or the bidder had no final bid.
+        Raises `NotFoundError` if neither the ledger nor an archive holds the auction.
         """
-        auction_id, bidder = state.KEY.encode(auction_id), state.KEY.encode(bidder)
-        verify = partial(self.verifier.verify_settlement, auction_id=auction_id, bidder=bidder)
-        path = f"auctions/{auction_id.hex()}/settlements/{bidder.hex()}"
-        return self._runner.run(fetch_event(self._cluster, path, verify, self._compute_deadline()))
+        lookup = self._create_auction_lookup(auction_id)
+        return self._runner.run(lookup.fetch_settlement(state.KEY.encode(bidder)))
 
     def get_height(self) -> int:
         """Returns a committed height that is at least an honest validator's."""
@@ -339,9 +350,7 @@ class Client:
         if any(bid.bid_id == bid_id for bid in self.list_open_bids(auction_id, bidder)):
             return
         # The validators that answered may lack a block that another client has seen certified.
-        time_ms = self.get_time_ms()
-        with closing(self.stream_blocks(self.get_height() + 1)) as blocks:
-            next(block for block in blocks if block.header.time_ms >= time_ms)
+        self._runner.run(self._create_auction_lookup(auction_id).wait_for_current_block())
         bids, auction = self.list_open_bids(auction_id, bidder), self.get_auction(auction_id)
         # In any other phase the ledger certifies why the withdrawal fails.
         if auction and isinstance(auction.phase, Open) and all(b.bid_id != bid_id for b in bids):
@@ -350,9 +359,15 @@ class Client:
                 f"force are {[bid.bid_id for bid in bids if not bid.is_withdrawn]}"
             )
 
-    def _estimate_time_ms(self) -> int:
-        """As `get_time_ms`, but within about 2 s, and with a lookup only on first use."""
-        return self._runner.run(self._clock.get_time_ms(self._compute_deadline(), MAX_COARSE_AGE_S))
+    def _create_auction_lookup(
+        self, auction_id: bytes, deadline: float = math.inf
+    ) -> AuctionLookup:
+        deadline = min(deadline, self._compute_deadline())
+        return AuctionLookup(self._cluster, self._clock, auction_id, deadline)
+
+    def _estimate_time_ms(self, deadline: float = math.inf) -> int:
+        deadline = min(deadline, self._compute_deadline())
+        return self._runner.run(self._clock.estimate_time_ms(deadline))
 
     def _compute_deadline(self) -> float:
         return time.monotonic() + self._timeout_s

@@ -7,18 +7,19 @@ a third of the stake is faulty, so endpoints with at least a third include an ho
 import asyncio
 import math
 import time
-from collections import Counter, deque
+from collections import Counter, OrderedDict, deque
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import TypeVar
 from urllib.parse import urlsplit
 
 from ._native import Submitter
+from .chain import ValidatorEntry
 from .codec import from_json
 from .crypto import REPLY_DOMAIN, verify_signature
 from .dispatcher import REQUEST_TIMEOUT_S, Dispatcher, create_timeout_error, logger
 from .errors import DaltonError, FormatError
 from .files import Endpoint
-from .replies import ConfigurationsReply, SignedReply
+from .replies import ConfigurationsReply, SignedReply, StatusReply
 from .transport import NodeError, Transport
 from .verifier import Verifier, require
 
@@ -27,6 +28,7 @@ T = TypeVar("T")
 MAX_ROUND_TRIP_S = 60
 LOOKUP_HEDGE_DELAY_S = 0.5
 DEMOTION_S = 30.0
+CONFIGURATION_CHECK_INTERVAL_S = 1.0
 MIN_BACKOFF_S, MAX_BACKOFF_S = 0.025, 0.5
 # An honest node that is a block behind the others gives these.
 LAG_CODES = ("height_not_reached", "auction_not_finished")
@@ -60,6 +62,10 @@ def compute_backoff_s(attempt_count: int) -> float:
     )
 
 
+def is_not_retained(error: Exception) -> bool:
+    return isinstance(error, NodeError) and error.code == "not_retained"
+
+
 def has_response(task: asyncio.Task[T]) -> bool:
     error = task.exception()
     is_disconnected = isinstance(error, NodeError) and error.code == "connection"
@@ -78,7 +84,13 @@ class Cluster:
         self.verifier, self.transport = verifier, transport
         # The greatest height in a verified answer. State is never read below it.
         self.known_height = 0
-        self._archives = [endpoint for endpoint in endpoints if endpoint.validator is None]
+        self.archives = [endpoint for endpoint in endpoints if endpoint.validator is None]
+        # These two let a call continue where one that timed out has stopped. The first is the time
+        # that streams allow for large blocks. The second has, by transaction id, a block time up to
+        # which no block holds it.
+        self.stream_extension_s = 0.0
+        self.scanned_until_ms: OrderedDict[bytes, int] = OrderedDict()
+        self._configuration_checked_at: dict[Endpoint, float] = {}
         self._demotion_ends: dict[Endpoint, float] = {}
 
     def observe_height(self, height: int) -> None:
@@ -88,11 +100,17 @@ class Cluster:
         logger.info("demoting %s: %s", endpoint.address, reason)
         self._demotion_ends[endpoint] = time.monotonic() + DEMOTION_S
 
+    def is_demoted(self, endpoint: Endpoint) -> bool:
+        return time.monotonic() < self._demotion_ends.get(endpoint, -math.inf)
+
     def rank_endpoints(self, *, include_archives: bool = False) -> list[Endpoint]:
         """Returns the endpoints in order of preference, with the latest demoted one last."""
         now = time.monotonic()
-        endpoints = self.dispatcher.rank_validators() + (self._archives if include_archives else [])
+        endpoints = self.dispatcher.rank_validators() + (self.archives if include_archives else [])
         return sorted(endpoints, key=lambda e: max(now, self._demotion_ends.get(e, now)))
+
+    def get_stake(self, endpoint: Endpoint) -> int:
+        return entry.stake if (entry := self._get_entry(endpoint)) else 0
 
     def compare_stake(self, endpoints: Iterable[Endpoint], thirds: int) -> int:
         """Returns the sign of the endpoints' stake less `thirds` thirds of the total."""
@@ -126,9 +144,11 @@ class Cluster:
         return next(counts, len(endpoints))
 
     def _get_key(self, endpoint: Endpoint) -> bytes | None:
+        return entry.public_key if (entry := self._get_entry(endpoint)) else None
+
+    def _get_entry(self, endpoint: Endpoint) -> ValidatorEntry | None:
         index = endpoint.validator
-        entry = None if index is None else self.verifier.get_configuration().get_validator(index)
-        return entry.public_key if entry else None
+        return None if index is None else self.verifier.get_configuration().get_validator(index)
 
     async def follow_configurations(self, endpoint: Endpoint, number: int) -> None:
         """Fetches the proofs up to configuration `number`, which `endpoint` has named."""
@@ -137,6 +157,14 @@ class Cluster:
             reply = from_json(ConfigurationsReply, await self.transport.fetch_json(endpoint, path))
             require(reply.configurations, f"configuration {number} has no proof")
             self.verifier.add_proofs(reply.configurations, known_number)
+
+    async def update_configuration(self, endpoint: Endpoint) -> None:
+        """Must precede the counting of an unsigned answer, which names no configuration."""
+        now, checked_at = time.monotonic(), self._configuration_checked_at.get(endpoint, -math.inf)
+        if endpoint.validator is not None and now > checked_at + CONFIGURATION_CHECK_INTERVAL_S:
+            status = from_json(StatusReply, await self.transport.fetch_json(endpoint, "status"))
+            await self.follow_configurations(endpoint, status.configuration_number)
+            self._configuration_checked_at[endpoint] = time.monotonic()
 
     async def verify_statement(self, endpoint: Endpoint, reply: object, statement: bytes) -> bytes:
         """Returns the key with which the endpoint's own validator signed `statement` in `reply`.
@@ -162,6 +190,8 @@ class Cluster:
         fanout: int = 1,
         hedge_delay_s: float | None = LOOKUP_HEDGE_DELAY_S,
         include_archives: bool = False,
+        include_validators: bool = True,
+        is_widening: bool = False,
     ) -> T:
         """Runs `request` on the endpoints in turn, until one call returns a value.
 
@@ -169,8 +199,10 @@ class Cluster:
         each `hedge_delay_s` without a reply. An endpoint has one call at a time, with a backoff.
         `None` is for a request that validators answer from memory: each call is then replaced after
         about one round trip. Raises `UnavailableError` at `deadline`, a value of `time.monotonic`.
+        If `is_widening`, the first inconclusive answer raises the fanout to more than f stake.
         """
-        idle = deque(self.rank_endpoints(include_archives=include_archives))
+        ranking = self.rank_endpoints(include_archives=include_archives)
+        idle = deque(e for e in ranking if include_validators or e.validator is None)
         running: dict[asyncio.Task[T | None], Endpoint] = {}
         attempt_counts: Counter[Endpoint] = Counter()
         reasons: dict[Endpoint, str] = {}
@@ -211,11 +243,17 @@ class Cluster:
                         if (result := task.result()) is not None:
                             return result
                         reasons[endpoint] = "its answer alone is not conclusive"
+                        if is_widening:
+                            is_widening = False
+                            start_count += self.count_attesting_endpoints() - 1
                     except (DaltonError, TimeoutError) as error:
                         start_count += 1
                         reasons[endpoint] = str(error) or "no answer"
                         if not (isinstance(error, NodeError) and error.code in LAG_CODES):
                             self.demote(endpoint, reasons[endpoint])
+                        if is_not_retained(error):
+                            untried = {e for e in self.archives if not attempt_counts[e]}
+                            idle = deque(sorted(idle, key=untried.__contains__, reverse=True))
         finally:
             for task, endpoint in running.items():
                 task.cancel()

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import secrets
 import time
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any
@@ -12,6 +13,7 @@ from . import _native
 from .codec import from_json
 from .errors import DaltonError, UnavailableError
 from .files import Endpoint
+from .hedge_limiter import MAX_UNLIMITED_REQUEST_BYTES, HedgeLimiter
 from .replies import StatusReply
 from .transport import NodeError, Transport
 from .verifier import Verifier
@@ -25,6 +27,11 @@ KEEPALIVES_PER_SURVEY = 60
 RECONNECT_DELAY_S, IDLE_RECONNECT_DELAY_S = 0.25, 5.0
 # Cancelling a request closes its connection, so the other copies of a decided one get this long.
 LINGER_S = 1.0
+BID_FANOUT = 3
+HEDGE_POLL_INTERVAL_S = 0.02
+# A submission's timeout grows with its size. The rate allows for a reply of twice that size, and
+# for the other batches on the link.
+MIN_REQUEST_BYTES_PER_S = 8_000
 
 
 @dataclass
@@ -32,7 +39,13 @@ class Submission:
     # Returns whether its reply decides the submission.
     send_request: Callable[[Endpoint], Awaitable[bool | None]]
     result: asyncio.Future[bool]
-    tasks: set[asyncio.Task[None]] = field(default_factory=set)
+    is_bid: bool
+    fanout: int
+    get_size_bytes: Callable[[], int]
+    # The validator of each copy in flight.
+    tasks: dict[asyncio.Task[None], int] = field(default_factory=dict)
+    # The validators of the policy's latest copies, while those wait for the `HedgeLimiter`.
+    queued_validators: list[int] = field(default_factory=list)
     reasons: dict[Endpoint, str] = field(default_factory=dict)
 
 
@@ -63,6 +76,8 @@ class Dispatcher:
         self._probes: dict[tuple[int, bool], asyncio.Task[None]] = {}
         self._disconnected: set[int] = set()
         self._timer: asyncio.TimerHandle | None = None
+        # By `is_bid`, so that a bid never waits for transfers.
+        self._hedge_limiters = {False: HedgeLimiter(), True: HedgeLimiter()}
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(coroutine)
@@ -88,19 +103,23 @@ class Dispatcher:
         *,
         is_bid: bool,
         fanout: int | None,
+        get_size_bytes: Callable[[], int],
     ) -> bool:
         """Sends and resends until a call of `send_request` returns, and returns if it decided.
 
         Raises `UnavailableError` at `deadline`, a value of `time.monotonic`.
         """
         self._update_members()
-        submission = Submission(send_request, asyncio.Future())
+        copy_count = fanout or (BID_FANOUT if is_bid else 1)
+        submission = Submission(send_request, asyncio.Future(), is_bid, copy_count, get_size_bytes)
         request_id = self.submitter.start_submission(
             is_bid, fanout and min(fanout, len(self._endpoints))
         )
         self._submissions[request_id] = submission
         try:
             self._perform_actions()
+            if is_bid or not submission.tasks:
+                self._send_to_disconnected(request_id)
             async with asyncio.timeout(deadline - time.monotonic()):
                 return await submission.result
         except TimeoutError:
@@ -128,24 +147,79 @@ class Dispatcher:
     def _perform_actions(self) -> None:
         if self._timer:
             self._timer.cancel()
-        if (delay_s := self.submitter.run_timers()) is not None:
-            self._timer = asyncio.get_running_loop().call_later(delay_s, self._perform_actions)
+        delay_s = self.submitter.run_timers()
         requests = self.submitter.take_requests()
+        recipients: defaultdict[int, list[int]] = defaultdict(list)
         for validator, request_id, _ in requests:
-            if request_id is not None and (submission := self._submissions.get(request_id)):
-                task = self.start_task(self._send_copy(validator, request_id, submission))
-                submission.tasks.add(task)
-                task.add_done_callback(submission.tasks.discard)
+            if request_id is not None and request_id in self._submissions:
+                recipients[request_id].append(validator)
+        for request_id, submission in self._submissions.items():
+            submission.queued_validators = recipients.get(request_id, submission.queued_validators)
+            if submission.queued_validators:
+                self._start_queued_copies(request_id)
+            if submission.queued_validators and (
+                delay_s is None or delay_s > HEDGE_POLL_INTERVAL_S
+            ):
+                delay_s = HEDGE_POLL_INTERVAL_S
+        if delay_s is not None:
+            self._timer = asyncio.get_running_loop().call_later(delay_s, self._perform_actions)
         # A request that waits for its certificate has no acknowledgement, so a status replaces it.
         for validator, request_id, is_acknowledged in requests:
             if request_id is None or is_acknowledged:
                 self.start_probe(validator, reports_progress=request_id is None)
 
+    def _start_queued_copies(self, request_id: int) -> None:
+        submission = self._submissions[request_id]
+        limiter, size_bytes = self._hedge_limiters[submission.is_bid], submission.get_size_bytes()
+        while submission.queued_validators:
+            is_limited = (
+                size_bytes > MAX_UNLIMITED_REQUEST_BYTES
+                and len(self._list_recipients(submission)) >= submission.fanout
+            )
+            if is_limited and not limiter.has_capacity(size_bytes):
+                return
+            task = self._start_copy(submission.queued_validators.pop(0), request_id)
+            if is_limited:
+                limiter.record_hedge(task, size_bytes)
+
+    def _list_recipients(self, submission: Submission) -> list[int]:
+        """Returns the connected validators to which a copy is in flight."""
+        return [index for index in submission.tasks.values() if index not in self._disconnected]
+
+    def _send_to_disconnected(self, request_id: int) -> None:
+        """The policy omits these validators until they respond, but their outage may have ended."""
+        ranking = dict.fromkeys([next(iter(self._endpoints)), *self.submitter.rank_validators()])
+        disconnected = [validator for validator in ranking if validator in self._disconnected]
+        for validator in disconnected[: self._submissions[request_id].fanout]:
+            self._start_copy(validator, request_id)
+        for validator in disconnected:
+            self.start_probe(validator)
+
+    def _handle_response(self, validator: int) -> None:
+        self.submitter.handle_response(validator)
+        if validator not in self._disconnected:
+            return
+        self._disconnected.remove(validator)
+        # A bid that lacks recipients must not wait for the policy's backoff.
+        for request_id, submission in self._submissions.items():
+            recipients = self._list_recipients(submission)
+            needs_copy = validator not in recipients and len(recipients) < submission.fanout
+            if submission.is_bid and needs_copy:
+                self._start_copy(validator, request_id)
+
+    def _start_copy(self, validator: int, request_id: int) -> asyncio.Task[None]:
+        submission = self._submissions[request_id]
+        task = self.start_task(self._send_copy(validator, request_id, submission))
+        submission.tasks[task] = validator
+        task.add_done_callback(submission.tasks.pop)
+        return task
+
     async def _send_copy(self, validator: int, request_id: int, submission: Submission) -> None:
         endpoint = self._endpoints[validator]
         submission.reasons.setdefault(endpoint, "no answer")
+        timeout_s = REQUEST_TIMEOUT_S + submission.get_size_bytes() / MIN_REQUEST_BYTES_PER_S
         try:
-            async with asyncio.timeout(REQUEST_TIMEOUT_S):
+            async with asyncio.timeout(timeout_s):
                 is_decided = await submission.send_request(endpoint)
         except (DaltonError, TimeoutError) as error:
             submission.reasons[endpoint] = str(error) or "no answer"
@@ -155,7 +229,7 @@ class Dispatcher:
             if not submission.result.done():
                 submission.result.set_exception(error)
         else:
-            self.submitter.handle_response(validator)
+            self._handle_response(validator)
             if not submission.result.done():
                 if is_decided:
                     self.submitter.handle_proof(validator, request_id)
@@ -186,8 +260,7 @@ class Dispatcher:
         except (DaltonError, TimeoutError) as error:
             self._handle_failure(validator, 0, error)
             return
-        self._disconnected.discard(validator)
-        self.submitter.handle_response(validator)
+        self._handle_response(validator)
         if validator in self._measured:
             self.submitter.record_round_trip(
                 validator, round(min(round_trip_s, KEEPALIVE_INTERVAL_S) * 1e6)

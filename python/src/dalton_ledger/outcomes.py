@@ -68,6 +68,11 @@ class Undetermined:
 Outcome = Committed | Expired | Undetermined
 
 
+def is_failure(outcome: Outcome) -> bool:
+    """Returns whether the transaction is known to have no effect."""
+    return not outcome.is_success if isinstance(outcome, Committed) else outcome == Expired()
+
+
 class TransactionError(DaltonError):
     """`transaction` is not known to have succeeded."""
 

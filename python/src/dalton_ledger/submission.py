@@ -2,17 +2,20 @@
 
 import asyncio
 import time
-from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections import defaultdict, deque
+from collections.abc import Iterable, Sequence
 
+from .auction_lookup import AuctionLookup
 from .certificates import TransactionCertificate
-from .cluster import Cluster
+from .clock import ClusterClock
+from .cluster import Cluster, compute_backoff_s
 from .codec import from_json
-from .errors import DaltonError, FormatError, UnavailableError
+from .errors import FormatError, NotFoundError, UnavailableError
 from .files import Endpoint
-from .lookup import MAX_CONCURRENT_LOOKUP_COUNT, ArchiveSearch, TransactionLookup
+from .lookup import StatusSearch, run_lookups
 from .operations import SubmitBid, WithdrawBid
-from .outcomes import Committed, Expired, Outcome, Undetermined
+from .outcomes import Committed, Outcome, Pending, Undetermined, is_failure
+from .renewal import compute_copy_index, is_renewable
 from .replies import (
     FailedReply,
     Failure,
@@ -26,59 +29,75 @@ from .verifier import get_expiry_ms, hash_value, require, verify_inclusion
 
 # It keeps the body below the 1 MiB that aiohttp sends in one piece.
 MAX_BATCH_BYTES = 400_000
+MIN_BATCH_BYTES = 25_000
+TARGET_BATCH_DURATION_S = 2.0
 MAX_CONCURRENT_BATCH_COUNT = 8
 WAIT_MS = 5_000
+# The most by which two clients' estimates of the cluster's time differ.
+MAX_CLIENT_SKEW_MS = 5_000
 RESEND_DELAY_S = 2.0
+# The resend delay grows by the time that a request takes at this rate.
+RESEND_BYTES_PER_S = 200_000
 # The client has checked everything else that a validator may refuse for good.
 REFUSAL_CODES = ("unknown_sender", "expiry_too_far")
+
+
+def contains_bid(transactions: Iterable[Transaction]) -> bool:
+    operations = (transaction.body.operation for transaction in transactions)
+    return any(isinstance(operation, SubmitBid | WithdrawBid) for operation in operations)
 
 
 class Batch:
     """The transactions of one request, which has only the undecided ones when it is resent."""
 
     def __init__(
-        self, cluster: Cluster, transactions: list[Transaction], outcomes: dict[bytes, Outcome]
+        self,
+        cluster: Cluster,
+        clock: ClusterClock,
+        transactions: list[Transaction],
+        outcomes: dict[bytes, Outcome],
     ) -> None:
-        self._cluster, self._outcomes = cluster, outcomes
+        self._cluster, self._clock, self._outcomes = cluster, clock, outcomes
         self._undecided = {transaction.id: transaction for transaction in transactions}
         self._request_count = 0
         self._refusal_counts: defaultdict[bytes, int] = defaultdict(int)
         self._refusers: defaultdict[tuple[bytes, str], set[Endpoint]] = defaultdict(set)
-        self._lookups: dict[bytes, TransactionLookup] = {}
+        # These appear to be past their expiry, so they are looked up instead of resent.
+        self._overdue_ids: set[bytes] = set()
 
     async def run(self, deadline: float, fanout: int | None) -> None:
-        operations = (transaction.body.operation for transaction in self._undecided.values())
-        has_bid = any(isinstance(operation, SubmitBid | WithdrawBid) for operation in operations)
-        cluster = self._cluster
+        """Gives each transaction an outcome, except those that appear to be past their expiry."""
+        has_bid = contains_bid(self._undecided.values())
+        cluster, get_size_bytes = self._cluster, self._compute_size_bytes
         try:
+            if time.monotonic() >= deadline:
+                raise UnavailableError("the timeout passed before its next send")
             if not await cluster.dispatcher.run_submission(
-                self._send, deadline, is_bid=has_bid, fanout=fanout
+                self._send, deadline, is_bid=has_bid, fanout=fanout, get_size_bytes=get_size_bytes
             ):
-                # A refusal or an expiry needs the answers of more validators.
-                await cluster.poll_nodes(self._send, deadline, hedge_delay_s=RESEND_DELAY_S)
-            await self._search_archives(deadline)
+                # A refusal needs the answers of more validators.
+                delay_s = RESEND_DELAY_S + get_size_bytes() / RESEND_BYTES_PER_S
+                await cluster.poll_nodes(self._send, deadline, hedge_delay_s=delay_s)
         except UnavailableError as error:
             for transaction in self._undecided.values():
                 self._outcomes[transaction.id] = Undetermined(transaction, str(error))
 
-    async def _search_archives(self, deadline: float) -> None:
-        search = ArchiveSearch(self._cluster, self._undecided)
-        try:
-            await search.run(deadline)
-        finally:
-            for transaction_id, outcome in search.outcomes.items():
-                self._decide(transaction_id, outcome)
+    def _list_sendable(self) -> list[Transaction]:
+        return [signed for signed in self._undecided.values() if signed.id not in self._overdue_ids]
+
+    def _compute_size_bytes(self) -> int:
+        return sum(2 * len(transaction.encoding) for transaction in self._list_sendable())
 
     def _decide(self, transaction_id: bytes, outcome: Outcome) -> None:
         if self._undecided.pop(transaction_id, None):
             self._outcomes[transaction_id] = outcome
 
     async def _send(self, endpoint: Endpoint) -> bool | None:
-        """Returns `True` once every transaction is decided, or can be only by an archive."""
-        ids = list(self._undecided)
-        if not ids:
+        """Returns `True` once every transaction is decided or overdue."""
+        if not (transactions := self._list_sendable()):
             return True
-        encodings = [transaction.encoding.hex() for transaction in self._undecided.values()]
+        ids = [transaction.id for transaction in transactions]
+        encodings = [transaction.encoding.hex() for transaction in transactions]
         self._request_count += 1
         body = {"transactions": encodings, "wait_ms": WAIT_MS}
         sent_at = time.monotonic()
@@ -89,7 +108,9 @@ class Batch:
         count = len(reply.outcomes)
         require(count == len(ids), f"it gave {count} outcomes for {len(ids)} transactions")
         numbers = self._verify_blocks(reply)
-        expired_ids: list[bytes] = []
+        refusals: list[tuple[bytes, str]] = []
+        # This time is not trusted: it only starts the lookup earlier or later.
+        time_ms = self._clock.extrapolate_time_ms()
         failure: Failure | None = None
         for transaction_id, outcome in zip(ids, reply.outcomes, strict=True):
             match outcome:
@@ -100,18 +121,26 @@ class Batch:
                     proofs = reply.configurations[: numbers[index]]
                     certificate = TransactionCertificate(1, proofs, block, inclusion)
                     self._decide(transaction_id, Committed(certificate))
-                case FailedReply(Failure("expired")):
-                    expired_ids.append(transaction_id)
                 case FailedReply(Failure(code)) if code in REFUSAL_CODES:
-                    self._record_refusal(endpoint, transaction_id, code)
+                    refusals.append((transaction_id, code))
+                case FailedReply(Failure("overloaded") as error) if reply.blocks:
+                    # The validator certified a part, so a resend costs less than a lookup per id.
+                    failure = error
+                case FailedReply() if get_expiry_ms(transaction_id) <= time_ms:
+                    # A validator that has pruned the lifetime refuses as `unavailable`.
+                    self._overdue_ids.add(transaction_id)
+                case FailedReply(Failure("expired")):
+                    refusals.append((transaction_id, "expired"))
                 case FailedReply(error):
                     failure = error
-                    # A validator that has pruned the lifetime refuses as `unavailable`. The local
-                    # time is not trusted: it only starts the lookup earlier or later.
-                    if get_expiry_ms(transaction_id) <= time.time() * 1000:
-                        expired_ids.append(transaction_id)
-        await self._look_up_expired(endpoint, expired_ids)
-        if all(lookup and lookup.is_pruned() for lookup in map(self._lookups.get, self._undecided)):
+        if refusals:
+            await self._cluster.update_configuration(endpoint)
+        for transaction_id, code in refusals:
+            self._record_refusal(endpoint, transaction_id, code)
+        if failure or self._overdue_ids:
+            # Later replies are then judged by the cluster's time, whatever the local clock says.
+            self._clock.start_refreshing()
+        if not self._list_sendable():
             return True
         if failure:
             raise NodeError(failure)
@@ -138,6 +167,10 @@ class Batch:
     def _record_refusal(self, endpoint: Endpoint, transaction_id: bytes, code: str) -> None:
         refusers = self._refusers[transaction_id, code]
         refusers.add(endpoint)
+        if code == "expired":
+            if self._cluster.includes_honest(refusers):
+                self._overdue_ids.add(transaction_id)
+            return
         self._refusal_counts[transaction_id] += 1
         # A request that was not refused may have left a copy at a validator.
         is_always_refused = self._refusal_counts[transaction_id] == self._request_count
@@ -148,44 +181,70 @@ class Batch:
             reason = "validators do not accept it at present"
             self._decide(transaction_id, Undetermined(transaction, reason, code))
 
-    async def _look_up_expired(self, endpoint: Endpoint, ids: list[bytes]) -> None:
-        """The refusal `expired` is unsigned, and an earlier copy may have committed."""
 
-        async def look_up(transaction_id: bytes) -> None:
-            lookup = TransactionLookup(self._cluster, transaction_id)
-            lookup = self._lookups.setdefault(transaction_id, lookup)
-            if transaction_id in self._undecided and endpoint not in lookup.expiry_signers:
-                status = await lookup.request_status(endpoint)
-                if isinstance(status, Committed | Expired):
-                    self._decide(transaction_id, status)
-
-        # A failed lookup must not keep the later ids undecided.
-        last_error = None
-        for start in range(0, len(ids), MAX_CONCURRENT_LOOKUP_COUNT):
-            lookups = map(look_up, ids[start : start + MAX_CONCURRENT_LOOKUP_COUNT])
-            for error in filter(None, await asyncio.gather(*lookups, return_exceptions=True)):
-                if not isinstance(error, DaltonError):
-                    raise error
-                last_error = error
-        if last_error and self._undecided:
-            raise last_error
+def take_batch(queue: deque[Transaction], max_bytes: float) -> list[Transaction]:
+    """Removes and returns at least one transaction."""
+    batch = [queue.popleft()]
+    size_bytes = len(batch[0].encoding)
+    while queue and (size_bytes := size_bytes + len(queue[0].encoding)) <= max_bytes:
+        batch.append(queue.popleft())
+    return batch
 
 
-def split_batches(transactions: Sequence[Transaction]) -> Iterator[list[Transaction]]:
-    batch: list[Transaction] = []
-    size = 0
-    for transaction in {transaction.id: transaction for transaction in transactions}.values():
-        size += len(transaction.encoding)
-        if size > MAX_BATCH_BYTES:
-            yield batch
-            batch, size = [], len(transaction.encoding)
-        batch.append(transaction)
-    if batch:
-        yield batch
+async def send_batches(
+    cluster: Cluster,
+    clock: ClusterClock,
+    transactions: Iterable[Transaction],
+    deadline: float,
+    fanout: int | None,
+) -> dict[bytes, Outcome]:
+    """Returns the outcomes by id, without the transactions that appear to be past their expiry."""
+    queue = deque(transactions)
+    outcomes: dict[bytes, Outcome] = {}
+    # Batches start small and grow with the measured throughput, so that on a slow link some finish
+    # early instead of all late. A bid must not wait for an earlier batch.
+    min_bytes = MAX_BATCH_BYTES if contains_bid(queue) else MIN_BATCH_BYTES
+
+    async def run_batches() -> None:
+        size_bytes: float = min_bytes
+        while queue:
+            started_at = time.monotonic()
+            batch = Batch(cluster, clock, take_batch(queue, size_bytes), outcomes)
+            await batch.run(deadline, fanout)
+            size_bytes *= TARGET_BATCH_DURATION_S / max(time.monotonic() - started_at, 0.001)
+            size_bytes = min(max(size_bytes, min_bytes), MAX_BATCH_BYTES)
+
+    async with asyncio.TaskGroup() as group:
+        for _ in range(MAX_CONCURRENT_BATCH_COUNT):
+            group.create_task(run_batches())
+    return outcomes
+
+
+async def look_up_overdue(
+    cluster: Cluster, transactions: Sequence[Transaction], deadline: float
+) -> dict[bytes, Outcome]:
+    """Returns the outcomes by id, without the transactions that can still commit.
+
+    The refusal `expired` is unsigned, and an earlier copy may have committed.
+    """
+    search = StatusSearch(cluster, (transaction.id for transaction in transactions))
+    outcomes: dict[bytes, Outcome] = {}
+    try:
+        await search.run(deadline)
+    except UnavailableError as error:
+        outcomes = {signed.id: Undetermined(signed, str(error)) for signed in transactions}
+    for transaction_id, status in search.statuses.items():
+        if not isinstance(status, Pending):
+            outcomes[transaction_id] = status
+    return outcomes
 
 
 async def submit_transactions(
-    cluster: Cluster, transactions: Sequence[Transaction], deadline: float, fanout: int | None
+    cluster: Cluster,
+    clock: ClusterClock,
+    transactions: Sequence[Transaction],
+    deadline: float,
+    fanout: int | None,
 ) -> list[Outcome]:
     if fanout is not None and fanout < 1:
         raise FormatError(f"fanout is {fanout}, expected at least 1")
@@ -193,13 +252,41 @@ async def submit_transactions(
         if (chain_id := transaction.body.chain_id) != cluster.verifier.chain_id:
             raise FormatError(f"transaction {transaction.id.hex()} is for chain {chain_id.hex()}")
     outcomes: dict[bytes, Outcome] = {}
-    batches = split_batches(transactions)
+    undecided, round_count = {transaction.id: transaction for transaction in transactions}, 0
+    while undecided:
+        if round_count:
+            await asyncio.sleep(min(compute_backoff_s(round_count), deadline - time.monotonic()))
+        round_count += 1
+        outcomes |= await send_batches(cluster, clock, undecided.values(), deadline, fanout)
+        if overdue := [signed for signed in undecided.values() if signed.id not in outcomes]:
+            outcomes |= await look_up_overdue(cluster, overdue, deadline)
+        undecided = {signed.id: signed for signed in overdue if signed.id not in outcomes}
 
-    async def run_batches() -> None:
-        for batch in batches:
-            await Batch(cluster, batch, outcomes).run(deadline, fanout)
+    failed_bids = {
+        bid.id: bid
+        for bid in transactions
+        if is_renewable(bid.body) and is_failure(outcomes[bid.id])
+    }
 
-    async with asyncio.TaskGroup() as group:
-        for _ in range(MAX_CONCURRENT_BATCH_COUNT):
-            group.create_task(run_batches())
+    async def check_other_copies(transaction_id: bytes) -> None:
+        if outcome := await find_other_copy(cluster, clock, failed_bids[transaction_id], deadline):
+            outcomes[transaction_id] = outcome
+
+    if failed_bids:
+        await run_lookups(check_other_copies, failed_bids)
     return [outcomes[transaction.id] for transaction in transactions]
+
+
+async def find_other_copy(
+    cluster: Cluster, clock: ClusterClock, bid: Transaction, deadline: float
+) -> Committed | Undetermined | None:
+    """Returns `None` if no other copy of a renewable `bid` has succeeded."""
+    assert isinstance(bid.body.operation, SubmitBid)
+    try:
+        time_ms = await clock.estimate_time_ms(deadline) + MAX_CLIENT_SKEW_MS
+        if compute_copy_index(bid.body, time_ms) == 0:
+            return None
+        lookup = AuctionLookup(cluster, clock, bid.body.operation.auction_id, deadline)
+        return await lookup.find_accepted_copy(bid.body, time_ms)
+    except (NotFoundError, UnavailableError) as error:
+        return Undetermined(bid, f"another copy of the sealed bid may have succeeded: {error}")

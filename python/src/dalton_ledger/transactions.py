@@ -42,9 +42,16 @@ class Transaction:
         """Needs no connection. Each call has a new nonce, and so makes another transaction."""
         nonce = secrets.token_bytes(16)
         body = TransactionBody(1, chain_id, key.public_key, nonce, expiry_ms, operation)
+        return cls.sign_body(key, body)
+
+    @classmethod
+    def sign_body(cls, key: PrivateKey, body: TransactionBody) -> Self:
+        """`key` must be that of `body.sender`. Equal bodies give the same transaction."""
+        if body.sender != key.public_key:
+            raise FormatError(f"key is not that of sender {body.sender.hex()}")
         data = encode(body)
-        check_limits(operation)
-        check_new_keys(operation)
+        check_limits(body.operation)
+        check_new_keys(body.operation)
         return cls(body.compute_id(data), body, data + key.sign_data(TRANSACTION_DOMAIN, data))
 
     @classmethod

@@ -3,7 +3,7 @@
 import json
 import ssl
 from collections.abc import AsyncGenerator, AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import aclosing, asynccontextmanager
 from typing import Any
 
 import aiohttp
@@ -42,6 +42,20 @@ async def read_json(response: aiohttp.ClientResponse) -> Any:
     return parse_json(body)
 
 
+async def read_lines(
+    response: aiohttp.ClientResponse, partial_line: bytearray
+) -> AsyncGenerator[bytes, None]:
+    async for chunk in response.content.iter_any():
+        for part in chunk.splitlines(keepends=True):
+            partial_line += part
+            if len(partial_line) > MAX_REPLY_BYTES:
+                raise FormatError(f"a line of the stream exceeds {MAX_REPLY_BYTES} bytes")
+            if part.endswith(b"\n"):
+                line = bytes(partial_line)
+                partial_line.clear()
+                yield line
+
+
 class Transport:
     """Must be created in an event loop. Callers set the timeouts."""
 
@@ -65,14 +79,19 @@ class Transport:
         async with self._send_request(endpoint, path, json=body) as response:
             return await read_json(response)
 
-    async def stream_json(self, endpoint: Endpoint, path: str) -> AsyncGenerator[Any, None]:
-        """Yields the data of each server-sent event, and ends only with an error."""
-        # aiohttp limits a line to twice the buffer size.
-        async with self._send_request(
-            endpoint, path, read_bufsize=MAX_REPLY_BYTES // 2
-        ) as response:
+    async def stream_json(
+        self, endpoint: Endpoint, path: str, partial_line: bytearray
+    ) -> AsyncGenerator[Any, None]:
+        """Yields the data of each server-sent event, and ends only with an error.
+
+        `partial_line` is the buffer for the line that is arriving.
+        """
+        async with (
+            self._send_request(endpoint, path) as response,
+            aclosing(read_lines(response, partial_line)) as lines,
+        ):
             is_failure = False
-            async for line in response.content:
+            async for line in lines:
                 name, _, value = line.partition(b":")
                 if name == b"event":
                     is_failure = value.strip() == b"failure"

@@ -1,0 +1,22 @@
+# Python's resends of whole batches filled the client's link
+
+**Found** by an independent model tester: 10,000 transfers to 10 validators over 10 Mbit/s sent 75 MB in 60 s, and left 6,060 undetermined.
+
+**Cause.** The resend policy counts a batch of 800 kB as one transaction. Its proof timeout of 0.7 s included the upload, and each hedge
+slowed all earlier copies.
+
+**Fix.** `HedgeLimiter` bounds the bytes of hedges in flight. That alone, with a limit of 1 MB, was not enough: five batches of 800 kB
+shared the link and all finished late. Batches now also start at 25 kB and are sized to take 2 s. Bids keep the large first batch and their
+three copies. One run each of the tester's script:
+
+| Link | Limiter alone | With small batches and a limit of 160 kB |
+| --- | --- | --- |
+| 10 Mbit/s | All committed in 17.5 s, 8.1 MB sent | 9.3 s, 5.1 MB |
+| 5 Mbit/s | Not run | 15.9 s, 5.0 MB |
+| 3 Mbit/s | 1,372 certified of 7,263 that took effect | All committed in 26.1 s, 4.9 MB |
+| 1 Mbit/s, too slow for the 30 s lifetime | None committed | All 3,024 that took effect certified, the rest undetermined at 60 s |
+
+**Cost.** On loopback, on a busy host, submitting 10,000 signed transfers takes a median of 0.59 s instead of 0.54 s (nine calls each, in
+three alternating runs). With the first validator frozen it takes 0.87 to 1.04 s instead of 0.68 to 0.89 s.
+
+**Tests.** `test_late_batches_share_one_hedge_and_delay_no_bid`, `test_long_list_starts_with_small_batches`.

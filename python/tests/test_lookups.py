@@ -1,0 +1,163 @@
+"""Lookups with slow, frozen or pruned nodes, of unknown auctions, and after a change of stakes."""
+
+import json
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from dataclasses import replace
+from pathlib import Path
+from unittest.mock import ANY, Mock
+
+import pytest
+
+from dalton_ledger import (
+    Bid,
+    Client,
+    Endpoint,
+    NotFoundError,
+    Pending,
+    PrivateKey,
+    TransactionError,
+    Undetermined,
+)
+from dalton_ledger.history import select_stream_node
+from dalton_ledger.operations import Transfer
+
+from .chain import AUDIT_GENESIS
+from .cluster import Cluster, start_cluster
+from .proxy import Behaviour, Reply, Request, create_frozen_node, start_proxy
+from .test_byzantine import wait_for_reply
+from .test_exactly_once import NOT_RETAINED
+from .test_faults import set_stake
+
+
+@contextmanager
+def connect_through_proxies(
+    cluster: Cluster, behaviour: Behaviour, *archives: Endpoint
+) -> Iterator[Client]:
+    with ExitStack() as stack:
+        proxies = [
+            stack.enter_context(start_proxy(e, "/v1/", behaviour)) for e in cluster.endpoints
+        ]
+        yield stack.enter_context(Client(cluster.genesis, [*proxies, *archives]))
+
+
+def relay_stream(request: Request) -> Reply:
+    return Reply(f"data: {json.dumps(block)}\n\n".encode() for block in request.forward_stream())
+
+
+def test_wait_for_result_ends_at_its_own_timeout() -> None:
+    with (
+        ThreadPoolExecutor() as executor,
+        create_frozen_node(0) as validator,
+        Client(AUDIT_GENESIS, [validator], timeout_s=3600) as client,
+    ):
+        call = executor.submit(client.wait_for_result, bytes(32), timeout_s=2)
+        assert isinstance(call.exception(timeout=40), TimeoutError)
+
+
+def test_unknown_auction_has_no_result_and_no_settlement(cluster: Cluster, client: Client) -> None:
+    with pytest.raises(NotFoundError, match="00" * 32):
+        client.wait_for_result(bytes(32))
+    with pytest.raises(NotFoundError, match="00" * 32):
+        client.get_settlement(bytes(32), cluster.alice.public_key)
+
+
+def test_blocks_decide_a_settlement_that_an_archive_denies(
+    cluster: Cluster, client: Client
+) -> None:
+    auction_id = cluster.create_auction(client, 8_000)
+    client.place_bid(cluster.alice, auction_id, Bid(amount_cents=10_000, rate_ppm=0))
+    client.wait_for_result(auction_id)
+
+    def deny_history(request: Request) -> Reply:
+        is_history = any(part in request.path for part in ("/result", "/settlements", "/stream"))
+        return NOT_RETAINED if is_history else request.forward()
+
+    def deny_settlements(request: Request) -> Reply:
+        if request.path.startswith("/v1/stream"):
+            return relay_stream(request)
+        return Reply({"certificate": None}) if "/settlements" in request.path else request.forward()
+
+    upstream = replace(cluster.endpoints[0], validator=None)
+    with (
+        start_proxy(upstream, "/v1/", deny_settlements) as archive,
+        connect_through_proxies(cluster, deny_history, archive) as late_client,
+    ):
+        assert late_client.get_settlement(auction_id, cluster.bob.public_key) is None
+        settlement = late_client.get_settlement(auction_id, cluster.alice.public_key)
+    assert settlement
+    client.verifier.verify_settlement(settlement.certificate, auction_id, cluster.alice.public_key)
+
+
+def test_stream_passes_a_block_that_takes_four_seconds(cluster: Cluster) -> None:
+    def send_slowly(request: Request) -> Iterator[bytes]:
+        yield b"data:"
+        for _ in range(40):
+            time.sleep(0.1)
+            yield b" " * 20_000
+        request.path = "/v1/blocks/1?include_events=true"
+        yield json.dumps(wait_for_reply(request).body).encode() + b"\n\n"
+
+    with (
+        start_proxy(cluster.endpoints[0], "/v1/stream", lambda r: Reply(send_slowly(r))) as proxy,
+        Client(cluster.genesis, [proxy]) as client,
+    ):
+        assert next(client.stream_blocks(1)).header.height == 1
+
+
+def test_extended_stream_timeout_is_not_reserved_for_the_nearest_nodes() -> None:
+    endpoints = [Endpoint(index, str(index)) for index in range(4)]
+    cluster = Mock(stream_extension_s=9, get_stake=lambda _: 1)
+    selected = {select_stream_node(cluster, endpoints, prefers_archive=False) for _ in range(500)}
+    assert selected == set(endpoints)
+
+
+def test_late_copy_of_a_bid_needs_no_pruned_blocks(cluster: Cluster, client: Client) -> None:
+    def deny_history(request: Request) -> Reply:
+        if request.path.startswith("/v1/stream"):
+            return relay_stream(request)
+        is_history = request.path.startswith(("/v1/transactions", "/v1/blocks"))
+        return NOT_RETAINED if is_history else request.forward()
+
+    auction_id = cluster.create_auction(client, 6_000)
+    client.wait_for_result(auction_id)
+    with connect_through_proxies(cluster, deny_history) as late_client:
+        bids, send_at_ms = [Bid(amount_cents=10_000, rate_ppm=0)], client.get_time_ms() - 600_000
+        (sealed,) = late_client.seal_bids(cluster.alice, auction_id, bids, send_at_ms=send_at_ms)
+        with pytest.raises(TransactionError, match="bid_late"):
+            late_client.execute_transaction(sealed)
+
+
+def test_time_is_measured_again_after_slow_replies(cluster: Cluster, client: Client) -> None:
+    is_recovered = threading.Event()
+
+    def delay_reply(request: Request) -> Reply:
+        reply = request.forward()
+        is_recovered.wait(2)
+        return reply
+
+    with connect_through_proxies(cluster, delay_reply) as delayed_client:
+        delayed_client.get_time_ms()
+        is_recovered.set()
+        earlier_ms = client.get_time_ms()
+        assert delayed_client.get_time_ms() >= earlier_ms - 500
+
+
+def test_new_client_counts_unsigned_answers_with_current_stakes(tmp_path: Path) -> None:
+    with start_cluster(tmp_path) as cluster, Client.from_files(cluster.genesis_file) as client:
+        auction_id = cluster.create_auction(client, 6_000)
+        client.wait_for_result(auction_id)
+        # Validator 3 had a quarter of the stake, and now has a quorum.
+        set_stake(cluster, 3, 7)
+        endpoints, transfers = cluster.endpoints[3:], [Transfer(cluster.bob.public_key, 1)]
+        (unsent,) = client.sign_transactions(PrivateKey.generate(), transfers, lifetime_ms=110_000)
+        with Client(cluster.genesis, endpoints) as new_client:
+            assert new_client.get_transaction(unsent.id) == Pending()
+        with Client(cluster.genesis, endpoints) as new_client:
+            assert new_client.get_settlement(auction_id, cluster.bob.public_key) is None
+        with Client(cluster.genesis, endpoints) as new_client:
+            expected = Undetermined(unsent, ANY, "unknown_sender")
+            assert new_client.submit_transactions([unsent]) == [expected]
