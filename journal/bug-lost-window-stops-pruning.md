@@ -12,6 +12,9 @@ not pass a lost block, so no new store could be filled.
 block 1. The first version listed every group of those, and stalled for 40 s. Searches now list the groups that exist, a loss
 doubles over windows without objects, and finding block 1 moves the store's first window.
 
+A second mistake showed on processes, with both stores emptied under running nodes. Each failed retry counted as a read of the lost
+window, so storing its remainder never became due. `running_nodes_store_the_rest_of_a_lost_window_after_all_stores_are_emptied` shows it.
+
 **Fix.** The check covers all windows, whatever waits for a repair. A window is lost once every other archive, and validators with
 more than `f` stake, have denied holding a block of it for 10 s. The loss is saved, reported and retried, and the confirmed height
 passes it. That is safe because of the [ranges](bug-unchecked-blocks-pruned.md) in a confirmation. Validators' history usually

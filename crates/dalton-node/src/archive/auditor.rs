@@ -25,7 +25,7 @@ use super::Context;
 use super::confirmation::{CheckedHeight, RENEWAL_INTERVAL};
 use super::coverage::{Coverage, MIN_CHECKED_WINDOW_COUNT};
 use super::progress::{Progress, Run, replace_file};
-use super::repair::{RepairError, repair_window, store_partial_window};
+use super::repair::{RepairError, find_parent, repair_window, store_partial_window};
 use super::snapshots::scrub_snapshots;
 use super::source::{BlockSource, LOSS_DELAY};
 
@@ -113,6 +113,7 @@ impl Auditor {
             }
             if let Some(number) = self.coverage.select_due_window(&self.progress) {
                 let result = self.read_window_again(number).await;
+                self.coverage.postpone_window(number);
                 has_advanced |= context.record_result("verify before pruning", result).is_some();
                 self.has_new_coverage = true;
             }
@@ -174,6 +175,7 @@ impl Auditor {
                 };
                 tracing::error!(%error, end_window, "blocks are lost; continuing without them");
                 self.progress.add_lost_run(Run { end_window, ..run });
+                self.coverage.make_windows_due(run.first_window..end_window);
                 run.first_window = end_window;
                 false
             }
@@ -247,7 +249,10 @@ impl Auditor {
             .filter(|&number| self.progress.find_lost_run(number).is_some())
             .or_else(|| self.progress.lost_runs.choose(&mut rand::rng()).map(select_window));
         let Some(number) = number else { return false };
-        // A repair reads the whole window, so the block that it lacked last time is tried first.
+        // A repair reads the whole window, so what it lacked last time is tried first.
+        if find_parent(&self.context, number).await.is_err() {
+            return false;
+        }
         if let Some(&(height, _)) = self.missing_blocks.get(&number)
             && self.context.archive.read_block(height).await.is_err()
             && BlockSource::new(&self.context).read_certified_block(height).await.is_err()

@@ -6,6 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use dalton_archive::{Archive, ArchiveError, Inventory, VerifiedWindow, WindowNumber};
@@ -39,7 +40,7 @@ struct Frontier {
 pub struct Coverage {
     archive: Archive,
     inventory: Inventory,
-    /// When the last verification of each window ended, whatever its result.
+    /// When each window was last verified or postponed. Only a verified one has a record.
     read_times: BTreeMap<WindowNumber, Instant>,
     /// From the last survey that more than `f` stake answered, as is `retained_window`.
     frontiers: BTreeMap<ValidatorIndex, Frontier>,
@@ -98,9 +99,20 @@ impl Coverage {
         &mut self,
         number: WindowNumber,
     ) -> Result<VerifiedWindow, ArchiveError> {
-        let result = self.inventory.verify_window(number).await;
+        let window = self.inventory.verify_window(number).await?;
         self.read_times.insert(number, Instant::now());
-        result
+        Ok(window)
+    }
+
+    /// Keeps a window whose verification has just failed from being due again at once.
+    pub fn postpone_window(&mut self, number: WindowNumber) {
+        if !self.inventory.get_records().contains_key(&number) {
+            self.read_times.insert(number, Instant::now());
+        }
+    }
+
+    pub fn make_windows_due(&mut self, numbers: Range<WindowNumber>) {
+        self.read_times.retain(|number, _| !numbers.contains(number));
     }
 
     /// Returns the heights in a window at which the blocks of a validator start.
@@ -251,6 +263,7 @@ mod tests {
             let mut damaged_windows = Vec::new();
             while let Some(number) = coverage.select_due_window(&progress) {
                 damaged_windows.extend(coverage.verify_window(number).await.err().map(|_| number));
+                coverage.postpone_window(number);
             }
             for number in coverage.start_check(end_window).await.unwrap() {
                 if !coverage.inventory.get_records().contains_key(&number) {

@@ -1,7 +1,7 @@
 //! Rewriting a damaged window from its own segments, the validators and the other archives.
 
 use dalton_archive::{ArchiveError, WindowNumber, WindowRepair};
-use dalton_types::Height;
+use dalton_types::{BlockHeader, Height};
 
 use super::Context;
 use super::source::{BlockSource, NoSource};
@@ -16,16 +16,24 @@ pub enum RepairError {
     NoParent,
 }
 
-pub async fn repair_window(context: &Context, number: WindowNumber) -> Result<(), RepairError> {
+/// Returns the last header before a window.
+pub async fn find_parent(
+    context: &Context,
+    number: WindowNumber,
+) -> Result<BlockHeader, RepairError> {
     let Context { archive, client, .. } = context;
-    let parent = match archive.find_window_parent(number).await {
+    match archive.find_window_parent(number).await {
         Err(error) if error.is_damage() => {
             let header = client.find_header_before(archive.get_window_start(number)).await;
-            header.ok_or(RepairError::NoParent)?
+            header.ok_or(RepairError::NoParent)
         }
-        result => result?,
-    };
-    complete_repair(context, WindowRepair::new(archive.clone(), number, parent)).await
+        result => Ok(result?),
+    }
+}
+
+pub async fn repair_window(context: &Context, number: WindowNumber) -> Result<(), RepairError> {
+    let parent = find_parent(context, number).await?;
+    complete_repair(context, WindowRepair::new(context.archive.clone(), number, parent)).await
 }
 
 /// Stores the blocks from `first_height` on as a partial window, unless that block is not in the

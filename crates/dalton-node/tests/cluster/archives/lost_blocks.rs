@@ -142,3 +142,23 @@ async fn a_repeated_deletion_by_age_is_repaired_each_time() {
         wait_until(async || oldest_paths.iter().all(|path| path.exists())).await;
     }
 }
+
+#[tokio::test]
+async fn running_nodes_store_the_rest_of_a_lost_window_after_all_stores_are_emptied() {
+    let mut fixture = Fixture::start(&["a", "b"], 2000, false).await;
+    fixture.cluster.wait_for_height(0, Height(60)).await;
+    fixture.advance_clocks().await;
+    (0..2).for_each(|index| fixture.start_archive(index));
+    fixture.wait_for_pruning_of(0..VALIDATOR_COUNT, Height(50)).await;
+    for (store, empty_store) in [("a", "c"), ("b", "d")] {
+        fs::create_dir(fixture.get_path(empty_store)).unwrap();
+        fixture.exchange_stores(store, empty_store);
+    }
+    for index in 0..2 {
+        fixture.wait_for_loss_report(index).await;
+        let height = fixture.cluster.wait_for_status(0, |_| true).await.history_start;
+        let archive = fixture.open_store(index).await;
+        wait_until(async || archive.read_block(height).await.is_ok()).await;
+    }
+    fixture.assert_pruning_continues().await;
+}

@@ -17,7 +17,7 @@ impl Fixture {
     }
 
     /// Atomically exchanges two store directories, as a mount does.
-    fn exchange_stores(&self, left: &str, right: &str) {
+    pub fn exchange_stores(&self, left: &str, right: &str) {
         use rustix::fs::{CWD, RenameFlags, renameat_with};
         renameat_with(CWD, self.get_path(left), CWD, self.get_path(right), RenameFlags::EXCHANGE)
             .unwrap();
