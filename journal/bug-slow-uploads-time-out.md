@@ -8,11 +8,15 @@ up.
 **Cause.** reqwest's read timeout runs from the start of a request until its response headers. Snapshots also had 120 s for their
 download and upload together.
 
-**Fix.** `IdleTimeoutService` splits a body into chunks, and restarts a 60 s timer whenever the HTTP library releases one.
-Downloads keep the read timeout. The limit of 15 minutes per request is gone, and the 120 s cover only a snapshot's download.
-Multipart uploads would only have lowered the minimum rate, and cannot replace the conditional write of an index in this library.
+**Failed attempt.** The first version split a body into chunks, and restarted its timer whenever one was dropped. The library keeps
+all chunks until the last is sent, so the tester's case still failed. The first test passed only because its 64 s included what the
+sockets had buffered.
 
-**Cost.** A second connection pool. What the socket has buffered must still leave within 60 s.
+**Fix.** `IdleTimeoutService` starts the 60 s once the socket has taken the whole body. Until then, reqwest's `TCP_USER_TIMEOUT`
+detects a stall. Downloads keep the read timeout. The limit of 15 minutes per request is gone, and the 120 s cover only a snapshot's
+download. Multipart uploads would only have lowered the minimum rate, and an index needs a single conditional write.
 
-**Tests.** `slow_uploads::an_upload_times_out_only_without_progress` in `dalton-archive`, with the default timeout. It failed
-before the fix.
+**Cost.** A second connection pool. An upload must average 8 KiB/s, and what the socket has buffered must leave within 60 s.
+
+**Tests.** `slow_uploads::an_upload_times_out_only_without_progress` in `dalton-archive`, with the default timeout and an upload of
+80 s. It fails with the first attempt, and its shorter form failed with the original code.

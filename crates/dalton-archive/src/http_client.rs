@@ -1,9 +1,9 @@
 //! An HTTP client for S3 whose requests time out only while they make no progress.
 //!
 //! The library's read timeout runs from the start of a request until its response headers, so it
-//! would limit the duration of an upload.
+//! would limit the duration of an upload. Here the timer starts once the socket has taken the body.
+//! Before that, reqwest's `TCP_USER_TIMEOUT` of 30 s ends a connection whose peer accepts no data.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,11 +13,12 @@ use object_store::client::{
     ReqwestConnector,
 };
 use object_store::{ClientOptions, PutPayload};
-use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-const CHUNK_BYTES: usize = 16 << 10;
+/// Bounds an upload on a system without `TCP_USER_TIMEOUT`.
+const MIN_BYTES_PER_SECOND: usize = 8 << 10;
 
 #[derive(Debug)]
 pub struct IdleTimeoutConnector;
@@ -42,26 +43,23 @@ struct IdleTimeoutService {
 #[async_trait::async_trait]
 impl HttpService for IdleTimeoutService {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if request.body().content_length() <= CHUNK_BYTES {
+        if request.body().content_length() < MIN_BYTES_PER_SECOND {
             return self.download_client.execute(request).await;
         }
         let (head, body) = request.into_parts();
-        let (bytes, progress) = (body.collect().await?.to_bytes(), Arc::new(Notify::new()));
-        let create_chunk = |chunk| {
-            Bytes::from_owner(UploadChunk {
-                bytes: bytes.slice_ref(chunk),
-                progress: progress.clone(),
-            })
-        };
-        let payload: PutPayload = bytes.chunks(CHUNK_BYTES).map(create_chunk).collect();
+        let (bytes, (sender, body_sent)) = (body.collect().await?.to_bytes(), oneshot::channel());
+        let max_send_duration = Duration::from_secs((bytes.len() / MIN_BYTES_PER_SECOND) as u64);
+        // reqwest streams a `PutPayload`, but would keep plain `Bytes` for a redirect.
+        let payload = PutPayload::from(Bytes::from_owner(UploadBody { bytes, _sender: sender }));
         let upload = async {
             let request = HttpRequest::from_parts(head, payload.into());
             let (head, body) = self.upload_client.execute(request).await?.into_parts();
             Ok(HttpResponse::from_parts(head, body.bytes().await?.into()))
         };
         let wait_for_stall = async {
-            while timeout(IDLE_TIMEOUT, progress.notified()).await.is_ok() {}
-            let message = format!("the upload made no progress for {IDLE_TIMEOUT:?}");
+            let _ = timeout(max_send_duration, body_sent).await;
+            sleep(IDLE_TIMEOUT).await;
+            let message = format!("the upload had no response within {IDLE_TIMEOUT:?}");
             HttpError::new_boxed(HttpErrorKind::Timeout, message.into())
         };
         tokio::select! {
@@ -71,20 +69,14 @@ impl HttpService for IdleTimeoutService {
     }
 }
 
-/// The library accepts no streaming body, but drops each chunk once the socket has taken it.
-struct UploadChunk {
+/// The library reports no progress, but drops the body once the socket has taken all of it.
+struct UploadBody {
     bytes: Bytes,
-    progress: Arc<Notify>,
+    _sender: oneshot::Sender<()>,
 }
 
-impl AsRef<[u8]> for UploadChunk {
+impl AsRef<[u8]> for UploadBody {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
-    }
-}
-
-impl Drop for UploadChunk {
-    fn drop(&mut self) {
-        self.progress.notify_one();
     }
 }

@@ -46,7 +46,8 @@ async fn upload_object(read_mib: usize, pause: Duration, response: &str) -> Resu
 async fn an_upload_times_out_only_without_progress() {
     let head = "HTTP/1.1 200 OK\r\nETag: \"1\"\r\nContent-Length: 0\r\n\r\n";
     let (slow, stalled, unanswered) = tokio::join!(
-        upload_object(OBJECT_MIB, Duration::from_secs(2), head),
+        // Sending alone takes over 60 s, although the sockets buffer several MiB.
+        upload_object(OBJECT_MIB, Duration::from_millis(2500), head),
         upload_object(1, Duration::ZERO, ""),
         upload_object(OBJECT_MIB, Duration::ZERO, ""),
     );
