@@ -1,9 +1,10 @@
 //! The parts of the state that only later versions of the snapshot encode.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{AuctionId, OwnerBudgets, RulesVersion, SealingState};
+use dalton_types::{AuctionId, Height, OwnerBudgets, RulesVersion, SealingState};
 
 use crate::archives::Archives;
 use crate::collections::PersistentMap;
@@ -78,19 +79,26 @@ impl Version3Sections {
 pub(crate) struct Version4Sections {
     timeline: Timeline,
     extensions: PersistentMap<AuctionId, Extension>,
+    opening_deadlines: Arc<BTreeMap<Height, Height>>,
     deferred: DeferredBooks,
 }
 
 impl Version4Sections {
     pub fn from_head(head: &Head) -> Self {
         let Market { timeline, extensions, deferred, .. } = head.market.clone();
-        Self { timeline, extensions, deferred }
+        Self {
+            timeline,
+            extensions,
+            deferred,
+            opening_deadlines: Arc::clone(&head.market.opening_deadlines),
+        }
     }
 
     pub fn move_into_head(self, head: &mut Head) {
         head.rules_version = RulesVersion::V3;
         head.market.timeline = self.timeline;
         head.market.extensions = self.extensions;
+        head.market.opening_deadlines = self.opening_deadlines;
         head.market.restore_deferred_books(self.deferred);
     }
 }

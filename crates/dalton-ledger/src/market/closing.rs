@@ -186,9 +186,10 @@ impl MarketExecution<'_> {
         let auction = &self.market.auctions[&closed.id];
         auction.opening_key.is_none()
             && self.time_ms >= closed.closed_ms.add_ms(auction.terms.opening_timeout_ms)
-            && auction.summary.closing.is_some_and(|closing| {
-                self.height >= closing.height.add_blocks(MIN_OPENING_TIMEOUT_BLOCKS)
-            })
+            && auction
+                .summary
+                .closing
+                .is_some_and(|closing| self.height >= self.get_opening_deadline(closing.height))
     }
 
     fn record_voiding(&mut self, id: AuctionId, reason: VoidReason) {

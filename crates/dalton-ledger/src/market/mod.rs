@@ -23,6 +23,7 @@ mod key_reports;
 mod loans;
 mod maturity;
 mod opening;
+mod opening_deadlines;
 mod opening_job;
 mod participants;
 mod settlement;
@@ -105,6 +106,9 @@ pub(crate) struct Market {
     /// Of the unopened books in `queue`. In [`crate::sections::Version3Sections`].
     #[borsh(skip)]
     pub key_sources: PersistentMap<AuctionId, KeySource>,
+    /// By closing height. In [`crate::sections::Version4Sections`].
+    #[borsh(skip)]
+    pub opening_deadlines: Arc<BTreeMap<Height, Height>>,
     /// In [`crate::sections::Version4Sections`].
     #[borsh(skip)]
     pub timeline: Timeline,
@@ -212,6 +216,7 @@ impl<'a> MarketExecution<'a> {
         execution.apply_cutoffs(&parent.auctions, parent.time_ms, input, balances);
         execution.visit_deferred_books(balances);
         let queued_count = execution.market.queue.len();
+        execution.update_opening_deadlines(&parent.auctions);
         execution.void_timed_out_auctions(balances);
         execution.open_queued_bids();
         execution.settle_queued_auctions(balances);

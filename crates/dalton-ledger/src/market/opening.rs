@@ -93,6 +93,7 @@ impl MarketExecution<'_> {
         cached_key.get_or_init(|| key);
         let auction = self.edit_auction(id);
         (auction.opening_key, auction.phase) = (Some(key), AuctionPhase::Opening);
+        self.restart_opening_deadlines(id);
         Ok(())
     }
 

@@ -168,3 +168,39 @@ fn opening_timeout_needs_both_time_and_blocks_and_releases_the_holds() {
         assert_eq!(harness.commit_after(1), [TransactionResult::OpeningKeyRejected]);
     }
 }
+
+#[test]
+fn the_opening_timeout_restarts_only_with_the_key_of_an_auction_that_closed_no_later() {
+    for rules_version in [RulesVersion::CURRENT, RulesVersion::V2] {
+        let mut harness = Harness::with_rules(rules_version);
+        let terms = harness.create_terms();
+        let [first_id, second_id] = [terms; 2].map(|terms| harness.create_auction(terms));
+        harness.close_auction(first_id);
+        let later_id = harness.create_auction(harness.create_terms());
+        harness.close_auction(later_id);
+        let mut is_voided_after = |block_count, opened_id: Option<AuctionId>| {
+            opened_id.inspect(|&id| harness.queue_opening_key(id));
+            (0..block_count).for_each(|_| drop(harness.commit_after(1000)));
+            get_void_reason(&harness, second_id).is_some()
+        };
+        assert!(!is_voided_after(300, None));
+        assert_eq!(is_voided_after(300, Some(first_id)), rules_version == RulesVersion::V2);
+        assert!(is_voided_after(MIN_OPENING_TIMEOUT_BLOCKS - 299, Some(later_id)));
+        check_replay(&harness, 2, true, 0);
+    }
+}
+
+#[test]
+fn the_opening_timeout_outlasts_a_backlog_with_other_cutoff_closes() {
+    let mut harness = Harness::new();
+    let id = harness.create_auction(harness.create_terms());
+    harness.close_auction(id);
+    for index in 3..203 {
+        let cutoff_ms = harness.fixture.get_time_after(index * 1000 + CUTOFF_GUARD_MS);
+        harness.queue_operation(0, Operation::AnnounceAuction { open_ms: Timestamp(0), cutoff_ms });
+    }
+    for (block_count, is_voided) in [(MIN_OPENING_TIMEOUT_BLOCKS + 199, false), (1, true)] {
+        (0..block_count).for_each(|_| drop(harness.commit_after(1000)));
+        assert_eq!(get_void_reason(&harness, id).is_some(), is_voided);
+    }
+}
