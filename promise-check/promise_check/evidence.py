@@ -21,6 +21,7 @@ from .formats.responses import (
     Refused,
     Replied,
     Reply,
+    Status,
     decode_response,
 )
 from .formats.statements import SignedStatement, Statement
@@ -124,6 +125,27 @@ class Evidence:
         contents = [content for reply in replies for content in reply.blocks]
         contents.sort(key=lambda content: len(content.transactions))
         return {content.certified.header.height: content for content in contents}
+
+    @cached_property
+    def rejoins(self) -> list[tuple[int, float, float]]:
+        """Each validator with a lost disk, its restart, and its first status as a voter."""
+        return [
+            (victim, fault.end_ms, self.find_voting_time_ms(victim, fault.end_ms))
+            for fault in self.faults or []
+            for victim in fault.lost_disks
+        ]
+
+    def find_voting_time_ms(self, validator: int, start_ms: float) -> float:
+        """A validator that never votes again has no excuse, so the default is `start_ms`."""
+        times_ms = (
+            answer.received_ms
+            for answer in self.answers
+            if answer.validator == validator
+            and answer.sent_ms > start_ms
+            and isinstance(answer.reply, Status)
+            and answer.reply.is_voting
+        )
+        return next(times_ms, start_ms)
 
     @cached_property
     def confirmations(self) -> list[tuple[float, Archives]]:

@@ -130,6 +130,9 @@ def list_healthy_validators(evidence: Evidence, start_ms: float, cutoff_ms: int)
     for fault in evidence.faults or []:
         if fault.start_ms - INJECTION_MARGIN_MS < end_ms and start_ms < fault.end_ms + RECOVERY_MS:
             healthy &= fault.get_quorum(evidence.genesis)
+    for validator, restart_ms, voting_ms in evidence.rejoins:
+        if restart_ms < end_ms and start_ms < voting_ms:
+            healthy.discard(validator)
     return healthy
 
 
