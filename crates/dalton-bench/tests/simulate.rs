@@ -46,9 +46,12 @@ fn resize_cluster(mut scenario: Scenario, validator_count: u16) -> Scenario {
     scenario
 }
 
-fn check_all_scenarios(adjust_scenario: impl Fn(Scenario) -> Scenario + Sync) {
-    let entries = fs::read_dir("tests/scenarios").unwrap();
-    let paths: Vec<PathBuf> = entries.map(|entry| entry.unwrap().path()).collect();
+fn list_scenarios(directory: &str) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.is_file()).collect()
+}
+
+fn check_scenarios(paths: &[PathBuf], adjust_scenario: impl Fn(Scenario) -> Scenario + Sync) {
     assert!(!paths.is_empty());
     let run_scenario = |path: &PathBuf| {
         let original = read_scenario(path);
@@ -69,13 +72,29 @@ fn check_all_scenarios(adjust_scenario: impl Fn(Scenario) -> Scenario + Sync) {
 
 #[test]
 fn every_scenario_passes() {
-    check_all_scenarios(|scenario| scenario);
+    check_scenarios(&list_scenarios("tests/scenarios"), |scenario| scenario);
+}
+
+#[test]
+fn shipped_scenarios_have_their_expected_failures() {
+    let mut paths = list_scenarios("../../scenarios");
+    paths.retain(|path| {
+        let scenario = read_scenario(path);
+        scenario.chaos.is_none() && !scenario.expected_failures.is_empty()
+    });
+    // In a shared pool, a thread that waits for a shard would start another whole scenario.
+    std::thread::scope(|scope| {
+        for path in paths.chunks(1) {
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(6).build().unwrap();
+            scope.spawn(move || pool.install(|| check_scenarios(path, |scenario| scenario)));
+        }
+    });
 }
 
 #[test]
 #[ignore = "takes about a CPU hour in a release build"]
 fn every_scenario_passes_with_64_validators() {
-    check_all_scenarios(|scenario| resize_cluster(scenario, 64));
+    check_scenarios(&list_scenarios("tests/scenarios"), |scenario| resize_cluster(scenario, 64));
 }
 
 #[test]

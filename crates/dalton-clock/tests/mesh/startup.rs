@@ -103,3 +103,17 @@ fn outdated_calibrations_do_not_lift_the_cap_after_every_validator_restarts() {
     mesh.machines.iter_mut().for_each(|machine| machine.source_error_ns = 0);
     mesh.start_all().run_for(5 * SECOND).assert_within(50.0, 26.0);
 }
+
+#[test]
+#[should_panic(expected = "time_accuracy: a corrected clock is")]
+fn known_issue_outdated_calibration_of_a_large_stake_shifts_its_clock() {
+    let mut mesh = Mesh::new(&[3, 1, 1, 1], 5).start_all();
+    mesh.run_for(5 * SECOND);
+    mesh.machines[0].source_error_ns = -SECOND;
+    mesh.run_for(30 * SECOND);
+    (mesh.machines[0].clock, mesh.machines[0].source_error_ns) = (None, 0);
+    mesh.run_for(12 * SECOND);
+    mesh.start_process(0);
+    let error_ms = mesh.run_for(5 * SECOND).error_ms;
+    assert!(error_ms <= 50.0, "time_accuracy: a corrected clock is {error_ms:.1} ms off");
+}

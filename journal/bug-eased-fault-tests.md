@@ -1,0 +1,21 @@
+# Fault tests were eased after they failed
+
+**Found by** reading the history. **Cause:** when a test failed, its bound, workload or location changed instead of the system.
+
+**Fix.** Each original is back, and the eased version stays where it tests something else. A scenario that fails names what fails in `expected_failures`.
+Its test runs it, and fails if anything else fails or one of those passes. `#[should_panic]` would have accepted a second violation beside the known one.
+
+| Eased in | Original | Result |
+| --- | --- | --- |
+| 7999af9 | `saturated-links.toml` | Fails: timely bids are refused or late |
+| f899007 | `catch-up-spare-bandwidth-4-mbit.toml` | Fails: a commit gap of 3.4 s |
+| a4fa48b | `lossy-leader-link-six-regions.toml` | Fails: the leader is replaced |
+| d9fc1b3, aa90160 | `scenarios/catch-up-shared-bandwidth-40-mbit.toml`, and the bound of 620 ms | Pass |
+| da3385f | `scenarios/cutoff-attack-packet-loss.toml` | Fails: 4 of 7 cutoffs are attacked |
+| d5d0542 | The bound on `time_error_max_ms` and the seeds of `clock_sweep.rs` | The first 24 seeds pass |
+| 240110f, 713d815 | `region-failure-one-view-change.toml` | Fails: two view changes |
+| b1d81e1, 713d815 | The view changes of `scenarios/region-failure.toml` and `scenarios/leader-failure.toml` | The first has three. The second meets that bound, but misses its latency by 15 ms |
+| b0490e1 | `cutoff-attack*-unsealed.toml`, `cutoff-attack-one-paused.toml` | Meet their bounds. The untimely one fails `median_accuracy` |
+| 0e0292c | The 20 s window of `control_frames_that_overload_a_slow_link_back_off` | Passes |
+
+One original was wrong. `scenarios/region-failure.toml` paused `us-east`, where the leader is not, so no view changed. It keeps `us-west`.
