@@ -6,6 +6,7 @@
 
 **Fix.** A thread of `tracing-appender` writes the log, from a bounded queue that drops lines. Turning off the error report would have fixed only the abort.
 The thread writes to a duplicate of the descriptor, so that it never holds the lock that a panic message needs.
+A tester then found that a stopped validator never exited, because its last message blocked. It now exits 3 s later regardless.
 
 **Cost.** A crash can lose the last queued lines.
 

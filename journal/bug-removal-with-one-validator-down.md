@@ -10,6 +10,8 @@ one-step removal on a healthy network, where some auction is nearly always open.
 
 **Partial fix.** `validator submit` counts the shares of validators that are unreachable, behind or without theirs, refuses if the
 rest cannot reshare, and names the safe order: stake 0 first, because a standby still deals. The procedure now starts so.
+The first version derived the holders from the current stakes. A tester set the stake to 0, removed the validator within a second and lost the key
+again, so a removal is also refused while a reshare is pending.
 
 **Open.** After a direct removal, a validator that fails in the next seconds, or a liar that withholds its dealing, still prevents the
 reshare. The complete fix lets a removed validator deal before it leaves.

@@ -24,6 +24,9 @@ writes helps if the retired validator alone saw the commit, a case that came fro
 **Cost.** A start with a retired or unknown key on an existing directory takes 5 s to fail. If the rotated validator
 holds the only proof, its link comes up about 2 s later than others.
 
+The link first kept each key for 2 s. A tester showed that this locked out a paused validator with the old key, so that commits
+resumed after up to 2.6 s. Each key now has about 1 s. Only the tester's timed script shows that.
+
 **What remains.** If a removed validator holds the only proof and the others are no quorum of the old set, its process
 must run once more. The systemd unit restarts it.
 

@@ -125,6 +125,12 @@ pub fn get_replication_status(
     ReplicationStatus {
         status,
         lacks_shares: validator.count_keys_without_shares() > 0,
+        has_pending_reshare: validator
+            .get_ledger()
+            .get_sealing_state()
+            .keys
+            .iter()
+            .any(|key| key.reshare.is_some()),
         lacks_history: !is_history_complete(status.history_start, pruned_height),
     }
 }

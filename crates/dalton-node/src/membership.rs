@@ -38,7 +38,8 @@ const LINK_DRAIN_DELAY: Duration = Duration::from_millis(400);
 /// How long frames from the previous configuration's links may still be queued.
 const RELINK_DELAY: Duration = Duration::from_secs(2);
 /// How long the link to an unconnected validator waits for each key of an uncommitted rotation.
-const KEY_SWITCH_INTERVAL: Duration = Duration::from_secs(2);
+/// The other key is locked out meanwhile, and commits must resume within 2 s of its return.
+const KEY_SWITCH_INTERVAL: Duration = Duration::from_millis(900);
 
 #[derive(Clone)]
 pub struct Membership {

@@ -116,6 +116,7 @@ mod tests {
         };
         assert_eq!(check_changed(|probe| probe.versions = 0..=200), None);
         assert_eq!(check_changed(|probe| probe.versions = 1..=2), Some(RemoteVersionTooOld(2)));
+        assert_eq!(check_changed(|probe| probe.versions = 3..=3), Some(RemoteVersionTooOld(3)));
         assert_eq!(check_changed(|probe| probe.versions = 99..=100), Some(LocalVersionTooOld(99)));
         assert_eq!(check_changed(|probe| probe.index.0 = 4), Some(WrongIndex(ValidatorIndex(4))));
         assert_eq!(check_changed(|probe| probe.public_key.0[31] = 0), Some(WrongKey));

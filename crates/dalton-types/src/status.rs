@@ -44,6 +44,8 @@ pub struct ReplicationStatus {
     pub lacks_shares: bool,
     /// Whether it lacks a block that it may not prune.
     pub lacks_history: bool,
+    /// Whether the shares of a key in use are still with the validators of an earlier epoch.
+    pub has_pending_reshare: bool,
 }
 
 impl ReplicationStatus {

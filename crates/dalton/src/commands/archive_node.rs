@@ -9,7 +9,7 @@ use dalton_node::{ArchiveConfig, ArchiveNode, NodeConfig};
 use dalton_types::{ArchiveConfirmation, Signer, find_archived_height};
 use serde_json::json;
 
-use super::node::prepare_daemon;
+use super::node::run_daemon;
 use crate::connection::ConnectionArguments;
 use crate::format::{format_path, format_time, quote_path};
 use crate::output::{ExitStatus, Output, Report, format_field};
@@ -72,8 +72,10 @@ impl Command {
         match self {
             Self::Init(arguments) => arguments.run(),
             Self::Start { config } => {
-                let _log = prepare_daemon(output)?;
-                ArchiveNode::start(&ArchiveConfig::load(&config)?, None)?.run_until_signal()?;
+                run_daemon(output, || {
+                    Ok(ArchiveNode::start(&ArchiveConfig::load(&config)?, None)?
+                        .run_until_signal()?)
+                })?;
                 Ok(Report::new("The archive node has stopped.", json!({ "status": "stopped" })))
             }
             Self::Status(connection) => {

@@ -249,8 +249,21 @@ fn report_findings(findings: &[Finding]) -> Report {
     Report { status, ..Report::new(text, json!({ "findings": findings })) }
 }
 
+/// Runs a long-running process. It exits even if its last output blocks.
+pub fn run_daemon(output: Output, run: impl FnOnce() -> Result<()>) -> Result<()> {
+    const OUTPUT_TIMEOUT: Duration = Duration::from_secs(3);
+    let _log = prepare_daemon(output)?;
+    let result = run();
+    let status = if result.is_ok() { ExitStatus::Success } else { ExitStatus::Failure };
+    std::thread::spawn(move || {
+        std::thread::sleep(OUTPUT_TIMEOUT);
+        std::process::exit(status as i32)
+    });
+    result
+}
+
 /// Sets up the log and the limits of a long-running process. Dropping the result flushes the log.
-pub fn prepare_daemon(output: Output) -> Result<WorkerGuard> {
+fn prepare_daemon(output: Output) -> Result<WorkerGuard> {
     const MAX_QUEUED_LINE_COUNT: usize = 8192;
     dalton_testnet::exit_with_owner();
     dalton_testnet::raise_descriptor_limit();
@@ -272,7 +285,6 @@ pub fn prepare_daemon(output: Output) -> Result<WorkerGuard> {
 }
 
 fn start_node(config_file: &Path, output: Output) -> Result<Report> {
-    let _log = prepare_daemon(output)?;
-    dalton_node::run_node(&NodeConfig::load(config_file)?)?;
+    run_daemon(output, || Ok(dalton_node::run_node(&NodeConfig::load(config_file)?)?))?;
     Ok(Report::new("The validator has stopped.", json!({ "status": "stopped" })))
 }

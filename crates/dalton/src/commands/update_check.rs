@@ -65,7 +65,14 @@ pub async fn check_update(
     let auctions = session.run_lookup(client.list_sealed_auctions(None)).await?.items;
     if auctions.iter().any(|auction| auction.opening_key.is_none() && !auction.is_finished()) {
         let dealers = current.iter().filter(|(_, replication)| !replication.lacks_shares);
-        check_shares(context, update, dealers.map(|(index, _)| *index).collect())?;
+        // A validator that has yet to commit the last update does not know of its reshare.
+        let finished = current.iter().filter(|(_, replication)| {
+            !replication.has_pending_reshare
+                && replication.status.configuration_number == context.configuration_number
+        });
+        let is_reshared = context.validators.sum_stake(finished.map(|(index, _)| *index))
+            >= context.validators.get_witness_stake();
+        check_shares(context, update, dealers.map(|(index, _)| *index).collect(), is_reshared)?;
     }
     Ok(())
 }
@@ -98,8 +105,15 @@ fn check_shares(
     context: &ChainContext,
     update: &ConfigurationUpdate,
     dealers: ValidatorMask,
+    is_reshared: bool,
 ) -> Result<()> {
     let next = context.apply_update(update)?.validators;
+    ensure!(
+        is_reshared
+            || context.validators.iter_entries().all(|(index, _)| next.get_entry(index).is_some()),
+        "nothing was submitted: the key of an open auction is being reshared, and the removed \
+         validator may hold shares of it. Repeat the command in a few seconds"
+    );
     let holders = ShareAllocation::new(&context.validators).holders;
     let is_removed = |holder: &&ValidatorIndex| next.get_entry(**holder).is_none();
     let lost_count =
@@ -225,7 +239,8 @@ mod tests {
                 context.apply_update(&create_update(&context, SetStake { index, stake })).unwrap();
             let update = create_update(&context, RemoveValidator { index, bond_recipient });
             let dealers = (first_dealer..5).map(ValidatorIndex).collect();
-            assert_eq!(check_shares(&context, &update, dealers).is_ok(), expected);
+            assert_eq!(check_shares(&context, &update, dealers, true).is_ok(), expected);
+            assert!(check_shares(&context, &update, dealers, false).is_err());
         }
     }
 

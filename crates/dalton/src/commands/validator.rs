@@ -299,7 +299,7 @@ pub(super) async fn fetch_statuses(
 }
 
 fn describe_state(replication: Option<ReplicationStatus>, stake: Stake) -> &'static str {
-    let Some(ReplicationStatus { status, lacks_shares, lacks_history }) = replication else {
+    let Some(ReplicationStatus { status, lacks_shares, lacks_history, .. }) = replication else {
         return "unreachable";
     };
     if !status.is_available {

@@ -2,7 +2,6 @@ use std::io::Write;
 use std::net::TcpListener;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::process::Stdio;
 
 use rustix::process::Signal;
 
@@ -55,13 +54,17 @@ fn a_validator_commits_although_its_log_is_closed_or_blocked() {
         writer.set_nonblocking(false).unwrap();
         let _reader = (!is_closed).then_some(reader);
         let mut command = workspace.create_command(PROGRAM);
-        command.args(START.split(' ')).stdout(Stdio::piped()).stderr(OwnedFd::from(writer));
+        command
+            .args(START.split(' '))
+            .stdout(OwnedFd::from(writer.try_clone().unwrap()))
+            .stderr(OwnedFd::from(writer));
         let mut node = Process(command.spawn().unwrap());
         wait_until("the validator takes part in a key generation", || {
             assert_eq!(node.0.try_wait().unwrap(), None);
             workspace.get_path("node/data/sealing/secrets").exists()
         });
         node.send_signal(Signal::TERM);
+        wait_until("the validator exits", || node.0.try_wait().unwrap().is_some());
         assert!(node.0.wait().unwrap().success());
     }
 }
