@@ -20,7 +20,10 @@ and a new session times out the old one's requests.
 That left seed 310001930 at 1.9 s: an honest source answered all but three batches, which then got the transfer time of the whole queue. While commits are paused,
 a request that its source has skipped now gets none. The seed recovers in 1.4 s, down from 2.5 s.
 
-**Cost.** A batch that takes over about 650 ms to arrive is requested more than once: six times in 16 s. A Byzantine source that answers in order and slowly can still hold
+Applied to every fetch, these limits doubled the timeouts of a catch-up over 70% used links. While the peers commit without the validator, the transfer time therefore counts
+for up to 2 s, and a delivering source gets four times as long.
+
+**Cost.** While commits wait for it, a batch that takes over about 650 ms to arrive is requested more than once: six times in 16 s. A Byzantine source that answers in order and slowly can still hold
 its share of a fetch for 1.65 s and two round trips.
 
-**Tests.** The scenarios `silent-source.toml` (a gap of 22.2 s, now 0.6 s), `chaos-silent-sources.toml` and `chaos-successive-fetch-timeouts.toml`, and six tests in `batch_fetcher/tests.rs`.
+**Tests.** The scenarios `silent-source.toml` (a gap of 22.2 s, now 0.6 s), `chaos-silent-sources.toml` and `chaos-successive-fetch-timeouts.toml`, and seven tests in `batch_fetcher/tests.rs`.

@@ -18,7 +18,7 @@ pub use self::work_stealing::{MIN_CUTOFF_FETCH_BYTES, MIN_PROPOSAL_FETCH_BYTES};
 use crate::Message;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
-use crate::timing::{FETCH_ALLOWANCE, MAX_AWAITED_ROUND_TRIP, OVERLOAD_FETCH_DELAY};
+use crate::timing::{FETCH_ALLOWANCE, MAX_AWAITED_ROUND_TRIP, OVERLOAD_FETCH_DELAY, TICK_INTERVAL};
 
 pub const MAX_REQUESTED_BATCH_COUNT: usize = 1024;
 /// Catch-up must not fill a peer's send queue, where requests would time out and multiply.
@@ -31,6 +31,8 @@ const TRANSFER_TIME_FACTOR: u32 = 2;
 /// or a Byzantine source's choice. It then doubles per timeout, so that a slow link gets few duplicates.
 const MAX_TRANSFER_ALLOWANCE: Duration = Duration::from_millis(500);
 const MAX_ALLOWANCE_DOUBLING_COUNT: u32 = 4;
+/// The least count while the peers commit without this validator, whose catch-up duplicates would slow.
+const BACKGROUND_DOUBLING_COUNT: u32 = 2;
 /// A source that is still delivering gets this many times as long for a request, up to a limit.
 const EXTENSION_FACTOR: u32 = 4;
 const MAX_EXTENSION: Duration = Duration::from_secs(1);
@@ -51,8 +53,14 @@ fn get_round_trip(peers: &Peers, source: ValidatorIndex) -> Duration {
 }
 
 /// Returns what a request gets beyond [`get_fetch_timeout`] for an expected `transfer_time`.
-fn get_transfer_allowance(transfer_time: Duration, failure_count: u32) -> Duration {
-    let doubling_count = failure_count.saturating_sub(1).min(MAX_ALLOWANCE_DOUBLING_COUNT);
+fn get_transfer_allowance(
+    transfer_time: Duration,
+    failure_count: u32,
+    is_background: bool,
+) -> Duration {
+    let min_count = if is_background { BACKGROUND_DOUBLING_COUNT } else { 0 };
+    let doubling_count =
+        failure_count.saturating_sub(1).clamp(min_count, MAX_ALLOWANCE_DOUBLING_COUNT);
     (TRANSFER_TIME_FACTOR * transfer_time).min(MAX_TRANSFER_ALLOWANCE * (1 << doubling_count))
 }
 
@@ -81,6 +89,8 @@ struct Request {
     queued_bytes: u64,
     /// From then on the request is repeated if the first source has stopped delivering.
     deadline: MonotonicTime,
+    /// Replaces `deadline` while no commit waits for the batch.
+    background_timeout: Duration,
     failure_count: u32,
 }
 
@@ -114,6 +124,9 @@ pub struct BatchFetcher {
     windows: BTreeMap<ValidatorIndex, SourceWindow>,
     /// When a batch last had to wait for room in a window.
     deferred_at: Option<MonotonicTime>,
+    prefetched_at: MonotonicTime,
+    /// Whether no commit waits for this fetch.
+    pub is_background: bool,
 }
 
 impl BatchFetcher {
@@ -167,6 +180,16 @@ impl BatchFetcher {
         self.deferred_at.take_if(|deferred_at| now >= *deferred_at + MIN_REFILL_INTERVAL).is_some()
     }
 
+    /// Returns whether to search the blocks beyond the execution depth too. There can be thousands, so
+    /// it does at most twice per tick.
+    pub fn begin_prefetch(&mut self, now: MonotonicTime) -> bool {
+        let is_due = now >= self.prefetched_at + TICK_INTERVAL / 2;
+        if is_due {
+            self.prefetched_at = now;
+        }
+        is_due
+    }
+
     pub fn retain_requests(&mut self, is_missing: impl Fn(&BatchId) -> bool) {
         self.requests.retain(|id, _| is_missing(id));
         self.work_stealing.retain_batches(is_missing);
@@ -178,7 +201,7 @@ impl BatchFetcher {
         self.outstanding.remove_source(peer);
         for request in self.requests.values_mut() {
             if request.sources.first() == Some(&peer) {
-                request.deadline = request.sent_at;
+                (request.deadline, request.background_timeout) = (request.sent_at, Duration::ZERO);
             }
         }
     }
@@ -324,7 +347,9 @@ impl BatchFetcher {
                 }
                 let deadline = now
                     + retry_timeout.unwrap_or_default()
-                    + get_transfer_allowance(transfer_time, failure_count);
+                    + get_transfer_allowance(transfer_time, failure_count, false);
+                let background_timeout = retry_timeout.unwrap_or_default()
+                    + get_transfer_allowance(transfer_time, failure_count, true);
                 self.requests.insert(
                     *id,
                     Request {
@@ -333,6 +358,7 @@ impl BatchFetcher {
                         sent_at: now,
                         queued_bytes,
                         deadline,
+                        background_timeout,
                         failure_count,
                     },
                 );
@@ -356,13 +382,15 @@ impl BatchFetcher {
             let transfer_time =
                 window.get_transfer_time(get_round_trip(peers, source), id.size_bytes.into());
             let max_pause = get_fetch_timeout(peers, source)
-                + get_transfer_allowance(transfer_time, request.failure_count);
+                + get_transfer_allowance(transfer_time, request.failure_count, self.is_background);
             let is_delivering =
                 window.answered_at.is_some_and(|answered_at| now < answered_at + max_pause);
             // A source answers in order, except that batches in memory overtake stored ones.
             let is_skipped = window.last_answered_request > (request.sent_at, request.queued_bytes);
-            let deadline = if is_skipped && mode == FetchMode::Hedged && request.sources.len() == 1
-            {
+            let deadline = if self.is_background {
+                let factor = if is_delivering { EXTENSION_FACTOR } else { 1 };
+                request.sent_at + factor * request.background_timeout
+            } else if is_skipped && mode == FetchMode::Hedged && request.sources.len() == 1 {
                 request.deadline.min(request.sent_at + get_fetch_timeout(peers, source))
             } else if is_delivering {
                 request.get_final_deadline()

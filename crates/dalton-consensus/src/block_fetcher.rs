@@ -3,26 +3,33 @@
 //! A fetched block takes the same path as a proposed one: its batches are fetched, their
 //! signatures verified, and it is executed. A peer's claim of a height only decides whom to ask.
 
+mod window;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_types::{
     Application, Digest, Height, MonotonicTime, Proposal, QuorumCertificate, ValidatorIndex,
+    get_encoded_size,
 };
 
+use self::window::BlockWindow;
+pub use self::window::MAX_WINDOW_BLOCK_COUNT;
 use crate::batch_fetcher::{get_fan_out, get_fetch_timeout};
 use crate::block_tree::ProposalId;
 use crate::chain_state::{ChainState, MAX_EXECUTION_DEPTH, MAX_PIPELINE_DEPTH};
 use crate::environment::{Environment, log_invalid_message};
 use crate::timer::Timer;
-use crate::timing::{FAILURE_DECAY_INTERVAL, OVERLOAD_FETCH_DELAY};
+use crate::timing::{
+    FAILURE_DECAY_INTERVAL, MAX_AWAITED_ROUND_TRIP, NORMAL_COMMIT_PAUSE, OVERLOAD_FETCH_DELAY,
+};
 use crate::{Action, Message, StoredBlock};
 
 /// The most committed blocks in the answer to one request.
 const MAX_SERVED_BLOCK_COUNT: u64 = MAX_PIPELINE_DEPTH;
 /// Peers commit at slightly different times. Only a larger lag or a longer pause is a gap.
 const NORMAL_LAG_BLOCKS: u64 = 4;
-/// Each source of a long request sends about a megabyte. More are asked only while none answers.
+/// Each source of a long request sends up to a window of blocks. More are asked only while none answers.
 const CATCH_UP_SOURCE_COUNT: usize = 3;
 
 #[derive(Debug)]
@@ -43,6 +50,9 @@ pub struct BlockFetcher {
     /// Whether the block at `proven_height` ends the epoch. Later proofs need the next epoch's set.
     is_epoch_proven: bool,
     request: Option<Request>,
+    window: BlockWindow,
+    /// The last witnessed height, and since when it has been that.
+    witnessed_height: (Height, MonotonicTime),
     failure_count: u32,
     /// The timeouts since the last block arrived.
     silent_count: u32,
@@ -62,7 +72,9 @@ pub struct FetchedBlock {
 
 impl BlockFetcher {
     pub fn handle_epoch_start(&mut self) {
-        self.is_epoch_proven = false;
+        if std::mem::take(&mut self.is_epoch_proven) {
+            self.window.handle_fetched_epoch_end();
+        }
         self.request = None;
     }
 
@@ -77,6 +89,7 @@ impl BlockFetcher {
             env.peers.decay_fetch_failures();
         }
         chain.restore_required_blocks(env);
+        chain.are_peers_committing = !self.detect_halt(env, chain);
         let committed_height = chain.get_committed_height();
         let proven_height = self.proven_height.max(committed_height);
         let is_paused = env.recovery.are_commits_paused(env.now.monotonic);
@@ -91,7 +104,9 @@ impl BlockFetcher {
                     + get_fetch_timeout(&env.peers, source)
                     + OVERLOAD_FETCH_DELAY * env.overload.is_overloaded().into()
             };
-            let has_all_blocks = proven_height >= request.last_height || self.is_epoch_proven;
+            let has_all_blocks = proven_height >= request.last_height
+                || self.is_epoch_proven
+                || !self.window.has_space(committed_height, proven_height.add_blocks(1));
             if has_all_blocks && (request.tip.is_none() || request.tip != tip) {
                 self.failure_count = 0;
             } else if request.sources.iter().all(has_timed_out) {
@@ -104,9 +119,15 @@ impl BlockFetcher {
             self.request = None;
         }
 
+        if chain.get_lag_blocks() == 0 {
+            self.window.reset_estimates();
+        }
         let has_gap = is_paused || chain.get_lag_blocks() > NORMAL_LAG_BLOCKS;
-        let has_room = proven_height <= committed_height.add_blocks(MAX_EXECUTION_DEPTH);
-        if tip.is_none() && (!has_gap || !has_room || self.is_epoch_proven) {
+        let validator_count = env.identity.context.validators.get_count();
+        let request_count =
+            (self.window.count_requests(committed_height, proven_height, validator_count))
+                .min(if chain.are_peers_committing { 1 } else { u64::MAX });
+        if tip.is_none() && (!has_gap || request_count == 0 || self.is_epoch_proven) {
             return;
         }
         let get_claimed_height = |source| env.peers.get_status(source).committed_height;
@@ -132,18 +153,40 @@ impl BlockFetcher {
             return;
         }
         let claimed_height = sources.iter().map(|&source| get_claimed_height(source)).min();
+        let request_count = if tip.is_some() { 1 } else { request_count };
+        let first_height = proven_height.add_blocks(1);
         let last_height = claimed_height
             .unwrap_or_default()
-            .min(proven_height.add_blocks(MAX_SERVED_BLOCK_COUNT));
+            .min(proven_height.add_blocks(request_count * MAX_SERVED_BLOCK_COUNT));
         tracing::debug!(%proven_height, ?tip, ?sources, "requesting blocks");
-        for &source in &sources {
-            env.outbox.send_message(
-                source,
-                Message::BlockRequest { first_height: proven_height.add_blocks(1), tip },
-            );
+        // A source answers its requests in order.
+        let heights = first_height.0..=last_height.max(first_height).0;
+        for first_height in heights.step_by(MAX_SERVED_BLOCK_COUNT as usize).map(Height) {
+            for &source in &sources {
+                env.outbox.send_message(source, Message::BlockRequest { first_height, tip });
+            }
         }
+        self.window.record_requests();
         let tip = tip.filter(|_| last_height <= proven_height);
         self.request = Some(Request { sources, timeout_origin: now, last_height, tip });
+    }
+
+    /// Returns whether the others commit nothing without this validator. Only then is a whole window
+    /// requested, which would otherwise compete with the source's live traffic.
+    fn detect_halt(&mut self, env: &Environment, chain: &ChainState<impl Application>) -> bool {
+        let (now, context) = (env.now.monotonic, &env.identity.context);
+        if self.witnessed_height.0 != chain.witnessed_height {
+            self.witnessed_height = (chain.witnessed_height, now);
+        }
+        let other_voters = env.peers.iter_reachable().filter(|&peer| {
+            let status = env.peers.get_status(peer);
+            peer != env.identity.index && status.is_voter && !status.is_catching_up
+        });
+        // Byzantine validators can claim to vote, so an unchanged height counts too.
+        let pause =
+            NORMAL_COMMIT_PAUSE + Duration::from_millis(context.parameters.block_interval_ms);
+        context.validators.sum_stake(other_voters) < context.validators.get_quorum_stake()
+            || now >= self.witnessed_height.1 + pause
     }
 
     /// Returns `block` if it is needed and authentic. The caller must add it to the tree.
@@ -154,15 +197,14 @@ impl BlockFetcher {
         sender: ValidatorIndex,
         block: StoredBlock,
     ) -> Option<FetchedBlock> {
+        let size_bytes = get_encoded_size(&block) as u64;
         let StoredBlock { header, time_votes, proof } = block;
         let (height, hash) = (header.height, header.get_hash());
         let committed_height = chain.get_committed_height();
         let next_height = self.proven_height.max(committed_height).add_blocks(1);
-        let max_height =
-            committed_height.add_blocks(MAX_EXECUTION_DEPTH + MAX_SERVED_BLOCK_COUNT + 1);
+        let has_space = self.window.has_space(committed_height, height);
         let is_current_epoch = header.epoch == env.identity.context.epoch;
-        let proof =
-            proof.filter(|_| is_current_epoch && height == next_height && height <= max_height);
+        let proof = proof.filter(|_| is_current_epoch && height == next_height && has_space);
         let is_required = || {
             chain
                 .iter_required_blocks()
@@ -186,12 +228,15 @@ impl BlockFetcher {
         self.silent_count = 0;
         if proof.is_some() {
             self.proven_height = height;
+            self.window.record_block(height, size_bytes);
             self.is_epoch_proven = header.ends_epoch;
-            // An answer that arrives at three times the chain's own rate never times out.
+            // An answer that arrives at three times the chain's own rate never times out. A fast
+            // start earns only a short pause.
             if let Some(request) = &mut self.request {
                 let interval_ms = env.identity.context.parameters.block_interval_ms;
-                request.timeout_origin =
-                    request.timeout_origin + Duration::from_millis(interval_ms / 3);
+                request.timeout_origin = (request.timeout_origin
+                    + Duration::from_millis(interval_ms / 3))
+                .min(env.now.monotonic + MAX_AWAITED_ROUND_TRIP);
             }
         }
         Some(FetchedBlock {

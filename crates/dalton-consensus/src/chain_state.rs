@@ -35,6 +35,8 @@ pub struct ChainState<A: Application> {
     pub last_commit_certificate: Option<Arc<QuorumCertificate>>,
     /// A height that an honest peer has committed.
     pub witnessed_height: Height,
+    /// Whether the other validators commit blocks without this one.
+    pub are_peers_committing: bool,
     pub is_catching_up: bool,
     catch_up_end: Height,
     pub history_start: Height,
@@ -59,6 +61,7 @@ impl<A: Application> ChainState<A> {
             commit_certificates: BTreeMap::new(),
             last_commit_certificate: last_record.map(|record| Arc::clone(&record.proof.votes)),
             witnessed_height: Height(0),
+            are_peers_committing: false,
             is_catching_up: false,
             catch_up_end: Height(0),
             history_start: recent_blocks.first().map_or(Height(1), |record| record.header.height),

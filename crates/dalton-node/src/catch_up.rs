@@ -16,8 +16,12 @@ use crate::peers::send_message;
 use crate::threads::{ThreadGroup, ThreadPriority};
 use crate::throttle::LogThrottle;
 
-/// A further request is dropped, and the peer repeats it after a timeout.
-const MAX_REQUESTS_PER_PEER: usize = 256;
+/// A further request is dropped, and the peer repeats it after a timeout. A peer that catches up
+/// sends one for the batches of each block that it holds.
+const MAX_REQUESTS_PER_PEER: usize = 2304;
+/// A request for over `MAX_SMALL_REQUEST_ID_COUNT` batches is dropped from this many requests on.
+const MAX_LARGE_REQUESTS_PER_PEER: usize = 256;
+const MAX_SMALL_REQUEST_ID_COUNT: usize = 64;
 /// Serving pauses above this, because the peer's live batches wait in the same send queue.
 const MAX_QUEUED_BYTES: usize = 1 << 20;
 /// The batch bytes that one step reads, unless a single batch is larger.
@@ -62,7 +66,7 @@ impl CatchUpServer {
 
     pub fn queue_request(&self, peer: ValidatorIndex, request: CatchUpRequest) {
         self.0.update_state(|backlog| match backlog.iter_mut().find(|entry| entry.0 == peer) {
-            Some((_, requests)) if requests.len() >= MAX_REQUESTS_PER_PEER => {}
+            Some((_, requests)) if requests.len() >= request.get_queue_limit() => {}
             Some((_, requests)) => requests.push_back(request),
             None => backlog.push_back((peer, VecDeque::from([request]))),
         });
@@ -70,6 +74,15 @@ impl CatchUpServer {
 }
 
 impl CatchUpRequest {
+    fn get_queue_limit(&self) -> usize {
+        match self {
+            Self::Batches { ids, .. } if ids.len() > MAX_SMALL_REQUEST_ID_COUNT => {
+                MAX_LARGE_REQUESTS_PER_PEER
+            }
+            _ => MAX_REQUESTS_PER_PEER,
+        }
+    }
+
     /// Removes and returns the first block, or the first [`MAX_STEP_BYTES`] of batches.
     fn split_step(&mut self, last_height: Height) -> Option<Self> {
         match self {

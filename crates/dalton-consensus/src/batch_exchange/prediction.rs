@@ -10,15 +10,22 @@ use super::BatchExchange;
 use crate::batch_fetcher::MissingBatches;
 use crate::chain_state::{ChainState, MAX_EXECUTION_DEPTH};
 
+/// Blocks beyond the execution depth are included while all earlier ones hold less than this.
+const MAX_PREFETCH_BYTES: u64 = 16 << 20;
+
 impl BatchExchange {
-    /// Returns what each pending block lacks, lowest block first.
+    /// Returns what each pending block lacks, lowest block first. With `is_prefetching`, that includes
+    /// fetched blocks beyond the execution depth.
     pub(super) fn predict_missing_batches<'a>(
         &self,
         chain: &'a ChainState<impl Application>,
+        is_prefetching: bool,
     ) -> Vec<MissingBatches<'a>> {
         let max_height = chain.get_committed_height().add_blocks(MAX_EXECUTION_DEPTH);
-        let blocks =
-            chain.tree.pending.values().take_while(|block| block.proposal.height <= max_height);
+        let blocks = chain.tree.pending.values().take_while(|block| {
+            block.proposal.height <= max_height
+                || (is_prefetching && block.certified_hash.is_some())
+        });
         let mut supported = blocks.clone().flat_map(|block| &block.derivation.supported_batches);
         if !supported.any(|id| self.pool.is_missing(id)) {
             return Vec::new();
@@ -27,7 +34,7 @@ impl BatchExchange {
         let executed = chain.tree.executed.values().flat_map(|block| &block.body.batches);
         let mut included: foldhash::HashSet<_> = executed.map(|batch| batch.id).collect();
         let mut previous: Option<(Height, (Timestamp, OwnerBudgets))> = None;
-        let mut missing = Vec::new();
+        let (mut missing, mut total_bytes) = (Vec::new(), 0);
         for block in blocks {
             let (height, derivation) = (block.proposal.height, &block.derivation);
             let parent_height = height.subtract_blocks(1);
@@ -53,6 +60,10 @@ impl BatchExchange {
                 }
                 None => self.pool.list_prefetchable(&derivation.supported_batches),
             };
+            total_bytes += ids.iter().map(|id| u64::from(id.size_bytes)).sum::<u64>();
+            if height > max_height && total_bytes > MAX_PREFETCH_BYTES {
+                break;
+            }
             ids.retain(|id| self.pool.is_missing(id));
             let time_votes = block.proposal.time_votes.get_listing_votes(context);
             missing.push(MissingBatches { height, time_votes, ids });

@@ -177,7 +177,10 @@ impl BatchExchange {
                 && env.now.monotonic
                     < env.now.get_monotonic_time_at(id.flush_ms) + OVERLOAD_FETCH_DELAY
         };
-        let mut missing = self.predict_missing_batches(chain);
+        self.fetcher.is_background = chain.are_peers_committing && chain.get_lag_blocks() > 0;
+        let is_prefetching =
+            !chain.are_peers_committing && self.fetcher.begin_prefetch(env.now.monotonic);
+        let mut missing = self.predict_missing_batches(chain, is_prefetching);
         if env.overload.is_overloaded() && !chain.is_catching_up {
             missing.iter_mut().for_each(|block| block.ids.retain(|id| !may_be_queued(id)));
         }

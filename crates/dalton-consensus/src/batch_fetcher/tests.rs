@@ -338,3 +338,16 @@ fn a_skipped_request_gets_no_transfer_time_while_commits_are_paused() {
     assert_eq!(measure_retry_ms(1, FetchMode::Hedged), Some(200));
     assert_eq!(measure_retry_ms(1, FetchMode::Normal), Some(1700));
 }
+
+#[test]
+fn a_source_has_longer_only_while_no_commit_waits_for_the_batch() {
+    for (halt_ms, expected_ms) in [(0, 700), (1500, 1500), (9000, 2200)] {
+        let (mut fixture, ids) = (Fixture::with_minimal_windows(), [create_batch_id(0, 1 << 20)]);
+        fixture.request_batches(0, &ids);
+        let retry_ms = (50..9000).step_by(50).find(|&now_ms| {
+            fixture.fetcher.is_background = now_ms < halt_ms;
+            !fixture.request_batches(now_ms, &ids).is_empty()
+        });
+        assert_eq!(retry_ms, Some(expected_ms));
+    }
+}

@@ -51,3 +51,18 @@ fn only_the_next_block_with_its_own_votes_and_a_valid_proof_is_accepted() {
         assert_eq!(accepted.is_some(), is_accepted, "{block:?}");
     }
 }
+
+#[test]
+fn the_window_holds_many_small_blocks_but_few_large_ones() {
+    for (size_bytes, expected_count) in [(1000, MAX_WINDOW_BLOCK_COUNT), (1 << 20, 97)] {
+        let mut window = BlockWindow::default();
+        let held_heights = (1..).map(Height).take_while(|&height| {
+            let has_space = window.has_space(Height(0), height);
+            window.record_block(height, size_bytes);
+            has_space
+        });
+        assert_eq!(held_heights.count() as u64, expected_count);
+        assert_eq!(window.count_requests(Height(0), Height(expected_count), 4), 0);
+        assert!(window.count_requests(Height(expected_count), Height(expected_count), 4) > 0);
+    }
+}

@@ -9,6 +9,7 @@ use dalton_types::{
 
 use super::Replica;
 use crate::Message;
+use crate::block_fetcher::MAX_WINDOW_BLOCK_COUNT;
 use crate::block_tree::ProposalId;
 use crate::environment::log_invalid_message;
 use crate::tally::TallyOutcome;
@@ -16,7 +17,7 @@ use crate::timer::Timer;
 use crate::timing::FUTURE_BLOCK_TOLERANCE_MS;
 
 /// A validator that is catching up keeps the lowest commit certificates and the newest.
-const MAX_COMMIT_CERTIFICATE_COUNT: usize = 256;
+const MAX_COMMIT_CERTIFICATE_COUNT: usize = MAX_WINDOW_BLOCK_COUNT as usize + 256;
 
 impl<A: Application> Replica<A> {
     /// Prepares the view's start block and the leader's proposals, as far as the rules allow.
