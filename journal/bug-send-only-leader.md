@@ -12,3 +12,5 @@ Statuses from before a reconnection would depose a good leader, so the rule wait
 **Cost.** A leader that hears no quorum for 650 ms loses its view, even if its links return at once.
 
 **Tests.** `send-only-leader.toml` (a gap of 2,186 ms, now 1,237 ms) and `a_leader_that_receives_nothing_is_replaced_without_a_timeout`. The tester's script shows 1,199 ms.
+`chaos-seed-170.toml` holds seed 170. With this fix alone it still took 2.1 s: bursts of loss probably dropped both copies of two messages on a 325 ms link.
+It passes since a change to the transport moved its packets, so such bursts can still cause a miss.

@@ -9,6 +9,7 @@ use dalton_types::{LinkStatus, Priority, ValidatorIndex};
 use parking_lot::Mutex;
 use quinn_proto::{Connection, ConnectionHandle, Event};
 
+use crate::black_hole::SIZE_TEST_INTERVAL;
 use crate::congestion::CongestionController;
 use crate::connection_id::{ISSUED_ID_BYTES, get_destination_id, has_long_header};
 use crate::rate_limiter::RateLimiter;
@@ -22,6 +23,13 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
 /// A link without an acknowledgement for this long has an outage.
 const OUTAGE_TIMEOUT: Duration = Duration::from_millis(400);
 const OUTAGE_PING_INTERVAL: Duration = Duration::from_millis(50);
+/// A link that receives nothing for this long, four such pings, may have lost its path, as when
+/// a NAT changes an address.
+const PATH_TIMEOUT: Duration = Duration::from_millis(600);
+/// If no large packet is acknowledged for a round trip and this long, pings test the packet size.
+const SIZE_TEST_DELAY: Duration = Duration::from_millis(100);
+/// After this much longer, dials do too, because retransmissions may fill the empty pings.
+const SIZE_DIAL_DELAY: Duration = Duration::from_millis(200);
 /// How long an acknowledgement waits for a packet with data. It is below QUIC's limit of 25 ms.
 const ACK_DELAY: Duration = Duration::from_millis(20);
 const MAX_UNACKED_BYTES: usize = 32 << 10;
@@ -59,6 +67,7 @@ pub(crate) struct Link {
     /// When the latest ping or frame was sent.
     last_sent_at: Instant,
     last_ping_at: Instant,
+    is_last_ping_padded: bool,
     announced_generation: Generation,
     /// When QUIC must be polled for packets even without new frames.
     flush_at: Option<Instant>,
@@ -98,6 +107,7 @@ impl Link {
             unacked_bytes: 0,
             backlog: Backlog::Empty,
             last_ping_at: now,
+            is_last_ping_padded: false,
             handshake_packet: None,
             has_received_ack: false,
             remote_id: None,
@@ -108,6 +118,23 @@ impl Link {
     /// Returns whether the peer is known to have completed the handshake.
     pub fn has_received_ack(&self) -> bool {
         self.has_received_ack
+    }
+
+    /// Returns from when the peer should be dialed, unless the path proves to work first.
+    pub fn get_path_deadline(&self) -> Instant {
+        let size_deadline = self.get_size_test_start().map(|start| start + SIZE_DIAL_DELAY);
+        size_deadline.into_iter().fold(self.last_received_at + PATH_TIMEOUT, Instant::min)
+    }
+
+    pub fn is_receiving(&self, now: Instant) -> bool {
+        now < self.last_received_at + PATH_TIMEOUT
+    }
+
+    /// Sends a packet ahead of a handshake packet, so that a working connection is not replaced.
+    pub fn request_ping(&mut self) {
+        let ping = Datagram::Ping { padding_bytes: 0 };
+        send_datagram(&mut self.sessions.connection, &ping, self.sessions.generation);
+        self.request_flush();
     }
 
     pub fn is_expired(&self, now: Instant) -> bool {
@@ -236,7 +263,8 @@ impl Link {
         }
         let generation = self.sessions.generation;
         if now >= self.get_ping_deadline() || self.announced_generation != generation {
-            send_datagram(&mut self.sessions.connection, &Datagram::Ping, generation);
+            let ping = self.create_ping(now);
+            send_datagram(&mut self.sessions.connection, &ping, generation);
             (self.last_sent_at, self.last_ping_at) = (now, now);
             self.announced_generation = generation;
             self.schedule_flush(now);
@@ -333,13 +361,33 @@ impl Link {
             || self.handshake_packet.is_some()
             || self.sessions.connection.rtt() > max_round_trip;
         let idle_interval = if is_urgent { OUTAGE_PING_INTERVAL } else { KEEPALIVE_INTERVAL };
-        let outage_deadline = match self.controller.lock().black_hole.is_suspected() {
-            true => self.last_confirmed_at,
-            false => self.last_confirmed_at + OUTAGE_TIMEOUT,
-        };
-        outage_deadline
+        let test_deadline = (self.get_size_test_start())
+            .map(|start| start.max(self.last_ping_at + SIZE_TEST_INTERVAL))
+            .filter(|&deadline| self.is_testing_packet_size(deadline));
+        let deadline = (self.last_confirmed_at + OUTAGE_TIMEOUT)
             .max(self.last_ping_at + OUTAGE_PING_INTERVAL)
-            .min(self.last_sent_at + idle_interval)
+            .min(self.last_sent_at + idle_interval);
+        test_deadline.into_iter().fold(deadline, Instant::min)
+    }
+
+    fn is_testing_packet_size(&self, now: Instant) -> bool {
+        now < self.last_confirmed_at + OUTAGE_TIMEOUT
+            && self.get_size_test_start().is_some_and(|start| start <= now)
+    }
+
+    fn get_size_test_start(&self) -> Option<Instant> {
+        let controller = self.controller.lock();
+        let sent_at = controller.black_hole.get_unverified_since()?;
+        Some(sent_at + controller.get_base_round_trip() + SIZE_TEST_DELAY)
+    }
+
+    fn create_ping(&mut self, now: Instant) -> Datagram {
+        self.is_last_ping_padded = !self.is_last_ping_padded && self.is_testing_packet_size(now);
+        let connection = &mut self.sessions.connection;
+        let unverified_bytes = connection.current_mtu().saturating_sub(self.verified_packet_bytes);
+        let padding_bytes = get_datagram_capacity(connection)
+            .saturating_sub(HEADER_BYTES + usize::from(unverified_bytes));
+        Datagram::Ping { padding_bytes: if self.is_last_ping_padded { padding_bytes } else { 0 } }
     }
 
     fn is_backlog_sendable(&self) -> bool {
@@ -390,10 +438,9 @@ impl Link {
                 Backlog::Admitted(admitted_bytes.saturating_sub(content_bytes))
             }
         };
-        if packet_bytes <= usize::from(self.verified_packet_bytes) && !has_long_header(buffer) {
-            self.controller.lock().black_hole.record_sent_packet(now, packet_bytes);
-        }
         if !has_long_header(buffer) {
+            let verified_bytes = self.verified_packet_bytes.into();
+            self.controller.lock().black_hole.record_sent_packet(now, packet_bytes, verified_bytes);
             self.remote_id = get_destination_id(buffer).and_then(|id| id.try_into().ok());
         } else if !self.has_received_ack && self.handshake_packet.is_none() {
             let packet = buffer[..packet_bytes].to_vec();

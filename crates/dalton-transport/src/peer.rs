@@ -20,9 +20,12 @@ use crate::session::EndReason;
 use crate::{PeerConfig, Probe, Route, Transmit, TransportConfig, TransportEvent};
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(100);
-/// A silent connection resumes by itself, and a restarted peer dials. These dials only find a
-/// peer that has moved, or that has a wrong address for this validator.
-const SILENT_DIAL_INTERVAL: Duration = Duration::from_secs(3);
+/// A silent connection resumes by itself, and a restarted peer dials. These dials, each with a
+/// probe, replace a connection whose addresses or packet size no longer work.
+const SILENT_DIAL_INTERVAL: Duration = Duration::from_millis(250);
+/// A dial from the lower index cancels that of a restarted peer. So without a session or an answered
+/// probe, that end sends only the probe, except once in this many times. A prime reaches every route.
+const PROBES_PER_DIAL: u32 = 13;
 const MIN_ACCEPT_INTERVAL: Duration = Duration::from_millis(50);
 /// With the intervals above, it bounds the handshakes with one peer to 60.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -104,8 +107,10 @@ pub(crate) struct Peer {
     dial_count: u32,
     /// Since the last session.
     answered_probe_count: u8,
-    /// `None` during a session.
+    /// `None` until [`Self::update_deadline`] schedules it.
     next_dial_at: Option<Instant>,
+    /// Applies during a session.
+    earliest_dial_at: Instant,
     next_accept_at: Instant,
     next_probe_at: Instant,
     next_warning_at: Instant,
@@ -124,6 +129,7 @@ impl Peer {
             dial_count: 0,
             answered_probe_count: 0,
             next_dial_at: Some(now),
+            earliest_dial_at: now,
             next_accept_at: now,
             next_probe_at: now,
             next_warning_at: now,
@@ -161,7 +167,7 @@ impl Peer {
             address,
             max_packet_bytes: route.map_or(u16::MAX, |route| route.max_packet_bytes),
         };
-        let packet_bytes = packet_bytes.min(route.get_usual_packet_bytes().into()) as u16;
+        let packet_bytes = packet_bytes.min(self.get_handshake_bytes(route).into()) as u16;
         let config = self.config.crypto.create_server_config(packet_bytes..=route.max_packet_bytes);
         match shared.endpoint.accept(incoming, now, &mut Vec::new(), Some(config)) {
             Ok((handle, connection)) => {
@@ -172,6 +178,7 @@ impl Peer {
         if shared.config.local_index > self.index {
             self.drop_handshakes(shared, |handshake| handshake.connection.side().is_client());
             self.next_dial_at = self.next_dial_at.map(|time| time.max(now + 3 * DIAL_INTERVAL));
+            self.earliest_dial_at = now + 3 * DIAL_INTERVAL;
         }
     }
 
@@ -197,18 +204,29 @@ impl Peer {
         } else if link.has_black_hole() {
             self.close_connections(now, shared, EndReason::BlackHole);
             (self.answered_probe_count, self.next_dial_at) = (SMALL_DIAL_PROBE_COUNT, Some(now));
-        } else if link.sessions.current.is_some() {
-            self.answered_probe_count = 0;
-            self.drop_handshakes(shared, |handshake| handshake.connection.side().is_client());
+        } else if link.sessions.current.is_some() && link.is_receiving(now) {
+            // While large packets are unacknowledged, a small dial may still replace the connection.
+            let is_size_verified = now < link.get_path_deadline();
+            if is_size_verified {
+                self.answered_probe_count = 0;
+            }
+            self.drop_handshakes(shared, |handshake| {
+                handshake.connection.side().is_client()
+                    && (is_size_verified || handshake.packet_bytes > MIN_PACKET_BYTES)
+            });
         }
     }
 
     pub fn handle_probe(&mut self, now: Instant, chain_id: ChainId, probe: &Probe) {
         match probe.check_identity(chain_id, self.index, self.config.public_key) {
-            Ok(()) => {
-                self.answered_probe_count =
-                    self.answered_probe_count.saturating_add(probe.is_answer.into())
+            Ok(()) if probe.is_answer && self.answered_probe_count < SMALL_DIAL_PROBE_COUNT => {
+                self.answered_probe_count += 1;
+                self.next_probe_at = now;
+                self.earliest_dial_at = self.earliest_dial_at.min(now + MIN_ACCEPT_INTERVAL);
+                self.next_dial_at =
+                    self.next_dial_at.map(|time| time.min(now + MIN_ACCEPT_INTERVAL));
             }
+            Ok(()) => {}
             Err(error) => self.log_failure(now, &error),
         }
     }
@@ -227,18 +245,23 @@ impl Peer {
             }
         }
         if self.next_dial_at.take_if(|time| *time <= now).is_some() {
+            self.earliest_dial_at = now + SILENT_DIAL_INTERVAL;
             self.start_dial(now, shared);
         }
     }
 
-    /// Schedules the next dial if there is no session, and returns the earliest timer.
+    /// Schedules the next dial, which each packet of a session postpones, and returns the earliest timer.
     pub fn update_deadline(&mut self, now: Instant) -> Option<Instant> {
-        let dial_interval = match &self.link {
-            Some(link) if link.sessions.current.is_some() => None,
-            Some(link) if link.has_received_ack() => Some(SILENT_DIAL_INTERVAL),
-            _ => Some(DIAL_INTERVAL),
-        };
-        self.next_dial_at = dial_interval.map(|delay| self.next_dial_at.unwrap_or(now + delay));
+        let scheduled_at = self.next_dial_at;
+        self.next_dial_at = Some(match &self.link {
+            Some(link) if link.sessions.current.is_some() => {
+                link.get_path_deadline().max(self.earliest_dial_at)
+            }
+            Some(link) if link.has_received_ack() => {
+                scheduled_at.unwrap_or(now + SILENT_DIAL_INTERVAL)
+            }
+            _ => scheduled_at.unwrap_or(now + DIAL_INTERVAL),
+        });
         let expires_at = self.handshakes.first().map(|handshake| handshake.expires_at);
         [self.next_dial_at, expires_at, self.link.as_mut().map(Link::get_deadline)]
             .into_iter()
@@ -273,28 +296,45 @@ impl Peer {
         self.read_limits.map(|limit| limit.paused_until.is_none() && !limit.is_window_full)
     }
 
+    fn get_handshake_bytes(&self, route: Route) -> u16 {
+        let is_small = self.answered_probe_count >= SMALL_DIAL_PROBE_COUNT;
+        if is_small { MIN_PACKET_BYTES } else { route.get_usual_packet_bytes() }
+    }
+
     fn start_dial(&mut self, now: Instant, shared: &mut SharedEndpoint) {
         let Some(index) = (self.dial_count as usize).checked_rem(self.routes.len()) else { return };
         let route = self.routes[index];
         self.dial_count = self.dial_count.wrapping_add(1);
+        let is_probe_only = shared.config.local_index < self.index
+            && self
+                .link
+                .as_ref()
+                .is_some_and(|link| link.sessions.current.is_none() && link.has_received_ack())
+            && self.answered_probe_count == 0
+            && !self.dial_count.is_multiple_of(PROBES_PER_DIAL);
+        if !is_probe_only {
+            self.start_handshake(now, shared, route);
+        }
+        if now >= self.next_probe_at || self.link.is_some() {
+            self.next_probe_at = now + PROBE_INTERVAL;
+            let (peer, destination) = (Some(self.index), route.address);
+            let transmit = Transmit { peer, destination, source_ip: None, segment_bytes: None };
+            shared.packets.push_back((transmit, shared.create_probe().encode()));
+        }
+    }
+
+    fn start_handshake(&mut self, now: Instant, shared: &mut SharedEndpoint, route: Route) {
         let (dialer, process_id) = (shared.config.local_index, shared.process_id);
         let crypto = &self.config.crypto;
         let id = DialId { dialer, process_id, sequence: self.dial_count }.encode(&crypto.dial_key);
-        let is_small = self.answered_probe_count >= SMALL_DIAL_PROBE_COUNT;
-        let packet_bytes = if is_small { MIN_PACKET_BYTES } else { route.get_usual_packet_bytes() };
+        let packet_bytes = self.get_handshake_bytes(route);
         let config = crypto.create_client_config(packet_bytes..=route.max_packet_bytes, id);
         // The pinned key identifies the server. An IP address as its name suppresses SNI.
         match shared.endpoint.connect(now, config, route.address, "0.0.0.0") {
             Ok((handle, connection)) => {
                 self.add_handshake(now, shared, handle, connection, packet_bytes)
             }
-            Err(error) => return self.log_failure(now, &error),
-        }
-        if now >= self.next_probe_at {
-            self.next_probe_at = now + PROBE_INTERVAL;
-            let (peer, destination) = (Some(self.index), route.address);
-            let transmit = Transmit { peer, destination, source_ip: None, segment_bytes: None };
-            shared.packets.push_back((transmit, shared.create_probe().encode()));
+            Err(error) => self.log_failure(now, &error),
         }
     }
 
@@ -306,6 +346,9 @@ impl Peer {
         connection: Connection,
         packet_bytes: u16,
     ) {
+        if let Some(link) = &mut self.link {
+            link.request_ping();
+        }
         let peers = &mut shared.connection_peers;
         peers.resize(peers.len().max(handle.0 + 1), self.index);
         peers[handle.0] = self.index;

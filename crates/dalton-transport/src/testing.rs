@@ -33,7 +33,8 @@ pub fn decode_stream(stream: &[u8], read_bytes: usize) -> Vec<Bytes> {
 pub fn list_sample_datagrams() -> Vec<Vec<u8>> {
     let content = Bytes::from_static(b"content");
     let copies = [5, 0, 9].map(|offset| Datagram::Mirror { offset, content: content.clone() });
-    let datagrams = [Datagram::Ping, Datagram::Frame(Priority::Datagram, content)];
+    let datagrams =
+        [Datagram::Ping { padding_bytes: 0 }, Datagram::Frame(Priority::Datagram, content)];
     let encode_datagram = |datagram: Datagram| datagram.encode(Generation::default()).into();
     datagrams.into_iter().chain(copies).map(encode_datagram).collect()
 }

@@ -92,7 +92,7 @@ pub(crate) fn encode_frame_length(payload: &Bytes) -> Bytes {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Datagram {
     /// Announces the generation, and elicits an acknowledgement.
-    Ping,
+    Ping { padding_bytes: usize },
     /// The priority is an unreliable one.
     Frame(Priority, Bytes),
     /// A copy of the `Control` stream's bytes from `offset` on.
@@ -102,7 +102,7 @@ pub(crate) enum Datagram {
 impl Datagram {
     pub fn encode(&self, generation: Generation) -> Bytes {
         let (code, offset, content): (_, &[u8], &[u8]) = match self {
-            Self::Ping => (0, &[], &[]),
+            Self::Ping { padding_bytes } => (0, &[], &vec![0; *padding_bytes]),
             Self::Frame(priority, payload) => (*priority as u8, &[], payload),
             Self::Mirror { offset, content } => (1, &offset.to_le_bytes(), content),
         };
@@ -112,7 +112,7 @@ impl Datagram {
     pub fn decode(mut bytes: Bytes) -> Option<(Self, Generation)> {
         let (code, generation) = (bytes.try_get_u8().ok()?, bytes.try_get_u16_le().ok()?);
         let datagram = match code {
-            0 if bytes.is_empty() => Self::Ping,
+            0 if bytes.iter().all(|&byte| byte == 0) => Self::Ping { padding_bytes: bytes.len() },
             1 => Self::Mirror { offset: bytes.try_get_u64_le().ok()?, content: bytes },
             2 => Self::Frame(Priority::Datagram, bytes),
             3 => Self::Frame(Priority::UrgentDatagram, bytes),

@@ -40,7 +40,10 @@ impl Controller for Observer {
         let controller = &mut *self.0.lock();
         controller.has_new_ack = true;
         controller.acked_until = controller.acked_until.max(sent_at);
-        controller.black_hole.record_ack(sent_at, bytes as usize);
+        // A packet from before an outage may have taken another path.
+        if controller.last_outage_at.is_none_or(|end| sent_at >= end) {
+            controller.black_hole.record_ack(sent_at, bytes as usize);
+        }
         if sent_at < controller.measured_from {
             controller.abandoned_bytes = controller.abandoned_bytes.saturating_sub(bytes);
             return;

@@ -83,6 +83,11 @@ pub struct Mesh {
     start_count: u64,
     pub max_packet_bytes: u16,
     pub deliveries: Vec<Delivery>,
+    /// From 1 on, a NAT translates the source address of each packet for a configured address to
+    /// `10.0.0.x` with this `x`. It drops the answers to its earlier addresses.
+    pub nat_generation: u8,
+    /// By packet sequence.
+    translated_sources: BTreeMap<usize, SocketAddr>,
 }
 
 impl Mesh {
@@ -110,6 +115,8 @@ impl Mesh {
             start_count: seed << 32,
             max_packet_bytes: 1472,
             deliveries: Vec::new(),
+            nat_generation: 0,
+            translated_sources: BTreeMap::new(),
         };
         mesh.update_links(|link| (link.delay_ms, link.mtu_bytes) = (delay_ms as f64, Some(1500)));
         mesh
@@ -215,9 +222,10 @@ impl Mesh {
             let timer = (0..self.nodes.len()).filter_map(get_deadline).min();
             let limit = timer.map_or(end, |(deadline, _)| deadline.min(end));
             if let Some(entry) = self.packets.first_entry().filter(|entry| entry.key().0 <= limit) {
-                let ((arrival, _), (sender, recipient, packet)) = entry.remove_entry();
+                let ((arrival, sequence), (sender, recipient, packet)) = entry.remove_entry();
                 self.now = arrival;
-                self.inject_packet(sender, recipient, &packet);
+                let source = self.translated_sources.remove(&sequence);
+                self.deliver_packet(source.unwrap_or(get_address(sender)), recipient, &packet);
             } else if let Some((deadline, node)) = timer.filter(|(deadline, _)| *deadline <= end) {
                 self.now = self.now.max(deadline);
                 self.call_transport(node, Transport::handle_timeout);
@@ -229,8 +237,12 @@ impl Mesh {
     }
 
     pub fn inject_packet(&mut self, sender: usize, recipient: usize, packet: &[u8]) {
+        self.deliver_packet(get_address(sender), recipient, packet);
+    }
+
+    fn deliver_packet(&mut self, source: SocketAddr, recipient: usize, packet: &[u8]) {
         self.call_transport(recipient, |transport, now| {
-            transport.handle_packet(now, get_address(sender), None, packet.into());
+            transport.handle_packet(now, source, None, packet.into());
         });
     }
 
@@ -247,8 +259,17 @@ impl Mesh {
         }
         while let Some(transmit) = transport.poll_transmit(now, 16, &mut buffer) {
             let recipient = usize::from(transmit.destination.port() - FIRST_PORT);
+            let (nat_ip, destination_ip) =
+                (Ipv4Addr::new(10, 0, 0, self.nat_generation), transmit.destination.ip());
+            if !destination_ip.is_loopback() && destination_ip != nat_ip {
+                continue;
+            }
             for packet in buffer.chunks(transmit.segment_bytes.unwrap_or(usize::MAX)) {
                 self.send_packet(node, recipient, packet);
+                if self.nat_generation > 0 && destination_ip.is_loopback() {
+                    let source = (nat_ip, get_address(node).port()).into();
+                    self.translated_sources.insert(self.packet_count, source);
+                }
             }
         }
         self.nodes[node].transport = Some(transport);

@@ -102,6 +102,108 @@ fn a_cut_in_one_direction_ends_the_session_once_at_both_ends() {
     }
 }
 
+/// Returns the time from the end of an outage until both nodes have received a new `Control` frame
+/// that fills a packet. Each sends one every `interval_ms`, and a `Bulk` frame of `bulk_bytes`.
+fn measure_recovery_ms(
+    mesh: &mut Mesh,
+    outage_ms: u64,
+    (interval_ms, bulk_bytes): (u64, usize),
+    change_path: impl FnOnce(&mut Mesh),
+) -> u64 {
+    let send_frames = |mesh: &mut Mesh, time_ms: u64| {
+        for node in (0..2).filter(|_| time_ms.is_multiple_of(interval_ms)) {
+            mesh.send_frame(node, 1 - node, Control, 2000);
+            mesh.send_frame(node, 1 - node, Bulk, bulk_bytes);
+        }
+    };
+    mesh.run_steps(1000, send_frames);
+    mesh.update_links(|link| link.is_cut = true);
+    mesh.run_steps(outage_ms, send_frames);
+    mesh.update_links(|link| link.is_cut = false);
+    change_path(mesh);
+    let start = mesh.now;
+    mesh.run_steps(4000, send_frames);
+    let find_arrival = |node| {
+        let mut deliveries = mesh.deliveries.iter().filter(|delivery| delivery.sent_at >= start);
+        let first = deliveries.find(|it| (it.recipient, it.priority) == (node, Control));
+        first.map_or(mesh.now, |delivery| delivery.received_at)
+    };
+    (find_arrival(0).max(find_arrival(1)) - start).as_millis() as u64
+}
+
+/// The one-way delay and the outage in ms, and the load of [`measure_recovery_ms`].
+type RecoveryCase = (u64, u64, (u64, usize));
+/// Large packets carry the acknowledgements of the old path's packets, which therefore arrive late
+/// and restart the detection.
+const LATE_DETECTION_CASE: RecoveryCase = (175, 200, (10, 20_000));
+
+fn list_recovery_cases() -> Vec<RecoveryCase> {
+    let mut cases = Vec::new();
+    for delay_ms in [1, 40, 100, 175] {
+        for outage_ms in [0, 200, 1000, 3000, 5130] {
+            cases.extend(
+                [(150, 100), (10, 1000), (10, 20_000)].map(|load| (delay_ms, outage_ms, load)),
+            );
+        }
+    }
+    cases
+}
+
+/// Asserts a recovery within 800 ms and `max_delay_count` one-way delays.
+#[track_caller]
+fn assert_recovery(cases: &[RecoveryCase], max_delay_count: u64, change_path: impl Fn(&mut Mesh)) {
+    for &(delay_ms, outage_ms, load) in cases {
+        let mut mesh = Mesh::new(2, delay_ms, 1);
+        mesh.nat_generation = 1;
+        mesh.start_all();
+        let recovery_ms = measure_recovery_ms(&mut mesh, outage_ms, load, &change_path);
+        assert!(
+            recovery_ms <= 800 + max_delay_count * delay_ms,
+            "slow recovery: {recovery_ms} ms for delay_ms={delay_ms}, outage_ms={outage_ms}, load={load:?}"
+        );
+    }
+}
+
+fn shrink_mtu(mesh: &mut Mesh) {
+    mesh.update_links(|link| link.mtu_bytes = Some(1400));
+}
+
+#[test]
+fn a_connection_is_replaced_promptly_after_a_nat_changes_its_address() {
+    assert_recovery(&list_recovery_cases(), 5, |mesh| mesh.nat_generation += 1);
+}
+
+#[test]
+fn a_connection_is_replaced_promptly_after_the_path_mtu_shrinks() {
+    let mut cases = list_recovery_cases();
+    cases.retain(|&case| case != LATE_DETECTION_CASE);
+    assert_recovery(&cases, 7, shrink_mtu);
+}
+
+#[test]
+#[should_panic(expected = "slow recovery")]
+fn known_issue_late_acknowledgements_delay_the_detection_of_a_smaller_mtu() {
+    assert_recovery(&[LATE_DETECTION_CASE], 7, shrink_mtu);
+}
+
+#[test]
+fn a_connection_is_replaced_promptly_after_the_mtu_of_one_direction_shrinks() {
+    for node in 0..2 {
+        assert_recovery(&list_recovery_cases(), 7, |mesh| {
+            mesh.update_link(node, 1 - node, |link| link.mtu_bytes = Some(1400))
+        });
+    }
+}
+
+#[test]
+fn an_mtu_that_still_carries_padded_pings_is_detected() {
+    for (mtu_bytes, load) in [(1492, (150, 100)), (1492, (10, 20_000)), (1499, (10, 1000))] {
+        let shrink_mtu =
+            |mesh: &mut Mesh| mesh.update_links(|link| link.mtu_bytes = Some(mtu_bytes));
+        assert_recovery(&[(40, 3000, load)], 15, shrink_mtu);
+    }
+}
+
 #[test]
 fn an_idle_session_lasts() {
     let mut mesh = Mesh::connect(2, 160);
