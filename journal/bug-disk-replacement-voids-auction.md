@@ -11,6 +11,8 @@ with `opening_timeout`. With uneven stakes the unsafe period was 37 s.
 
 **Fix.** `dalton_rejoining` stays 1, and `validator list` shows `missing_shares`, until the validator holds its shares of every key on
 the ledger. The signal is shared with [missing history](bug-set-replacement-loses-history.md).
+A tester lost the key again by replacing a disk 2 s after a stake change, while the old allocation still held it. So a pending reshare
+also keeps the signal at 1 (`no_validator_is_complete_during_a_reshare`).
 
 **Cost.** The signal is also 1 for a moment after a start and after each round, while the shares are loaded or computed.
 

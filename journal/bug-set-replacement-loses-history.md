@@ -15,6 +15,8 @@ it as "has no log". A check on the ledger: validators would have to attest their
 **Fix.** `dalton_rejoining` stays 1, and `validator list` shows `missing_history`, until the validator has every block that it may not prune.
 A new query carries that, because the status has a released layout. `validator submit` refuses to remove a validator or an archive
 that may hold blocks which neither a remaining archive nor more than `f` of the remaining stake holds.
+A tester found that the signal never cleared while an archive was down, because the validator could neither prune nor fetch what its peers had pruned. Such blocks
+no longer count if one archive confirms them. Comparing with the peers alone would hide the history below a block that all have lost.
 
 **Cost.** A removal needs answers from a third of the remaining stake. A program that builds its own update bypasses the check.
 A block that every validator has lost keeps the signal at 1.

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use dalton_types::{Height, ReplicationStatus, ValidatorStatus};
+use dalton_types::{Height, ReplicationStatus, ValidatorStatus, find_archived_height};
 use dalton_validator::Validator;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -122,6 +122,14 @@ pub fn get_replication_status(
     status: ValidatorStatus,
     pruned_height: Height,
 ) -> ReplicationStatus {
+    // Its peers have pruned what it lacks, although it may not prune that itself at present.
+    let archived_height =
+        find_archived_height(validator.get_ledger().list_archives(), 1, status.cluster_time_ms);
+    let peer_pruned_height = validator
+        .find_peer_history_start()
+        .unwrap_or_default()
+        .subtract_blocks(1)
+        .min(archived_height);
     ReplicationStatus {
         status,
         lacks_shares: validator.count_keys_without_shares() > 0,
@@ -131,7 +139,10 @@ pub fn get_replication_status(
             .keys
             .iter()
             .any(|key| key.reshare.is_some()),
-        lacks_history: !is_history_complete(status.history_start, pruned_height),
+        lacks_history: !is_history_complete(
+            status.history_start,
+            pruned_height.max(peer_pruned_height),
+        ),
     }
 }
 

@@ -77,7 +77,7 @@ pub fn create_registry(
         ("voting", "1 if this validator has stake and may vote", status.is_voting.into()),
         (
             "rejoining",
-            "1 while it lacks its log, its sealing shares or blocks",
+            "1 while it lacks its log, its sealing shares or blocks, or a key is being reshared",
             (!replication.is_complete()).into(),
         ),
         (

@@ -51,7 +51,10 @@ pub struct ReplicationStatus {
 impl ReplicationStatus {
     /// Returns whether the validator holds its full part, so that another may lose its disk.
     pub fn is_complete(&self) -> bool {
-        !(self.status.is_rejoining || self.lacks_shares || self.lacks_history)
+        !(self.status.is_rejoining
+            || self.lacks_shares
+            || self.lacks_history
+            || self.has_pending_reshare)
     }
 }
 

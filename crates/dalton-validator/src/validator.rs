@@ -147,6 +147,10 @@ impl Validator {
         self.replica.is_ready_to_stop()
     }
 
+    pub fn find_peer_history_start(&self) -> Option<dalton_types::Height> {
+        self.replica.find_peer_history_start()
+    }
+
     pub fn list_unreachable_validators(&self) -> Vec<ValidatorIndex> {
         self.replica.list_unreachable_validators()
     }

@@ -49,6 +49,18 @@ impl<A: Application> Replica<A> {
         self.chain.history_start = height;
     }
 
+    /// Returns the lowest height from which a peer has claimed to serve blocks. One that has never
+    /// been heard counts as 0.
+    pub fn find_peer_history_start(&self) -> Option<Height> {
+        let identity = &self.env.identity;
+        let peers = identity
+            .context
+            .validators
+            .iter_entries()
+            .filter(|(index, _)| *index != identity.index);
+        peers.map(|(index, _)| self.env.peers.get_status(index).history_start).min()
+    }
+
     /// Returns a height that an honest peer has committed.
     pub fn get_witnessed_height(&self) -> Height {
         self.chain.witnessed_height

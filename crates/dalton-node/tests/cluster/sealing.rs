@@ -278,6 +278,30 @@ async fn an_open_auction_survives_a_lost_disk_damaged_secrets_and_a_restart_of_a
 }
 
 #[tokio::test]
+async fn no_validator_is_complete_during_a_reshare() {
+    let mut sealing = SealingCluster::start().await;
+    sealing.create_auction(get_cutoff_ms(), OutageRule::Close).await;
+    let cluster = &mut sealing.cluster;
+    (0..4).for_each(|index| cluster.stop_node(index));
+    for index in 0..4 {
+        let wrapper = drop_events(|_, event| {
+            matches!(event, Event::Message { message: PeerMessage::Sealing(_), .. })
+        });
+        cluster.start_node(index, Some(wrapper));
+    }
+    let client = cluster.create_client();
+    cluster.commit_update(&client, (0..4).map(|index| create_restake(index, 2)).collect()).await;
+    wait_until(async || {
+        client.get_replication_status(ValidatorIndex(0)).await.is_ok_and(|replication| {
+            let has_update = replication.status.configuration_number == 1;
+            assert!(!(has_update && replication.is_complete()));
+            has_update && !replication.lacks_shares
+        })
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_validator_whose_secrets_are_deleted_gets_new_shares() {
     let (mut sealing, cutoff_ms) = (SealingCluster::start().await, get_cutoff_ms());
     let (auction, _) = sealing.create_auction(cutoff_ms, OutageRule::Close).await;

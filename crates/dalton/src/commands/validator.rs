@@ -299,7 +299,9 @@ pub(super) async fn fetch_statuses(
 }
 
 fn describe_state(replication: Option<ReplicationStatus>, stake: Stake) -> &'static str {
-    let Some(ReplicationStatus { status, lacks_shares, lacks_history, .. }) = replication else {
+    let Some(ReplicationStatus { status, lacks_shares, lacks_history, has_pending_reshare }) =
+        replication
+    else {
         return "unreachable";
     };
     if !status.is_available {
@@ -312,6 +314,8 @@ fn describe_state(replication: Option<ReplicationStatus>, stake: Stake) -> &'sta
         "missing_history"
     } else if lacks_shares {
         "missing_shares"
+    } else if has_pending_reshare {
+        "resharing"
     } else if status.is_voting {
         "voting"
     } else {

@@ -62,6 +62,8 @@ async fn a_validator_without_a_disk_starts_from_peers_or_from_an_archived_snapsh
         let cluster = &mut fixture.cluster;
         cluster.stop_node(index);
         fs::remove_dir_all(&cluster.configs[index].data_directory).unwrap();
+        // As while an archive is down, it may prune nothing itself.
+        cluster.configs[index].pruning.required_archive_count = 3;
         let mut restored_height = Height(0);
         if let Some(store) = store {
             let range = restore_validator(&cluster.configs[index], store).await.unwrap();
@@ -71,6 +73,11 @@ async fn a_validator_without_a_disk_starts_from_peers_or_from_an_archived_snapsh
         assert!(cluster.wait_for_status(index, |_| true).await.committed_height >= restored_height);
         let status = cluster.wait_for_status(index, |status| status.is_voting).await;
         assert!(status.history_start > Height(1));
+        wait_until(async || {
+            let result = fixture.client.get_replication_status(status.validator).await;
+            result.is_ok_and(|replication| !replication.lacks_history)
+        })
+        .await;
     }
     fixture.cluster.stop_node(0);
     fixture.cluster.commit_transfers(1).await;
