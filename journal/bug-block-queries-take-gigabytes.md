@@ -10,6 +10,7 @@ had started. The HTTP gateway loaded every block first, and counted a response o
 **Fix.** An address loads one block per round of the scheduler, so writers run in between, and eviction also takes unstarted writes, last.
 The total then exceeds its limit by at most one reply. An HTTP request takes one of 32 slots, and one of its address's 8, before it loads a
 block, and holds it until its response is counted. Archive nodes share both.
+At first a request for a header took a slot too, and a tester measured 0.9 s for `/v1/blocks/latest` behind other clients' pages. It now takes none.
 
 **Cost.** One address has at most 8 HTTP requests for blocks in progress. A burst still closes the slowest readers.
 

@@ -42,8 +42,7 @@ impl Gateway {
     pub(crate) async fn send_query(&self, query: Query) -> Result<Reply, ApiError> {
         if matches!(
             query,
-            Query::Block { .. }
-                | Query::BlockAt { .. }
+            Query::Block { include_entries: true, .. }
                 | Query::BlockContent { .. }
                 | Query::AuctionHistory { .. }
                 | Query::AccountStatement { .. }
@@ -164,8 +163,12 @@ mod tests {
                 );
                 gateway
             };
-            let _gateways: Vec<_> = (0..100).map(request_block).collect();
+            let gateways: Vec<_> = (0..100).map(request_block).collect();
             assert_eq!(host.len(), expected);
+            let header =
+                gateways[99].send_query(Query::Block { height: None, include_entries: false });
+            assert!(tokio::task::unconstrained(header).now_or_never().is_none());
+            assert_eq!(host.len(), expected + 1);
         }
     }
 }
