@@ -16,6 +16,9 @@ Its test runs it, and fails if anything else fails or one of those passes. `#[sh
 | 240110f, 713d815 | `region-failure-one-view-change.toml` | Fails: two view changes |
 | b1d81e1, 713d815 | The view changes of `scenarios/region-failure.toml` and `scenarios/leader-failure.toml` | The first has three. The second meets that bound, but misses its latency by 15 ms |
 | b0490e1 | `cutoff-attack*-unsealed.toml`, `cutoff-attack-one-paused.toml` | Meet their bounds. The untimely one fails `median_accuracy` |
+| b0490e1 | `scenarios/cutoff-attack-one-paused.toml` | Fails: 6 of 14 cutoffs are attacked. The bounds on time hold |
 | 0e0292c | The 20 s window of `control_frames_that_overload_a_slow_link_back_off` | Passes |
 
-One original was wrong. `scenarios/region-failure.toml` paused `us-east`, where the leader is not, so no view changed. It keeps `us-west`.
+Two originals were wrong. `scenarios/region-failure.toml` paused `us-east`, where the leader is not, so no view changed. It keeps `us-west`.
+`scenarios/cutoff-attack-one-paused.toml` has 10,000 accounts like the other attacks. With a million it had no result after 16 minutes on one core,
+apparently because each attempt of the search for its leader order hashes the genesis.
