@@ -28,8 +28,6 @@ const MAX_ASYMMETRY_MS: f64 = 300.0;
 const MAX_DRIFT_PPM: f64 = 100.0;
 const MAX_TIME_ERROR_MS: f64 = 50.0;
 const OUTAGE_VALIDATOR: ValidatorIndex = ValidatorIndex(0);
-/// After an outage a validator reads its clock late, and a block can take that reading.
-const LATE_READING_FAILURES: [&str; 2] = ["median_accuracy", "time_error_max_ms"];
 
 /// Returns `max` in a third of the draws, because the worst cases combine extreme values.
 fn draw_up_to(rng: &mut SmallRng, max: f64) -> f64 {
@@ -138,5 +136,5 @@ fn block_time_is_within_50_ms_on_the_first_seeds() {
 #[test]
 #[ignore = "takes about 30 CPU minutes in a release build"]
 fn block_time_is_within_50_ms_on_2000_seeds() {
-    check_seeds((1_000_000..1_001_000).chain(2_000_000..2_001_000), &LATE_READING_FAILURES);
+    check_seeds((1_000_000..1_001_000).chain(2_000_000..2_001_000), &[]);
 }
