@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use super::auction::{SEALING_KEY_RETRY_INTERVAL, describe_audit};
-use super::loan::list_payments;
+use super::loan::fetch_payment;
 use super::testnet::create_launcher;
 use super::verify::verify_file;
 use crate::connection::wait_for_block_time;
@@ -120,9 +120,8 @@ impl Demo<'_> {
         wait_for_block_time(&self.client, repayment_ms, STEP_TIMEOUT).await?;
         let repayment = Operation::RepayLoan { loan_id, principal_cents: None };
         let certificate = self.commit_operation(&self.auctioneer, repayment).await?.certificate;
-        let payments =
-            list_payments(&self.client, certificate.block.header.height, loan_id).await?;
-        let payment = payments.first().context("the repayment failed")?;
+        let payment = fetch_payment(&self.client, &certificate, loan_id).await?;
+        let payment = payment.as_ref().context("the repayment failed")?;
         self.print_indented(&format_event(payment));
 
         self.output.print_text("\n7. An auditor checks the auction with only the genesis file");

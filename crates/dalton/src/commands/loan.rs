@@ -4,7 +4,9 @@ use anyhow::{Context, Result};
 use dalton_auction::{LoanFile, compute_interest};
 use dalton_client::protocol::PAGE_LENGTH;
 use dalton_client::{Client, StateAtHeight};
-use dalton_types::{Height, LedgerEvent, Loan, LoanId, Operation, PublicKey};
+use dalton_types::{
+    BlockContent, LedgerEvent, Loan, LoanId, Operation, PublicKey, TransactionCertificate,
+};
 use serde_json::json;
 
 use crate::connection::ConnectionArguments;
@@ -122,35 +124,107 @@ async fn repay_loan(
         session.send_operation(Operation::RepayLoan { loan_id, principal_cents }).await?;
     let applied =
         submission.get_certificate().filter(|found| found.inclusion.entry.result.is_success());
-    let height = applied.map(|certificate| certificate.block.header.height);
+    let certificate = applied.cloned();
     let mut report = submission.create_report(&session.client);
-    if let Some(height) = height {
+    if let Some(certificate) = certificate {
         let client = session.client.clone();
         // The payment is certified, so a failure here must not change the exit status.
-        match session.run_lookup(list_payments(&client, height, loan_id)).await {
-            Ok(payments) => {
-                report.text.extend(payments.iter().map(format_event));
-                report.json["payments"] = json!(payments);
+        match session.run_lookup(fetch_payment(&client, &certificate, loan_id)).await {
+            Ok(Some(payment)) => {
+                report.text += &format_event(&payment);
+                report.json["payments"] = json!([payment]);
             }
-            Err(_) => output.print_notice("warning: the amount paid is unknown; see `loan show`"),
+            _ => output.print_notice("warning: the amount paid is unknown; see `loan show`"),
         }
     }
     Ok(report)
 }
 
-/// Returns the loan's payment events in one block. There are several if it was paid several times.
-pub async fn list_payments(
+/// Returns the payment event of the applied repayment of loan `id` that `certificate` proves.
+pub async fn fetch_payment(
     client: &Client,
-    height: Height,
+    certificate: &TransactionCertificate,
     id: LoanId,
-) -> Result<Vec<LedgerEvent>, dalton_client::LookupError> {
-    let is_payment = |event: &&LedgerEvent| matches!(event, LedgerEvent::LoanPayment { loan, .. } if loan.id == id);
-    let block = client.get_block_content(height, false).await?;
-    Ok(block.get_events().iter().filter(is_payment).cloned().collect())
+) -> Result<Option<LedgerEvent>, dalton_client::LookupError> {
+    let height = certificate.block.header.height;
+    let mut block = client.get_block_content(height, false).await?;
+    if iter_payments(&block, id).count() > 1 {
+        block = client.get_block_content(height, true).await?;
+    }
+    Ok(find_payment(&block, id, certificate.inclusion.index).cloned())
+}
+
+fn iter_payments(
+    block: &BlockContent,
+    id: LoanId,
+) -> impl DoubleEndedIterator<Item = &LedgerEvent> {
+    let events = block.get_events().iter();
+    events.filter(move |it| matches!(it, LedgerEvent::LoanPayment { loan, .. } if loan.id == id))
+}
+
+/// A block's collections precede its transactions, and each applied repayment then adds one event.
+fn find_payment(block: &BlockContent, id: LoanId, transaction_index: u32) -> Option<&LedgerEvent> {
+    let later_repayments = block.transactions.iter().filter(|proven| {
+        let operation = &proven.transaction.get_body().operation;
+        proven.inclusion.index > transaction_index
+            && proven.inclusion.entry.result.is_success()
+            && matches!(operation, Operation::RepayLoan { loan_id, .. } if *loan_id == id)
+    });
+    iter_payments(block, id).nth_back(later_repayments.count())
 }
 
 fn recompute_interest(output: Output, path: &Path) -> Result<Report> {
     let result = compute_interest(&read_json::<LoanFile>(path)?)?;
     let text = format_field("Interest", format_signed_amount(result.interest_cents));
     Ok(Report::from_wide_integers(output, text, &result)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
+    use dalton_types::{AuctionId, DayCountBasis, LoanStatus, TransactionResult};
+
+    use super::*;
+
+    fn create_payment(id: LoanId, paid_cents: u64) -> LedgerEvent {
+        let loan = Box::new(Loan {
+            id,
+            lender: PublicKey([1; 32]),
+            borrower: PublicKey([2; 32]),
+            status: LoanStatus::Defaulted,
+            rate_ppm: 0,
+            day_count_basis: DayCountBasis::Days360,
+            start_ms: GENESIS_TIME_MS,
+            maturity_ms: GENESIS_TIME_MS,
+            original_principal_cents: 1000,
+            principal_cents: 500,
+            interest_cents: 0,
+            accrued_until_ms: GENESIS_TIME_MS,
+        });
+        LedgerEvent::LoanPayment { loan, principal_cents: paid_cents, paid_cents }
+    }
+
+    #[test]
+    fn each_repayment_in_a_block_gets_its_own_payment() {
+        let chain = TestChain::new(&[1; 4], 1);
+        let [id, other_id] = [0, 1].map(|index| LoanId { auction_id: AuctionId::ZERO, index });
+        let repayments = [(id, 10), (other_id, 20), (id, 9000), (id, 30)];
+        let applied_indexes = [0, 1, 3];
+        let transactions = repayments.map(|(loan_id, cents)| {
+            let operation = Operation::RepayLoan { loan_id, principal_cents: Some(cents) };
+            chain.sign_operation(0, GENESIS_TIME_MS.add_ms(5000), operation)
+        });
+        let payments = repayments.map(|(id, cents)| create_payment(id, cents));
+        let collection = create_payment(id, 5);
+        let mut events = vec![collection];
+        events.extend(applied_indexes.map(|index| payments[index].clone()));
+        let batches = vec![chain.create_batch(0, GENESIS_TIME_MS, &transactions)];
+        let block = chain.commit_block_with_events(&chain.context.genesis_header, batches, events);
+        let mut content = BlockContent::from_range(&block, 0..4);
+        content.transactions[2].inclusion.entry.result = TransactionResult::InvalidRepayment;
+        for index in applied_indexes {
+            let payment = find_payment(&content, repayments[index].0, index as u32);
+            assert_eq!(payment, Some(&payments[index]));
+        }
+    }
 }
