@@ -123,6 +123,16 @@ struct PendingClose {
 #[derive(Debug, Default)]
 pub(crate) struct CutoffCertifier {
     closes: BTreeMap<Timestamp, PendingClose>,
+    cursor: CloseCursor,
+}
+
+/// How far the closes after one committed block are listed. Only a commit changes the cutoffs, and
+/// every commit advances the time.
+#[derive(Debug, Default)]
+struct CloseCursor {
+    committed_time_ms: Timestamp,
+    after_ms: Timestamp,
+    close_count: usize,
 }
 
 impl CutoffCertifier {
@@ -133,10 +143,17 @@ impl CutoffCertifier {
         now_ms: Timestamp,
         find_next_cutoff: impl Fn(Timestamp) -> Option<Timestamp>,
     ) {
-        self.closes = self.closes.split_off(&committed_time_ms.add_ms(1));
+        let cursor = &mut self.cursor;
+        if cursor.committed_time_ms != committed_time_ms {
+            self.closes = self.closes.split_off(&committed_time_ms.add_ms(1));
+            *cursor =
+                CloseCursor { committed_time_ms, after_ms: committed_time_ms, close_count: 0 };
+        }
         let last_ms = now_ms.add_ms(MAX_CUTOFF_VOTE_LEAD_MS);
-        let closes = iter_cutoff_closes(committed_time_ms, last_ms, find_next_cutoff);
-        for close_ms in closes.take(MAX_PENDING_CLOSE_COUNT) {
+        let closes = iter_cutoff_closes(cursor.after_ms, last_ms, find_next_cutoff);
+        for close_ms in closes.take(MAX_PENDING_CLOSE_COUNT - cursor.close_count) {
+            cursor.after_ms = close_ms;
+            cursor.close_count += 1;
             self.closes.entry(close_ms).or_insert_with(|| PendingClose {
                 store: VoteStore::new(close_ms),
                 reporter: Reporter::default(),

@@ -407,3 +407,30 @@ fn a_validator_without_a_vote_abstains_once() {
     let abstentions = cluster.undelivered.iter().filter(|sent| **sent == CutoffMessage::Abstention);
     assert_eq!(abstentions.count(), BYZANTINE.len());
 }
+
+#[test]
+fn pending_closes_are_listed_once_per_committed_block() {
+    let lookup_count = std::cell::Cell::new(0);
+    let mut cutoffs: BTreeSet<_> = (1..=1000).map(|index| CLOSE_MS.add_ms(100 * index)).collect();
+    let mut certifier = CutoffCertifier::default();
+    for committed_ms in [CLOSE_MS, CLOSE_MS.add_ms(5000)] {
+        // Each block announces a cutoff before those that are tracked already.
+        cutoffs.insert(committed_ms.add_ms(1050));
+        let find_next_cutoff =
+            |after_ms: Timestamp| cutoffs.range(after_ms.add_ms(1)..).next().copied();
+        for now_ms in (0..1000).map(|index| committed_ms.add_ms(60 * index)) {
+            certifier.track_closes(committed_ms, now_ms, |after_ms| {
+                lookup_count.set(lookup_count.get() + 1);
+                find_next_cutoff(after_ms)
+            });
+            let last_ms = now_ms.add_ms(MAX_CUTOFF_VOTE_LEAD_MS);
+            let closes = iter_cutoff_closes(committed_ms, last_ms, find_next_cutoff);
+            let expected: Vec<_> = closes.take(MAX_PENDING_CLOSE_COUNT).collect();
+            assert!(certifier.closes.keys().take(expected.len()).eq(&expected));
+        }
+        assert_eq!(certifier.closes.len(), MAX_PENDING_CLOSE_COUNT);
+        let count = lookup_count.take();
+        // Each call looks two cutoffs ahead.
+        assert!(count <= 2 * 1000 + MAX_PENDING_CLOSE_COUNT, "lookup_count={count}");
+    }
+}
