@@ -21,3 +21,6 @@ restored copy of the disk would hold it too. A bidder can make a close `partial`
 **Tests**, each seen to fail before the fix: `a_restarted_owner_is_unconfirmed_in_every_auction_that_was_open`, `an_owner_is_unconfirmed_if_an_accepted_bid_expires`,
 `a_lost_bid_is_reported_at_an_extended_cutoff` and the seeded property `every_bid_of_a_confirmed_owner_counts`, in `dalton-consensus/src/batch_exchange/acceptance/tests.rs`,
 and the ledger's `a_departed_validator_is_unconfirmed_in_every_auction_in_which_it_could_accept_bids`.
+
+**Expected to fail**, for what remains: `known_issue_a_departed_validator_is_not_named_in_an_auction_of_the_next_block`.
+It shows the ledger's half. That the validator accepts such a bid before it commits its departure was only read in the code.

@@ -25,3 +25,5 @@ entry with a proposal rose from 1.2 to 1.3 ms to 1.5 to 1.6 ms, and without one 
 
 **Test.** `damage_to_the_last_wal_frame_after_a_power_loss_forgets_no_entry`. The unchanged
 `power_loss_during_a_wal_write_recovers_the_old_or_new_entry` tears the copies too.
+
+**Expected to fail**, for what remains: `known_issue_damage_to_the_last_wal_frame_and_its_copy_forgets_an_entry`.

@@ -16,3 +16,5 @@ because it may enter a block of either version. The match over operations is exh
 
 **Tests**, each seen to fail without the fix: `a_batch_with_an_encoding_of_later_rules_is_void_in_a_fetched_block` in `dalton-consensus`, and
 `a_batch_is_valid_only_under_rules_that_know_its_encoding` in `dalton-archive`.
+
+**Expected to fail**, for what remains: `known_issue_a_batch_that_release_0_1_0_voided_for_its_encoding_is_valid`.

@@ -27,3 +27,6 @@ The measurements are not stored, so the clocks also step if every stepped valida
 **Tests** in `dalton-clock/tests/mesh/faults.rs`, each seen to fail before the fix: `forward_leap_second_on_half_of_the_sources_steps_no_clock`,
 `validator_that_stops_after_a_leap_second_causes_no_step` and `restart_and_partition_after_a_leap_second_keep_the_time_while_a_validator_is_down`.
 `clocks_follow_a_repair_of_all_sources_while_a_validator_is_down` guards the opposite case.
+
+**Expected to fail**, for what remains: `known_issue_forward_leap_second_steps_clocks_while_a_validator_is_down` and
+`known_issue_restart_of_all_stepped_validators_after_a_leap_second_moves_clocks`.

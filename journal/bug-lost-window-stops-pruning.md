@@ -27,3 +27,6 @@ before its hole, although their segments stay. There is no way to silence the re
 **Tests.** `archives::lost_blocks::a_lost_window_stops_neither_repairs_nor_pruning`,
 `new_stores_take_the_blocks_that_remain_after_the_loss_of_all_stores`, and the command-line test
 `the_status_names_archives_with_the_same_store_id`. All failed before the fix.
+
+**Expected to fail**, for what remains: `known_issue_a_silent_archive_blocks_pruning_after_a_lost_window`.
+A registered archive that never answers denies nothing, so no loss is established.

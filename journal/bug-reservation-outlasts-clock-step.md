@@ -14,3 +14,5 @@ Lowering the reservation afterwards was rejected: the log does not say which of 
 **What remains.** A process that starts, and aligns with a quorum, while the clocks are wrong still reserves from that time.
 
 **Test.** `a_forward_clock_step_that_no_block_confirms_reserves_no_distant_slot`, seen to fail before the fix.
+
+**Expected to fail**, for what remains: `known_issue_a_start_with_a_wrong_clock_reserves_distant_slots`.

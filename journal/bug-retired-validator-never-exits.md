@@ -13,3 +13,5 @@ configuration, and attestations are ignored until the links are current, so the 
 **Cost.** The other link changes of such an update wait as long. A validator that is cut off throughout still needs `endpoints` to learn of it.
 
 **Test.** `a_validator_that_misses_the_votes_for_its_retirement_exits`.
+
+**Expected to fail**, for what remains: `known_issue_a_validator_that_is_down_during_its_retirement_never_exits`.

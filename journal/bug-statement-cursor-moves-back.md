@@ -16,3 +16,5 @@ out.
 
 **Tests.** `archives::statements::a_lagging_archive_does_not_move_the_cursor_back_while_another_fails`, and new assertions in
 `archive_serves_history_over_http` and `a_killed_archive_resumes_and_serves_a_statement`. All failed before the fix.
+
+**Expected to fail**, for what remains: `known_issue_a_statement_omits_the_refund_of_a_bond`.

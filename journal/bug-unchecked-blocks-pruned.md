@@ -25,3 +25,5 @@ object versions alone. Corruption after the last read is still unknown when the 
 **Tests.** `archives::lost_blocks::a_validator_that_no_archive_reaches_keeps_blocks_that_no_check_covers` and
 `archives::lost_stores::corruption_that_keeps_the_version_of_an_object_is_repaired_before_pruning` failed before the fix. Unit
 tests in `pruning.rs` and `archive/coverage.rs` replace those of the removed limits.
+
+**Expected to fail**, for what remains: `known_issue_damage_after_the_last_check_does_not_stop_pruning`.

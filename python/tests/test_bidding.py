@@ -211,3 +211,14 @@ def test_early_bid_is_submittable_from_its_encoding_alone(cluster: Cluster, clie
     encoding = client.seal_bids(cluster.alice, auction_id, [BID], send_at_ms=send_at_ms)[0].encoding
     gc.collect()
     assert client.execute_transaction(Transaction.from_bytes(encoding)).result == "bid_in_time"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a lookup names one copy")
+def test_known_issue_stored_id_of_a_renewed_bid_is_expired(
+    cluster: Cluster, client: Client
+) -> None:
+    auction_id, send_at_ms = cluster.create_auction(client, DAY_MS), client.get_time_ms() - 600_000
+    (sealed,) = client.seal_bids(cluster.alice, auction_id, [BID], send_at_ms=send_at_ms)
+    assert client.execute_transaction(sealed).result == "bid_in_time"
+    if client.get_transaction(sealed.id) == Expired():
+        pytest.fail("get_transaction returns Expired for the stored id of a bid in force")

@@ -100,8 +100,8 @@ pub(crate) fn verify_client_signatures(
 
 #[cfg(test)]
 mod tests {
-    use dalton_types::RulesVersion;
     use dalton_types::testing::TestChain;
+    use dalton_types::{AuctionId, LoanId, Operation, RulesVersion};
 
     use super::*;
 
@@ -115,5 +115,16 @@ mod tests {
                 assert_eq!(is_accepted, is_valid == (rules_version == RulesVersion::V2));
             }
         }
+    }
+
+    /// Release 0.1.0 cannot decode `RepayLoan`, but shares rules version 1 with release 0.2.0.
+    #[test]
+    #[should_panic(expected = "WrongBatchValidity")]
+    fn known_issue_a_batch_that_release_0_1_0_voided_for_its_encoding_is_valid() {
+        let chain = TestChain::new(&[1; 4], 1);
+        let loan_id = LoanId { auction_id: AuctionId::ZERO, index: 0 };
+        let operation = Operation::RepayLoan { loan_id, principal_cents: None };
+        let block = chain.commit_first_operation(operation, RulesVersion::V1, false);
+        verify_client_signatures(&chain.context, &block).unwrap();
     }
 }

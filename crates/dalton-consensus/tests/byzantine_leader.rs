@@ -12,10 +12,19 @@ const REPLICA: ValidatorIndex = ValidatorIndex(0);
 struct Fixture {
     chain: TestChain,
     replica: Replica<StubApplication>,
+    logged_state: VotingState,
 }
 
 impl Fixture {
     fn new(validator_count: usize) -> Self {
+        Self::start_replica(validator_count, GENESIS_TIME_MS.add_ms(60_000), VotingState::default())
+    }
+
+    fn start_replica(
+        validator_count: usize,
+        start_ms: Timestamp,
+        logged_state: VotingState,
+    ) -> Self {
         let chain = TestChain::new(&vec![1; validator_count], 1);
         let context = Arc::clone(&chain.context);
         let identity = Identity {
@@ -24,15 +33,17 @@ impl Fixture {
             signer: Arc::new(chain.validator_keys[0].clone()),
             incarnation: Nonce::ZERO,
         };
-        let corrected = CorrectedTime::from_timestamp(GENESIS_TIME_MS.add_ms(60_000));
+        let corrected = CorrectedTime::from_timestamp(start_ms);
         let now = CorrectedReading { monotonic: NOW, corrected };
         let application = StubApplication::new(context);
-        let mut replica = Replica::new(identity, application, RecoveredState::default(), now);
+        let recovered =
+            RecoveredState { voting_state: logged_state.clone(), ..RecoveredState::default() };
+        let mut replica = Replica::new(identity, application, recovered, now);
         replica.set_time(now, true);
         for peer in chain.context.validators.iter_indexes().skip(1) {
             replica.handle_message(peer, Message::Hello(Box::default()), NOW);
         }
-        Self { chain, replica }
+        Self { chain, replica, logged_state }
     }
 
     /// Yields the views that another validator leads, and their leaders.
@@ -49,7 +60,10 @@ impl Fixture {
         let mut messages = Vec::new();
         while let Some(action) = self.replica.poll_action() {
             match action {
-                Action::Persist { sequence, .. } => self.replica.handle_persisted(sequence),
+                Action::Persist { sequence, entry, .. } => {
+                    self.logged_state = entry.voting_state;
+                    self.replica.handle_persisted(sequence);
+                }
                 Action::CheckBatches(batches) => {
                     let checked = decode_and_check_batches(&self.chain.context, &batches);
                     self.replica.handle_checked_batches(checked);
@@ -204,4 +218,25 @@ fn a_forward_clock_step_that_no_block_confirms_reserves_no_distant_slot() {
     }
     let offset_ms = reserved_ms.get_ms_since(GENESIS_TIME_MS);
     assert!((60_000..70_000).contains(&offset_ms), "offset_ms={offset_ms}");
+}
+
+#[test]
+#[should_panic(expected = "refused after a start with error_ms=86400000")]
+fn known_issue_a_start_with_a_wrong_clock_reserves_distant_slots() {
+    let start_voter = |start_ms, logged_state| {
+        let mut fixture = Fixture::start_replica(4, start_ms, logged_state);
+        for peer in (1..4).map(ValidatorIndex) {
+            let status = Status { is_voter: true, ..Status::default() };
+            fixture.deliver_message(peer, Message::Status(status));
+        }
+        fixture
+    };
+    for error_ms in [0, 86_400_000] {
+        let first = start_voter(GENESIS_TIME_MS.add_ms(error_ms), VotingState::default());
+        let restart_ms = GENESIS_TIME_MS.add_ms(2000);
+        let Fixture { chain, mut replica, .. } = start_voter(restart_ms, first.logged_state);
+        let transfer = chain.sign_transfer(0, restart_ms.add_ms(30_000));
+        let result = replica.submit_transaction(transfer, AdmissionClass::Ordinary, None);
+        assert_eq!(result, Ok(()), "refused after a start with error_ms={error_ms}");
+    }
 }

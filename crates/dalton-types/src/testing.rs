@@ -207,12 +207,18 @@ impl TestChain {
         is_valid: bool,
     ) -> CommittedBlock {
         let terms = Box::new(create_auction_terms(GENESIS_TIME_MS.add_ms(5000)));
-        let creation = self.sign_operation(
-            0,
-            GENESIS_TIME_MS.add_ms(5000),
-            Operation::CreateAuction { terms },
-        );
-        let batch = Arc::new(Batch::new(ValidatorIndex(1), GENESIS_TIME_MS.add_ms(1), &[creation]));
+        self.commit_first_operation(Operation::CreateAuction { terms }, rules_version, is_valid)
+    }
+
+    /// Certifies a first block of `rules_version` whose only batch has `operation`.
+    pub fn commit_first_operation(
+        &self,
+        operation: Operation,
+        rules_version: crate::RulesVersion,
+        is_valid: bool,
+    ) -> CommittedBlock {
+        let signed = self.sign_operation(0, GENESIS_TIME_MS.add_ms(5000), operation);
+        let batch = Arc::new(Batch::new(ValidatorIndex(1), GENESIS_TIME_MS.add_ms(1), &[signed]));
         let CommittedBlock { mut record, batches, mut body } =
             self.commit_block(&self.context.genesis_header, vec![batch]);
         if !is_valid {

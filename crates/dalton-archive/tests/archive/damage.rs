@@ -141,6 +141,19 @@ async fn a_store_rebuilds_its_pointers_and_indexes_from_its_segments() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "NoArchive")]
+async fn known_issue_a_store_without_its_root_and_indexes_cannot_be_opened() {
+    let (history, store) = (History::with_outage(), TestStore::new());
+    history.write_archive(&store.store, WINDOW_MS).await.unwrap();
+    for path in store.list_paths("indexes").await.into_iter().chain(["root".into()]) {
+        store.set_object(&path, None).await;
+    }
+    let archive = history.open_archive(&store).await;
+    assert_eq!(run_scrub(&archive, vec![archive.clone()]).await.1, Vec::<String>::new());
+    history.assert_complete(&store).await;
+}
+
+#[tokio::test]
 async fn two_copies_repair_each_other_after_any_loss_that_leaves_each_segment_in_one() {
     use rand::{RngExt, SeedableRng};
 

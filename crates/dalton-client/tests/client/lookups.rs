@@ -278,3 +278,16 @@ async fn a_retired_validator_set_certifies_nothing_beyond_its_term() {
     let result = client.get_block(Some(Height(2)), false).await;
     assert!(matches!(result, Err(LookupError::TimedOut { .. })), "{result:?}");
 }
+
+/// On a limited link the copies share the bandwidth, so that none arrives before the timeout.
+#[tokio::test]
+#[should_panic(expected = "the client requests copies of a reply that is arriving")]
+async fn known_issue_a_slow_reply_is_requested_from_further_validators() {
+    let cluster = Cluster::start(&[1; 7]).await;
+    cluster.ledger.commit_empty_blocks(1);
+    cluster.set_all_faults(Fault::Throttle(Duration::from_secs(2)));
+    cluster.create_client().get_block_content(Height(1), true).await.unwrap();
+    let reply_count: usize =
+        cluster.mocks.iter().map(|mock| mock.get_throttled_reply_count()).sum();
+    assert_eq!(reply_count, 1, "the client requests copies of a reply that is arriving");
+}

@@ -30,6 +30,8 @@ pub enum Fault {
     Disconnect,
     /// Completes the handshake and answers nothing.
     Silence,
+    /// Sends each block's content at an even rate over this duration.
+    Throttle(Duration),
     /// Sends these bytes in place of each honest response, and commits no submission.
     Rewrite(Arc<Rewrite>),
 }
@@ -148,6 +150,7 @@ pub struct Mock {
     pub index: ValidatorIndex,
     fault: Mutex<Fault>,
     connection_count: AtomicUsize,
+    throttled_reply_count: AtomicUsize,
     submissions: Mutex<Vec<Vec<u8>>>,
 }
 
@@ -158,6 +161,10 @@ impl Mock {
 
     pub fn get_connection_count(&self) -> usize {
         self.connection_count.load(Ordering::Relaxed)
+    }
+
+    pub fn get_throttled_reply_count(&self) -> usize {
+        self.throttled_reply_count.load(Ordering::Relaxed)
     }
 
     pub fn get_submissions(&self) -> Vec<Vec<u8>> {
@@ -323,8 +330,20 @@ impl Mock {
                 Fault::Rewrite(rewrite) => rewrite(&self, response),
                 _ => encode_frame(&response),
             };
-            let frames: Vec<_> = responses.into_iter().map(encode_response).collect();
-            writer.write_all(&frames.concat()).await?;
+            let has_content = responses.iter().any(|response| {
+                matches!(response, Response::Reply { reply: Reply::BlockContents(_), .. })
+            });
+            let bytes = responses.into_iter().map(encode_response).collect::<Vec<_>>().concat();
+            if let (Fault::Throttle(duration), true) = (fault, has_content) {
+                const CHUNK_COUNT: u32 = 50;
+                self.throttled_reply_count.fetch_add(1, Ordering::Relaxed);
+                for chunk in bytes.chunks(bytes.len().div_ceil(CHUNK_COUNT as usize)) {
+                    writer.write_all(chunk).await?;
+                    tokio::time::sleep(duration / CHUNK_COUNT).await;
+                }
+            } else {
+                writer.write_all(&bytes).await?;
+            }
         }
     }
 }
@@ -357,6 +376,7 @@ impl Cluster {
                 index,
                 fault: Mutex::default(),
                 connection_count: AtomicUsize::new(0),
+                throttled_reply_count: AtomicUsize::new(0),
                 submissions: Mutex::default(),
             });
             mocks.push(mock.clone());

@@ -266,6 +266,29 @@ fn restart_and_partition_after_a_leap_second_keep_the_time_while_a_validator_is_
     }
 }
 
+/// Only `f` running stake has a source without the step, as after a pause in which that stake lies.
+#[test]
+#[should_panic(expected = "step_counts=")]
+fn known_issue_forward_leap_second_steps_clocks_while_a_validator_is_down() {
+    let mut mesh = start_mesh_with_leap_second(4, SECOND, FALSE_ERROR_NS);
+    mesh.machines[0].clock = None;
+    assert_no_step_for(&mut mesh, 10);
+}
+
+/// The source measurements of the stopped validator do not survive a restart of its peers.
+#[test]
+#[should_panic(expected = "time_accuracy: a corrected clock is")]
+fn known_issue_restart_of_all_stepped_validators_after_a_leap_second_moves_clocks() {
+    let mut mesh = start_mesh_with_leap_second(4, -SECOND, FALSE_ERROR_NS);
+    assert_no_step_for(&mut mesh, 4);
+    mesh.machines[0].clock = None;
+    assert_no_step_for(&mut mesh, 3);
+    (2..4).for_each(|index| mesh.start_process(index));
+    mesh.run_for(5 * SECOND);
+    let error_ms = mesh.run_for(SECOND).error_ms;
+    assert!(error_ms <= 50.0, "time_accuracy: a corrected clock is {error_ms:.1} ms off");
+}
+
 #[test]
 fn clocks_follow_a_repair_of_all_sources_while_a_validator_is_down() {
     for error_ns in [-SECOND, SECOND] {

@@ -169,6 +169,19 @@ fn a_departed_validator_is_unconfirmed_in_every_auction_in_which_it_could_accept
     }
 }
 
+/// Until it commits its departure, the validator accepts bids, also for auctions that it does not know.
+#[test]
+#[should_panic(expected = "unconfirmed_validators omits the departed validator")]
+fn known_issue_a_departed_validator_is_not_named_in_an_auction_of_the_next_block() {
+    let mut fixture = Fixture::new();
+    commit_restake(&mut fixture, RulesVersion::CURRENT, 0);
+    assert_eq!(
+        announce_auction(&mut fixture).unconfirmed_validators,
+        Some(ValidatorIndex(0).into()),
+        "unconfirmed_validators omits the departed validator"
+    );
+}
+
 #[test]
 fn a_lowered_overdraft_is_retained_for_the_lifetime_of_the_accepted_bids() {
     for rules_version in [RulesVersion::V2, RulesVersion::V3] {

@@ -372,3 +372,31 @@ async fn a_validator_that_misses_the_votes_for_its_retirement_exits() {
     let error = cluster.wait_for_failure(3).await;
     assert!(matches!(error, NodeError::KeyReplaced { .. }), "{error}");
 }
+
+/// Its peers refuse the retired key, and without `endpoints` it has no other source of the proof.
+#[tokio::test]
+#[should_panic(expected = "the validator still runs with its retired key")]
+async fn known_issue_a_validator_that_is_down_during_its_retirement_never_exits() {
+    const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+    let mut cluster = Cluster::start(4).await;
+    cluster.stop_node(3);
+    let public_key = PrivateKey::generate().get_public_key();
+    let rotation = RotateKey { index: ValidatorIndex(3), public_key };
+    cluster.commit_update(&cluster.create_client(), vec![rotation]).await;
+    // A restart ends the short period in which a peer keeps the retired key's link.
+    for index in 0..3 {
+        cluster.wait_for_status(index, |status| status.configuration_number == 1).await;
+        wait_until(async || get_proof_path(&cluster, index).exists()).await;
+    }
+    commit_transaction(&cluster.create_client(), cluster.sign_transfer(1)).await;
+    (0..3).for_each(|index| cluster.stop_node(index));
+    cluster.start_nodes(0..3).await;
+
+    let mut result = try_start_node(&mut cluster, 3);
+    if let Some(node) = cluster.nodes[3].take() {
+        tokio::time::sleep(EXIT_TIMEOUT).await;
+        result = node.stop_node();
+    }
+    let error = result.expect_err("the validator still runs with its retired key");
+    assert!(matches!(error, NodeError::KeyReplaced { .. }), "{error}");
+}

@@ -150,6 +150,26 @@ fn damage_to_the_last_wal_frame_after_a_power_loss_forgets_no_entry() {
     }
 }
 
+/// The result equals a power loss during the write of both, so recovery takes it for one.
+#[test]
+#[should_panic(expected = "a synced entry is forgotten without a rejoin")]
+fn known_issue_damage_to_the_last_wal_frame_and_its_copy_forgets_an_entry() {
+    let Interval { before, after } = &WAL_INTERVALS[0];
+    let (mut image, marker_path) = (after.clone(), Path::new("wal/synced"));
+    image.insert(marker_path.into(), before[marker_path].clone());
+    let first_written_bytes = image.iter_mut().filter_map(|(path, bytes)| {
+        bytes.iter_mut().zip(&before[path]).find(|(new, old)| *new != *old)
+    });
+    let damaged_bytes: Vec<_> = first_written_bytes.collect();
+    assert_eq!(damaged_bytes.len(), 2);
+    damaged_bytes.into_iter().for_each(|(byte, _)| *byte ^= 1);
+    let state = Fixture::from_image(&image).open_session().recovered.voting_state;
+    assert!(
+        state.requires_rejoin || state.view.0 == 5,
+        "a synced entry is forgotten without a rejoin"
+    );
+}
+
 #[test]
 fn wal_intervals_overwrite_both_files() {
     for path in ["wal/000000000000", "wal/000000000001"].map(Path::new) {

@@ -162,3 +162,19 @@ async fn running_nodes_store_the_rest_of_a_lost_window_after_all_stores_are_empt
     }
     fixture.assert_pruning_continues().await;
 }
+
+/// A window counts as lost only once every other registered archive has denied holding it.
+#[tokio::test]
+#[should_panic(expected = "the archived height stays below the lost window")]
+async fn known_issue_a_silent_archive_blocks_pruning_after_a_lost_window() {
+    // Three times the period for which the denials must last.
+    const LOSS_TIMEOUT: Duration = Duration::from_secs(30);
+    let mut fixture = Fixture::start(&["a", "b", "silent"], 2000, true).await;
+    (0..2).for_each(|index| fixture.start_archive(index));
+    fixture.wait_for_pruning().await;
+    let paths = ["a/segments", "b/segments"].map(|name| fixture.list_old_objects(name));
+    paths.concat().iter().for_each(|path| fs::remove_file(path).unwrap());
+    wait_until(async || fixture.get_archived_height(1).await < fixture.get_old_height()).await;
+    let recovery = tokio::time::timeout(LOSS_TIMEOUT, fixture.wait_for_copies(2)).await;
+    recovery.expect("the archived height stays below the lost window");
+}

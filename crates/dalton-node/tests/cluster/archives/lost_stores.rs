@@ -219,3 +219,28 @@ async fn a_node_whose_store_has_disappeared_is_not_ready() {
     let response = fetch_readiness().await;
     assert!(response.starts_with("HTTP/1.1 503"), "{response}");
 }
+
+/// A confirmation permits pruning for 60 s, whatever happens to the store meanwhile.
+#[tokio::test]
+#[should_panic(expected = "a block is pruned with fewer than required_archive_count copies")]
+async fn known_issue_damage_after_the_last_check_does_not_stop_pruning() {
+    let mut fixture = Fixture::start(&["a", "b"], 2000, true).await;
+    // The first snapshot after the old blocks makes them prunable.
+    fixture.assert_nothing_is_pruned().await;
+    fixture.start_archive(0);
+    fixture.wait_for_copies(1).await;
+    fixture.stop_archive(0);
+    fixture.list_old_objects("a/segments").iter().for_each(|path| fs::remove_file(path).unwrap());
+    let archives = fixture.client.list_archives().await.unwrap();
+    let expiry_ms = archives.iter().find_map(|archive| archive.confirmation).unwrap().expiry_ms;
+
+    fixture.start_archive(1);
+    let height = fixture.get_first_old_height();
+    let status = fixture.cluster.wait_for_status(0, |status| {
+        status.history_start > height || status.committed_time_ms >= expiry_ms
+    });
+    assert!(
+        status.await.history_start <= height,
+        "a block is pruned with fewer than required_archive_count copies"
+    );
+}

@@ -4,6 +4,7 @@ use dalton_client::protocol::{
     ARCHIVE_INDEX, FrameReader, Hello, MAX_RESPONSE_BYTES, Request, Response, StatementCursor,
     StatementPage, encode_frame,
 };
+use dalton_types::ValidatorIndex;
 use tokio::io::AsyncWriteExt;
 
 use super::*;
@@ -108,4 +109,29 @@ async fn a_block_whose_entries_take_longer_than_the_timeouts_is_listed() {
         () = fixture.serve_pages(0, create_slow_page) => unreachable!(),
         () = fixture.assert_statement(&client) => {}
     }
+}
+
+/// The ledger has no event for a refund.
+#[tokio::test]
+#[should_panic(expected = "the statement has no entry for the refunded bond")]
+async fn known_issue_a_statement_omits_the_refund_of_a_bond() {
+    let mut fixture = Fixture::create(&["a"], 500, false).await;
+    let bond_recipient = fixture.old_transfers[0].0.get_body().sender;
+    let get_balance = async || {
+        fixture.client.get_account(bond_recipient).await.unwrap().value.unwrap().balance_cents
+    };
+    let previous_cents = get_balance().await;
+    let public_key = fixture.archives[0].key.get_public_key();
+    let changes = vec![
+        ConfigurationChange::SetArchive { public_key, address: fixture.get_address(0) },
+        ConfigurationChange::RemoveValidator { index: ValidatorIndex(3), bond_recipient },
+    ];
+    fixture.cluster.stop_node(3);
+    fixture.cluster.commit_update(&fixture.client, changes).await;
+    wait_until(async || get_balance().await > previous_cents).await;
+    assert_eq!(
+        fixture.fetch_entries().await[OLD_TRANSFER_COUNT..].len(),
+        1,
+        "the statement has no entry for the refunded bond"
+    );
 }
