@@ -22,3 +22,5 @@ of adjacent indexes in both stores need `--repair-from`.
 `archives::lost_blocks::pointers_and_indexes_are_rebuilt_from_the_segments`. All failed before the fix.
 `a_block_that_no_copy_has_stays_damaged_and_the_others_stay_readable` removed only an index, which is now repaired, so it destroys
 the segment too.
+
+**Expected to fail**, for what remains: `known_issue_a_store_without_its_root_and_indexes_cannot_be_opened`.

@@ -11,3 +11,4 @@ On reconnection each peer sends one message per close.
 
 **Test.** `pending_closes_are_listed_once_per_committed_block` compares the tracked closes with a full listing, and counts lookups.
 Its first 1,000 calls made 304,249 before the fix, and make 2,347 with it.
+With the `dev` profile on a loaded host, the tester's script recovered after 34.6 s before the fix (one run), and after 189 and 388 ms with it.
