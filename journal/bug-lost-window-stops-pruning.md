@@ -21,8 +21,8 @@ passes it. That is safe because of the [ranges](bug-unchecked-blocks-pruned.md) 
 starts inside a window. If that one is lost, they could never prune its remainder, so the node stores it as a partial window. The
 follower resumes the same way. `archive status` names a store id that several archives have.
 
-**Cost.** A confirmed height no longer means that the store has every earlier block. A partial window does not serve intact blocks
-before its hole, although their segments stay. There is no way to silence the report of a loss.
+**Cost.** A confirmed height no longer means that the store has every earlier block. This fix also hid and omitted intact blocks near a
+loss, until [fragments](bug-refill-omits-intact-blocks.md) were added. There is no way to silence the report of a loss.
 
 **Tests.** `archives::lost_blocks::a_lost_window_stops_neither_repairs_nor_pruning`,
 `new_stores_take_the_blocks_that_remain_after_the_loss_of_all_stores`, and the command-line test

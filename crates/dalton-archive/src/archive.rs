@@ -300,7 +300,11 @@ impl Archive {
     }
 
     pub(crate) async fn read_window(&self, number: WindowNumber) -> Result<Window> {
-        let window = Window::read(&self.store, number).await?;
+        self.read_index(number, get_index_path(number)).await
+    }
+
+    pub(crate) async fn read_index(&self, number: WindowNumber, path: Path) -> Result<Window> {
+        let window = Window::read_at(&self.store, number, path).await?;
         let WindowTable { chain_id, window_ms, .. } = window.table;
         if (chain_id, window_ms) != (self.genesis.chain_id, self.window_ms) {
             return Err(window.create_error("it belongs to another archive"));

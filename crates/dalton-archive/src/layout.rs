@@ -1,5 +1,7 @@
 //! Object names, and the envelope around metadata.
 
+use std::ops::RangeInclusive;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use dalton_types::{AuctionId, Digest, Height, decode, encode};
@@ -19,6 +21,7 @@ pub const SNAPSHOT_PREFIX: &str = "snapshots";
 /// An empty object per snapshot, whose name reveals the loss of that snapshot.
 pub const SNAPSHOT_MARKER_PREFIX: &str = "snapshot-markers";
 pub const INDEX_PREFIX: &str = "indexes";
+pub const FRAGMENT_PREFIX: &str = "fragments";
 const SEGMENT_PREFIX: &str = "segments";
 const REPAIRED_SEGMENT_PREFIX: &str = "repaired-segments";
 pub const WINDOW_PREFIXES: [&str; 3] = [INDEX_PREFIX, SEGMENT_PREFIX, REPAIRED_SEGMENT_PREFIX];
@@ -57,6 +60,20 @@ pub fn parse_window_number(path: &Path) -> Option<WindowNumber> {
 
 pub fn get_index_path(window: WindowNumber) -> Path {
     get_numbered_path(INDEX_PREFIX, window)
+}
+
+pub fn get_fragment_prefix(window: WindowNumber) -> Path {
+    get_numbered_path(FRAGMENT_PREFIX, window)
+}
+
+pub fn get_fragment_path(window: WindowNumber, heights: RangeInclusive<Height>) -> Path {
+    get_fragment_prefix(window).join(format!("{}-{}", heights.start().0, heights.end().0))
+}
+
+pub fn parse_fragment_path(path: &Path) -> Option<(WindowNumber, RangeInclusive<Height>)> {
+    let (first, last) = path.filename()?.split_once('-')?;
+    let heights = Height(first.parse().ok()?)..=Height(last.parse().ok()?);
+    Some((parse_object_number(&path.parent()?)?, heights))
 }
 
 /// A repair has its own prefix, so that no writer deletes its segments as unreferenced.

@@ -11,6 +11,7 @@ use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 
+use crate::archive::ignore_damage;
 use crate::keys::IndexKey;
 use crate::layout::{POINTER_INTERVAL_BLOCKS, get_auction_pointer_path, get_height_pointer_path};
 use crate::search::HeightSearch;
@@ -68,14 +69,37 @@ impl Archive {
         number: WindowNumber,
         id: TransactionId,
     ) -> Result<Option<TransactionLookup>> {
-        let window = self.read_window(number).await?;
+        let search_index = async {
+            let window = self.read_window(number).await?;
+            match self.search_index(&window, id).await? {
+                None => window.require_all_blocks().map(|()| None),
+                found => Ok(found),
+            }
+        };
+        let damage = match search_index.await {
+            Err(error) if error.is_damage() => error,
+            result => return result,
+        };
+        for fragment in self.read_window_fragments(number).await? {
+            if let Some(Some(found)) = ignore_damage(self.search_index(&fragment, id).await)? {
+                return Ok(Some(found));
+            }
+        }
+        Err(damage)
+    }
+
+    async fn search_index(
+        &self,
+        window: &Window,
+        id: TransactionId,
+    ) -> Result<Option<TransactionLookup>> {
         for location in window.search_key(&self.store, IndexKey::Transaction(id)).await? {
-            let block = self.read_block_at(&window, location).await?;
+            let block = self.read_block_at(window, location).await?;
             if let Some(index) = block.body.entries.iter().position(|entry| entry.id == id) {
                 return Ok(Some(TransactionLookup::Found { block, index: index as u32 }));
             }
         }
-        window.require_all_blocks().map(|()| None)
+        Ok(None)
     }
 
     /// Returns a certificate that verifies from the genesis file alone, or `None` if `block` has no
@@ -95,15 +119,45 @@ impl Archive {
     }
 
     pub async fn read_block(&self, height: Height) -> Result<Arc<CommittedBlock>> {
-        let window = self.find_window(height).await?;
-        let location =
-            window.blocks[(height.0 - window.table.parent.height.0 - 1) as usize].clone();
-        self.read_block_at(&window, location).await
+        self.read_listed_block(&self.find_index(height).await?, height).await
+    }
+
+    /// Returns the index of the window that holds `height`, or else a fragment that lists it.
+    async fn find_index(&self, height: Height) -> Result<Window> {
+        match self.find_window(height).await {
+            Err(error) if error.is_damage() => {
+                self.read_height_fragments(height).await?.pop().ok_or(error)
+            }
+            result => result,
+        }
+    }
+
+    /// Reads a block that `window` lists. If it is damaged there, a fragment can have a copy.
+    async fn read_listed_block(
+        &self,
+        window: &Window,
+        height: Height,
+    ) -> Result<Arc<CommittedBlock>> {
+        let damage = match self.read_block_at(window, window.get_location(height)).await {
+            Err(error) if error.is_damage() => error,
+            result => return result,
+        };
+        for fragment in self.read_height_fragments(height).await? {
+            let result = self.read_block_at(&fragment, fragment.get_location(height)).await;
+            if let Some(found) = ignore_damage(result)? {
+                return Ok(found);
+            }
+        }
+        Err(damage)
     }
 
     /// Returns the header of the parent of `child`. It does not need the window before `child`'s.
     pub async fn read_parent_header(&self, child: &BlockHeader) -> Result<BlockHeader> {
-        let table = self.read_window(self.get_window_number(child.time_ms)).await?.table;
+        let table = self
+            .read_index_from(self.get_window_number(child.time_ms), child.time_ms)
+            .await?
+            .0
+            .table;
         if table.parent.get_hash() == child.parent_hash {
             return Ok(table.parent);
         }
@@ -114,19 +168,43 @@ impl Archive {
     pub async fn find_height_at_time(&self, time_ms: Timestamp) -> Result<Height> {
         let extent = self.get_extent().filter(|extent| time_ms <= extent.last_header.time_ms);
         let first_window = extent.ok_or_else(|| self.create_end_error())?.first_window;
-        let window = self.read_window(self.get_window_number(time_ms).max(first_window)).await?;
+        let number = self.get_window_number(time_ms).max(first_window);
+        let (window, _) = self.read_index_from(number, time_ms).await?;
         let earlier_count = window.blocks.partition_point(|block| block.time_ms < time_ms);
-        if time_ms < window.table.parent.time_ms {
-            window.require_all_blocks()?;
-        }
         Ok(window.table.parent.height.add_blocks(earlier_count as u64 + 1))
+    }
+
+    /// Returns an index of the window's blocks from `start_ms` on. If that is a fragment, it also
+    /// returns the damage, which applies to the time after the fragment's last block.
+    async fn read_index_from(
+        &self,
+        number: WindowNumber,
+        start_ms: Timestamp,
+    ) -> Result<(Window, Option<ArchiveError>)> {
+        let result = self.read_window(number).await.and_then(|window| {
+            if start_ms < window.table.parent.time_ms {
+                window.require_all_blocks()?;
+            }
+            Ok((window, None))
+        });
+        let damage = match result {
+            Err(error) if error.is_damage() => error,
+            result => return result,
+        };
+        let start_ms = start_ms.max(self.get_window_start(number));
+        let fragment = (self.read_window_fragments(number).await?.into_iter())
+            .filter(|fragment| fragment.table.covers_time(start_ms))
+            .max_by_key(|fragment| fragment.table.last_header.height);
+        match fragment {
+            Some(fragment) => Ok((fragment, Some(damage))),
+            None => Err(damage),
+        }
     }
 
     /// Streams the blocks from `first_height` to the archive's present end.
     pub async fn stream_blocks(&self, first_height: Height) -> Result<BlockStream> {
-        let window = self.find_window(first_height).await?;
-        let period = self.get_window_start(window.number)..self.get_end().end_ms;
-        Ok(self.stream_period(period, first_height, None))
+        let start_ms = self.find_index(first_height).await?.get_location(first_height).time_ms;
+        Ok(self.stream_period(start_ms..self.get_end().end_ms, None))
     }
 
     /// Streams the blocks in `period` that have a transaction or an event of `account`, in order.
@@ -140,7 +218,7 @@ impl Archive {
             return Err(self.create_end_error());
         }
         let key = IndexKey::Account(account);
-        let blocks = self.stream_period(period, Height(1), Some(key));
+        let blocks = self.stream_period(period, Some(key));
         Ok(blocks.try_filter(move |block| std::future::ready(key.is_in_block(block))).boxed())
     }
 
@@ -152,32 +230,25 @@ impl Archive {
         }
     }
 
-    fn stream_period(
-        &self,
-        period: Range<Timestamp>,
-        first_height: Height,
-        key: Option<IndexKey>,
-    ) -> BlockStream {
+    fn stream_period(&self, period: Range<Timestamp>, key: Option<IndexKey>) -> BlockStream {
         let (numbers, archive) = (self.list_windows(period.clone()), self.clone());
         let list_blocks = move |number| {
             let (archive, period) = (archive.clone(), period.clone());
             async move {
-                let window = Arc::new(archive.read_window(number).await?);
-                let parent = &window.table.parent;
-                if first_height <= parent.height && period.start < parent.time_ms {
-                    window.require_all_blocks()?;
-                }
+                let (window, damage) = archive.read_index_from(number, period.start).await?;
+                let damage =
+                    damage.filter(|_| period.end > window.table.last_header.time_ms.add_ms(1));
+                let window = Arc::new(window);
                 let mut locations = match key {
                     Some(key) => window.search_key(&archive.store, key).await?,
                     None => window.blocks.clone(),
                 };
-                locations.retain(|block| {
-                    period.contains(&block.time_ms) && block.height >= first_height
-                });
-                Ok::<_, ArchiveError>(stream::iter(locations).map(move |location| {
+                locations.retain(|block| period.contains(&block.time_ms));
+                let reads = stream::iter(locations).map(move |location| {
                     let (archive, window) = (archive.clone(), window.clone());
-                    Ok(async move { archive.read_block_at(&window, location).await })
-                }))
+                    Ok(async move { archive.read_listed_block(&window, location.height).await })
+                });
+                Ok::<_, ArchiveError>(reads.chain(stream::iter(damage.map(Err))))
             }
         };
         let reads = stream::iter(numbers).map(list_blocks).buffered(REQUEST_CONCURRENCY);

@@ -14,7 +14,7 @@ use crate::block_check::{create_placeholder_parent, verify_block};
 use crate::lookup::BlockStream;
 use crate::segment_scan::{SegmentReader, SegmentScan};
 use crate::writer::{WindowBuilder, delete_unreferenced_segments};
-use crate::{Archive, ArchiveError, Checks, Result, VerifiedWindow, WindowNumber};
+use crate::{Archive, ArchiveError, Checks, FragmentWriter, Result, VerifiedWindow, WindowNumber};
 
 /// Rewrites one window and its pointers from its own segments and from blocks that the caller
 /// supplies.
@@ -25,6 +25,8 @@ pub struct WindowRepair {
     segments: SegmentReader,
     /// Known once the window has all its blocks.
     next_window: Option<WindowNumber>,
+    /// The time of the first block, if the window is partial.
+    partial_start_ms: Option<Timestamp>,
 }
 
 impl WindowRepair {
@@ -32,7 +34,7 @@ impl WindowRepair {
     pub fn new(archive: Archive, number: WindowNumber, parent: BlockHeader) -> Self {
         let builder = WindowBuilder::new(&archive, number, parent, true);
         let segments = SegmentReader::new(&archive, number..number + 1);
-        Self { archive, number, builder, segments, next_window: None }
+        Self { archive, number, builder, segments, next_window: None, partial_start_ms: None }
     }
 
     /// Starts a partial window with the block of the verified `header`, and with its ancestors as
@@ -45,7 +47,8 @@ impl WindowRepair {
         {
             first = parent;
         }
-        Ok(Self::new(archive, number, create_placeholder_parent(first)))
+        let repair = Self::new(archive, number, create_placeholder_parent(first));
+        Ok(Self { partial_start_ms: Some(first.time_ms), ..repair })
     }
 
     /// Adds the next blocks as far as the window's segments hold them. Returns the height of the
@@ -109,9 +112,13 @@ impl WindowRepair {
 
     /// Replaces the window's index, and verifies the window.
     pub async fn finish(self) -> Result<VerifiedWindow> {
-        let Self { archive, number, builder, next_window, .. } = self;
+        let Self { archive, number, builder, next_window, partial_start_ms, .. } = self;
         let next_window = next_window.filter(|&next_window| next_window > number);
         let next_window = next_window.ok_or(ArchiveError::IncompleteRepair(number))?;
+        // The index that is replaced can list blocks before the partial window.
+        if let Some(end_ms) = partial_start_ms {
+            FragmentWriter::open_until(&archive, number, None, end_ms).await?;
+        }
         let (path, bytes) = builder.finish_index(next_window).await?;
         archive.store.write_object(&path, bytes).await?;
         let window = archive.read_window(number).await?;
@@ -143,7 +150,7 @@ impl Archive {
     }
 
     /// Repairs a window and any lost configuration proofs from other archives, which can have any
-    /// `window_ms`.
+    /// `window_ms`. If the window cannot be completed, its remaining blocks become fragments.
     pub async fn repair_window(
         &self,
         number: WindowNumber,
@@ -156,6 +163,23 @@ impl Archive {
         {
             return Ok(verified);
         }
+        let result = self.rebuild_window(number, sources).await;
+        if result.is_err() {
+            let mut writer = FragmentWriter::open(self, number).await?;
+            for source in sources {
+                for gap in writer.list_gaps() {
+                    writer.copy_period(source, gap).await?;
+                }
+            }
+        }
+        result
+    }
+
+    async fn rebuild_window(
+        &self,
+        number: WindowNumber,
+        sources: &[Archive],
+    ) -> Result<VerifiedWindow> {
         let start_ms = self.get_window_start(number);
         let mut parent = self.find_window_parent(number).await;
         for source in sources {

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use dalton_types::{BlockHeader, ChainId, CommittedBlock, Digest, Height};
-use futures_util::TryStreamExt;
+use dalton_types::{BlockHeader, ChainId, CommittedBlock, Digest, Height, Timestamp};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use zstd::zstd_safe::{MAGICNUMBER, find_frame_compressed_size};
 
@@ -14,7 +14,8 @@ use crate::keys::list_pointers;
 use crate::layout::{SEGMENT_PREFIXES, get_segment_prefix};
 use crate::segment::decode_block;
 use crate::store::run_blocking;
-use crate::{Archive, Result, WindowNumber, verify_block};
+use crate::window::Window;
+use crate::{Archive, BlockStream, Result, WindowNumber, verify_block};
 
 /// What the stored segments of one window hold. No header in it is authenticated.
 #[derive(Default)]
@@ -29,11 +30,31 @@ pub(crate) struct SegmentScan {
 
 impl SegmentScan {
     pub async fn read(archive: &Archive, number: WindowNumber) -> Result<Self> {
+        Self::read_unindexed(archive, number, &[]).await
+    }
+
+    /// Of a segment that one of `indexes` lists, it records only the frames, without a read.
+    async fn read_unindexed(
+        archive: &Archive,
+        number: WindowNumber,
+        indexes: &[Window],
+    ) -> Result<Self> {
+        let mut indexed_frames = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for index in indexes {
+            for block in &index.blocks {
+                let frames = indexed_frames.entry(index.get_segment_path(block.segment_index));
+                frames.or_default().insert(block.height, block.range.clone());
+            }
+        }
         let (mut scan, chain_id) = (Self::default(), archive.genesis.chain_id);
         for is_repaired in [false, true] {
             let paths = archive.store.list_objects(&get_segment_prefix(number, is_repaired));
             for path in paths.try_collect::<Vec<_>>().await? {
-                if let Some(bytes) = ignore_damage(archive.store.read_object(&path).await)? {
+                if let Some(frames) = indexed_frames.remove(&path) {
+                    for (height, range) in frames {
+                        scan.frames.entry(height).or_default().push((path.clone(), range));
+                    }
+                } else if let Some(bytes) = ignore_damage(archive.store.read_object(&path).await)? {
                     let add_segment = move || scan.add_segment(chain_id, number, path, &bytes);
                     scan = run_blocking(add_segment).await;
                 }
@@ -72,6 +93,25 @@ impl SegmentScan {
     }
 }
 
+impl Archive {
+    /// Streams each certified block in `period` that a segment holds, in ascending order. Unlike the
+    /// other streams, it skips damage.
+    pub fn stream_intact_blocks(&self, period: Range<Timestamp>) -> BlockStream {
+        let state = (SegmentReader::new(self, self.list_windows(period.clone())), period);
+        let read_next = async |(mut reader, period): (SegmentReader, Range<Timestamp>)| {
+            Ok(reader.read_intact_block(&period).await?.map(|block| (block, (reader, period))))
+        };
+        stream::try_unfold(state, read_next).boxed()
+    }
+
+    /// Returns `None` if the frame is damaged. The header is not authenticated.
+    async fn read_frame(&self, path: &Path, range: Range<u64>) -> Result<Option<CommittedBlock>> {
+        let frame = ignore_damage(self.store.read_range(path, range).await)?;
+        let chain_id = self.genesis.chain_id;
+        Ok(run_blocking(move || decode_block(chain_id, &frame?).ok()).await)
+    }
+}
+
 /// Reads blocks in ascending order from the segments of a range of windows.
 pub(crate) struct SegmentReader {
     archive: Archive,
@@ -82,6 +122,37 @@ pub(crate) struct SegmentReader {
 impl SegmentReader {
     pub fn new(archive: &Archive, unscanned_windows: Range<WindowNumber>) -> Self {
         Self { archive: archive.clone(), unscanned_windows, scan: SegmentScan::default() }
+    }
+
+    async fn read_intact_block(
+        &mut self,
+        period: &Range<Timestamp>,
+    ) -> Result<Option<Arc<CommittedBlock>>> {
+        let (archive, numbers) = (&self.archive, &mut self.unscanned_windows);
+        loop {
+            while let Some((_, frames)) = self.scan.frames.pop_first() {
+                for (path, range) in frames {
+                    if let Some(block) = archive.read_frame(&path, range).await?
+                        && period.contains(&block.record.header.time_ms)
+                        && let Ok(context) = archive.find_context(&path, &block.record.header)
+                        && block.record.proof.verify(&context, &block.record.header).is_ok()
+                    {
+                        return Ok(Some(block.into()));
+                    }
+                }
+            }
+            let listed = archive.list_first_windows(&SEGMENT_PREFIXES, numbers.clone()).await?;
+            let Some(&number) = listed.first() else { return Ok(None) };
+            numbers.start = number + 1;
+            let mut indexes = archive.read_window_fragments(number).await?;
+            indexes.extend(ignore_damage(archive.read_window(number).await)?);
+            self.scan = SegmentScan::read_unindexed(archive, number, &indexes).await?;
+            for block in indexes.iter().flat_map(|index| &index.blocks) {
+                if !period.contains(&block.time_ms) {
+                    self.scan.frames.remove(&block.height);
+                }
+            }
+        }
     }
 
     /// Returns the child of `parent`, verified with the configurations of `verifier`.
@@ -103,10 +174,7 @@ impl SegmentReader {
             numbers.start = number + 1;
         }
         for (path, range) in self.scan.frames.get(&height).cloned().unwrap_or_default() {
-            let frame = ignore_damage(archive.store.read_range(&path, range).await)?;
-            let chain_id = archive.genesis.chain_id;
-            let decode = move || decode_block(chain_id, &frame.unwrap_or_default());
-            if let Ok(block) = run_blocking(decode).await
+            if let Some(block) = archive.read_frame(&path, range).await?
                 && verify_block(&verifier.get_configurations(), parent, &block.record).is_ok()
             {
                 return Ok(Some(block.into()));

@@ -149,10 +149,14 @@ pub fn get_index_name(number: WindowNumber) -> String {
 pub fn run_decoders(chain_id: ChainId, bytes: &[u8]) {
     search_bucket(bytes, 1 << 40);
     let _ = decode_block(chain_id, &compress_bytes(bytes));
-    let _ = Window::decode(0, Bytes::copy_from_slice(bytes));
+    let _ = Window::decode(0, get_index_path(0), Bytes::copy_from_slice(bytes));
     if let Ok(table) = decode::<WindowTable>(bytes) {
         let number = table.last_header.time_ms.0.checked_div(table.window_ms).unwrap_or(0);
-        let _ = Window::decode(number, encode_envelope(&get_index_path(number), &table).into());
+        let _ = Window::decode(
+            number,
+            get_index_path(number),
+            encode_envelope(&get_index_path(number), &table).into(),
+        );
     }
 }
 

@@ -1,6 +1,6 @@
 //! A window's index object: a table of its blocks and buckets, and then the buckets.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -34,6 +34,19 @@ pub struct WindowTable {
     pub is_repaired: bool,
     pub segments: Vec<SegmentEntry>,
     pub buckets: Vec<BucketEntry>,
+}
+
+impl WindowTable {
+    pub fn list_heights(&self) -> RangeInclusive<Height> {
+        self.parent.height.add_blocks(1)..=self.last_header.height
+    }
+
+    /// Returns whether the table lists the first block at or after `time_ms`.
+    pub fn covers_time(&self, time_ms: Timestamp) -> bool {
+        // A placeholder has the time of its child.
+        let start_ms = self.parent.time_ms.add_ms(u64::from(!is_placeholder(&self.parent)));
+        (start_ms..=self.last_header.time_ms).contains(&time_ms)
+    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -83,18 +96,21 @@ pub struct Window {
 
 impl Window {
     pub async fn read(store: &Store, number: WindowNumber) -> Result<Self> {
-        let path = get_index_path(number);
+        Self::read_at(store, number, get_index_path(number)).await
+    }
+
+    /// `path` is that of the window's index or of one of its fragments.
+    pub async fn read_at(store: &Store, number: WindowNumber, path: Path) -> Result<Self> {
         let mut first_bytes = store.read_range(&path, 0..FIRST_READ_BYTES).await?;
         let table_size_bytes = get_envelope_size(&path, &first_bytes)? as u64;
         if table_size_bytes > FIRST_READ_BYTES {
             first_bytes = store.read_range(&path, 0..table_size_bytes).await?;
         }
-        Self::decode(number, first_bytes)
+        Self::decode(number, path, first_bytes)
     }
 
     /// `first_bytes` is the start of the index, with all of its table.
-    pub fn decode(number: WindowNumber, first_bytes: Bytes) -> Result<Self> {
-        let path = get_index_path(number);
+    pub fn decode(number: WindowNumber, path: Path, first_bytes: Bytes) -> Result<Self> {
         let table_size_bytes = get_envelope_size(&path, &first_bytes)? as u64;
         let table: WindowTable = decode_envelope(&path, &first_bytes)?;
         let blocks = list_block_locations(&table);
@@ -109,6 +125,11 @@ impl Window {
             return Err(ArchiveError::from_damage(&path, "its table is inconsistent"));
         }
         Ok(Self { number, path, table, blocks, table_size_bytes, first_bytes })
+    }
+
+    /// The table must list `height`.
+    pub fn get_location(&self, height: Height) -> BlockLocation {
+        self.blocks[(height.0 - self.table.parent.height.0 - 1) as usize].clone()
     }
 
     pub fn get_segment_path(&self, segment_index: usize) -> Path {

@@ -19,7 +19,9 @@ use crate::archive::ignore_damage;
 use crate::block_check::{check_parent, create_placeholder_parent, is_placeholder};
 use crate::index::{Entry, encode_buckets, list_entries};
 use crate::keys::list_pointers;
-use crate::layout::{encode_envelope, get_index_path, get_segment_path, get_segment_prefix};
+use crate::layout::{
+    encode_envelope, get_fragment_path, get_index_path, get_segment_path, get_segment_prefix,
+};
 use crate::segment::{SEGMENT_BYTES, encode_block};
 use crate::store::{REQUEST_CONCURRENCY, join_task, run_blocking};
 use crate::window::{BucketEntry, FrameEntry, SegmentEntry, Window, WindowTable};
@@ -44,6 +46,14 @@ impl ArchiveWriter {
         let number = archive.get_window_number(first_header.time_ms);
         let parent = create_placeholder_parent(first_header);
         Self { open_window: Some(WindowBuilder::new(&archive, number, parent, false)), archive }
+    }
+
+    /// Stores the blocks of the open window as a fragment, because its next block is lost.
+    pub async fn store_open_window(self) -> Result<()> {
+        match self.open_window.filter(|window| !window.table.list_heights().is_empty()) {
+            Some(window) => window.store_fragment().await,
+            None => Ok(()),
+        }
     }
 
     /// Returns the header of the parent of the block that [`Self::append_block`] needs next.
@@ -223,14 +233,26 @@ impl WindowBuilder {
     }
 
     /// Stores the segments and pointers, and returns the index for the caller to store.
-    pub async fn finish_index(mut self, next_window: WindowNumber) -> Result<(Path, Bytes)> {
+    pub async fn finish_index(self, next_window: WindowNumber) -> Result<(Path, Bytes)> {
+        let path = get_index_path(self.number);
+        self.encode_index(&path, next_window).await.map(|bytes| (path, bytes))
+    }
+
+    pub async fn store_fragment(self) -> Result<()> {
+        let (store, number) = (self.archive.store.clone(), self.number);
+        let path = get_fragment_path(number, self.table.list_heights());
+        // A fragment's `next_window` is unknown, and no lookup reads it.
+        store.write_object(&path, self.encode_index(&path, number + 1).await?).await
+    }
+
+    async fn encode_index(mut self, path: &Path, next_window: WindowNumber) -> Result<Bytes> {
         if !self.segment_frames.is_empty() {
             self.start_upload();
         }
         let entries = std::mem::take(&mut self.entries);
         let buckets = run_blocking(move || encode_buckets(entries)).await;
         self.wait_for_uploads(0).await?;
-        let Self { archive, number, mut table, pointers, .. } = self;
+        let Self { archive, mut table, pointers, .. } = self;
         let write_pointer = |(path, value): (Path, u64)| {
             let store = archive.store.clone();
             async move { store.write_value(&path, &value).await }
@@ -240,10 +262,9 @@ impl WindowBuilder {
 
         table.next_window = next_window;
         table.buckets = buckets.iter().map(|bucket| BucketEntry::new(bucket)).collect();
-        let path = get_index_path(number);
-        let mut bytes = encode_envelope(&path, &table);
+        let mut bytes = encode_envelope(path, &table);
         buckets.iter().for_each(|bucket| bytes.extend(bucket));
-        Ok((path, bytes.into()))
+        Ok(bytes.into())
     }
 
     fn start_upload(&mut self) {

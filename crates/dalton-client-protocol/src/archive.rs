@@ -23,6 +23,9 @@ pub enum DataSelection {
     /// The [`DataPart::Record`] of the oldest block that a validator stores. Unlike its
     /// `history_start`, that can be before a gap.
     FirstRecord,
+    /// Like `Blocks`, for each block from `start_ms` until `end_ms` that an archive holds intact. It
+    /// skips lost blocks, and ends with `NotRetained`.
+    IntactBlocks { start_ms: Timestamp, end_ms: Timestamp },
 }
 
 /// A request for stored data. A validator serves it only to a registered archive.

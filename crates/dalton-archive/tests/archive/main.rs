@@ -2,6 +2,7 @@
 
 mod damage;
 mod faults;
+mod fragments;
 mod inventory;
 mod location;
 mod lookup;

@@ -5,7 +5,8 @@
 //! that the store still holds it.
 //!
 //! A window that no source can supply is *lost*: it is reported and retried, and the verified height
-//! passes it. That endangers no last copy, because no confirmation's ranges include a lost block.
+//! passes it once the store has the blocks of it that remain. That endangers no last copy, because
+//! no confirmation's ranges include a lost block.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -26,6 +27,7 @@ use super::confirmation::{CheckedHeight, RENEWAL_INTERVAL};
 use super::coverage::{Coverage, MIN_CHECKED_WINDOW_COUNT};
 use super::progress::{Progress, Run, replace_file};
 use super::repair::{RepairError, find_parent, repair_window, store_partial_window};
+use super::salvage::salvage_window;
 use super::snapshots::scrub_snapshots;
 use super::source::{BlockSource, LOSS_DELAY};
 
@@ -41,6 +43,9 @@ const MAX_RUN_COUNT: usize = 64;
 const PAUSE_FACTOR: u32 = 4;
 /// After verifying changed windows for this long, a check leaves the others to the next check.
 const MAX_VERIFICATION_DURATION: Duration = Duration::from_secs(10);
+/// The pause after a lost window is salvaged again: this long, plus this multiple of the duration.
+const SALVAGE_INTERVAL: Duration = Duration::from_secs(2);
+const SALVAGE_PAUSE_FACTOR: u32 = 10;
 const MAX_DESCRIBED_LOSSES: usize = 4;
 
 #[derive(Debug, thiserror::Error)]
@@ -70,6 +75,7 @@ pub struct Auditor {
     missing_blocks: BTreeMap<WindowNumber, (Height, Instant)>,
     /// The lost window to retry next, because the one before it has just been stored.
     next_lost_window: Option<WindowNumber>,
+    next_salvage_window: WindowNumber,
 }
 
 impl Auditor {
@@ -93,13 +99,15 @@ impl Auditor {
             check_paused_until: Instant::now(),
             missing_blocks: BTreeMap::new(),
             next_lost_window: None,
+            next_salvage_window: 0,
             context,
         }
     }
 
     pub async fn audit_store(mut self) -> Infallible {
         let context = self.context.clone();
-        let [mut next_scrub_at, mut next_read_at, mut next_retry_at] = [Instant::now(); 3];
+        let [mut next_scrub_at, mut next_read_at, mut next_retry_at, mut next_salvage_at] =
+            [Instant::now(); 4];
         loop {
             self.coverage.survey_validators(&context).await;
             self.publish_height().await;
@@ -121,6 +129,12 @@ impl Auditor {
                 let started_at = Instant::now();
                 has_advanced |= self.retry_lost_window().await;
                 next_retry_at = Instant::now() + RETRY_DELAY + PAUSE_FACTOR * started_at.elapsed();
+            }
+            if Instant::now() >= next_salvage_at {
+                let started_at = Instant::now();
+                context.record_result("salvage a lost window", self.salvage_next_window().await);
+                next_salvage_at =
+                    Instant::now() + SALVAGE_INTERVAL + SALVAGE_PAUSE_FACTOR * started_at.elapsed();
             }
             if let Some(number) = context.archive.take_suspect_window() {
                 context.record_result("scrub", self.check_window(number).await);
@@ -170,9 +184,11 @@ impl Auditor {
                 !was_damaged && !window.is_empty()
             }
             Err(error) => {
-                let Some(end_window) = self.find_end_of_loss(&error).await? else {
+                let Some(end_window) = self.find_end_of_loss(&error) else {
                     return Err(error.into());
                 };
+                let end_window =
+                    salvage_window(&self.context, run.first_window..end_window).await?;
                 tracing::error!(%error, end_window, "blocks are lost; continuing without them");
                 self.progress.add_lost_run(Run { end_window, ..run });
                 self.coverage.make_windows_due(run.first_window..end_window);
@@ -184,23 +200,37 @@ impl Auditor {
         Ok(run)
     }
 
-    /// Returns the end of the windows that `error` shows to be lost, or `None` if it shows no loss.
-    async fn find_end_of_loss(
+    /// Returns an upper bound on the end of the loss that `error` shows, or `None` if it shows none.
+    fn find_end_of_loss(
         &self,
         &ReadBackError { number, ref cause, .. }: &ReadBackError,
-    ) -> Result<Option<WindowNumber>, ArchiveError> {
+    ) -> Option<WindowNumber> {
         let earlier_loss = self.progress.find_lost_run(number.saturating_sub(1));
-        Ok(match (cause, earlier_loss) {
+        match (cause, earlier_loss) {
             (RepairError::NoSource(_), _) => (self.missing_blocks.get(&number))
                 .filter(|(_, since)| earlier_loss.is_some() || since.elapsed() >= LOSS_DELAY)
                 .map(|_| number + 1),
-            // Over windows without any object, each failure doubles the loss. Retries undo an excess.
+            // A validator that does not answer can hold blocks, so each failure only doubles the loss.
             (RepairError::NoParent, Some(loss)) => {
-                let numbers = number + 1..2 * number - loss.first_window;
-                Some(self.context.archive.skip_windows_without_objects(numbers).await?)
+                Some((2 * number - loss.first_window).max(number + 1))
             }
             _ => None,
-        })
+        }
+    }
+
+    /// Visits the lost windows in rotation, because fragments can be damaged and sources can return.
+    async fn salvage_next_window(&mut self) -> Result<(), RepairError> {
+        let find_windows = |first_window: WindowNumber| {
+            (self.progress.lost_runs.iter())
+                .map(|run| run.first_window.max(first_window)..run.end_window)
+                .filter(|numbers| !numbers.is_empty())
+                .min_by_key(|numbers| numbers.start)
+        };
+        if let Some(numbers) = find_windows(self.next_salvage_window).or_else(|| find_windows(0)) {
+            self.next_salvage_window = numbers.start + 1;
+            self.next_salvage_window = salvage_window(&self.context, numbers).await?;
+        }
+        Ok(())
     }
 
     /// Verifies a window, after rewriting it if it is damaged. Also returns whether it was.

@@ -24,18 +24,26 @@ pub async fn follow_chain(context: &Context) -> Infallible {
     let mut header_after_loss = None;
     loop {
         let (sender, receiver) = mpsc::channel(QUEUED_BLOCK_COUNT);
-        let writer = match header_after_loss.take() {
+        let mut writer = match header_after_loss.take() {
             Some(header) => ArchiveWriter::resume_after_loss(archive.clone(), &header),
             None => ArchiveWriter::new(archive.clone()),
         };
         let (parent, first_height) = (writer.get_last_header(), archive.get_end().last_height);
-        let error = tokio::select! {
-            header = read_blocks(context, parent, sender.clone()) => {
+        let result = tokio::select! {
+            header = read_blocks(context, parent, sender.clone()) => Ok(header),
+            error = write_blocks(context, &mut writer, receiver) => Err(error),
+        };
+        let store_open_window = async {
+            let header = result?;
+            writer.store_open_window().await.map(|()| header)
+        };
+        let error = match store_open_window.await {
+            Ok(header) => {
                 tracing::error!(height = %header.height, "blocks are lost; continuing after them");
                 header_after_loss = Some(header);
                 continue;
             }
-            error = write_blocks(context, writer, receiver) => error,
+            Err(error) => error,
         };
         context.record_result::<()>("write blocks", Err(error));
         if archive.get_end().last_height > first_height {
@@ -91,7 +99,7 @@ async fn find_retained_header(context: &Context, lost_height: Height) -> Option<
 
 async fn write_blocks(
     context: &Context,
-    mut writer: ArchiveWriter,
+    writer: &mut ArchiveWriter,
     mut receiver: mpsc::Receiver<Arc<CommittedBlock>>,
 ) -> ArchiveError {
     loop {

@@ -12,6 +12,7 @@ mod monitoring;
 mod progress;
 mod repair;
 mod restore;
+mod salvage;
 mod server;
 mod snapshots;
 mod source;

@@ -4,7 +4,7 @@ use dalton_archive::{ArchiveError, WindowNumber, WindowRepair};
 use dalton_types::{BlockHeader, Height};
 
 use super::Context;
-use super::source::{BlockSource, NoSource};
+use super::source::{ArchiveFailure, BlockSource, NoSource};
 
 #[derive(Debug, thiserror::Error)]
 pub enum RepairError {
@@ -14,6 +14,10 @@ pub enum RepairError {
     NoSource(#[from] NoSource),
     #[error("no index or source has the last header before the window")]
     NoParent,
+    #[error("the validators have not listed the other archives")]
+    NoRegistry,
+    #[error(transparent)]
+    ArchiveFailure(#[from] ArchiveFailure),
 }
 
 /// Returns the last header before a window.

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use dalton_admission::{Listener, Origins, Resource, Slots};
 use dalton_archive::{
-    ArchiveError, TransactionLookup, is_account_event, select_account_transactions,
+    ArchiveError, BlockStream, TransactionLookup, is_account_event, select_account_transactions,
 };
 
 use dalton_client::tls::TlsAcceptor;
@@ -25,7 +25,7 @@ use dalton_types::{
     BlockContent, CommittedBlock, EventCertificate, Genesis, Height, PublicKey, Refusal,
     SNAPSHOT_CHUNK_BYTES, Stake, Timestamp, ValidatorStatus, View,
 };
-use futures_util::StreamExt;
+use futures_util::{FutureExt, StreamExt};
 use tokio::sync::Semaphore;
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::timeout;
@@ -155,7 +155,7 @@ impl Service for ArchiveServer {
                         server
                             .stream_blocks(
                                 client,
-                                first_height,
+                                server.context.archive.stream_blocks(first_height),
                                 QueryError::Unavailable,
                                 send_block,
                             )
@@ -308,8 +308,15 @@ impl ArchiveServer {
         selection: DataSelection,
     ) -> Result<Infallible, QueryError> {
         let mut sender = DataSender::new(connection, request_id);
-        let first_height = match selection {
-            DataSelection::Blocks { first_height } => first_height,
+        let archive = &self.context.archive;
+        let open_stream = match selection {
+            DataSelection::Blocks { first_height } => {
+                archive.stream_blocks(first_height).left_future()
+            }
+            DataSelection::IntactBlocks { start_ms, end_ms } => {
+                std::future::ready(Ok(archive.stream_intact_blocks(start_ms..end_ms)))
+                    .right_future()
+            }
             DataSelection::Snapshot { height } => return self.send_snapshot(sender, height).await,
             DataSelection::FirstRecord => return Err(QueryError::NotRetained),
         };
@@ -317,7 +324,7 @@ impl ArchiveServer {
             sender.send_block(block.record.clone(), &block.batches).await
         };
         // Another archive must distinguish a block that this store lacks from an unreachable store.
-        self.stream_blocks(connection, first_height, QueryError::NotRetained, send_block).await
+        self.stream_blocks(connection, open_stream, QueryError::NotRetained, send_block).await
     }
 
     async fn send_snapshot(
@@ -339,7 +346,7 @@ impl ArchiveServer {
     async fn stream_blocks(
         &self,
         connection: &Connection,
-        first_height: Height,
+        open_stream: impl Future<Output = Result<BlockStream, ArchiveError>>,
         damage_error: QueryError,
         mut send_block: impl AsyncFnMut(&CommittedBlock),
     ) -> Result<Infallible, QueryError> {
@@ -348,8 +355,7 @@ impl ArchiveServer {
             if error.is_damage() { damage_error.clone() } else { query_error }
         };
         let send_blocks = async {
-            let mut blocks =
-                self.context.archive.stream_blocks(first_height).await.map_err(convert_error)?;
+            let mut blocks = open_stream.await.map_err(convert_error)?;
             while let Some(block) = blocks.next().await {
                 send_block(&*block.map_err(convert_error)?).await;
                 self.evict_stalled_readers();

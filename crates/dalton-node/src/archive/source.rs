@@ -1,6 +1,7 @@
 //! Reading verified blocks from whichever validator or archive node has them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use dalton_types::{
 };
 use futures_util::future::join_all;
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Context;
 
@@ -43,12 +44,21 @@ pub struct NoSource {
 }
 
 #[derive(Debug, thiserror::Error)]
+#[error("the archive at {address} has not supplied its remaining blocks: {cause}")]
+pub struct ArchiveFailure {
+    address: String,
+    cause: SourceError,
+}
+
+#[derive(Debug, thiserror::Error)]
 enum SourceError {
     #[error(transparent)]
     Stream(#[from] DataStreamError),
     #[error(transparent)]
     InvalidBlock(#[from] BlockError),
-    #[error("the block has another height, or content that does not match its header")]
+    #[error(
+        "the block has another height or time than requested, or content that does not match its header"
+    )]
     Mismatch,
     #[error("the block took longer than {SOURCE_TERM:?}")]
     TimedOut,
@@ -75,11 +85,7 @@ impl<'a> BlockSource<'a> {
         &mut self,
         height: Height,
     ) -> Result<Arc<CommittedBlock>, NoSource> {
-        let read = self.read_block(height, |configurations, record| {
-            let chain = configurations.find_header_context(&record.header)?;
-            Ok(record.proof.verify(chain, &record.header)?)
-        });
-        read.await
+        self.read_block(height, verify_certificate).await
     }
 
     /// Tries each source once. `check_record` must authenticate the header.
@@ -147,26 +153,96 @@ impl<'a> BlockSource<'a> {
                 (client.open_data_stream(endpoint.clone(), key, selection).await?, Instant::now())
             }
         };
-        let record = stream.read_record().await?;
-        check_record(&client.get_known_configurations(), &record)?;
-        // The certified batch list bounds what is buffered.
-        if record.header.height != height
-            || Digest::hash_value(&record.batches) != record.header.batches_hash
-        {
+        let block = receive_block(self.context, &mut stream, check_record).await?;
+        if block.record.header.height != height {
             return Err(SourceError::Mismatch);
         }
-        let mut batches = Vec::with_capacity(record.batches.len());
-        for batch in &record.batches {
-            batches.push(stream.read_batch(batch.id).await?);
-        }
-        let chain_id = client.get_context().chain_id;
-        let assemble = move || CommittedBlock::assemble(chain_id, record, batches);
-        let block = tokio::task::spawn_blocking(assemble).await.ok().flatten();
-        let block = block.ok_or(SourceError::Mismatch)?;
         let (endpoint, next_height) = (endpoint.clone(), height.add_blocks(1));
         self.open = Some(OpenStream { stream, endpoint, next_height, opened_at });
         Ok(Arc::new(block))
     }
+}
+
+/// Reads the blocks that one other archive holds intact, for at most [`SOURCE_TERM`] in total.
+pub struct IntactBlockReader<'a> {
+    context: &'a Context,
+    endpoint: Endpoint,
+    deadline: Instant,
+    unread_period: Range<Timestamp>,
+    stream: Option<DataStream>,
+}
+
+impl<'a> IntactBlockReader<'a> {
+    pub fn new(context: &'a Context, endpoint: Endpoint) -> Self {
+        let (deadline, unread_period) = (Instant::now() + SOURCE_TERM, Timestamp(0)..Timestamp(0));
+        Self { context, endpoint, deadline, unread_period, stream: None }
+    }
+
+    pub fn select_period(&mut self, period: Range<Timestamp>) {
+        (self.unread_period, self.stream) = (period, None);
+    }
+
+    /// Returns the next certified block of the period, or `None` if the archive holds no more.
+    pub async fn read_block(&mut self) -> Result<Option<Arc<CommittedBlock>>, ArchiveFailure> {
+        if self.unread_period.is_empty() {
+            return Ok(None);
+        }
+        let result = timeout_at(self.deadline, self.receive_next_block()).await;
+        match result.unwrap_or(Err(SourceError::TimedOut)) {
+            Ok(block) => Ok(Some(block.into())),
+            Err(SourceError::Stream(DataStreamError::Refused(QueryError::NotRetained))) => Ok(None),
+            Err(cause) => Err(ArchiveFailure { address: self.endpoint.address.clone(), cause }),
+        }
+    }
+
+    async fn receive_next_block(&mut self) -> Result<CommittedBlock, SourceError> {
+        let Context { client, key, .. } = self.context;
+        let mut stream = match self.stream.take() {
+            Some(stream) => stream,
+            None => {
+                let Range { start: start_ms, end: end_ms } = self.unread_period;
+                let selection = DataSelection::IntactBlocks { start_ms, end_ms };
+                client.open_data_stream(self.endpoint.clone(), key, selection).await?
+            }
+        };
+        let block = receive_block(self.context, &mut stream, verify_certificate).await?;
+        let time_ms = block.record.header.time_ms;
+        if !self.unread_period.contains(&time_ms) {
+            return Err(SourceError::Mismatch);
+        }
+        (self.unread_period.start, self.stream) = (time_ms.add_ms(1), Some(stream));
+        Ok(block)
+    }
+}
+
+fn verify_certificate(
+    configurations: &ConfigurationChain,
+    record: &BlockRecord,
+) -> Result<(), BlockError> {
+    let chain = configurations.find_header_context(&record.header)?;
+    Ok(record.proof.verify(chain, &record.header)?)
+}
+
+/// `check_record` must authenticate the header.
+async fn receive_block(
+    Context { client, .. }: &Context,
+    stream: &mut DataStream,
+    check_record: impl Fn(&ConfigurationChain, &BlockRecord) -> Result<(), BlockError>,
+) -> Result<CommittedBlock, SourceError> {
+    let record = stream.read_record().await?;
+    check_record(&client.get_known_configurations(), &record)?;
+    // The certified batch list bounds what is buffered.
+    if Digest::hash_value(&record.batches) != record.header.batches_hash {
+        return Err(SourceError::Mismatch);
+    }
+    let mut batches = Vec::with_capacity(record.batches.len());
+    for batch in &record.batches {
+        batches.push(stream.read_batch(batch.id).await?);
+    }
+    let chain_id = client.get_context().chain_id;
+    let assemble = move || CommittedBlock::assemble(chain_id, record, batches);
+    let block = tokio::task::spawn_blocking(assemble).await.ok().flatten();
+    block.ok_or(SourceError::Mismatch)
 }
 
 impl Context {

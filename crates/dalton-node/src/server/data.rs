@@ -73,6 +73,7 @@ impl Server {
             DataSelection::Blocks { first_height } => self.send_blocks(sender, first_height).await,
             DataSelection::Snapshot { height } => self.send_snapshot(sender, height).await,
             DataSelection::FirstRecord => self.send_first_record(sender).await,
+            DataSelection::IntactBlocks { .. } => Err(QueryError::NotRetained),
         }
     }
 

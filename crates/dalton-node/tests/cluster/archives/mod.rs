@@ -2,6 +2,7 @@
 
 mod auctions;
 mod faults;
+mod fragments;
 mod history;
 mod http;
 mod lost_blocks;

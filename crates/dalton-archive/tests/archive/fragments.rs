@@ -1,0 +1,101 @@
+//! The intact blocks of windows that no copy can complete.
+
+use dalton_archive::*;
+use futures_util::{StreamExt, TryStreamExt};
+
+use crate::support::*;
+
+/// Returns three windows with the heights 1 to 5, 6 to 10 and 11 to 15.
+fn create_history() -> History {
+    let mut history = History::new();
+    (0..16).for_each(|index| history.add_transfers(WINDOW_MS + 1000 + index * WINDOW_MS / 5, 1));
+    history
+}
+
+async fn corrupt_block(store: &TestStore, height: usize) {
+    let path = &store.list_paths("segments").await[(height - 1) / 5];
+    let mut bytes = store.read_object(path).await.to_vec();
+    let is_frame_start = |&offset: &usize| bytes[offset..].starts_with(b"\x28\xb5\x2f\xfd");
+    let offset = (0..bytes.len()).filter(is_frame_start).nth((height - 1) % 5).unwrap();
+    bytes[offset + 100] ^= 1;
+    store.set_object(path, Some(bytes.into())).await;
+}
+
+/// Asserts that each kind of lookup serves all blocks except `lost_heights`.
+async fn assert_only_lost(history: &History, store: &TestStore, lost_heights: &[u64]) {
+    let archive = history.open_archive(store).await;
+    assert_eq!(history.count_failed_lookups(&archive).await, lost_heights.len());
+    for block in history.get_archived_blocks() {
+        let (height, time_ms) = (block.record.header.height, block.record.header.time_ms);
+        let is_intact = !lost_heights.contains(&height.0);
+        assert_eq!(archive.read_block(height).await.is_ok(), is_intact, "{height}");
+        match archive.find_height_at_time(time_ms).await {
+            Ok(found) => assert_eq!(found, height),
+            Err(error) => assert!(error.is_damage() && !is_intact, "{height}: {error}"),
+        }
+
+        // A stream never skips a lost block.
+        let mut next_height = height;
+        if let Ok(mut blocks) = archive.stream_blocks(height).await {
+            while let Some(Ok(block)) = blocks.next().await {
+                assert_eq!(block.record.header.height, next_height);
+                next_height = next_height.add_blocks(1);
+            }
+        }
+        assert_eq!(next_height > height, is_intact, "{height}");
+
+        let transaction = block.iter_positioned_transactions().next().unwrap();
+        let account = transaction.list_accounts(block.body.entries[0].result)[0].unwrap();
+        let count_blocks = async |end_ms| {
+            let blocks = archive.stream_account_blocks(account, time_ms..end_ms).unwrap();
+            blocks.try_collect::<Vec<_>>().await.ok().map(|blocks| blocks.len())
+        };
+        assert_eq!(count_blocks(time_ms.add_ms(1)).await, is_intact.then_some(1), "{height}");
+        if lost_heights.iter().any(|&lost_height| lost_height >= height.0) {
+            assert_eq!(count_blocks(archive.get_end().end_ms).await, None, "{height}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_partial_window_hides_no_block_of_the_index_that_it_replaces() {
+    let (history, store) = (create_history(), TestStore::new());
+    let archive = history.write_archive(&store.store, WINDOW_MS).await.unwrap();
+    corrupt_block(&store, 7).await;
+    corrupt_block(&store, 9).await;
+    let header = &history.blocks[9].record.header;
+    let mut repair = WindowRepair::start_partial(archive, header).await.unwrap();
+    repair.add_stored_blocks().await.unwrap();
+    assert!(repair.infer_end().await.unwrap());
+    assert!(repair.finish().await.unwrap().is_partial());
+    assert_only_lost(&history, &store, &[7, 9]).await;
+}
+
+#[tokio::test]
+async fn a_loss_does_not_grow_when_each_store_is_refilled_from_the_previous_one() {
+    let history = create_history();
+    for lost_heights in [&[6, 7, 8, 9, 10][..], &[6], &[7, 9], &[10], &[1, 14]] {
+        let mut source_store = TestStore::new();
+        let mut source = history.write_archive(&source_store.store, WINDOW_MS).await.unwrap();
+        for &height in lost_heights {
+            corrupt_block(&source_store, height as usize).await;
+        }
+        for _ in 0..3 {
+            let store = TestStore::new();
+            let archive = history.write_archive(&store.store, WINDOW_MS).await.unwrap();
+            for prefix in ["segments", "indexes", "heights"] {
+                for path in store.list_paths(prefix).await {
+                    store.set_object(&path, None).await;
+                }
+            }
+            assert!(run_scrub(&archive, vec![source]).await.0.damaged_count > 0);
+            assert_only_lost(&history, &store, lost_heights).await;
+            (source, source_store) = (archive, store);
+        }
+
+        let backup_store = TestStore::new();
+        let backup = history.write_archive(&backup_store.store, WINDOW_MS).await.unwrap();
+        run_scrub(&source, vec![backup]).await;
+        history.assert_complete(&source_store).await;
+    }
+}
