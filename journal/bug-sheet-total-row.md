@@ -11,3 +11,5 @@ its rates only rise.
 **Cost.** A client whose name has such a word needs the option. "Total return" is exempt.
 
 **Test.** `a_total_of_some_rows_is_refused` in `crates/dalton/src/input/bid_sheet/tests.rs`.
+
+**Second attempt.** A tester placed subtotals of rows with one rate, around a noncompetitive row, and of one client's scattered rows. Those groups are now checked too (`an_unlabelled_subtotal_is_refused`).

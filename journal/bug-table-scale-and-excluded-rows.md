@@ -15,3 +15,8 @@ such as "in". "500 million" in a title is one amount and is accepted.
 
 **Tests.** `a_scale_is_refused_wherever_it_is_stated`, `a_column_that_may_exclude_a_row_is_refused` and
 `descriptions_without_a_second_reading_are_accepted` in `crates/dalton/src/input/bid_sheet/tests.rs`.
+
+**Second attempt.** A tester wrote 107 tables without reading the code. The first version accepted 27 of 70 ambiguous ones (0.3.0: 61) and refused 5 of 37 ordinary ones
+(0.3.0: 1). One known word made a whole heading descriptive, as in `Place order`, and any number before a scale word hid it. Every word of a heading must now be known,
+an empty status is no live one, and only "500 million" with nothing between counts as an amount.
+After that, 11 of the same 70 are accepted and 3 of the 37 refused. They are footers with unlisted labels, and scales in other languages or notations.

@@ -317,14 +317,7 @@ impl Client {
                 attempt_count += 1;
             }
         };
-        self.limit_lookup(attempts).await
-    }
-
-    pub(crate) async fn limit_lookup<T>(
-        &self,
-        lookup: impl Future<Output = Result<T, LookupError>>,
-    ) -> Result<T, LookupError> {
-        timeout(self.0.lookup_timeout, lookup).await.unwrap_or_else(|_| {
+        timeout(self.0.lookup_timeout, attempts).await.unwrap_or_else(|_| {
             let detail = self.0.validators.describe_failures();
             Err(LookupError::TimedOut { timeout: self.0.lookup_timeout, detail })
         })

@@ -51,8 +51,8 @@ impl Validators {
             .filter(|result| !(may_be_archived && matches!(result, Err(LookupError::NotRetained))))
     }
 
-    /// Passes replies to `verify_reply` until it returns the answer, asking each validator at most
-    /// once. Returns `None` if the replies of all decide nothing, or the configuration changes.
+    /// Passes replies to `verify_reply` until it returns the answer, asking each validator once,
+    /// except for its status. Returns `None` if the replies of all decide nothing, or the configuration changes.
     /// With `stops_at_gap`, the first [`QueryError::NotRetained`] ends it.
     pub async fn query_validators<T>(
         self: &Arc<Self>,
@@ -65,6 +65,13 @@ impl Validators {
         let mut replies = JoinSet::new();
         let [mut asked, mut answered, mut not_retained, mut not_reached] =
             [ValidatorMask::EMPTY; 4];
+        let mut final_deadline = None;
+        let spawn_query = |replies: &mut JoinSet<_>, index| {
+            let validators = self.clone();
+            replies.spawn(
+                async move { (index, fetch_reply(validators.get_link(index), query).await) },
+            );
+        };
         let mut query_next = |replies: &mut JoinSet<_>| {
             let index = self.rank_validators().into_iter().find(|&index| !asked.contains(index))?;
             asked |= index.into();
@@ -72,10 +79,7 @@ impl Validators {
                 let (mut submitter, now) = self.lock_submitter();
                 submitter.selector.expect_response(now, index);
             }
-            let validators = self.clone();
-            replies.spawn(
-                async move { (index, fetch_reply(validators.get_link(index), query).await) },
-            );
+            spawn_query(replies, index);
             Some(index)
         };
         // One validator suffices for an answer that has a certificate.
@@ -111,18 +115,14 @@ impl Validators {
                     reliable |= index.into();
                 }
             }
-            // Those that have answered may answer otherwise soon, so a silent one must not delay the retry.
-            let is_retry_due = (query == Query::Status && self.has_witness_stake(answered))
-                || self.has_quorum_stake(not_reached);
-            let is_final = group.is_empty() && !is_retry_due;
-            let deadline = Instant::now()
-                + if is_final {
-                    FINAL_TIMEOUT
-                } else if group.is_empty() {
-                    HEDGE_DELAY
-                } else {
-                    hedge_delay
-                };
+            let now = Instant::now();
+            let deadline = match group.is_empty() {
+                false => now + hedge_delay,
+                true if query == Query::Status || self.has_quorum_stake(not_reached) => {
+                    now + HEDGE_DELAY
+                }
+                true => now + FINAL_TIMEOUT,
+            };
             while let Ok(Some(Ok((index, reply)))) = timeout_at(deadline, replies.join_next()).await
             {
                 // Earlier replies may be from validators whose index has changed hands since.
@@ -158,7 +158,14 @@ impl Validators {
                 query_next(&mut replies);
             }
             if group.is_empty() {
-                break;
+                let is_overdue = deadline >= *final_deadline.get_or_insert(now + FINAL_TIMEOUT);
+                if query != Query::Status || replies.is_empty() || is_overdue {
+                    break;
+                }
+                // Those that have answered may be current now, while the others stay awaited.
+                for index in std::mem::take(&mut answered).iter_indexes() {
+                    spawn_query(&mut replies, index);
+                }
             }
         }
         match query {

@@ -18,6 +18,8 @@ use crate::{Client, LookupError, StateAtHeight};
 
 /// How long before the cutoff a client that waits for the result starts to follow blocks.
 const FOLLOW_LEAD_MS: u64 = 2000;
+/// A stream retries without end. After this long without a block, a lookup tests the cluster.
+const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Client {
     /// Returns the verified block at `height` with all its events and, if `include_transactions`
@@ -58,7 +60,7 @@ impl Client {
     }
 
     /// As [`Self::get_auction_result`], but waits until the auction is settled or voided, however
-    /// long that takes. It fails if the cluster gives no answer or block for `lookup_timeout`.
+    /// long that takes. It fails if the cluster gives no answer for `lookup_timeout`.
     pub async fn wait_for_auction_result(
         &self,
         id: AuctionId,
@@ -76,7 +78,18 @@ impl Client {
         };
         let mut stream = self.stream_blocks(open_height.add_blocks(1), false);
         loop {
-            let certified = self.limit_lookup(stream.read_block()).await?.certified;
+            let detect_outage = async {
+                loop {
+                    sleep(OUTAGE_CHECK_INTERVAL).await;
+                    if let Err(error) = self.get_sealed_auction(id).await {
+                        return error;
+                    }
+                }
+            };
+            let certified = tokio::select! {
+                block = stream.read_block() => block?.certified,
+                error = detect_outage => return Err(error),
+            };
             if certified.header.has_events()
                 && let Some(certificate) = self
                     .get_events(certified.header.height, |event| event.is_result_of(id))

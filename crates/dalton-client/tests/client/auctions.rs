@@ -230,12 +230,15 @@ async fn waiting_returns_the_certified_result() {
 }
 
 #[tokio::test]
-async fn waiting_for_a_result_ends_when_no_block_arrives() {
+async fn waiting_for_a_result_ends_only_when_the_cluster_stops_answering() {
     let mut cluster = Cluster::start(&[1; 4]).await;
-    cluster.config.lookup_timeout = std::time::Duration::from_secs(1);
+    cluster.config.lookup_timeout = std::time::Duration::from_secs(3);
     open_auction(&cluster);
-    let result =
-        await_with_timeout(cluster.create_client().wait_for_auction_result(AUCTION_ID)).await;
+    let client = cluster.create_client();
+    let mut wait = std::pin::pin!(client.wait_for_auction_result(AUCTION_ID));
+    assert!(tokio::time::timeout(2 * cluster.config.lookup_timeout, &mut wait).await.is_err());
+    cluster.set_all_faults(Fault::Silence);
+    let result = await_with_timeout(wait).await;
     assert!(matches!(result, Err(LookupError::TimedOut { .. })), "{result:?}");
 }
 

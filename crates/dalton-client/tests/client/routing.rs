@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use dalton_client::Outcome;
-use dalton_types::ValidatorIndex;
+use dalton_client::protocol::Reply;
+use dalton_types::{AuctionId, ValidatorIndex};
 
 use crate::mock::*;
 
@@ -48,4 +49,17 @@ async fn stated_round_trips_choose_the_entry_and_replace_the_survey() {
     let connection_counts: Vec<_> =
         cluster.mocks.iter().map(|mock| mock.get_connection_count()).collect();
     assert_eq!(connection_counts, [0, 0, 1, 0]);
+}
+
+#[tokio::test]
+async fn slow_statuses_count_although_a_stale_validator_answers_at_once() {
+    let mut cluster = Cluster::start_with_faulty_entry(Fault::rewrite_replies(|_, reply| {
+        if let Reply::Status(status) = reply {
+            status.is_current = false;
+        }
+    }))
+    .await;
+    cluster.config.emulated_delays =
+        [2, 3].map(|index| (ValidatorIndex(index), Duration::from_millis(800))).into();
+    cluster.create_client().get_auction(AuctionId::ZERO).await.unwrap();
 }

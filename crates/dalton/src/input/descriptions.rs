@@ -7,25 +7,29 @@ use anyhow::{Result, bail, ensure};
 
 use super::amount::split_currency;
 use super::scale::states_scale;
-use super::table::{Row, Table, has_listed_word, is_listed, normalize_name};
+use super::table::{Row, Table, has_listed_word, is_listed, normalize_name, split_words};
 
 const DESCRIPTIVE_HEADINGS: &str = "account* acct address* bank bemerkung* book* branch broker by \
     client* code comment* company contact counterparty country cpty customer* date datum deal \
     dealer* department desc description desk email entity fund id isin kommentar kunde label lei \
     memo name* no note* notiz* nr number order organi* owner portfolio* purpose ref reference region \
-    remark* strategy tag* ticket time timestamp trader* tranche unit";
+    remark* strategy tag* ticket time timestamp trader* tranche unit \
+    business cent* cost created entered last legal rating updated";
+/// One of these words makes any heading descriptive.
+const COMMENT_HEADINGS: &str = "comment* note* remark*";
 /// The headings of columns that select which rows to use.
 const SELECTOR_HEADINGS: &str = "active enabled includ* send submit valid";
-const STATUS_HEADINGS: &str = "stage state status";
+const STATUS_HEADINGS: &str = "stage status";
 const LIVE_STATUSES: &str = "accepted active amend amended approved confirmed final firm live new ok \
     open ready updated valid";
-const EXCLUSION_WORDS: &str = "annul* anulad* cancel* cxl* delet* disabled disregard* don \
+const EXCLUSION_WORDS: &str = "annul* anulad* cancel* cxl* delet* disabled disregard* declined \
     donotsend dont draft exclud* ignor* inactive nicht not obsolete omit* pulled reject* remov* \
-    revok* skip* storn* superseded suspended void* withdr* zurückgezogen";
+    revok* skip* storn* superseded suspended void* withdr* zurückgezogen \
+    awaiting duplicate hold indicative pending scratch*";
 const TRUE_VALUES: &str = "1 j ja oui true wahr x y yes ✓ ✔ ☑ ✅";
 const FALSE_VALUES: &str = "0 falsch false faux n nein no non ✗ ✘ ☐ ❌";
 /// The headings of columns that multiply an amount or a rate.
-const SCALE_HEADINGS: &str = "amountunit* factor multiplier rateunit* scale unit units";
+const SCALE_HEADINGS: &str = "amountunit* factor lotsize multiplier rateunit* scale unit units";
 
 pub fn check_descriptions(table: &Table, unread_indexes: &[usize]) -> Result<()> {
     let remedy = "states a scale, but no value is scaled; write amounts in full";
@@ -73,8 +77,10 @@ pub fn check_equal_values(
 
 fn check_column(table: &Table, index: usize) -> Result<()> {
     let heading = &table.header.cells[index];
-    let get_value = |row: &Row| row.get_cell(index).to_lowercase();
-    let is_descriptive = has_listed_word(heading, DESCRIPTIVE_HEADINGS);
+    let get_value = |row: &Row| row.get_cell(index).to_lowercase().replace(['\'', '’'], "");
+    let is_descriptive = has_listed_word(heading, COMMENT_HEADINGS)
+        || (has_listed_word(heading, DESCRIPTIVE_HEADINGS)
+            && split_words(heading).all(|word| is_listed(&word, DESCRIPTIVE_HEADINGS)));
     let is_number = |row: &Row| {
         let number = split_currency(row.get_cell(index)).0;
         number.is_empty()
@@ -84,19 +90,28 @@ fn check_column(table: &Table, index: usize) -> Result<()> {
     let is_flag = |value: String| {
         value.is_empty() || is_listed(&value, TRUE_VALUES) || is_listed(&value, FALSE_VALUES)
     };
-    // Row numbers and ids can be 0 and 1 too.
+    let has_true_value = table.rows.iter().any(|row| is_listed(&get_value(row), TRUE_VALUES));
+    // Row numbers can be 0 and 1 too.
+    let is_numbering =
+        is_numeric && split_words(heading).all(|word| is_listed(&word, "id no nr number row"));
     let has_flags = table.rows.iter().map(get_value).all(is_flag)
-        && !(is_numeric && (is_descriptive || normalize_name(heading).is_empty()));
+        && if has_true_value { !is_numbering } else { !is_numeric && !is_descriptive };
+    let has_yes = table.rows.iter().any(|row| has_listed_word(&get_value(row), "true yes"));
     let is_scale = is_listed(&normalize_name(heading), SCALE_HEADINGS);
-    let is_selector =
-        has_listed_word(heading, SELECTOR_HEADINGS) || has_listed_word(heading, EXCLUSION_WORDS);
+    let is_selector = (has_listed_word(heading, SELECTOR_HEADINGS)
+        && !has_listed_word(heading, "until"))
+        || has_listed_word(heading, EXCLUSION_WORDS);
     let is_status = has_listed_word(heading, STATUS_HEADINGS);
-    for row in &table.rows {
+    // An error is clearer about a cell with a value.
+    let (empty_rows, filled_rows): (Vec<_>, Vec<_>) =
+        table.rows.iter().partition(|row| row.get_cell(index).is_empty());
+    for row in filled_rows.into_iter().chain(empty_rows) {
         let value = get_value(row);
         let may_exclude = (has_flags && !is_selector && !is_listed(&value, TRUE_VALUES))
             || has_listed_word(&value, EXCLUSION_WORDS)
-            || (!value.is_empty()
-                && (is_selector || (is_status && !is_listed(&value, LIVE_STATUSES))));
+            || (has_yes && is_listed(&value, FALSE_VALUES))
+            || (is_selector && !value.is_empty())
+            || (is_status && !is_listed(&value, LIVE_STATUSES));
         let cause = if (is_scale && !value.is_empty()) || states_scale(&value) {
             "no value is scaled; write amounts and rates in full, and remove the column".to_owned()
         } else if may_exclude {
@@ -120,7 +135,9 @@ fn check_column(table: &Table, index: usize) -> Result<()> {
 }
 
 fn have_equal_cells(first: &Row, second: &Row, index: usize) -> bool {
-    first.get_cell(index).to_lowercase() == second.get_cell(index).to_lowercase()
+    let [first, second] =
+        [first, second].map(|row| row.get_cell(index).to_lowercase().replace([' ', '-'], ""));
+    first == second
 }
 
 fn describe_cell(table: &Table, row: &Row, index: usize) -> String {

@@ -3,10 +3,10 @@
 use super::amount::split_currency;
 use super::table::is_listed;
 
-const SCALE_WORDS: &str = "000s billion* bn cents crore* lakh* miliard* milion* miljard* miljoen \
+const SCALE_WORDS: &str = "000s billion* bn bns cents crore* lakh* miliard* milion* miljard* miljoen \
     milliard* millier* million* millon* mio mln mrd tausend* thousand* tsd";
 /// These are also initials or other words, so they count only where a unit is expected.
-const SHORT_SCALE_WORDS: &str = "000 1000 cent k lots m mil mill mm mn ths";
+const SHORT_SCALE_WORDS: &str = "000 1000 cent k lot m mil mill mm mn th thou";
 const WORDS_BEFORE_UNIT: &str = "amount* balance* figure* in limit* unit* value* x";
 
 pub fn states_scale(text: &str) -> bool {
@@ -16,23 +16,32 @@ pub fn states_scale(text: &str) -> bool {
     words.iter().enumerate().any(|(index, word)| {
         let get_word = |index: usize| words.get(index).map_or("", String::as_str);
         let (previous, next) = (get_word(index.wrapping_sub(1)), get_word(index + 1));
+        // Currencies can stand anywhere in a unit.
+        let mut earlier = words[..index]
+            .iter()
+            .rev()
+            .filter(|word| !is_currency(word))
+            .skip_while(|word| *word == "1");
+        let follows_preposition =
+            earlier.next().is_some_and(|word| is_listed(word, WORDS_BEFORE_UNIT));
         // "500 million" is one amount, and no unit.
-        if previous != "1"
-            && previous.ends_with(|last: char| last.is_ascii_digit())
-            && previous.len() <= 3
-        {
+        let is_amount = previous.len() <= 3
+            && previous.parse::<u16>().is_ok()
+            && (word == "000"
+                || (!word.ends_with('s') && text.contains(&format!("{previous} {word}"))));
+        if (is_amount && !follows_preposition) || is_listed(next, "desk fund") {
             return false;
         }
-        let is_unit_expected = is_listed(previous, WORDS_BEFORE_UNIT)
+        let is_unit_expected = follows_preposition
             || (word != "1000" && (is_currency(previous) || is_currency(next)))
-            || (previous == "1" && is_listed(get_word(index.wrapping_sub(2)), WORDS_BEFORE_UNIT))
             || text.contains(&format!("({word})"))
             || text.contains(&format!("[{word}]"));
         let (affix, currency) = split_currency(word);
         is_listed(affix, SCALE_WORDS)
             || word == "x1000"
             || (currency.is_some() && affix == "t")
-            || (is_listed(affix, SHORT_SCALE_WORDS) && (is_unit_expected || currency.is_some()))
+            || (is_listed(affix.trim_end_matches('s'), SHORT_SCALE_WORDS)
+                && (is_unit_expected || currency.is_some()))
     })
 }
 

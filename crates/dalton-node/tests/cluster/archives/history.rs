@@ -58,12 +58,14 @@ async fn a_validator_without_a_disk_starts_from_peers_or_from_an_archived_snapsh
         archive.find_snapshot(Height(u64::MAX)).await.unwrap().is_some()
     })
     .await;
-    for (index, store) in [(3, Some(open_store())), (2, None)] {
+    // With 3, as while an archive is down, a validator may prune nothing itself.
+    for (index, store, required_archive_count) in
+        [(3, Some(open_store()), 2), (2, None, 2), (1, None, 3)]
+    {
         let cluster = &mut fixture.cluster;
         cluster.stop_node(index);
         fs::remove_dir_all(&cluster.configs[index].data_directory).unwrap();
-        // As while an archive is down, it may prune nothing itself.
-        cluster.configs[index].pruning.required_archive_count = 3;
+        cluster.configs[index].pruning.required_archive_count = required_archive_count;
         let mut restored_height = Height(0);
         if let Some(store) = store {
             let range = restore_validator(&cluster.configs[index], store).await.unwrap();

@@ -34,8 +34,7 @@ const COLUMNS: [Column; 6] = [
 ];
 
 /// Properties that all bids of one sender in one auction share.
-const SHARED_PROPERTIES: &str =
-    "auction bidder cusip direction instrument isin maturity security side tender tenor term";
+const SHARED_PROPERTIES: &str = "auction bidder cusip days direction end instrument isin maturity security side tender tenor term";
 
 #[derive(Debug)]
 pub struct BidSheet {

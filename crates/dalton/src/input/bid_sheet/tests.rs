@@ -33,7 +33,7 @@ fn spreadsheet_spellings_give_the_same_bids() {
         "Amount;Rate （in % p.a.）\n25.000.000,00\u{a0}€;4,215\n1.000 €;NC\n",
         "Bid amount [CHF],Rate (bp)\nCHF 25'000'000,421.5\n1000 chf,NC\n",
         "Bid ID,Desk,Trader ID,Amount,rate_bps\n1,A,7,\"25,000,000\",421.5\n2,B,8,\"1,000\",NC\n",
-        ",Tenor,Amount,Rate,Status\n0,1W,£25000000,4.215%,approved\n1,1w,£1000,NC,\n",
+        ",Tenor,Amount,Rate,Status\n0,1W,£25000000,4.215%,approved\n1,1w,£1000,NC,OK\n",
         &format!(
             "Auction ID,amount,rate,action\n{AUCTION_ID},25000000,4.215%,New\n{AUCTION_ID},1000,NC\n"
         ),
@@ -102,6 +102,24 @@ fn a_total_of_some_rows_is_refused() {
 }
 
 #[test]
+fn an_unlabelled_subtotal_is_refused() {
+    for rows in [
+        "Beta,10,4.3%\nAcme,20,4.2%\nAcme,35,4.2%\n,55,4.2%",
+        "A,20,4.2%\nN,1,NC\nB,35,4.25%\nC,55,4.232%",
+        "Acme,20,4.2%\nBeta,10,4.3%\nAcme,35,4.25%\nBoth,55,4.232%",
+    ] {
+        assert_refusal(&format!("Client,Amount,Rate\n{rows}"), "line 5: the row appears");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the comment excludes the row")]
+fn known_issue_free_text_that_excludes_a_row_is_not_understood() {
+    let text = "amount,rate,comment\n100,4%\n300,5%,the client has changed her mind\n";
+    assert!(parse_bid_sheet(text, AUCTION_ID, 1, false).is_err(), "the comment excludes the row");
+}
+
+#[test]
 fn a_scale_is_refused_wherever_it_is_stated() {
     for scale in [
         "Amounts in US$ millions",
@@ -118,6 +136,13 @@ fn a_scale_is_refused_wherever_it_is_stated() {
         "in 1 000",
         "Amounts (m)",
         "in cents",
+        "Bids 08-Jan-27 (thousands)",
+        "Auction 142 (000s)",
+        "Plan Q1 - million",
+        "in EUR 1000",
+        "in $1 000",
+        "USD Mns",
+        "in $Ks",
         "in 1 million",
     ] {
         assert_refusal(&format!("{scale}\namount,rate\n100,4%\n"), "line 1: the title");
@@ -138,6 +163,13 @@ fn a_column_that_may_exclude_a_row_is_refused() {
         ("Desk check", "x", ""),
         ("Freigabe", "erteilt", "offen"),
         ("Go", "1", "0"),
+        ("Status", "Approved", ""),
+        ("Place order", "1", "0"),
+        ("Trader", "Yes (JS)", "No"),
+        ("Client OK", "agreed", "refused"),
+        ("Deal type", "Lend", "Borrow"),
+        ("Comment", "", "don’t send"),
+        ("End date", "2030-02-05", "2030-04-09"),
         ("Borrow/Lend", "borrow", "lend"),
         ("Client side", "borrow", "lend"),
         ("Currency", "$", "€"),
@@ -156,6 +188,13 @@ fn descriptions_without_a_second_reading_are_accepted() {
         ("MM desk bids, 3M tender of USD 500 million", "Trader", "MM", "K. Lee"),
         ("Offering of 500,000,000.00", "Client", "Acme", "Millennium"),
         ("Bids by M. Smith", "Comment", "\"two\nlines\"", "client wants 5 million in all"),
+        ("Minimum bid USD 1 million", "Allotted", "0", "0"),
+        ("USD MM desk", "Trader", "Don Smith", "Ann Lee"),
+        ("", "Country", "NO", "NO"),
+        ("", "State", "NY", "NY"),
+        ("", "Valid until", "11:00", "11:00"),
+        ("", "Tenor", "28-day", "28 Day"),
+        ("", "Last updated", "9:41 AM", "1:02 PM"),
         ("", "Interest", "12.50", "40"),
         ("", "Region code", "X", "Y"),
         ("", "Colour", "blue", "blue"),

@@ -1,5 +1,7 @@
 //! Rows that summarize other rows. Sent as a bid, a total would double the sheet's amount.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 
 use super::SheetBid;
@@ -29,19 +31,20 @@ pub fn check_labels(rows: &[Row], has_no_total: bool) -> Result<()> {
 }
 
 /// Refuses each row whose amount is the sum of all rows above it or below it, whatever its rate, or
-/// of consecutive rows whose average rate it may have. With `has_no_total`, or for the sum of one
+/// of a group of rows whose average rate it may have. With `has_no_total`, or for the sum of one
 /// row, the row must also have a word such as "total".
 pub fn check_sums(rows: &[Row], bids: &[SheetBid], has_no_total: bool) -> Result<()> {
     ensure_no_errors(rows.iter().zip(bids).enumerate().filter_map(|(index, (row, own))| {
-        let is_sum = |others: &&[SheetBid]| sum_amounts(*others) == sum_amounts([own]);
-        let has_average_rate = |others: &&[SheetBid]| {
+        let is_sum = |others: &Vec<&SheetBid>| sum_amounts(others.iter().copied()) == sum_amounts([own]);
+        let has_average_rate = |others: &Vec<&SheetBid>| {
             let rates = || others.iter().filter_map(|other| other.bid.content.rate_ppm);
             let rate_ppm = own.bid.content.rate_ppm;
-            rates().min() < rate_ppm && rate_ppm < rates().max()
+            others.len() > 1 && rates().min().cmp(&rate_ppm) == rate_ppm.cmp(&rates().max())
         };
-        let sides = [&bids[..index], &bids[index + 1..]];
-        let runs = sides.into_iter().flat_map(|side| (2..side.len()).flat_map(|length| side.windows(length)));
-        let others = sides.into_iter().chain(runs.filter(has_average_rate)).find(is_sum)?;
+        let sides = [0..index, index + 1..bids.len()];
+        let groups = sides.iter().flat_map(|side| list_groups(&rows[side.clone()], &bids[side.clone()], own));
+        let whole_sides = sides.iter().map(|side| bids[side.clone()].iter().collect());
+        let others = whole_sides.chain(groups.filter(has_average_rate)).find(is_sum)?;
         let (first_line, last_line) = (others.first()?.line, others.last()?.line);
         let remedy = if row.cells.iter().any(|cell| has_summary_word(cell)) {
             "reword its description"
@@ -58,6 +61,29 @@ pub fn check_sums(rows: &[Row], bids: &[SheetBid], has_no_total: bool) -> Result
             row.line
         ))
     }))
+}
+
+/// Returns the groups that `total` may sum: consecutive bids, consecutive competitive ones, and
+/// those with the same cell in a column.
+fn list_groups<'a>(rows: &[Row], bids: &'a [SheetBid], total: &SheetBid) -> Vec<Vec<&'a SheetBid>> {
+    let mut by_cell = BTreeMap::<_, Vec<_>>::new();
+    for (row, bid) in rows.iter().zip(bids) {
+        row.cells.iter().enumerate().for_each(|cell| by_cell.entry(cell).or_default().push(bid));
+    }
+    let collect_run = |start: usize, includes_noncompetitive: bool| {
+        let mut remaining_cents = sum_amounts([total]);
+        let run = bids[start..]
+            .iter()
+            .filter(|row| includes_noncompetitive || row.bid.content.rate_ppm.is_some());
+        run.take_while(|row| {
+            remaining_cents -= sum_amounts([*row]);
+            remaining_cents >= 0
+        })
+        .collect()
+    };
+    let runs =
+        (0..bids.len()).flat_map(|start| [collect_run(start, true), collect_run(start, false)]);
+    runs.chain(by_cell.into_values()).collect()
 }
 
 fn has_summary_word(cell: &str) -> bool {
