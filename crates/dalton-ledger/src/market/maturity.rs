@@ -131,16 +131,25 @@ impl MarketExecution<'_> {
         None
     }
 
-    /// Leaves the loan active if the borrower could pay but for a hold.
+    /// Leaves the loan active if the borrower could pay but for a hold. Under rules version 3 the
+    /// auctions with later cutoffs wait for the loan, so it takes from their holds.
     fn collect_loan(&mut self, loan: &mut AccruedLoan, balances: &mut Balances<'_>) {
         let (lender, borrower) = loan.get_parties();
-        let balance_cents = *balances.get_balance_mut(borrower.index);
-        let funds_cents = balance_cents + self.market.holds.get_held_cents(borrower.index);
-        let balance_cents = balance_cents.saturating_sub(self.get_deferred_cents(borrower.index));
+        let held_cents = self.market.holds.get_held_cents(borrower.index);
+        let funds_cents = *balances.get_balance_mut(borrower.index) + held_cents;
+        let fixed_cents = match self.has_timeline() && held_cents > 0 {
+            true => self.market.compute_fixed_hold_cents(borrower.index, loan.terms.maturity_ms),
+            false => held_cents,
+        };
+        let balance_cents =
+            (funds_cents - fixed_cents).saturating_sub(self.get_deferred_cents(borrower.index));
         let can_wait = self.time_ms < loan.terms.maturity_ms.add_ms(VERSION_1_POSTPONEMENT_MS);
         match loan.compute_payment(None) {
             Ok(payment) if payment.paid_cents <= balance_cents => {
                 let maturity_ms = loan.terms.maturity_ms;
+                if fixed_cents < held_cents {
+                    self.market.holds.set_held_cents(borrower.index, fixed_cents, balances);
+                }
                 self.debit_account(borrower.index, payment.paid_cents, maturity_ms, balances);
                 self.credit_account(lender.index, payment.paid_cents, maturity_ms, balances);
                 self.record_payment(loan, payment, maturity_ms);

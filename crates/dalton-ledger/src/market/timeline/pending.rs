@@ -22,6 +22,8 @@ pub(in crate::market) struct PendingIndex {
     pub last_maturity_ms: Option<Timestamp>,
     /// The maturities and auctions of the loans of rules version 1 whose first visit is due.
     version_1_keys: Vec<(Timestamp, AuctionId)>,
+    /// By lender or borrower, the first maturity of a postponed loan of rules version 1.
+    postponed_times_ms: FirstTimes,
     pub deferred: DeferredBidders,
 }
 
@@ -65,6 +67,12 @@ impl PendingIndex {
         };
         let version_1_keys = due_keys.take(LOANS_PER_BLOCK).filter(is_first_visit).collect();
         let mut index = Self { version_1_keys, ..Self::default() };
+        for &(_, maturity_ms, id) in market.collection.postponed_version_1_ids.keys() {
+            let loan = market.loans.find_loan(id, maturity_ms);
+            let (lender, borrower) = loan.expect("a postponed loan is retained").get_parties();
+            index.postponed_times_ms.add_time(lender.index, maturity_ms);
+            index.postponed_times_ms.add_time(borrower.index, maturity_ms);
+        }
         market.queue.iter().for_each(|closed| index.add_auction(market, closed, time_ms));
         for (&key, book) in market.deferred.books.iter() {
             index.deferred.add_book(market, key, book, time_ms);
@@ -115,6 +123,7 @@ impl PendingAccounts {
             market.find_round_time(Timestamp(0)),
             market.queue.front().map(|closed| market.auctions[&closed.id].summary.cutoff_ms),
             index.version_1_keys.first().map(|key| key.0),
+            index.postponed_times_ms.0.values().copied().min(),
         ];
         let has_event = first_times_ms.into_iter().flatten().any(|first_ms| first_ms < time_ms);
         Self { time_ms, results: (has_event && execution.has_timeline()).then(HashMap::default) }
@@ -184,6 +193,7 @@ impl MarketExecution<'_> {
             || collection.debts.has_active_loan(account, last_ms)
             || timeline.receipts.has_receipt_before(account, time_ms)
             || collection.is_in_round_before(account, time_ms)
+            || index.postponed_times_ms.has_time_until(account, last_ms)
             || version_1_keys.any(|key| loans.has_party(key.1, account))
     }
 }

@@ -168,11 +168,35 @@ impl Market {
 
     /// Returns the hold that the account's auctions with a cutoff up to `last_ms` need.
     pub(in crate::market) fn compute_hold_cents(&self, account: u32, last_ms: Timestamp) -> u64 {
+        self.compute_filtered_hold_cents(account, |(cutoff_ms, _)| cutoff_ms <= last_ms)
+    }
+
+    /// Returns the part of the account's hold that a payment with the effective time `time_ms` must
+    /// leave, because it does not correct the funds in those auctions.
+    pub(in crate::market) fn compute_fixed_hold_cents(
+        &self,
+        account: u32,
+        time_ms: Timestamp,
+    ) -> u64 {
+        let limits = &self.timeline.limits;
+        let is_fixed = |key @ (cutoff_ms, id): AuctionKey| {
+            cutoff_ms <= time_ms
+                || !limits.is_waiting(key)
+                || limits.find_correction(id, account).is_none()
+        };
+        self.compute_filtered_hold_cents(account, is_fixed).min(self.holds.get_held_cents(account))
+    }
+
+    fn compute_filtered_hold_cents(
+        &self,
+        account: u32,
+        is_included: impl Fn(AuctionKey) -> bool,
+    ) -> u64 {
         let find_claim = |closed: &ClosedAuction| {
             let (participant, cleared_limits) = closed.find_unsettled_participant(account)?;
-            let is_included =
-                !participant.is_unfunded && self.auctions[&closed.id].summary.cutoff_ms <= last_ms;
-            let claim = participant.funds.filter(|_| is_included)?;
+            let key = (self.auctions[&closed.id].summary.cutoff_ms, closed.id);
+            let claim =
+                participant.funds.filter(|_| !participant.is_unfunded && is_included(key))?;
             let limits = cleared_limits
                 .or_else(|| self.apply_correction(closed.id, participant, None))
                 .unwrap_or_else(|| self.get_limits(participant, None));
@@ -223,18 +247,8 @@ impl MarketExecution<'_> {
                     && accounts
                         .keys()
                         .any(|&account| deferred.has_bid_before(&self.market, account, key)));
-            !is_deferred
-                && (!accounts.keys().any(|&account| pending.is_pending(self, account))
-                    || self.may_wait_in_cycle(cutoff_ms))
+            !is_deferred && !accounts.keys().any(|&account| pending.is_pending(self, account))
         };
         limits.waiting_keys.keys().copied().filter(is_decided).collect()
-    }
-
-    /// A loan of rules version 1 waits for the holds of later cutoffs too, so an auction must not
-    /// wait for a round that such a loan postpones.
-    fn may_wait_in_cycle(&self, cutoff_ms: Timestamp) -> bool {
-        self.market.collection.postponed_version_1_ids.keys().any(|&(lender, maturity_ms, _)| {
-            maturity_ms < cutoff_ms && self.may_owe_before(lender, cutoff_ms)
-        })
     }
 }

@@ -183,3 +183,56 @@ fn version_1_receipt_pays_arrears_and_funds_a_bid_after_an_outage() {
     scenario.harness.settle_auction(id);
     assert_eq!(scenario.harness.list_settlements(id)[0].limits.funds_cents, Some(700));
 }
+
+/// Account 2 owes the older loan and bids at a later cutoff. The dealer shares no account with it.
+#[test]
+fn version_1_loan_precedes_later_holds_and_changes_no_unrelated_auction() {
+    let [creditor, auctioneer, dealer, bank, _] = MEMBERS;
+    for has_earlier_hold in [false, true] {
+        let mut harness = Harness::with_rules(RulesVersion::V1);
+        harness.set_credit_limit(2, 1000);
+        let terms @ AuctionTerms { maturity_ms, .. } = harness.create_lending_terms();
+        let auction_id = harness.create_auction(terms);
+        harness.queue_bid(auction_id, 2, 0, 1000, 0);
+        harness.close_auction(auction_id);
+        harness.settle_auction(auction_id);
+        harness.fixture.rules_version = RulesVersion::CURRENT;
+        let debts = [
+            Debt { delay_ms: 100, ..create_debt(AUCTIONEER, creditor, 1000) },
+            Debt { delay_ms: 1000, ..create_debt(dealer, bank, 120) },
+            Debt { delay_ms: 1500, ..create_debt(dealer, bank, 30) },
+        ];
+        let mut scenario = Scenario::from_harness(harness, maturity_ms, &debts, [0, 0, 100, 0, 0]);
+        scenario.loan_ids.push(LoanId { auction_id, index: 0 });
+        scenario.harness.commit_operation(AUCTIONEER, create_transfer(TREASURY, 1_000_000));
+        scenario.harness.commit_operation(TREASURY, create_transfer(2, 7));
+        let financing_id =
+            scenario.create_financing(dealer, 50, LowestRateFirst, maturity_ms.add_ms(500));
+        let [earlier_id, later_id, unrelated_id] =
+            [(auctioneer, 0), (auctioneer, 2000), (bank, 2000)].map(|(account, delay_ms)| {
+                let terms = scenario.create_terms(LowestRateFirst, maturity_ms.add_ms(delay_ms));
+                scenario.create_auction(account, terms)
+            });
+        if has_earlier_hold {
+            // An invalid bid has a hold and no award.
+            scenario.harness.queue_bid(earlier_id, 2, 0, 0, 0);
+        }
+        scenario.harness.queue_bid(later_id, 2, 0, 1000, 0);
+        scenario.harness.queue_bid(later_id, creditor, 0, 1000, 0);
+        scenario.harness.queue_bid(unrelated_id, dealer, 0, 30, 0);
+        scenario.commit_blocks(1);
+        if has_earlier_hold {
+            scenario.commit_maturity();
+        }
+        scenario.harness.commit_at(maturity_ms.add_ms(4000));
+        for id in [financing_id, unrelated_id, earlier_id, later_id] {
+            scenario.harness.settle_auction(id);
+        }
+        scenario.commit_blocks(10);
+        assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid; 4], 0));
+        let settlements = [unrelated_id, later_id].map(|id| scenario.harness.list_settlements(id));
+        let funds_cents = settlements.iter().flatten().map(|own| own.limits.funds_cents);
+        assert_eq!(Vec::from_iter(funds_cents), [0, 7, 1000].map(Some));
+        scenario.check_replay();
+    }
+}
