@@ -136,7 +136,9 @@ class CollectionModel:
             cents, receipts = balance_cents - previous_balances[account], self.receipts[account]
             if cents > 0:
                 payables = self.sum_payables(account, self.time_ms)
-                time_ms = min(payables, default=max(receipts, default=self.time_ms))
+                last_ms = max(receipts, default=self.time_ms)
+                is_in_round = account in self.round_accounts and last_ms == self.last_round_ms
+                time_ms = min(payables, default=self.time_ms if is_in_round else last_ms)
                 self.schedule_receipt(account, cents, max(time_ms, self.get_last_undecided_time()))
             else:
                 for time_ms in sorted(receipts, reverse=True):

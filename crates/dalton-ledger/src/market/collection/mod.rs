@@ -78,6 +78,12 @@ impl Collection {
         round.is_some_and(|round| round.has_account(account))
     }
 
+    /// Returns whether the current round is at `time_ms` and has yet to release `account`.
+    pub(super) fn is_in_round_at(&self, account: u32, time_ms: Timestamp) -> bool {
+        self.get_round_time() == Some(time_ms)
+            && self.is_in_round_before(account, time_ms.add_ms(1))
+    }
+
     /// Makes a pass reach `time_ms`, even if one has been there.
     pub(super) fn schedule_round(&mut self, time_ms: Timestamp) {
         self.needs_retry |= time_ms < self.next_maturity_ms;

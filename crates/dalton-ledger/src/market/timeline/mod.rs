@@ -99,10 +99,15 @@ impl MarketExecution<'_> {
 
     /// A transfer counts for the first maturity that its recipient has yet to pay, so it can still
     /// prevent a default. Otherwise it joins the recipient's last uncollected receipt, which bounds
-    /// their number. The caller raises the result to [`Self::get_last_undecided_time`].
+    /// their number. It does not join one whose round has begun, or consecutive transfers would repeat
+    /// that time, and stop the interest on arrears, without a bound. The caller raises the result to
+    /// [`Self::get_last_undecided_time`].
     fn get_transfer_time(&self, account: u32) -> Timestamp {
         let maturity_ms = self.market.collection.debts.find_first_payable(account, self.time_ms);
-        let find_receipt = || self.market.timeline.receipts.find_last_time(account);
+        let find_receipt = || {
+            let last_ms = self.market.timeline.receipts.find_last_time(account);
+            last_ms.filter(|&time_ms| !self.market.collection.is_in_round_at(account, time_ms))
+        };
         maturity_ms.or_else(find_receipt).unwrap_or(self.time_ms)
     }
 

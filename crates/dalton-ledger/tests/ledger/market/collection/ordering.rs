@@ -236,3 +236,27 @@ fn version_1_loan_precedes_later_holds_and_changes_no_unrelated_auction() {
         scenario.check_replay();
     }
 }
+
+/// A round of the defaulter takes three blocks, so one is always in progress.
+#[test]
+fn arrears_accrue_while_the_defaulter_receives_a_transfer_in_every_block() {
+    let mut harness = Harness::with_snapshot_interval(1024);
+    let (maturity_ms, loan_count) = (harness.fixture.get_time_after(DAY_MS), 4500);
+    super::graphs::add_unrelated_loans(&mut harness, loan_count, maturity_ms);
+    assert_eq!(harness.commit_operation(AUCTIONEER, create_transfer(TREASURY, 1_000_000)), Applied);
+    harness.commit_at(maturity_ms);
+    for cents in [1; 60].into_iter().chain([10_000]) {
+        harness.queue_operation(TREASURY, create_transfer(AUCTIONEER, cents));
+        harness.commit_after(INTERVAL_MS);
+    }
+    let funded_ms = harness.fixture.get_time_after(0);
+    (0..30).for_each(|_| drop(harness.commit_after(INTERVAL_MS)));
+    let payments = harness.iter_events().filter_map(|(_, event)| match event {
+        LedgerEvent::LoanPayment { loan, .. } => Some(loan.accrued_until_ms),
+        _ => None,
+    });
+    let times_ms = Vec::from_iter(payments);
+    assert_eq!(times_ms.len(), loan_count);
+    let unaccrued_ms = funded_ms.get_ms_since(times_ms[loan_count - 1]);
+    assert!(unaccrued_ms <= 3 * INTERVAL_MS, "interest ends {unaccrued_ms} ms before funded_ms");
+}
