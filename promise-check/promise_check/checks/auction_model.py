@@ -7,7 +7,7 @@ block of a settlement or an opening timeout from the events, and predicts everyt
 import math
 from collections import Counter
 from dataclasses import dataclass, field, replace
-from itertools import zip_longest
+from itertools import groupby, zip_longest
 
 from ..formats.auctions import (
     AuctionResult,
@@ -396,7 +396,22 @@ class AuctionModel:
         header = block.certified.header
         parent_time_ms, self.collection.time_ms = self.collection.time_ms, header.time_ms
         self.update_debt_times()
-        for auction in sorted(self.open_auctions, key=lambda item: (item.book.cutoff_ms, item.id)):
+        auctions = sorted(self.open_auctions, key=lambda item: (item.book.cutoff_ms, item.id))
+        for _, group in groupby(auctions, key=lambda item: item.book.cutoff_ms):
+            self.reach_cutoff(list(group), genesis, block, parent_time_ms, events)
+
+    def reach_cutoff(
+        self,
+        auctions: list[Auction],
+        genesis: Genesis,
+        block: Block,
+        parent_time_ms: int,
+        events: list[Event],
+    ) -> None:
+        """All `auctions` have the same cutoff, so their escrows fund none of their bids."""
+        header = block.certified.header
+        refunds: list[tuple[bytes, int, int]] = []
+        for auction in auctions:
             terms = auction.terms
             if header.time_ms < terms.cutoff_ms:
                 auction.book.observe_close(genesis, block)
@@ -437,10 +452,14 @@ class AuctionModel:
                 auction.book.closing_height = header.height
                 self.open_auctions.remove(auction)
                 self.queue.append(auction)
+                refunds.append((auction.auctioneer, auction.escrow_cents, terms.cutoff_ms))
+                auction.escrow_cents = 0
                 self.finish_auction(auction)
             else:
                 self.close_auction(auction, header)
             self.compare_auction(actual, auction, reason)
+        for refund in refunds:
+            self.collection.credit_account(*refund)
 
     def open_bids(self, auction: Auction) -> tuple[AuctionResult, list[Settlement]]:
         """Return the result and the settlements that the recorder's own plaintexts give."""

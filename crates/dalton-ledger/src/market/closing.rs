@@ -13,7 +13,7 @@ use super::holds::FundsClaim;
 use super::opening_job::OpeningCache;
 use super::settlement::Settlement;
 use super::timeline::{Correction, PendingAccounts};
-use super::{MarketExecution, Party};
+use super::{AuctionKey, MarketExecution, Party};
 use crate::auctions::{Auctions, record_closing, record_cutoff_close};
 use crate::balances::Balances;
 use crate::collections::CowVec;
@@ -95,8 +95,22 @@ impl MarketExecution<'_> {
         let last_cutoff_ms = self.time_ms.add_ms(CUTOFF_GUARD_MS);
         let keys = self.market.open_books.keys().copied();
         let near_keys: Vec<_> = keys.take_while(|key| key.0 <= last_cutoff_ms).collect();
-        let mut cache = None::<PendingAccounts>;
-        for (cutoff_ms, id) in near_keys {
+        for keys in near_keys.chunk_by(|first, second| first.0 == second.0) {
+            self.apply_cutoff(keys, announced, parent_time_ms, input, balances);
+        }
+    }
+
+    /// All `keys` have the same cutoff.
+    fn apply_cutoff(
+        &mut self,
+        keys: &[AuctionKey],
+        announced: &Auctions,
+        parent_time_ms: Timestamp,
+        input: &BlockInput<'_>,
+        balances: &mut Balances<'_>,
+    ) {
+        let (mut cache, mut refunds) = (None::<PendingAccounts>, Vec::new());
+        for &(cutoff_ms, id) in keys {
             if cutoff_ms > self.time_ms {
                 let summary = &self.market.auctions[&id].summary;
                 if let Some(summary) = record_cutoff_close(summary, input, &self.context.validators)
@@ -106,7 +120,6 @@ impl MarketExecution<'_> {
                 continue;
             }
             let book = self.market.open_books.remove(&(cutoff_ms, id)).expect("the key was listed");
-            cache.take_if(|pending| pending.time_ms != cutoff_ms);
             let pending = cache.get_or_insert_with(|| PendingAccounts::new(self, cutoff_ms));
             let (auction, auctioneer) = (&self.market.auctions[&id], book.auctioneer.index);
             let is_excludable = auction.has_rules_version_2
@@ -142,12 +155,20 @@ impl MarketExecution<'_> {
                 }
                 OutageRule::Void | OutageRule::Extend { .. } => {
                     self.edit_auction(id).summary = closed_summary;
-                    self.credit_account(auctioneer, book.escrow_cents, cutoff_ms, balances);
+                    if self.has_timeline() {
+                        refunds.push((auctioneer, book.escrow_cents, cutoff_ms));
+                    } else {
+                        self.credit_account(auctioneer, book.escrow_cents, cutoff_ms, balances);
+                    }
                     self.record_voiding(id, VoidReason::MissedCutoffClose);
                 }
             }
             self.market.extensions.remove(&id);
             self.visit_or_defer_book((cutoff_ms, id), book, pending, balances);
+        }
+        // An escrow returns at the cutoff, so it must not fund the bids of these books.
+        for (auctioneer, escrow_cents, cutoff_ms) in refunds {
+            self.credit_account(auctioneer, escrow_cents, cutoff_ms, balances);
         }
     }
 

@@ -260,3 +260,27 @@ fn arrears_accrue_while_the_defaulter_receives_a_transfer_in_every_block() {
     let unaccrued_ms = funded_ms.get_ms_since(times_ms[loan_count - 1]);
     assert!(unaccrued_ms <= 3 * INTERVAL_MS, "interest ends {unaccrued_ms} ms before funded_ms");
 }
+
+/// Each amount gives other auction ids, and so another order of the two auctions.
+#[test]
+fn escrow_of_a_voided_auction_funds_only_bids_with_a_later_cutoff() {
+    let dealer = MEMBERS[0];
+    let mut id_orders = std::collections::BTreeSet::new();
+    for (cents, delay_ms) in (1000..1008).flat_map(|cents| [(cents, 0), (cents, 50)]) {
+        let debts = [create_debt(MEMBERS[1], MEMBERS[2], 1)];
+        let mut scenario = Scenario::new(&debts, [cents, 0, 0, 0, 0]);
+        let cutoff_ms = scenario.harness.fixture.get_time_after(5000);
+        let limits = vec![CreditLimit { bidder: get_key(TREASURY), limit_cents: 1 }];
+        let operation = Operation::SetCreditLimits { bidder_list: 0, limits };
+        scenario.harness.queue_operation(dealer, operation);
+        let mut terms = scenario.create_terms(HighestRateFirst, cutoff_ms);
+        (terms.clearing.offering_cents, terms.outage_rule) = (cents, OutageRule::Void);
+        let escrow_id = scenario.create_auction(dealer, terms);
+        let id = scenario.create_investment(dealer, cents, cutoff_ms.add_ms(delay_ms));
+        id_orders.insert((delay_ms, escrow_id < id));
+        scenario.harness.commit_at(cutoff_ms.add_ms(4000));
+        let expected_cents = if delay_ms == 0 { 0 } else { cents };
+        assert_eq!(scenario.harness.settle_auction(id).total_awarded_cents, expected_cents);
+    }
+    assert_eq!(id_orders.len(), 4);
+}
