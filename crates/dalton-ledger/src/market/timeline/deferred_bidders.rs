@@ -117,12 +117,16 @@ impl DeferredBidders {
         exposures_cents.fold(0, u64::saturating_add)
     }
 
+    /// Skips the books in which the account has only withdrawals.
     fn iter_auctions(
         &self,
         market: &Market,
         account: u32,
     ) -> impl Iterator<Item = &DeferredAuction> {
-        market.usage.iter_book_ids(account).filter_map(|id| self.auctions.get(id))
+        let auctions = market.usage.iter_book_ids(account).filter_map(|id| self.auctions.get(id));
+        auctions.filter(move |auction| {
+            market.deferred.books[&auction.key].bidders[&account].iter_bids().next().is_some()
+        })
     }
 
     fn clear_caches(&mut self) {

@@ -129,6 +129,17 @@ fn deferred_book_of_a_voided_auction_withholds_nothing() {
     check_replay(&harness, 0, true, 0);
 }
 
+#[test]
+fn deferred_book_withholds_nothing_for_a_withdrawn_bid() {
+    let mut harness = Harness::with_snapshot_interval(1024);
+    let terms = harness.create_terms();
+    let ids: [_; 2] = create_large_books(&mut harness, terms);
+    harness.queue_bid(ids[1], 1, 0, 1000, 0);
+    assert_eq!(harness.commit_operation(1, create_withdrawal(ids[1], 0, 1)), WithdrawalApplied);
+    harness.queue_operation(1, create_transfer(2, 1_000_000));
+    assert_eq!(commit_cutoff(&mut harness, terms), [Applied]);
+}
+
 /// The budget counts whole books, so a block's work still grows with the bidders of one auction.
 #[test]
 #[should_panic(expected = "the closing block visits more than CLOSED_BIDDERS_PER_BLOCK bidders")]
