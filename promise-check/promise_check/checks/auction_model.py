@@ -42,6 +42,7 @@ from .verdict import Verdict
 GUARD_MS = 25
 MIN_OPENING_BLOCKS = 320
 MAX_BACKLOG_BLOCKS = 576
+AUCTIONS_PER_CORRECTION_STEP = 64
 # An extended cutoff moves past its neighbours, 50 ms at a time.
 MAX_CUTOFF_SHIFT_MS = 500
 
@@ -192,6 +193,11 @@ class AuctionModel:
 
     def count_auctions(self) -> int:
         return len(self.queue)
+
+    def count_correction_steps(self, time_ms: int) -> int:
+        if any(item.is_waiting and item.terms.cutoff_ms > time_ms for item in self.queue):
+            return len(self.queue) // AUCTIONS_PER_CORRECTION_STEP
+        return 0
 
     def is_party(self, account: bytes, last_ms: int) -> bool:
         auctions = (item for item in self.queue if item.terms.cutoff_ms <= last_ms)

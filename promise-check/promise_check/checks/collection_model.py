@@ -24,6 +24,7 @@ class ClosedAuctions(Protocol):
     debt_times_ms: dict[bytes, int]
 
     def count_auctions(self) -> int: ...
+    def count_correction_steps(self, time_ms: int) -> int: ...
     def is_party(self, account: bytes, last_ms: int) -> bool: ...
     def may_pay_before(self, account: bytes, time_ms: int) -> bool: ...
     def list_undecided_times(self) -> list[int]: ...
@@ -220,6 +221,8 @@ class Round:
             ):
                 network.waiting.add(index)
                 cash_cents = 0 if index in network.indebted else cash_cents
+        if owed_cents and not (index in network.waiting and index in network.indebted):
+            step_count += self.auctions.count_correction_steps(time_ms)
         self.balances[account] -= cash_cents
         self.auctions.correct_funds(account, -cash_cents, time_ms)
         model.held_cents += cash_cents
@@ -258,7 +261,8 @@ class Round:
         principal_cents = loan.principal_cents - debt.loan.principal_cents
         if len(events) > event_count:
             self.auctions.correct_credit(debt, principal_cents, self.time_ms)
-        return STEPS_PER_PAYMENT if len(events) > event_count else 1
+            return STEPS_PER_PAYMENT + self.auctions.count_correction_steps(self.time_ms)
+        return 1
 
     def release_account(self, account: bytes) -> int:
         model, index, time_ms = self.model, self.indexes[account], self.time_ms
@@ -270,15 +274,16 @@ class Round:
         if self.auctions.correct_funds(account, payout_cents, time_ms):
             self.auctions.resize_hold(account)
         previous_cents = receipts.pop(time_ms, None)
+        step_count = 1 + self.auctions.count_correction_steps(time_ms)
         if not model.may_owe_before(account, time_ms):
-            return 1
+            return step_count
         if index in self.network.postponed or not self.loans.list_arrears(account):
             cents = max(0, (previous_cents or 0) + payout_cents - self.network.cash[index])
             if cents or previous_cents is not None:
                 receipts[time_ms] = cents
         elif cents := self.get_cash_cents(account):
             receipts[time_ms], model.needs_retry = cents, True
-        return 1
+        return step_count
 
     def run_steps(self) -> Iterator[int]:
         due = self.loans.list_debts(LoanStatus.ACTIVE, self.time_ms)

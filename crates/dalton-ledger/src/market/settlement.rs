@@ -120,36 +120,48 @@ impl MarketExecution<'_> {
         let terms = self.edit_auction(closed.id).terms;
         let mut settlement = (closed.settlement.take())
             .unwrap_or_else(|| self.market.clear_auction(&closed, &terms, self.has_timeline()));
-        while let Some(next) =
-            closed.book.participants.get(settlement.settled_bidder_count as usize)
-        {
-            if budget.is_spent() {
-                closed.settlement = Some(settlement);
-                return Arc::make_mut(&mut self.market.queue).insert(queue_index, closed);
-            }
-            self.market.usage.release_bidder(next.account_index, &next.bidder);
-            budget.charge_bidder(self.settle_next_bidder(
-                &mut closed,
-                &mut settlement,
-                &terms,
-                balances,
-            ));
-        }
         let cutoff_ms = terms.clearing.cutoff_ms;
+        let correction_step_count = self.market.count_correction_steps(cutoff_ms);
+        // A borrowing auctioneer gets one credit for all bidders, because each corrects its limits.
+        let mut proceeds_cents = None;
+        while !budget.is_spent()
+            && let Some(next) =
+                closed.book.participants.get(settlement.settled_bidder_count as usize)
+        {
+            self.market.usage.release_bidder(next.account_index, &next.bidder);
+            let (bid_count, awarded_cents) =
+                self.settle_next_bidder(&closed, &mut settlement, &terms);
+            budget.charge_bidder(bid_count);
+            if let Some(claim) = next.funds {
+                self.market.holds.release_claim(next.account_index, claim, awarded_cents, balances);
+                *proceeds_cents.get_or_insert(0) += awarded_cents;
+            } else if awarded_cents > 0 {
+                closed.escrow_cents -= awarded_cents;
+                self.credit_account(next.account_index, awarded_cents, cutoff_ms, balances);
+                budget.charge_corrections(correction_step_count);
+            }
+        }
+        budget.charge_corrections(correction_step_count);
+        if let Some(cents) = proceeds_cents {
+            self.credit_account(closed.auctioneer.index, cents, cutoff_ms, balances);
+        }
+        if (settlement.settled_bidder_count as usize) < closed.book.participants.len() {
+            closed.settlement = Some(settlement);
+            return Arc::make_mut(&mut self.market.queue).insert(queue_index, closed);
+        }
         self.credit_account(closed.auctioneer.index, closed.escrow_cents, cutoff_ms, balances);
         self.market.schedule_first_visit(closed.id);
         let (height, time_ms, result) = (self.height, self.time_ms, settlement.result);
         self.finish_auction(closed.id, AuctionPhase::Settled { height, time_ms, result });
     }
 
-    /// Returns the number of the bidder's bids.
+    /// Records the bidder's loans. Returns the number of its bids, and the award for the caller to pay.
     fn settle_next_bidder(
         &mut self,
-        closed: &mut ClosedAuction,
+        closed: &ClosedAuction,
         progress: &mut Settlement,
         terms: &AuctionTerms,
-        balances: &mut Balances<'_>,
-    ) -> usize {
+    ) -> (usize, u64) {
         let bidder_index = progress.settled_bidder_count as usize;
         let participant = &closed.book.participants[bidder_index];
         let bidder = Party { key: participant.bidder.key, index: participant.account_index };
@@ -164,14 +176,6 @@ impl MarketExecution<'_> {
         let awards: Vec<BidAward> = bids.iter().filter_map(|bid| bid.award).collect();
         let awarded_cents = awards.iter().map(|award| award.amount_cents).sum();
 
-        let cutoff_ms = terms.clearing.cutoff_ms;
-        if let Some(claim) = participant.funds {
-            self.market.holds.release_claim(bidder.index, claim, awarded_cents, balances);
-            self.credit_account(closed.auctioneer.index, awarded_cents, cutoff_ms, balances);
-        } else if awarded_cents > 0 {
-            closed.escrow_cents -= awarded_cents;
-            self.credit_account(bidder.index, awarded_cents, cutoff_ms, balances);
-        }
         let market = &mut self.market;
         if !awards.is_empty() {
             if let Some(list) = ListId::from_terms(closed.auctioneer, terms) {
@@ -199,6 +203,6 @@ impl MarketExecution<'_> {
         progress.settled_bidder_count += 1;
         progress.settled_bid_count += bid_count as u32;
         progress.loan_count += awards.len() as u32;
-        bid_count
+        (bid_count, awarded_cents)
     }
 }

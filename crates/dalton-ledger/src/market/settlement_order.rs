@@ -32,6 +32,10 @@ impl SettlementBudget {
         self.bidder_count >= self.max_bidder_count || self.bid_count >= 4 * self.max_bidder_count
     }
 
+    pub fn charge_corrections(&mut self, step_count: usize) {
+        self.bidder_count += step_count;
+    }
+
     pub fn charge_bidder(&mut self, bid_count: usize) {
         self.bidder_count += 1;
         self.bid_count += bid_count;

@@ -198,7 +198,8 @@ impl MarketExecution<'_> {
             Phase::ReleaseAccounts | Phase::Finished => match round.network.nodes.pop_first() {
                 Some((account, node)) => {
                     self.release_account(round, account, &node, balances);
-                    Phase::ReleaseAccounts
+                    round.phase = Phase::ReleaseAccounts;
+                    return 1 + self.market.count_correction_steps(round.get_effective_time());
                 }
                 None => Phase::Finished,
             },
@@ -296,7 +297,7 @@ impl MarketExecution<'_> {
         round.held_cents += cash_cents as u64;
         round.network.fund_account(account, cash_cents as u64, can_wait);
         self.market.record_funds(account, -(cash_cents as i128), time_ms);
-        step_count
+        step_count + self.market.count_correction_steps(time_ms)
     }
 
     fn pay_loan(&mut self, round: &mut Round, id: LoanId) -> usize {
@@ -323,7 +324,7 @@ impl MarketExecution<'_> {
             return 1;
         }
         self.market.correct_credit(&loan, payment.principal_cents, round.get_effective_time());
-        STEPS_PER_PAYMENT
+        STEPS_PER_PAYMENT + self.market.count_correction_steps(round.get_effective_time())
     }
 
     fn release_account(

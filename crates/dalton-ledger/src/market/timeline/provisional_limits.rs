@@ -15,6 +15,9 @@ use crate::market::holds::compute_required_cents;
 use crate::market::loans::AccruedLoan;
 use crate::market::{AuctionKey, Market, MarketExecution};
 
+/// Scanning this many queued auctions for corrections costs one step or bidder of a block's budget.
+const AUCTIONS_PER_CORRECTION_STEP: usize = 64;
+
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(in crate::market) struct Correction {
     pub funds_cents: i128,
@@ -78,6 +81,12 @@ impl ProvisionalLimits {
 }
 
 impl Market {
+    /// Returns the cost of the corrections for one payment with the effective time `time_ms`.
+    pub(in crate::market) fn count_correction_steps(&self, time_ms: Timestamp) -> usize {
+        let has_later_cutoff = self.timeline.limits.find_last_cutoff() > Some(time_ms);
+        usize::from(has_later_cutoff) * (self.queue.len() / AUCTIONS_PER_CORRECTION_STEP)
+    }
+
     /// Like [`Self::correct_funds`], but leaves the hold. Returns whether it needs another size.
     pub(in crate::market) fn record_funds(
         &mut self,
