@@ -148,6 +148,15 @@ fn misses_that_outlast_a_backlog_count_again() {
     let id = miss_cutoff_close(&mut harness, OutageRule::Extend { extension_ms: 2000 });
     (0..2 * MAX_BACKLOG_BLOCKS).for_each(|_| drop(harness.commit_after(INTERVAL_MS)));
     assert_eq!(harness.get_auction(id).extension_count, 2);
+    let min_block_count = u64::from(MAX_EXTENSION_COUNT) * MAX_BACKLOG_BLOCKS;
+    let mut block_count = 2 * MAX_BACKLOG_BLOCKS;
+    while block_count < 2 * min_block_count && get_void_reason(&harness, id).is_none() {
+        harness.fixture.commit_transactions(harness.fixture.get_time_after(INTERVAL_MS), &[]);
+        block_count += 1;
+    }
+    assert_eq!(get_void_reason(&harness, id), Some(VoidReason::MissedCutoffClose));
+    assert_eq!(harness.get_auction(id).extension_count, MAX_EXTENSION_COUNT);
+    assert!(block_count > min_block_count, "the auction is voided after {block_count} blocks");
 }
 
 #[test]

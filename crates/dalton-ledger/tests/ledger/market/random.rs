@@ -158,7 +158,8 @@ fn replay_funds(harness: &Harness) -> Vec<u64> {
     let mut funds_at_cutoff = BTreeMap::<AuctionId, BTreeMap<PublicKey, u64>>::new();
     let has_timeline = harness.fixture.rules_version >= RulesVersion::V3;
     let (mut cutoffs, mut default_times) = (BTreeMap::new(), BTreeMap::new());
-    let mut ambiguous_keys = BTreeSet::new();
+    // By auction and account, the payments and receipts that can be on either side of the cutoff.
+    let mut ambiguous_cents = BTreeMap::<(AuctionId, PublicKey), (i128, i128)>::new();
     let (mut maturities, mut debts) = (BTreeMap::new(), BTreeMap::new());
     let move_funds = |funds: &mut BTreeMap<_, u64>, from: PublicKey, to: PublicKey, cents| {
         // Payments and transfers of one block are replayed out of order.
@@ -183,9 +184,14 @@ fn replay_funds(harness: &Harness) -> Vec<u64> {
                     let awards = bids.iter().filter_map(|bid| bid.award);
                     let cents = awards.clone().map(|award| award.amount_cents).sum();
                     if let Some(funds_cents) = limits.funds_cents {
-                        if !ambiguous_keys.contains(&(auction_id, bidder)) {
-                            assert_eq!(funds_cents, funds_at_cutoff[&auction_id][&bidder]);
-                        }
+                        let (paid_cents, received_cents) =
+                            ambiguous_cents.remove(&(auction_id, bidder)).unwrap_or_default();
+                        let known_cents = i128::from(funds_at_cutoff[&auction_id][&bidder] as i64);
+                        let expected = known_cents - paid_cents..=known_cents + received_cents;
+                        assert!(
+                            expected.contains(&funds_cents.into()),
+                            "funds_cents is {funds_cents}, expected {expected:?}"
+                        );
                         for funds in funds_at_cutoff.values_mut() {
                             let cents =
                                 if has_timeline { cents } else { funds[&bidder].min(cents) };
@@ -222,7 +228,9 @@ fn replay_funds(harness: &Harness) -> Vec<u64> {
                             move_funds(funds, loan.borrower, loan.lender, *paid_cents);
                         } else if previous_ms == Some(time_ms) && loan.maturity_ms < cutoffs[&id] {
                             // Arrears that opened after the cutoff do not show the round's time.
-                            ambiguous_keys.extend([(id, loan.borrower), (id, loan.lender)]);
+                            let cents = i128::from(*paid_cents);
+                            ambiguous_cents.entry((id, loan.borrower)).or_default().0 += cents;
+                            ambiguous_cents.entry((id, loan.lender)).or_default().1 += cents;
                         }
                     }
                     if loan.status == LoanStatus::Repaid {
