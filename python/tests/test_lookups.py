@@ -8,29 +8,35 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from pathlib import Path
-from unittest.mock import ANY, Mock
+from unittest.mock import ANY, Mock, patch
 
 import pytest
 
 from dalton_ledger import (
     Bid,
     Client,
+    Committed,
     Endpoint,
+    Expired,
     NotFoundError,
     Pending,
     PrivateKey,
     TransactionError,
     Undetermined,
 )
+from dalton_ledger.auction_lookup import AuctionLookup
 from dalton_ledger.history import select_stream_node
 from dalton_ledger.operations import Transfer
 
 from .chain import AUDIT_GENESIS
-from .cluster import Cluster, start_cluster
+from .cluster import DAY_MS, Cluster, start_cluster
 from .proxy import Behaviour, Reply, Request, create_frozen_node, start_proxy
 from .test_byzantine import wait_for_reply
 from .test_exactly_once import NOT_RETAINED
 from .test_faults import set_stake
+
+BID_LADDER = [Bid(amount_cents=10_000, rate_ppm=0, bid_id=bid_id) for bid_id in range(10)]
+EIGHT_HOURS_MS = DAY_MS // 3
 
 
 @contextmanager
@@ -129,6 +135,95 @@ def test_late_copy_of_a_bid_needs_no_pruned_blocks(cluster: Cluster, client: Cli
         (sealed,) = late_client.seal_bids(cluster.alice, auction_id, bids, send_at_ms=send_at_ms)
         with pytest.raises(TransactionError, match="bid_late"):
             late_client.execute_transaction(sealed)
+
+
+def test_old_late_bids_need_no_lookup_per_copy(cluster: Cluster, client: Client) -> None:
+    paths: list[str] = []
+
+    def record_path(request: Request) -> Reply:
+        paths.append(request.path)
+        return relay_stream(request) if "/stream" in request.path else request.forward()
+
+    auction_id = cluster.create_auction(client, 6_000, max_bids_per_bidder=len(BID_LADDER))
+    client.wait_for_result(auction_id)
+    with connect_through_proxies(cluster, record_path) as late_client:
+        send_at_ms = client.get_time_ms() - EIGHT_HOURS_MS
+        sealed = late_client.seal_bids(cluster.alice, auction_id, BID_LADDER, send_at_ms=send_at_ms)
+        outcomes = late_client.submit_transactions(sealed)
+    assert all(isinstance(o, Committed) and o.result == "bid_late" for o in outcomes)
+    assert sum(path.startswith("/v1/transactions") for path in paths) == 0
+
+
+def test_search_for_old_settled_bids_ends_at_the_accepted_copy(
+    cluster: Cluster, client: Client
+) -> None:
+    paths: set[str] = set()
+
+    def record_path(request: Request) -> Reply:
+        paths.add(request.path)
+        return relay_stream(request) if "/stream" in request.path else request.forward()
+
+    auction_id = cluster.create_auction(client, 10_000, max_bids_per_bidder=4)
+    send_at_ms = client.get_time_ms() - EIGHT_HOURS_MS
+    sealed = client.seal_bids(cluster.alice, auction_id, BID_LADDER[:4], send_at_ms=send_at_ms)
+    originals = client.submit_transactions(sealed)
+    client.wait_for_result(auction_id)
+    with connect_through_proxies(cluster, record_path) as new_client:
+        outcomes = new_client.submit_transactions(sealed)
+    for outcome, original in zip(outcomes, originals, strict=True):
+        assert isinstance(outcome, Committed) and isinstance(original, Committed)
+        assert outcome.is_success and outcome.id == original.id
+    # The four bids have over 1,350 copies.
+    assert sum(path.startswith("/v1/transactions") for path in paths) < 1_300
+
+
+def test_expired_id_is_requested_once(cluster: Cluster) -> None:
+    is_pruned, expired_id = threading.Event(), DAY_MS.to_bytes(8, "big") + bytes(32)
+
+    def deny_history(request: Request) -> Reply:
+        return NOT_RETAINED if is_pruned.is_set() else request.forward()
+
+    with connect_through_proxies(cluster, deny_history) as client:
+        assert client.get_transaction(expired_id) == Expired()
+        is_pruned.set()
+        assert client.get_transaction(expired_id) == Expired()
+
+
+def test_dropped_auction_is_found_at_its_only_holder(cluster: Cluster, client: Client) -> None:
+    deniers: set[Endpoint] = set()
+    is_denied = threading.Event()
+
+    def deny_history(request: Request) -> Reply:
+        if "/result" in request.path or "/settlements" in request.path:
+            if request.upstream != cluster.endpoints[3]:
+                deniers.add(request.upstream)
+                if len(deniers) == 3:
+                    is_denied.set()
+                return NOT_RETAINED
+            is_denied.wait(10)
+        return request.forward()
+
+    auction_id = cluster.create_auction(client, 8_000)
+    client.place_bid(cluster.alice, auction_id, BID_LADDER[0])
+    expected = client.wait_for_result(auction_id).value
+    with (
+        patch.object(AuctionLookup, "find_auction", return_value=None),
+        patch("dalton_ledger.history.HISTORY_RESPONSE_TIMEOUT_S", 60, create=True),
+        connect_through_proxies(cluster, deny_history) as late_client,
+    ):
+        assert late_client.wait_for_result(auction_id).value == expected
+        deniers.clear()
+        is_denied.clear()
+        assert late_client.get_settlement(auction_id, cluster.alice.public_key)
+
+
+def test_unknown_auction_is_reported_with_a_frozen_validator(cluster: Cluster) -> None:
+    with (
+        create_frozen_node(0) as validator,
+        Client(cluster.genesis, [*cluster.endpoints[1:], validator]) as client,
+        pytest.raises(NotFoundError),
+    ):
+        client.wait_for_result(bytes(32))
 
 
 def test_time_is_measured_again_after_slow_replies(cluster: Cluster, client: Client) -> None:

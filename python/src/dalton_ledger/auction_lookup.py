@@ -1,5 +1,6 @@
 """Lookups about one auction that take several steps, also after validators have pruned it."""
 
+import asyncio
 from contextlib import aclosing
 from functools import partial
 
@@ -13,7 +14,7 @@ from .history import Absence, Block, BlockStream, Certified, fetch_event
 from .lookup import StatusSearch
 from .operations import SubmitBid
 from .outcomes import Committed
-from .renewal import RENEWAL_PERIOD_MS, list_other_copy_ids
+from .renewal import RENEWAL_PERIOD_MS, compute_copy_index, list_other_copy_ids
 from .transactions import TransactionBody
 
 
@@ -66,34 +67,6 @@ class AuctionLookup:
             return await self._scan_settlements(bidder)
         return None if isinstance(answer, Absence) else answer
 
-    async def find_accepted_copy(self, body: TransactionBody, time_ms: int) -> Committed | None:
-        """Returns the successful outcome of another copy of a bid, sent by `time_ms`."""
-        bid = body.operation
-        assert isinstance(bid, SubmitBid)
-        await self.wait_for_current_block()
-        query = state.select_open_bids(self._id, body.sender)
-        open_bids = (await state.StateLookup(self._cluster, query).run(self._deadline)).value
-        # An auction that is open now was open when `open_bids` was read.
-        auction = await self._read_auction() or (await self.fetch_result(is_in_ledger=False)).value
-        is_open = isinstance(auction.phase, Open)
-        latest_version = next((b.version for b in open_bids if b.bid_id == bid.bid_id), -1)
-        if is_open and latest_version < bid.version:
-            return None
-        ids = list_other_copy_ids(body, min(time_ms, auction.summary.cutoff_ms + RENEWAL_PERIOD_MS))
-        search = StatusSearch(self._cluster, ids)
-        await search.request_statuses(self._deadline)
-        if search.find_success() or not search.has_undecided_ids():
-            return search.find_success()
-        # A scan reads every block since the sealing, so it is only for a version that is in force.
-        if latest_version == bid.version if is_open else await self._is_settled(body.sender, bid):
-            await search.scan_history(self._deadline)
-        return search.find_success()
-
-    async def _is_settled(self, bidder: bytes, bid: SubmitBid) -> bool:
-        settlement = await self.fetch_settlement(bidder)
-        outcomes = settlement.value.bids if settlement else ()
-        return any((b.bid_id, b.version) == (bid.bid_id, bid.version) for b in outcomes)
-
     async def _scan_settlements(self, bidder: bytes) -> Certified[BidderSettlement] | None:
         """Reads the auction's blocks backwards, until it has seen `bidder_count` settlements."""
         result = await self.fetch_result(is_in_ledger=bool(await self.find_auction()))
@@ -128,3 +101,66 @@ class AuctionLookup:
             f"neither the ledger nor any of the {len(self._cluster.archives)} archives in "
             f"endpoints holds a sealed auction {self._id.hex()}"
         )
+
+
+class BidCopyLookup(AuctionLookup):
+    """Finds the accepted copies of one bidder's bids, and reads the bidder's state once for all."""
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        clock: ClusterClock,
+        auction_id: bytes,
+        bidder: bytes,
+        deadline: float,
+    ) -> None:
+        super().__init__(cluster, clock, auction_id, deadline)
+        self._bidder, self._lock = bidder, asyncio.Lock()
+        self._auction: SealedAuction | None = None
+        self._versions: dict[int, int] | None = None
+
+    async def find_accepted_copy(
+        self, body: TransactionBody, time_ms: int, max_copy_count: int
+    ) -> Committed | None:
+        """Returns the successful outcome of another copy of a bid, sent by `time_ms`.
+
+        Above `max_copy_count` copies, it searches only if the bid's version is in force.
+        """
+        bid = body.operation
+        assert isinstance(bid, SubmitBid)
+        auction = await self._fetch_auction()
+        if isinstance(auction.phase, Open) and await self._fetch_version(bid.bid_id) < bid.version:
+            return None
+        time_ms = min(time_ms, auction.summary.cutoff_ms + RENEWAL_PERIOD_MS)
+        has_many_copies = compute_copy_index(body, time_ms) > max_copy_count
+        if has_many_copies and await self._fetch_version(bid.bid_id) != bid.version:
+            return None
+        ids = list_other_copy_ids(body, time_ms)
+        search = StatusSearch(self._cluster, ids, stops_at_success=True)
+        await search.request_statuses(self._deadline)
+        # A scan reads every block since the sealing, so it is only for a version that is in force.
+        if search.has_undecided_ids() and await self._fetch_version(bid.bid_id) == bid.version:
+            await search.scan_history(self._deadline)
+        return search.find_success()
+
+    async def _fetch_auction(self) -> SealedAuction:
+        async with self._lock:
+            if self._auction is None:
+                await self.wait_for_current_block()
+                query = state.select_open_bids(self._id, self._bidder)
+                bids = (await state.StateLookup(self._cluster, query).run(self._deadline)).value
+                auction = await self._read_auction()
+                self._auction = auction or (await self.fetch_result(is_in_ledger=False)).value
+                # An auction that is open now was open when `bids` was read.
+                if isinstance(self._auction.phase, Open):
+                    self._versions = {bid.bid_id: bid.version for bid in bids}
+            return self._auction
+
+    async def _fetch_version(self, bid_id: int) -> int:
+        """Returns the latest version, or -1. After the cutoff it waits for the settlement."""
+        async with self._lock:
+            if self._versions is None:
+                settlement = await self.fetch_settlement(self._bidder)
+                bids = settlement.value.bids if settlement else ()
+                self._versions = {bid.bid_id: bid.version for bid in bids}
+            return self._versions.get(bid_id, -1)

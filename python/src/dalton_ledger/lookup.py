@@ -141,8 +141,11 @@ class EntryStream(HeaderStream[tuple[int, list[Committed]]]):
 class StatusSearch:
     """Finds the status of each id. After an `UnavailableError`, `statuses` has those found."""
 
-    def __init__(self, cluster: Cluster, ids: Iterable[bytes]) -> None:
+    def __init__(
+        self, cluster: Cluster, ids: Iterable[bytes], *, stops_at_success: bool = False
+    ) -> None:
         self._cluster, self._undecided = cluster, set(ids)
+        self._stops_at_success = stops_at_success
         self.statuses: dict[bytes, Status] = {}
         for transaction_id in self._undecided & cluster.scanned_until_ms.keys():
             if cluster.scanned_until_ms[transaction_id] >= get_expiry_ms(transaction_id):
@@ -162,6 +165,8 @@ class StatusSearch:
     def _decide(self, transaction_id: bytes, status: Status) -> None:
         self._undecided.discard(transaction_id)
         self.statuses.setdefault(transaction_id, status)
+        if self._stops_at_success and isinstance(status, Committed) and status.is_success:
+            self._undecided.clear()
 
     async def request_statuses(self, deadline: float) -> None:
         """Leaves undecided only pruned ids of which no archive gave a certificate."""
@@ -169,15 +174,20 @@ class StatusSearch:
 
         async def ask_validators(transaction_id: bytes) -> None:
             nonlocal pruned_until_ms
+            expiry_ms = get_expiry_ms(transaction_id)
             # Validators prune the oldest blocks first.
-            if (expiry_ms := get_expiry_ms(transaction_id)) <= pruned_until_ms:
+            if expiry_ms <= pruned_until_ms or not self._undecided:
                 return
             if status := await TransactionLookup(cluster, transaction_id).poll_validators(deadline):
+                if status == Expired():
+                    self._save_position(transaction_id, expiry_ms)
                 self._decide(transaction_id, status)
             else:
                 pruned_until_ms = max(pruned_until_ms, expiry_ms)
 
         async def ask_archives(transaction_id: bytes) -> None:
+            if not self._undecided:
+                return
             lookup = TransactionLookup(cluster, transaction_id)
             step_deadline = min(deadline, time.monotonic() + ARCHIVE_TIMEOUT_S)
             if committed := await lookup.poll_archives(step_deadline):
@@ -219,7 +229,7 @@ class StatusSearch:
                     while ids and (ids[-1] in self.statuses or get_expiry_ms(ids[-1]) <= time_ms):
                         self._save_position(ids[-1], time_ms)
                         self._decide(ids.pop(), Expired())
-                    if not ids or time_ms < get_expiry_ms(ids[-1]) - MAX_LIFETIME_MS:
+                    if not self._undecided or time_ms < get_expiry_ms(ids[-1]) - MAX_LIFETIME_MS:
                         return
         finally:
             for transaction_id in ids:

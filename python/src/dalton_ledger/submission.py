@@ -4,8 +4,9 @@ import asyncio
 import time
 from collections import defaultdict, deque
 from collections.abc import Iterable, Sequence
+from functools import cache, partial
 
-from .auction_lookup import AuctionLookup
+from .auction_lookup import BidCopyLookup
 from .certificates import TransactionCertificate
 from .clock import ClusterClock
 from .cluster import Cluster, compute_backoff_s
@@ -35,6 +36,8 @@ MAX_CONCURRENT_BATCH_COUNT = 8
 WAIT_MS = 5_000
 # The most by which two clients' estimates of the cluster's time differ.
 MAX_CLIENT_SKEW_MS = 5_000
+# The failed bids of a submission share this many lookups for copies that cannot be in force.
+MAX_COPY_LOOKUP_COUNT, MIN_COPY_LOOKUPS_PER_BID = 1_024, 2
 RESEND_DELAY_S = 2.0
 # The resend delay grows by the time that a request takes at this rate.
 RESEND_BYTES_PER_S = 200_000
@@ -267,9 +270,14 @@ async def submit_transactions(
         for bid in transactions
         if is_renewable(bid.body) and is_failure(outcomes[bid.id])
     }
+    get_lookup = cache(partial(BidCopyLookup, cluster, clock, deadline=deadline))
 
     async def check_other_copies(transaction_id: bytes) -> None:
-        if outcome := await find_other_copy(cluster, clock, failed_bids[transaction_id], deadline):
+        bid = failed_bids[transaction_id]
+        assert isinstance(bid.body.operation, SubmitBid)
+        lookup = get_lookup(bytes(bid.body.operation.auction_id), bytes(bid.body.sender))
+        max_copy_count = max(MAX_COPY_LOOKUP_COUNT // len(failed_bids), MIN_COPY_LOOKUPS_PER_BID)
+        if outcome := await find_other_copy(lookup, clock, bid, deadline, max_copy_count):
             outcomes[transaction_id] = outcome
 
     if failed_bids:
@@ -278,15 +286,17 @@ async def submit_transactions(
 
 
 async def find_other_copy(
-    cluster: Cluster, clock: ClusterClock, bid: Transaction, deadline: float
+    lookup: BidCopyLookup,
+    clock: ClusterClock,
+    bid: Transaction,
+    deadline: float,
+    max_copy_count: int,
 ) -> Committed | Undetermined | None:
     """Returns `None` if no other copy of a renewable `bid` has succeeded."""
-    assert isinstance(bid.body.operation, SubmitBid)
     try:
         time_ms = await clock.estimate_time_ms(deadline) + MAX_CLIENT_SKEW_MS
         if compute_copy_index(bid.body, time_ms) == 0:
             return None
-        lookup = AuctionLookup(cluster, clock, bid.body.operation.auction_id, deadline)
-        return await lookup.find_accepted_copy(bid.body, time_ms)
+        return await lookup.find_accepted_copy(bid.body, time_ms, max_copy_count)
     except (NotFoundError, UnavailableError) as error:
         return Undetermined(bid, f"another copy of the sealed bid may have succeeded: {error}")
