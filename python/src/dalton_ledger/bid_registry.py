@@ -2,6 +2,7 @@
 
 import threading
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 
 from .auctions import SealedAuction
 from .crypto import PrivateKey
@@ -34,6 +35,8 @@ class BidRegistry:
         # The auction id, bidder and bid id of each bid that may have committed or may still,
         # oldest first, with the number of its submissions that have not failed.
         self._sent: dict[BidKey, int] = {}
+        # One element per running `place_bid` call, which may not have sent its bid yet.
+        self._placements: list[BidKey] = []
         self._auctions: dict[bytes, SealedAuction] = {}
 
     def record_auctions(self, auctions: Iterable[SealedAuction]) -> None:
@@ -84,5 +87,19 @@ class BidRegistry:
                 else:
                     self._sent.pop(key, None)
 
+    @contextmanager
+    def track_placement(self, auction_id: bytes, bidder: bytes, bid_id: int) -> Iterator[None]:
+        """Counts the bid as sent within the context."""
+        key = auction_id, bidder, bid_id
+        with self._lock:
+            self._placements.append(key)
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._placements.remove(key)
+
     def was_sent(self, auction_id: bytes, bidder: bytes, bid_id: int) -> bool:
-        return (auction_id, bidder, bid_id) in self._sent
+        key = auction_id, bidder, bid_id
+        with self._lock:
+            return key in self._sent or key in self._placements

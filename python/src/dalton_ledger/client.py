@@ -5,7 +5,7 @@ import ssl
 import time
 import weakref
 from collections.abc import Callable, Generator, Iterable, Mapping
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from typing import Self, TypeVar
 
@@ -142,7 +142,9 @@ class Client:
         from a signal handler, gets a note with the ids.
         """
         deadline = self._compute_deadline()
-        sent = [self._bids.renew_bid(signed, self._estimate_time_ms) for signed in transactions]
+        # Each call into the event loop waits for the GIL, so the time is read at most once.
+        get_time_ms = cache(self._estimate_time_ms)
+        sent = [self._bids.renew_bid(signed, get_time_ms) for signed in transactions]
         for transaction in sent:
             logger.info("submitting transaction %s", transaction.id.hex())
         self._bids.record_sent(sent)
@@ -225,17 +227,23 @@ class Client:
 
     def place_bid(self, key: PrivateKey, auction_id: bytes, bid: Bid) -> Committed:
         """Places or amends a sealed bid, and raises `TransactionError` unless it is in time."""
-        return self.execute_transaction(*self.seal_bids(key, auction_id, [bid]))
+        with self._bids.track_placement(state.KEY.encode(auction_id), key.public_key, bid.bid_id):
+            return self.execute_transaction(*self.seal_bids(key, auction_id, [bid]))
 
     def withdraw_bid(self, key: PrivateKey, auction_id: bytes, bid_id: int) -> Committed:
         """Raises `NotFoundError`, and sends nothing, if the open auction has no such bid.
 
         The ledger applies a withdrawal of any id, because it can precede its bid. A bid that this
-        client has sent needs no lookup, and is withdrawn even if it has yet to commit.
+        client is placing or has sent needs no lookup, and is withdrawn even before it commits.
         """
-        was_sent = self._bids.was_sent(state.KEY.encode(auction_id), key.public_key, bid_id)
-        if not was_sent:
-            self._check_bid_exists(auction_id, key.public_key, bid_id)
+        bid_key = state.KEY.encode(auction_id), key.public_key, bid_id
+        if not (was_sent := self._bids.was_sent(*bid_key)):
+            try:
+                self._check_bid_exists(*bid_key)
+            except NotFoundError:
+                # Another thread may have sent the bid during the lookups.
+                if not (was_sent := self._bids.was_sent(*bid_key)):
+                    raise
         operation = WithdrawBid(auction_id, bid_id)
         expiry_ms = self._estimate_time_ms() + DEFAULT_LIFETIME_MS
         transaction = Transaction.sign(key, self.verifier.chain_id, operation, expiry_ms)
