@@ -2,19 +2,20 @@
 
 **Found by** reading the history. **Cause:** when a test failed, its bound, workload or location changed instead of the system.
 
-**Fix.** Each original is back, and the eased version stays where it tests something else. A scenario that fails names what fails in `expected_failures`.
-Its test runs it, and fails if anything else fails or one of those passes. `#[should_panic]` would have accepted a second violation beside the known one.
+**Fix.** The originals in the table are back, and the eased version stays where it tests something else. A scenario that fails names what fails in `expected_failures`.
+Its test runs it, and fails if anything else fails or one of those passes. A field that fails must stay within `[failure_bounds]`.
+`#[should_panic]` would have accepted a second violation beside the known one.
 
 | Eased in | Original | Result |
 | --- | --- | --- |
 | 7999af9 | `saturated-links.toml` | Fails: timely bids are refused or late |
-| f899007 | `catch-up-spare-bandwidth-4-mbit.toml` | Fails: a commit gap of 3.4 s |
+| f899007 | `catch-up-spare-bandwidth-4-mbit.toml` | Fails: a commit gap of 3.4 s when it was restored, and of 5.1 s after later changes to fetching and the transport |
 | a4fa48b | `lossy-leader-link-six-regions.toml` | Fails: the leader is replaced |
 | d9fc1b3, aa90160 | `scenarios/catch-up-shared-bandwidth-40-mbit.toml`, and the bound of 620 ms | Pass |
 | da3385f | `scenarios/cutoff-attack-packet-loss.toml` | Fails: 4 of 7 cutoffs are attacked |
 | d5d0542 | The bound on `time_error_max_ms` and the seeds of `clock_sweep.rs` | The first 24 seeds pass. The 2,000 others were stopped after 2.3 CPU hours, unfinished and without a failure |
 | 240110f, 713d815 | `region-failure-one-view-change.toml` | Fails: two view changes |
-| b1d81e1, 713d815 | The view changes of `scenarios/region-failure.toml` and `scenarios/leader-failure.toml` | The first has three. The second meets that bound, but misses its latency by 15 ms |
+| b1d81e1, 713d815 | The view changes of `scenarios/region-failure.toml` and `scenarios/leader-failure.toml` | The first has three. The second meets that bound, but misses its latency by 48 ms |
 | b0490e1 | `cutoff-attack*-unsealed.toml`, `cutoff-attack-one-paused.toml` | Meet their bounds. The untimely one fails `median_accuracy` |
 | b0490e1 | `scenarios/cutoff-attack-one-paused.toml` | Fails: 6 of 14 cutoffs are attacked. The bounds on time hold |
 | 0e0292c | The 20 s window of `control_frames_that_overload_a_slow_link_back_off` | Passes |
@@ -22,3 +23,7 @@ Its test runs it, and fails if anything else fails or one of those passes. `#[sh
 Two originals were wrong. `scenarios/region-failure.toml` paused `us-east`, where the leader is not, so no view changed. It keeps `us-west`.
 `scenarios/cutoff-attack-one-paused.toml` has 10,000 accounts like the other attacks. With a million it had no result after 16 minutes on one core,
 apparently because each attempt of the search for its leader order hashes the genesis.
+
+**Not restored:** the 64-validator `cutoff-attack.toml` and `cutoff-attack-untimely.toml` from before b0490e1. Only their small versions are back.
+
+**Not in CI:** `scenarios/catch-up-shared-bandwidth*.toml`, which were simulated once. The two 64-validator cutoff attacks take about 15 CPU minutes each, and run with the ignored 64-validator test.

@@ -5,7 +5,7 @@ from dataclasses import replace
 from tampering import add_answer, assert_detected, find_position
 
 from promise_check.checks import availability, staleness
-from promise_check.evidence import Evidence, Sighting, Submission
+from promise_check.evidence import Answer, Evidence, Sighting, Submission
 from promise_check.faults import Fault
 from promise_check.formats.requests import BlockQuery, StatusQuery, TransactionQuery
 from promise_check.formats.responses import Pending, Status
@@ -50,6 +50,15 @@ def test_fault_excuses_only_the_bids_that_it_can_affect(recording: Evidence) -> 
     tampered = replace(recording, sightings=[], faults=[Fault("crash", 10_000, 11_000, [])])
     for sent_ms, is_judged in ((7700, True), (7701, False), (12_999, False), (13_000, True)):
         assert bool(availability.list_healthy_validators(tampered, sent_ms, 14_000)) == is_judged
+
+
+def test_rejoin_excuses_a_validator_for_at_most_15_s(recording: Evidence) -> None:
+    fault = Fault("delete", 0, 1000, [recording.validators[1:]], lost_disks=[0])
+    status = replace(Status(True, 0, 1, 0, True, True), is_voting=True)
+    answers = [Answer(0, 60_000, 60_000, StatusQuery(), status)]
+    tampered = replace(recording, sightings=[], answers=answers, faults=[fault])
+    assert 0 not in availability.list_healthy_validators(tampered, 15_999, 17_000)
+    assert 0 in availability.list_healthy_validators(tampered, 16_000, 17_000)
 
 
 def test_no_recovery(recording: Evidence) -> None:

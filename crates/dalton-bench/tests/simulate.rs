@@ -5,6 +5,7 @@ mod common;
 
 use std::fs;
 use std::hash::{DefaultHasher, Hasher};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -18,6 +19,9 @@ use self::common::{check_failures, list_failed_checks};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// At the reference load, each simulated second takes about 25 CPU seconds.
+const LONG_SCENARIO_S: f64 = 15.0;
 
 fn read_scenario(path: &Path) -> Scenario {
     let text = fs::read_to_string(path).unwrap();
@@ -51,6 +55,22 @@ fn list_scenarios(directory: &str) -> Vec<PathBuf> {
     paths.filter(|path| path.is_file()).collect()
 }
 
+fn check_failure_bounds(scenario: &Scenario, report: &Report) -> Result<(), String> {
+    for name in &scenario.expected_failures {
+        if scenario.expect.contains_key(name) && !scenario.failure_bounds.contains_key(name) {
+            return Err(format!("{name} is in expected_failures, but not in [failure_bounds]"));
+        }
+    }
+    let figures = serde_json::to_value(report).unwrap();
+    for (name, bounds) in &scenario.failure_bounds {
+        let range = bounds.min.unwrap_or(f64::MIN)..=bounds.max.unwrap_or(f64::MAX);
+        if !figures[name].as_f64().is_some_and(|value| range.contains(&value)) {
+            return Err(format!("{name} is {}; [failure_bounds] has {bounds:?}", figures[name]));
+        }
+    }
+    Ok(())
+}
+
 fn check_scenarios(paths: &[PathBuf], adjust_scenario: impl Fn(Scenario) -> Scenario + Sync) {
     assert!(!paths.is_empty());
     let run_scenario = |path: &PathBuf| {
@@ -58,10 +78,12 @@ fn check_scenarios(paths: &[PathBuf], adjust_scenario: impl Fn(Scenario) -> Scen
         let plan = Plan::new(adjust_scenario(original.clone()));
         let plan = plan.unwrap_or_else(|error| panic!("{}: {error}", path.display()));
         let report = simulate(Arc::new(plan), &mut |_, _, _| {});
-        let mut expected = original.expected_failures;
+        let mut expected = original.expected_failures.clone();
         // A known issue need not show in a cluster of another size.
         if report.validator_count != original.validators.count {
             expected = &expected & &list_failed_checks(&report);
+        } else if let Err(error) = check_failure_bounds(&original, &report) {
+            return Some(format!("{}: {error}\n{report}\n", path.display()));
         }
         let error = check_failures(&[report], &expected).err()?;
         Some(format!("{}: {error}\n", path.display()))
@@ -76,11 +98,17 @@ fn every_scenario_passes() {
 }
 
 #[test]
-fn shipped_scenarios_have_their_expected_failures() {
+fn short_shipped_scenarios_have_their_expected_failures() {
+    check_shipped_failures(0.0..LONG_SCENARIO_S);
+}
+
+fn check_shipped_failures(durations_s: Range<f64>) {
     let mut paths = list_scenarios("../../scenarios");
     paths.retain(|path| {
         let scenario = read_scenario(path);
-        scenario.chaos.is_none() && !scenario.expected_failures.is_empty()
+        durations_s.contains(&scenario.duration_s)
+            && scenario.chaos.is_none()
+            && !scenario.expected_failures.is_empty()
     });
     // In a shared pool, a thread that waits for a shard would start another whole scenario.
     std::thread::scope(|scope| {
@@ -94,6 +122,7 @@ fn shipped_scenarios_have_their_expected_failures() {
 #[test]
 #[ignore = "takes about a CPU hour in a release build"]
 fn every_scenario_passes_with_64_validators() {
+    check_shipped_failures(LONG_SCENARIO_S..f64::MAX);
     check_scenarios(&list_scenarios("tests/scenarios"), |scenario| resize_cluster(scenario, 64));
 }
 

@@ -131,7 +131,7 @@ def list_healthy_validators(evidence: Evidence, start_ms: float, cutoff_ms: int)
         if fault.start_ms - INJECTION_MARGIN_MS < end_ms and start_ms < fault.end_ms + RECOVERY_MS:
             healthy &= fault.get_quorum(evidence.genesis)
     for validator, restart_ms, voting_ms in evidence.rejoins:
-        if restart_ms < end_ms and start_ms < voting_ms:
+        if restart_ms < end_ms and start_ms < min(voting_ms, restart_ms + MAX_HOST_DELAY_MS):
             healthy.discard(validator)
     return healthy
 

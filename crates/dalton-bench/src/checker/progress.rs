@@ -15,6 +15,8 @@ use crate::report::{Guarantee, Samples, update_maximum};
 const RECOVERY_LIMIT_MS: f64 = 2000.0;
 /// The 2 s limit assumes one-way delays up to those of the reference topology, with some jitter.
 const MAX_ASSUMED_DELAY_MS: f64 = 175.0;
+/// However often faults restart the limit, it ends this long after the wait began, plus allowances.
+const MAX_RESTARTED_LIMIT_MS: f64 = 20_000.0;
 /// The one-way trips in a row of a view change (request, `NewView`, view start) and a block (time
 /// vote, proposal, prepare vote, commit vote).
 const COMMIT_TRIP_COUNT: f64 = 7.0;
@@ -50,8 +52,9 @@ struct CommitWait {
 impl CommitWait {
     /// Returns the end of the limit. A fault that begins after it does not extend it.
     fn compute_deadline(&self, context: &Context) -> ReferenceTime {
-        let base = (self.limit_start.max(context.timeline.links_start))
-            .add_ms(RECOVERY_LIMIT_MS + self.leader_allowance_ms);
+        let start = self.limit_start.max(context.timeline.links_start);
+        let end = start.add_ms(RECOVERY_LIMIT_MS).min(self.since.add_ms(MAX_RESTARTED_LIMIT_MS));
+        let base = end.add_ms(self.leader_allowance_ms);
         let mut deadline = base;
         loop {
             let extended = base.add_ms(self.compute_injected_wait_ms(context, deadline));

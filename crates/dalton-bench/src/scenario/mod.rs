@@ -63,6 +63,8 @@ pub struct Scenario {
     pub expect: BTreeMap<String, Bounds>,
     /// The guarantees and `expect` fields that a known issue breaks. Only the tests read this.
     pub expected_failures: BTreeSet<String>,
+    /// The bounds that hold despite `expected_failures`, so that the issue cannot grow unnoticed.
+    pub failure_bounds: BTreeMap<String, Bounds>,
 }
 
 impl Default for Scenario {
@@ -88,6 +90,7 @@ impl Default for Scenario {
             chaos: None,
             expect: BTreeMap::new(),
             expected_failures: BTreeSet::new(),
+            failure_bounds: BTreeMap::new(),
         }
     }
 }

@@ -177,6 +177,18 @@ fn only_the_loss_of_the_leader_or_of_a_needed_member_restarts_the_limit() {
     }
 }
 
+#[test]
+fn repeated_loss_of_the_leader_excuses_at_most_20_s() {
+    assert_gap_limit(20_000, |history| {
+        history.scenario += "\n[validators]\nstakes = [6, 3, 3, 1]";
+        enter_view(history, 100, 1, ValidatorIndex(1));
+        for at_ms in (4000..23_000).step_by(1000) {
+            history.inject(at_ms, FaultEvent::Kill(create_mask(&[1])));
+            history.observe(at_ms + 500, 1, Observation::Started);
+        }
+    });
+}
+
 /// Release 0.2.0 reported no violation for such a run.
 #[test]
 fn stall_or_slow_sync_is_listed_beside_a_late_recovery_and_does_not_excuse_it() {
