@@ -29,8 +29,9 @@ impl BatchExchange {
         cutoff_ms: Option<Timestamp>,
     ) -> Result<(), Refusal> {
         // No cutoff certificate awaits the vote of a standby, so none could report its bids as late.
+        // That includes a bid without `cutoff_ms`, because a missed cutoff may still be extended.
         let own_stake = env.identity.context.validators.get_stake(env.identity.index);
-        if cutoff_ms.is_some() && own_stake == Stake(0) {
+        if transaction.get_body().operation.is_bid() && own_stake == Stake(0) {
             return Err(Refusal::Unavailable);
         }
         let (id, size_bytes) = (transaction.get_id(), transaction.get_size_bytes() as u64);

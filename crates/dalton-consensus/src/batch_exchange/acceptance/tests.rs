@@ -234,6 +234,28 @@ fn a_lost_bid_is_reported_at_an_extended_cutoff() {
 }
 
 #[test]
+fn a_standby_refuses_bids_and_withdrawals_after_a_cutoff_that_may_be_extended() {
+    let mut fixture = Fixture::new(4000);
+    fixture.flush_batches_until(4100);
+    let Fixture { mut harness, mut batches, auction_id, .. } = fixture;
+    let Harness { env, chain, keys } = &mut harness;
+    let mut stakes = [1; 4];
+    stakes[env.identity.index.to_usize()] = 0;
+    env.set_context(TestChain::new(&stakes, 1).context);
+    let mut submit_transaction = |transaction| {
+        batches.admit_transaction(env, chain, transaction, AdmissionClass::Ordinary, None)
+    };
+    for operation in [
+        Operation::Bid { auction_id, bid_id: 0, version: 1, payload: Vec::new() },
+        Operation::WithdrawBid { auction_id, bid_id: 0, version: 2 },
+    ] {
+        let transaction = keys.sign_operation(0, get_time(LONG_LIFETIME_MS), operation);
+        assert_eq!(submit_transaction(transaction), Err(Refusal::Unavailable));
+    }
+    assert_eq!(submit_transaction(keys.sign_transfer(0, get_time(LONG_LIFETIME_MS))), Ok(()));
+}
+
+#[test]
 fn a_restarted_owner_flushes_bids_in_bid_slots() {
     let mut fixture = Fixture::new(5000);
     fixture.restart_process(true);
