@@ -21,6 +21,9 @@ pub(crate) struct Generator {
     secrets: Secrets,
     /// The hash of the encoding that is on disk.
     stored_hash: blake3::Hash,
+    /// The highest round on disk. An earlier round that the secrets lack has been erased. Rounds that
+    /// [`Self::load_shares`] adds do not count, because it computes them in any order.
+    last_stored_round: Option<RoundNumber>,
     sessions: BTreeMap<RoundNumber, Session>,
     held_keys: BTreeMap<RoundNumber, Arc<HeldKey>>,
 }
@@ -31,6 +34,7 @@ impl Generator {
             member,
             rng: ChaCha20Rng::from_seed(seed),
             stored_hash: blake3::hash(&secrets.encode_bytes()),
+            last_stored_round: secrets.find_last_round(),
             secrets,
             sessions: BTreeMap::new(),
             held_keys: BTreeMap::new(),
@@ -82,6 +86,7 @@ impl Generator {
             outcome.operations.push(Operation::Rejoin { incarnation: Nonce::ZERO });
         }
         outcome.held_keys.extend(self.held_keys.values().cloned());
+        self.last_stored_round = self.secrets.find_last_round();
         let bytes = self.secrets.encode_bytes();
         let hash = blake3::hash(&bytes);
         (std::mem::replace(&mut self.stored_hash, hash) != hash).then_some(bytes)
@@ -93,9 +98,11 @@ impl Generator {
     /// computes those of one key, a closed auction's first.
     pub fn load_shares(&mut self, view: &LedgerView, outcome: &mut Outcome) {
         let Secrets { pending, finished } = &self.secrets;
-        let numbers: Vec<_> = pending.keys().chain(finished.keys()).copied().collect();
-        let is_erased =
-            |number| !numbers.contains(&number) && numbers.iter().any(|&later| later > number);
+        let is_erased = |number| {
+            Some(number) < self.last_stored_round
+                && !pending.contains_key(&number)
+                && !finished.contains_key(&number)
+        };
         let (stored, missed): (Vec<_>, Vec<_>) = (view.state.keys.iter())
             .filter(|it| {
                 !self.held_keys.contains_key(&it.round.number) && !is_erased(it.round.number)

@@ -43,6 +43,10 @@ impl Secrets {
         }
     }
 
+    pub(crate) fn find_last_round(&self) -> Option<RoundNumber> {
+        self.pending.keys().chain(self.finished.keys()).copied().max()
+    }
+
     pub(crate) fn encode_bytes(&self) -> Zeroizing<Vec<u8>> {
         Zeroizing::new(encode(&(SECRETS_VERSION, self)))
     }

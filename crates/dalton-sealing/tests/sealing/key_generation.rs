@@ -167,8 +167,8 @@ fn key_that_no_auction_needs_is_dropped_with_its_shares() {
     assert_eq!(cluster.recover_from_disks(&old), Err(0));
 }
 
-#[test]
-fn after_missed_reshares_the_first_job_computes_only_the_shares_of_a_closed_auction() {
+/// Validator 0 has missed the rounds of three keys, and an auction of the second one is closed.
+fn restart_after_missed_reshares() -> Cluster {
     let mut cluster = Cluster::start(&[1; 7]);
     cluster.stop_nodes(0..1);
     for _ in 0..2 {
@@ -184,6 +184,13 @@ fn after_missed_reshares_the_first_job_computes_only_the_shares_of_a_closed_auct
     let coordinator = cluster.nodes[0].coordinator.as_mut().unwrap();
     let closed_auctions = vec![(AUCTION, state.keys[1].key)];
     coordinator.set_view(LedgerView { height, state, closed_auctions });
+    cluster
+}
+
+#[test]
+fn after_missed_reshares_the_first_job_computes_only_the_shares_of_a_closed_auction() {
+    let mut cluster = restart_after_missed_reshares();
+    let coordinator = cluster.nodes[0].coordinator.as_mut().unwrap();
     let [_, messages] = [Lane::Generation, Lane::Recovery].map(|lane| {
         let job = coordinator.take_job(lane, MonotonicTime(0)).unwrap();
         let outcome = job.run_job(|_| Ok::<_, ()>(())).unwrap();
@@ -195,4 +202,16 @@ fn after_missed_reshares_the_first_job_computes_only_the_shares_of_a_closed_auct
     cluster.run_blocks(1);
     let coordinator = cluster.nodes[0].coordinator.as_ref().unwrap();
     assert_eq!(coordinator.count_keys_without_shares(convert_index(0)), 0);
+}
+
+#[test]
+fn loading_jobs_compute_the_shares_of_an_older_key_after_those_of_a_newer_key() {
+    let mut cluster = restart_after_missed_reshares();
+    let coordinator = cluster.nodes[0].coordinator.as_mut().unwrap();
+    for expected_count in [2, 1, 0] {
+        let job = coordinator.take_loading_job(MonotonicTime(0)).unwrap();
+        let outcome = job.run_job(|_| Ok::<_, ()>(())).unwrap();
+        coordinator.handle_outcome(&outcome, Timestamp(0), Timestamp(0), |_| true);
+        assert_eq!(coordinator.count_keys_without_shares(convert_index(0)), expected_count);
+    }
 }
