@@ -255,9 +255,10 @@ impl Loans {
         self.books.get(&auction_id).map(|book| book.terms)
     }
 
-    /// Returns whether `account` lends or borrows in a retained loan of the auction.
-    pub(super) fn has_party(&self, auction_id: AuctionId, account: u32) -> bool {
-        self.account_ranges.contains_key(&(account, auction_id))
+    /// Returns the auctions in whose retained loans `account` lends or borrows.
+    pub(super) fn iter_auction_ids(&self, account: u32) -> impl Iterator<Item = AuctionId> {
+        let keys = (account, AuctionId::ZERO)..(account + 1, AuctionId::ZERO);
+        self.account_ranges.range(keys).map(|(key, _)| key.1)
     }
 
     pub(super) fn store_loan(&mut self, loan: &AccruedLoan) {

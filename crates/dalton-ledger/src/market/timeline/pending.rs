@@ -8,7 +8,7 @@ use foldhash::HashMap;
 
 use super::deferred_bidders::DeferredBidders;
 use crate::market::closing::ClosedAuction;
-use crate::market::{LOANS_PER_BLOCK, Market, MarketExecution};
+use crate::market::{Market, MarketExecution};
 
 /// The parties of the queued auctions and of the due loans of rules version 1. Each block derives it.
 #[derive(Default)]
@@ -20,8 +20,11 @@ pub(in crate::market) struct PendingIndex {
     debt_times_ms: FirstTimes,
     /// The last maturity of a queued auction that is due.
     pub last_maturity_ms: Option<Timestamp>,
-    /// The maturities and auctions of the loans of rules version 1 whose first visit is due.
-    version_1_keys: Vec<(Timestamp, AuctionId)>,
+    /// By auction, the maturity of the loans of rules version 1 whose first visit is due. It must have
+    /// all of them, or a loan and an auction with a later cutoff can wait for each other.
+    version_1_maturities_ms: HashMap<AuctionId, Timestamp>,
+    /// The first maturity of a due loan of rules version 1.
+    first_version_1_ms: Option<Timestamp>,
     /// By lender or borrower, the first maturity of a postponed loan of rules version 1.
     postponed_times_ms: FirstTimes,
     pub deferred: DeferredBidders,
@@ -65,14 +68,18 @@ impl PendingIndex {
             market.get_loan_rules(id) == RulesVersion::V1
                 && market.loans.get_terms(id).is_some_and(|terms| terms.maturity_ms == due_ms)
         };
-        let version_1_keys = due_keys.take(LOANS_PER_BLOCK).filter(is_first_visit).collect();
-        let mut index = Self { version_1_keys, ..Self::default() };
+        let version_1_maturities_ms =
+            due_keys.filter(is_first_visit).map(|(due_ms, id)| (id, due_ms)).collect();
+        let mut index = Self { version_1_maturities_ms, ..Self::default() };
         for &(_, maturity_ms, id) in market.collection.postponed_version_1_ids.keys() {
             let loan = market.loans.find_loan(id, maturity_ms);
             let (lender, borrower) = loan.expect("a postponed loan is retained").get_parties();
             index.postponed_times_ms.add_time(lender.index, maturity_ms);
             index.postponed_times_ms.add_time(borrower.index, maturity_ms);
         }
+        let postponed_times_ms = index.postponed_times_ms.0.values();
+        index.first_version_1_ms =
+            index.version_1_maturities_ms.values().chain(postponed_times_ms).copied().min();
         market.queue.iter().for_each(|closed| index.add_auction(market, closed, time_ms));
         for (&key, book) in market.deferred.books.iter() {
             index.deferred.add_book(market, key, book, time_ms);
@@ -122,8 +129,7 @@ impl PendingAccounts {
             market.collection.get_round_time(),
             market.find_round_time(Timestamp(0)),
             market.queue.front().map(|closed| market.auctions[&closed.id].summary.cutoff_ms),
-            index.version_1_keys.first().map(|key| key.0),
-            index.postponed_times_ms.0.values().copied().min(),
+            index.first_version_1_ms,
         ];
         let has_event = first_times_ms.into_iter().flatten().any(|first_ms| first_ms < time_ms);
         Self { time_ms, results: (has_event && execution.has_timeline()).then(HashMap::default) }
@@ -186,7 +192,8 @@ impl MarketExecution<'_> {
     pub(in crate::market) fn has_event_before(&self, account: u32, time_ms: Timestamp) -> bool {
         let (Market { collection, timeline, loans, .. }, index) =
             (&self.market, &self.pending_index);
-        let mut version_1_keys = index.version_1_keys.iter().take_while(|key| key.0 < time_ms);
+        let maturities_ms = &index.version_1_maturities_ms;
+        let is_due = |id| maturities_ms.get(&id).is_some_and(|&due_ms| due_ms < time_ms);
         let last_ms = time_ms.subtract_ms(1);
         index.get_receipt_times(&self.market, self.time_ms).has_time_until(account, last_ms)
             || index.deferred.has_bid_until(&self.market, account, last_ms)
@@ -194,6 +201,6 @@ impl MarketExecution<'_> {
             || timeline.receipts.has_receipt_before(account, time_ms)
             || collection.is_in_round_before(account, time_ms)
             || index.postponed_times_ms.has_time_until(account, last_ms)
-            || version_1_keys.any(|key| loans.has_party(key.1, account))
+            || (!maturities_ms.is_empty() && loans.iter_auction_ids(account).any(is_due))
     }
 }

@@ -1,5 +1,6 @@
 //! Maturities, cutoffs and receipts that one block reaches together, or in another order.
 
+use dalton_ledger::LOANS_PER_BLOCK;
 use dalton_types::Direction::*;
 use dalton_types::LoanStatus::*;
 
@@ -184,11 +185,26 @@ fn version_1_receipt_pays_arrears_and_funds_a_bid_after_an_outage() {
     assert_eq!(scenario.harness.list_settlements(id)[0].limits.funds_cents, Some(700));
 }
 
+/// Makes account 0 borrow 1 cent in each of `LOANS_PER_BLOCK` auctions.
+fn add_loan_backlog(harness: &mut Harness, maturity_ms: Timestamp) {
+    for _ in 0..4 {
+        let mut terms = AuctionTerms { maturity_ms, ..harness.create_terms() };
+        terms.clearing.lot_cents = 1;
+        let mut ids = [terms; LOANS_PER_BLOCK / 4].map(|terms| harness.create_auction(terms));
+        ids.sort();
+        ids.iter().for_each(|&id| harness.queue_bid(id, TREASURY, 0, 1, 0));
+        let [earlier_ids @ .., last_id] = ids;
+        harness.close_auction(last_id);
+        earlier_ids.into_iter().for_each(|id| harness.queue_opening_key(id));
+        harness.settle_auction(last_id);
+    }
+}
+
 /// Account 2 owes the older loan and bids at a later cutoff. The dealer shares no account with it.
 #[test]
 fn version_1_loan_precedes_later_holds_and_changes_no_unrelated_auction() {
     let [creditor, auctioneer, dealer, bank, _] = MEMBERS;
-    for has_earlier_hold in [false, true] {
+    for (has_earlier_hold, has_backlog) in [(false, false), (true, false), (false, true)] {
         let mut harness = Harness::with_rules(RulesVersion::V1);
         harness.set_credit_limit(2, 1000);
         let terms @ AuctionTerms { maturity_ms, .. } = harness.create_lending_terms();
@@ -196,6 +212,11 @@ fn version_1_loan_precedes_later_holds_and_changes_no_unrelated_auction() {
         harness.queue_bid(auction_id, 2, 0, 1000, 0);
         harness.close_auction(auction_id);
         harness.settle_auction(auction_id);
+        let backlog_cents = if has_backlog { LOANS_PER_BLOCK as u64 } else { 0 };
+        if has_backlog {
+            add_loan_backlog(&mut harness, maturity_ms.subtract_ms(1));
+            harness.commit_operation(AUCTIONEER, create_transfer(TREASURY, backlog_cents));
+        }
         harness.fixture.rules_version = RulesVersion::CURRENT;
         let debts = [
             Debt { delay_ms: 100, ..create_debt(AUCTIONEER, creditor, 1000) },
@@ -204,7 +225,9 @@ fn version_1_loan_precedes_later_holds_and_changes_no_unrelated_auction() {
         ];
         let mut scenario = Scenario::from_harness(harness, maturity_ms, &debts, [0, 0, 100, 0, 0]);
         scenario.loan_ids.push(LoanId { auction_id, index: 0 });
-        scenario.harness.commit_operation(AUCTIONEER, create_transfer(TREASURY, 1_000_000));
+        scenario
+            .harness
+            .commit_operation(AUCTIONEER, create_transfer(TREASURY, 1_000_000 - backlog_cents));
         scenario.harness.commit_operation(TREASURY, create_transfer(2, 7));
         let financing_id =
             scenario.create_financing(dealer, 50, LowestRateFirst, maturity_ms.add_ms(500));
