@@ -317,9 +317,12 @@ impl Peer {
         }
         if now >= self.next_probe_at || self.link.is_some() {
             self.next_probe_at = now + PROBE_INTERVAL;
-            let (peer, destination) = (Some(self.index), route.address);
-            let transmit = Transmit { peer, destination, source_ip: None, segment_bytes: None };
-            shared.packets.push_back((transmit, shared.create_probe().encode()));
+            // Probes are rarer than dials, so those of one route could all go to an outdated address.
+            for route in &self.routes {
+                let (peer, destination) = (Some(self.index), route.address);
+                let transmit = Transmit { peer, destination, source_ip: None, segment_bytes: None };
+                shared.packets.push_back((transmit, shared.create_probe().encode()));
+            }
         }
     }
 

@@ -400,3 +400,16 @@ async fn known_issue_a_validator_that_is_down_during_its_retirement_never_exits(
     let error = result.expect_err("the validator still runs with its retired key");
     assert!(matches!(error, NodeError::KeyReplaced { .. }), "{error}");
 }
+
+/// `peers` is checked against the stored proofs, which end before the missed update.
+#[tokio::test]
+#[should_panic(expected = "UnknownPeer")]
+async fn known_issue_a_validator_that_missed_an_addition_refuses_its_key_in_peers() {
+    let mut cluster = Cluster::start(4).await;
+    cluster.stop_node(3);
+    cluster.add_standbys(&cluster.create_client(), 4..5).await;
+    let public_key = cluster.chain.validator_keys[4].get_public_key();
+    let address = cluster.configs[4].peer_listen_address.to_string();
+    cluster.configs[3].peers.push(dalton_node::PeerConfig { public_key, address });
+    try_start_node(&mut cluster, 3).unwrap();
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dalton_transport::Transport;
+use dalton_transport::{Route, Transport};
 use dalton_types::Priority::{self, Bulk, Control, Datagram};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -201,6 +201,24 @@ fn an_mtu_that_still_carries_padded_pings_is_detected() {
         let shrink_mtu =
             |mesh: &mut Mesh| mesh.update_links(|link| link.mtu_bytes = Some(mtu_bytes));
         assert_recovery(&[(40, 3000, load)], 15, shrink_mtu);
+    }
+}
+
+#[test]
+fn peers_with_an_outdated_second_route_connect_on_a_small_mtu() {
+    const STOPPED_NODE: usize = 2;
+    for (delay_ms, outdated_position) in [(10, 0), (10, 1), (40, 0), (40, 1)] {
+        let mut mesh = Mesh::new(3, delay_ms, 1);
+        shrink_mtu(&mut mesh);
+        for (node, peer) in [(0, 1), (1, 0)] {
+            let create_route = |node| Route { address: get_address(node), max_packet_bytes: 1472 };
+            let mut routes = vec![create_route(peer)];
+            routes.insert(outdated_position, create_route(STOPPED_NODE));
+            mesh.start_node(node);
+            mesh.call_transport(node, |transport, _| transport.set_routes(get_index(peer), routes));
+        }
+        mesh.run_for(from_ms(1000));
+        assert_eq!(list_session_counts(&mesh), [1, 1, 0], "{delay_ms} ms, {outdated_position}");
     }
 }
 
