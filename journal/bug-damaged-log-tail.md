@@ -18,6 +18,8 @@ were synced before it.
 **What remains.** Damage to both the frame and its copy, after a power loss, gives the same bytes as a power loss during their
 write. With any number of copies, losing all of them looks like a write that never happened, so no local check can tell.
 A damaged data log can still lose a prepared block's batches. That changes no vote, and the block's other voters hold them.
+In one trial each, three of four validators crashed after their commit votes, with the fourth down. With the batch damaged at one or
+two of them, commits resumed. With all three copies damaged, they had not resumed after 12 s.
 
 **Cost.** Twice the writes and syncs of the write-ahead log, a short-lived thread per frame, and 1 MiB of disk.
 In three alternating runs of `storage_benchmark --store-count 1 --block-count 50` (`dev` profile, shared host), the median for an
@@ -26,4 +28,5 @@ entry with a proposal rose from 1.2 to 1.3 ms to 1.5 to 1.6 ms, and without one 
 **Test.** `damage_to_the_last_wal_frame_after_a_power_loss_forgets_no_entry`. The unchanged
 `power_loss_during_a_wal_write_recovers_the_old_or_new_entry` tears the copies too.
 
-**Expected to fail**, for what remains: `known_issue_damage_to_the_last_wal_frame_and_its_copy_forgets_an_entry`.
+**Expected to fail**, for what remains: `known_issue_damage_to_the_last_wal_frame_and_its_copy_forgets_an_entry` and
+`known_issue_a_damaged_data_log_loses_a_batch_of_a_prepared_block`.

@@ -12,3 +12,8 @@ so it rests on its commit proof and its configuration's term.
 **Cost.** One more field in the history request.
 
 **Test.** `a_new_disk_fetches_the_history_below_blocks_that_no_peer_has`.
+
+**What remains.** After each answer from below a lost block, of about 4 MiB at most, every peer is asked for that block again.
+That costs a round trip and 100 ms per peer.
+
+**Expected to fail**, for what remains: `known_issue_a_lost_block_is_requested_again_after_each_answer_below_it`.

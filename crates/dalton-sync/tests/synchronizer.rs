@@ -313,6 +313,34 @@ fn a_new_disk_fetches_the_history_below_blocks_that_no_peer_has() {
     assert_eq!(cluster.nodes[0].1.list_gaps(SNAPSHOT_HEIGHT), [5..6, 20..23]);
 }
 
+/// Each answer with blocks makes the fetcher ask every peer for the highest lost block again. Here the
+/// lower lost blocks end the answers, as `HISTORY_RESPONSE_BYTES` does in a longer chain.
+#[test]
+#[should_panic(expected = "requests for the lost block 20")]
+fn known_issue_a_lost_block_is_requested_again_after_each_answer_below_it() {
+    let mut cluster = Cluster::new();
+    for (_, host) in &mut cluster.nodes {
+        host.blocks.retain(|height, _| ![5, 10, 15, 20].contains(&height.0));
+    }
+    let deadline = cluster.now + Duration::from_secs(15);
+    while !cluster.nodes[0].1.blocks.contains_key(&Height(1)) {
+        assert!(cluster.now < deadline, "block 1 was not fetched");
+        cluster.run_for(STEP, |_| true);
+    }
+    let requests = cluster.log.iter().filter(|(_, message)| {
+        matches!(
+            message,
+            SyncMessage::Request(SyncRequest::History { last_height: Height(20), .. })
+        )
+    });
+    // Each of the three peers may be asked once with `skips_gap` and once without it.
+    let request_count = requests.count();
+    assert!(
+        request_count <= 6,
+        "{request_count} requests for the lost block 20; expected at most 6"
+    );
+}
+
 /// Makes the peers' last block the end of the genesis configuration.
 fn end_configuration(cluster: &mut Cluster) {
     let configuration = Configuration { number: 1, ..CHAIN.context.get_configuration() };

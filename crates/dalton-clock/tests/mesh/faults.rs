@@ -98,6 +98,21 @@ fn pause_that_stops_both_clocks_is_corrected_by_peers() {
     }
 }
 
+/// No local clock shows the pause, so the validator counts as synchronized until probes correct it.
+#[test]
+#[should_panic(expected = "validator 0 may sign with a clock error")]
+fn known_issue_pause_that_stops_both_clocks_allows_late_timestamps() {
+    let mut mesh = start_settled_mesh(4);
+    mesh.machines[0].is_paused = true;
+    mesh.run_for(30 * SECOND);
+    mesh.machines[0].is_paused = false;
+    mesh.machines[0].monotonic_origin_ns -= 30 * SECOND;
+    mesh.machines[0].step_source(-30 * SECOND, FALSE_ERROR_NS);
+    mesh.update_clock(0);
+    let error_ms = mesh.machines[0].get_error_ns(mesh.now_ns).unwrap_or(0) / MILLISECOND;
+    assert!(error_ms.abs() <= 50, "validator 0 may sign with a clock error of {error_ms} ms");
+}
+
 #[test]
 fn corrected_clock_does_not_follow_a_step_of_its_source() {
     for stated_error_ns in STATED_ERRORS_NS {

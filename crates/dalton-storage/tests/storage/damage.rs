@@ -195,3 +195,28 @@ fn later_data_frame_shows_that_a_damaged_one_was_synced() {
     let reader = fixture.open_session().reader;
     assert_eq!(reader.list_gaps(Height(3)), [1..2, 3..4]);
 }
+
+/// The write-ahead log keeps the prepare vote, which states that the validator holds the batches.
+#[test]
+#[should_panic(expected = "a batch of the prepared block is lost without a rejoin")]
+fn known_issue_a_damaged_data_log_loses_a_batch_of_a_prepared_block() {
+    let prepared = &BLOCKS[BLOCK_COUNT];
+    let batch = &prepared.batches[0];
+    assert!(Fixture::from_image(&IMAGE).open_session().recovered.batches.contains(batch));
+
+    let mut image = IMAGE.clone();
+    let signature = batch.payload.last_chunk::<64>().unwrap();
+    let stored_byte = image.values_mut().find_map(|bytes| {
+        let offset = bytes.windows(signature.len()).position(|window| window == signature)?;
+        Some(&mut bytes[offset])
+    });
+    *stored_byte.expect("the data log holds the batch") ^= 1;
+    let recovered = Fixture::from_image(&image).open_session().recovered;
+    if !recovered.voting_state.requires_rejoin {
+        assert!(recovered.proposals.last() == Some(&create_proposal(prepared)));
+        assert!(
+            recovered.batches.contains(batch),
+            "a batch of the prepared block is lost without a rejoin"
+        );
+    }
+}
