@@ -27,3 +27,7 @@ apparently because each attempt of the search for its leader order hashes the ge
 **Not restored:** the 64-validator `cutoff-attack.toml` and `cutoff-attack-untimely.toml` from before b0490e1. Only their small versions are back.
 
 **Not in CI:** `scenarios/catch-up-shared-bandwidth*.toml`, which were simulated once. The two 64-validator cutoff attacks take about 15 CPU minutes each, and run with the ignored 64-validator test.
+
+**Two ceilings were raised.** `chaos-seed-170.toml` and `chaos-seed-9200231.toml` first bounded the open `median_accuracy` failure at 500 and 1,000 ms, about twice one run's
+213 and 465 ms. Once standbys refused bids, the same seeds gave 1,472 and 2,415 ms. The error depends on packet timing. With the same faults and ten consecutive seeds it was
+3 to 4,828 ms and 1 to 1,906 ms in 0.3.0, and 32 to 2,170 ms and 1 to 2,814 ms afterwards. The ceilings are now the lengths of the outages, which is less strict.
