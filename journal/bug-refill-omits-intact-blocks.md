@@ -21,3 +21,8 @@ while a loss lasts (calculated). A new store reports the window before a lost on
 
 **Tests.** `fragments::a_loss_does_not_grow_when_each_store_is_refilled_from_the_previous_one` and
 `archives::fragments::a_new_store_confirms_past_a_loss_only_with_every_block_that_remains`. Both failed before the fix.
+
+**Expected to fail**, for what remains:
+
+- `known_issue_a_refill_cannot_complete_the_window_before_a_lost_first_block`
+- `known_issue_verification_does_not_name_a_damaged_fragment`

@@ -27,3 +27,6 @@ object versions alone. Corruption after the last read is still unknown when the 
 tests in `pruning.rs` and `archive/coverage.rs` replace those of the removed limits.
 
 **Expected to fail**, for what remains: `known_issue_damage_after_the_last_check_does_not_stop_pruning`.
+
+`known_issue_a_validator_that_no_archive_reaches_may_prune_a_corrupt_block` is expected to fail: the ranges include a block that only
+such a validator holds, although the store's copy is corrupt with an unchanged version.

@@ -1,6 +1,7 @@
 //! The intact blocks of windows that no copy can complete.
 
 use dalton_archive::*;
+use dalton_types::{Height, Signer};
 use futures_util::{StreamExt, TryStreamExt};
 
 use crate::support::*;
@@ -19,6 +20,19 @@ async fn corrupt_block(store: &TestStore, height: usize) {
     let offset = (0..bytes.len()).filter(is_frame_start).nth((height - 1) % 5).unwrap();
     bytes[offset + 100] ^= 1;
     store.set_object(path, Some(bytes.into())).await;
+}
+
+/// Returns a store that has only the blocks of `source`, which must have lost one.
+async fn refill_new_store(history: &History, source: Archive) -> (Archive, TestStore) {
+    let store = TestStore::new();
+    let archive = history.write_archive(&store.store, WINDOW_MS).await.unwrap();
+    for prefix in ["segments", "indexes", "heights"] {
+        for path in store.list_paths(prefix).await {
+            store.set_object(&path, None).await;
+        }
+    }
+    assert!(run_scrub(&archive, vec![source]).await.0.damaged_count > 0);
+    (archive, store)
 }
 
 /// Asserts that each kind of lookup serves all blocks except `lost_heights`.
@@ -81,14 +95,7 @@ async fn a_loss_does_not_grow_when_each_store_is_refilled_from_the_previous_one(
             corrupt_block(&source_store, height as usize).await;
         }
         for _ in 0..3 {
-            let store = TestStore::new();
-            let archive = history.write_archive(&store.store, WINDOW_MS).await.unwrap();
-            for prefix in ["segments", "indexes", "heights"] {
-                for path in store.list_paths(prefix).await {
-                    store.set_object(&path, None).await;
-                }
-            }
-            assert!(run_scrub(&archive, vec![source]).await.0.damaged_count > 0);
+            let (archive, store) = refill_new_store(&history, source).await;
             assert_only_lost(&history, &store, lost_heights).await;
             (source, source_store) = (archive, store);
         }
@@ -98,4 +105,43 @@ async fn a_loss_does_not_grow_when_each_store_is_refilled_from_the_previous_one(
         run_scrub(&source, vec![backup]).await;
         history.assert_complete(&source_store).await;
     }
+}
+
+/// Only the first block of the next window proves where a window ends.
+#[tokio::test]
+#[should_panic(expected = "the refilled store has no statement for an intact window")]
+async fn known_issue_a_refill_cannot_complete_the_window_before_a_lost_first_block() {
+    let (history, source_store) = (create_history(), TestStore::new());
+    let source = history.write_archive(&source_store.store, WINDOW_MS).await.unwrap();
+    corrupt_block(&source_store, 6).await;
+    let account = history.builder.chain.account_keys[1].get_public_key();
+    let number = source.list_all_windows().start;
+    let count_statement_blocks = async |archive: &Archive| -> Result<usize> {
+        let period = archive.get_window_start(number)..archive.get_window_start(number + 1);
+        Ok(archive.stream_account_blocks(account, period)?.try_collect::<Vec<_>>().await?.len())
+    };
+    assert_eq!(count_statement_blocks(&source).await.unwrap(), 2);
+
+    let (archive, _store) = refill_new_store(&history, source).await;
+    let block_count = count_statement_blocks(&archive).await;
+    assert_eq!(block_count.expect("the refilled store has no statement for an intact window"), 2);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the scrub does not name the damaged fragment")]
+async fn known_issue_verification_does_not_name_a_damaged_fragment() {
+    let (history, source_store) = (create_history(), TestStore::new());
+    let source = history.write_archive(&source_store.store, WINDOW_MS).await.unwrap();
+    corrupt_block(&source_store, 10).await;
+    let (archive, store) = refill_new_store(&history, source).await;
+    archive.read_block(Height(6)).await.unwrap();
+    let path = &store.list_paths("fragments").await[0];
+    store.set_object(path, Some("damaged".into())).await;
+    assert!(archive.read_block(Height(6)).await.unwrap_err().is_damage());
+
+    let errors = run_scrub(&archive, Vec::new()).await.1;
+    assert!(
+        errors.concat().contains(path.as_ref()),
+        "the scrub does not name the damaged fragment {path}: {errors:?}"
+    );
 }

@@ -173,9 +173,9 @@ async fn a_statement_holds_exactly_the_transactions_of_its_account_and_period() 
     assert!(archive.stream_account_blocks(PublicKey::ZERO, period).is_err());
 }
 
-#[tokio::test]
-async fn events_are_found_by_auction_and_by_account() {
-    let (chain, store) = (TestChain::new(&[1; 4], 1), TestStore::new());
+/// Also returns the events of block 2, which finishes an auction.
+async fn write_auction_archive(store: &TestStore) -> (Archive, Vec<LedgerEvent>) {
+    let chain = TestChain::new(&[1; 4], 1);
     let mut auction = create_auction();
     (auction.summary.id, auction.summary.auctioneer) = (AuctionId([7; 32]), PublicKey([9; 32]));
     let events = vec![LedgerEvent::AuctionFinished { auction: Box::new(auction) }];
@@ -187,7 +187,13 @@ async fn events_are_found_by_auction_and_by_account() {
     }
     let archive = Archive::open_or_create(store.store.clone(), chain.context, 100).await.unwrap();
     append_blocks(&archive, &blocks).await.unwrap();
+    (archive, events)
+}
 
+#[tokio::test]
+async fn events_are_found_by_auction_and_by_account() {
+    let store = TestStore::new();
+    let (archive, events) = write_auction_archive(&store).await;
     let height = archive.find_auction_end(AuctionId([7; 32])).await.unwrap();
     assert_eq!(archive.read_block(height).await.unwrap().record.get_events(), events);
     let period = Timestamp(0)..archive.get_end().end_ms;
@@ -201,6 +207,23 @@ async fn events_are_found_by_auction_and_by_account() {
     store.set_object(&store.list_paths("auctions").await[0], None).await;
     assert!(has_damage(&archive, &mut inventory).await);
     assert!(run_scrub(&archive, Vec::new()).await.1[0].contains("auctions/07"));
+}
+
+/// Verification finds an auction's pointer only through the block that finishes the auction.
+#[tokio::test]
+#[should_panic(expected = "the scrub does not name the damaged pointer")]
+async fn known_issue_verification_does_not_name_the_auction_pointer_of_a_damaged_block() {
+    let store = TestStore::new();
+    let (archive, _) = write_auction_archive(&store).await;
+    let pointer_path = &store.list_paths("auctions").await[0];
+    for path in store.list_paths("segments").await.iter().chain([pointer_path]) {
+        store.set_object(path, Some("damaged".into())).await;
+    }
+    let errors = run_scrub(&archive, Vec::new()).await.1;
+    assert!(
+        errors.concat().contains(pointer_path.as_ref()),
+        "the scrub does not name the damaged pointer {pointer_path}: {errors:?}"
+    );
 }
 
 /// Zero bytes decode as the first variant of each field.

@@ -287,6 +287,55 @@ mod tests {
         assert_eq!(list_heights(&coverage), [1]);
     }
 
+    /// Only the windows after the first block of a validator that answers are read again.
+    #[tokio::test]
+    #[should_panic(expected = "the ranges permit the pruning of corrupt block 1")]
+    async fn known_issue_a_validator_that_no_archive_reaches_may_prune_a_corrupt_block() {
+        use std::os::unix::fs::FileExt;
+
+        use futures_util::TryStreamExt;
+
+        const WINDOW_MS: u64 = 120_000;
+        let mut builder = ChainBuilder::new(TestChain::new(&[1; 4], 1), None);
+        let blocks = [1, 2, 3].map(|offset| {
+            builder.commit_block(GENESIS_TIME_MS.add_ms(offset * WINDOW_MS + 90_000), vec![])
+        });
+        let (directory, context) = (tempfile::tempdir().unwrap(), builder.chain.context);
+        let location = StoreLocation::from(directory.path().to_str().unwrap().to_owned());
+        let store = location.create_store(Path::new("")).unwrap();
+        let archive = Archive::open_or_create(store.clone(), context.clone(), WINDOW_MS);
+        let archive = archive.await.unwrap();
+        append_blocks(&archive, &blocks).await.unwrap();
+        let mut inventory = Inventory::new(archive.clone());
+        let windows = archive.list_all_windows();
+        inventory.verify_window(windows.start).await.unwrap();
+
+        // The corruption keeps the size and the version of the first segment.
+        let segments = store.get_objects().list(Some(&"segments".into()));
+        let names: Vec<_> =
+            segments.map_ok(|object| object.location.to_string()).try_collect().await.unwrap();
+        let path = directory.path().join(names.iter().min().unwrap());
+        let file = std::fs::File::options().write(true).open(path).unwrap();
+        let modified_at = file.metadata().unwrap().modified().unwrap();
+        file.write_all_at(&[0; 64], 100).unwrap();
+        file.set_modified(modified_at).unwrap();
+        assert!(archive.read_block(Height(1)).await.unwrap_err().is_damage());
+
+        // Validators 0 to 2 have pruned block 1. Validator 3 does not answer, and can still hold it.
+        let mut coverage = Coverage::new(archive, inventory);
+        let first_block =
+            FirstBlock { height: Height(2), time_ms: blocks[1].record.header.time_ms };
+        let answers = (0..3).map(|index| (ValidatorIndex(index), first_block));
+        coverage.record_survey(&context.validators, answers.collect());
+        coverage.verify_window(windows.start + 1).await.unwrap();
+        assert!(coverage.start_check(windows.end).await.unwrap().eq(windows));
+        let ranges = coverage.list_ranges();
+        assert!(
+            ranges.iter().all(|range| range.first_height > Height(1)),
+            "the ranges permit the pruning of corrupt block 1: {ranges:?}"
+        );
+    }
+
     #[test]
     fn faulty_stake_does_not_move_the_retained_window() {
         let chain = TestChain::new(&[1; 4], 1);
