@@ -26,3 +26,5 @@ while a loss lasts (calculated). A new store reports the window before a lost on
 
 - `known_issue_a_refill_cannot_complete_the_window_before_a_lost_first_block`
 - `known_issue_verification_does_not_name_a_damaged_fragment`
+- `known_issue_a_deleted_fragment_does_not_lower_the_confirmation`
+- `known_issue_blocks_after_a_gap_in_the_history_of_validators_are_not_copied`

@@ -1,6 +1,7 @@
 //! Stores that are replaced after every store has lost a block.
 
 use super::*;
+use crate::repair::damage_transaction;
 
 async fn list_readable_heights(archive: &dalton_archive::Archive, last_height: u64) -> Vec<u64> {
     let mut heights = Vec::new();
@@ -22,10 +23,7 @@ async fn a_new_store_confirms_past_a_loss_only_with_every_block_that_remains() {
 
     // The store `b` loses one whole window, and one block of another.
     let archive = fixture.open_store(1).await;
-    let find_window = async |height| {
-        let block = archive.read_block(Height(height)).await.unwrap();
-        archive.get_window_number(block.record.header.time_ms)
-    };
+    let find_window = async |height| find_window_number(&archive, Height(height)).await;
     let (lost_window, corrupt_window) = (find_window(30).await, find_window(75).await);
     let path = &fixture.list_window_objects("b/segments", corrupt_window)[0];
     let mut bytes = fs::read(path).unwrap();
@@ -57,4 +55,81 @@ async fn a_new_store_confirms_past_a_loss_only_with_every_block_that_remains() {
     for height in expected_heights {
         wait_until(async || archive.read_block(Height(height)).await.is_ok()).await;
     }
+}
+
+async fn find_window_number(archive: &dalton_archive::Archive, height: Height) -> u64 {
+    archive.get_window_number(archive.read_block(height).await.unwrap().record.header.time_ms)
+}
+
+/// Destroys one block on every validator, and stops archive 0 once it has stored that block. Returns
+/// the block's window, and the height of its child, which is in the same window.
+async fn create_history_gap(fixture: &mut Fixture) -> (u64, Height) {
+    fixture.start_archive(0);
+    let mut selection = None;
+    wait_until(async || {
+        let (transaction, certificate) = fixture.cluster.commit_transfers(1).await.remove(0);
+        let header = &certificate.block.header;
+        let child_height = header.height.add_blocks(1);
+        fixture.wait_for_archive(0, |status| status.verified_height >= child_height).await;
+        let archive = fixture.open_store(0).await;
+        let number = archive.get_window_number(header.time_ms);
+        selection = Some((transaction, number, child_height));
+        find_window_number(&archive, child_height).await == number
+    })
+    .await;
+    let (transaction, number, child_height) = selection.unwrap();
+    // After this, the window is not the store's last one.
+    fixture.wait_for_copies(1).await;
+    for index in 0..VALIDATOR_COUNT {
+        // A validator answers from memory for the last 132 blocks.
+        fixture.cluster.wait_for_height(index, child_height.add_blocks(140)).await;
+    }
+    fixture.stop_archive(0);
+    for index in 0..VALIDATOR_COUNT {
+        damage_transaction(&fixture.cluster, index, &transaction);
+    }
+    (number, child_height)
+}
+
+/// The node reads a lost window only from its start and from each validator's first block.
+#[tokio::test]
+#[should_panic(expected = "the block after the gap is not copied from the validators")]
+async fn known_issue_blocks_after_a_gap_in_the_history_of_validators_are_not_copied() {
+    let mut fixture = Fixture::start(&["a"], 2000, false).await;
+    let (number, child_height) = create_history_gap(&mut fixture).await;
+    fixture.list_window_objects("a", number).iter().for_each(|path| fs::remove_file(path).unwrap());
+    fixture.start_archive(0);
+    // The node reports a loss only after it has copied the remaining blocks.
+    fixture.wait_for_loss_report(0).await;
+    let block = fixture.open_store(0).await.read_block(child_height).await;
+    block.expect("the block after the gap is not copied from the validators");
+}
+
+#[tokio::test]
+#[should_panic(expected = "verified_height passes the blocks of a deleted fragment")]
+async fn known_issue_a_deleted_fragment_does_not_lower_the_confirmation() {
+    const OBSERVATION_PERIOD: Duration = Duration::from_secs(55);
+    let mut fixture = Fixture::start(&["a"], 2000, false).await;
+    let (number, child_height) = create_history_gap(&mut fixture).await;
+    let archive = fixture.open_store(0).await;
+    let block = archive.read_block(child_height).await.unwrap();
+    fixture.list_window_objects("a", number).iter().for_each(|path| fs::remove_file(path).unwrap());
+    let mut writer = dalton_archive::FragmentWriter::open(&archive, number).await.unwrap();
+    writer.add_block(block).await.unwrap();
+    writer.flush_blocks().await.unwrap();
+    let has_passed_fragment = |status: &ArchiveStatus| status.verified_height >= child_height;
+    fixture.start_archive(0);
+    // The node saves a loss before it reports it.
+    fixture.wait_for_loss_report(0).await;
+    fixture.stop_archive(0);
+    archive.read_block(child_height).await.unwrap();
+
+    // The dangling link fails the upload of a new fragment, but no listing.
+    fs::remove_dir_all(fixture.get_path("a/fragments")).unwrap();
+    std::os::unix::fs::symlink("missing", fixture.get_path("a/fragments")).unwrap();
+    assert!(archive.read_block(child_height).await.unwrap_err().is_damage());
+    fixture.start_archive(0);
+    let verification = fixture.wait_for_archive(0, has_passed_fragment);
+    let result = tokio::time::timeout(OBSERVATION_PERIOD, verification).await;
+    assert!(result.is_err(), "verified_height passes the blocks of a deleted fragment");
 }

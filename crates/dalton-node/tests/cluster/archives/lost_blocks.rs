@@ -11,7 +11,7 @@ impl Fixture {
         fixture
     }
 
-    async fn wait_for_loss_report(&self, index: usize) {
+    pub async fn wait_for_loss_report(&self, index: usize) {
         self.wait_for_archive(index, |status| status.failures.concat().contains("are lost")).await;
     }
 
