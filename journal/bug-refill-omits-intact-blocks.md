@@ -28,3 +28,5 @@ while a loss lasts (calculated). A new store reports the window before a lost on
 - `known_issue_verification_does_not_name_a_damaged_fragment`
 - `known_issue_a_deleted_fragment_does_not_lower_the_confirmation`
 - `known_issue_blocks_after_a_gap_in_the_history_of_validators_are_not_copied`
+- `known_issue_a_gap_in_the_history_of_all_validators_stops_a_new_store`. After a lost block, the follower resumes only at a
+  validator's first block, and none is above the gap. This was found by reading the code, and no fix was attempted.

@@ -13,8 +13,9 @@ into frames, and verifies each block against its parent. The command does the sa
 next window's first block, the neighbouring indexes give the end. The header before a window can come from another archive's
 index.
 
-**Cost.** A lost pointer still rewrites its whole window. Running nodes get from each other only what has an index, so some losses
-of adjacent indexes in both stores need `--repair-from`.
+**Cost.** A lost pointer still rewrites its whole window. Running nodes get blocks without an index from each other only as
+[fragments](bug-refill-omits-intact-blocks.md), so some losses of adjacent indexes in both stores are repaired only after the 10 s that
+establish a loss.
 
 **Tests.** In `dalton-archive`'s `damage` module: `a_store_rebuilds_its_pointers_and_indexes_from_its_segments`,
 `two_copies_repair_each_other_after_any_loss_that_leaves_each_segment_in_one` (40 seeds),

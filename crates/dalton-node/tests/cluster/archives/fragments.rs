@@ -133,3 +133,17 @@ async fn known_issue_a_deleted_fragment_does_not_lower_the_confirmation() {
     let result = tokio::time::timeout(OBSERVATION_PERIOD, verification).await;
     assert!(result.is_err(), "verified_height passes the blocks of a deleted fragment");
 }
+
+/// After a lost block, the follower resumes only at the first block of a validator.
+#[tokio::test]
+#[should_panic(expected = "stored_height stays below the gap")]
+async fn known_issue_a_gap_in_the_history_of_all_validators_stops_a_new_store() {
+    // Three times the period for which the denials must last.
+    const LOSS_TIMEOUT: Duration = Duration::from_secs(30);
+    let mut fixture = Fixture::start(&["a"], 2000, false).await;
+    let (_, child_height) = create_history_gap(&mut fixture).await;
+    fixture.archives[0].config.store = "b".to_owned().into();
+    fixture.start_archive(0);
+    let progress = fixture.wait_for_archive(0, |status| status.stored_height >= child_height);
+    tokio::time::timeout(LOSS_TIMEOUT, progress).await.expect("stored_height stays below the gap");
+}
