@@ -11,6 +11,9 @@ rejected: an old entry would then undo `--set-addresses`. A wrong address is har
 
 **Cost.** With an outdated entry, every other dial to that validator is wasted.
 
-**What remains.** Clients use the ledger's client addresses, so they reach a moved validator only after `--set-addresses`.
+**What remains.** Once a Rust client has read a validator's address from the ledger, it opens every further connection there. Its first
+connection uses the corrected endpoint, but streams and reconnections reach a moved validator only after `--set-addresses`.
 
 **Test.** `validators_that_moved_without_a_quorum_are_reached_at_their_configured_addresses`.
+
+**Expected to fail**, for what remains: `known_issue_a_stream_ignores_the_endpoint_of_a_moved_validator`.

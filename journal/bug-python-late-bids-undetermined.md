@@ -18,3 +18,6 @@ earlier position. If a version is in force and the search times out, the outcome
 
 **Tests.** `test_old_late_bids_need_no_lookup_per_copy`, `test_search_for_old_settled_bids_ends_at_the_accepted_copy` and
 `test_expired_id_is_requested_once` in `python/tests/test_lookups.py`.
+
+**Expected to fail**, for the two costs: `test_known_issue_old_amended_bid_loses_its_position` and
+`test_known_issue_search_for_old_bids_in_force_is_unbounded`.

@@ -28,4 +28,5 @@ Bytes that 0.3.0 sealed have no computable copies.
 
 **Tests.** The last three of `test_bidding.py`, which fail without the fix, and `test_late_copy_of_a_bid_needs_no_pruned_blocks`.
 
-**Expected to fail**, for what remains: `test_known_issue_stored_id_of_a_renewed_bid_is_expired`.
+**Expected to fail**, for what remains: `test_known_issue_stored_id_of_a_renewed_bid_is_expired` and
+`test_known_issue_bid_renewed_by_release_0_3_0_is_expired`.

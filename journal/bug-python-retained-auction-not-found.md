@@ -14,3 +14,5 @@ validator lacks the blocks. `get_settlement` uses the same function.
 
 **Tests.** `test_dropped_auction_is_found_at_its_only_holder` and `test_unknown_auction_is_reported_with_a_frozen_validator` in
 `python/tests/test_lookups.py`.
+
+**Expected to fail**, for what remains: `test_known_issue_auction_at_an_unavailable_holder_is_not_found`.

@@ -93,6 +93,11 @@ impl Ledger {
     /// certifying blocks under it, as the holder of leaked keys would.
     pub fn retire_configuration(&self) {
         let configuration = Configuration { number: 1, ..self.chain.context.get_configuration() };
+        self.publish_configuration(configuration);
+    }
+
+    /// As [`Self::retire_configuration`], with `configuration` as the successor.
+    pub fn publish_configuration(&self, configuration: Configuration) {
         let header = BlockHeader {
             next_configuration_hash: configuration.get_hash(),
             ends_epoch: true,

@@ -1,7 +1,8 @@
 use std::ops::RangeInclusive;
 
 use dalton_client::BlockStream;
-use dalton_types::Height;
+use dalton_types::{Configuration, Height, ValidatorAddresses};
+use tokio::net::TcpListener;
 
 use crate::lookups::{BLOCK_FORGERIES, forge_blocks};
 use crate::mock::*;
@@ -40,4 +41,33 @@ async fn stream_rejects_a_certified_block_that_does_not_extend_the_chain() {
     cluster.ledger.commit_empty_blocks(2);
     let mut stream = cluster.create_client().stream_blocks(Height(0), true);
     assert_blocks(&cluster, &mut stream, 1..=2).await;
+}
+
+/// The endpoint has the validator's new address, and the ledger still has its old one.
+#[tokio::test]
+#[should_panic(expected = "the stream connects only to the address on the ledger")]
+async fn known_issue_a_stream_ignores_the_endpoint_of_a_moved_validator() {
+    const MAX_ATTEMPT_COUNT: usize = 5;
+    let cluster = Cluster::start(&[1]).await;
+    let old_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let old_address = old_listener.local_addr().unwrap().to_string();
+    let mut configuration =
+        Configuration { number: 1, ..cluster.ledger.chain.context.get_configuration() };
+    configuration.validators[0].as_mut().unwrap().addresses =
+        Some(ValidatorAddresses { peer: old_address.clone(), client: old_address });
+    cluster.ledger.commit_empty_blocks(1);
+    cluster.ledger.publish_configuration(configuration);
+    let client = cluster.create_client();
+    await_with_timeout(async { while client.get_current_configurations().await.is_err() {} }).await;
+
+    let close_connections = async {
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            old_listener.accept().await.unwrap();
+        }
+    };
+    let mut stream = client.stream_blocks(Height(1), true);
+    tokio::select! {
+        () = assert_blocks(&cluster, &mut stream, 1..=1) => {}
+        () = close_connections => panic!("the stream connects only to the address on the ledger"),
+    }
 }

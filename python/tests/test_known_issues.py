@@ -1,0 +1,102 @@
+"""Open bugs. Only `pytest.fail` is an expected failure, so a failed assertion fails the run."""
+
+from contextlib import suppress
+from unittest.mock import patch
+
+import pytest
+
+from dalton_ledger import (
+    Bid,
+    Client,
+    Committed,
+    Expired,
+    NotFoundError,
+    Transaction,
+    UnavailableError,
+    Undetermined,
+)
+from dalton_ledger.auction_lookup import AuctionLookup
+from dalton_ledger.lookup import TransactionLookup
+from dalton_ledger.submission import MAX_COPY_LOOKUP_COUNT
+
+from .cluster import DAY_MS, Cluster
+from .proxy import Reply, Request
+from .test_bidding import BID
+from .test_exactly_once import NOT_RETAINED
+from .test_lookups import BID_LADDER, EIGHT_HOURS_MS, connect_through_proxies
+
+expect_failure = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+
+
+@expect_failure(reason="above MAX_COPY_LOOKUP_COUNT, only a version in force is searched")
+def test_known_issue_old_amended_bid_loses_its_position(cluster: Cluster, client: Client) -> None:
+    key, auction_id = cluster.alice, cluster.create_auction(client, DAY_MS)
+    send_at_ms = client.get_time_ms() - 2 * DAY_MS
+    (sealed,) = client.seal_bids(key, auction_id, [BID], send_at_ms=send_at_ms)
+    original = client.execute_transaction(sealed)
+    client.place_bid(key, auction_id, Bid(amount_cents=20_000, rate_ppm=0, version=2))
+    with Client.from_files(cluster.genesis_file) as new_client:
+        (outcome,) = new_client.submit_transactions([sealed])
+    if outcome == Expired():
+        pytest.fail("the resubmission of a committed bid returns Expired")
+    assert isinstance(outcome, Committed)
+    assert outcome.certificate.inclusion == original.certificate.inclusion
+
+
+@expect_failure(reason="release 0.3.0 gives each copy of a bid a random nonce")
+def test_known_issue_bid_renewed_by_release_0_3_0_is_expired(
+    cluster: Cluster, client: Client
+) -> None:
+    key, auction_id = cluster.alice, cluster.create_auction(client, DAY_MS)
+    body = client.seal_bids(key, auction_id, [BID])[0].body
+    # Like release 0.3.0, these two calls sign one operation with independent nonces.
+    stored = Transaction.sign(key, body.chain_id, body.operation, client.get_time_ms() - 600_000)
+    assert client.execute_operation(key, body.operation).result == "bid_in_time"
+    with Client.from_files(cluster.genesis_file) as new_client:
+        (outcome,) = new_client.submit_transactions([stored])
+    if outcome == Expired():
+        pytest.fail("the resubmission of a bid in force returns Expired")
+
+
+@expect_failure(reason="up to f stake without an answer counts as not holding the auction")
+def test_known_issue_auction_at_an_unavailable_holder_is_not_found(
+    cluster: Cluster, client: Client
+) -> None:
+    def deny_result(request: Request) -> Reply:
+        if request.upstream == cluster.endpoints[3]:
+            return Reply({"error": {"code": "unavailable", "message": ""}}, 503)
+        return NOT_RETAINED if "/result" in request.path else request.forward()
+
+    auction_id = cluster.create_auction(client, 8_000)
+    client.wait_for_result(auction_id)
+    with (
+        patch.object(AuctionLookup, "find_auction", return_value=None),
+        connect_through_proxies(cluster, deny_result) as late_client,
+        suppress(UnavailableError),
+    ):
+        try:
+            late_client.wait_for_result(auction_id)
+        except NotFoundError:
+            pytest.fail("wait_for_result raises NotFoundError while the only holder is unavailable")
+
+
+@expect_failure(reason="each copy of a version in force needs its own lookup")
+def test_known_issue_search_for_old_bids_in_force_is_unbounded(
+    cluster: Cluster, client: Client
+) -> None:
+    """Counts lookups, because the number that exceeds `timeout_s` depends on the host."""
+    key, bids = cluster.alice, BID_LADDER[:4]
+    auction_id = cluster.create_auction(client, DAY_MS, max_bids_per_bidder=len(bids))
+    send_at_ms = client.get_time_ms() - EIGHT_HOURS_MS
+    stored = client.seal_bids(key, auction_id, bids, send_at_ms=send_at_ms)
+    for bid in bids:
+        client.place_bid(key, auction_id, bid)
+    with (
+        patch("dalton_ledger.lookup.TransactionLookup", wraps=TransactionLookup) as lookup_spy,
+        Client.from_files(cluster.genesis_file) as new_client,
+    ):
+        outcomes = new_client.submit_transactions(stored)
+    has_timed_out = any(isinstance(outcome, Undetermined) for outcome in outcomes)
+    if has_timed_out or lookup_spy.call_count > MAX_COPY_LOOKUP_COUNT + len(bids):
+        pytest.fail(f"{len(bids)} bids need {lookup_spy.call_count} lookups, {has_timed_out=}")
+    assert outcomes == [Expired()] * len(bids)
