@@ -2,6 +2,7 @@
 
 mod outstanding;
 mod source_window;
+mod transfer_times;
 mod work_stealing;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use dalton_types::{
 
 use self::outstanding::OutstandingCopies;
 use self::source_window::SourceWindow;
+use self::transfer_times::TransferTimes;
 use self::work_stealing::WorkStealingFetcher;
 pub use self::work_stealing::{MIN_CUTOFF_FETCH_BYTES, MIN_PROPOSAL_FETCH_BYTES};
 use crate::Message;
@@ -120,8 +122,9 @@ impl MissingBatches<'_> {
 pub struct BatchFetcher {
     requests: BTreeMap<BatchId, Request>,
     pub work_stealing: WorkStealingFetcher,
-    pub outstanding: OutstandingCopies,
+    outstanding: OutstandingCopies,
     windows: BTreeMap<ValidatorIndex, SourceWindow>,
+    transfer_times: TransferTimes,
     /// When a batch last had to wait for room in a window.
     deferred_at: Option<MonotonicTime>,
     prefetched_at: MonotonicTime,
@@ -148,6 +151,18 @@ impl BatchFetcher {
 
     pub fn has_failed(&self, id: &BatchId) -> bool {
         self.requests.get(id).is_some_and(|request| request.failure_count > 0)
+    }
+
+    /// Call this for every fetched copy, even if its request has timed out or been answered.
+    pub fn record_arrival(
+        &mut self,
+        now: MonotonicTime,
+        sender: ValidatorIndex,
+        id: BatchId,
+        peers: &Peers,
+    ) {
+        self.outstanding.record_arrival(id, sender);
+        self.transfer_times.record_arrival(now, id, sender, get_round_trip(peers, sender));
     }
 
     /// A slow answer shrinks its source's window, so that a Byzantine validator gains little by
@@ -199,6 +214,7 @@ impl BatchFetcher {
     /// gains nothing by reconnecting.
     pub fn handle_peer_connected(&mut self, peer: ValidatorIndex) {
         self.outstanding.remove_source(peer);
+        self.transfer_times.remove_source(peer);
         for request in self.requests.values_mut() {
             if request.sources.first() == Some(&peer) {
                 (request.deadline, request.background_timeout) = (request.sent_at, Duration::ZERO);
@@ -223,9 +239,11 @@ impl BatchFetcher {
     ) {
         let mut blocks = blocks.filter(|block| !block.ids.is_empty()).peekable();
         self.outstanding.remove_expired(now);
+        self.transfer_times.remove_expired(now);
         if blocks.peek().is_none() {
             if self.requests.is_empty() {
                 self.outstanding.reset_limit();
+                self.transfer_times = TransferTimes::default();
                 self.windows.values_mut().for_each(SourceWindow::restore_initial_size);
             }
             return;
@@ -343,6 +361,7 @@ impl BatchFetcher {
                 let retry_timeout = holder_timeout.filter(|_| holder_count > 0).or(timeout);
                 for &source in &sources {
                     self.outstanding.insert_copy(now, *id, source);
+                    self.transfer_times.record_request(now, *id, source);
                     messages.entry((block.height, source)).or_default().push(*id);
                 }
                 let deadline = now
@@ -374,6 +393,7 @@ impl BatchFetcher {
 
     fn record_timeouts(&mut self, now: MonotonicTime, mode: FetchMode, peers: &mut Peers) {
         let extension = OVERLOAD_FETCH_DELAY * (mode == FetchMode::Damped).into();
+        let slow_link_allowance = self.transfer_times.find_slow_link_allowance(peers);
         let mut failed_sources = Vec::new();
         for (id, request) in &mut self.requests {
             let Some(&source) = request.sources.first() else { continue };
@@ -397,7 +417,15 @@ impl BatchFetcher {
             } else {
                 request.deadline
             };
-            if deadline + extension <= now || is_source_lost {
+            let has_session_ended = request.deadline == request.sent_at;
+            let may_be_in_transit = slow_link_allowance.is_some_and(|allowance| {
+                let timeout = get_fetch_timeout(peers, source) + allowance;
+                let arrived_at = self.transfer_times.get_last_arrival_time(source);
+                !has_session_ended
+                    && now < request.sent_at.max(arrived_at.unwrap_or_default()) + timeout
+                    && now < request.sent_at + EXTENSION_FACTOR * timeout
+            });
+            if (deadline + extension <= now && !may_be_in_transit) || is_source_lost {
                 failed_sources.extend(request.sources.drain(..).take(request.holder_count));
                 request.failure_count = request.failure_count.saturating_add(1);
             }

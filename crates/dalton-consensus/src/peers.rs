@@ -232,6 +232,11 @@ impl Peers {
             >= validators.get_witness_stake()
     }
 
+    /// Returns whether `indexes`, which are distinct, include an honest validator.
+    pub fn has_witness_stake(&self, indexes: impl Iterator<Item = ValidatorIndex>) -> bool {
+        self.context.validators.sum_stake(indexes) >= self.context.validators.get_witness_stake()
+    }
+
     /// Returns the longest queue delay that a majority of all stake claims. With a lower threshold,
     /// the Byzantine validators and one slow honest one could throttle every other.
     pub fn find_majority_queue_delay(&self, own_delay: Duration) -> Duration {

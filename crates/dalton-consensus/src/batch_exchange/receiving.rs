@@ -93,7 +93,7 @@ impl BatchExchange {
         batch: Arc<Batch>,
         received_at: MonotonicTime,
     ) -> BatchArrival {
-        self.fetcher.outstanding.record_arrival(batch.id, sender);
+        self.fetcher.record_arrival(env.now.monotonic, sender, batch.id, &env.peers);
         if !self.fetcher.is_requested(&batch.id) {
             return self.discard_batch(env, chain, sender, &batch);
         }

@@ -35,7 +35,7 @@ fn measure_megabytes_per_s(get_lie_time: impl Fn(&Request) -> MonotonicTime) -> 
         let now = MonotonicTime(now_ms * 1_000_000);
         let next_step_at = now + Duration::from_millis(STEP_MS as u64);
         for (_, source, id) in answers.extract_if(.., |(at, _, _)| *at <= next_step_at) {
-            fetcher.outstanding.record_arrival(id, source);
+            fetcher.record_arrival(now, source, id, &peers);
             fetcher.handle_answer(now, source, &id, &mut peers);
             total_bytes += u64::from(missing.remove(&id)) * u64::from(BATCH_BYTES);
         }
@@ -131,7 +131,7 @@ fn fetch_over_slow_link(bytes_per_ms: u64) -> (u64, u64, u64) {
     for now_ms in 0.. {
         let now = MonotonicTime(now_ms * 1_000_000);
         while let Some((_, source, id)) = link.pop_front_if(|(due_ms, _, _)| *due_ms <= now_ms) {
-            fetcher.outstanding.record_arrival(id, source);
+            fetcher.record_arrival(now, source, id, &peers);
             fetcher.handle_answer(now, source, &id, &mut peers);
             missing.retain(|other| *other != id);
         }
@@ -248,12 +248,19 @@ impl Fixture {
 
     /// Returns the requests that are sent at `now_ms` if `ids` are missing.
     fn request_batches(&mut self, now_ms: u64, ids: &[BatchId]) -> Vec<(ValidatorIndex, BatchId)> {
-        let (time_votes, mut outbox) = (TimeVoteSet::pack([]), Outbox::default());
-        let block =
-            MissingBatches { height: Height(1), time_votes: &time_votes, ids: ids.to_vec() };
+        self.request_blocks(now_ms, [ids].into_iter())
+    }
+
+    /// As [`Self::request_batches`], with the missing ids of several blocks.
+    fn request_blocks<'a>(
+        &mut self,
+        now_ms: u64,
+        blocks: impl Iterator<Item = &'a [BatchId]>,
+    ) -> Vec<(ValidatorIndex, BatchId)> {
+        let (time_votes, mut outbox) = (&TimeVoteSet::pack([]), Outbox::default());
         self.fetcher.request_batches(
             MonotonicTime(now_ms * 1_000_000),
-            [block].into_iter(),
+            blocks.map(|ids| MissingBatches { height: Height(1), time_votes, ids: ids.to_vec() }),
             None,
             self.mode,
             &mut self.peers,
@@ -349,5 +356,69 @@ fn a_source_has_longer_only_while_no_commit_waits_for_the_batch() {
             !fixture.request_batches(now_ms, &ids).is_empty()
         });
         assert_eq!(retry_ms, Some(expected_ms));
+    }
+}
+
+/// Returns how long 24 blocks of one batch take over two links of `bytes_per_ms`, as a multiple of
+/// their transfer time. The batches alternate between `sizes_bytes`.
+fn measure_fetch_overhead(bytes_per_ms: u64, sizes_bytes: [u32; 2]) -> f64 {
+    let mut fixture = Fixture { mode: FetchMode::Hedged, ..Fixture::new() };
+    fixture.peers.record_disconnection(ValidatorIndex(2));
+    let mut ids: Vec<_> =
+        (0..24).map(|index| create_batch_id(index, sizes_bytes[index as usize % 2])).collect();
+    let get_transfer_ms = |id: &BatchId| u64::from(id.size_bytes) / bytes_per_ms;
+    let transfer_ms = ids.iter().map(get_transfer_ms).sum::<u64>() / 2;
+    let (mut now_ms, mut busy_until_ms, mut answers) = (0, [0; 2], Vec::new());
+    while !ids.is_empty() && now_ms < 10 * transfer_ms {
+        for (source, id) in fixture.request_blocks(now_ms, ids.chunks(1)) {
+            let arrival_ms = &mut busy_until_ms[source.to_usize()];
+            *arrival_ms = (now_ms + 10).max(*arrival_ms) + get_transfer_ms(&id);
+            answers.push((*arrival_ms, source, id));
+        }
+        now_ms += STEP_MS as u64;
+        let now = MonotonicTime(now_ms * 1_000_000);
+        for (_, source, id) in answers.extract_if(.., |(arrival_ms, ..)| *arrival_ms <= now_ms) {
+            fixture.fetcher.record_arrival(now, source, id, &fixture.peers);
+            fixture.fetcher.handle_answer(now, source, &id, &mut fixture.peers);
+            ids.retain(|missing_id| *missing_id != id);
+        }
+    }
+    now_ms as f64 / transfer_ms as f64
+}
+
+#[test]
+fn large_batches_on_slow_links_are_fetched_with_few_duplicates() {
+    // The slowest link gets the most duplicates before its first answer provides a measurement.
+    for (bytes_per_ms, max_overhead) in [(1000, 1.5), (500, 1.5), (300, 1.5), (150, 2.5)] {
+        for sizes_bytes in [[1_000_000; 2], [1_000_000, 300_000]] {
+            let overhead = measure_fetch_overhead(bytes_per_ms, sizes_bytes);
+            assert!(overhead < max_overhead, "overhead={overhead} at bytes_per_ms={bytes_per_ms}");
+        }
+    }
+}
+
+#[test]
+fn only_slow_answers_of_all_measured_sources_in_this_fetch_delay_a_retry() {
+    for (arrivals_ms, is_same_fetch, expected_timeout_ms) in [
+        (&[2000, 2000][..], true, 4150),
+        (&[2000, 2000], false, 700),
+        (&[2000], true, 700),
+        (&[100, 2000, 2000], true, 700),
+    ] {
+        let mut fixture = Fixture::new();
+        let [measured_id, id] = [0, 1].map(|flush_ms| create_batch_id(flush_ms, 1 << 20));
+        for (source, arrival_ms) in (0..).map(ValidatorIndex).zip(arrivals_ms) {
+            fixture.fetcher.transfer_times.record_request(MonotonicTime(0), measured_id, source);
+            let now = MonotonicTime(arrival_ms * 1_000_000);
+            fixture.fetcher.record_arrival(now, source, measured_id, &fixture.peers);
+        }
+        if !is_same_fetch {
+            fixture.request_batches(2000, &[]);
+        }
+        fixture.request_batches(2000, &[id]);
+        let timeout_ms = (50..9000)
+            .step_by(50)
+            .find(|delay_ms| !fixture.request_batches(2000 + delay_ms, &[id]).is_empty());
+        assert_eq!(timeout_ms, Some(expected_timeout_ms), "arrivals_ms={arrivals_ms:?}");
     }
 }
