@@ -30,4 +30,6 @@ apparently because each attempt of the search for its leader order hashes the ge
 
 **Two ceilings were raised.** `chaos-seed-170.toml` and `chaos-seed-9200231.toml` first bounded the open `median_accuracy` failure at 500 and 1,000 ms, about twice one run's
 213 and 465 ms. Once standbys refused bids, the same seeds gave 1,472 and 2,415 ms. The error depends on packet timing. With the same faults and ten consecutive seeds it was
-3 to 4,828 ms and 1 to 1,906 ms in 0.3.0, and 32 to 2,170 ms and 1 to 2,814 ms afterwards. The ceilings are now the lengths of the outages, which is less strict.
+3 to 4,828 ms and 1 to 1,906 ms in 0.3.0, and 32 to 2,170 ms and 1 to 2,814 ms afterwards. The ceilings are now 4,460 and 3,340 ms, which is less strict.
+They were meant as the lengths of the outages. An independent model reviewer showed that those are no bound, because the error includes the recovery: other seeds reach 5.2 s.
+It found no significant difference from 0.3.0 in 400 seeds. On its advice both scenarios also bound the error of cutoff blocks and the number of violations.
