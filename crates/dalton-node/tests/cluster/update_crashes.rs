@@ -413,3 +413,43 @@ async fn known_issue_a_validator_that_missed_an_addition_refuses_its_key_in_peer
     cluster.configs[3].peers.push(dalton_node::PeerConfig { public_key, address });
     try_start_node(&mut cluster, 3).unwrap();
 }
+
+/// Crashes before any write of the update's commit votes, which its parent's proof can hold too.
+fn crash_before_commit_votes(crash: Arc<Mutex<Crash>>) -> WrapValidator {
+    replace_actions(move |validator: &mut Validator| {
+        let mut crash = crash.lock();
+        std::iter::from_fn(|| validator.poll_action()).find(|action| {
+            if let Action::Commit(block) = action {
+                let BlockRecord { header, proof, .. } = &block.record;
+                crash.is_forced |= proof.descendants.last().unwrap_or(header).ends_epoch;
+            }
+            !crash.is_forced
+        })
+    })
+}
+
+/// Validators 1 to 3 are a quorum of the new set but not of the old one, and none stored the proof.
+/// Validator 0 stays down, so whether it stored the proof makes no difference.
+#[tokio::test]
+#[should_panic(expected = "the chain is halted without the removed validator")]
+async fn known_issue_a_removal_that_no_remaining_validator_stored_halts_the_chain() {
+    const RECOVERY_TIMEOUT: Duration = Duration::from_secs(5);
+    let (mut cluster, crash) = (Cluster::create(5, |_| {}), Arc::<Mutex<Crash>>::default());
+    for index in 0..4 {
+        cluster.start_node(index, Some(crash_before_commit_votes(crash.clone())));
+    }
+    cluster.commit_transfers(1).await;
+    let bond_recipient = testing::derive_key("account", 2).get_public_key();
+    let removal = RemoveValidator { index: ValidatorIndex(0), bond_recipient };
+    let client = cluster.create_client();
+    tokio::select! {
+        _ = cluster.commit_update(&client, vec![removal]) => {}
+        () = wait_until(async || crash.lock().is_forced) => {}
+    }
+    cluster.nodes.fill_with(|| None);
+
+    (1..4).for_each(|index| cluster.start_node(index, None));
+    let recovery = cluster.wait_for_status(1, |status| status.configuration_number == 1);
+    let result = tokio::time::timeout(RECOVERY_TIMEOUT, recovery).await;
+    assert!(result.is_ok(), "the chain is halted without the removed validator");
+}
