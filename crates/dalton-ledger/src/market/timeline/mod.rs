@@ -21,7 +21,7 @@ mod provisional_limits;
 mod receipts;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{RulesVersion, Timestamp};
+use dalton_types::{LoanStatus, RulesVersion, Timestamp};
 
 pub(super) use self::pending::{PendingAccounts, PendingIndex};
 pub(super) use self::provisional_limits::Correction;
@@ -122,17 +122,21 @@ impl MarketExecution<'_> {
         times_ms.into_iter().flatten().max().unwrap_or_default()
     }
 
-    /// Returns whether a round can still pay `loan` before an undecided maturity or cutoff. A
+    /// Returns whether a collection can still pay `loan` before an undecided maturity or cutoff. A
     /// repayment by transaction would take that payment from them.
     pub(super) fn must_be_collected(&self, loan: &AccruedLoan) -> bool {
         let (collection, borrower) = (&self.market.collection, loan.get_parties().1.index);
         let time_ms = self.get_last_undecided_time();
-        self.has_timeline()
-            && loan.is_overdue_before(time_ms)
-            && collection.auction_ids.contains_key(&loan.id.auction_id)
-            && (self.has_event_before(borrower, time_ms)
-                || self.pending_index.deferred.has_bid_until(&self.market, borrower, time_ms)
-                || collection.debts.find_defaulter(borrower, 0).is_some())
+        if !self.has_timeline() || !loan.is_overdue_before(time_ms) {
+            return false;
+        }
+        if self.market.get_loan_rules(loan.id.auction_id) == RulesVersion::V1 {
+            // After its default, only a transaction can repay such a loan.
+            return loan.record.status == LoanStatus::Active;
+        }
+        self.has_event_before(borrower, time_ms)
+            || self.pending_index.deferred.has_bid_until(&self.market, borrower, time_ms)
+            || collection.debts.find_defaulter(borrower, 0).is_some()
     }
 
     /// Must be called in the first block of rules version 3. Earlier blocks do not record when a

@@ -266,6 +266,55 @@ fn collection_waits_for_a_postponed_version_1_receipt() {
     }
 }
 
+/// Account 0 lends in the older loan, owes as much 100 ms later, and borrows after another 200 ms.
+/// No collection follows the default of the older loan, so it must then accept a repayment.
+#[test]
+fn postponed_version_1_loan_rejects_a_repayment_while_a_later_cutoff_waits() {
+    let [creditor, auctioneer, ..] = MEMBERS;
+    for is_defaulted in [false, true] {
+        let mut harness = Harness::with_rules(RulesVersion::V1);
+        harness.set_credit_limit(2, 1000);
+        let terms @ AuctionTerms { maturity_ms, .. } = harness.create_lending_terms();
+        let auction_id = harness.create_auction(terms);
+        harness.queue_bid(auction_id, 2, 0, 1000, 0);
+        harness.close_auction(auction_id);
+        harness.settle_auction(auction_id);
+        harness.fixture.rules_version = RulesVersion::CURRENT;
+
+        let debts = [Debt { delay_ms: 100, ..create_debt(AUCTIONEER, creditor, 1000) }];
+        let mut scenario = Scenario::from_harness(harness, maturity_ms, &debts, [0; 5]);
+        let loan_id = LoanId { auction_id, index: 0 };
+        scenario.loan_ids.push(loan_id);
+        let later_id =
+            scenario.create_financing(AUCTIONEER, 5, LowestRateFirst, maturity_ms.add_ms(300));
+        let earlier_id = if is_defaulted {
+            scenario.harness.commit_operation(2, create_transfer(TREASURY, 1));
+            scenario.create_financing(AUCTIONEER, 1000, LowestRateFirst, maturity_ms)
+        } else {
+            let terms = scenario.create_terms(LowestRateFirst, maturity_ms);
+            let id = scenario.create_auction(auctioneer, terms);
+            scenario.harness.queue_bid(id, 2, 0, 1, 0);
+            id
+        };
+        scenario.harness.queue_operation(AUCTIONEER, create_transfer(TREASURY, 1_000_000));
+        scenario.commit_blocks(1);
+        scenario.commit_maturity();
+        scenario.harness.commit_at(maturity_ms.add_ms(300));
+        scenario.harness.queue_operation(TREASURY, create_transfer(2, 1000));
+        let repayment = Operation::RepayLoan { loan_id, principal_cents: None };
+        scenario.harness.queue_operation(2, repayment);
+        let results = scenario.harness.commit_after(1);
+        scenario.harness.settle_auction(earlier_id);
+        scenario.harness.commit_after(1000);
+        scenario.commit_blocks(10);
+        assert_eq!(scenario.count_defaults(), usize::from(is_defaulted));
+        assert_eq!(results, [Applied, if is_defaulted { Applied } else { LoanInCollection }]);
+        assert_eq!(scenario.list_statuses(), [Repaid; 2]);
+        assert_eq!(scenario.harness.settle_auction(later_id).total_awarded_cents, 5);
+        scenario.check_replay();
+    }
+}
+
 /// The escrow that the auction returns pays the arrears, which pay the later loan.
 #[test]
 fn delay_of_a_defaulters_auction_does_not_default_its_lender() {
