@@ -2,12 +2,15 @@
 //!
 //! The schedule has one entry per auction. A block that reaches no entry reads only the first.
 
+use std::ops::Bound;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
     AuctionId, LedgerEvent, LoanId, LoanStatus, MAX_OPENING_TIMEOUT_MS, RulesVersion, Timestamp,
 };
 
 use super::loans::AccruedLoan;
+use super::timeline::PendingAccounts;
 use super::{Market, MarketExecution};
 use crate::balances::Balances;
 
@@ -39,6 +42,18 @@ impl Market {
         }
     }
 
+    /// Returns whether a round before `time_ms` is unfinished, or an auction that later rules created
+    /// or delayed. Otherwise only rules version 1 apply, which have no roll-over.
+    fn has_ordered_event_before(&self, time_ms: Timestamp) -> bool {
+        let mut auctions = self.queue.iter().map(|closed| &self.auctions[&closed.id]);
+        self.find_round_time(Timestamp(0)).is_some_and(|round_ms| round_ms < time_ms)
+            || auctions.any(|auction| {
+                auction.summary.cutoff_ms < time_ms
+                    && (auction.has_rules_version_2
+                        || self.timeline.limits.has_corrections(auction.summary.id))
+            })
+    }
+
     fn drop_loan(&mut self, loan: &AccruedLoan) {
         self.loans.remove_loan(loan);
         self.release_slots(loan.terms.auctioneer.key, 1);
@@ -60,24 +75,47 @@ impl MarketExecution<'_> {
 
     /// Stops at the first auction whose rules are later than `max_version`. A visit under rules
     /// version 1 waits for the rounds of earlier maturities, which may pay its borrowers.
+    ///
+    /// A loan that waits for its borrower keeps its entry, which blocks all later maturities. Only the
+    /// entries of earlier maturities pass it, because its borrower can depend on their retries.
     fn visit_due_loans(
         &mut self,
         max_version: RulesVersion,
         visit_count: &mut usize,
         balances: &mut Balances<'_>,
     ) {
+        let (mut start, mut blocking_ms) = (Bound::Unbounded, None);
         while *visit_count < LOANS_PER_BLOCK {
-            let first = self.market.loans.schedule.get_min().copied();
+            let first = self.market.loans.schedule.range((start, Bound::Unbounded)).next();
+            let first = first.map(|(&key, &pass)| (key, pass));
             let Some((key, pass)) = first.filter(|(key, _)| key.0 <= self.time_ms) else { return };
             let rules_version = self.market.get_loan_rules(key.1);
+            if let Some(blocking_ms) = blocking_ms {
+                let terms = self.market.loans.get_terms(key.1);
+                let is_earlier = terms.is_some_and(|terms| terms.maturity_ms < blocking_ms);
+                if rules_version != RulesVersion::V1 || !is_earlier {
+                    start = Bound::Excluded(key);
+                    continue;
+                }
+            }
             if rules_version > max_version
-                || (rules_version == RulesVersion::V1 && self.market.has_round_before(key.0))
+                || (rules_version == RulesVersion::V1
+                    && self.market.has_round_before(blocking_ms.unwrap_or(key.0)))
             {
                 return;
             }
-            *visit_count += 1;
             let next = LoanId { auction_id: key.1, index: pass.next_index };
-            if let Some(loan) = self.market.loans.find_next_loan(next, self.time_ms) {
+            let loan = self.market.loans.find_next_loan(next, self.time_ms);
+            if let Some(loan) = &loan
+                && rules_version == RulesVersion::V1
+                && key.0 == loan.terms.maturity_ms
+                && self.must_wait_for_borrower(loan, balances)
+            {
+                blocking_ms = Some(key.0);
+                continue;
+            }
+            *visit_count += 1;
+            if let Some(loan) = loan {
                 let due_ms = self.visit_loan(loan, balances);
                 let next_due_ms = pass.next_due_ms.into_iter().chain(due_ms).min();
                 let pass = Pass { next_index: loan.id.index + 1, next_due_ms };
@@ -88,6 +126,20 @@ impl MarketExecution<'_> {
                 schedule.extend(pass.next_due_ms.map(|due_ms| ((due_ms, key.1), Pass::default())));
             }
         }
+    }
+
+    /// Returns whether an unfinished event before the maturity of `loan`, which has rules version 1,
+    /// can decide its collection or need the same funds. No such event waits for `loan`.
+    fn must_wait_for_borrower(&self, loan: &AccruedLoan, balances: &mut Balances<'_>) -> bool {
+        if !self.has_timeline() || loan.record.status != LoanStatus::Active {
+            return false;
+        }
+        let (borrower, maturity_ms) = (loan.get_parties().1.index, loan.terms.maturity_ms);
+        let cash_cents =
+            balances.get_balance_mut(borrower).saturating_sub(self.get_deferred_cents(borrower));
+        (cash_cents < loan.get_due_cents() || self.may_owe_before(borrower, maturity_ms))
+            && PendingAccounts::new(self, maturity_ms).is_pending(self, borrower)
+            && self.market.has_ordered_event_before(maturity_ms)
     }
 
     /// Returns when the loan is next due, or `None` if it was dropped.

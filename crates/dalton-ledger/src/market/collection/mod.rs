@@ -214,6 +214,14 @@ impl MarketExecution<'_> {
             self.market.collection.record_balances(balances.iter_changes());
         }
         let blocking_ms = self.find_pending_version_1_visit();
+        // A blocked pass cannot end, and the visit that blocks it can wait for a postponed round.
+        if self.has_timeline()
+            && self.market.collection.round.is_none()
+            && blocking_ms.is_some_and(|time_ms| !self.market.has_round_before(time_ms))
+            && std::mem::take(&mut self.market.collection.needs_retry)
+        {
+            self.market.collection.next_maturity_ms = Timestamp(0);
+        }
         let mut step_count = 0;
         while step_count < COLLECTION_STEPS_PER_BLOCK
             && let Some(mut round) =

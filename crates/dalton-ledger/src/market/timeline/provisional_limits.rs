@@ -52,6 +52,11 @@ impl ProvisionalLimits {
         self.waiting_keys.contains_key(&key)
     }
 
+    /// Returns whether the queued auction waits or has waited for pending accounts.
+    pub fn has_corrections(&self, id: AuctionId) -> bool {
+        self.corrections.contains_key(&id)
+    }
+
     /// Returns the last cutoff whose limits can still change.
     pub fn find_last_cutoff(&self) -> Option<Timestamp> {
         self.waiting_keys.get_max().map(|(key, ())| key.0)

@@ -6,6 +6,7 @@ mod histories;
 mod ordering;
 mod postponement;
 mod reference_model;
+mod version_1_order;
 
 use dalton_types::TransactionResult::*;
 use dalton_types::*;

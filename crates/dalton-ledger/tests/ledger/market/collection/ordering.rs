@@ -8,7 +8,12 @@ use super::*;
 
 impl Scenario {
     /// Creates an auction without bids, which returns `cents` of the member's balance at its end.
-    fn create_escrow(&mut self, member: usize, cents: u64, cutoff_ms: Timestamp) -> AuctionId {
+    pub(super) fn create_escrow(
+        &mut self,
+        member: usize,
+        cents: u64,
+        cutoff_ms: Timestamp,
+    ) -> AuctionId {
         let limits = vec![CreditLimit { bidder: get_key(TREASURY), limit_cents: 1 }];
         self.harness.queue_operation(member, Operation::SetCreditLimits { bidder_list: 0, limits });
         let mut terms = self.create_terms(HighestRateFirst, cutoff_ms);
