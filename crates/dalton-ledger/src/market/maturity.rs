@@ -116,6 +116,9 @@ impl MarketExecution<'_> {
             }
             *visit_count += 1;
             if let Some(loan) = loan {
+                if rules_version == RulesVersion::V1 && loan.record.status == LoanStatus::Active {
+                    *visit_count += self.market.count_correction_steps(loan.terms.maturity_ms);
+                }
                 let due_ms = self.visit_loan(loan, balances);
                 let next_due_ms = pass.next_due_ms.into_iter().chain(due_ms).min();
                 let pass = Pass { next_index: loan.id.index + 1, next_due_ms };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use dalton_ledger::{COLLECTION_STEPS_PER_BLOCK, SETTLED_BIDDERS_PER_BLOCK};
+use dalton_ledger::{COLLECTION_STEPS_PER_BLOCK, LOANS_PER_BLOCK, SETTLED_BIDDERS_PER_BLOCK};
 use dalton_types::*;
 
 use super::harness::*;
@@ -67,4 +67,34 @@ fn corrections_use_the_budgets_and_a_borrowing_auctioneer_needs_one_per_block() 
         max_payment_count = payment_count.max(max_payment_count);
     }
     assert_eq!(max_payment_count, COLLECTION_STEPS_PER_BLOCK.div_ceil(8 + 2));
+}
+
+#[test]
+fn corrections_for_version_1_loans_use_the_visit_budget() {
+    let mut harness = Harness::with_rules(RulesVersion::V1);
+    let other = harness.register_auctioneer();
+    let lenders = harness.register_accounts(LOANS_PER_BLOCK / 2, Roles::default());
+    lenders.clone().for_each(|lender| harness.queue_operation(1, create_transfer(lender, 1)));
+    let mut terms = harness.create_terms();
+    terms.clearing.lot_cents = 1;
+    let id = harness.create_auction(terms);
+    lenders.for_each(|lender| harness.queue_bid(id, lender, 0, 1, 0));
+    harness.close_auction(id);
+    assert_eq!(harness.settle_auction(id).award_count as usize, LOANS_PER_BLOCK / 2);
+    harness.fixture.rules_version = RulesVersion::CURRENT;
+
+    let mut later_terms = AuctionTerms { maturity_ms: terms.maturity_ms.add_ms(DAY_MS), ..terms };
+    later_terms.clearing.cutoff_ms = terms.maturity_ms.add_ms(100);
+    let later_ids =
+        [(); WAITING_AUCTION_COUNT].map(|()| harness.create_auction_as(other, later_terms));
+    later_ids.iter().for_each(|&id| harness.queue_bid(id, AUCTIONEER, 0, 1000, 0));
+    harness.commit_after(1);
+    harness.commit_at(later_terms.clearing.cutoff_ms);
+    let first_id = later_ids.into_iter().min().unwrap();
+    harness.settle_auction(first_id);
+    assert_eq!(harness.list_settlements(first_id)[0].limits.funds_cents, Some(1_000_000));
+    let payment_count = count_max_events_per_block(&harness, |event| {
+        matches!(event, LedgerEvent::LoanPayment { .. })
+    });
+    assert_eq!(payment_count, LOANS_PER_BLOCK.div_ceil(1 + 2));
 }
