@@ -1,12 +1,13 @@
 //! The messages that concern archives.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use dalton_types::{
-    Batch, BlockRecord, CertifiedHeader, Domain, EventCertificate, Height, PublicKey, Signable,
-    Signature, StoreId, Timestamp, ValidatorIndex,
+    Batch, BlockRecord, CertifiedHeader, Domain, EventCertificate, Height, HeightRange, PublicKey,
+    Signable, Signature, StoreId, Timestamp, ValidatorIndex,
 };
 
 use super::CommittedTransaction;
@@ -23,9 +24,11 @@ pub enum DataSelection {
     /// The [`DataPart::Record`] of the oldest block that a validator stores. Unlike its
     /// `history_start`, that can be before a gap.
     FirstRecord,
-    /// Like `Blocks`, for each block from `start_ms` until `end_ms` that an archive holds intact. It
+    /// Like `Blocks`, for each block from `start_ms` until `end_ms` that the node holds intact. It
     /// skips lost blocks, and ends with `NotRetained`.
     IntactBlocks { start_ms: Timestamp, end_ms: Timestamp },
+    /// One [`DataPart::PrunableRanges`], from a validator.
+    PrunableRanges,
 }
 
 /// A request for stored data. A validator serves it only to a registered archive.
@@ -52,6 +55,8 @@ pub enum DataPart {
     Record(Box<BlockRecord>),
     Batch(Arc<Batch>),
     Chunk(Bytes),
+    /// The blocks that the validator, and each of its peers, prunes once archives have read them.
+    PrunableRanges(BTreeMap<ValidatorIndex, HeightRange>),
 }
 
 /// One archive node's unproven account of its own state.

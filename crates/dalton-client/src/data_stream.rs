@@ -1,10 +1,11 @@
 //! Whole blocks and snapshots, as an archive node reads them from a validator or another archive.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dalton_types::{Batch, BatchId, BlockRecord, Signer};
+use dalton_types::{Batch, BatchId, BlockRecord, HeightRange, Signer, ValidatorIndex};
 
 use tokio::time::timeout;
 
@@ -83,6 +84,15 @@ impl DataStream {
     pub async fn read_chunk(&mut self) -> Result<Bytes, DataStreamError> {
         match self.read_part().await? {
             DataPart::Chunk(chunk) => Ok(chunk),
+            _ => Err(DataStreamError::UnexpectedPart),
+        }
+    }
+
+    pub async fn read_prunable_ranges(
+        &mut self,
+    ) -> Result<BTreeMap<ValidatorIndex, HeightRange>, DataStreamError> {
+        match self.read_part().await? {
+            DataPart::PrunableRanges(ranges) => Ok(ranges),
             _ => Err(DataStreamError::UnexpectedPart),
         }
     }

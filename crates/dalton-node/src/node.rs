@@ -26,7 +26,7 @@ use crate::metrics::CommitMetrics;
 use crate::opening::OpeningWorkers;
 use crate::operator_port::{MonitoredValidator, start_operator_port};
 use crate::proof_exchange::ProofExchange;
-use crate::pruning::Pruning;
+use crate::pruning::{PrunableRanges, Pruning};
 use crate::recent_blocks::RecentBlocks;
 use crate::recovery::LedgerSource;
 use crate::sealing::{SealingWorkers, load_secrets};
@@ -188,7 +188,13 @@ impl Node {
             )
         };
         let sync_inbox = SyncInbox::new(&threads);
-        let handler = peers::create_event_handler(clock.clone(), inbox.clone(), sync_inbox.clone());
+        let prunable_ranges = PrunableRanges::default();
+        let handler = peers::create_event_handler(
+            clock.clone(),
+            inbox.clone(),
+            sync_inbox.clone(),
+            prunable_ranges.clone(),
+        );
         let network = Network::start(network_config, peer_socket, handler)?;
 
         membership.start_fetcher(&mut threads)?;
@@ -206,12 +212,14 @@ impl Node {
         let recent_blocks = RecentBlocks::new(height);
         let (admission_results, admission_result_receiver) = tokio::sync::mpsc::unbounded_channel();
         let (allowance, flush_deadline) = (Allowance::default(), FlushDeadline::default());
+        let publish_range = prunable_ranges.create_publisher(identity.index, network.get_sender());
         let backend = Backend {
             identity: identity.clone(),
             configurations: membership.configurations.clone(),
             limits: config.limits.clone(),
             max_connections: connection_limits.client_count,
             origins: Default::default(),
+            prunable_ranges: prunable_ranges.clone(),
             tls: tls.clone(),
             admission: Admission::start(
                 &mut threads,
@@ -276,7 +284,13 @@ impl Node {
             )?,
             opening: OpeningWorkers::start(&mut threads, &inbox)?,
             sealing: SealingWorkers::start(&mut threads, &storage, &inbox)?,
-            pruning: Pruning::start(&mut threads, config.pruning, &context.parameters, &storage)?,
+            pruning: Pruning::start(
+                &mut threads,
+                config.pruning,
+                &context.parameters,
+                &storage,
+                publish_range,
+            )?,
             health: HealthMonitor::new(config.limits.min_free_disk_mib, height),
             membership: membership.clone(),
             sender: network.get_sender(),

@@ -9,6 +9,7 @@ use dalton_validator::{Event, PeerMessage};
 
 use crate::NodeClock;
 use crate::inbox::Inbox;
+use crate::pruning::PrunableRanges;
 use crate::sync::SyncInbox;
 use crate::throttle::LogThrottle;
 
@@ -37,6 +38,7 @@ pub fn create_event_handler(
     clock: NodeClock,
     inbox: Inbox,
     sync_inbox: SyncInbox,
+    prunable_ranges: PrunableRanges,
 ) -> impl FnMut(NetworkEvent) + Send + use<> {
     let mut throttles = vec![LogThrottle::default(); MAX_VALIDATOR_COUNT];
     move |event| match event {
@@ -47,6 +49,7 @@ pub fn create_event_handler(
             Ok(PeerMessage::Sync(message)) => {
                 sync_inbox.push_message(frame.sender, message, frame.permit)
             }
+            Ok(PeerMessage::PrunableRange(range)) => prunable_ranges.set_range(frame.sender, range),
             Ok(message) => {
                 let received_at = clock.get_reading_at(frame.received_at);
                 let event = Event::Message { sender: frame.sender, message, received_at };

@@ -1,27 +1,66 @@
 //! The thread that prunes archived blocks, and warns while the archives hold pruning back.
+//!
+//! Pruning has two phases. A block is *prunable* once it is unneeded and enough stores have
+//! confirmed its height. Archives then read it again, and it is pruned once the ranges of their
+//! confirmations include it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dalton_ledger::Ledger;
+use dalton_network::NetworkSender;
 use dalton_storage::{BlockPruner, BlockReader, SnapshotStore, Storage, StorageError};
 use dalton_types::{
     Application, ArchiveEntry, CommittedBlock, Height, HeightRange, Operation, Parameters,
-    PublicKey, Timestamp, Transaction, ValidatorStatus, find_archived_height,
+    PublicKey, Timestamp, Transaction, ValidatorIndex, ValidatorStatus, find_archived_height,
 };
+use dalton_validator::PeerMessage;
+use parking_lot::Mutex;
 
 use crate::mailbox::Mailbox;
+use crate::peers::send_message;
 use crate::threads::{ThreadGroup, ThreadPriority};
 use crate::throttle::LogThrottle;
 use crate::{NodeError, PruningConfig};
 
 /// Each advance of the pruned height costs four syncs.
 const ADVANCE_INTERVAL: Duration = Duration::from_secs(5);
+/// The range of a validator that has stopped or left is relayed for this long.
+const RANGE_LIFETIME: Duration = Duration::from_secs(30);
 /// The shortest time over which the growth of the disk's use is measured.
 const GROWTH_SAMPLE_DURATION: Duration = Duration::from_secs(600);
 const WARNING_HORIZON: Duration = Duration::from_secs(7 * 86_400);
+
+/// The last prunable range of this validator and of each peer, with the time of its arrival. An
+/// archive thus learns the range of a validator whose client port it does not reach.
+#[derive(Clone, Default)]
+pub struct PrunableRanges(Arc<Mutex<BTreeMap<ValidatorIndex, (HeightRange, Instant)>>>);
+
+type RangePublisher = Box<dyn Fn(HeightRange) + Send>;
+
+impl PrunableRanges {
+    pub fn set_range(&self, index: ValidatorIndex, range: HeightRange) {
+        self.0.lock().insert(index, (range, Instant::now()));
+    }
+
+    pub fn list_ranges(&self) -> BTreeMap<ValidatorIndex, HeightRange> {
+        (self.0.lock().iter())
+            .filter(|(_, (_, arrived_at))| arrived_at.elapsed() < RANGE_LIFETIME)
+            .map(|(&index, &(range, _))| (index, range))
+            .collect()
+    }
+
+    /// `index` is that of this validator.
+    pub fn create_publisher(&self, index: ValidatorIndex, sender: NetworkSender) -> RangePublisher {
+        let ranges = self.clone();
+        Box::new(move |range| {
+            ranges.set_range(index, range);
+            send_message(&sender, None, &PeerMessage::PrunableRange(range));
+        })
+    }
+}
 
 /// What the protocol thread samples twice a second.
 struct PruningInput {
@@ -44,6 +83,7 @@ impl Pruning {
         config: PruningConfig,
         parameters: &Parameters,
         storage: &Storage,
+        publish_range: RangePublisher,
     ) -> Result<Self, NodeError> {
         let mailbox = threads.create_mailbox::<Option<PruningInput>>();
         let pruning = Self { ranges: HashMap::new(), mailbox: mailbox.clone() };
@@ -53,6 +93,7 @@ impl Pruning {
             reader: storage.get_reader(),
             snapshots: storage.get_snapshot_store(),
             pruner: storage.create_pruner(),
+            publish_range,
             next_advance_at: Instant::now(),
             forecast: DiskForecast::default(),
         };
@@ -126,6 +167,7 @@ struct Worker {
     reader: BlockReader,
     snapshots: SnapshotStore,
     pruner: BlockPruner,
+    publish_range: RangePublisher,
     next_advance_at: Instant,
     forecast: DiskForecast,
 }
@@ -140,10 +182,14 @@ impl Worker {
         let last_height = self.reader.get_last_height();
         let gaps = self.reader.list_gaps(last_height);
         let history_start = Height(gaps.last().map_or(1, |gap| gap.end));
+        let copy_count = self.config.required_archive_count as usize;
         let archived_height =
-            confirmations.find_covered_height(self.config.required_archive_count as usize, &gaps);
+            find_archived_height(&confirmations.archives, copy_count, confirmations.now_ms);
+        let covered_height = confirmations.find_covered_height(copy_count, &gaps);
         let unneeded_height = self.find_unneeded_height(history_start, last_height)?;
-        let is_held_back = archived_height <= unneeded_height;
+        // Archives read only prunable blocks, so their ranges always lag `unneeded_height`.
+        let is_held_back =
+            archived_height <= unneeded_height || covered_height <= self.reader.get_pruned_height();
         if let Some(time_left) = self.forecast.record_sample(now, is_held_back, usable_bytes) {
             tracing::warn!(
                 %archived_height,
@@ -154,7 +200,16 @@ impl Worker {
                 time_left.as_secs_f64() / 3600.0
             );
         }
-        self.pruner.prune_blocks(archived_height.min(unneeded_height))
+        self.pruner.prune_blocks(covered_height.min(unneeded_height))?;
+        if archived_height > Height(0) {
+            let first_height = self.reader.get_pruned_height().add_blocks(1);
+            let gap = gaps.iter().find(|gap| gap.contains(&first_height.0));
+            (self.publish_range)(HeightRange {
+                first_height: gap.map_or(first_height, |gap| Height(gap.end)),
+                last_height: archived_height.min(unneeded_height),
+            });
+        }
+        Ok(())
     }
 
     /// Returns the height through which this validator and its peers need no block, or 0.

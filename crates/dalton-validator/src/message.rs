@@ -8,7 +8,7 @@ use dalton_consensus::dissemination::{StreamKind, StreamMessage};
 use dalton_consensus::{BatchReceipt, Message, Priority, Status, StoredBlock};
 use dalton_sealing::{Lane, SealingMessage};
 use dalton_sync::SyncMessage;
-use dalton_types::{Batch, BatchId, BlockRecord, Digest, Timestamp, ValidatorMask};
+use dalton_types::{Batch, BatchId, BlockRecord, Digest, HeightRange, Timestamp, ValidatorMask};
 
 use crate::CompactMessage;
 
@@ -33,6 +33,9 @@ pub enum PeerMessage {
     },
     /// The first part of the answer. The compact message follows.
     FullIds(Vec<BatchId>),
+    /// The blocks that the sender prunes once archives have read them, for the driver to relay to
+    /// archives. A validator ignores it.
+    PrunableRange(HeightRange),
 }
 
 impl From<Message> for PeerMessage {
@@ -114,7 +117,7 @@ impl PeerMessage {
             | Self::FullIdRequest { .. } => Priority::Control,
             Self::Consensus(message) => message.get_priority(),
             Self::Sealing(message) if message.get_lane() == Lane::Recovery => Priority::Control,
-            Self::Sync(_) | Self::Sealing(_) => Priority::Bulk,
+            Self::Sync(_) | Self::Sealing(_) | Self::PrunableRange(_) => Priority::Bulk,
         }
     }
 }

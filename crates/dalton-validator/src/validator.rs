@@ -297,6 +297,7 @@ impl Validator {
             PeerMessage::Sync(_)
             | PeerMessage::Compact(_)
             | PeerMessage::FullIds(_)
+            | PeerMessage::PrunableRange(_)
             | PeerMessage::FullIdRequest { .. } => {}
         }
     }

@@ -318,7 +318,9 @@ impl ArchiveServer {
                     .right_future()
             }
             DataSelection::Snapshot { height } => return self.send_snapshot(sender, height).await,
-            DataSelection::FirstRecord => return Err(QueryError::NotRetained),
+            DataSelection::FirstRecord | DataSelection::PrunableRanges => {
+                return Err(QueryError::NotRetained);
+            }
         };
         let send_block = async |block: &CommittedBlock| {
             sender.send_block(block.record.clone(), &block.batches).await

@@ -7,7 +7,9 @@ use std::time::Duration;
 use dalton_client_protocol::{
     DataPart, DataSelection, QueryError, Reply, RequestId, SignedDataRequest,
 };
-use dalton_types::{Batch, BlockRecord, Height, MAX_ARCHIVE_COUNT, SNAPSHOT_CHUNK_BYTES};
+use dalton_types::{
+    Batch, BlockRecord, Height, MAX_ARCHIVE_COUNT, SNAPSHOT_CHUNK_BYTES, Timestamp,
+};
 use tokio::time::{Instant, sleep_until};
 
 use super::Server;
@@ -68,12 +70,19 @@ impl Server {
     ) -> Result<Infallible, QueryError> {
         self.check_archive(signed).await?;
         let _slot = self.data_slots.try_acquire().map_err(|_| QueryError::Overloaded)?;
-        let sender = DataSender::new(connection, request_id);
+        let mut sender = DataSender::new(connection, request_id);
         match signed.request.selection {
             DataSelection::Blocks { first_height } => self.send_blocks(sender, first_height).await,
             DataSelection::Snapshot { height } => self.send_snapshot(sender, height).await,
             DataSelection::FirstRecord => self.send_first_record(sender).await,
-            DataSelection::IntactBlocks { .. } => Err(QueryError::NotRetained),
+            DataSelection::IntactBlocks { start_ms, end_ms } => {
+                self.send_intact_blocks(sender, start_ms, end_ms).await
+            }
+            DataSelection::PrunableRanges => {
+                let ranges = self.backend.prunable_ranges.list_ranges();
+                sender.send_part(DataPart::PrunableRanges(ranges), 0).await;
+                Err(QueryError::NotRetained)
+            }
         }
     }
 
@@ -108,6 +117,32 @@ impl Server {
             };
             sender.send_block(record, &batches).await;
             height = height.add_blocks(1);
+        }
+    }
+
+    async fn send_intact_blocks(
+        &self,
+        mut sender: DataSender<'_>,
+        mut start_ms: Timestamp,
+        end_ms: Timestamp,
+    ) -> Result<Infallible, QueryError> {
+        loop {
+            let read = self.blocks.read_disk(DiskLane::Archives, move |reader| {
+                // A read that meets damage turns the height into a gap, which the search skips.
+                while let Some(height) = reader.find_height_at_or_after(start_ms)? {
+                    let Some(record) = reader.read_record(height)? else { continue };
+                    if record.header.time_ms >= end_ms {
+                        break;
+                    }
+                    if let Some(batches) = reader.read_batches(height, |_| true)? {
+                        return Ok(Some((record, batches)));
+                    }
+                }
+                Ok(None)
+            });
+            let (record, batches) = read.await?.ok_or(QueryError::NotRetained)?;
+            start_ms = record.header.time_ms.add_ms(1);
+            sender.send_block(record, &batches).await;
         }
     }
 

@@ -46,6 +46,7 @@ pub struct Backend {
     pub limits: Limits,
     pub max_connections: usize,
     pub origins: Origins,
+    pub prunable_ranges: crate::pruning::PrunableRanges,
     pub tls: Option<TlsAcceptor>,
     pub admission: Admission,
     pub inbox: Inbox,
