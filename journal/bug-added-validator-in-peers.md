@@ -1,4 +1,4 @@
-# A validator that missed an addition refuses that key in `peers` (open)
+# A validator that missed an addition refused that key in `peers`
 
 **Found by** an independent model tester, who followed the runbook's step for a lost quorum.
 
@@ -6,6 +6,9 @@
 
 **Cause.** `peers` is checked against the stored configuration proofs, which end before the missed update.
 
-**Not fixed.** Ignoring unknown keys would hide a mistyped one. No other fix was tried. Without that entry the validator starts and votes.
+**Fix.** The start asks its peers for the missing proofs, as it already did for an unknown own key, and then checks `peers` again.
+Ignoring unknown keys was rejected, because it would hide a mistyped one.
 
-**Test.** `known_issue_a_validator_that_missed_an_addition_refuses_its_key_in_peers`.
+**Cost.** A start with a mistyped key takes 5 s to fail. The start also fails while no validator that knows the addition is running.
+
+**Test.** `a_validator_that_missed_an_addition_accepts_its_key_in_peers`.

@@ -11,6 +11,7 @@ use dalton_validator::DisseminationConfig;
 use serde::{Deserialize, Serialize};
 
 use crate::SourceClockEmulation;
+use crate::membership::find_last_index;
 
 pub const DEFAULT_PEER_PORT: u16 = 7100;
 pub const DEFAULT_CLIENT_PORT: u16 = 7200;
@@ -26,7 +27,8 @@ pub enum ConfigError {
     #[error("config key {name} is {value}; it must be from {minimum} to {maximum}")]
     OutOfRange { name: &'static str, value: f64, minimum: f64, maximum: f64 },
     #[error(
-        "config key peers lists {0}, which is not the public key of a genesis validator or a later one"
+        "config key peers lists {0}, which is not the public key of a genesis validator or a later one \
+         that a running validator knows"
     )]
     UnknownPeer(PublicKey),
     #[error("config key peers lists public key {0} more than once")]
@@ -221,6 +223,14 @@ impl NodeConfig {
         create_file(path, &text)
     }
 
+    /// Fails if no configuration of `chain` has a key of `peers`, which may be mistyped.
+    pub(crate) fn check_peer_keys(&self, chain: &ConfigurationChain) -> Result<(), ConfigError> {
+        match self.peers.iter().find(|peer| find_last_index(chain, &peer.public_key).is_none()) {
+            Some(peer) => Err(ConfigError::UnknownPeer(peer.public_key)),
+            None => Ok(()),
+        }
+    }
+
     /// Returns one address per index of the latest configuration.
     pub(crate) fn list_peer_addresses(
         &self,
@@ -231,13 +241,12 @@ impl NodeConfig {
             (&chain.get_contexts()[0].validators, &chain.get_latest().validators);
         let mut addresses = vec![Vec::new(); validators.get_count()];
         for (position, PeerConfig { public_key, address }) in self.peers.iter().enumerate() {
-            let mut contexts = chain.get_contexts().iter().rev();
-            let index = contexts.find_map(|context| context.validators.find_index(public_key));
-            let index = index.ok_or(ConfigError::UnknownPeer(*public_key))?;
             if self.peers[..position].iter().any(|peer| peer.public_key == *public_key) {
                 return Err(ConfigError::DuplicatePeer(*public_key));
             }
-            addresses[index.to_usize()].push(address.clone());
+            if let Some(index) = find_last_index(chain, public_key) {
+                addresses[index.to_usize()].push(address.clone());
+            }
         }
         addresses[own_index.to_usize()] = vec![self.peer_listen_address.to_string()];
         let require_address = |(index, mut addresses): (ValidatorIndex, Vec<String>)| {

@@ -24,7 +24,7 @@ use crate::error::describe_system_error;
 use crate::peers::send_message;
 use crate::proof_exchange::ProofExchange;
 use crate::threads::{ThreadGroup, ThreadPriority};
-use crate::{NodeConfig, NodeError};
+use crate::{ConfigError, NodeConfig, NodeError};
 
 /// Without a commit for this long, the validator asks for newer proofs.
 const STALL_THRESHOLD: Duration = Duration::from_secs(2);
@@ -110,15 +110,14 @@ impl Membership {
         let stored_number = configurations.get_latest().configuration_number;
         let resolve_links = || {
             let (chain, key_file) = (configurations.get_chain(), config.key_file.clone());
-            let find_index =
-                |context: &Arc<ChainContext>| context.validators.find_index(&public_key);
             let number = chain.get_latest().configuration_number;
-            let Some(index) = find_index(chain.get_latest()) else {
-                return Err(match chain.get_contexts().iter().rev().find_map(find_index) {
+            let Some(index) = chain.get_latest().validators.find_index(&public_key) else {
+                return Err(match find_last_index(&chain, &public_key) {
                     Some(index) => describe_retirement(chain.get_latest(), index),
                     None => NodeError::NotValidator { key_file, public_key, number },
                 });
             };
+            config.check_peer_keys(&chain)?;
             Ok((index, chain.get_latest().clone(), config.list_peer_addresses(&chain, index)?))
         };
         let stored_links = resolve_links().ok().filter(|_| !needs_latest);
@@ -138,9 +137,10 @@ impl Membership {
         let (index, linked_context, peer_addresses) = links.or_else(|error| {
             let chain = configurations.get_chain();
             let result = match (&error, exchange) {
-                (NodeError::NotValidator { .. }, Some(exchange)) => {
-                    exchange.fetch_proofs(&configurations)
-                }
+                (
+                    NodeError::NotValidator { .. } | NodeError::Config(ConfigError::UnknownPeer(_)),
+                    Some(exchange),
+                ) => exchange.fetch_proofs(&configurations),
                 // A proof that an endpoint has supplied has another holder.
                 (NodeError::KeyReplaced { .. } | NodeError::Removed { .. }, Some(exchange))
                     if chain.get_latest().configuration_number == stored_number =>
@@ -321,6 +321,14 @@ impl Membership {
         }
         Ok(())
     }
+}
+
+/// Returns the index of `public_key` in the latest configuration that has it.
+pub fn find_last_index(
+    chain: &ConfigurationChain,
+    public_key: &PublicKey,
+) -> Option<ValidatorIndex> {
+    chain.get_contexts().iter().rev().find_map(|context| context.validators.find_index(public_key))
 }
 
 /// Returns a context for peer links alone, or `None` if an index is vacant or a key is in use.

@@ -1,8 +1,9 @@
-//! Exchanging configuration proofs over the peer links, for a key that cannot start a validator.
+//! Exchanging configuration proofs over the peer links, for a validator that cannot start yet.
 //!
 //! A retired key's directory can hold the only proof of its retirement. The block has committed,
 //! but the others may have no quorum with which to commit it again, so the key hands the proof
-//! over. A new key's directory can lack the proof of the rotation, so the key asks for it.
+//! over. A new key's directory can lack the proof of the rotation, so the key asks for it. So does
+//! a validator whose `peers` has the key of an addition that it missed.
 
 use std::net::UdpSocket;
 use std::sync::{Arc, mpsc};
@@ -54,14 +55,19 @@ impl ProofExchange<'_> {
         Ok(())
     }
 
-    /// Connects as the data directory's validator, and fetches proofs until one lists the key.
+    /// Fetches proofs until they have this validator's key and those of `peers`. An unknown key
+    /// connects as the data directory's validator.
     pub fn fetch_proofs(&self, configurations: &SharedConfigurations) -> Result<(), NodeError> {
         let (chain, public_key) = (configurations.get_chain(), self.private_key.get_public_key());
-        let Some(index) = read_validator_index(&self.config.data_directory) else { return Ok(()) };
+        let index = chain.get_latest().validators.find_index(&public_key);
+        let Some(index) = index.or_else(|| read_validator_index(&self.config.data_directory))
+        else {
+            return Ok(());
+        };
         let Some(context) = replace_keys(chain.get_latest(), [(index, public_key)]) else {
             return Ok(());
         };
-        tracing::info!(%index, "the key is unknown; asking the peers for the proof of a rotation");
+        tracing::info!(%index, "a key is unknown; asking the peers for configuration proofs");
         let addresses = self.config.list_peer_addresses(&chain, index)?;
         let (network, events) = self.start_network(Arc::new(context), addresses)?;
         let get_number = || configurations.get_latest().configuration_number;
@@ -82,7 +88,10 @@ impl ProofExchange<'_> {
                 }
                 _ => continue,
             };
-            if configurations.get_latest().validators.find_index(&public_key).is_some() {
+            let chain = configurations.get_chain();
+            if chain.get_latest().validators.find_index(&public_key).is_some()
+                && self.config.check_peer_keys(&chain).is_ok()
+            {
                 break;
             }
             let request = SyncRequest::Configurations { configuration_number: get_number() };

@@ -401,17 +401,22 @@ async fn known_issue_a_validator_that_is_down_during_its_retirement_never_exits(
     assert!(matches!(error, NodeError::KeyReplaced { .. }), "{error}");
 }
 
-/// `peers` is checked against the stored proofs, which end before the missed update.
 #[tokio::test]
-#[should_panic(expected = "UnknownPeer")]
-async fn known_issue_a_validator_that_missed_an_addition_refuses_its_key_in_peers() {
+async fn a_validator_that_missed_an_addition_accepts_its_key_in_peers() {
     let mut cluster = Cluster::start(4).await;
     cluster.stop_node(3);
     cluster.add_standbys(&cluster.create_client(), 4..5).await;
     let public_key = cluster.chain.validator_keys[4].get_public_key();
     let address = cluster.configs[4].peer_listen_address.to_string();
     cluster.configs[3].peers.push(dalton_node::PeerConfig { public_key, address });
-    try_start_node(&mut cluster, 3).unwrap();
+    wait_until(async || try_start_node(&mut cluster, 3).is_ok()).await;
+    cluster.wait_for_status(3, |status| status.configuration_number == 1).await;
+
+    cluster.stop_node(3);
+    let mistyped_key = PrivateKey::generate().get_public_key();
+    cluster.configs[3].peers.last_mut().unwrap().public_key = mistyped_key;
+    let error = try_start_node(&mut cluster, 3).unwrap_err().to_string();
+    assert!(error.contains(&format!("peers lists {mistyped_key}")), "{error}");
 }
 
 /// Crashes before any write of the update's commit votes, which its parent's proof can hold too.
