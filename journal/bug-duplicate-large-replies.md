@@ -1,15 +1,21 @@
-# The Rust client requests a large reply from every validator (open)
+# The Rust client requested a large reply from every validator
 
 **Found by** an independent model tester. With seven validators and 10 Mbit/s, `auction audit` of a 5.4 MB file received 68 MB and timed out.
 
 **Cause.** `gather.rs` asks further validators every 500 ms, although a reply is arriving. The copies share the link, and the attempt
 ends before any is complete. `dispatch.rs` also closes a connection on which one frame takes 10 s.
 
-**Not fixed.** Two designs were considered, and neither was implemented:
-
 | Option | Why not |
 | --- | --- |
 | Ask no other validator while bytes arrive | A Byzantine validator that sends slowly then delays every lookup. It needs a minimum rate and demotion |
 | Keep asking, and wait for the replies in flight | The bandwidth needed still grows with the validator count |
+| Wait, and demote a sender that another overtakes | A liar that finishes just in time is never overtaken, and demotions expire |
 
-**Expected to fail:** `known_issue_a_slow_reply_is_requested_from_further_validators`. All seven validators send a reply that takes 2 s.
+**Fix.** While a frame from an asked validator grows, a lookup with a large reply asks nobody else, for up to half of `lookup_timeout`.
+After such a wait, the next large lookup starts at a validator drawn by stake, and stays with it while it is fast. So slow liars are left
+after 1.5 lookups on average, however near they are. The timeouts of a connection and of an archive's reply count silence.
+
+**Cost.** A Byzantine validator that trickles can delay a large lookup by 15 s instead of 0.5 s, until an honest one is drawn.
+
+**Tests.** `an_arriving_reply_is_requested_from_no_further_validator`, which failed before the fix, and
+`a_reply_that_never_ends_is_requested_from_another_validator`, which guards its bound.

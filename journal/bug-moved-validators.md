@@ -11,9 +11,8 @@ rejected: an old entry would then undo `--set-addresses`. A wrong address is har
 
 **Cost.** With an outdated entry, every other dial to that validator is wasted.
 
-**What remains.** Once a Rust client has read a validator's address from the ledger, it opens every further connection there. Its first
-connection uses the corrected endpoint, but streams and reconnections reach a moved validator only after `--set-addresses`.
+**Clients** had the same fault: once a Rust client had read a validator's address from the ledger, it opened every further connection there.
+After a failure there it now probes the configured endpoint, and uses it until that fails or the ledger's address changes. Alternating
+between the two was rejected, because an outdated endpoint that drops packets would delay every other reconnection by 3 s.
 
-**Test.** `validators_that_moved_without_a_quorum_are_reached_at_their_configured_addresses`.
-
-**Expected to fail**, for what remains: `known_issue_a_stream_ignores_the_endpoint_of_a_moved_validator`.
+**Test.** `validators_that_moved_without_a_quorum_are_reached_at_their_configured_addresses` and `a_stream_uses_the_endpoint_of_a_moved_validator`.

@@ -64,6 +64,11 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         self.take_limited_frame(self.limit_bytes)
     }
 
+    /// Returns the number of received bytes that no returned frame has used.
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
     async fn read_limited_frame<T: BorshDeserialize>(
         &mut self,
         limit_bytes: usize,

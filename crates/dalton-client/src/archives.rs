@@ -13,7 +13,7 @@ use rand::seq::SliceRandom;
 
 use tokio::time::{Instant, timeout};
 
-use crate::connection::{Connection, ConnectionError, write_frames};
+use crate::connection::{Connection, ConnectionError, read_until_silence, write_frames};
 use crate::link::lock_mutex;
 use crate::lookup::{Attempt, UNEXPECTED_REPLY};
 use crate::protocol::{
@@ -237,8 +237,11 @@ impl Validators {
             Connection::open(self.genesis_context.chain_id, endpoint, &self.transport).await?;
         let request = Request::Query { request_id: 0, query };
         write_frames(&mut connection.writer, &encode_frame(&request)).await?;
-        let response = timeout(REPLY_TIMEOUT, connection.reader.read_frame()).await;
-        let response = response.map_err(|_| ConnectionError::TimedOut(REPLY_TIMEOUT))??;
+        let total_timeout = self.transfer_timeout.max(REPLY_TIMEOUT);
+        let response = read_until_silence(&mut connection.reader, REPLY_TIMEOUT, || ());
+        let response = timeout(total_timeout, response).await;
+        let response = response.map_err(|_| ConnectionError::TimedOut(total_timeout))??;
+        let response = response.ok_or(ConnectionError::TimedOut(REPLY_TIMEOUT))?;
         self.configurations.follow_response(endpoint, &self.transport, &response).await?;
         match response {
             Response::Reply { reply, .. } => Ok(reply),

@@ -14,8 +14,8 @@ use crate::{Endpoint, Fanout};
 pub struct ClientConfig {
     /// The order decides between validators at about the same distance, and the first gets a copy
     /// of every bid. They must hold more than `f` stake, and should include every genesis
-    /// validator. An address on the ledger replaces the one given here, and validators that were
-    /// added later need none.
+    /// validator. An address on the ledger is preferred to the one given here, and validators
+    /// that were added later need none.
     pub endpoints: Vec<Endpoint>,
     /// If not empty, lookups of history ask only these archive nodes, each a `HOST:PORT`, and need
     /// no `endpoints`. They fail for blocks that are not archived yet.

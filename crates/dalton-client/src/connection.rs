@@ -10,11 +10,15 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Endpoint;
-use crate::protocol::{FrameReader, Hello, MAX_RESPONSE_BYTES, ProtocolError, encode_frame};
+use crate::protocol::{
+    FrameReader, Hello, MAX_RESPONSE_BYTES, ProtocolError, Response, encode_frame,
+};
 use crate::tls::ClientTls;
 use crate::verifier::VerifyError;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How often an incomplete frame is checked for growth.
+const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const DELAY_CHUNK_BYTES: usize = 64 << 10;
 const MAX_DELAYED_CHUNKS: usize = 4096;
 
@@ -67,6 +71,26 @@ pub(crate) async fn write_frames(
 pub(crate) async fn read_hello(reader: &mut Reader, hello: &Hello) -> Result<(), ConnectionError> {
     let result = timeout(CONNECT_TIMEOUT, reader.read_hello(hello)).await;
     Ok(result.map_err(|_| ConnectionError::TimedOut(CONNECT_TIMEOUT))??)
+}
+
+/// Returns the next frame, or `None` after `silence_timeout` without a byte.
+pub(crate) async fn read_until_silence(
+    reader: &mut Reader,
+    silence_timeout: Duration,
+    handle_growth: impl Fn(),
+) -> Result<Option<Response>, ConnectionError> {
+    let mut silent_since = Instant::now();
+    while silent_since.elapsed() < silence_timeout {
+        let buffered_bytes = reader.get_buffered_bytes();
+        if let Ok(response) = timeout(PROGRESS_POLL_INTERVAL, reader.read_frame()).await {
+            return Ok(Some(response?));
+        }
+        if reader.get_buffered_bytes() > buffered_bytes {
+            silent_since = Instant::now();
+            handle_growth();
+        }
+    }
+    Ok(None)
 }
 
 pub(crate) struct Connection {

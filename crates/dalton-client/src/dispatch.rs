@@ -8,7 +8,9 @@ use dalton_types::{CERTIFICATE_VERSION, TransactionCertificate, ValidatorIndex, 
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::connection::{Connection, ConnectionError, Reader, Writer, read_hello, write_frames};
+use crate::connection::{
+    Connection, ConnectionError, Reader, Writer, read_hello, read_until_silence, write_frames,
+};
 use crate::link::{Link, PROBE_REQUEST_ID};
 use crate::protocol::submitter::{DisconnectCause, get_commit_age};
 use crate::protocol::{Hello, Reply, Response};
@@ -41,10 +43,11 @@ pub(crate) async fn run_links(tracker: Arc<Tracker>) {
 
 async fn run_link(tracker: Arc<Tracker>, validator: ValidatorIndex) {
     let link = tracker.validators.get_link(validator);
-    let mut failure_count = 0;
+    let (mut failure_count, mut address_probes) = (0, JoinSet::new());
     link.demand.notified().await;
     loop {
         let (started_at, mut cause) = (Instant::now(), DisconnectCause::Unreachable);
+        let endpoint = tracker.validators.find_endpoint(link);
         let Err(error) = run_connection(&tracker, link, &mut cause).await;
         tracing::debug!(%validator, %error, "connection ended");
         match error {
@@ -63,6 +66,9 @@ async fn run_link(tracker: Arc<Tracker>, validator: ValidatorIndex) {
         if cause == DisconnectCause::Idle {
             link.demand.notified().await;
             continue;
+        }
+        if let Ok(endpoint) = endpoint {
+            tracker.validators.handle_failed_endpoint(endpoint, &mut address_probes);
         }
         sleep(compute_backoff(MIN_RECONNECT_DELAY, failure_count, MAX_RECONNECT_DELAY)).await;
         failure_count = failure_count.saturating_add(1);
@@ -181,8 +187,9 @@ async fn wait_for_response(
     reader: &mut Reader,
     last_use: &mut (u64, Instant),
 ) -> Result<Response, ConnectionError> {
-    let mut response = timeout(KEEPALIVE_INTERVAL, reader.read_frame()).await;
-    if response.is_err() {
+    let mut response =
+        read_until_silence(reader, KEEPALIVE_INTERVAL, || link.record_frame_growth()).await?;
+    if response.is_none() {
         if last_use.0 != link.get_request_count() {
             *last_use = (link.get_request_count(), Instant::now());
         } else if last_use.1.elapsed() >= IDLE_TIMEOUT {
@@ -192,9 +199,10 @@ async fn wait_for_response(
             }
         }
         link.queue_probe(false);
-        response = timeout(KEEPALIVE_INTERVAL, reader.read_frame()).await;
+        response =
+            read_until_silence(reader, KEEPALIVE_INTERVAL, || link.record_frame_growth()).await?;
     }
-    let response = response.map_err(|_| ConnectionError::TimedOut(2 * KEEPALIVE_INTERVAL))??;
+    let response = response.ok_or(ConnectionError::TimedOut(2 * KEEPALIVE_INTERVAL))?;
     record_frame(tracker, link, None);
     Ok(response)
 }

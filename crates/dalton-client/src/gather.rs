@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_types::{ValidatorIndex, ValidatorMask};
+use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::LookupError;
 use crate::archives::ArchiveAnswer;
-use crate::link::Link;
+use crate::link::{Link, lock_mutex};
 use crate::protocol::submitter::Health;
 use crate::protocol::{ARCHIVE_INDEX, Query, QueryError, Reply};
 use crate::validators::Validators;
@@ -66,6 +67,8 @@ impl Validators {
         let [mut asked, mut answered, mut not_retained, mut not_reached] =
             [ValidatorMask::EMPTY; 4];
         let mut final_deadline = None;
+        let bulk_source = lock_mutex(&self.bulk_source).filter(|_| has_large_reply(query));
+        let (started_at, mut sources) = (Instant::now(), ValidatorMask::EMPTY);
         let spawn_query = |replies: &mut JoinSet<_>, index| {
             let validators = self.clone();
             replies.spawn(
@@ -73,7 +76,9 @@ impl Validators {
             );
         };
         let mut query_next = |replies: &mut JoinSet<_>| {
-            let index = self.rank_validators().into_iter().find(|&index| !asked.contains(index))?;
+            let mut ranking = self.rank_validators();
+            ranking.sort_by_key(|&index| Some(index) != bulk_source);
+            let index = ranking.into_iter().find(|&index| !asked.contains(index))?;
             asked |= index.into();
             if query == Query::Status {
                 let (mut submitter, now) = self.lock_submitter();
@@ -116,15 +121,26 @@ impl Validators {
                 }
             }
             let now = Instant::now();
-            let deadline = match group.is_empty() {
+            let mut deadline = match group.is_empty() {
                 false => now + hedge_delay,
                 true if query == Query::Status || self.has_quorum_stake(not_reached) => {
                     now + HEDGE_DELAY
                 }
                 true => now + FINAL_TIMEOUT,
             };
-            while let Ok(Some(Ok((index, reply)))) = timeout_at(deadline, replies.join_next()).await
-            {
+            sources |= group;
+            loop {
+                let (index, reply) = match timeout_at(deadline, replies.join_next()).await {
+                    Ok(Some(Ok(result))) => result,
+                    Err(_)
+                        if has_large_reply(query)
+                            && self.postpone_hedge(sources - answered, started_at) =>
+                    {
+                        deadline += HEDGE_DELAY;
+                        continue;
+                    }
+                    _ => break,
+                };
                 // Earlier replies may be from validators whose index has changed hands since.
                 if self.get_context().configuration_number != configuration_number {
                     return None;
@@ -155,7 +171,7 @@ impl Validators {
                         Err(error) => self.demote_validator(index, error),
                     },
                 }
-                query_next(&mut replies);
+                sources |= query_next(&mut replies).into_iter().collect();
             }
             if group.is_empty() {
                 let is_overdue = deadline >= *final_deadline.get_or_insert(now + FINAL_TIMEOUT);
@@ -178,6 +194,28 @@ impl Validators {
             _ => None,
         }
     }
+
+    /// Returns whether to keep waiting for `sources`, whose large reply is overdue. While it is
+    /// arriving, copies would only share the client's link with it.
+    fn postpone_hedge(&self, sources: ValidatorMask, started_at: Instant) -> bool {
+        let is_arriving =
+            sources.iter_indexes().any(|index| self.get_link(index).is_frame_arriving());
+        // The sender may be slow on purpose. A draw by stake is honest two times in three.
+        let (ranking, context) = (self.rank_validators(), self.get_context());
+        let drawn = ranking
+            .choose_weighted(&mut rand::rng(), |&index| context.validators.get_stake(index).0);
+        *lock_mutex(&self.bulk_source) = drawn.ok().copied().filter(|_| is_arriving);
+        is_arriving && started_at.elapsed() < self.transfer_timeout
+    }
+}
+
+fn has_large_reply(query: Query) -> bool {
+    matches!(
+        query,
+        Query::Block { include_entries: true, .. }
+            | Query::BlockContent { .. }
+            | Query::AuctionHistory { .. }
+    )
 }
 
 fn is_state_query(query: Query) -> bool {

@@ -1,6 +1,7 @@
 //! What the client has queued for one validator.
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use dalton_types::{ValidatorIndex, ValidatorSet};
 use foldhash::HashMap;
@@ -13,6 +14,8 @@ use crate::{ClientConfig, Endpoint};
 
 /// With this much unsent, a link takes no further submission or query.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
+/// A frame counts as arriving for this long after it grew, which covers a retransmission.
+const MAX_TRANSFER_PAUSE: Duration = Duration::from_secs(1);
 /// No other query has this id.
 pub(crate) const PROBE_REQUEST_ID: RequestId = 0;
 
@@ -48,6 +51,10 @@ struct LinkState {
     request_count: u64,
     probe: Option<Probe>,
     last_failure: Option<String>,
+    /// When an incomplete frame was last seen to grow.
+    frame_grew_at: Option<Instant>,
+    /// An address on the ledger that failed while the validator answered at `configured_address`.
+    outdated_address: Option<String>,
 }
 
 impl Link {
@@ -66,11 +73,15 @@ impl Link {
         }
     }
 
-    /// An address on the ledger replaces the configured one. An index beyond `validators` may be
-    /// that of a later configuration, which the validator can then prove.
+    /// Prefers an address on the ledger, unless the validator is known to be at the configured one.
+    /// An index beyond `validators` may be that of a later configuration, which it can then prove.
     pub fn find_address<'a>(&'a self, validators: &'a ValidatorSet) -> Option<&'a str> {
         match validators.get_entry(self.validator).map(|entry| &entry.addresses) {
-            Some(Some(addresses)) => Some(&addresses.client),
+            Some(Some(addresses))
+                if lock_mutex(&self.state).outdated_address.as_ref() != Some(&addresses.client) =>
+            {
+                Some(&addresses.client)
+            }
             None if self.validator.to_usize() < validators.get_count() => None,
             _ => self.configured_address.as_deref(),
         }
@@ -79,6 +90,22 @@ impl Link {
     pub fn find_endpoint(&self, validators: &ValidatorSet) -> Option<Endpoint> {
         let address = self.find_address(validators)?.to_owned();
         Some(Endpoint { validator: self.validator, address })
+    }
+
+    pub fn get_configured_endpoint(&self) -> Option<Endpoint> {
+        Some(Endpoint { validator: self.validator, address: self.configured_address.clone()? })
+    }
+
+    pub fn set_outdated_address(&self, address: Option<String>) {
+        lock_mutex(&self.state).outdated_address = address;
+    }
+
+    pub fn record_frame_growth(&self) {
+        lock_mutex(&self.state).frame_grew_at = Some(Instant::now());
+    }
+
+    pub fn is_frame_arriving(&self) -> bool {
+        lock_mutex(&self.state).frame_grew_at.is_some_and(|at| at.elapsed() < MAX_TRANSFER_PAUSE)
     }
 
     /// Returns `false`, and queues nothing, if the queue is full.
@@ -153,6 +180,7 @@ impl Link {
     pub fn handle_disconnect(&self) {
         let mut state = lock_mutex(&self.state);
         (state.queued_frames, state.probe) = (Vec::new(), None);
+        state.frame_grew_at = None;
         state.queries.clear();
     }
 

@@ -80,6 +80,7 @@ impl Follower {
         let validators = self.validators.clone();
         // The passes over all validators since the last block.
         let mut pass_count = 0;
+        let mut address_probes = JoinSet::new();
         loop {
             let (pass_height, mut not_retained) = (self.next_height, ValidatorMask::EMPTY);
             let lag_limit = compute_backoff(MIN_LAG_LIMIT, pass_count, MAX_LAG_LIMIT);
@@ -90,7 +91,9 @@ impl Follower {
                 let Ok(endpoint) = validators.find_endpoint(link) else { continue };
                 let Err(error) = self.follow_endpoint(&endpoint, &link.transport, lag_limit).await;
                 tracing::debug!(validator = %link.validator, %error, "block stream failed");
-                if matches!(error, StreamError::Query(QueryError::NotRetained)) {
+                if matches!(error, StreamError::Connection(_)) {
+                    validators.handle_failed_endpoint(endpoint, &mut address_probes);
+                } else if matches!(error, StreamError::Query(QueryError::NotRetained)) {
                     not_retained |= ValidatorMask::from(index);
                     if not_retained.get_count() == 1 {
                         may_be_archived = self.follow_archives(lag_limit).await;

@@ -6,10 +6,11 @@ use std::time::Duration;
 use dalton_types::{
     ChainContext, MAX_VALIDATOR_COUNT, MonotonicTime, ValidatorIndex, ValidatorMask, ValidatorSet,
 };
+use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::archives::Archives;
-use crate::connection::{ConnectionError, Transport};
+use crate::connection::{Connection, ConnectionError, Transport};
 use crate::link::{Link, lock_mutex};
 use crate::protocol::Response;
 use crate::protocol::submitter::{self, Members, Submitter, SubmitterConfig};
@@ -38,6 +39,10 @@ pub(crate) struct Validators {
     pub archives: Archives,
     /// For connections that belong to no link.
     pub transport: Transport,
+    /// How long a lookup waits for an arriving reply before it asks another node.
+    pub transfer_timeout: Duration,
+    /// The validator to ask first for a large reply, if not the nearest.
+    pub bulk_source: Mutex<Option<ValidatorIndex>>,
 }
 
 fn list_members(links: &[Link], preference: &[ValidatorIndex], set: &ValidatorSet) -> Members {
@@ -80,6 +85,8 @@ impl Validators {
             survey: Once::new(),
             archives: Archives::new(config.archive_addresses.clone()),
             transport: Transport { tls: config.tls.clone(), emulated_delay: None },
+            transfer_timeout: config.lookup_timeout / 2,
+            bulk_source: Mutex::default(),
         }
     }
 
@@ -138,6 +145,24 @@ impl Validators {
 
     pub fn find_endpoint(&self, link: &Link) -> Result<Endpoint, ConnectionError> {
         link.find_endpoint(&self.get_context().validators).ok_or(ConnectionError::Removed)
+    }
+
+    /// After a failure at the ledger's address, switches to the configured one if the validator
+    /// answers there: without a quorum, nobody can correct the ledger. The probe is a task of its
+    /// own, so that an outdated endpoint delays no attempt at the ledger's address.
+    pub fn handle_failed_endpoint(self: &Arc<Self>, failed: Endpoint, probes: &mut JoinSet<()>) {
+        while probes.try_join_next().is_some() {}
+        let (validators, link) = (self.clone(), self.get_link(failed.validator));
+        let Some(endpoint) = link.get_configured_endpoint().filter(|endpoint| *endpoint != failed)
+        else {
+            return link.set_outdated_address(None);
+        };
+        probes.spawn(async move {
+            let (link, chain_id) =
+                (validators.get_link(endpoint.validator), validators.genesis_context.chain_id);
+            let result = Connection::open(chain_id, &endpoint, &link.transport).await;
+            link.set_outdated_address(result.is_ok().then_some(failed.address));
+        });
     }
 
     /// Fetches from the sender of `response` the proofs that it depends on, if any is missing.

@@ -281,8 +281,7 @@ async fn a_retired_validator_set_certifies_nothing_beyond_its_term() {
 
 /// On a limited link the copies share the bandwidth, so that none arrives before the timeout.
 #[tokio::test]
-#[should_panic(expected = "the client requests copies of a reply that is arriving")]
-async fn known_issue_a_slow_reply_is_requested_from_further_validators() {
+async fn an_arriving_reply_is_requested_from_no_further_validator() {
     let cluster = Cluster::start(&[1; 7]).await;
     cluster.ledger.commit_empty_blocks(1);
     cluster.set_all_faults(Fault::Throttle(Duration::from_secs(2)));
@@ -290,4 +289,14 @@ async fn known_issue_a_slow_reply_is_requested_from_further_validators() {
     let reply_count: usize =
         cluster.mocks.iter().map(|mock| mock.get_throttled_reply_count()).sum();
     assert_eq!(reply_count, 1, "the client requests copies of a reply that is arriving");
+}
+
+#[tokio::test]
+async fn a_reply_that_never_ends_is_requested_from_another_validator() {
+    let mut cluster = Cluster::start(&[1; 4]).await;
+    cluster.config.lookup_timeout = Duration::from_secs(10);
+    cluster.ledger.commit_empty_blocks(1);
+    cluster.mocks[0].set_fault(Fault::Throttle(Duration::from_secs(20)));
+    cluster.create_client().get_block_content(Height(1), true).await.unwrap();
+    assert_eq!(cluster.mocks[0].get_throttled_reply_count(), 1);
 }
