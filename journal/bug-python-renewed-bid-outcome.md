@@ -22,11 +22,15 @@ that succeeded. It scans pruned blocks only if the ledger shows that version of 
 **Cost.** A failed bid that is over 95 s old returns one block and a few lookups later, with one id per 85 s of its age. The nonce shows
 that the Python client sealed the bid, and how many periods earlier.
 
-**What remains.** The command line, the Rust client, HTTP and `get_transaction` answer for the exact id, which did expire. `Expired` cannot
+**What remains.** A lookup by id outside the sealing client answers for the exact id, which did expire. No node can do better: the id is
+the hash of bytes that were never sent, so the ledger is the same whether they held this bid or any other. `Expired` cannot
 exclude a copy that the sealing client sends later or has in flight; a replacement with the same `bid_id` cannot count beside it.
-Bytes that 0.3.0 sealed have no computable copies.
 
-**Tests.** The last three of `test_bidding.py`, which fail without the fix, and `test_late_copy_of_a_bid_needs_no_pruned_blocks`.
+**Two later cases.** The sealing client's `get_transaction` now looks up both ids. Bytes that 0.3.0 sealed have no computable copies, so
+if the ledger has their version, the client follows the auction's `auction_activity` events backwards and compares the accepted operations.
+Answering `Undetermined` instead would have made a program that retries loop forever. That scan does not replace the search by id:
+under load it reads megabytes per block, where a bid that is ten minutes old needs seven lookups.
 
-**Expected to fail**, for what remains: `test_known_issue_stored_id_of_a_renewed_bid_is_expired` and
-`test_known_issue_bid_renewed_by_release_0_3_0_is_expired`.
+**Tests.** The last six of `test_bidding.py`, which fail without the fixes, and `test_late_copy_of_a_bid_needs_no_pruned_blocks`.
+
+**Expected to fail**, for what remains: `test_known_issue_other_client_finds_the_stored_id_expired`.

@@ -84,7 +84,8 @@ def test_bid_sealed_before_its_lifetime_counts_once_without_a_lookup(
         assert isinstance(first, Committed) and isinstance(second, Committed)
         assert first.result == "bid_in_time"
         assert first.certificate.inclusion == second.certificate.inclusion
-        assert client.get_transaction(sealed[0].id) == Expired()
+        with Client.from_files(cluster.genesis_file) as new_client:
+            assert new_client.get_transaction(sealed[0].id) == Expired()
 
 
 def test_error_names_the_bid_that_was_signed_again(cluster: Cluster, client: Client) -> None:
@@ -213,12 +214,34 @@ def test_early_bid_is_submittable_from_its_encoding_alone(cluster: Cluster, clie
     assert client.execute_transaction(Transaction.from_bytes(encoding)).result == "bid_in_time"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a lookup names one copy")
-def test_known_issue_stored_id_of_a_renewed_bid_is_expired(
-    cluster: Cluster, client: Client
-) -> None:
+def test_stored_id_of_a_renewed_bid_gives_its_position(cluster: Cluster, client: Client) -> None:
     auction_id, send_at_ms = cluster.create_auction(client, DAY_MS), client.get_time_ms() - 600_000
     (sealed,) = client.seal_bids(cluster.alice, auction_id, [BID], send_at_ms=send_at_ms)
-    assert client.execute_transaction(sealed).result == "bid_in_time"
-    if client.get_transaction(sealed.id) == Expired():
-        pytest.fail("get_transaction returns Expired for the stored id of a bid in force")
+    original = client.execute_transaction(sealed)
+    assert isinstance(status := client.get_transaction(sealed.id), Committed)
+    assert status.certificate.inclusion == original.certificate.inclusion
+
+
+def test_old_amended_bid_keeps_its_position(cluster: Cluster, client: Client) -> None:
+    key, auction_id = cluster.alice, cluster.create_auction(client, DAY_MS)
+    send_at_ms = client.get_time_ms() - 2 * DAY_MS
+    (sealed,) = client.seal_bids(key, auction_id, [BID], send_at_ms=send_at_ms)
+    original = client.execute_transaction(sealed)
+    client.place_bid(key, auction_id, Bid(amount_cents=20_000, rate_ppm=0, version=2))
+    with Client.from_files(cluster.genesis_file) as new_client:
+        resubmitted = new_client.execute_transaction(sealed)
+    assert resubmitted.certificate.inclusion == original.certificate.inclusion
+
+
+def test_bid_renewed_by_release_0_3_0_keeps_its_position(cluster: Cluster, client: Client) -> None:
+    key, auction_id = cluster.alice, cluster.create_auction(client, DAY_MS)
+    bodies = [client.seal_bids(key, auction_id, [BID])[0].body for _ in range(2)]
+    # Like release 0.3.0, these calls sign one operation with independent nonces.
+    expiry_ms = client.get_time_ms() - 600_000
+    stored = [Transaction.sign(key, body.chain_id, body.operation, expiry_ms) for body in bodies]
+    original = client.execute_operation(key, bodies[0].operation)
+    client.place_bid(key, auction_id, Bid(amount_cents=20_000, rate_ppm=0, bid_id=1))
+    with Client.from_files(cluster.genesis_file) as new_client:
+        sent, unsent = new_client.submit_transactions(stored)
+    assert isinstance(sent, Committed) and unsent == Expired()
+    assert sent.certificate.inclusion == original.certificate.inclusion

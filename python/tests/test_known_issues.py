@@ -6,12 +6,9 @@ from unittest.mock import patch
 import pytest
 
 from dalton_ledger import (
-    Bid,
     Client,
-    Committed,
     Expired,
     NotFoundError,
-    Transaction,
     UnavailableError,
     Undetermined,
 )
@@ -28,34 +25,29 @@ from .test_lookups import BID_LADDER, EIGHT_HOURS_MS, connect_through_proxies
 expect_failure = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 
 
-@expect_failure(reason="above MAX_COPY_LOOKUP_COUNT, only a version in force is searched")
-def test_known_issue_old_amended_bid_loses_its_position(cluster: Cluster, client: Client) -> None:
-    key, auction_id = cluster.alice, cluster.create_auction(client, DAY_MS)
-    send_at_ms = client.get_time_ms() - 2 * DAY_MS
-    (sealed,) = client.seal_bids(key, auction_id, [BID], send_at_ms=send_at_ms)
-    original = client.execute_transaction(sealed)
-    client.place_bid(key, auction_id, Bid(amount_cents=20_000, rate_ppm=0, version=2))
-    with Client.from_files(cluster.genesis_file) as new_client:
-        (outcome,) = new_client.submit_transactions([sealed])
-    if outcome == Expired():
-        pytest.fail("the resubmission of a committed bid returns Expired")
-    assert isinstance(outcome, Committed)
-    assert outcome.certificate.inclusion == original.certificate.inclusion
-
-
-@expect_failure(reason="release 0.3.0 gives each copy of a bid a random nonce")
-def test_known_issue_bid_renewed_by_release_0_3_0_is_expired(
+@expect_failure(reason="an id does not lead to the ids of its copies")
+def test_known_issue_other_client_finds_the_stored_id_expired(
     cluster: Cluster, client: Client
 ) -> None:
-    key, auction_id = cluster.alice, cluster.create_auction(client, DAY_MS)
-    body = client.seal_bids(key, auction_id, [BID])[0].body
-    # Like release 0.3.0, these two calls sign one operation with independent nonces.
-    stored = Transaction.sign(key, body.chain_id, body.operation, client.get_time_ms() - 600_000)
-    assert client.execute_operation(key, body.operation).result == "bid_in_time"
+    auction_id, send_at_ms = cluster.create_auction(client, DAY_MS), client.get_time_ms() - 600_000
+    (sealed,) = client.seal_bids(cluster.alice, auction_id, [BID], send_at_ms=send_at_ms)
+    assert client.execute_transaction(sealed).result == "bid_in_time"
     with Client.from_files(cluster.genesis_file) as new_client:
-        (outcome,) = new_client.submit_transactions([stored])
-    if outcome == Expired():
-        pytest.fail("the resubmission of a bid in force returns Expired")
+        if new_client.get_transaction(sealed.id) == Expired():
+            pytest.fail("get_transaction returns Expired for the stored id of a bid in force")
+
+
+@expect_failure(reason="above MAX_COPY_LOOKUP_COUNT, a bid without a settlement is not searched")
+def test_known_issue_old_withdrawn_bid_loses_its_position(cluster: Cluster, client: Client) -> None:
+    key, auction_id = cluster.alice, cluster.create_auction(client, 15_000)
+    send_at_ms = client.get_time_ms() - 2 * DAY_MS
+    (sealed,) = client.seal_bids(key, auction_id, [BID], send_at_ms=send_at_ms)
+    client.execute_transaction(sealed)
+    client.withdraw_bid(key, auction_id, BID.bid_id)
+    client.wait_for_result(auction_id)
+    with Client.from_files(cluster.genesis_file) as new_client:
+        if new_client.submit_transactions([sealed]) == [Expired()]:
+            pytest.fail("the resubmission of a committed bid returns Expired")
 
 
 @expect_failure(reason="up to f stake without an answer counts as not holding the auction")

@@ -72,6 +72,11 @@ class BidRegistry:
                     del self._renewed[next(iter(self._renewed))]
             return self._renewed.get(transaction.id, transaction)
 
+    def find_copy_id(self, transaction_id: bytes) -> bytes | None:
+        """Returns the id of the copy that this client sends instead of a sealed bid."""
+        copy = self._renewed.get(transaction_id)
+        return copy.id if copy else None
+
     def record_sent(self, transactions: Iterable[Transaction]) -> None:
         with self._lock:
             for key in iterate_bid_keys(transactions):

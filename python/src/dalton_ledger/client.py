@@ -261,13 +261,19 @@ class Client:
         return self.execute_operation(key, RepayLoan(loan_id, principal_cents))
 
     def get_transaction(self, transaction_id: bytes) -> Committed | Expired | Pending:
-        """A mistyped id gives `Expired` or `Pending`, whatever became of the intended one."""
+        """A mistyped id gives `Expired` or `Pending`, whatever became of the intended one.
+
+        For a sealed bid that this client has signed again, it is the status of that copy, unless
+        the original succeeded or only the original has a position.
+        """
         transaction_id = Bytes(40).encode(transaction_id)
+        sent_id = self._bids.find_copy_id(transaction_id) or transaction_id
 
         async def find_status() -> Committed | Expired | Pending:
-            search = StatusSearch(self._cluster, [transaction_id])
+            search = StatusSearch(self._cluster, [transaction_id, sent_id])
             await search.run(self._compute_deadline())
-            return search.statuses[transaction_id]
+            original, sent = search.statuses[transaction_id], search.statuses[sent_id]
+            return search.find_success() or (original if sent == Expired() else sent)
 
         return self._runner.run(find_status())
 

@@ -6,11 +6,11 @@ only by serving every block that could hold the transaction.
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Collection, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import aclosing, suppress
 from typing import Literal
 
-from .certificates import InclusionProof, TransactionCertificate
+from .certificates import BlockEntry, InclusionProof, TransactionCertificate
 from .clock import ClusterClock
 from .cluster import Cluster, Signers, is_not_retained
 from .codec import encode, from_json, get_codec
@@ -116,13 +116,15 @@ class TransactionLookup:
 
 
 class EntryStream(HeaderStream[tuple[int, list[Committed]]]):
-    """Yields each block's time, and those of its transactions that have one of `ids`."""
+    """Yields each block's time, and those of its transactions whose entry `is_selected`."""
 
     PARAMETER = "include_entries"
 
-    def __init__(self, cluster: Cluster, first_height: int, ids: Collection[bytes]) -> None:
+    def __init__(
+        self, cluster: Cluster, first_height: int, is_selected: Callable[[BlockEntry], bool]
+    ) -> None:
         super().__init__(cluster, first_height)
-        self._ids = ids
+        self._is_selected = is_selected
 
     def _verify_content(self, reply: BlockReply) -> tuple[int, list[Committed]]:
         header, entries = reply.block.header, reply.entries or ()
@@ -132,7 +134,7 @@ class EntryStream(HeaderStream[tuple[int, list[Committed]]]):
         proofs = (
             InclusionProof(index, entry, tree.get_path(index))
             for index, entry in enumerate(entries)
-            if entry.id in self._ids
+            if self._is_selected(entry)
         )
         certificates = (TransactionCertificate(1, configurations, reply.block, p) for p in proofs)
         return header.time_ms, list(map(Committed, certificates))
@@ -220,7 +222,7 @@ class StatusSearch:
         ids = sorted(self._undecided, reverse=True)
         time_ms = min(map(self._get_start_ms, ids))
         first_height = await self._find_height(time_ms, deadline)
-        stream = EntryStream(self._cluster, first_height, self._undecided)
+        stream = EntryStream(self._cluster, first_height, lambda entry: entry.id in self._undecided)
         try:
             async with aclosing(stream.iterate_blocks(deadline=deadline)) as blocks:
                 async for time_ms, commits in blocks:

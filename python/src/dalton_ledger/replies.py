@@ -12,6 +12,7 @@ from .certificates import (
 )
 from .chain import BlockHeader, CertifiedHeader, ConfigurationProof
 from .codec import U16, U32, U64, Bytes32, Bytes64
+from .transactions import TransactionBody
 
 
 @dataclass(frozen=True)
@@ -65,6 +66,21 @@ class BlockAtReply:
     configuration_number: U64
     parent: BlockHeader
     block: CertifiedHeader
+
+
+@dataclass(frozen=True)
+class SignedBody:
+    body: TransactionBody
+
+
+@dataclass(frozen=True)
+class ProvenTransaction:
+    transaction: SignedBody
+
+
+@dataclass(frozen=True)
+class BlockTransactionsReply:
+    transactions: tuple[ProvenTransaction, ...]
 
 
 @dataclass(frozen=True)

@@ -15,7 +15,7 @@ from .errors import FormatError, NotFoundError, UnavailableError
 from .files import Endpoint
 from .lookup import StatusSearch, run_lookups
 from .operations import SubmitBid, WithdrawBid
-from .outcomes import Committed, Outcome, Pending, Undetermined, is_failure
+from .outcomes import Committed, Expired, Outcome, Pending, Undetermined, is_failure
 from .renewal import compute_copy_index, is_renewable
 from .replies import (
     FailedReply,
@@ -266,9 +266,7 @@ async def submit_transactions(
         undecided = {signed.id: signed for signed in overdue if signed.id not in outcomes}
 
     failed_bids = {
-        bid.id: bid
-        for bid in transactions
-        if is_renewable(bid.body) and is_failure(outcomes[bid.id])
+        bid.id: bid for bid in transactions if may_have_accepted_copy(bid, outcomes[bid.id])
     }
     get_lookup = cache(partial(BidCopyLookup, cluster, clock, deadline=deadline))
 
@@ -285,6 +283,12 @@ async def submit_transactions(
     return [outcomes[transaction.id] for transaction in transactions]
 
 
+def may_have_accepted_copy(transaction: Transaction, outcome: Outcome) -> bool:
+    if is_renewable(transaction.body):
+        return is_failure(outcome)
+    return isinstance(transaction.body.operation, SubmitBid) and outcome == Expired()
+
+
 async def find_other_copy(
     lookup: BidCopyLookup,
     clock: ClusterClock,
@@ -292,11 +296,14 @@ async def find_other_copy(
     deadline: float,
     max_copy_count: int,
 ) -> Committed | Undetermined | None:
-    """Returns `None` if no other copy of a renewable `bid` has succeeded."""
+    """Returns `None` if no other copy of `bid` has succeeded."""
     try:
         time_ms = await clock.estimate_time_ms(deadline) + MAX_CLIENT_SKEW_MS
-        if compute_copy_index(bid.body, time_ms) == 0:
+        if is_renewable(bid.body) and compute_copy_index(bid.body, time_ms) == 0:
             return None
         return await lookup.find_accepted_copy(bid.body, time_ms, max_copy_count)
     except (NotFoundError, UnavailableError) as error:
+        # Unlike a sealed bid, one that a program built itself can name any auction id.
+        if isinstance(error, NotFoundError) and not is_renewable(bid.body):
+            return None
         return Undetermined(bid, f"another copy of the sealed bid may have succeeded: {error}")
