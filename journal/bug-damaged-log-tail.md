@@ -19,7 +19,8 @@ were synced before it.
 write. With any number of copies, losing all of them looks like a write that never happened, so no local check can tell.
 A damaged data log can still lose a prepared block's batches. That changes no vote, and the block's other voters hold them.
 In one trial each, three of four validators crashed after their commit votes, with the fourth down. With the batch damaged at one or
-two of them, commits resumed. With all three copies damaged, they had not resumed after 12 s.
+two of them, commits resumed. With all three copies damaged, they had not resumed after 12 s. They must not: the
+stopped validator may have received their commit votes and certified the block, and no running validator can execute it without the batch.
 
 **Cost.** Twice the writes and syncs of the write-ahead log, a short-lived thread per frame, and 1 MiB of disk.
 In three alternating runs of `storage_benchmark --store-count 1 --block-count 50` (`dev` profile, shared host), the median for an

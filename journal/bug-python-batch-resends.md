@@ -20,3 +20,5 @@ three copies. One run each of the tester's script:
 three alternating runs). With the first validator frozen it takes 0.87 to 1.04 s instead of 0.68 to 0.89 s.
 
 **Tests.** `test_late_batches_share_one_hedge_and_delay_no_bid`, `test_long_list_starts_with_small_batches`.
+
+**Expected to fail**, for the last row: `test_known_issue_each_expired_transaction_needs_its_own_requests`. A statement for many ids needs a new endpoint.

@@ -11,6 +11,7 @@ validator lacks the blocks. `get_settlement` uses the same function.
 **Fix.** Every listed validator is asked. Only up to `f` stake may remain without an answer, and each of those is awaited for 5 s.
 
 **Cost.** While a validator is down, `NotFoundError` takes 5 s. If the only holder is unreachable for that long, it is still raised.
+A client cannot tell that holder from a Byzantine validator that never answers, so waiting longer would let one liar turn every mistyped id into a timeout.
 
 **Tests.** `test_dropped_auction_is_found_at_its_only_holder` and `test_unknown_auction_is_reported_with_a_frozen_validator` in
 `python/tests/test_lookups.py`.

@@ -30,6 +30,11 @@ resumed after up to 2.6 s. Each key now has about 1 s. Only the tester's timed s
 **What remains.** If a removed validator holds the only proof and the others are no quorum of the old set, its process
 must run once more. The systemd unit restarts it.
 
+No protocol avoids that. Clients accept the new set only with commit signatures from a quorum of the old one. Here the running validators
+are fewer, and every other signature exists only on a stopped machine. Commit votes cannot be stored elsewhere first, because some
+validator always is the first to hold a quorum of them. Over `f` stake of the old set is down, so waiting is the promised behaviour.
+Keeping the removed process alive until the others confirm was rejected: they drop its link, so it could not tell success from an outage.
+
 **Tests.** `update_crashes.rs` in the node's cluster tests crashes all validators before each of the six writes of each
 kind of update, and with one validator ahead of the others. The three rotation tests and the removal test failed before the fix.
 

@@ -20,3 +20,6 @@ such as "in". "500 million" in a title is one amount and is accepted.
 (0.3.0: 1). One known word made a whole heading descriptive, as in `Place order`, and any number before a scale word hid it. Every word of a heading must now be known,
 an empty status is no live one, and only "500 million" with nothing between counts as an amount.
 After that, 11 of the same 70 are accepted and 3 of the 37 refused. They are footers with unlisted labels, and scales in other languages or notations.
+
+**Why a rest remains.** `Comment` cells with "the client has changed her mind" and "the client has confirmed by phone" differ only in meaning. A rule without a
+language model refuses both or neither, and ordinary sheets have such comments. The command lists the columns that it does not read.

@@ -9,6 +9,8 @@ from dalton_ledger import (
     Client,
     Expired,
     NotFoundError,
+    Transaction,
+    Transfer,
     UnavailableError,
     Undetermined,
 )
@@ -92,3 +94,23 @@ def test_known_issue_search_for_old_bids_in_force_is_unbounded(
     if has_timed_out or lookup_spy.call_count > MAX_COPY_LOOKUP_COUNT + len(bids):
         pytest.fail(f"{len(bids)} bids need {lookup_spy.call_count} lookups, {has_timed_out=}")
     assert outcomes == [Expired()] * len(bids)
+
+
+@expect_failure(reason="a statement of expiry covers one id")
+def test_known_issue_each_expired_transaction_needs_its_own_requests(cluster: Cluster) -> None:
+    """Counts requests, because the number that exceeds `timeout_s` depends on the link."""
+    paths: list[str] = []
+
+    def record_path(request: Request) -> Reply:
+        paths.append(request.path)
+        return request.forward()
+
+    with connect_through_proxies(cluster, record_path) as client:
+        transfer, expiry_ms = Transfer(cluster.bob.public_key, 1), client.get_time_ms() - 10_000
+        chain_id = client.verifier.chain_id
+        expired = [
+            Transaction.sign(cluster.alice, chain_id, transfer, expiry_ms) for _ in range(100)
+        ]
+        assert client.submit_transactions(expired) == [Expired()] * len(expired)
+    if len(paths) > len(expired):
+        pytest.fail(f"{len(expired)} expired transactions need {len(paths)} requests")
