@@ -10,12 +10,12 @@ from dalton_ledger import (
     Expired,
     NotFoundError,
     Transaction,
-    Transfer,
     UnavailableError,
     Undetermined,
 )
 from dalton_ledger.auction_lookup import AuctionLookup
 from dalton_ledger.lookup import TransactionLookup
+from dalton_ledger.operations import Transfer
 from dalton_ledger.submission import MAX_COPY_LOOKUP_COUNT
 
 from .cluster import DAY_MS, Cluster
