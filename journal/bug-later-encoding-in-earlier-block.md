@@ -7,14 +7,14 @@ Archive verification refused the block. Replay from the own store follows the st
 
 **Cause.** Decoding did not depend on the block's rules version.
 
-**Fix.** `CheckedBatch::restrict_to_rules` voids a batch with an encoding that is newer than the block, in execution and in archive verification. The pool still decodes a batch once,
+**Fix.** `restrict_batches` voids a batch with an encoding that is newer than the block, in execution and in archive verification. The pool still decodes a batch once,
 because it may enter a block of either version. The match over operations is exhaustive, so a new one must state its version.
 
-**Cost.** One pass over the transactions of a block under earlier rules.
+Releases 0.1.0 and 0.2.0 share rules version 1, so the first fix left a batch of 0.1.0 with an encoding of 0.2.0 open. The certified `batches_hash`
+covers each batch's validity. A version 1 block now uses the decoding of 0.1.0 exactly if that gives the certified hash.
 
-**What remains.** Releases 0.1.0 and 0.2.0 share rules version 1, so a block does not say which encodings it knew. A batch of 0.1.0 with a correctly signed transaction in an encoding of 0.2.0 still has this effect.
+**Cost.** One pass over the transactions of a block under earlier rules, and two under version 1.
 
-**Tests**, each seen to fail without the fix: `a_batch_with_an_encoding_of_later_rules_is_void_in_a_fetched_block` in `dalton-consensus`, and
-`a_batch_is_valid_only_under_rules_that_know_its_encoding` in `dalton-archive`.
-
-**Expected to fail**, for what remains: `known_issue_a_batch_that_release_0_1_0_voided_for_its_encoding_is_valid`.
+**Tests**, each seen to fail without the fix. In `dalton-consensus`: `a_batch_with_an_encoding_of_later_rules_is_void_in_a_fetched_block` and
+`a_batch_with_an_encoding_of_release_0_2_0_has_its_certified_validity_in_a_fetched_block`. In `dalton-archive`:
+`a_batch_is_valid_only_under_rules_that_know_its_encoding` and `only_rules_version_1_may_void_a_batch_for_an_encoding_of_release_0_2_0`.

@@ -3,7 +3,7 @@
 use dalton_consensus::block_rule::{Derivation, are_all_eligible};
 use dalton_types::{
     BlockHeader, BlockRecord, CertificateError, ChainContext, CommittedBlock, ConfigurationChain,
-    Digest, Height, TimeVoteError, Timestamp, check_batches,
+    Digest, Height, TimeVoteError, Timestamp, check_batches, restrict_batches,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -90,9 +90,9 @@ pub(crate) fn verify_client_signatures(
             batch.decode(context.chain_id)
         }
     });
-    let decoded =
-        decoded.map(|batch| batch.restrict_to_rules(block.record.time_votes.rules_version));
+    let BlockRecord { header, time_votes, .. } = &block.record;
     let checked = check_batches(context, decoded.collect());
+    let checked = restrict_batches(checked, time_votes.rules_version, Some(header.batches_hash));
     let is_equal =
         checked.iter().map(dalton_types::BlockBatch::from).eq(block.record.batches.iter().copied());
     is_equal.then_some(()).ok_or(BlockError::WrongBatchValidity)
@@ -117,14 +117,19 @@ mod tests {
         }
     }
 
-    /// Release 0.1.0 cannot decode `RepayLoan`, but shares rules version 1 with release 0.2.0.
     #[test]
-    #[should_panic(expected = "WrongBatchValidity")]
-    fn known_issue_a_batch_that_release_0_1_0_voided_for_its_encoding_is_valid() {
+    fn only_rules_version_1_may_void_a_batch_for_an_encoding_of_release_0_2_0() {
         let chain = TestChain::new(&[1; 4], 1);
         let loan_id = LoanId { auction_id: AuctionId::ZERO, index: 0 };
         let operation = Operation::RepayLoan { loan_id, principal_cents: None };
-        let block = chain.commit_first_operation(operation, RulesVersion::V1, false);
-        verify_client_signatures(&chain.context, &block).unwrap();
+        let is_accepted = |operation: &Operation, rules_version, is_valid| {
+            let block = chain.commit_first_operation(operation.clone(), rules_version, is_valid);
+            verify_client_signatures(&chain.context, &block).is_ok()
+        };
+        assert!(is_accepted(&operation, RulesVersion::V1, false));
+        assert!(is_accepted(&operation, RulesVersion::V1, true));
+        assert!(!is_accepted(&operation, RulesVersion::V2, false));
+        let rejoin = Operation::Rejoin { incarnation: dalton_types::Nonce::ZERO };
+        assert!(!is_accepted(&rejoin, RulesVersion::V1, false));
     }
 }

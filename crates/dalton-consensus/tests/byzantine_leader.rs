@@ -181,23 +181,46 @@ fn a_start_view_from_another_validator_does_not_keep_the_leader_from_starting_it
     assert!(sent.into_iter().any(is_start), "the leader did not start view {view}");
 }
 
+/// Asserts that the replica executes a fetched first block to its certified header.
+fn assert_fetched_block_commits(create_block: impl FnOnce(&TestChain) -> CommittedBlock) {
+    let mut fixture = Fixture::new(4);
+    let CommittedBlock { record, batches, .. } = create_block(&fixture.chain);
+    let BlockRecord { header, time_votes, proof, .. } = record;
+    let block = StoredBlock { header: header.clone(), time_votes, proof: Some(proof) };
+    let status = Status { committed_height: Height(1), ..Status::default() };
+    for message in [
+        Message::Status(status),
+        Message::Block(Box::new(block)),
+        Message::FetchedBatch(Arc::clone(&batches[0])),
+    ] {
+        fixture.deliver_message(ValidatorIndex(1), message);
+    }
+    assert_eq!(fixture.replica.get_committed_header(), &header);
+}
+
 #[test]
 fn a_batch_with_an_encoding_of_later_rules_is_void_in_a_fetched_block() {
     for (rules_version, is_valid) in [(RulesVersion::V1, false), (RulesVersion::V2, true)] {
-        let mut fixture = Fixture::new(4);
-        let CommittedBlock { record, batches, .. } =
-            fixture.chain.commit_version_2_operation(rules_version, is_valid);
-        let BlockRecord { header, time_votes, proof, .. } = record;
-        let block = StoredBlock { header: header.clone(), time_votes, proof: Some(proof) };
-        let status = Status { committed_height: Height(1), ..Status::default() };
-        for message in [
-            Message::Status(status),
-            Message::Block(Box::new(block)),
-            Message::FetchedBatch(Arc::clone(&batches[0])),
-        ] {
-            fixture.deliver_message(ValidatorIndex(1), message);
+        assert_fetched_block_commits(|chain| {
+            chain.commit_version_2_operation(rules_version, is_valid)
+        });
+    }
+}
+
+#[test]
+fn a_batch_with_an_encoding_of_release_0_2_0_has_its_certified_validity_in_a_fetched_block() {
+    let loan_id = LoanId { auction_id: AuctionId::ZERO, index: 0 };
+    let changes = vec![ConfigurationChange::RemoveArchive { public_key: PublicKey::ZERO }];
+    let update = ConfigurationUpdate { configuration_hash: Digest::ZERO, changes };
+    for operation in [
+        Operation::RepayLoan { loan_id, principal_cents: None },
+        Operation::UpdateConfiguration { update, approvals: Vec::new() },
+    ] {
+        for is_valid in [true, false] {
+            assert_fetched_block_commits(|chain| {
+                chain.commit_first_operation(operation.clone(), RulesVersion::V1, is_valid)
+            });
         }
-        assert_eq!(fixture.replica.get_committed_header(), &header);
     }
 }
 

@@ -7,8 +7,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChainContext, ChainId, ConfigurationChange, Digest, Domain, Evidence, Operation, Parameters,
-    RulesVersion, Signable, Signature, SignatureCheck, Timestamp, Transaction, ValidatorIndex,
+    BlockBatch, ChainContext, ChainId, ConfigurationChange, Digest, Domain, Evidence, Operation,
+    Parameters, RulesVersion, Signable, Signature, SignatureCheck, Timestamp, Transaction,
+    ValidatorIndex,
 };
 
 /// The furthest that a batch's flush time may lie after the time of its block.
@@ -134,18 +135,65 @@ pub struct CheckedBatch {
 
 impl CheckedBatch {
     /// Voids the batch if a release of `rules_version` cannot decode it.
-    pub fn restrict_to_rules(self, rules_version: RulesVersion) -> Self {
-        let is_decodable = |transaction: &Transaction| {
-            transaction.get_body().operation.get_first_rules_version() <= rules_version
-        };
-        let transactions = self
-            .transactions
-            .filter(|all| rules_version == RulesVersion::CURRENT || all.iter().all(is_decodable));
+    fn restrict_to_rules(self, rules_version: RulesVersion) -> Self {
+        if rules_version == RulesVersion::CURRENT {
+            return self;
+        }
+        self.restrict_to_operations(|operation| {
+            operation.get_first_rules_version() <= rules_version
+        })
+    }
+
+    fn restrict_to_operations(self, is_decodable: impl Fn(&Operation) -> bool) -> Self {
+        let transactions = self.transactions.filter(|all| {
+            all.iter().all(|transaction| is_decodable(&transaction.get_body().operation))
+        });
         Self { transactions, ..self }
     }
 }
 
+/// Returns the batches of a block with the validity that the release which certified it gave them.
+///
+/// Releases 0.1.0 and 0.2.0 share rules version 1, and 0.1.0 voids every batch with an encoding of
+/// 0.2.0. The header's `batches_hash` covers the validities, so it selects between the two.
+pub fn restrict_batches(
+    batches: impl IntoIterator<Item = CheckedBatch>,
+    rules_version: RulesVersion,
+    certified_batches_hash: Option<Digest>,
+) -> Vec<CheckedBatch> {
+    let batches: Vec<_> =
+        batches.into_iter().map(|batch| batch.restrict_to_rules(rules_version)).collect();
+    if rules_version != RulesVersion::V1 {
+        return batches;
+    }
+    let first_release_batches: Vec<_> = (batches.iter().cloned())
+        .map(|batch| batch.restrict_to_operations(Operation::is_in_first_release))
+        .collect();
+    let listed: Vec<_> = first_release_batches.iter().map(BlockBatch::from).collect();
+    match certified_batches_hash == Some(Digest::hash_value(&listed)) {
+        true => first_release_batches,
+        false => batches,
+    }
+}
+
 impl Operation {
+    /// Returns whether release 0.1.0 decodes this operation of rules version 1.
+    fn is_in_first_release(&self) -> bool {
+        use ConfigurationChange::{RemoveArchive, SetArchive};
+        match self {
+            Self::UpdateConfiguration { update, .. } => !(update.changes.iter())
+                .any(|change| matches!(change, SetArchive { .. } | RemoveArchive { .. })),
+            Self::Transfer { .. }
+            | Self::RegisterAccount { .. }
+            | Self::AnnounceAuction { .. }
+            | Self::Bid { .. }
+            | Self::ReportClock { .. }
+            | Self::SubmitEvidence { .. }
+            | Self::Rejoin { .. } => true,
+            _ => false,
+        }
+    }
+
     /// Returns the first rules under which this encoding exists.
     fn get_first_rules_version(&self) -> RulesVersion {
         let sets_capacity = |change: &_| matches!(change, ConfigurationChange::SetCapacity { .. });

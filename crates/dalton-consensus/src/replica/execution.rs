@@ -6,7 +6,7 @@ use std::time::Duration;
 use dalton_types::{
     Application, BlockBody, BlockHeader, BlockInput, BlockRecord, CommitProof, CommittedBlock,
     Digest, HEADER_VERSION, Proposal, QuorumCertificate, RulesVersion, ValidatorIndex, View,
-    get_encoded_size,
+    get_encoded_size, restrict_batches,
 };
 
 use super::Replica;
@@ -176,14 +176,16 @@ impl<A: Application> Replica<A> {
         let get_batch = |id| {
             let pooled = self.batches.pool.get_batch(id)?;
             let decoded = pooled.load_decoded(self.env.identity.context.chain_id).clone();
-            Some((
-                Arc::clone(&pooled.batch),
-                decoded.restrict_to_rules(pending.derivation.rules_version),
-            ))
+            Some((Arc::clone(&pooled.batch), decoded))
         };
         let batches: Option<(Vec<_>, Vec<_>)> =
             pending.batch_ids.iter().flatten().map(get_batch).collect();
         let (batches, checked) = batches.expect("an executable block's batches are in the pool");
+        let checked = restrict_batches(
+            checked,
+            pending.derivation.rules_version,
+            pending.certified_batches_hash,
+        );
 
         let ancestors = self.chain.tree.list_chain(id.height.subtract_blocks(1), id.parent_hash);
         let overlays: Vec<_> =
