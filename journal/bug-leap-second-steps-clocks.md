@@ -21,12 +21,33 @@ Keeping the cap removed, as for undisciplined sources, was rejected without a tr
 
 **Cost.** If the sources of more than `f` stake are wrong when they were last seen, counting liars, a clock approaches a repaired source at 2 ms per second for up to an hour instead of stepping.
 
-**What remains.** If at most `f` running stake has a source that did not step forward, the measurements equal those of a pause in which that stake lies, and the clocks step.
-The measurements are not stored, so the clocks also step if every stepped validator restarts while the other witness is down.
-
 **Tests** in `dalton-clock/tests/mesh/faults.rs`, each seen to fail before the fix: `forward_leap_second_on_half_of_the_sources_steps_no_clock`,
 `validator_that_stops_after_a_leap_second_causes_no_step` and `restart_and_partition_after_a_leap_second_keep_the_time_while_a_validator_is_down`.
 `clocks_follow_a_repair_of_all_sources_while_a_validator_is_down` guards the opposite case.
 
-**Expected to fail**, for what remains: `known_issue_forward_leap_second_steps_clocks_while_a_validator_is_down` and
-`known_issue_restart_of_all_stepped_validators_after_a_leap_second_moves_clocks`.
+## Two narrower cases
+
+The fix above left two cases, in which only `f` running stake has a source without the step.
+
+**A forward step while a validator is down.** Too few synchronized peers remained to refute the jump. I first took this for unfixable, because the probes equal those of a
+suspension in which the remaining witness lies. But that needs more than `f` honest stake to stop together, and the kernel reports a suspension in `CLOCK_BOOTTIME`.
+So a jump is now also discounted if the monotonic clocks of a quorum have kept their offsets, the kernel reports none, and the cap lets the clock stay.
+
+**A restart of every stepped validator.** The measurement of the stopped witness was lost. It is now stored with the calibration, and applies only if the source has not moved against the
+machine's uptime. Trusting it whenever a quorum's measurements match the stored ones failed on paper: a liar can fake the match after a repair, and the clocks would be 1 s off with accurate sources.
+
+**Cost.** Two more `clock_gettime` calls per reading, and one write of the calibration per minute while a source disagrees.
+
+**Tests.** `leap_second_steps_no_clock_while_a_validator_is_down` and `restart_of_all_stepped_validators_after_a_leap_second_moves_no_clock` were seen to fail before.
+`suspension_that_the_kernel_reports_is_not_taken_for_a_leap_second` and `stored_measurements_do_not_outlast_a_repair_of_the_source` guard the opposite cases.
+
+## What no fix can close
+
+The clocks follow the stepped sources if the other witness has been down for over an hour, or if all stepped *machines* reboot while it is down. Take validators A to D, with A down,
+and two executions:
+
+1. The sources of C and D are 1 s off after a step, and B is honest.
+2. All sources were 1 s off the other way, and all were repaired: at the moment of that step, or while C and D rebooted. B is Byzantine, and pretends that its source was not.
+
+C and D have the same readings, disks and messages in both. In the second, every honest source is accurate, so the promise of 50 ms makes them follow their sources. They therefore
+do so in the first too. The last measurement of A only postpones that choice, which is why it expires.

@@ -1,9 +1,10 @@
 //! The stored form of what a clock knows about the source clocks.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::Digest;
+use dalton_types::{ClockReading, Digest, ValidatorIndex};
 
 use crate::cap::MAX_SOURCE_ERROR;
+use crate::interval::{Interval, Nanoseconds, saturate_to_i64};
 use crate::minimum_delays::MinimumDelays;
 use crate::source_record::{Baseline, SourceRecord};
 
@@ -17,6 +18,42 @@ pub struct Calibration(VersionedState);
 enum VersionedState {
     V1(CalibrationState<SourceRecordV1>) = 1,
     V2(CalibrationState) = 2,
+    V3(CalibrationState, SourceCheckpoint) = 3,
+}
+
+/// The source clocks when a calibration was taken.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SourceCheckpoint {
+    pub uptime_ns: u64,
+    /// This validator's source minus the uptime. A step of the source or a reboot changes it.
+    boot_time: Nanoseconds,
+    /// Hard bounds on each disagreeing source minus this validator's.
+    pub disagreements: Vec<(ValidatorIndex, [i64; 2])>,
+}
+
+impl SourceCheckpoint {
+    pub fn new(
+        now: ClockReading,
+        disagreements: impl Iterator<Item = (ValidatorIndex, Interval)>,
+    ) -> Self {
+        let disagreements = disagreements
+            .map(|(peer, bounds)| (peer, [bounds.lower, bounds.upper].map(saturate_to_i64)))
+            .collect();
+        Self { uptime_ns: now.uptime_ns, boot_time: get_boot_time(now), disagreements }
+    }
+
+    /// Returns the distance by which the source has since moved against the uptime.
+    pub fn measure_source_change(&self, now: ClockReading) -> Nanoseconds {
+        get_boot_time(now).saturating_sub(self.boot_time).saturating_abs()
+    }
+
+    pub fn iter_disagreeing_peers(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.disagreements.iter().map(|&(peer, _)| peer)
+    }
+}
+
+fn get_boot_time(reading: ClockReading) -> Nanoseconds {
+    Nanoseconds::from(reading.source.0) - Nanoseconds::from(reading.uptime_ns)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -46,8 +83,13 @@ impl From<SourceRecordV1> for SourceRecord {
 }
 
 impl Calibration {
-    pub(crate) fn from_state(state: CalibrationState) -> Self {
-        Self(VersionedState::V2(state))
+    pub(crate) fn from_state(state: CalibrationState, checkpoint: SourceCheckpoint) -> Self {
+        Self(VersionedState::V3(state, checkpoint))
+    }
+
+    /// Returns `None` for the versions before 3.
+    pub(crate) fn get_checkpoint(&self) -> Option<&SourceCheckpoint> {
+        if let VersionedState::V3(_, checkpoint) = &self.0 { Some(checkpoint) } else { None }
     }
 
     pub(crate) fn into_state(self) -> CalibrationState {
@@ -56,7 +98,7 @@ impl Calibration {
                 let sources = sources.into_iter().map(SourceRecord::from).collect();
                 CalibrationState { validators_hash, correction_ns, sources }
             }
-            VersionedState::V2(state) => state,
+            VersionedState::V2(state) | VersionedState::V3(state, _) => state,
         }
     }
 }
@@ -66,7 +108,7 @@ mod tests {
     use dalton_types::{decode, encode};
 
     use super::*;
-    use crate::interval::{Interval, MILLISECOND};
+    use crate::interval::MILLISECOND;
 
     #[test]
     fn version_1_keeps_its_correction_and_baselines_and_lifts_no_cap() {
@@ -82,7 +124,7 @@ mod tests {
         let expected = Interval::from_point(0).widen_by(40 * MILLISECOND);
         assert_eq!(source.narrow_bounds(hard_bounds), expected);
 
-        let bytes = encode(&Calibration::from_state(state.clone()));
+        let bytes = encode(&Calibration(VersionedState::V2(state.clone())));
         assert_eq!((bytes[0], decode::<Calibration>(&bytes).unwrap().into_state()), (2, state));
     }
 }

@@ -27,6 +27,36 @@ const MONOTONIC_DRIFT_DIVISOR: u64 = 5000;
 /// An unreachable peer's source may have been repaired, so its last measurement expires. The slew
 /// after a leap second takes 500 s.
 const MAX_SOURCE_MEASUREMENT_AGE_NS: u64 = 3_600_000_000_000;
+/// Evidence of a stop and a tracked sample expire after this time, which covers a reconnection.
+const MAX_COMPARISON_AGE_NS: u64 = 10_000_000_000;
+/// A shorter stop of the monotonic clock would not justify a step.
+const MIN_PROVEN_STOP: Nanoseconds = 25 * MILLISECOND;
+
+/// Bounds on one of a peer's clocks minus this validator's monotonic clock.
+#[derive(Clone, Copy, Debug)]
+struct Sample {
+    bounds: Interval,
+    /// On the monotonic clock. It is negative if an earlier process took the sample.
+    taken_at: Nanoseconds,
+}
+
+impl Sample {
+    /// Widens the bounds by the drift until `now`. Returns `None` if they are over `max_age_ns` old.
+    fn extrapolate_bounds(self, now: MonotonicTime, max_age_ns: u64) -> Option<Interval> {
+        let age_ns = u64::try_from((Nanoseconds::from(now.0) - self.taken_at).max(0)).ok()?;
+        let margin = DRIFT_MARGIN + Nanoseconds::from(age_ns / MONOTONIC_DRIFT_DIVISOR);
+        (age_ns <= max_age_ns).then(|| self.bounds.widen_by(margin))
+    }
+}
+
+/// How a validator's clocks have changed since it and this validator were both synchronized.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct OffsetChange {
+    /// What its corrected clock has gained on its monotonic clock.
+    pub claimed_jump: Nanoseconds,
+    /// The most that its monotonic clock can have gained on this validator's, or lost.
+    pub max_stop: Nanoseconds,
+}
 
 /// The offsets of this validator's clocks from its monotonic clock.
 #[derive(Clone, Copy, Debug, Default)]
@@ -108,6 +138,12 @@ pub(crate) struct Link {
     /// The filter has run without a reset since the round trip was last at its floor.
     is_asymmetry_known: bool,
     estimate_jump: Nanoseconds,
+    /// The peer's source as an earlier process measured it. The first exchange replaces it.
+    restored_source: Option<Sample>,
+    /// The peer's monotonic clock and its corrected offset, while both clocks were synchronized.
+    tracked_sample: Option<(Sample, Nanoseconds)>,
+    /// The estimated length of a stop of this validator's monotonic clock, and when a probe showed it.
+    own_stop: Option<(Nanoseconds, MonotonicTime)>,
 }
 
 fn is_within_freshness(time: Option<MonotonicTime>, now: MonotonicTime) -> bool {
@@ -132,6 +168,56 @@ impl Link {
     pub fn discard_samples(&mut self) {
         self.echo = None;
         self.sampled_at = None;
+        self.own_stop = None;
+    }
+
+    /// Returns whether `probe` shows that this validator's monotonic clock has stopped: by the last
+    /// bounds it arrived before it was sent. That needs no echo. Call this before `record_probe`.
+    pub fn detect_own_stop(&mut self, probe: &Probe, received_at: MonotonicTime) -> bool {
+        let sample = self.get_monotonic_sample().filter(|_| probe.session == self.peer_session);
+        let Some(sample) = sample else { return false };
+        let lower = Nanoseconds::from(probe.sent_at.0) - Nanoseconds::from(received_at.0);
+        let has_stopped = (sample.extrapolate_bounds(received_at, u64::MAX))
+            .is_some_and(|bounds| lower > bounds.upper + MIN_PROVEN_STOP);
+        if has_stopped {
+            self.own_stop = Some((lower - sample.bounds.lower, received_at));
+        }
+        has_stopped
+    }
+
+    pub fn get_own_stop(&self, now: MonotonicTime) -> Option<Nanoseconds> {
+        let (stop, shown_at) = self.own_stop?;
+        (now.0.saturating_sub(shown_at.0) <= MAX_COMPARISON_AGE_NS).then_some(stop)
+    }
+
+    /// Returns the bounds on the peer's monotonic clock, if they are from the current sessions.
+    fn get_monotonic_sample(&self) -> Option<Sample> {
+        Some(Sample { taken_at: self.sampled_at?.0.into(), bounds: self.get_bounds()? })
+    }
+
+    /// Call this while this validator's clock is aligned with a quorum.
+    pub fn record_tracked_sample(&mut self, now: MonotonicTime) {
+        if self.is_peer_synchronized && self.is_fresh(now) {
+            self.tracked_sample =
+                self.get_monotonic_sample().map(|sample| (sample, self.peer_offsets.corrected));
+        }
+    }
+
+    /// Compares the current bounds with the tracked sample, also across a change of session.
+    pub fn measure_offset_change(&self, now: MonotonicTime) -> Option<OffsetChange> {
+        let (sample, corrected_offset) = self.tracked_sample?;
+        let before = sample.extrapolate_bounds(now, MAX_COMPARISON_AGE_NS)?;
+        let after = self.get_bounds()?;
+        Some(OffsetChange {
+            claimed_jump: self.peer_offsets.corrected - corrected_offset,
+            max_stop: (after.upper - before.lower).max(before.upper - after.lower),
+        })
+    }
+
+    /// `bounds` is on the peer's source minus this validator's monotonic clock, `age_ns` before `now`.
+    pub fn restore_source_sample(&mut self, bounds: Interval, age_ns: u64, now: MonotonicTime) {
+        let taken_at = Nanoseconds::from(now.0) - Nanoseconds::from(age_ns);
+        self.restored_source = Some(Sample { bounds, taken_at });
     }
 
     pub fn record_probe(&mut self, probe: &Probe, session: u64, received_at: MonotonicTime) {
@@ -229,10 +315,14 @@ impl Link {
         own: ClockOffsets,
         now: MonotonicTime,
     ) -> Option<Interval> {
-        let age_ns = now.0.saturating_sub(self.exchanged_at?.0);
-        let bounds = self.get_bounds().filter(|_| age_ns <= MAX_SOURCE_MEASUREMENT_AGE_NS)?;
-        let margin = DRIFT_MARGIN + Nanoseconds::from(age_ns / MONOTONIC_DRIFT_DIVISOR);
-        Some(bounds.widen_by(margin).shift_by(self.peer_offsets.source - own.source))
+        let sample = match self.exchanged_at {
+            Some(exchanged_at) => Sample {
+                bounds: self.get_bounds()?.shift_by(self.peer_offsets.source),
+                taken_at: exchanged_at.0.into(),
+            },
+            None => self.restored_source?,
+        };
+        Some(sample.extrapolate_bounds(now, MAX_SOURCE_MEASUREMENT_AGE_NS)?.shift_by(-own.source))
     }
 
     /// Returns `None` unless the link is fresh.

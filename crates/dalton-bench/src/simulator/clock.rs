@@ -29,6 +29,9 @@ impl MonotonicClock {
 #[derive(Debug)]
 pub struct MachineClock {
     pub monotonic: MonotonicClock,
+    /// The same clock with the origin of the first process.
+    uptime: MonotonicClock,
+    suspended_ns: i64,
     source: SourceClockEmulation,
     step_ns: i64,
     stopped_at: Option<ReferenceTime>,
@@ -46,13 +49,13 @@ impl MachineClock {
             steps: Vec::new(),
         };
         let monotonic = MonotonicClock { origin: started_at, rate: 1.0 + plan.drift_ppm / 1e6 };
-        Self { monotonic, source, step_ns: 0, stopped_at: None }
+        Self { monotonic, uptime: monotonic, suspended_ns: 0, source, step_ns: 0, stopped_at: None }
     }
 
     pub fn read(&self, now: ReferenceTime) -> ClockReading {
         let source = SourceTime(now.0 + self.source.get_error_ns(now.0) + self.step_ns);
         let source_error_bound_ns = self.source.get_error_bound_ns(now.0);
-        ClockReading { monotonic: self.monotonic.read(now), source, source_error_bound_ns }
+        ClockReading { monotonic: self.monotonic.read(now), source, source_error_bound_ns, uptime_ns: self.uptime.read(now).0, suspended_ns: self.suspended_ns.cast_unsigned() }
     }
 
     pub fn restart_monotonic_clock(&mut self, now: ReferenceTime) {
@@ -65,8 +68,10 @@ impl MachineClock {
     }
 
     pub fn resume_monotonic_clock(&mut self, now: ReferenceTime) {
-        self.monotonic.origin.0 +=
-            self.stopped_at.take().map_or(0, |stopped_at| now.0 - stopped_at.0);
+        let stopped_ns = self.stopped_at.take().map_or(0, |stopped_at| now.0 - stopped_at.0);
+        self.monotonic.origin.0 += stopped_ns;
+        self.uptime.origin.0 += stopped_ns;
+        self.suspended_ns += stopped_ns;
     }
 
     pub fn step_source(&mut self, step_ns: i64) {

@@ -1,9 +1,11 @@
 //! The rules that steer the corrected clock.
 
 mod alignment;
+mod persistence;
 mod reporting;
 mod source_steps;
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +14,8 @@ use dalton_types::{
     MonotonicTime, ValidatorIndex,
 };
 
-use crate::calibration::{Calibration, CalibrationState};
+use self::persistence::MIN_CALIBRATION_INTERVAL;
+use crate::calibration::{Calibration, CalibrationState, SourceCheckpoint};
 use crate::cap::{BASE_CAP, Cap, is_disciplined};
 use crate::correction::{Correction, SLEW_DURATION};
 use crate::interval::{Interval, MILLISECOND, Nanoseconds, saturate_to_i64};
@@ -51,10 +54,6 @@ const MAX_SOURCE_JUMP: Nanoseconds = 50 * MILLISECOND;
 const MAX_SAMPLED_SOURCE_JUMP: Nanoseconds = 5 * MILLISECOND;
 /// A source drifts by at most the elapsed time divided by this: 50 ppm.
 const DRIFT_BOUND_DIVISOR: Nanoseconds = 20_000;
-/// A restart applies the stored correction to the source, so a step of the source must be stored soon.
-const MIN_CALIBRATION_INTERVAL: Duration = Duration::from_secs(1);
-/// A smaller change in corrected minus source time is not worth a write.
-const MIN_CALIBRATION_CHANGE: Nanoseconds = 5 * MILLISECOND;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ClockUpdate {
@@ -69,7 +68,7 @@ enum State {
     /// Signs nothing until the first alignment.
     Starting,
     /// Signs nothing until the next alignment. `source_jump` is what the source gained while the
-    /// monotonic clock may have been stopped.
+    /// monotonic clock may have been stopped, or what the peers gained if the source stopped too.
     Paused {
         source_jump: Nanoseconds,
     },
@@ -106,8 +105,12 @@ pub struct Clock {
     /// As of the last evaluation.
     cap: Cap,
     source_slew: SourceSlew,
+    /// A probe since the last update showed that this validator's monotonic clock had stopped.
+    has_stop_evidence: bool,
     /// The last evaluation at which a quorum had fresh links.
     last_quorum_at: MonotonicTime,
+    /// `suspended_ns` at the last evaluation in [`State::Tracking`].
+    tracked_suspended_ns: u64,
     committed: CommittedClockState,
     /// Every later reading was within 45 ms of the reference. `None` until the first alignment.
     accurate_since: Option<CorrectedTime>,
@@ -120,7 +123,7 @@ pub struct Clock {
     session_deadline: MonotonicTime,
     /// Set while an alignment has a quorum and waits for more validators.
     max_alignment_deadline: Option<MonotonicTime>,
-    stored_calibration: Option<CalibrationState>,
+    stored_calibration: Option<(CalibrationState, SourceCheckpoint)>,
     next_calibration: MonotonicTime,
 }
 
@@ -132,19 +135,6 @@ impl Clock {
         now: ClockReading,
     ) -> Self {
         let validator_count = context.validators.get_count();
-        let calibration = calibration.map(Calibration::into_state).filter(|calibration| {
-            let is_usable = calibration.validators_hash == context.validators.get_hash()
-                && calibration.sources.len() == validator_count;
-            if !is_usable {
-                tracing::warn!("ignoring a clock calibration of another validator set");
-            }
-            is_usable
-        });
-        let (correction_ns, sources) = match &calibration {
-            Some(calibration) => (calibration.correction_ns, calibration.sources.clone()),
-            None => (0, vec![SourceRecord::default(); validator_count]),
-        };
-        let offset = get_source_offset(now) + Nanoseconds::from(correction_ns);
         let genesis_ms = context.genesis_header.time_ms;
         let mut clock = Self {
             context,
@@ -152,12 +142,14 @@ impl Clock {
             state: State::Starting,
             // The source time distinguishes this process from its predecessors.
             session: now.source.0.cast_unsigned(),
-            correction: Correction::from_offset(offset),
+            correction: Correction::from_offset(get_source_offset(now)),
             links: vec![Link::default(); validator_count],
-            sources,
+            sources: vec![SourceRecord::default(); validator_count],
             cap: Cap::default(),
             source_slew: SourceSlew::new(now),
+            has_stop_evidence: false,
             last_quorum_at: now.monotonic,
+            tracked_suspended_ns: now.suspended_ns,
             committed: CommittedClockState {
                 time_ms: genesis_ms,
                 anchor: None,
@@ -170,9 +162,12 @@ impl Clock {
             next_evaluation: now.monotonic,
             session_deadline: now.monotonic + ALIGNMENT_TIMEOUT,
             max_alignment_deadline: None,
-            stored_calibration: calibration,
+            stored_calibration: None,
             next_calibration: now.monotonic + MIN_CALIBRATION_INTERVAL,
         };
+        if let Some(calibration) = calibration {
+            clock.restore_calibration(calibration, now);
+        }
         clock.evaluate_rules(now);
         clock
     }
@@ -251,10 +246,12 @@ impl Clock {
             return false;
         };
         let was_fresh = link.is_fresh(received_at.monotonic);
+        let shows_stop = link.detect_own_stop(probe, received_at.monotonic);
         link.record_probe(probe, self.session, received_at.monotonic);
         if self.state != State::Tracking && !was_fresh && link.is_fresh(received_at.monotonic) {
             self.next_evaluation = MonotonicTime(0);
         }
+        self.has_stop_evidence |= shows_stop;
         // On a link that is too slow to become fresh, each reply would request another.
         probe.needs_reply && !has_delayed_echo(probe, self.session, received_at.monotonic)
     }
@@ -311,35 +308,31 @@ impl Clock {
             *claimed = (*claimed + source_jump).max(0);
             self.next_evaluation = MonotonicTime(0);
         }
+        let needs_probes = self.handle_stop_evidence(now) || needs_probes;
         let has_stepped = now.monotonic >= self.next_evaluation && self.evaluate_rules(now);
         self.track_accuracy(now);
         ClockUpdate { has_stepped: has_stepped || follows_cap, needs_probes }
     }
 
-    /// Returns the calibration if it has changed enough to be persisted, at most once per second.
-    pub fn take_calibration(&mut self) -> Option<Calibration> {
-        let now = self.last_update;
-        if self.state != State::Tracking || now.monotonic < self.next_calibration {
-            return None;
+    /// Pauses the clock if more than `f` stake shows that it has stopped, and returns whether it did.
+    /// No local reading shows a suspension that stops the source too.
+    fn handle_stop_evidence(&mut self, now: ClockReading) -> bool {
+        if !std::mem::take(&mut self.has_stop_evidence) || !self.is_synchronized() {
+            return false;
         }
-        self.next_calibration = now.monotonic + MIN_CALIBRATION_INTERVAL;
-        let own = self.get_own_offsets(now);
-        let correction = own.corrected - own.source;
-        let is_stored = self.stored_calibration.as_ref().is_some_and(|stored| {
-            let change = correction - Nanoseconds::from(stored.correction_ns);
-            stored.validators_hash == self.context.validators.get_hash()
-                && stored.sources == self.sources
-                && change.abs() < MIN_CALIBRATION_CHANGE
+        let validators = &self.context.validators;
+        let stops = validators.iter_indexes().filter_map(|peer| {
+            Some((peer, Reverse(self.links[peer.to_usize()].get_own_stop(now.monotonic)?)))
         });
-        if is_stored {
-            return None;
-        }
-        self.stored_calibration = Some(CalibrationState {
-            validators_hash: self.context.validators.get_hash(),
-            correction_ns: saturate_to_i64(correction),
-            sources: self.sources.clone(),
-        });
-        self.stored_calibration.clone().map(Calibration::from_state)
+        let Some(Reverse(stop)) =
+            validators.find_weighted_quantile(stops, validators.get_witness_stake())
+        else {
+            return false;
+        };
+        tracing::warn!(stop_ns = stop, "peers show that the monotonic clock was stopped");
+        self.start_session(ALIGNMENT_TIMEOUT);
+        self.state = State::Paused { source_jump: stop };
+        true
     }
 
     /// Discards all samples, and invalidates those in flight.
@@ -397,9 +390,11 @@ impl Clock {
         self.last_quorum_at = now.monotonic;
         let allowed_moves = self.defer_move_to_cap(allowed_moves, now);
         if self.state != State::Tracking {
-            self.discount_refuted_jumps(&mut survey);
+            self.discount_refuted_jumps(&mut survey, allowed_moves, now);
             return self.align_clock(&survey, allowed_moves, now);
         }
+        self.tracked_suspended_ns = now.suspended_ns;
+        self.links.iter_mut().for_each(|link| link.record_tracked_sample(now.monotonic));
         survey.offsets.retain(|offset| offset.is_synchronized);
         let mut adjustment = self.compute_slew(&survey, now);
         if survey.find_proven_offset().abs() > STEP_THRESHOLD {
@@ -458,6 +453,15 @@ impl Clock {
             }
         }
         let validators = &self.context.validators;
+        let disagreeing =
+            validators.iter_indexes().filter(|peer| self.sources[peer.to_usize()].is_disagreeing);
+        if self.state != State::Tracking
+            && self.cap.dispute != Dispute::None
+            && validators.sum_stake(disagreeing) < validators.get_witness_stake()
+        {
+            // A source was repaired during the outage. The peers' disputes may predate that.
+            self.sources.iter_mut().for_each(|source| source.is_disputed = false);
+        }
         let drift_duration_ms =
             self.read(now).to_timestamp().get_ms_since(self.committed.drift_start_ms);
         let drift_bound = Nanoseconds::from(drift_duration_ms) * MILLISECOND / DRIFT_BOUND_DIVISOR;

@@ -1,10 +1,11 @@
 //! Keeps a step of some sources, such as a leap second, out of the corrected clocks.
 
-use dalton_types::ClockReading;
+use dalton_types::{ClockReading, ValidatorIndex};
 
-use super::{Clock, State};
+use super::{Clock, MAX_SAMPLED_SOURCE_JUMP, MAX_SLEW, MAX_SOURCE_JUMP, State};
 use crate::cap::{BASE_CAP, MAX_SOURCE_ERROR};
 use crate::interval::{Interval, Nanoseconds};
+use crate::link::OffsetChange;
 use crate::probe::Dispute;
 use crate::survey::{PeerOffset, Survey, find_supported_bounds};
 
@@ -12,6 +13,17 @@ use crate::survey::{PeerOffset, Survey, find_supported_bounds};
 const MAX_HONEST_SPREAD: Nanoseconds = 2 * (MAX_SOURCE_ERROR + BASE_CAP);
 
 impl Clock {
+    /// Bounds each peer's source minus this validator's by its last measurement, fresh or not.
+    pub(super) fn iter_source_bounds(
+        &self,
+        now: ClockReading,
+    ) -> impl Iterator<Item = (ValidatorIndex, Interval)> + Clone {
+        let own = self.get_own_offsets(now);
+        (0..).map(ValidatorIndex).zip(&self.links).filter_map(move |(peer, link)| {
+            Some((peer, link.extrapolate_source_bounds(own, now.monotonic)?))
+        })
+    }
+
     /// Lets a clock stay outside of its cap while the last measurements of more than `f` stake show
     /// disagreeing sources on that side, so that the failure of such a peer forces no step. The clock
     /// can then move only toward its source.
@@ -24,14 +36,9 @@ impl Clock {
         if cap_move == 0 {
             return allowed_moves;
         }
-        let (validators, own) = (&self.context.validators, self.get_own_offsets(now));
-        let bounds: Vec<_> = (validators.iter_indexes().zip(&self.links))
-            .filter_map(|(peer, link)| {
-                Some((peer, link.extrapolate_source_bounds(own, now.monotonic)?))
-            })
-            .collect();
+        let (validators, bounds) = (&self.context.validators, self.iter_source_bounds(now));
         let Interval { lower: ahead, upper: behind } =
-            find_supported_bounds(validators, bounds.into_iter(), validators.get_witness_stake())
+            find_supported_bounds(validators, bounds, validators.get_witness_stake())
                 .unwrap_or_default();
         let disagreement = if cap_move < 0 { ahead } else { -behind };
         if disagreement <= 2 * MAX_SOURCE_ERROR {
@@ -45,7 +52,19 @@ impl Clock {
     /// A paused validator adds its source's jump to its time, because its monotonic clock may have
     /// stopped. Synchronized peers with more than `f` stake refute that if they are provably behind
     /// the result, since one of them is honest and has kept the time. Their estimate then replaces it.
-    pub(super) fn discount_refuted_jumps(&self, survey: &mut Survey) {
+    pub(super) fn discount_refuted_jumps(
+        &self,
+        survey: &mut Survey,
+        allowed_moves: Interval,
+        now: ClockReading,
+    ) {
+        let suspension = now.suspended_ns.saturating_sub(self.tracked_suspended_ns);
+        // If the cap forces a step, no honest source contradicts the jump, so it may be a repair.
+        if Nanoseconds::from(suspension) <= MAX_SAMPLED_SOURCE_JUMP
+            && allowed_moves.clamp_value(0).abs() <= MAX_SLEW
+        {
+            self.discount_jumps_without_stop(survey, now);
+        }
         let validators = survey.validators;
         let find_witnessed = |get_value: fn(&PeerOffset) -> Nanoseconds| {
             let peers =
@@ -59,10 +78,39 @@ impl Clock {
         for offset in &mut survey.offsets {
             let may_include_jump = match offset.validator == self.index {
                 true => matches!(self.state, State::Paused { source_jump: 1.. }),
-                false => !offset.is_synchronized,
+                // A peer that agrees with this running clock claims no jump, whoever is behind.
+                false => {
+                    !offset.is_synchronized
+                        && (self.state == State::Starting || offset.estimate > MAX_SOURCE_JUMP)
+                }
             };
             if may_include_jump && offset.estimate > upper_bound + MAX_HONEST_SPREAD {
                 offset.estimate = estimate;
+            }
+        }
+    }
+
+    /// Needs no synchronized peer: a monotonic clock that has kept its offset to those of a quorum
+    /// has not stopped, unless more than `f` honest stake stopped with it and for as long.
+    fn discount_jumps_without_stop(&self, survey: &mut Survey, now: ClockReading) {
+        let get_change = |validator: ValidatorIndex| match validator == self.index {
+            true => Some(OffsetChange { claimed_jump: self.get_source_jump(), max_stop: 0 }),
+            false => self.links[validator.to_usize()].measure_offset_change(now.monotonic),
+        };
+        let validators = survey.validators;
+        let stops = (survey.offsets.iter())
+            .filter_map(|peer| Some((peer.validator, get_change(peer.validator)?.max_stop)));
+        let Some(max_own_stop) =
+            validators.find_weighted_quantile(stops, validators.get_quorum_stake())
+        else {
+            return;
+        };
+        for offset in &mut survey.offsets {
+            if let Some(OffsetChange { claimed_jump, max_stop }) = get_change(offset.validator)
+                && (offset.validator == self.index || !offset.is_synchronized)
+                && claimed_jump > max_own_stop + max_stop + MAX_SOURCE_JUMP
+            {
+                offset.estimate -= claimed_jump;
             }
         }
     }

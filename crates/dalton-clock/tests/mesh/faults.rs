@@ -98,7 +98,28 @@ fn pause_that_stops_both_clocks_is_corrected_by_peers() {
     }
 }
 
-/// No local clock shows the pause, so the validator counts as synchronized until probes correct it.
+#[test]
+fn first_probes_after_a_pause_that_stops_both_clocks_end_the_signing() {
+    for stated_error_ns in STATED_ERRORS_NS {
+        for pause_ns in [400 * MILLISECOND, 2 * SECOND, 30 * SECOND] {
+            for stakes in [&[1; 7][..], &[2, 1, 1, 1]] {
+                let mut mesh = Mesh::new(stakes, 4).with_sources(1, 0).start_all();
+                mesh.run_for(20 * SECOND);
+                mesh.machines[0].is_paused = true;
+                mesh.run_for(pause_ns);
+                mesh.machines[0].is_paused = false;
+                mesh.machines[0].monotonic_origin_ns -= pause_ns;
+                mesh.machines[0].step_source(-pause_ns, stated_error_ns);
+                // One heartbeat interval, and the next event.
+                mesh.run_for(250 * MILLISECOND);
+                mesh.run_for(5 * SECOND).assert_within(15.0, 15.0);
+                assert!(mesh.are_honest_synchronized());
+            }
+        }
+    }
+}
+
+/// No local clock shows the pause, so the validator counts as synchronized until probes arrive.
 #[test]
 #[should_panic(expected = "validator 0 may sign with a clock error")]
 fn known_issue_pause_that_stops_both_clocks_allows_late_timestamps() {
@@ -281,27 +302,78 @@ fn restart_and_partition_after_a_leap_second_keep_the_time_while_a_validator_is_
     }
 }
 
-/// Only `f` running stake has a source without the step, as after a pause in which that stake lies.
+/// At most `f` running stake has a source without the step.
 #[test]
-#[should_panic(expected = "step_counts=")]
-fn known_issue_forward_leap_second_steps_clocks_while_a_validator_is_down() {
-    let mut mesh = start_mesh_with_leap_second(4, SECOND, FALSE_ERROR_NS);
-    mesh.machines[0].clock = None;
-    assert_no_step_for(&mut mesh, 10);
+fn leap_second_steps_no_clock_while_a_validator_is_down() {
+    for stated_error_ns in STATED_ERRORS_NS {
+        for step_ns in [-SECOND, SECOND] {
+            for (validator_count, stopped_count) in [(4, 1), (7, 2), (10, 3), (64, 21)] {
+                let mut mesh =
+                    start_mesh_with_leap_second(validator_count, step_ns, stated_error_ns);
+                mesh.machines[..stopped_count].iter_mut().for_each(|machine| machine.clock = None);
+                assert_no_step_for(&mut mesh, 10);
+            }
+        }
+    }
 }
 
-/// The source measurements of the stopped validator do not survive a restart of its peers.
+/// Validators 2 and 3 have the same measurements as in a forward leap second. Validator 1 acts as a
+/// Byzantine one that pretends to have stopped too.
 #[test]
-#[should_panic(expected = "time_accuracy: a corrected clock is")]
-fn known_issue_restart_of_all_stepped_validators_after_a_leap_second_moves_clocks() {
-    let mut mesh = start_mesh_with_leap_second(4, -SECOND, FALSE_ERROR_NS);
-    assert_no_step_for(&mut mesh, 4);
+fn suspension_that_the_kernel_reports_is_not_taken_for_a_leap_second() {
+    let mut mesh = start_mesh_with_leap_second(4, 0, FALSE_ERROR_NS)
+        .with_byzantine_validators(1..2, Behavior::Shifted(0));
     mesh.machines[0].clock = None;
-    assert_no_step_for(&mut mesh, 3);
-    (2..4).for_each(|index| mesh.start_process(index));
-    mesh.run_for(5 * SECOND);
-    let error_ms = mesh.run_for(SECOND).error_ms;
-    assert!(error_ms <= 50.0, "time_accuracy: a corrected clock is {error_ms:.1} ms off");
+    mesh.machines.iter_mut().for_each(|machine| machine.is_paused = true);
+    mesh.run_for(SECOND);
+    for machine in &mut mesh.machines {
+        machine.is_paused = false;
+        machine.monotonic_origin_ns -= SECOND;
+        machine.suspended_ns += SECOND as u64;
+    }
+    mesh.machines[1].behavior = Behavior::Shifted(-SECOND);
+    (1..4).for_each(|index| _ = mesh.update_clock(index));
+    mesh.run_for(10 * SECOND).assert_within(10.0, 10.0);
+    assert!(mesh.are_honest_synchronized());
+}
+
+#[test]
+fn restart_of_all_stepped_validators_after_a_leap_second_moves_no_clock() {
+    for stated_error_ns in STATED_ERRORS_NS {
+        for step_ns in [-SECOND, SECOND] {
+            let mut mesh = start_mesh_with_leap_second(4, step_ns, stated_error_ns);
+            assert_no_step_for(&mut mesh, 4);
+            mesh.machines[0].clock = None;
+            assert_no_step_for(&mut mesh, 3);
+            for _ in 0..2 {
+                (2..4).for_each(|index| mesh.start_process(index));
+                let error_ms = mesh.run_for(6 * SECOND).error_ms;
+                assert!(error_ms <= 50.0, "a corrected clock is {error_ms:.1} ms off");
+                assert!(mesh.are_honest_synchronized());
+            }
+        }
+    }
+}
+
+/// Validator 1 is Byzantine, and pretends that the other two sources are still 1 s behind its own.
+#[test]
+fn stored_measurements_do_not_outlast_a_repair_of_the_source() {
+    for has_rebooted in [false, true] {
+        let mut mesh = start_mesh_with_leap_second(4, -SECOND, FALSE_ERROR_NS);
+        mesh.run_for(4 * SECOND);
+        mesh.machines[0].clock = None;
+        mesh.run_for(3 * SECOND);
+        mesh.machines[1].behavior = Behavior::Shifted(SECOND);
+        for index in 2..4 {
+            let machine = &mut mesh.machines[index];
+            machine.step_source(SECOND, None);
+            if has_rebooted {
+                machine.reset_uptime(mesh.now_ns);
+            }
+            mesh.start_process(index);
+        }
+        mesh.run_for(5 * SECOND).assert_within(50.0, 26.0);
+    }
 }
 
 #[test]

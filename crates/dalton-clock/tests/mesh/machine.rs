@@ -46,6 +46,9 @@ pub struct Machine {
     /// Affects the source and the monotonic clock.
     pub drift_ppm: i64,
     pub monotonic_origin_ns: i64,
+    /// The machine's uptime at the origin of the process's monotonic clock.
+    pub origin_uptime_ns: i64,
+    pub suspended_ns: u64,
     /// A paused process handles no event.
     pub is_paused: bool,
     pub step_count: usize,
@@ -63,7 +66,13 @@ impl Machine {
             monotonic: MonotonicTime((self.monotonic_origin_ns + local_ns) as u64),
             source: SourceTime(START_NS + now_ns + drift_ns + self.source_error_ns),
             source_error_bound_ns: (stated_error_ns + undisciplined_ns / 2000) as u64,
+            uptime_ns: (self.origin_uptime_ns + self.monotonic_origin_ns + local_ns) as u64,
+            suspended_ns: self.suspended_ns,
         }
+    }
+
+    pub fn reset_uptime(&mut self, now_ns: i64) {
+        self.origin_uptime_ns -= self.read_clocks(now_ns).uptime_ns as i64 - SECOND;
     }
 
     pub fn step_source(&mut self, step_ns: i64, stated_error_ns: Option<i64>) {

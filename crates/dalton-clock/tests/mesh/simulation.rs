@@ -56,6 +56,8 @@ impl Mesh {
             discipline_interval_ns: i64::MAX,
             drift_ppm: 0,
             monotonic_origin_ns: rng.random_range(100 * HOUR..200 * HOUR),
+            origin_uptime_ns: 0,
+            suspended_ns: 0,
             is_paused: false,
             step_count: 0,
             last_corrected: CorrectedTime(0),
@@ -102,7 +104,9 @@ impl Mesh {
     /// Starts or restarts a validator, with a new monotonic origin and its stored calibration.
     pub fn start_process(&mut self, index: usize) {
         let machine = &mut self.machines[index];
-        machine.monotonic_origin_ns += self.rng.random_range(-SECOND..SECOND);
+        let shift_ns = self.rng.random_range(-SECOND..SECOND);
+        machine.monotonic_origin_ns += shift_ns;
+        machine.origin_uptime_ns -= shift_ns;
         let (context, now) = (self.chain.context.clone(), machine.read_clocks(self.now_ns));
         machine.clock =
             Some(Clock::new(context, to_validator(index), machine.calibration.clone(), now));

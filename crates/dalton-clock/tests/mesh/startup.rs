@@ -105,15 +105,39 @@ fn outdated_calibrations_do_not_lift_the_cap_after_every_validator_restarts() {
 }
 
 #[test]
-#[should_panic(expected = "time_accuracy: a corrected clock is")]
-fn known_issue_outdated_calibration_of_a_large_stake_shifts_its_clock() {
-    let mut mesh = Mesh::new(&[3, 1, 1, 1], 5).start_all();
+fn outdated_calibration_of_a_large_stake_shifts_no_clock() {
+    for stake in [2, 3, 4] {
+        for error_ns in [-SECOND, SECOND] {
+            // In 600 s the other clocks can follow the wrong source by its whole error.
+            for durations_s in [[5, 0], [30, 12], [600, 12]] {
+                for has_rebooted in [false, true] {
+                    check_repair_during_downtime(stake, error_ns, durations_s, has_rebooted);
+                }
+            }
+        }
+    }
+}
+
+fn check_repair_during_downtime(
+    stake: u64,
+    error_ns: i64,
+    [fault_s, downtime_s]: [i64; 2],
+    has_rebooted: bool,
+) {
+    let mut mesh = Mesh::new(&[stake, 1, 1, 1], 5).start_all();
     mesh.run_for(5 * SECOND);
-    mesh.machines[0].source_error_ns = -SECOND;
-    mesh.run_for(30 * SECOND);
+    mesh.machines[0].source_error_ns = error_ns;
+    mesh.run_for(fault_s * SECOND);
     (mesh.machines[0].clock, mesh.machines[0].source_error_ns) = (None, 0);
-    mesh.run_for(12 * SECOND);
+    mesh.run_for(downtime_s * SECOND);
+    if has_rebooted {
+        mesh.machines[0].reset_uptime(mesh.now_ns);
+    }
     mesh.start_process(0);
     let error_ms = mesh.run_for(5 * SECOND).error_ms;
-    assert!(error_ms <= 50.0, "time_accuracy: a corrected clock is {error_ms:.1} ms off");
+    assert!(
+        error_ms <= 50.0,
+        "error_ms={error_ms} stake={stake} error_ns={error_ns} fault_s={fault_s} has_rebooted={has_rebooted}"
+    );
+    assert!(mesh.are_honest_synchronized());
 }

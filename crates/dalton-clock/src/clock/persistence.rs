@@ -1,0 +1,88 @@
+//! What a clock stores, and how much of it still applies after a restart.
+
+use std::time::Duration;
+
+use dalton_types::ClockReading;
+
+use super::{Clock, State, get_source_offset};
+use crate::calibration::{Calibration, CalibrationState, SourceCheckpoint};
+use crate::cap::{MAX_SOURCE_ERROR, proves_disagreement};
+use crate::correction::Correction;
+use crate::interval::{Interval, MILLISECOND, Nanoseconds, saturate_to_i64};
+
+/// A step of the source invalidates the stored correction, so the new one must be stored soon.
+pub(super) const MIN_CALIBRATION_INTERVAL: Duration = Duration::from_secs(1);
+/// A smaller change of the correction or of the source is not worth a write.
+const MIN_CALIBRATION_CHANGE: Nanoseconds = 5 * MILLISECOND;
+/// Stored disagreements widen and expire with age, so they are rewritten at this interval.
+const DISAGREEMENT_REFRESH_NS: u64 = 60_000_000_000;
+
+impl Clock {
+    /// The correction and the disagreements are relative to the source, so they are dropped if it
+    /// has stepped or the machine has rebooted: the source may have been repaired.
+    pub(super) fn restore_calibration(&mut self, calibration: Calibration, now: ClockReading) {
+        let checkpoint = calibration.get_checkpoint().cloned();
+        let state = calibration.into_state();
+        if state.validators_hash != self.context.validators.get_hash()
+            || state.sources.len() != self.sources.len()
+        {
+            tracing::warn!("ignoring a clock calibration of another validator set");
+            return;
+        }
+        self.sources = state.sources;
+        let source_offset = get_source_offset(now);
+        if let Some(checkpoint) = checkpoint {
+            let change = checkpoint.measure_source_change(now);
+            if change > MAX_SOURCE_ERROR {
+                tracing::info!(
+                    source_change_ns = change,
+                    "ignoring the stored clock correction after a reboot or a source clock step"
+                );
+                return;
+            }
+            let age_ns = now.uptime_ns.saturating_sub(checkpoint.uptime_ns);
+            for (peer, [lower, upper]) in checkpoint.disagreements {
+                let bounds = Interval { lower: lower.into(), upper: upper.into() };
+                if let Some(link) = self.links.get_mut(peer.to_usize()) {
+                    let bounds = bounds.widen_by(change).shift_by(source_offset);
+                    link.restore_source_sample(bounds, age_ns, now.monotonic);
+                }
+            }
+        }
+        self.correction =
+            Correction::from_offset(source_offset + Nanoseconds::from(state.correction_ns));
+    }
+
+    /// Returns the calibration if it has changed enough to be persisted, at most once per second.
+    pub fn take_calibration(&mut self) -> Option<Calibration> {
+        let now = self.last_update;
+        if self.state != State::Tracking || now.monotonic < self.next_calibration {
+            return None;
+        }
+        self.next_calibration = now.monotonic + MIN_CALIBRATION_INTERVAL;
+        let own = self.get_own_offsets(now);
+        let correction = own.corrected - own.source;
+        let disagreements =
+            self.iter_source_bounds(now).filter(|&(_, bounds)| proves_disagreement(bounds));
+        let checkpoint = SourceCheckpoint::new(now, disagreements);
+        let is_stored = self.stored_calibration.as_ref().is_some_and(|(stored, previous)| {
+            let change = correction - Nanoseconds::from(stored.correction_ns);
+            let age_ns = now.uptime_ns.saturating_sub(previous.uptime_ns);
+            stored.validators_hash == self.context.validators.get_hash()
+                && stored.sources == self.sources
+                && change.abs().max(previous.measure_source_change(now)) < MIN_CALIBRATION_CHANGE
+                && previous.iter_disagreeing_peers().eq(checkpoint.iter_disagreeing_peers())
+                && (checkpoint.disagreements.is_empty() || age_ns < DISAGREEMENT_REFRESH_NS)
+        });
+        if is_stored {
+            return None;
+        }
+        let state = CalibrationState {
+            validators_hash: self.context.validators.get_hash(),
+            correction_ns: saturate_to_i64(correction),
+            sources: self.sources.clone(),
+        };
+        self.stored_calibration = Some((state.clone(), checkpoint.clone()));
+        Some(Calibration::from_state(state, checkpoint))
+    }
+}

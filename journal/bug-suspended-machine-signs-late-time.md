@@ -1,0 +1,23 @@
+# A suspended machine signed late timestamps (narrowed)
+
+**Found** by reading the promise of 50 ms against the documented limits, and reproduced in the clock's virtual mesh.
+
+**Symptom.** After a pause that stopped both the source and the monotonic clock, a validator signed timestamps that were late by the pause.
+
+**Cause.** Replies to its earlier probes looked impossible and were discarded. A step needed new exchanges with a majority, and then the next evaluation, up to 1 s later.
+
+**Fix.** A probe that by the last hard interval arrived before it was sent proves that the receiver's clock has stopped. That needs no echo, so the first probe on a link shows it.
+Once more than `f` stake does, the validator signs nothing and aligns, with the length of the stop as its own estimate.
+
+The test with uneven stakes found a second error. A resumed validator with more than `f` stake still called itself synchronized in its first replies, so the waiting peers took each other's
+correct clocks for source jumps, and stepped back by 30 s. An estimate that agrees with the observer's running clock is no longer discounted.
+
+**Cost.** One comparison per probe.
+
+**What no fix can close.** Until those probes arrive, which takes one probe interval of 200 ms on open connections, the machine's readings and messages equal those of an execution without the pause, in which
+it must sign. A check before each signature does not help, because the pause can begin between the check and the reading. Probes from at most `f` stake cannot count, or Byzantine validators could stop everyone.
+In that interval the validator's source is itself over 20 ms off. A validator with over half of the stake can still move the others to its late time, as with any error of its source.
+
+**Test.** `first_probes_after_a_pause_that_stops_both_clocks_end_the_signing`, seen to fail without either part.
+
+**Expected to fail**, for what remains: `known_issue_pause_that_stops_both_clocks_allows_late_timestamps`.
