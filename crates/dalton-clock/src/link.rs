@@ -75,6 +75,7 @@ pub(crate) struct Measurement {
     pub round_trip: Nanoseconds,
     pub round_trip_floor: Nanoseconds,
     pub is_synchronized: bool,
+    pub is_source_attested: bool,
     pub dispute: Dispute,
     pub fault_dispute: Dispute,
     /// What this validator's source and the peer's state.
@@ -101,6 +102,7 @@ impl Measurement {
             round_trip: bounds.get_width(),
             round_trip_floor: bounds.get_width(),
             is_synchronized: true,
+            is_source_attested: false,
             dispute: Dispute::None,
             fault_dispute: Dispute::None,
             error_bounds: [error_bound_ms * MILLISECOND; 2],
@@ -124,6 +126,7 @@ pub(crate) struct Link {
     peer_session: u64,
     peer_offsets: ClockOffsets,
     is_peer_synchronized: bool,
+    is_peer_source_attested: bool,
     peer_dispute: Dispute,
     peer_fault_dispute: Dispute,
     /// Bounds on the monotonic offset, newest first.
@@ -249,6 +252,7 @@ impl Link {
         }
         self.insert_sample(sample, received_at);
         self.is_peer_synchronized = probe.is_synchronized;
+        self.is_peer_source_attested = probe.is_source_attested;
         self.peer_dispute = probe.source_dispute;
         self.peer_fault_dispute = probe.fault_dispute;
         self.peer_offsets = ClockOffsets {
@@ -338,6 +342,7 @@ impl Link {
             round_trip: bounds.get_width(),
             round_trip_floor: self.round_trip_floor.unwrap_or(bounds.get_width()),
             is_synchronized: self.is_peer_synchronized,
+            is_source_attested: self.is_peer_source_attested,
             dispute: self.peer_dispute,
             fault_dispute: self.peer_fault_dispute,
             error_bounds: [own.source_error_bound, self.peer_offsets.source_error_bound],

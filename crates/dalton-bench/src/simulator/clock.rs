@@ -55,7 +55,13 @@ impl MachineClock {
     pub fn read(&self, now: ReferenceTime) -> ClockReading {
         let source = SourceTime(now.0 + self.source.get_error_ns(now.0) + self.step_ns);
         let source_error_bound_ns = self.source.get_error_bound_ns(now.0);
-        ClockReading { monotonic: self.monotonic.read(now), source, source_error_bound_ns, uptime_ns: self.uptime.read(now).0, suspended_ns: self.suspended_ns.cast_unsigned() }
+        ClockReading {
+            monotonic: self.monotonic.read(now),
+            source,
+            source_error_bound_ns,
+            uptime_ns: self.uptime.read(now).0,
+            suspended_ns: self.suspended_ns.cast_unsigned(),
+        }
     }
 
     pub fn restart_monotonic_clock(&mut self, now: ReferenceTime) {

@@ -1,6 +1,7 @@
 //! The rules that steer the corrected clock.
 
 mod alignment;
+mod attested_sources;
 mod persistence;
 mod reporting;
 mod source_steps;
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use dalton_types::{
     ChainContext, ClockReading, CommittedClockState, CorrectedReading, CorrectedTime,
-    MonotonicTime, ValidatorIndex,
+    MonotonicTime, Timestamp, ValidatorIndex, ValidatorMask,
 };
 
 use self::persistence::MIN_CALIBRATION_INTERVAL;
@@ -90,6 +91,8 @@ enum State {
 ///   stake is proven to have, unless two honest sources are proven to be over 40 ms apart. Then it
 ///   may move as much further as sources can have drifted, or any distance if one has a fault.
 /// - **Source steps.** A step of the source moves no clock while more than `f` stake contradicts it.
+/// - **Attested sources.** While a quorum attests accuracy, it signs only within 500 ms of an honest
+///   attester's source.
 /// - **Holdover.** Without a quorum it runs on the monotonic clock, and signs for at most 10 s
 ///   unless its source is known to be accurate.
 #[derive(Debug)]
@@ -114,6 +117,10 @@ pub struct Clock {
     committed: CommittedClockState,
     /// Every later reading was within 45 ms of the reference. `None` until the first alignment.
     accurate_since: Option<CorrectedTime>,
+    /// Corrected minus monotonic and suspended time, at the start or the last accurate reading.
+    accurate_offset: Nanoseconds,
+    /// The time of the last block at which this validator was one of a quorum of attesters.
+    attested_at_ms: Option<Timestamp>,
     /// Per validator, the furthest that a timestamp was ahead of its arrival since the last report.
     timestamp_leads_ms: Vec<i16>,
     next_report: MonotonicTime,
@@ -154,8 +161,11 @@ impl Clock {
                 time_ms: genesis_ms,
                 anchor: None,
                 drift_start_ms: genesis_ms,
+                attesters: ValidatorMask::default(),
             },
             accurate_since: None,
+            accurate_offset: 0,
+            attested_at_ms: None,
             timestamp_leads_ms: vec![0; validator_count],
             next_report: now.monotonic,
             last_update: now,
@@ -168,6 +178,7 @@ impl Clock {
         if let Some(calibration) = calibration {
             clock.restore_calibration(calibration, now);
         }
+        clock.record_accurate_offset(now);
         clock.evaluate_rules(now);
         clock
     }
@@ -226,6 +237,7 @@ impl Clock {
             sent_at: now.monotonic,
             source: now.source,
             source_error_bound_ns: now.source_error_bound_ns,
+            is_source_attested: self.is_source_attested(now),
             corrected: CorrectedTime(saturate_to_i64(corrected)),
             is_synchronized: self.is_synchronized(),
             source_dispute: cap.dispute,
@@ -265,6 +277,9 @@ impl Clock {
     }
 
     pub fn set_committed_state(&mut self, committed: CommittedClockState) {
+        if committed.attesters.contains(self.index) {
+            self.attested_at_ms = Some(committed.time_ms);
+        }
         self.committed = committed;
     }
 
@@ -389,10 +404,22 @@ impl Clock {
         }
         self.last_quorum_at = now.monotonic;
         let allowed_moves = self.defer_move_to_cap(allowed_moves, now);
-        if self.state != State::Tracking {
+        let has_stepped = if self.state == State::Tracking {
+            self.track_peers(survey, allowed_moves, now)
+        } else {
             self.discount_refuted_jumps(&mut survey, allowed_moves, now);
-            return self.align_clock(&survey, allowed_moves, now);
-        }
+            self.align_clock(&survey, allowed_moves, now)
+        };
+        self.follow_attested_sources(&measurements, now) || has_stepped
+    }
+
+    /// Returns whether the clock stepped.
+    fn track_peers(
+        &mut self,
+        mut survey: Survey,
+        allowed_moves: Interval,
+        now: ClockReading,
+    ) -> bool {
         self.tracked_suspended_ns = now.suspended_ns;
         self.links.iter_mut().for_each(|link| link.record_tracked_sample(now.monotonic));
         survey.offsets.retain(|offset| offset.is_synchronized);

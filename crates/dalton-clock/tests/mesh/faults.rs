@@ -250,7 +250,7 @@ fn start_mesh_with_leap_second(
 }
 
 #[track_caller]
-fn assert_no_step_for(mesh: &mut Mesh, duration_s: i64) {
+pub fn assert_no_step_for(mesh: &mut Mesh, duration_s: i64) {
     let spread_ms = mesh.run_for(duration_s * SECOND).spread_ms;
     let step_counts: Vec<_> = mesh.machines.iter().map(|machine| machine.step_count).collect();
     assert!(step_counts.iter().all(|&count| count == 0), "step_counts={step_counts:?}");

@@ -2,6 +2,7 @@
 
 mod alignment;
 mod attacks;
+mod attested_sources;
 mod cap;
 mod drift;
 mod faults;
