@@ -22,5 +22,7 @@ restored copy of the disk would hold it too. A bidder can make a close `partial`
 `a_lost_bid_is_reported_at_an_extended_cutoff` and the seeded property `every_bid_of_a_confirmed_owner_counts`, in `dalton-consensus/src/batch_exchange/acceptance/tests.rs`,
 and the ledger's `a_departed_validator_is_unconfirmed_in_every_auction_in_which_it_could_accept_bids`.
 
-**Expected to fail**, for what remains: `known_issue_a_departed_validator_is_not_named_in_an_auction_of_the_next_block`.
-It shows the ledger's half. That the validator accepts such a bid before it commits its departure was only read in the code.
+**Auctions created after a departure.** Until a validator commits its own departure it accepts bids, also for auctions that it does not know. That was found by reading the code.
+The ledger now retains the departure, and names the validator in every auction that is open within 31 s of the 64th following block. A period in time alone would end during an outage.
+Refusing bids for unknown auctions was rejected by reasoning: it would refuse timely bids at every validator that lags.
+The cost is a `partial` close for auctions that open in about 40 s after a departure. Tests, seen to fail: `a_departed_validator_is_named_in_an_auction_of_the_next_block` and the one after it.

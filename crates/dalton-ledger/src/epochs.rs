@@ -72,7 +72,31 @@ impl<'a> EpochExecution<'a> {
         TransactionResult::Applied
     }
 
-    /// `sender` must be a registered operator. It pays the bonds of added validators.
+    pub fn has_update(&self) -> bool {
+        self.update.is_some()
+    }
+
+    /// Returns the context after `update`, if it is approved. This uses one of the block's attempts.
+    pub fn verify_update(
+        &mut self,
+        update: &ConfigurationUpdate,
+        approvals: &[Approval],
+    ) -> Result<ChainContext, TransactionResult> {
+        if self.has_update() || update.configuration_hash != self.context.configuration_hash {
+            return Err(TransactionResult::StaleConfiguration);
+        }
+        if self.attempt_count == MAX_UPDATE_ATTEMPTS_PER_BLOCK {
+            return Err(TransactionResult::LimitExceeded);
+        }
+        self.attempt_count += 1;
+        if self.context.verify_approvals(update, approvals).is_err() {
+            return Err(TransactionResult::InvalidApprovals);
+        }
+        self.context.apply_update(update).map_err(|_| TransactionResult::InvalidConfiguration)
+    }
+
+    /// `next_context` is the result of [`Self::verify_update`]. `sender` must be a registered
+    /// operator. It pays the bonds of added validators.
     pub fn execute_update(
         &mut self,
         accounts: &mut WorkingSet,
@@ -80,21 +104,8 @@ impl<'a> EpochExecution<'a> {
         archives: &mut Archives,
         sender: Handle,
         update: &ConfigurationUpdate,
-        approvals: &[Approval],
+        next_context: ChainContext,
     ) -> TransactionResult {
-        if self.update.is_some() || update.configuration_hash != self.context.configuration_hash {
-            return TransactionResult::StaleConfiguration;
-        }
-        if self.attempt_count == MAX_UPDATE_ATTEMPTS_PER_BLOCK {
-            return TransactionResult::LimitExceeded;
-        }
-        self.attempt_count += 1;
-        if self.context.verify_approvals(update, approvals).is_err() {
-            return TransactionResult::InvalidApprovals;
-        }
-        let Ok(next_context) = self.context.apply_update(update) else {
-            return TransactionResult::InvalidConfiguration;
-        };
         if !penalties.has_started_quorum(&next_context.validators) {
             return TransactionResult::InvalidConfiguration;
         }

@@ -154,9 +154,9 @@ pub(crate) fn execute_block(
     let position = BlockPosition { height: input.height, time_ms: input.time_ms };
     let next_context = epochs.end_block(&mut penalties, position);
     let next_epoch = next_context.as_ref().map(|next| (next.epoch, next.configuration_hash));
-    if let Some(departure) =
-        next_context.as_ref().and_then(|next| Departure::new(context, next, input))
-    {
+    let departure = next_context.as_ref().and_then(|next| Departure::new(context, next, input));
+    let departure = Departure::merge_with_retained(departure, parent.departure, input);
+    if let Some(departure) = departure {
         auctions.record_departure(departure);
         market.record_departure(departure);
     }
@@ -207,6 +207,7 @@ pub(crate) fn execute_block(
         penalties,
         sealing,
         market,
+        departure: departure.filter(|departure| departure.is_retained_after(input)),
         rules_version: input.rules_version,
     };
     let context = Arc::clone(next_context.as_ref().unwrap_or(context));
@@ -324,11 +325,14 @@ impl BlockState<'_> {
                 }
             }
             Operation::CreateAuction { ref terms } if account.roles.auctioneer => {
+                // The update may have removed holders of the key, because no auction needed it.
+                let is_outdated = self.rules_version >= RulesVersion::V3 && self.epochs.has_update();
+                let sealing_key = self.sealing.get_state().get_current_key(self.epochs.context);
                 to_result(self.market.create_auction(
                     id.into(),
                     get_party(),
                     terms,
-                    self.sealing.get_state(),
+                    sealing_key.filter(|_| !is_outdated),
                     &self.auctions.auctions,
                     |cents| self.accounts.withdraw_funds(sender, cents),
                 ))
@@ -350,14 +354,21 @@ impl BlockState<'_> {
             {
                 let Self { epochs, accounts, penalties, archives, sealing, market, .. } = self;
                 let is_key_needed = |key: &_| market.market.is_sealing_key_needed(key);
-                let has_new_disk = |validator, time_ms| {
-                    self.rules_version >= RulesVersion::V3
-                        && penalties.has_joined_after(validator, time_ms)
-                };
-                if sealing.loses_shares(epochs.context, update, is_key_needed, has_new_disk) {
+                let (context, checks_tolerance) = (epochs.context, self.rules_version >= RulesVersion::V3);
+                if !checks_tolerance && sealing.loses_shares(context, update, is_key_needed) {
                     return TransactionResult::SealingSharesInUse;
                 }
-                epochs.execute_update(accounts, penalties, archives, sender, update, approvals)
+                let next = match epochs.verify_update(update, approvals) {
+                    Ok(next) => next,
+                    Err(failure) => return failure,
+                };
+                let has_new_disk = |index, time_ms| penalties.has_joined_after(index, time_ms);
+                if checks_tolerance
+                    && sealing.loses_tolerance(&context.validators, &next.validators, is_key_needed, has_new_disk)
+                {
+                    return TransactionResult::SealingSharesInUse;
+                }
+                epochs.execute_update(accounts, penalties, archives, sender, update, next)
             }
             Operation::RegisterAccount { .. }
             | Operation::UpdateConfiguration { .. }

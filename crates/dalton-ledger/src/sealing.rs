@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use dalton_types::{
     ChainContext, ConfigurationUpdate, Digest, KeyGenerationStep, Round, RoundNumber, SealingKey,
-    SealingState, ShareAllocation, SharedKey, Timestamp, TransactionResult, ValidatorIndex, encode,
+    SealingState, ShareAllocation, SharedKey, Stake, Timestamp, TransactionResult, ValidatorIndex, ValidatorSet, encode,
 };
 
 use crate::epochs::iter_removals;
@@ -69,26 +69,52 @@ impl SealingExecution {
         TransactionResult::Applied
     }
 
-    /// Returns whether `update` removes validators without which a needed key cannot be reshared.
-    /// `has_new_disk` tells whether the validator at an index has had an empty disk after a time.
+    /// The check of rules version 2: returns whether `update` removes validators without which a
+    /// needed key cannot be reshared.
     pub fn loses_shares(
         &self,
         context: &ChainContext,
         update: &ConfigurationUpdate,
         is_key_needed: impl Fn(&SealingKey) -> bool,
-        has_new_disk: impl Fn(ValidatorIndex, Timestamp) -> bool,
     ) -> bool {
         let is_removed = |holder| iter_removals(update).any(|(index, _)| index == holder);
         self.state.keys.iter().any(|shared| {
             let holders = || shared.round.players.iter().map(|(holder, _)| *holder);
-            let is_lost = |&holder: &_| {
-                is_removed(holder)
-                    || context.validators.get_entry(holder).is_none()
-                    || has_new_disk(holder, shared.round.start_ms)
-            };
+            let is_lost =
+                |&holder: &_| is_removed(holder) || context.validators.get_entry(holder).is_none();
             holders().any(is_removed)
                 && 3 * holders().filter(is_lost).count() >= shared.round.players.len()
                 && is_key_needed(&shared.key)
+        })
+    }
+
+    /// Returns whether `next` removes a holder of a key that must be reshared, and `f` stake of
+    /// `next` could then prevent that. `has_new_disk` tells whether the validator at an index has had
+    /// an empty disk after a time.
+    pub fn loses_tolerance(
+        &self,
+        previous: &ValidatorSet,
+        next: &ValidatorSet,
+        is_key_needed: impl Fn(&SealingKey) -> bool,
+        has_new_disk: impl Fn(ValidatorIndex, Timestamp) -> bool,
+    ) -> bool {
+        let is_removed =
+            |holder| previous.get_entry(holder).is_some() && next.get_entry(holder).is_none();
+        let is_full = self.state.keys.len() >= MAX_SEALING_KEYS;
+        self.state.keys.iter().any(|SharedKey { key, round, .. }| {
+            // Lost shares are unavailable without any faulty stake.
+            let get_holding = |shares: &[(ValidatorIndex, _)]| {
+                let holder = shares[0].0;
+                let is_lost = previous.get_entry(holder).is_none()
+                    || is_removed(holder)
+                    || has_new_disk(holder, round.start_ms);
+                (if is_lost { Stake(0) } else { next.get_stake(holder) }, shares.len())
+            };
+            let holdings = round.players.chunk_by(|a, b| a.0 == b.0).map(get_holding);
+            round.players.iter().any(|&(holder, _)| is_removed(holder))
+                && ShareAllocation::find_blocking_stake(holdings, round.players.len())
+                    <= next.get_max_faulty_stake()
+                && (is_full || is_key_needed(key))
         })
     }
 

@@ -8,6 +8,7 @@ use dalton_types::{AuctionId, Height, OwnerBudgets, RulesVersion, SealingState};
 
 use crate::archives::Archives;
 use crate::collections::PersistentMap;
+use crate::departure::Departure;
 use crate::market::{Collection, DeferredBooks, Extension, KeySource, Market, Timeline};
 use crate::penalties::DriftStarts;
 use crate::state::Head;
@@ -100,5 +101,22 @@ impl Version4Sections {
         head.market.extensions = self.extensions;
         head.market.opening_deadlines = self.opening_deadlines;
         head.market.restore_deferred_books(self.deferred);
+    }
+}
+
+/// The state of rules version 3 that is usually empty. A snapshot then omits it.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct OptionalSections {
+    departure: Option<Departure>,
+}
+
+impl OptionalSections {
+    /// Returns `None` if every section is empty.
+    pub fn from_head(head: &Head) -> Option<Self> {
+        head.departure.is_some().then_some(Self { departure: head.departure })
+    }
+
+    pub fn move_into_head(self, head: &mut Head) {
+        head.departure = self.departure;
     }
 }

@@ -9,9 +9,10 @@
 //! so that the blocks of a chain that began without them give the same digests. Version 3 is the
 //! state after a block of rules version 2, and appends the [`Sections`] and the [`Version3Sections`].
 //! Version 4 is the state after a block of rules version 3, and also appends the [`Version4Sections`].
+//! It ends with [`OPTIONAL_SECTIONS_TAG`] and the [`OptionalSections`], unless those are empty.
 
 use std::collections::VecDeque;
-use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,7 +21,7 @@ use dalton_types::{
     SNAPSHOT_DISTANCE_BLOCKS, SnapshotId,
 };
 
-use crate::sections::{Sections, Version3Sections, Version4Sections};
+use crate::sections::{OptionalSections, Sections, Version3Sections, Version4Sections};
 use crate::state::{State, StateImage};
 
 const MAGIC: [u8; 8] = *b"DALTSNAP";
@@ -28,6 +29,7 @@ const VERSION_WITHOUT_SECTIONS: u8 = 1;
 const VERSION_WITH_SECTIONS: u8 = 2;
 const VERSION_OF_RULES_2: u8 = 3;
 const VERSION_OF_RULES_3: u8 = 4;
+const OPTIONAL_SECTIONS_TAG: u8 = 1;
 
 #[derive(Debug, thiserror::Error)]
 pub enum SnapshotError {
@@ -112,6 +114,9 @@ impl Content {
         }
         if version >= VERSION_OF_RULES_3 {
             Version4Sections::from_head(head).serialize(&mut buffered)?;
+        }
+        if let Some(sections) = OptionalSections::from_head(head) {
+            (OPTIONAL_SECTIONS_TAG, sections).serialize(&mut buffered)?;
         }
         let HashingWriter { mut writer, hasher } = buffered.into_inner()?;
         writer.flush()?;
@@ -257,6 +262,13 @@ pub(crate) fn read_snapshot(
     }
     if version >= VERSION_OF_RULES_3 {
         Version4Sections::deserialize_reader(&mut hashing)?.move_into_head(&mut image.head);
+        if hashing.fill_buf()?.first() == Some(&OPTIONAL_SECTIONS_TAG) {
+            hashing.consume(1);
+            OptionalSections::deserialize_reader(&mut hashing)?.move_into_head(&mut image.head);
+            if OptionalSections::from_head(&image.head).is_none() {
+                return Err(SnapshotError::InvalidState("its optional sections are empty".to_owned()));
+            }
+        }
     }
     if hashing.read(&mut [0])? > 0 {
         return Err(SnapshotError::TrailingBytes);

@@ -12,6 +12,7 @@ use crate::accounts::{AccountChanges, AccountTableError, Accounts, AccountsImage
 use crate::archives::Archives;
 use crate::auctions::Auctions;
 use crate::bids::{Bids, BidsImage};
+use crate::departure::Departure;
 use crate::market::Market;
 use crate::penalties::Penalties;
 use crate::positions::{Positions, PositionsImage, ShortId};
@@ -36,6 +37,8 @@ pub(crate) struct Head {
     pub owner_budgets: Arc<OwnerBudgets>,
     #[borsh(skip)]
     pub unusable_keys: UnusableKeys,
+    #[borsh(skip)]
+    pub departure: Option<Departure>,
     /// Of the block at `height`. A snapshot's version implies it.
     #[borsh(skip)]
     pub rules_version: RulesVersion,
@@ -102,6 +105,7 @@ impl State {
             market: Market::default(),
             owner_budgets: Arc::default(),
             unusable_keys,
+            departure: None,
             rules_version: RulesVersion::V1,
         };
         Ok(Self { context, head, accounts, bids: Bids::default(), positions: Positions::default() })

@@ -50,21 +50,32 @@ impl ShareAllocation {
         for index in &by_remainder[..share_count - counts.iter().sum::<usize>()] {
             counts[index.to_usize()] += 1;
         }
+        let holdings = || validators.iter_indexes().zip(&counts);
+        let holders = holdings().flat_map(|(index, &count)| std::iter::repeat_n(index, count));
+        let blocking_stake = Self::find_blocking_stake(
+            holdings().map(|(index, &count)| (validators.get_stake(index), count)),
+            share_count,
+        );
+        let tolerated_stake = Stake(blocking_stake.0 - 1).min(validators.get_max_faulty_stake());
+        Self { holders: holders.collect(), tolerated_stake }
+    }
 
+    /// Returns the least stake whose holders have more than `(share_count - 1) / 3` shares.
+    /// `holdings` has each holder's stake and number of shares.
+    pub fn find_blocking_stake(
+        holdings: impl Iterator<Item = (Stake, usize)>,
+        share_count: usize,
+    ) -> Stake {
         // A knapsack: `least_stakes[k]` is the least stake that holds at least `k` shares.
-        let breaking_count = (share_count - 1) / 3 + 1;
-        let mut least_stakes = vec![total_stake; breaking_count + 1];
+        let blocking_count = (share_count - 1) / 3 + 1;
+        let mut least_stakes = vec![u64::MAX; blocking_count + 1];
         least_stakes[0] = 0;
-        let mut holders = Vec::with_capacity(share_count);
-        for (index, count) in validators.iter_indexes().zip(counts) {
-            holders.extend(std::iter::repeat_n(index, count));
-            for held in (1..=breaking_count).rev() {
-                let stake =
-                    least_stakes[held.saturating_sub(count)] + validators.get_stake(index).0;
+        for (stake, count) in holdings {
+            for held in (1..=blocking_count).rev() {
+                let stake = least_stakes[held.saturating_sub(count)].saturating_add(stake.0);
                 least_stakes[held] = least_stakes[held].min(stake);
             }
         }
-        let tolerated_stake = Stake(least_stakes[breaking_count] - 1);
-        Self { holders, tolerated_stake: tolerated_stake.min(validators.get_max_faulty_stake()) }
+        Stake(least_stakes[blocking_count])
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use dalton_sealing::SEALED_BID_BYTES;
 use dalton_types::{
     AuctionId, AuctionPhase, AuctionSummary, AuctionTerms, BlockEntry, Direction, LedgerEvent,
-    RulesVersion, SealedAuction, SealingState, TermsError, TransactionId, TransactionResult,
+    RulesVersion, SealedAuction, SealingKey, TermsError, TransactionId, TransactionResult,
 };
 
 use super::book::{BidHistory, BidVersion, Bidder, OpenBook};
@@ -38,7 +38,7 @@ impl MarketExecution<'_> {
         id: AuctionId,
         auctioneer: Party,
         terms: &AuctionTerms,
-        sealing: &SealingState,
+        sealing_key: Option<SealingKey>,
         announced: &Auctions,
         withdraw_funds: impl FnOnce(u64) -> bool,
     ) -> Result<(), TransactionResult> {
@@ -58,8 +58,7 @@ impl MarketExecution<'_> {
         if !has_room_for_auction(own_count, total_count, self.rules_version, self.holders) {
             return Err(TransactionResult::LimitExceeded);
         }
-        let sealing_key = sealing
-            .get_current_key(self.context)
+        let sealing_key = sealing_key
             .ok_or(TransactionResult::SealingKeyUnavailable)?;
         let escrow_cents = match terms.clearing.direction {
             Direction::LowestRateFirst => 0,

@@ -171,8 +171,7 @@ fn a_departed_validator_is_unconfirmed_in_every_auction_in_which_it_could_accept
 
 /// Until it commits its departure, the validator accepts bids, also for auctions that it does not know.
 #[test]
-#[should_panic(expected = "unconfirmed_validators omits the departed validator")]
-fn known_issue_a_departed_validator_is_not_named_in_an_auction_of_the_next_block() {
+fn a_departed_validator_is_named_in_an_auction_of_the_next_block() {
     let mut fixture = Fixture::new();
     commit_restake(&mut fixture, RulesVersion::CURRENT, 0);
     assert_eq!(
@@ -180,6 +179,26 @@ fn known_issue_a_departed_validator_is_not_named_in_an_auction_of_the_next_block
         Some(ValidatorIndex(0).into()),
         "unconfirmed_validators omits the departed validator"
     );
+}
+
+#[test]
+fn a_departure_is_retained_across_snapshots_and_outages_for_a_bounded_period() {
+    for (block_count, interval_ms, is_unconfirmed) in
+        [(15, 60_000, true), (127, 150, true), (127, 600, false)]
+    {
+        let mut fixture = Fixture::new();
+        commit_restake(&mut fixture, RulesVersion::CURRENT, 0);
+        for _ in 0..block_count {
+            fixture.commit_transactions(fixture.get_time_after(interval_ms), &[]);
+            if let Some(snapshot) = fixture.ledger.take_pending_snapshot() {
+                let (context, mut bytes) = (fixture.ledger.get_context().clone(), Vec::new());
+                snapshot.write_to(&mut bytes).unwrap();
+                fixture.ledger = Ledger::from_snapshot(context, &bytes[..]).unwrap();
+            }
+        }
+        let expected = is_unconfirmed.then(|| ValidatorIndex(0).into());
+        assert_eq!(announce_auction(&mut fixture).unconfirmed_validators, expected);
+    }
 }
 
 #[test]

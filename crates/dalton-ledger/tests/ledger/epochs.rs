@@ -40,7 +40,8 @@ impl Fixture {
             .map(|account| self.get_account(account).unwrap().balance_cents);
         let bonds = self.ledger.list_standings().into_iter().map(|standing| standing.bond_cents);
         let supply_cents = balances.chain(bonds).sum::<u64>() + self.ledger.get_forfeited_cents();
-        assert_eq!(supply_cents, (GENESIS_ACCOUNT_COUNT as u64 + 6) * INITIAL_BALANCE_CENTS);
+        let holder_count = GENESIS_ACCOUNT_COUNT + self.chain.genesis.validators.len();
+        assert_eq!(supply_cents, holder_count as u64 * INITIAL_BALANCE_CENTS);
         result
     }
 

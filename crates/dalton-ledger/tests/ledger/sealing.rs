@@ -26,7 +26,7 @@ impl Fixture {
     /// A new key is the number of its round.
     fn confirm_pending_rounds(&mut self) {
         for round in self.list_pending_rounds() {
-            for sender in [1, 2, 3] {
+            for sender in 1..=self.chain.genesis.validators.len() / 2 {
                 self.commit_step(sender, create_confirmation(round, round as u8));
             }
         }
@@ -122,9 +122,9 @@ fn at_the_limit_of_keys_the_newest_is_reshared_and_stays_current() {
     }
 }
 
-/// Six validators hold one share each of an open auction's key, so one share may be lost.
-fn create_fixture_with_auction(rules_version: RulesVersion) -> Fixture {
-    let mut fixture = Fixture::with_stakes(&[1; 6]);
+/// Each validator holds one share of an open auction's key.
+fn create_fixture_with_auction(rules_version: RulesVersion, validator_count: usize) -> Fixture {
+    let mut fixture = Fixture::with_stakes(&vec![1; validator_count]);
     fixture.rules_version = rules_version;
     fixture.commit_step(0, Start);
     fixture.confirm_pending_rounds();
@@ -137,7 +137,7 @@ fn a_validator_at_a_reused_index_does_not_count_as_the_holder_of_its_shares() {
     for (rules_version, expected) in
         [(RulesVersion::V2, Applied), (RulesVersion::V3, SealingSharesInUse)]
     {
-        let mut fixture = create_fixture_with_auction(rules_version);
+        let mut fixture = create_fixture_with_auction(rules_version, 7);
         assert_eq!(fixture.commit_update(&[create_removal(0, 1)]), Applied);
         assert_eq!(fixture.commit_update(&[create_addition(0, 1, "[::1]:1")]), Applied);
         assert_eq!(fixture.commit_update(&[create_removal(4, 1)]), expected);
@@ -146,7 +146,7 @@ fn a_validator_at_a_reused_index_does_not_count_as_the_holder_of_its_shares() {
 
 #[test]
 fn the_shares_of_a_rejoined_validator_count_as_lost_until_the_reshare() {
-    let mut fixture = create_fixture_with_auction(RulesVersion::CURRENT);
+    let mut fixture = create_fixture_with_auction(RulesVersion::CURRENT, 7);
     let rejoin = Operation::Rejoin { incarnation: Nonce::ZERO };
     let block = fixture.create_validator_block(1, [(5, rejoin)]);
     assert_eq!(block.commit_to(&mut fixture.ledger).results, [Some(Applied)]);
@@ -156,9 +156,8 @@ fn the_shares_of_a_rejoined_validator_count_as_lost_until_the_reshare() {
 }
 
 #[test]
-#[should_panic(expected = "one faulty validator can now prevent the reshare")]
-fn known_issue_a_direct_removal_uses_up_the_tolerance_of_sealing() {
-    let mut fixture = create_fixture_with_auction(RulesVersion::CURRENT);
+fn a_direct_removal_keeps_the_tolerance_of_sealing() {
+    let mut fixture = create_fixture_with_auction(RulesVersion::CURRENT, 6);
     if fixture.commit_update(&[create_removal(0, 1)]) == Applied {
         let (state, context) = (fixture.ledger.get_sealing_state(), fixture.ledger.get_context());
         let dealers = &state.keys[0].reshare.as_ref().unwrap().dealers;
@@ -168,6 +167,39 @@ fn known_issue_a_direct_removal_uses_up_the_tolerance_of_sealing() {
             3 * (removed.count() + 1) < dealers.len(),
             "one faulty validator can now prevent the reshare"
         );
+    }
+}
+
+#[test]
+fn a_holder_is_removed_directly_only_if_the_remaining_shares_tolerate_f_of_the_next_set() {
+    for (validator_count, expected) in [
+        (4_u16, Applied),
+        (5, SealingSharesInUse),
+        (7, Applied),
+        (63, SealingSharesInUse),
+        (64, Applied),
+    ] {
+        let mut fixture = create_fixture_with_auction(RulesVersion::CURRENT, validator_count.into());
+        let approvers = Vec::from_iter(0..validator_count);
+        let update = fixture.create_update(&[create_removal(0, 1)], &approvers);
+        assert_eq!(fixture.commit_operation(0, update).result, expected, "{validator_count}");
+    }
+}
+
+#[test]
+fn an_auction_after_an_update_in_the_same_block_does_not_get_the_old_key() {
+    for (rules_version, expected) in
+        [(RulesVersion::V2, Applied), (RulesVersion::V3, SealingKeyUnavailable)]
+    {
+        let mut fixture = Fixture::new();
+        fixture.rules_version = rules_version;
+        fixture.commit_step(0, Start);
+        fixture.confirm_pending_rounds();
+        let update = fixture.create_update(&[create_removal(0, 1)], &[1, 2, 3, 4, 5]);
+        let terms = Box::new(create_auction_terms(fixture.get_time_after(86_400_000)));
+        let operations = [update, Operation::CreateAuction { terms }];
+        let entries = fixture.commit_operations(fixture.get_time_after(1), 0, operations);
+        assert_eq!([entries[0].result, entries[1].result], [Applied, expected]);
     }
 }
 
