@@ -4,13 +4,18 @@ An independent model tester found this in the unreleased rules version 3. After 
 
 **Cause.** A loan of rules version 1 waited until each earlier round had run once, even if that round had postponed its borrower. It did not wait for its borrower's earlier auctions either.
 
-**Fix.** The first attempt waits while the borrower is pending at the maturity, unless the balance covers the loan and no earlier debt can need it. The loan keeps its schedule entry, so later maturities stay behind it.
-Two rules prevent a wait cycle: a blocked pass restarts for its postponed rounds, and the retries of earlier loans of rules version 1 pass the waiting entry.
-The first attempt at a fix also waited where every earlier event had rules version 1. Those rules have no roll-over, and the test of the 0.2.0 fixture failed.
+**First fix, replaced.** The first attempt waited while the borrower was pending, and kept its schedule entry. That made the later loans of all accounts wait, and a loan could still be paid from a later receipt.
+A second model tester then found three more faults after an outage: a later loan took the funds of a postponed one, the solvent lender of a postponed loan defaulted, and a repayment freed no credit.
 
-**Cost.** While such a loan waits, no loan with the same or a later maturity is collected, whoever owes it. That can last until an earlier auction's opening timeout. Each block reads the due schedule entries twice more meanwhile.
+**Cause of all of them.** Such loans were outside the timeline. Each rule saw them through another partial index: the schedule, the postponed loans by lender, or none.
 
-**Open.** A loan of rules version 1 is paid from the whole balance, which can include an award or escrow with a later cutoff: `known_issue_version_1_loan_is_paid_from_a_later_receipt`.
-The new wait gives such an award more time to settle.
+**Fix.** One exact index holds the active loans of rules version 1 (`collection/version_1.rs`), and each loan is an event of the timeline between its maturity's cutoff and round. Its parties are pending,
+and its borrower's later receipts are recorded and left out. Nothing blocks the schedule or the rounds. Awards and collections at the maturity itself are recorded apart, because the loan precedes them.
 
-**Tests.** `version_1_loan_follows_a_postponed_maturity_and_precedes_a_later_one` and the others in `version_1_order.rs`.
+Auctions of rules version 1 alone still postpone nothing. Those rules have no roll-over, and an attempt that waited for them failed the test of the 0.2.0 fixture.
+
+**Cost.** Three map entries per active loan, rebuilt when a snapshot loads. While a loan waits, its borrower cannot spend its amount, and every block retries it within the visit budget.
+Each attempt counts one more visit per 64 queued auctions, which bounds the scans for holds.
+
+**Tests.** `version_1_loans_match_the_reference_model` and `version_1_auctions_match_the_reference_model` failed on their second and third seeds before the fix, and so did the last three tests in `version_1_order.rs`.
+`postponed_version_1_loan_rejects_a_repayment_while_a_later_cutoff_waits` relied on the bug: its borrower was 1 cent short, and paid from a transfer after a waiting cutoff. It now has that cent.

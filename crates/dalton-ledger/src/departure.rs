@@ -73,16 +73,17 @@ impl Departure {
     }
 
     pub fn is_retained_after(&self, input: &BlockInput<'_>) -> bool {
-        input.rules_version >= RulesVersion::V3
-            && input.time_ms < self.last_open_ms
+        input.rules_version >= RulesVersion::V3 && input.time_ms < self.last_open_ms
     }
 
     /// Returns the new summary of an open auction, if it changes.
     pub fn apply_to(self, summary: &AuctionSummary) -> Option<AuctionSummary> {
         let unconfirmed_validators =
             Some(self.validators | summary.unconfirmed_validators.unwrap_or_default());
-        let is_recorded = self.is_repeated && unconfirmed_validators == summary.unconfirmed_validators;
-        (!is_recorded && !summary.is_cutoff_close_observed
+        let is_recorded =
+            self.is_repeated && unconfirmed_validators == summary.unconfirmed_validators;
+        (!is_recorded
+            && !summary.is_cutoff_close_observed
             && summary.cutoff_ms <= self.last_cutoff_ms
             && summary.open_ms <= self.last_open_ms)
             .then_some(AuctionSummary { unconfirmed_validators, ..*summary })

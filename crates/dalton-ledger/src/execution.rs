@@ -326,7 +326,8 @@ impl BlockState<'_> {
             }
             Operation::CreateAuction { ref terms } if account.roles.auctioneer => {
                 // The update may have removed holders of the key, because no auction needed it.
-                let is_outdated = self.rules_version >= RulesVersion::V3 && self.epochs.has_update();
+                let is_outdated =
+                    self.rules_version >= RulesVersion::V3 && self.epochs.has_update();
                 let sealing_key = self.sealing.get_state().get_current_key(self.epochs.context);
                 to_result(self.market.create_auction(
                     id.into(),
@@ -354,7 +355,8 @@ impl BlockState<'_> {
             {
                 let Self { epochs, accounts, penalties, archives, sealing, market, .. } = self;
                 let is_key_needed = |key: &_| market.market.is_sealing_key_needed(key);
-                let (context, checks_tolerance) = (epochs.context, self.rules_version >= RulesVersion::V3);
+                let (context, checks_tolerance) =
+                    (epochs.context, self.rules_version >= RulesVersion::V3);
                 if !checks_tolerance && sealing.loses_shares(context, update, is_key_needed) {
                     return TransactionResult::SealingSharesInUse;
                 }
@@ -364,7 +366,12 @@ impl BlockState<'_> {
                 };
                 let has_new_disk = |index, time_ms| penalties.has_joined_after(index, time_ms);
                 if checks_tolerance
-                    && sealing.loses_tolerance(&context.validators, &next.validators, is_key_needed, has_new_disk)
+                    && sealing.loses_tolerance(
+                        &context.validators,
+                        &next.validators,
+                        is_key_needed,
+                        has_new_disk,
+                    )
                 {
                     return TransactionResult::SealingSharesInUse;
                 }

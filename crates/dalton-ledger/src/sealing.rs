@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use dalton_types::{
     ChainContext, ConfigurationUpdate, Digest, KeyGenerationStep, Round, RoundNumber, SealingKey,
-    SealingState, ShareAllocation, SharedKey, Stake, Timestamp, TransactionResult, ValidatorIndex, ValidatorSet, encode,
+    SealingState, ShareAllocation, SharedKey, Stake, Timestamp, TransactionResult, ValidatorIndex,
+    ValidatorSet, encode,
 };
 
 use crate::epochs::iter_removals;

@@ -9,7 +9,9 @@ use dalton_types::{AuctionId, Height, OwnerBudgets, RulesVersion, SealingState};
 use crate::archives::Archives;
 use crate::collections::PersistentMap;
 use crate::departure::Departure;
-use crate::market::{Collection, DeferredBooks, Extension, KeySource, Market, Timeline};
+use crate::market::{
+    Collection, DeferredBooks, Extension, KeySource, Market, ReceiptAmounts, Timeline,
+};
 use crate::penalties::DriftStarts;
 use crate::state::Head;
 use crate::unusable_keys::UnusableKeys;
@@ -108,15 +110,19 @@ impl Version4Sections {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct OptionalSections {
     departure: Option<Departure>,
+    excluded_cents: ReceiptAmounts,
 }
 
 impl OptionalSections {
     /// Returns `None` if every section is empty.
     pub fn from_head(head: &Head) -> Option<Self> {
-        head.departure.is_some().then_some(Self { departure: head.departure })
+        let excluded_cents = head.market.timeline.receipts.excluded_cents.clone();
+        (head.departure.is_some() || !excluded_cents.is_empty())
+            .then_some(Self { departure: head.departure, excluded_cents })
     }
 
     pub fn move_into_head(self, head: &mut Head) {
         head.departure = self.departure;
+        head.market.timeline.receipts.excluded_cents = self.excluded_cents;
     }
 }

@@ -266,7 +266,9 @@ pub(crate) fn read_snapshot(
             hashing.consume(1);
             OptionalSections::deserialize_reader(&mut hashing)?.move_into_head(&mut image.head);
             if OptionalSections::from_head(&image.head).is_none() {
-                return Err(SnapshotError::InvalidState("its optional sections are empty".to_owned()));
+                return Err(SnapshotError::InvalidState(
+                    "its optional sections are empty".to_owned(),
+                ));
             }
         }
     }

@@ -126,6 +126,7 @@ impl State {
         if head.rules_version == RulesVersion::V1 {
             head.unusable_keys.check_accounts(&context, accounts.iter_keys());
         }
+        head.market.restore_version_1_loans();
         let bids = Bids::from_image(bids).ok_or_else(|| create_error("a bid is repeated"))?;
         let positions = Positions::from_image(positions)
             .ok_or_else(|| create_error("a transaction id is repeated"))?;

@@ -58,8 +58,7 @@ impl MarketExecution<'_> {
         if !has_room_for_auction(own_count, total_count, self.rules_version, self.holders) {
             return Err(TransactionResult::LimitExceeded);
         }
-        let sealing_key = sealing_key
-            .ok_or(TransactionResult::SealingKeyUnavailable)?;
+        let sealing_key = sealing_key.ok_or(TransactionResult::SealingKeyUnavailable)?;
         let escrow_cents = match terms.clearing.direction {
             Direction::LowestRateFirst => 0,
             Direction::HighestRateFirst => terms.get_max_awarded_cents(),

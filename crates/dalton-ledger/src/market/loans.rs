@@ -255,10 +255,19 @@ impl Loans {
         self.books.get(&auction_id).map(|book| book.terms)
     }
 
-    /// Returns the auctions in whose retained loans `account` lends or borrows.
-    pub(super) fn iter_auction_ids(&self, account: u32) -> impl Iterator<Item = AuctionId> {
-        let keys = (account, AuctionId::ZERO)..(account + 1, AuctionId::ZERO);
-        self.account_ranges.range(keys).map(|(key, _)| key.1)
+    /// Returns the loans of the auctions that `is_selected` accepts, without accruing interest.
+    pub(super) fn iter_loans(
+        &self,
+        is_selected: impl Fn(AuctionId) -> bool,
+    ) -> impl Iterator<Item = AccruedLoan> {
+        let books = self.books.iter().filter(move |(id, _)| is_selected(**id));
+        books.flat_map(|(&auction_id, book)| {
+            book.records.iter().map(move |(&index, &record)| AccruedLoan {
+                id: LoanId { auction_id, index },
+                terms: book.terms,
+                record,
+            })
+        })
     }
 
     pub(super) fn store_loan(&mut self, loan: &AccruedLoan) {
@@ -319,6 +328,7 @@ impl MarketExecution<'_> {
     }
 
     pub(super) fn record_default(&mut self, loan: &mut AccruedLoan) {
+        self.market.version_1_loans.remove_loan(loan);
         loan.record.status = LoanStatus::Defaulted;
         self.market.loans.store_loan(loan);
         self.events.push(LedgerEvent::LoanDefaulted { loan: Box::new(loan.to_view()) });
@@ -332,6 +342,7 @@ impl MarketExecution<'_> {
         time_ms: Timestamp,
     ) {
         let Payment { principal_cents, paid_cents, is_final } = payment;
+        let is_indexed = self.market.version_1_loans.remove_loan(loan);
         loan.record.principal_cents -= principal_cents;
         // An unpaid loan states the interest that is still owed, and a repaid one all of it.
         if is_final {
@@ -340,6 +351,9 @@ impl MarketExecution<'_> {
             loan.record.accrual.add_cents(earlier_cents as i128);
         } else {
             loan.record.accrual.add_cents(i128::from(principal_cents) - i128::from(paid_cents));
+        }
+        if is_indexed {
+            self.market.version_1_loans.add_loan(loan);
         }
         // A line without outstanding principal may have been removed.
         if let Some(list) = loan.terms.list.filter(|_| principal_cents > 0) {

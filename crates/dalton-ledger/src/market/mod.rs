@@ -46,6 +46,7 @@ use self::book::OpenBook;
 use self::closing::ClosedAuction;
 pub use self::closing::MIN_OPENING_TIMEOUT_BLOCKS;
 pub(crate) use self::collection::Collection;
+use self::collection::Version1Loans;
 pub use self::collection::{COLLECTION_STEPS_PER_BLOCK, MAX_SUMMED_DEBTS};
 use self::credit::CreditLines;
 pub use self::credit::{MAX_CREDIT_LINES, MAX_CREDIT_LINES_PER_AUCTIONEER};
@@ -62,7 +63,7 @@ pub use self::maturity::{DEFAULTED_LOAN_RETENTION_MS, LOANS_PER_BLOCK, REPAID_LO
 pub use self::opening_job::OpeningJob;
 pub use self::settlement_order::SETTLED_BIDDERS_PER_BLOCK;
 use self::timeline::PendingIndex;
-pub(crate) use self::timeline::Timeline;
+pub(crate) use self::timeline::{ReceiptAmounts, Timeline};
 use self::usage::Usage;
 pub use self::usage::{MAX_BIDDER_PART, MAX_SEALED_BIDS, RETAINED_FINISHED_AUCTIONS};
 use crate::balances::Balances;
@@ -100,6 +101,8 @@ pub(crate) struct Market {
     holds: Holds,
     credit_lines: CreditLines,
     pub loans: Loans,
+    #[borsh(skip)]
+    version_1_loans: Version1Loans,
     /// In [`crate::sections::Version3Sections`].
     #[borsh(skip)]
     pub collection: Collection,

@@ -29,6 +29,7 @@ impl MarketExecution<'_> {
         let may_have_due_loan = self.pending_index.last_maturity_ms.is_some()
             || self.may_owe_before(account, pending.time_ms)
             || debts.has_active_loan(account, pending.time_ms.subtract_ms(1))
+            || self.market.version_1_loans.has_loan_until(account, pending.time_ms.subtract_ms(1))
             || debts.find_defaulter(account, 0).is_some();
         may_have_due_loan && pending.is_pending(self, account)
     }

@@ -189,10 +189,8 @@ impl MarketExecution<'_> {
                 &awards,
                 self.time_ms,
             );
-            if market.auctions[&closed.id].has_rules_version_2 {
-                let first = LoanId { auction_id: closed.id, index: progress.loan_count };
-                market.register_loans(first, awards.len() as u32);
-            }
+            let first = LoanId { auction_id: closed.id, index: progress.loan_count };
+            market.register_loans(first, awards.len() as u32);
         }
 
         let (bid_count, first_loan_index) = (bids.len(), progress.loan_count);

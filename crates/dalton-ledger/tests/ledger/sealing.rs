@@ -179,7 +179,8 @@ fn a_holder_is_removed_directly_only_if_the_remaining_shares_tolerate_f_of_the_n
         (63, SealingSharesInUse),
         (64, Applied),
     ] {
-        let mut fixture = create_fixture_with_auction(RulesVersion::CURRENT, validator_count.into());
+        let mut fixture =
+            create_fixture_with_auction(RulesVersion::CURRENT, validator_count.into());
         let approvers = Vec::from_iter(0..validator_count);
         let update = fixture.create_update(&[create_removal(0, 1)], &approvers);
         assert_eq!(fixture.commit_operation(0, update).result, expected, "{validator_count}");

@@ -20,12 +20,14 @@ mod flow_rounding;
 mod linear_system;
 mod network;
 mod round;
+mod version_1;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{AuctionId, LoanId, LoanStatus, Operation, RulesVersion, Timestamp};
 
 use self::debts::{Debts, FIRST_LOAN_ID};
 use self::round::Round;
+pub(super) use self::version_1::Version1Loans;
 use super::loans::AccruedLoan;
 use super::{LOANS_PER_BLOCK, Market, MarketExecution};
 use crate::balances::Balances;
@@ -44,7 +46,7 @@ pub(crate) struct Collection {
     pub(super) debts: Debts,
     /// Under rules version 2, the defaulters with funds that no round has taken yet.
     pub(super) funded_defaulters: PersistentMap<u32, ()>,
-    /// The postponed loans of rules version 1, by lender and maturity.
+    /// Under rules version 2, the postponed loans of rules version 1, by lender and maturity.
     pub(super) postponed_version_1_ids: PersistentMap<(u32, Timestamp, LoanId), ()>,
     round: Option<Round>,
     /// The loans that are still active at an earlier maturity are postponed.
@@ -89,7 +91,7 @@ impl Collection {
         self.needs_retry |= time_ms < self.next_maturity_ms;
     }
 
-    /// Must be called after each visit to a loan of rules version 1.
+    /// Under rules version 2, must be called after each visit to a loan of rules version 1.
     pub(super) fn record_version_1_visit(&mut self, loan: &AccruedLoan) {
         let key = (loan.get_parties().0.index, loan.terms.maturity_ms, loan.id);
         if loan.record.status == LoanStatus::Active {
@@ -121,6 +123,16 @@ impl Market {
     pub(super) fn find_round_time(&self, first_ms: Timestamp) -> Option<Timestamp> {
         let maturity_ms = self.collection.debts.find_maturity(first_ms);
         maturity_ms.into_iter().chain(self.timeline.receipts.find_time(first_ms)).min()
+    }
+
+    /// Returns the first effective time of an unfinished round or loan of rules version 1.
+    pub(super) fn find_first_collection_time(&self) -> Option<Timestamp> {
+        let times_ms = [
+            self.collection.get_round_time(),
+            self.find_round_time(Timestamp(0)),
+            self.version_1_loans.debts.find_maturity(Timestamp(0)),
+        ];
+        times_ms.into_iter().flatten().min()
     }
 
     /// Returns whether a round with a time before `time_ms` is in progress or has not begun.
@@ -172,12 +184,17 @@ impl Market {
         total_cents.try_into().unwrap_or(u64::MAX)
     }
 
-    /// Puts `loan_count` new loans, from `first` on, under the rules of this module.
+    /// Indexes `loan_count` new loans, from `first` on, for collection under their auction's rules.
     pub(super) fn register_loans(&mut self, first: LoanId, loan_count: u32) {
-        self.collection.auction_ids.insert(first.auction_id, ());
+        let has_rules_version_2 = self.auctions[&first.auction_id].has_rules_version_2;
+        self.collection.auction_ids.extend(has_rules_version_2.then_some((first.auction_id, ())));
         for index in first.index..first.index + loan_count {
             let loan = self.loans.find_loan(LoanId { index, ..first }, Timestamp(0));
-            self.collection.debts.add_active_loan(&loan.expect("the caller added the loan"));
+            let loan = loan.expect("the caller added the loan");
+            match has_rules_version_2 {
+                true => self.collection.debts.add_active_loan(&loan),
+                false => self.version_1_loans.add_loan(&loan),
+            }
         }
     }
 }
@@ -187,7 +204,12 @@ impl MarketExecution<'_> {
     /// repaid only if the balance covers all overdue loans, so that no lender is preferred.
     #[inline]
     pub fn get_withheld_cents(&self, sender_index: u32, operation: &Operation) -> u64 {
-        let reserved_cents = match self.market.get_reserved_cents(sender_index, self.time_ms) {
+        let mut reserved_cents = self.market.get_reserved_cents(sender_index, self.time_ms);
+        if self.has_timeline() {
+            let cents = self.market.version_1_loans.sum_overdue_cents(sender_index, self.time_ms);
+            reserved_cents = reserved_cents.saturating_add(cents);
+        }
+        let reserved_cents = match reserved_cents {
             0 => 0,
             reserved_cents => {
                 reserved_cents.saturating_sub(self.get_overdue_payment_cents(operation))
@@ -199,8 +221,9 @@ impl MarketExecution<'_> {
     #[cold]
     fn get_overdue_payment_cents(&self, operation: &Operation) -> u64 {
         if let Operation::RepayLoan { loan_id, principal_cents } = *operation
-            && self.market.get_loan_rules(loan_id.auction_id) >= RulesVersion::V2
             && let Some(loan) = self.market.loans.find_loan(loan_id, self.time_ms)
+            && (self.market.get_loan_rules(loan_id.auction_id) >= RulesVersion::V2
+                || (self.has_timeline() && loan.record.status == LoanStatus::Active))
             && loan.terms.maturity_ms <= self.time_ms
             && let Ok(payment) = loan.compute_payment(principal_cents)
         {
@@ -210,17 +233,10 @@ impl MarketExecution<'_> {
     }
 
     pub(super) fn collect_debts(&mut self, balances: &mut Balances<'_>) {
+        let mut blocking_ms = None;
         if !self.has_timeline() {
             self.market.collection.record_balances(balances.iter_changes());
-        }
-        let blocking_ms = self.find_pending_version_1_visit();
-        // A blocked pass cannot end, and the visit that blocks it can wait for a postponed round.
-        if self.has_timeline()
-            && self.market.collection.round.is_none()
-            && blocking_ms.is_some_and(|time_ms| !self.market.has_round_before(time_ms))
-            && std::mem::take(&mut self.market.collection.needs_retry)
-        {
-            self.market.collection.next_maturity_ms = Timestamp(0);
+            blocking_ms = self.find_pending_version_1_visit();
         }
         let mut step_count = 0;
         while step_count < COLLECTION_STEPS_PER_BLOCK
@@ -236,8 +252,8 @@ impl MarketExecution<'_> {
         }
     }
 
-    /// Returns the time of the first due visit to loans of rules version 1. Later maturities wait for
-    /// it, because it may pay their borrowers.
+    /// Returns the time of the first due visit to loans of rules version 1. Under rules version 2
+    /// later maturities wait for it, because it may pay their borrowers.
     fn find_pending_version_1_visit(&self) -> Option<Timestamp> {
         let loans = &self.market.loans;
         let mut due_keys = loans.schedule.keys().take_while(|key| key.0 <= self.time_ms).zip(0..);

@@ -278,14 +278,13 @@ impl MarketExecution<'_> {
         let cash_cents = owed_cents.min(market.get_cash_cents(account, time_ms, balances).into());
         let is_short = cash_cents < owed_cents;
         // An earlier debt that ends in a default shares in all that the account has at this time.
-        let has_other_debts =
-            self.may_owe_before(account, time_ms) || self.may_borrow_until(account, time_ms);
+        let has_other_debts = self.may_owe_before(account, time_ms);
         let can_wait = (is_short || has_other_debts) && {
             step_count += queue_step_count;
             round.phase = Phase::for_next_defaulter(debts, account, 0);
             debts.has_active_loan(account, earlier_ms)
                 || market.timeline.receipts.has_receipt_before(account, time_ms)
-                || market.collection.expects_version_1_receipt(account, time_ms)
+                || market.version_1_loans.has_loan_until(account, time_ms)
                 || market.is_auction_party(account, if is_short { time_ms } else { earlier_ms })
         };
         let is_deferred = self.pending_index.deferred.has_bid_until(market, account, time_ms);
@@ -363,6 +362,12 @@ impl MarketExecution<'_> {
         balances: &mut Balances<'_>,
     ) {
         let previous_cents = self.market.timeline.receipts.remove_receipt(account, time_ms);
+        if self.may_owe_version_1_loan(account, time_ms) {
+            let cents = node.get_payout_cents().saturating_sub(node.cash_cents);
+            self.market.timeline.receipts.exclude_from_version_1(account, cents, time_ms);
+        } else {
+            self.market.timeline.receipts.excluded_cents.remove(&(account, time_ms));
+        }
         if !self.may_owe_before(account, time_ms) {
             return;
         }

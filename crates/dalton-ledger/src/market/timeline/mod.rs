@@ -26,6 +26,7 @@ use dalton_types::{LoanStatus, RulesVersion, Timestamp};
 pub(super) use self::pending::{PendingAccounts, PendingIndex};
 pub(super) use self::provisional_limits::Correction;
 use self::provisional_limits::ProvisionalLimits;
+pub(crate) use self::receipts::ReceiptAmounts;
 use self::receipts::Receipts;
 use super::MarketExecution;
 use super::loans::AccruedLoan;
@@ -34,7 +35,7 @@ use crate::balances::Balances;
 /// Empty under earlier rules.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Timeline {
-    pub(super) receipts: Receipts,
+    pub receipts: Receipts,
     pub(super) limits: ProvisionalLimits,
 }
 
@@ -43,8 +44,22 @@ impl MarketExecution<'_> {
         self.rules_version >= RulesVersion::V3
     }
 
-    /// Pays `cents` from an auction or a loan to `account`, with the effective time `time_ms`.
+    /// Pays `cents` from an auction to `account`.
     pub(super) fn credit_account(
+        &mut self,
+        account: u32,
+        cents: u64,
+        cutoff_ms: Timestamp,
+        balances: &mut Balances<'_>,
+    ) {
+        self.deposit_receipt(account, cents, cutoff_ms, balances);
+        if self.has_timeline() && self.may_owe_version_1_loan(account, cutoff_ms) {
+            self.market.timeline.receipts.exclude_from_version_1(account, cents, cutoff_ms);
+        }
+    }
+
+    /// Pays `cents` from an auction or a loan to `account`, with the effective time `time_ms`.
+    pub(super) fn deposit_receipt(
         &mut self,
         account: u32,
         cents: u64,
@@ -103,7 +118,11 @@ impl MarketExecution<'_> {
     /// that time, and stop the interest on arrears, without a bound. The caller raises the result to
     /// [`Self::get_last_undecided_time`].
     fn get_transfer_time(&self, account: u32) -> Timestamp {
-        let maturity_ms = self.market.collection.debts.find_first_payable(account, self.time_ms);
+        let indexes = [&self.market.collection.debts, &self.market.version_1_loans.debts];
+        let maturity_ms = indexes
+            .iter()
+            .filter_map(|debts| debts.find_first_payable(account, self.time_ms))
+            .min();
         let find_receipt = || {
             let last_ms = self.market.timeline.receipts.find_last_time(account);
             last_ms.filter(|&time_ms| !self.market.collection.is_in_round_at(account, time_ms))
@@ -117,6 +136,7 @@ impl MarketExecution<'_> {
         let times_ms = [
             self.market.timeline.limits.find_last_cutoff(),
             self.market.collection.debts.find_last_maturity(self.time_ms),
+            self.market.version_1_loans.debts.find_last_maturity(self.time_ms),
             self.pending_index.last_maturity_ms,
         ];
         times_ms.into_iter().flatten().max().unwrap_or_default()
@@ -147,6 +167,7 @@ impl MarketExecution<'_> {
         balances: &mut Balances<'_>,
     ) {
         self.market.collection.funded_defaulters.clear();
+        self.market.collection.postponed_version_1_ids.clear();
         for account in self.market.collection.debts.list_defaulters() {
             let cents =
                 *balances.get_balance_mut(account) + self.market.holds.get_held_cents(account);

@@ -3,14 +3,14 @@
 
 use std::cell::OnceCell;
 
-use dalton_types::{AuctionId, Direction, RulesVersion, Timestamp};
+use dalton_types::{Direction, Timestamp};
 use foldhash::HashMap;
 
 use super::deferred_bidders::DeferredBidders;
 use crate::market::closing::ClosedAuction;
 use crate::market::{Market, MarketExecution};
 
-/// The parties of the queued auctions and of the due loans of rules version 1. Each block derives it.
+/// The parties of the queued auctions. Each block derives it.
 #[derive(Default)]
 pub(in crate::market) struct PendingIndex {
     /// By account, the first effective time at which a queued auction or its loans can pay it. It is
@@ -20,13 +20,6 @@ pub(in crate::market) struct PendingIndex {
     debt_times_ms: FirstTimes,
     /// The last maturity of a queued auction that is due.
     pub last_maturity_ms: Option<Timestamp>,
-    /// By auction, the maturity of the loans of rules version 1 whose first visit is due. It must have
-    /// all of them, or a loan and an auction with a later cutoff can wait for each other.
-    version_1_maturities_ms: HashMap<AuctionId, Timestamp>,
-    /// The first maturity of a due loan of rules version 1.
-    first_version_1_ms: Option<Timestamp>,
-    /// By lender or borrower, the first maturity of a postponed loan of rules version 1.
-    postponed_times_ms: FirstTimes,
     pub deferred: DeferredBidders,
 }
 
@@ -63,23 +56,7 @@ impl FirstTimes {
 
 impl PendingIndex {
     pub fn new(market: &Market, time_ms: Timestamp) -> Self {
-        let due_keys = market.loans.schedule.keys().copied().take_while(|key| key.0 <= time_ms);
-        let is_first_visit = |&(due_ms, id): &(Timestamp, AuctionId)| {
-            market.get_loan_rules(id) == RulesVersion::V1
-                && market.loans.get_terms(id).is_some_and(|terms| terms.maturity_ms == due_ms)
-        };
-        let version_1_maturities_ms =
-            due_keys.filter(is_first_visit).map(|(due_ms, id)| (id, due_ms)).collect();
-        let mut index = Self { version_1_maturities_ms, ..Self::default() };
-        for &(_, maturity_ms, id) in market.collection.postponed_version_1_ids.keys() {
-            let loan = market.loans.find_loan(id, maturity_ms);
-            let (lender, borrower) = loan.expect("a postponed loan is retained").get_parties();
-            index.postponed_times_ms.add_time(lender.index, maturity_ms);
-            index.postponed_times_ms.add_time(borrower.index, maturity_ms);
-        }
-        let postponed_times_ms = index.postponed_times_ms.0.values();
-        index.first_version_1_ms =
-            index.version_1_maturities_ms.values().chain(postponed_times_ms).copied().min();
+        let mut index = Self::default();
         market.queue.iter().for_each(|closed| index.add_auction(market, closed, time_ms));
         for (&key, book) in market.deferred.books.iter() {
             index.deferred.add_book(market, key, book, time_ms);
@@ -124,12 +101,10 @@ pub(in crate::market) struct PendingAccounts {
 
 impl PendingAccounts {
     pub fn new(execution: &MarketExecution<'_>, time_ms: Timestamp) -> Self {
-        let (market, index) = (&execution.market, &execution.pending_index);
+        let market = &execution.market;
         let first_times_ms = [
-            market.collection.get_round_time(),
-            market.find_round_time(Timestamp(0)),
+            market.find_first_collection_time(),
             market.queue.front().map(|closed| market.auctions[&closed.id].summary.cutoff_ms),
-            index.first_version_1_ms,
         ];
         let has_event = first_times_ms.into_iter().flatten().any(|first_ms| first_ms < time_ms);
         Self { time_ms, results: (has_event && execution.has_timeline()).then(HashMap::default) }
@@ -170,12 +145,34 @@ impl PendingAccounts {
 }
 
 impl MarketExecution<'_> {
-    /// Returns whether the account is in arrears, or owes or can yet owe at a maturity before
-    /// `time_ms`, which is at most 1 ms after the block's time.
+    /// Returns whether the account owes, or can yet owe, a debt that precedes the round at `time_ms`
+    /// or that the round does not know. `time_ms` is at most 1 ms after the block's time.
     #[inline]
     pub(in crate::market) fn may_owe_before(&self, account: u32, time_ms: Timestamp) -> bool {
-        let (debts, last_ms) = (&self.market.collection.debts, time_ms.subtract_ms(1));
+        self.may_owe_to_rounds_or_auctions(account, time_ms)
+            || self.market.version_1_loans.sum_overdue_cents(account, time_ms) > 0
+    }
+
+    /// `false` proves that the account has to pay no loan of rules version 1 up to `last_ms`.
+    pub(in crate::market) fn may_owe_version_1_loan(
+        &self,
+        account: u32,
+        last_ms: Timestamp,
+    ) -> bool {
         self.may_borrow_until(account, last_ms)
+            || self.market.version_1_loans.sum_overdue_cents(account, last_ms) > 0
+    }
+
+    /// Returns whether the account is in arrears, owes in a round before `time_ms`, or can yet be
+    /// awarded a loan that is due by then.
+    #[inline]
+    pub(in crate::market) fn may_owe_to_rounds_or_auctions(
+        &self,
+        account: u32,
+        time_ms: Timestamp,
+    ) -> bool {
+        let (debts, last_ms) = (&self.market.collection.debts, time_ms.subtract_ms(1));
+        self.may_borrow_until(account, time_ms)
             || (debts.may_be_overdue(account, last_ms)
                 && (debts.is_in_arrears(account)
                     || debts.find_first_payable(account, last_ms).is_some()))
@@ -190,17 +187,14 @@ impl MarketExecution<'_> {
 
     /// Returns whether the account itself is a party to an unfinished event before `time_ms`.
     pub(in crate::market) fn has_event_before(&self, account: u32, time_ms: Timestamp) -> bool {
-        let (Market { collection, timeline, loans, .. }, index) =
+        let (Market { collection, timeline, version_1_loans, .. }, index) =
             (&self.market, &self.pending_index);
-        let maturities_ms = &index.version_1_maturities_ms;
-        let is_due = |id| maturities_ms.get(&id).is_some_and(|&due_ms| due_ms < time_ms);
         let last_ms = time_ms.subtract_ms(1);
         index.get_receipt_times(&self.market, self.time_ms).has_time_until(account, last_ms)
             || index.deferred.has_bid_until(&self.market, account, last_ms)
             || collection.debts.has_active_loan(account, last_ms)
             || timeline.receipts.has_receipt_before(account, time_ms)
             || collection.is_in_round_before(account, time_ms)
-            || index.postponed_times_ms.has_time_until(account, last_ms)
-            || (!maturities_ms.is_empty() && loans.iter_auction_ids(account).any(is_due))
+            || version_1_loans.has_loan_until(account, last_ms)
     }
 }

@@ -89,7 +89,11 @@ impl Market {
     /// Returns the cost of the corrections for one payment with the effective time `time_ms`.
     pub(in crate::market) fn count_correction_steps(&self, time_ms: Timestamp) -> usize {
         let has_later_cutoff = self.timeline.limits.find_last_cutoff() > Some(time_ms);
-        usize::from(has_later_cutoff) * (self.queue.len() / AUCTIONS_PER_CORRECTION_STEP)
+        usize::from(has_later_cutoff) * self.count_queue_scan_steps()
+    }
+
+    pub(in crate::market) fn count_queue_scan_steps(&self) -> usize {
+        self.queue.len() / AUCTIONS_PER_CORRECTION_STEP
     }
 
     /// Like [`Self::correct_funds`], but leaves the hold. Returns whether it needs another size.

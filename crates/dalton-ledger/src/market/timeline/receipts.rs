@@ -8,12 +8,19 @@ use dalton_types::Timestamp;
 
 use crate::collections::PersistentMap;
 
+/// By account and time.
+pub(crate) type ReceiptAmounts = PersistentMap<(u32, Timestamp), u64>;
+
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(in crate::market) struct Receipts {
-    /// By account and time. A value of 0 only schedules the round.
-    amounts_cents: PersistentMap<(u32, Timestamp), u64>,
+pub(crate) struct Receipts {
+    /// A value of 0 only schedules the round.
+    amounts_cents: ReceiptAmounts,
     /// The keys of `amounts_cents`, by time.
     accounts: PersistentMap<Timestamp, PersistentMap<u32, ()>>,
+    /// The parts of `amounts_cents` that auctions and rounds have paid, if the account can owe a loan of
+    /// rules version 1, which precedes them at the same time. In [`crate::sections::OptionalSections`].
+    #[borsh(skip)]
+    pub excluded_cents: ReceiptAmounts,
 }
 
 impl Receipts {
@@ -26,6 +33,20 @@ impl Receipts {
         let entries =
             self.amounts_cents.range((account, first_ms)..=(account, Timestamp(u64::MAX)));
         entries.map(|(key, &cents)| (key.1, cents))
+    }
+
+    /// Returns what the account has received after its loans of rules version 1 at `maturity_ms`.
+    pub fn sum_after_version_1(&self, account: u32, maturity_ms: Timestamp) -> u64 {
+        let excluded_cents = self.excluded_cents.get(&(account, maturity_ms)).copied().unwrap_or(0);
+        let later = self.iter_receipts(account, maturity_ms.add_ms(1));
+        later.map(|(_, cents)| cents).fold(excluded_cents, u64::saturating_add)
+    }
+
+    pub fn exclude_from_version_1(&mut self, account: u32, cents: u64, time_ms: Timestamp) {
+        if cents > 0 {
+            let total_cents = self.excluded_cents.entry((account, time_ms)).or_default();
+            *total_cents = total_cents.saturating_add(cents);
+        }
     }
 
     pub fn has_receipt_before(&self, account: u32, time_ms: Timestamp) -> bool {
@@ -65,6 +86,9 @@ impl Receipts {
     pub fn spend_latest(&mut self, account: u32, mut spent_cents: u64) {
         for (time_ms, cents) in Vec::from_iter(self.iter_receipts(account, Timestamp(0)).rev()) {
             self.amounts_cents.insert((account, time_ms), cents.saturating_sub(spent_cents));
+            if let Some(excluded_cents) = self.excluded_cents.get_mut(&(account, time_ms)) {
+                *excluded_cents = excluded_cents.saturating_sub(spent_cents);
+            }
             spent_cents = spent_cents.saturating_sub(cents);
         }
     }

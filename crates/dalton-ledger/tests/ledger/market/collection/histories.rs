@@ -7,7 +7,7 @@ use rand::rngs::Xoshiro256PlusPlus as Generator;
 use rand::{RngExt, SeedableRng};
 
 use super::graphs::add_unrelated_loans;
-use super::reference_model::compute_expected_outcome;
+use super::reference_model::{compute_expected_outcome, iter_outcomes_of_earlier_transfers};
 use super::*;
 
 /// Every cutoff and maturity is a multiple of this after [`Scenario::maturity_ms`].
@@ -27,6 +27,7 @@ pub struct Auction {
     /// The bidders, in ascending order, and their amounts.
     pub bids: Vec<(usize, u64)>,
     offering_cents: u64,
+    pub is_version_1: bool,
 }
 
 #[derive(Debug)]
@@ -85,6 +86,7 @@ fn generate_auction(generator: &mut Generator) -> Auction {
         maturity_tick: cutoff_tick + generator.random_range(1..TICK_COUNT),
         offering_cents: bids.iter().map(|bid| bid.1).sum::<u64>() + generate_cents(generator),
         bids,
+        is_version_1: false,
     }
 }
 
@@ -111,9 +113,24 @@ impl History {
         Self { debts, balances_cents, auctions, transfers }
     }
 
+    /// The upgrade from rules version 1 follows a random debt or, with `has_old_auctions`, auction.
+    fn generate_upgraded(seed: u64, has_old_auctions: bool) -> Self {
+        let (mut history, generator) =
+            (Self::generate(seed, 0), &mut Generator::seed_from_u64(!seed));
+        let old_count = match has_old_auctions {
+            true => history.debts.len() + generator.random_range(1..=history.auctions.len()),
+            false => generator.random_range(1..=history.debts.len()),
+        };
+        let debt_flags = history.debts.iter_mut().map(|debt| &mut debt.is_version_1);
+        let auction_flags = history.auctions.iter_mut().map(|auction| &mut auction.is_version_1);
+        debt_flags.chain(auction_flags).take(old_count).for_each(|flag| *flag = true);
+        history
+    }
+
     /// Opens the debts and the auctions. `unrelated_count` other loans mature at the first tick.
     fn start_run(&self, rules_version: RulesVersion, unrelated_count: usize) -> Run<'_> {
-        let mut harness = Harness::with_rules(rules_version);
+        let first_rules = if self.debts[0].is_version_1 { RulesVersion::V1 } else { rules_version };
+        let mut harness = Harness::with_rules(first_rules);
         let start_ms = harness.fixture.get_time_after(10 * DAY_MS);
         if unrelated_count > 0 {
             add_unrelated_loans(&mut harness, unrelated_count, start_ms);
@@ -125,7 +142,10 @@ impl History {
             let operation = Operation::SetCreditLimits { bidder_list: 0, limits: limits.into() };
             scenario.harness.queue_operation(member, operation);
         }
-        let auction_ids = Vec::from_iter(self.auctions.iter().map(|auction| {
+        let mut auction_ids = Vec::from_iter(self.auctions.iter().map(|auction| {
+            if !auction.is_version_1 {
+                scenario.harness.fixture.rules_version = rules_version;
+            }
             let direction = match auction.is_lending {
                 true => Direction::HighestRateFirst,
                 false => Direction::LowestRateFirst,
@@ -140,16 +160,26 @@ impl History {
             }
             id
         }));
+        scenario.harness.fixture.rules_version = rules_version;
+        auction_ids.extend(scenario.loan_ids.iter().map(|id| id.auction_id));
+        // Auctions of rules version 1 alone postpone no loan, so their timing would decide it.
+        let unopened_id = self.auctions[0].is_version_1.then(|| {
+            let terms = scenario.create_terms(Direction::LowestRateFirst, start_ms.subtract_ms(50));
+            scenario.create_auction(AUCTIONEER, terms)
+        });
         scenario.commit_blocks(1);
         scenario.set_balances(self.balances_cents);
-        Run { history: self, scenario, auction_ids }
+        Run { history: self, scenario, auction_ids, unopened_id }
     }
 }
 
 struct Run<'a> {
     history: &'a History,
     scenario: Scenario,
+    /// Of the auctions, and then of the debts.
     auction_ids: Vec<AuctionId>,
+    /// An auction without bids that gets no opening key.
+    unopened_id: Option<AuctionId>,
 }
 
 impl Run<'_> {
@@ -158,7 +188,7 @@ impl Run<'_> {
         let harness = &mut self.scenario.harness;
         for _ in 0..block_count {
             for (id, _) in harness.fixture.ledger.list_auctions_awaiting_key() {
-                if generator.random_bool(key_probability) {
+                if Some(id) != self.unopened_id && generator.random_bool(key_probability) {
                     harness.queue_opening_key(id);
                 }
             }
@@ -198,7 +228,12 @@ impl Run<'_> {
     /// Enlarges most books, and adds as many large ones with an earlier cutoff.
     fn defer_books(&mut self, seed: u64) {
         let bidders = self.scenario.harness.register_idle_bidders();
-        for (&id, _) in self.auction_ids.iter().zip(seed..).filter(|(_, index)| index % 4 > 0) {
+        let auctions = self.auction_ids.iter().zip(&self.history.auctions);
+        for ((&id, _), _) in auctions
+            .filter(|(_, auction)| !auction.is_version_1)
+            .zip(seed..)
+            .filter(|(_, index)| index % 4 > 0)
+        {
             self.scenario.harness.enlarge_book(id, &bidders);
         }
         let terms = self
@@ -282,6 +317,45 @@ fn check_against_model(seed: u64, schedule: Schedule, unrelated_count: usize) {
     }
 }
 
+/// A transfer during a postponement counts earlier, so the outcome must be that of some such times.
+fn check_upgraded_history(seed: u64, has_old_auctions: bool) {
+    let history = History::generate_upgraded(seed, has_old_auctions);
+    for schedule in [Schedule::Timely, Schedule::Outage, Schedule::Random] {
+        let mut run =
+            history.start_run(RulesVersion::CURRENT, if seed % 32 == 2 { 1000 } else { 0 });
+        if seed % 64 == 4 && schedule == Schedule::Random {
+            run.defer_books(seed);
+        }
+        run.commit_ticks(schedule, seed, None);
+        let actual = run.read_outcome();
+        let is_close = |actual: &[u64], expected: &[u64]| {
+            actual.iter().zip(expected).all(|(a, b)| a.abs_diff(*b) <= TOLERANCE_CENTS)
+        };
+        let expected = iter_outcomes_of_earlier_transfers(&history, &run.auction_ids)
+            .take_while(|_| schedule != Schedule::Timely)
+            .find(|expected| {
+                actual.awards_cents == expected.awards_cents
+                    && is_close(&actual.balances_cents, &expected.balances_cents)
+                    && is_close(&actual.owed_cents, &expected.owed_cents)
+            })
+            .unwrap_or_else(|| compute_expected_outcome(&history, &run.auction_ids));
+        run.check_outcome(&expected, seed, schedule);
+        if seed % 10 < 2 {
+            run.scenario.check_replay();
+        }
+    }
+}
+
+#[test]
+fn version_1_loans_match_the_reference_model() {
+    (0..SEED_COUNT).for_each(|seed| check_upgraded_history(seed, false));
+}
+
+#[test]
+fn version_1_auctions_match_the_reference_model() {
+    (0..SEED_COUNT).for_each(|seed| check_upgraded_history(seed, true));
+}
+
 #[test]
 fn timely_blocks_match_the_reference_model() {
     (0..SEED_COUNT).for_each(|seed| check_against_model(seed, Schedule::Timely, 0));
@@ -332,9 +406,17 @@ fn deferred_books_match_the_reference_model() {
 
 #[test]
 fn transactions_after_the_cutoffs_change_no_award() {
+    check_awards_with_later_transactions(|seed| History::generate(seed, 0));
+}
+
+#[test]
+fn transactions_after_version_1_maturities_change_no_award() {
+    check_awards_with_later_transactions(|seed| History::generate_upgraded(seed, seed % 3 == 0));
+}
+
+fn check_awards_with_later_transactions(generate_history: fn(u64) -> History) {
     for seed in (0..SEED_COUNT).map(|index| 2 * index) {
-        let (history, generator) =
-            (History::generate(seed, 0), &mut Generator::seed_from_u64(!seed));
+        let (history, generator) = (generate_history(seed), &mut Generator::seed_from_u64(!seed));
         let mut run =
             history.start_run(RulesVersion::CURRENT, if seed % 7 == 0 { 1000 } else { 0 });
         if seed % 17 == 0 {

@@ -28,10 +28,12 @@ struct Debt {
     rate_ppm: i32,
     /// From [`Scenario::maturity_ms`] to the loan's maturity.
     delay_ms: u64,
+    /// Such debts come first, and need a harness with rules version 1. The next debt upgrades it.
+    is_version_1: bool,
 }
 
 fn create_debt(borrower: usize, lender: usize, principal_cents: u64) -> Debt {
-    Debt { borrower, lender, principal_cents, rate_ppm: 0, delay_ms: 0 }
+    Debt { borrower, lender, principal_cents, rate_ppm: 0, delay_ms: 0, is_version_1: false }
 }
 
 struct Scenario {
@@ -72,6 +74,9 @@ impl Scenario {
         let mut scenario = Self { harness, maturity_ms, loan_ids: Vec::new() };
         scenario.set_balances([600_000; 5]);
         for debt in debts {
+            if debts[0].is_version_1 && !debt.is_version_1 {
+                scenario.harness.fixture.rules_version = RulesVersion::CURRENT;
+            }
             let mut terms = scenario.create_terms(Direction::LowestRateFirst, cutoff_ms);
             terms.maturity_ms = maturity_ms.add_ms(debt.delay_ms);
             let auction_id = scenario.create_auction(debt.borrower, terms);

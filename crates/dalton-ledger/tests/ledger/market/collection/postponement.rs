@@ -293,6 +293,7 @@ fn postponed_version_1_loan_rejects_a_repayment_while_a_later_cutoff_waits() {
         } else {
             let terms = scenario.create_terms(LowestRateFirst, maturity_ms);
             let id = scenario.create_auction(auctioneer, terms);
+            scenario.harness.queue_operation(TREASURY, create_transfer(2, 1));
             scenario.harness.queue_bid(id, 2, 0, 1, 0);
             id
         };

@@ -108,8 +108,7 @@ fn version_1_loan_waits_for_an_earlier_auction_only_if_the_borrower_is_short() {
 
 /// The later auction returns its escrow while the loan waits for the earlier one.
 #[test]
-#[should_panic(expected = "a receipt after maturity_ms repaid the loan")]
-fn known_issue_version_1_loan_is_paid_from_a_later_receipt() {
+fn version_1_loan_is_not_paid_from_a_later_receipt() {
     let debts = [Debt { delay_ms: DAY_MS, ..create_debt(MEMBERS[0], MEMBERS[1], 1) }];
     let mut scenario = create_scenario(&[(DEALER, 1000)], &debts, 1000);
     let earlier_id = finance_dealer(&mut scenario, 1, 0);
@@ -122,4 +121,27 @@ fn known_issue_version_1_loan_is_paid_from_a_later_receipt() {
     let status = scenario.list_statuses()[1];
     assert_ne!(status, Active);
     assert_eq!(status, Defaulted, "a receipt after maturity_ms repaid the loan");
+}
+
+#[test]
+fn waiting_version_1_loan_delays_no_loan_of_other_accounts() {
+    let debts = [Debt { delay_ms: 2000, ..create_debt(MEMBERS[0], MEMBERS[1], 1) }];
+    let mut scenario = create_scenario(&[(DEALER, 1000), (MEMBERS[2], 3000)], &debts, 0);
+    scenario.set_balances([1, 0, 1000, 0, 500]);
+    finance_dealer(&mut scenario, 500, 0);
+    scenario.harness.commit_at(scenario.maturity_ms.add_ms(4000));
+    assert_eq!(scenario.list_statuses(), [Repaid, Active, Repaid]);
+}
+
+#[test]
+fn borrower_can_fund_a_waiting_version_1_loan_but_not_spend_what_it_needs() {
+    let debts = [Debt { delay_ms: DAY_MS, ..create_debt(MEMBERS[0], MEMBERS[1], 1) }];
+    let mut scenario = create_scenario(&[(DEALER, 1000)], &debts, 500);
+    finance_dealer(&mut scenario, 500, 0);
+    let harness = &mut scenario.harness;
+    harness.commit_at(scenario.maturity_ms.add_ms(4000));
+    assert_eq!(harness.commit_operation(DEALER, create_transfer(TREASURY, 1)), InsufficientFunds);
+    assert_eq!(harness.commit_operation(TREASURY, create_transfer(DEALER, 500)), Applied);
+    scenario.commit_blocks(1);
+    assert_eq!(scenario.list_statuses()[1], Repaid);
 }
