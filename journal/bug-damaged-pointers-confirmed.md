@@ -18,4 +18,6 @@ pruning verifies every pointer.
 **Tests.** `archives::lost_stores::a_truncated_height_pointer_is_repaired_without_a_lookup` and the `inventory` test failed before
 the fix. `lookup::events_are_found_by_auction_and_by_account` covers auction pointers.
 
-**Expected to fail**, for what remains: `known_issue_verification_does_not_name_the_auction_pointer_of_a_damaged_block`.
+**A second case.** Verification found an auction's pointer only through the block that finished the auction, so it did not name a damaged
+pointer of a damaged block. If a window stays damaged, it now reads every auction pointer, at one request each.
+`lookup::verification_names_the_auction_pointer_of_a_damaged_block` failed before that.

@@ -15,11 +15,11 @@ doubles over windows without objects, and finding block 1 moves the store's firs
 A second mistake showed on processes, with both stores emptied under running nodes. Each failed retry counted as a read of the lost
 window, so storing its remainder never became due. `running_nodes_store_the_rest_of_a_lost_window_after_all_stores_are_emptied` shows it.
 
-**Fix.** The check covers all windows, whatever waits for a repair. A window is lost once every other archive, and validators with
-more than `f` stake, have denied holding a block of it for 10 s. The loss is saved, reported and retried, and the confirmed height
+**Fix.** The check covers all windows, whatever waits for a repair. A window is lost once validators with
+more than `f` stake have denied holding a block of it for 10 s, and no archive has supplied it. The loss is saved, reported and retried, and the confirmed height
 passes it. That is safe because of the [ranges](bug-unchecked-blocks-pruned.md) in a confirmation. Validators' history usually
-starts inside a window. If that one is lost, they could never prune its remainder, so the node stores it as a partial window. The
-follower resumes the same way. `archive status` names a store id that several archives have.
+starts inside a window. If that one is lost, they could never prune its remainder, so the node stores it as a fragment. The
+follower resumes with a partial window. `archive status` names a store id that several archives have.
 
 **Cost.** A confirmed height no longer means that the store has every earlier block. This fix also hid and omitted intact blocks near a
 loss, until [fragments](bug-refill-omits-intact-blocks.md) were added. There is no way to silence the report of a loss.
@@ -28,5 +28,8 @@ loss, until [fragments](bug-refill-omits-intact-blocks.md) were added. There is 
 `new_stores_take_the_blocks_that_remain_after_the_loss_of_all_stores`, and the command-line test
 `the_status_names_archives_with_the_same_store_id`. All failed before the fix.
 
-**Expected to fail**, for what remains: `known_issue_a_silent_archive_blocks_pruning_after_a_lost_window`.
-A registered archive that never answers denies nothing, so no loss is established.
+**A second case.** At first every other archive had to deny the block, so one that never answered stopped pruning for good. Safety never
+depended on that: no range includes a lost block, and the node keeps asking for it. Such an archive now delays a loss by 120 s, which covers a
+restart, and not at all if it has never confirmed. The cost is that a new store passes blocks that only an archive holds which has been down for longer. It reports
+them as lost until that archive returns. `an_archive_that_never_ran_does_not_block_pruning_after_a_lost_window` failed before that, and
+`a_stopped_archive_only_delays_a_loss_and_repairs_it_when_it_returns` was added with it.

@@ -7,10 +7,11 @@ window was unreadable.
 
 **Cause.** The node stored the blocks after the damaged one as a partial window. That replaced a readable index which listed the earlier blocks.
 
-**Fix.** Before it replaces the index, the repair stores the intact blocks before the partial window as
-[fragments](bug-refill-omits-intact-blocks.md). Keeping the old index instead would stop pruning for good, because a damaged window is in no
-confirmed range.
+**First fix.** Before it replaced the index, the repair stored the earlier intact blocks as [fragments](bug-refill-omits-intact-blocks.md).
+Keeping the old index would have stopped pruning for good, because only whole windows were in a confirmed range.
 
-**Cost.** Those blocks are stored twice.
+**Fix.** Ranges now consist of [single blocks](bug-unchecked-blocks-pruned.md), so no index is replaced by a partial window, and that code is gone.
 
-**Test.** `fragments::a_partial_window_hides_no_block_of_the_index_that_it_replaces` failed before the fix.
+**Cost.** None.
+
+**Test.** `fragments::a_failed_repair_hides_no_intact_block`. It replaces a test of the removed code, which failed before the first fix.

@@ -24,4 +24,9 @@ establish a loss.
 `a_block_that_no_copy_has_stays_damaged_and_the_others_stay_readable` removed only an index, which is now repaired, so it destroys
 the segment too.
 
-**Expected to fail**, for what remains: `known_issue_a_store_without_its_root_and_indexes_cannot_be_opened`.
+**A second case.** A store without its root and all indexes could not be opened, although its segments held every block. They now give the
+root: `window_ms` is a block's time divided by the window number in its segment's name, and a segment below the full size ends its window.
+One block must be certified by the chain. The store gets a new id, which a writer fixes with a conditional write. The segments do not show
+the length of an outage after the last window, so an index's `next_window` may now be a lower bound.
+`a_store_without_its_root_and_indexes_is_rebuilt_from_its_segments` failed before that, and
+`a_writer_continues_a_store_that_has_lost_its_root_and_indexes` was added with it.

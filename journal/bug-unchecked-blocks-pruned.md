@@ -10,23 +10,32 @@ modification time kept, was pruned without a repair.
 minutes. And a check read an object again only if its version had changed. Blocks before a gap are below `history_start`, so they
 were not checked for any validator.
 
-**Rejected designs.** Signed notices sent directly to each validator need no new operation, but a validator with a private client
-port would never prune. Covering only freshly read windows has the same effect as soon as such a validator lags by one window.
+**Rejected design.** Signed notices sent directly to each validator need no new operation, but a validator with a private client
+port would never prune.
 
-**Fix.** The new operation `confirm_archive_ranges` names the blocks that the check covered, and validators prune no others. They
-take the ranges from committed blocks, so the ledger's state and snapshots are unchanged. Archives ask for each validator's oldest
-stored block, and verify the windows after it every 50 s. The ranges omit the first window after that without a read in the last
-60 s. This replaced the validator's limit of 1,310 blocks per advance and its two-minute wait.
+**First fix.** The new operation `confirm_archive_ranges` names the blocks that the check covered, and validators prune no others. They
+take the ranges from committed blocks, so the ledger's state and snapshots are unchanged. Archives asked for each validator's oldest
+block, and verified a lookahead of windows after it every 50 s. For other windows, the ranges rested on object versions.
 
-**Cost.** A new operation and a new data selection. By calculation, with the default window an archive reads each window about
-four more times. A validator that no archive reaches stops pruning if it is over a day behind the others, and otherwise prunes on
-object versions alone. Corruption after the last read is still unknown when the block is pruned.
+That left two cases. A validator that no archive reached had no lookahead, so it could prune a corrupt block. And a read permitted pruning for up to
+120 s, even if it was from before the block became prunable. Covering only the lookaheads would have stopped an unreached validator for good.
+
+**Fix.** Pruning has two phases. A validator announces the blocks that it no longer needs and that enough stores have confirmed. It also tells its
+peers, which relay that to archives. Each check reads those blocks with their indexes and pointers, and its ranges are exactly what it has found intact. The
+announcements only direct the reads, so a false one endangers nothing. This replaced the lookahead and the lifetimes of reads.
+
+The first version announced and surveyed every 5 s. On a host with seven runnable threads per core, two cluster tests then timed out waiting for pruning,
+so both now run as often as once a second.
+
+**Cost.** A new operation, a peer message per second and two data selections. By calculation, validators keep up to 30 s more history, and an archive
+reads each block once or twice more, instead of four times. A faulty validator can make each check read for its full 10 s.
 
 **Tests.** `archives::lost_blocks::a_validator_that_no_archive_reaches_keeps_blocks_that_no_check_covers` and
-`archives::lost_stores::corruption_that_keeps_the_version_of_an_object_is_repaired_before_pruning` failed before the fix. Unit
-tests in `pruning.rs` and `archive/coverage.rs` replace those of the removed limits.
+`archives::lost_stores::corruption_that_keeps_the_version_of_an_object_is_repaired_before_pruning` failed before the first fix.
+`a_check_from_before_a_block_became_prunable_does_not_permit_its_pruning` failed before the second. So did the unit test of the old ranges that
+`the_ranges_include_only_blocks_that_the_check_has_read_intact` replaces.
 
-**Expected to fail**, for what remains: `known_issue_damage_after_the_last_check_does_not_stop_pruning`.
-
-`known_issue_a_validator_that_no_archive_reaches_may_prune_a_corrupt_block` is expected to fail: the ranges include a block that only
-such a validator holds, although the store's copy is corrupt with an unchanged version.
+**What no protocol can close.** A store can be damaged after its last read and before the deletion, here at most 60 s later. Take any execution in which
+a validator deletes a block, and the last read of a store's copy that precedes the deletion. Damage that copy just after that read. No process receives
+a different input before the deletion, so the validator still deletes. Only a protocol that never prunes avoids this. The resulting state is also
+the same as if the copy had failed just after the deletion, which is the risk that `required_archive_count` covers for years.

@@ -1,5 +1,6 @@
 //! Opening an archive, and what it keeps in memory: its extent and the configurations.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -13,15 +14,18 @@ use object_store::path::Path;
 use parking_lot::{Mutex, RwLock};
 
 use crate::layout::{
-    INDEX_PREFIX, encode_envelope, get_configuration_path, get_index_path, get_root_path,
-    parse_object_number,
+    FRAGMENT_PREFIXES, INDEX_PREFIX, SEGMENT_PREFIXES, encode_envelope, get_configuration_path,
+    get_index_path, get_numbered_path, get_root_path, parse_object_number, parse_window_number,
 };
+use crate::segment_scan::SegmentScan;
 use crate::window::{Window, WindowTable};
 use crate::{ArchiveError, Result, Store, WindowNumber};
 
 /// With this length, the blocks that can hold a transaction span at most two windows.
 pub const DEFAULT_WINDOW_MS: u64 = MAX_EXPIRY_MS;
 const WINDOW_MS_RANGE: RangeInclusive<u64> = 100..=600_000;
+/// The limit on the search for a certified block in a store that has only segments.
+const MAX_SCANNED_WINDOW_COUNT: usize = 16;
 
 /// The only object that is rewritten. Its extent can lag, after a crash or a slower second writer.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -38,7 +42,7 @@ pub(crate) struct Extent {
     pub first_window: WindowNumber,
     /// The window of `last_header`.
     pub last_window: WindowNumber,
-    /// The window of its child.
+    /// The window of its child, or a lower bound.
     pub next_window: WindowNumber,
     pub last_header: BlockHeader,
 }
@@ -65,14 +69,32 @@ pub struct Archive {
 impl Archive {
     /// Opens an existing archive, and writes nothing.
     pub async fn open(store: Store, genesis: Arc<ChainContext>) -> Result<Self> {
-        let root = match store.read_value(&get_root_path()).await {
-            Err(error) if error.is_damage() => match rebuild_root(&store, &genesis).await? {
-                Some(root) => root,
-                None if matches!(error, ArchiveError::Damaged { .. }) => return Err(error),
-                None => return Err(ArchiveError::NoArchive(store.get_name().to_owned())),
-            },
-            result => result?,
+        let damage = match store.read_value(&get_root_path()).await {
+            Err(error) if error.is_damage() => error,
+            root => return Self::from_root(store, genesis, root?).await,
         };
+        let error = match rebuild_root(&store, &genesis).await {
+            Ok(Some(root)) => return Self::from_root(store, genesis, root).await,
+            Ok(None) if matches!(damage, ArchiveError::Damaged { .. }) => damage,
+            Ok(None) => ArchiveError::NoArchive(store.get_name().to_owned()),
+            Err(error) if error.is_damage() => error,
+            Err(error) => return Err(error),
+        };
+        let Some(root) = rebuild_root_from_segments(&store, &genesis).await? else {
+            return Err(error);
+        };
+        let archive = Self::from_root(store, genesis, root).await?;
+        // Segments do not name their chain, so one of the first blocks must be certified by it.
+        let numbers =
+            archive.list_first_windows(&SEGMENT_PREFIXES, archive.list_all_windows()).await?;
+        let end_window =
+            numbers.iter().take(MAX_SCANNED_WINDOW_COUNT).max().map_or(0, |last| last + 1);
+        let mut blocks =
+            archive.stream_intact_blocks(Timestamp(0)..archive.get_window_start(end_window));
+        blocks.try_next().await?.map(|_| archive).ok_or(error)
+    }
+
+    async fn from_root(store: Store, genesis: Arc<ChainContext>, root: Root) -> Result<Self> {
         let Root { chain_id, store_id, window_ms, extent } = root;
         if chain_id != genesis.chain_id {
             return Err(ArchiveError::WrongChain { found: chain_id, expected: genesis.chain_id });
@@ -96,6 +118,17 @@ impl Archive {
         check_window_length(window_ms)?;
         match Self::open(store.clone(), genesis.clone()).await {
             Err(ArchiveError::NoArchive(_)) => {}
+            // A recovered root can have a new id, on which concurrent writers must agree.
+            Ok(archive) if ignore_damage(archive.verify_root().await)?.is_none() => {
+                let path = get_root_path();
+                store
+                    .create_object(&path, encode_envelope(&path, &archive.get_root()).into())
+                    .await?;
+                if ignore_damage(store.read_value::<Root>(&path).await)?.is_none() {
+                    archive.write_root().await?;
+                }
+                return Self::open(store, genesis).await;
+            }
             result => return result,
         }
         let (path, store_id) = (get_root_path(), Nonce(rand::random()));
@@ -270,10 +303,12 @@ impl Archive {
 
     pub(crate) async fn write_root(&self) -> Result<()> {
         self.check_store_id().await?;
+        self.store.write_value(&get_root_path(), &self.get_root()).await
+    }
+
+    fn get_root(&self) -> Root {
         let (chain_id, store_id) = (self.genesis.chain_id, self.store_id);
-        let root =
-            Root { chain_id, store_id, window_ms: self.window_ms, extent: self.get_extent() };
-        self.store.write_value(&get_root_path(), &root).await
+        Root { chain_id, store_id, window_ms: self.window_ms, extent: self.get_extent() }
     }
 
     /// Checks that the root and the known configuration proofs are readable.
@@ -381,4 +416,42 @@ async fn rebuild_root(store: &Store, genesis: &ChainContext) -> Result<Option<Ro
         return Ok(Some(Root { chain_id, store_id, window_ms, extent }));
     }
     Err(ArchiveError::from_damage(&get_root_path(), "it is lost, and no index is readable"))
+}
+
+/// Recovers a root that ends with the last complete window of the segments, if there is one. Only
+/// the root and the indexes hold the store's id, so it is new.
+async fn rebuild_root_from_segments(store: &Store, genesis: &ChainContext) -> Result<Option<Root>> {
+    let (chain_id, mut numbers) = (genesis.chain_id, BTreeSet::new());
+    for prefix in SEGMENT_PREFIXES {
+        let mut paths = store.list_objects(&prefix.into());
+        while let Some(path) = paths.try_next().await? {
+            numbers.extend(parse_window_number(&path).filter(|&number| number > 0));
+        }
+    }
+    let Some(&lowest) = numbers.first() else { return Ok(None) };
+    for &last_window in numbers.iter().rev() {
+        let listings = FRAGMENT_PREFIXES
+            .map(|prefix| store.list_objects(&get_numbered_path(prefix, last_window)));
+        if futures_util::stream::select_all(listings).try_next().await?.is_some() {
+            continue;
+        }
+        let scan = SegmentScan::read_unindexed(store, chain_id, last_window, &[]).await?;
+        let Some(last_header) = scan.find_final_header().cloned() else { continue };
+        // The quotient is exact, because every window number since 1982 exceeds every `window_ms`.
+        let window_ms = last_header.time_ms.0 / last_window;
+        check_window_length(window_ms)?;
+        let first_scan = SegmentScan::read_unindexed(store, chain_id, lowest, &[]).await?;
+        let first_window = match first_scan.headers.contains_key(&Height(1)) {
+            true => lowest,
+            false => genesis.genesis_header.time_ms.0 / window_ms,
+        };
+        tracing::warn!(
+            store = store.get_name(),
+            "the archive's root and indexes are lost; listed its segments"
+        );
+        let extent =
+            Some(Extent { first_window, last_window, next_window: last_window + 1, last_header });
+        return Ok(Some(Root { chain_id, store_id: Nonce(rand::random()), window_ms, extent }));
+    }
+    Ok(None)
 }

@@ -1,12 +1,14 @@
 //! Listing every damaged object, where verification stops at the first.
 
 use dalton_types::ConfigurationProof;
-use futures_util::TryStreamExt;
+use futures_util::{StreamExt, TryStreamExt};
 
 use crate::layout::{
-    CONFIGURATION_PREFIX, get_configuration_path, list_height_pointers, parse_object_number,
+    AUCTION_PREFIX, CONFIGURATION_PREFIX, get_configuration_path, get_index_path,
+    list_height_pointers, parse_object_number,
 };
 use crate::segment_scan::SegmentScan;
+use crate::store::REQUEST_CONCURRENCY;
 use crate::{Archive, ArchiveError, Result, WindowNumber};
 
 /// Adds damage to `errors`, and returns any other failure.
@@ -40,18 +42,40 @@ impl Archive {
         Ok(errors)
     }
 
-    /// Checks a window's index, segments and pointers independently of each other.
+    /// Reads every auction pointer. A damaged block cannot name the pointers that belong to it.
+    pub(crate) async fn list_auction_pointer_damage(&self) -> Result<Vec<ArchiveError>> {
+        let read_pointer = async |path: Result<_>| self.store.read_value::<u64>(&path?).await;
+        let paths = self.store.list_objects(&AUCTION_PREFIX.into());
+        let (mut results, mut errors) =
+            (paths.map(read_pointer).buffered(REQUEST_CONCURRENCY), Vec::new());
+        while let Some(result) = results.next().await {
+            collect_damage(&mut errors, result)?;
+        }
+        Ok(errors)
+    }
+
+    /// Checks a window's index, fragments, segments and pointers independently of each other.
     pub(crate) async fn list_window_damage(
         &self,
         number: WindowNumber,
     ) -> Result<Vec<ArchiveError>> {
         let SegmentScan { segments, mut pointers, .. } = SegmentScan::read(self, number).await?;
-        let (mut errors, mut segment_paths) = (Vec::new(), segments.keys().cloned().collect());
-        if let Some(window) = collect_damage(&mut errors, self.read_window(number).await)? {
+        let (mut errors, mut segment_paths) =
+            (Vec::new(), Vec::from_iter(segments.keys().cloned()));
+        let index_path = get_index_path(number);
+        for path in [index_path.clone()].into_iter().chain(self.list_fragment_paths(number).await?)
+        {
+            let Some(window) = collect_damage(&mut errors, self.read_index(number, path).await)?
+            else {
+                continue;
+            };
             let table = &window.table;
             let buckets = window.read_buckets(&self.store, 0..table.buckets.len()).await;
             collect_damage(&mut errors, buckets)?;
-            segment_paths = window.list_segment_paths();
+            if window.path == index_path {
+                segment_paths.clear();
+            }
+            segment_paths.extend(window.list_segment_paths());
             let paths = list_height_pointers(table.parent.height, table.last_header.height);
             pointers.extend(paths.map(|path| (path, number)));
         }

@@ -3,7 +3,7 @@
 //! A *fragment* is an additional index of consecutive blocks of one window. It replaces nothing,
 //! and says nothing about other blocks. Lookups read fragments only after they have met damage.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -13,10 +13,12 @@ use object_store::path::Path;
 
 use crate::archive::ignore_damage;
 use crate::block_check::create_placeholder_parent;
-use crate::layout::{FRAGMENT_PREFIX, get_fragment_prefix, parse_fragment_path};
+use crate::layout::{
+    FRAGMENT_PREFIX, FRAGMENT_PREFIXES, get_fragment_path, get_numbered_path, parse_fragment_path,
+};
 use crate::window::Window;
 use crate::writer::WindowBuilder;
-use crate::{Archive, Result, WindowNumber};
+use crate::{Archive, Checks, Result, WindowNumber};
 
 /// Stores the blocks of one window that the store does not serve yet.
 pub struct FragmentWriter {
@@ -25,47 +27,40 @@ pub struct FragmentWriter {
     /// Of the blocks that are served or have been added.
     block_times: BTreeMap<Height, Timestamp>,
     open_fragment: Option<WindowBuilder>,
+    damaged_paths: Vec<Path>,
 }
 
 impl FragmentWriter {
-    /// Starts with the blocks that the window's own segments hold and no index lists.
+    /// Starts with the blocks that the window's own segments hold and no intact index lists.
     pub async fn open(archive: &Archive, number: WindowNumber) -> Result<Self> {
-        let index = ignore_damage(archive.read_window(number).await)?;
-        Self::open_until(archive, number, index, archive.get_window_start(number + 1)).await
-    }
-
-    /// Adds the store's own blocks before `end_ms` that neither `index` nor a fragment serves.
-    pub(crate) async fn open_until(
-        archive: &Archive,
-        number: WindowNumber,
-        index: Option<Window>,
-        end_ms: Timestamp,
-    ) -> Result<Self> {
-        let mut block_times = BTreeMap::new();
-        for window in archive.read_window_fragments(number).await?.into_iter().chain(index) {
-            let buckets = window.read_buckets(&archive.store, 0..window.table.buckets.len()).await;
-            if ignore_damage(buckets)?.is_none() {
-                continue;
-            }
-            for location in &window.blocks {
-                if ignore_damage(archive.read_block_at(&window, location.clone()).await)?.is_some()
-                {
-                    block_times.insert(location.height, location.time_ms);
-                }
+        let (mut served, mut damaged_paths) = (Vec::new(), Vec::new());
+        for path in archive.list_fragment_paths(number).await? {
+            match ignore_damage(archive.verify_fragment(number, &path).await)? {
+                Some(fragment) => served.extend_from_slice(&fragment.blocks),
+                None => damaged_paths.push(path),
             }
         }
-        let mut writer =
-            Self { archive: archive.clone(), number, block_times, open_fragment: None };
-        writer.copy_period(archive, archive.get_window_start(number)..end_ms).await?;
+        if let Some(index) = ignore_damage(archive.read_window(number).await)?
+            && archive.are_buckets_intact(&index).await?
+        {
+            for locations in
+                index.blocks.chunk_by(|left, right| left.segment_index == right.segment_index)
+            {
+                served.extend(archive.select_intact_blocks(&index, locations.to_vec()).await?);
+            }
+        }
+        let block_times = served.iter().map(|block| (block.height, block.time_ms)).collect();
+        let mut writer = Self {
+            archive: archive.clone(),
+            number,
+            block_times,
+            open_fragment: None,
+            damaged_paths,
+        };
+        let [start_ms, end_ms] =
+            [number, number + 1].map(|number| archive.get_window_start(number));
+        writer.copy_period(archive, start_ms..end_ms).await?;
         Ok(writer)
-    }
-
-    /// Returns the first height from `height` on that is neither served nor added.
-    pub fn skip_stored_blocks(&self, mut height: Height) -> Height {
-        while self.block_times.contains_key(&height) {
-            height = height.add_blocks(1);
-        }
-        height
     }
 
     /// Returns the periods of the window in which a block can be missing, in ascending order.
@@ -118,11 +113,64 @@ impl FragmentWriter {
             None => Ok(()),
         }
     }
+
+    /// Deletes the fragments that are still damaged, but none of their segments. Call it once every
+    /// source has been asked, because they are the evidence that the store has lost further blocks.
+    pub async fn delete_damaged_fragments(self) -> Result<()> {
+        for path in &self.damaged_paths {
+            if ignore_damage(self.archive.verify_fragment(self.number, path).await)?.is_none() {
+                self.archive.delete_fragment(path).await?;
+            }
+        }
+        Ok(())
+    }
 }
 
 impl Archive {
+    /// Returns the windows with a fragment or a marker.
+    pub async fn list_fragmented_windows(&self) -> Result<BTreeSet<WindowNumber>> {
+        let fragments = self.list_fragments(FRAGMENT_PREFIXES.map(Path::from)).await?;
+        Ok(fragments.into_values().collect())
+    }
+
+    /// They include the fragments of which only the marker remains.
+    pub(crate) async fn list_fragment_paths(&self, number: WindowNumber) -> Result<Vec<Path>> {
+        let prefixes = FRAGMENT_PREFIXES.map(|prefix| get_numbered_path(prefix, number));
+        Ok(self.list_fragments(prefixes).await?.into_keys().collect())
+    }
+
+    async fn list_fragments(&self, prefixes: [Path; 2]) -> Result<BTreeMap<Path, WindowNumber>> {
+        let mut fragments = BTreeMap::new();
+        for prefix in prefixes {
+            let paths: Vec<_> = self.store.list_objects(&prefix).try_collect().await?;
+            for (number, heights) in paths.iter().filter_map(parse_fragment_path) {
+                fragments.insert(get_fragment_path(FRAGMENT_PREFIX, number, &heights), number);
+            }
+        }
+        Ok(fragments)
+    }
+
+    pub(crate) async fn verify_fragment(
+        &self,
+        number: WindowNumber,
+        path: &Path,
+    ) -> Result<Arc<Window>> {
+        let fragment = Arc::new(self.read_index(number, path.clone()).await?);
+        self.verify_index(fragment.clone(), Checks::default()).await.map(|_| fragment)
+    }
+
+    pub(crate) async fn delete_fragment(&self, path: &Path) -> Result<()> {
+        let (number, heights) =
+            parse_fragment_path(path).expect("`path` is from a listing of fragments");
+        // The marker is deleted first, so that a crash leaves no apparent loss.
+        for prefix in FRAGMENT_PREFIXES.into_iter().rev() {
+            self.store.delete_object(&get_fragment_path(prefix, number, &heights)).await?;
+        }
+        Ok(())
+    }
+
     pub(crate) async fn read_window_fragments(&self, number: WindowNumber) -> Result<Vec<Window>> {
-        self.read_fragments(&get_fragment_prefix(number), |_| true).await
+        self.read_fragments(&get_numbered_path(FRAGMENT_PREFIX, number), |_| true).await
     }
 
     pub(crate) async fn read_height_fragments(&self, height: Height) -> Result<Vec<Window>> {

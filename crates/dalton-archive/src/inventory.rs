@@ -13,8 +13,8 @@ use object_store::path::Path;
 
 use crate::archive::ignore_damage;
 use crate::layout::{
-    GROUP_SIZE, decode_envelope, encode_envelope, get_index_path, get_segment_prefix,
-    list_height_pointers,
+    FRAGMENT_PREFIXES, GROUP_SIZE, SEGMENT_PREFIXES, decode_envelope, encode_envelope,
+    get_index_path, get_numbered_path, get_segment_prefix, list_height_pointers,
 };
 use crate::store::REQUEST_CONCURRENCY;
 use crate::{Archive, Checks, Result, VerifiedWindow, WindowNumber};
@@ -45,11 +45,18 @@ pub struct Inventory {
     records: BTreeMap<WindowNumber, WindowRecord>,
     /// Where the next check of auction pointers starts.
     auction_window: WindowNumber,
+    /// Of the fragments and segments of each window, when this process last verified its fragments.
+    fragment_fingerprints: BTreeMap<WindowNumber, Digest>,
 }
 
 impl Inventory {
     pub fn new(archive: Archive) -> Self {
-        Self { archive, records: BTreeMap::new(), auction_window: 0 }
+        Self {
+            archive,
+            records: BTreeMap::new(),
+            auction_window: 0,
+            fragment_fingerprints: BTreeMap::new(),
+        }
     }
 
     /// Fails unless `bytes` come from [`Self::encode_records`] for a store with the same id.
@@ -96,6 +103,41 @@ impl Inventory {
         };
         self.records.insert(number, record);
         Ok(window)
+    }
+
+    /// Verifies every byte of a window's fragments.
+    pub async fn verify_fragments(&mut self, number: WindowNumber) -> Result<()> {
+        self.fragment_fingerprints.remove(&number);
+        let fingerprint = self.read_fragment_fingerprint(number).await?;
+        for path in self.archive.list_fragment_paths(number).await? {
+            self.archive.verify_fragment(number, &path).await?;
+        }
+        self.fragment_fingerprints.insert(number, fingerprint);
+        Ok(())
+    }
+
+    /// Returns those of `numbers` whose fragments have changed or were never verified, and forgets
+    /// the fragments of all other windows.
+    pub async fn list_unverified_fragment_windows(
+        &mut self,
+        numbers: &[WindowNumber],
+    ) -> Result<Vec<WindowNumber>> {
+        self.fragment_fingerprints.retain(|number, _| numbers.contains(number));
+        let mut unverified = Vec::new();
+        for &number in numbers {
+            let fingerprint = self.read_fragment_fingerprint(number).await?;
+            if self.fragment_fingerprints.get(&number) != Some(&fingerprint) {
+                unverified.push(number);
+            }
+        }
+        Ok(unverified)
+    }
+
+    async fn read_fragment_fingerprint(&self, number: WindowNumber) -> Result<Digest> {
+        let list_objects =
+            |prefix| self.archive.store.list_metadata(&get_numbered_path(prefix, number));
+        let listings = FRAGMENT_PREFIXES.into_iter().chain(SEGMENT_PREFIXES).map(list_objects);
+        Ok(compute_fingerprint(&stream::select_all(listings).try_collect::<Vec<_>>().await?))
     }
 
     /// Removes the record of each window with a missing, changed or additional object.

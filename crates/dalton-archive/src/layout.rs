@@ -22,11 +22,15 @@ pub const SNAPSHOT_PREFIX: &str = "snapshots";
 pub const SNAPSHOT_MARKER_PREFIX: &str = "snapshot-markers";
 pub const INDEX_PREFIX: &str = "indexes";
 pub const FRAGMENT_PREFIX: &str = "fragments";
+/// An empty object per fragment, whose name reveals the loss of that fragment.
+pub const FRAGMENT_MARKER_PREFIX: &str = "fragment-markers";
+pub const FRAGMENT_PREFIXES: [&str; 2] = [FRAGMENT_PREFIX, FRAGMENT_MARKER_PREFIX];
 const SEGMENT_PREFIX: &str = "segments";
 const REPAIRED_SEGMENT_PREFIX: &str = "repaired-segments";
 pub const WINDOW_PREFIXES: [&str; 3] = [INDEX_PREFIX, SEGMENT_PREFIX, REPAIRED_SEGMENT_PREFIX];
 pub const SEGMENT_PREFIXES: [&str; 2] = [SEGMENT_PREFIX, REPAIRED_SEGMENT_PREFIX];
 const HEIGHT_PREFIX: &str = "heights";
+pub const AUCTION_PREFIX: &str = "auctions";
 pub const CONFIGURATION_PREFIX: &str = "configurations";
 /// Numbered objects are grouped, which keeps the directories of a local store small.
 pub const GROUP_SIZE: u64 = 1000;
@@ -39,7 +43,7 @@ pub fn get_group_path(prefix: &str, group: u64) -> Path {
     Path::from(format!("{prefix}/{group:09}"))
 }
 
-fn get_numbered_path(prefix: &str, number: u64) -> Path {
+pub fn get_numbered_path(prefix: &str, number: u64) -> Path {
     get_group_path(prefix, number / GROUP_SIZE).join(format!("{number:012}"))
 }
 
@@ -62,12 +66,13 @@ pub fn get_index_path(window: WindowNumber) -> Path {
     get_numbered_path(INDEX_PREFIX, window)
 }
 
-pub fn get_fragment_prefix(window: WindowNumber) -> Path {
-    get_numbered_path(FRAGMENT_PREFIX, window)
-}
-
-pub fn get_fragment_path(window: WindowNumber, heights: RangeInclusive<Height>) -> Path {
-    get_fragment_prefix(window).join(format!("{}-{}", heights.start().0, heights.end().0))
+/// `prefix` is one of [`FRAGMENT_PREFIXES`].
+pub fn get_fragment_path(
+    prefix: &str,
+    window: WindowNumber,
+    heights: &RangeInclusive<Height>,
+) -> Path {
+    get_numbered_path(prefix, window).join(format!("{}-{}", heights.start().0, heights.end().0))
 }
 
 pub fn parse_fragment_path(path: &Path) -> Option<(WindowNumber, RangeInclusive<Height>)> {
@@ -101,7 +106,7 @@ pub fn list_height_pointers(
 }
 
 pub fn get_auction_pointer_path(id: AuctionId) -> Path {
-    Path::from(format!("auctions/{:02x}/{id}", id.0[0]))
+    Path::from(format!("{AUCTION_PREFIX}/{:02x}/{id}", id.0[0]))
 }
 
 pub fn get_configuration_path(number: u64) -> Path {

@@ -174,8 +174,8 @@ impl Archive {
         Ok(window.table.parent.height.add_blocks(earlier_count as u64 + 1))
     }
 
-    /// Returns an index of the window's blocks from `start_ms` on. If that is a fragment, it also
-    /// returns the damage, which applies to the time after the fragment's last block.
+    /// Returns an index of the window's blocks from `start_ms` on. If that is a fragment that can end
+    /// before the window does, it also returns the damage, which applies to the time after it.
     async fn read_index_from(
         &self,
         number: WindowNumber,
@@ -192,10 +192,18 @@ impl Archive {
             result => return result,
         };
         let start_ms = start_ms.max(self.get_window_start(number));
+        let next = ignore_damage(self.read_window(number + 1).await)?;
+        let is_suffix = |fragment: &Window| {
+            next.as_ref().is_some_and(|next| next.table.parent == fragment.table.last_header)
+        };
         let fragment = (self.read_window_fragments(number).await?.into_iter())
-            .filter(|fragment| fragment.table.covers_time(start_ms))
+            .filter(|fragment| {
+                fragment.table.covers_time(start_ms)
+                    || (is_suffix(fragment) && start_ms > fragment.table.last_header.time_ms)
+            })
             .max_by_key(|fragment| fragment.table.last_header.height);
         match fragment {
+            Some(fragment) if is_suffix(&fragment) => Ok((fragment, None)),
             Some(fragment) => Ok((fragment, Some(damage))),
             None => Err(damage),
         }

@@ -10,9 +10,10 @@ use dalton_types::{BlockHeader, CommittedBlock, Height, Timestamp};
 use futures_util::StreamExt;
 
 use crate::archive::ignore_damage;
-use crate::block_check::{create_placeholder_parent, verify_block};
+use crate::block_check::verify_block;
 use crate::lookup::BlockStream;
-use crate::segment_scan::{SegmentReader, SegmentScan};
+use crate::segment_scan::SegmentReader;
+use crate::window::Window;
 use crate::writer::{WindowBuilder, delete_unreferenced_segments};
 use crate::{Archive, ArchiveError, Checks, FragmentWriter, Result, VerifiedWindow, WindowNumber};
 
@@ -25,8 +26,6 @@ pub struct WindowRepair {
     segments: SegmentReader,
     /// Known once the window has all its blocks.
     next_window: Option<WindowNumber>,
-    /// The time of the first block, if the window is partial.
-    partial_start_ms: Option<Timestamp>,
 }
 
 impl WindowRepair {
@@ -34,21 +33,7 @@ impl WindowRepair {
     pub fn new(archive: Archive, number: WindowNumber, parent: BlockHeader) -> Self {
         let builder = WindowBuilder::new(&archive, number, parent, true);
         let segments = SegmentReader::new(&archive, number..number + 1);
-        Self { archive, number, builder, segments, next_window: None, partial_start_ms: None }
-    }
-
-    /// Starts a partial window with the block of the verified `header`, and with its ancestors as
-    /// far as the window's segments hold them.
-    pub async fn start_partial(archive: Archive, header: &BlockHeader) -> Result<Self> {
-        let number = archive.get_window_number(header.time_ms);
-        let (headers, mut first) = (SegmentScan::read(&archive, number).await?.headers, header);
-        while let Some(parent) = headers.get(&first.height.subtract_blocks(1))
-            && parent.get_hash() == first.parent_hash
-        {
-            first = parent;
-        }
-        let repair = Self::new(archive, number, create_placeholder_parent(first));
-        Ok(Self { partial_start_ms: Some(first.time_ms), ..repair })
+        Self { archive, number, builder, segments, next_window: None }
     }
 
     /// Adds the next blocks as far as the window's segments hold them. Returns the height of the
@@ -70,17 +55,7 @@ impl WindowRepair {
     pub async fn infer_end(&mut self) -> Result<bool> {
         let (archive, number) = (&self.archive, self.number);
         let last_header = self.builder.get_last_header();
-        for neighbour in [number + 1, number, number.saturating_sub(1)] {
-            if let Some(window) = ignore_damage(archive.read_window(neighbour).await)? {
-                let table = window.table;
-                self.next_window = (table.last_header == *last_header)
-                    .then_some(table.next_window)
-                    .or((table.parent == *last_header).then_some(neighbour));
-            }
-            if self.next_window.is_some() {
-                break;
-            }
-        }
+        self.next_window = archive.find_child_window(last_header, number).await?;
         if self.next_window.is_none() {
             let later_windows = number + 1..archive.list_all_windows().end;
             let mut segments = SegmentReader::new(archive, later_windows);
@@ -112,13 +87,9 @@ impl WindowRepair {
 
     /// Replaces the window's index, and verifies the window.
     pub async fn finish(self) -> Result<VerifiedWindow> {
-        let Self { archive, number, builder, next_window, partial_start_ms, .. } = self;
+        let Self { archive, number, builder, next_window, .. } = self;
         let next_window = next_window.filter(|&next_window| next_window > number);
         let next_window = next_window.ok_or(ArchiveError::IncompleteRepair(number))?;
-        // The index that is replaced can list blocks before the partial window.
-        if let Some(end_ms) = partial_start_ms {
-            FragmentWriter::open_until(&archive, number, None, end_ms).await?;
-        }
         let (path, bytes) = builder.finish_index(next_window).await?;
         archive.store.write_object(&path, bytes).await?;
         let window = archive.read_window(number).await?;
@@ -127,6 +98,9 @@ impl WindowRepair {
             _ => archive.record_window(number, &window.table),
         }
         let verified = archive.verify_stored_blocks(number, Checks::default()).await?;
+        for path in archive.list_fragment_paths(number).await? {
+            archive.delete_fragment(&path).await?;
+        }
         delete_unreferenced_segments(&archive, &window).await?;
         Ok(verified)
     }
@@ -144,9 +118,43 @@ impl Archive {
         } else if let Some(previous) = ignore_damage(self.read_window(number - 1).await)? {
             Ok(previous.table.last_header)
         } else {
-            let window = self.read_window(number).await?;
-            window.require_all_blocks().map(|()| window.table.parent)
+            let window = self.read_window(number).await;
+            match window.and_then(|window| window.require_all_blocks().map(|()| window)) {
+                Err(error) if error.is_damage() => {
+                    self.find_fragment_parent(number).await?.ok_or(error)
+                }
+                window => Ok(window?.table.parent),
+            }
         }
+    }
+
+    /// Returns the parent of a window's first fragment, if the store has it in an earlier window.
+    async fn find_fragment_parent(&self, number: WindowNumber) -> Result<Option<BlockHeader>> {
+        let fragments = self.read_window_fragments(number).await?;
+        let height = fragments.iter().map(|fragment| fragment.table.parent.height).min();
+        let Some(height) = height.filter(|&height| height > Height(0)) else { return Ok(None) };
+        let parent = ignore_damage(self.read_block(height).await)?;
+        let header = parent.map(|block| block.record.header.clone());
+        Ok(header.filter(|header| header.time_ms < self.get_window_start(number)))
+    }
+
+    /// Returns a lower bound on the window of the child of `header`, if the root or the indexes
+    /// around the window `number` show that it is after that window.
+    async fn find_child_window(
+        &self,
+        header: &BlockHeader,
+        number: WindowNumber,
+    ) -> Result<Option<WindowNumber>> {
+        let extent = self.get_extent().filter(|extent| extent.last_header == *header);
+        let mut child_window = extent.map(|extent| extent.next_window);
+        for neighbour in number.saturating_sub(1)..=number + 1 {
+            if let Some(Window { table, .. }) = ignore_damage(self.read_window(neighbour).await)? {
+                child_window = child_window
+                    .max((table.last_header == *header).then_some(table.next_window))
+                    .max((table.parent == *header).then_some(neighbour));
+            }
+        }
+        Ok(child_window.filter(|&child_window| child_window > number))
     }
 
     /// Repairs a window and any lost configuration proofs from other archives, which can have any
@@ -171,6 +179,7 @@ impl Archive {
                     writer.copy_period(source, gap).await?;
                 }
             }
+            writer.delete_damaged_fragments().await?;
         }
         result
     }
@@ -195,16 +204,10 @@ impl Archive {
             if causes.len() == readers.len() {
                 if !repair.infer_end().await? {
                     let last_header = repair.builder.get_last_header();
-                    let find_window = |source| self.find_window_after_end(source, last_header);
+                    let next_window = self.find_source_end(number, last_header, sources).await;
                     let item = format!("block {height}");
-                    let error = ArchiveError::NoIntactCopy { item, causes };
-                    repair.next_window = Some(
-                        sources
-                            .iter()
-                            .filter_map(find_window)
-                            .find(|&next| next > number)
-                            .ok_or(error)?,
-                    );
+                    repair.next_window =
+                        Some(next_window.ok_or(ArchiveError::NoIntactCopy { item, causes })?);
                 }
                 break;
             }
@@ -227,17 +230,23 @@ impl Archive {
         self.read_parent_header(&child.record.header).await
     }
 
-    /// Returns this archive's window for the child of `header`, if `source` ends with `header` and
-    /// its next window is within one of this archive.
-    fn find_window_after_end(
+    /// Returns a lower bound on the window of the child of `header`, if a source shows that it is
+    /// after the window `number`. That evidence is not signed, but the operator has named the source.
+    async fn find_source_end(
         &self,
-        source: &Archive,
+        number: WindowNumber,
         header: &BlockHeader,
+        sources: &[Archive],
     ) -> Option<WindowNumber> {
-        let extent = source.get_extent().filter(|extent| extent.last_header == *header)?;
-        let number = self.get_window_number(source.get_window_start(extent.next_window));
-        (source.get_window_start(extent.next_window + 1) <= self.get_window_start(number + 1))
-            .then_some(number)
+        let last_ms = self.get_window_start(number + 1).subtract_ms(1);
+        for source in sources {
+            if let Ok(Some(found)) =
+                source.find_child_window(header, source.get_window_number(last_ms)).await
+            {
+                return Some(self.get_window_number(source.get_window_start(found)));
+            }
+        }
+        None
     }
 }
 

@@ -92,10 +92,12 @@ impl Archive {
         };
         let mut results =
             verify_windows(self.find_window_after(start).await?, scrubber.checks.clone());
+        let mut are_windows_intact = true;
         while scrubber.summary.reached_height < *heights.end()
             && let Some((number, result)) = results.next().await
         {
             let is_intact = scrubber.handle_window(number, result).await?;
+            are_windows_intact &= is_intact;
             // A repair can show that the chain starts in a later window.
             let next_window = self.list_all_windows().start.max(number + 1);
             if (!is_intact && scrubber.checks.ledger.take().is_some()) || next_window > number + 1 {
@@ -110,6 +112,9 @@ impl Archive {
                 scrubber.summary.intact_height = reached_height;
             }
             (scrubber.handle_event)(ScrubEvent::Progress(scrubber.summary));
+        }
+        if !are_windows_intact {
+            scrubber.report_damage(self.list_auction_pointer_damage().await?, None);
         }
         let last_height = scrubber.summary.reached_height.max(*heights.end());
         for height in snapshots.take_while(|&height| height <= last_height) {
@@ -227,6 +232,11 @@ impl<F: FnMut(ScrubEvent)> Scrubber<'_, F> {
                 Err(error) => repair_error = Some(error),
             }
         }
+        self.report_damage(errors, repair_error);
+        None
+    }
+
+    fn report_damage(&mut self, errors: Vec<ArchiveError>, mut repair_error: Option<ArchiveError>) {
         for damage in errors {
             if self.reported_paths.insert(damage.get_damaged_path().cloned()) {
                 self.summary.damaged_count += 1;
@@ -234,6 +244,5 @@ impl<F: FnMut(ScrubEvent)> Scrubber<'_, F> {
                 (self.handle_event)(ScrubEvent::Damaged { damage, repair_error });
             }
         }
-        None
     }
 }

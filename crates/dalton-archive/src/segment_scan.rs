@@ -12,10 +12,10 @@ use zstd::zstd_safe::{MAGICNUMBER, find_frame_compressed_size};
 use crate::archive::ignore_damage;
 use crate::keys::list_pointers;
 use crate::layout::{SEGMENT_PREFIXES, get_segment_prefix};
-use crate::segment::decode_block;
+use crate::segment::{SEGMENT_BYTES, decode_block};
 use crate::store::run_blocking;
 use crate::window::Window;
-use crate::{Archive, BlockStream, Result, WindowNumber, verify_block};
+use crate::{Archive, BlockStream, Result, Store, WindowNumber, verify_block};
 
 /// What the stored segments of one window hold. No header in it is authenticated.
 #[derive(Default)]
@@ -30,12 +30,23 @@ pub(crate) struct SegmentScan {
 
 impl SegmentScan {
     pub async fn read(archive: &Archive, number: WindowNumber) -> Result<Self> {
-        Self::read_unindexed(archive, number, &[]).await
+        Self::read_unindexed(&archive.store, archive.genesis.chain_id, number, &[]).await
+    }
+
+    /// Returns the last header, if it ends an intact segment that is not full. A writer uploads
+    /// such a segment only at the end of a window or fragment.
+    pub fn find_final_header(&self) -> Option<&BlockHeader> {
+        let (height, frames) = self.frames.last_key_value()?;
+        let is_final = |(path, range): &(Path, Range<u64>)| {
+            self.segments[path] && range.end < SEGMENT_BYTES as u64
+        };
+        frames.iter().any(is_final).then(|| &self.headers[height])
     }
 
     /// Of a segment that one of `indexes` lists, it records only the frames, without a read.
-    async fn read_unindexed(
-        archive: &Archive,
+    pub async fn read_unindexed(
+        store: &Store,
+        chain_id: ChainId,
         number: WindowNumber,
         indexes: &[Window],
     ) -> Result<Self> {
@@ -46,15 +57,15 @@ impl SegmentScan {
                 frames.or_default().insert(block.height, block.range.clone());
             }
         }
-        let (mut scan, chain_id) = (Self::default(), archive.genesis.chain_id);
+        let mut scan = Self::default();
         for is_repaired in [false, true] {
-            let paths = archive.store.list_objects(&get_segment_prefix(number, is_repaired));
+            let paths = store.list_objects(&get_segment_prefix(number, is_repaired));
             for path in paths.try_collect::<Vec<_>>().await? {
                 if let Some(frames) = indexed_frames.remove(&path) {
                     for (height, range) in frames {
                         scan.frames.entry(height).or_default().push((path.clone(), range));
                     }
-                } else if let Some(bytes) = ignore_damage(archive.store.read_object(&path).await)? {
+                } else if let Some(bytes) = ignore_damage(store.read_object(&path).await)? {
                     let add_segment = move || scan.add_segment(chain_id, number, path, &bytes);
                     scan = run_blocking(add_segment).await;
                 }
@@ -146,7 +157,13 @@ impl SegmentReader {
             numbers.start = number + 1;
             let mut indexes = archive.read_window_fragments(number).await?;
             indexes.extend(ignore_damage(archive.read_window(number).await)?);
-            self.scan = SegmentScan::read_unindexed(archive, number, &indexes).await?;
+            self.scan = SegmentScan::read_unindexed(
+                &archive.store,
+                archive.genesis.chain_id,
+                number,
+                &indexes,
+            )
+            .await?;
             for block in indexes.iter().flat_map(|index| &index.blocks) {
                 if !period.contains(&block.time_ms) {
                     self.scan.frames.remove(&block.height);

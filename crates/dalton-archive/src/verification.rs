@@ -79,6 +79,15 @@ impl Archive {
             window.require_all_blocks()?;
         }
         self.verify_links(&window).await?;
+        self.verify_index(window, checks).await
+    }
+
+    /// Verifies an index or a fragment, with its segments and pointers.
+    pub(crate) async fn verify_index(
+        &self,
+        window: Arc<Window>,
+        checks: Checks,
+    ) -> Result<VerifiedWindow> {
         let start_check = |index| {
             join_task(tokio::spawn(self.clone().verify_segment(
                 window.clone(),
@@ -145,8 +154,8 @@ impl Archive {
         } else {
             // An unreadable index fails the verification of its own window.
             ignore_damage(self.read_window(number - 1).await)?.is_none_or(|previous| {
-                (&previous.table.last_header, previous.table.next_window)
-                    == (&table.parent, child_window)
+                previous.table.last_header == table.parent
+                    && previous.table.next_window <= child_window
             })
         };
         if !follows_previous {
@@ -156,6 +165,22 @@ impl Archive {
             return Err(window.create_error("it does not end with the archive's last block"));
         }
         Ok(())
+    }
+
+    pub(crate) fn verify_frame(
+        &self,
+        path: &Path,
+        location: &BlockLocation,
+        frame: &[u8],
+        client_signatures: bool,
+    ) -> Result<CommittedBlock> {
+        let block = self.decode_frame(path, location, frame)?;
+        let context = self.find_context(path, &block.record.header)?;
+        let mut result = verify_votes(&context, location.parent_time_ms, &block.record);
+        if client_signatures {
+            result = result.and_then(|()| verify_client_signatures(&context, &block));
+        }
+        result.map(|()| block).map_err(|error| create_block_error(path, location.height, error))
     }
 
     async fn verify_segment(
@@ -172,13 +197,12 @@ impl Archive {
             }
             let verify_frame = |location: &BlockLocation| {
                 let frame = bytes.get(location.range.start as usize..location.range.end as usize);
-                let block = self.decode_frame(&path, location, frame.unwrap_or_default())?;
-                let context = self.find_context(&path, &block.record.header)?;
-                let mut result = verify_votes(&context, location.parent_time_ms, &block.record);
-                if checks.client_signatures {
-                    result = result.and_then(|()| verify_client_signatures(&context, &block));
-                }
-                result.map_err(|error| create_block_error(&path, location.height, error))?;
+                let block = self.verify_frame(
+                    &path,
+                    location,
+                    frame.unwrap_or_default(),
+                    checks.client_signatures,
+                )?;
                 let ordinal = location.height.0 - window.table.parent.height.0 - 1;
                 Ok(VerifiedBlock {
                     header: block.record.header.clone(),

@@ -29,7 +29,7 @@ pub struct WindowTable {
     pub parent: BlockHeader,
     /// It equals `parent` if the window has no block.
     pub last_header: BlockHeader,
-    /// The window of the child of `last_header`.
+    /// The window of the child of `last_header`. A repair without that block records a lower bound.
     pub next_window: WindowNumber,
     pub is_repaired: bool,
     pub segments: Vec<SegmentEntry>,

@@ -20,7 +20,8 @@ use crate::block_check::{check_parent, create_placeholder_parent, is_placeholder
 use crate::index::{Entry, encode_buckets, list_entries};
 use crate::keys::list_pointers;
 use crate::layout::{
-    encode_envelope, get_fragment_path, get_index_path, get_segment_path, get_segment_prefix,
+    FRAGMENT_PREFIXES, encode_envelope, get_fragment_path, get_index_path, get_segment_path,
+    get_segment_prefix,
 };
 use crate::segment::{SEGMENT_BYTES, encode_block};
 use crate::store::{REQUEST_CONCURRENCY, join_task, run_blocking};
@@ -240,9 +241,12 @@ impl WindowBuilder {
 
     pub async fn store_fragment(self) -> Result<()> {
         let (store, number) = (self.archive.store.clone(), self.number);
-        let path = get_fragment_path(number, self.table.list_heights());
+        let heights = self.table.list_heights();
+        let [path, marker_path] =
+            FRAGMENT_PREFIXES.map(|prefix| get_fragment_path(prefix, number, &heights));
         // A fragment's `next_window` is unknown, and no lookup reads it.
-        store.write_object(&path, self.encode_index(&path, number + 1).await?).await
+        store.write_object(&path, self.encode_index(&path, number + 1).await?).await?;
+        store.write_object(&marker_path, Bytes::new()).await
     }
 
     async fn encode_index(mut self, path: &Path, next_window: WindowNumber) -> Result<Bytes> {

@@ -27,6 +27,8 @@ use crate::{NodeError, PruningConfig};
 
 /// Each advance of the pruned height costs four syncs.
 const ADVANCE_INTERVAL: Duration = Duration::from_secs(5);
+/// The delay after an attempt that has pruned nothing.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The range of a validator that has stopped or left is relayed for this long.
 const RANGE_LIFETIME: Duration = Duration::from_secs(30);
 /// The shortest time over which the growth of the disk's use is measured.
@@ -178,8 +180,9 @@ impl Worker {
         if now < self.next_advance_at {
             return self.pruner.prune_blocks(Height(0));
         }
-        self.next_advance_at = now + ADVANCE_INTERVAL;
-        let last_height = self.reader.get_last_height();
+        self.next_advance_at = now + RETRY_INTERVAL;
+        let (pruned_height, last_height) =
+            (self.reader.get_pruned_height(), self.reader.get_last_height());
         let gaps = self.reader.list_gaps(last_height);
         let history_start = Height(gaps.last().map_or(1, |gap| gap.end));
         let copy_count = self.config.required_archive_count as usize;
@@ -188,8 +191,7 @@ impl Worker {
         let covered_height = confirmations.find_covered_height(copy_count, &gaps);
         let unneeded_height = self.find_unneeded_height(history_start, last_height)?;
         // Archives read only prunable blocks, so their ranges always lag `unneeded_height`.
-        let is_held_back =
-            archived_height <= unneeded_height || covered_height <= self.reader.get_pruned_height();
+        let is_held_back = archived_height <= unneeded_height || covered_height <= pruned_height;
         if let Some(time_left) = self.forecast.record_sample(now, is_held_back, usable_bytes) {
             tracing::warn!(
                 %archived_height,
@@ -200,7 +202,11 @@ impl Worker {
                 time_left.as_secs_f64() / 3600.0
             );
         }
-        self.pruner.prune_blocks(covered_height.min(unneeded_height))?;
+        let target_height = covered_height.min(unneeded_height);
+        if target_height > pruned_height {
+            self.next_advance_at = now + ADVANCE_INTERVAL;
+        }
+        self.pruner.prune_blocks(target_height)?;
         if archived_height > Height(0) {
             let first_height = self.reader.get_pruned_height().add_blocks(1);
             let gap = gaps.iter().find(|gap| gap.contains(&first_height.0));

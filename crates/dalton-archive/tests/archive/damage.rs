@@ -141,8 +141,7 @@ async fn a_store_rebuilds_its_pointers_and_indexes_from_its_segments() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "NoArchive")]
-async fn known_issue_a_store_without_its_root_and_indexes_cannot_be_opened() {
+async fn a_store_without_its_root_and_indexes_is_rebuilt_from_its_segments() {
     let (history, store) = (History::with_outage(), TestStore::new());
     history.write_archive(&store.store, WINDOW_MS).await.unwrap();
     for path in store.list_paths("indexes").await.into_iter().chain(["root".into()]) {
@@ -151,6 +150,35 @@ async fn known_issue_a_store_without_its_root_and_indexes_cannot_be_opened() {
     let archive = history.open_archive(&store).await;
     assert_eq!(run_scrub(&archive, vec![archive.clone()]).await.1, Vec::<String>::new());
     history.assert_complete(&store).await;
+}
+
+#[tokio::test]
+async fn a_writer_continues_a_store_that_has_lost_its_root_and_indexes() {
+    let history = History::with_outage();
+    // With 6 blocks, the store ends before the outage, whose length its segments do not show.
+    for (block_count, content) in [(4, None), (6, None), (6, Some(Bytes::from("damaged")))] {
+        let store = TestStore::new();
+        let open_store = async |window_ms| {
+            Archive::open_or_create(store.store.clone(), history.get_context(), window_ms)
+                .await
+                .unwrap()
+        };
+        let original = open_store(WINDOW_MS).await;
+        original.store_configurations(&history.builder.proofs).await.unwrap();
+        testing::append_blocks(&original, &history.blocks[..block_count]).await.unwrap();
+        for path in store.list_paths("indexes").await.into_iter().chain(["root".into()]) {
+            store.set_object(&path, content.clone()).await;
+        }
+        let other_chain = dalton_types::testing::TestChain::new(&[1; 5], 1).context;
+        assert!(Archive::open(store.store.clone(), other_chain).await.is_err());
+
+        let archive = open_store(50_000).await;
+        assert_eq!(archive.list_all_windows(), original.list_all_windows());
+        assert_eq!(archive.get_store_id(), open_store(50_000).await.get_store_id());
+        assert_eq!(run_scrub(&archive, vec![archive.clone()]).await.1, Vec::<String>::new());
+        testing::append_blocks(&archive, &history.blocks).await.unwrap();
+        history.assert_complete(&store).await;
+    }
 }
 
 #[tokio::test]

@@ -1,7 +1,7 @@
 //! The intact blocks of windows that no copy can complete.
 
 use dalton_archive::*;
-use dalton_types::{Height, Signer};
+use dalton_types::{Height, HeightRange, Signer};
 use futures_util::{StreamExt, TryStreamExt};
 
 use crate::support::*;
@@ -43,6 +43,11 @@ async fn assert_only_lost(history: &History, store: &TestStore, lost_heights: &[
         let (height, time_ms) = (block.record.header.height, block.record.header.time_ms);
         let is_intact = !lost_heights.contains(&height.0);
         assert_eq!(archive.read_block(height).await.is_ok(), is_intact, "{height}");
+        let range = HeightRange { first_height: height, last_height: Height(15) };
+        let last_height = RangeCheck::new(archive.clone()).verify_prefix(range).await.unwrap();
+        assert_eq!(last_height.is_some(), is_intact, "{height}");
+        let verified_heights = height.0..=last_height.unwrap_or_default().0;
+        assert!(!lost_heights.iter().any(|lost| verified_heights.contains(lost)), "{height}");
         match archive.find_height_at_time(time_ms).await {
             Ok(found) => assert_eq!(found, height),
             Err(error) => assert!(error.is_damage() && !is_intact, "{height}: {error}"),
@@ -72,16 +77,16 @@ async fn assert_only_lost(history: &History, store: &TestStore, lost_heights: &[
 }
 
 #[tokio::test]
-async fn a_partial_window_hides_no_block_of_the_index_that_it_replaces() {
+async fn a_failed_repair_hides_no_intact_block() {
     let (history, store) = (create_history(), TestStore::new());
     let archive = history.write_archive(&store.store, WINDOW_MS).await.unwrap();
     corrupt_block(&store, 7).await;
     corrupt_block(&store, 9).await;
-    let header = &history.blocks[9].record.header;
-    let mut repair = WindowRepair::start_partial(archive, header).await.unwrap();
-    repair.add_stored_blocks().await.unwrap();
-    assert!(repair.infer_end().await.unwrap());
-    assert!(repair.finish().await.unwrap().is_partial());
+    assert!(run_scrub(&archive, vec![archive.clone()]).await.0.damaged_count > 0);
+    assert_eq!(history.count_failed_lookups(&archive).await, 2);
+
+    store.set_object(&store.list_paths("indexes").await[1], None).await;
+    assert!(run_scrub(&archive, vec![archive.clone()]).await.0.damaged_count > 0);
     assert_only_lost(&history, &store, &[7, 9]).await;
 }
 
@@ -107,10 +112,8 @@ async fn a_loss_does_not_grow_when_each_store_is_refilled_from_the_previous_one(
     }
 }
 
-/// Only the first block of the next window proves where a window ends.
 #[tokio::test]
-#[should_panic(expected = "the refilled store has no statement for an intact window")]
-async fn known_issue_a_refill_cannot_complete_the_window_before_a_lost_first_block() {
+async fn a_refill_completes_the_window_before_a_lost_first_block() {
     let (history, source_store) = (create_history(), TestStore::new());
     let source = history.write_archive(&source_store.store, WINDOW_MS).await.unwrap();
     corrupt_block(&source_store, 6).await;
@@ -128,20 +131,50 @@ async fn known_issue_a_refill_cannot_complete_the_window_before_a_lost_first_blo
 }
 
 #[tokio::test]
-#[should_panic(expected = "the scrub does not name the damaged fragment")]
-async fn known_issue_verification_does_not_name_a_damaged_fragment() {
+async fn verification_names_a_damaged_or_deleted_fragment_and_its_segment() {
     let (history, source_store) = (create_history(), TestStore::new());
     let source = history.write_archive(&source_store.store, WINDOW_MS).await.unwrap();
     corrupt_block(&source_store, 10).await;
     let (archive, store) = refill_new_store(&history, source).await;
     archive.read_block(Height(6)).await.unwrap();
-    let path = &store.list_paths("fragments").await[0];
-    store.set_object(path, Some("damaged".into())).await;
-    assert!(archive.read_block(Height(6)).await.unwrap_err().is_damage());
+    let (mut inventory, number) =
+        (Inventory::new(archive.clone()), archive.list_all_windows().start + 1);
+    let is_in_window =
+        |path: &object_store::path::Path| path.as_ref().contains(&format!("{number:012}"));
+    for prefix in ["fragments", "repaired-segments"] {
+        let path = &store.list_paths(prefix).await.into_iter().find(is_in_window).unwrap();
+        let original = store.read_object(path).await;
+        for content in [Some("damaged".into()), None] {
+            inventory.verify_fragments(number).await.unwrap();
+            assert!(
+                inventory.list_unverified_fragment_windows(&[number]).await.unwrap().is_empty()
+            );
+            store.set_object(path, content).await;
+            assert!(archive.read_block(Height(6)).await.unwrap_err().is_damage());
+            assert_eq!(
+                inventory.list_unverified_fragment_windows(&[number]).await.unwrap(),
+                [number]
+            );
+            assert!(inventory.verify_fragments(number).await.unwrap_err().is_damage());
 
-    let errors = run_scrub(&archive, Vec::new()).await.1;
-    assert!(
-        errors.concat().contains(path.as_ref()),
-        "the scrub does not name the damaged fragment {path}: {errors:?}"
-    );
+            let errors = run_scrub(&archive, Vec::new()).await.1;
+            assert!(
+                errors.concat().contains(path.as_ref()),
+                "the scrub does not name the damaged object {path}: {errors:?}"
+            );
+            store.set_object(path, Some(original.clone())).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_stream_continues_from_a_fragment_into_the_next_window() {
+    let (history, source_store) = (create_history(), TestStore::new());
+    let source = history.write_archive(&source_store.store, WINDOW_MS).await.unwrap();
+    corrupt_block(&source_store, 7).await;
+    let (archive, _store) = refill_new_store(&history, source).await;
+    let blocks = archive.stream_blocks(Height(8)).await.unwrap();
+    assert_eq!(blocks.try_collect::<Vec<_>>().await.unwrap().len(), 8);
+    let time_ms = history.blocks[9].record.header.time_ms.add_ms(1);
+    assert_eq!(archive.find_height_at_time(time_ms).await.unwrap(), Height(11));
 }

@@ -209,10 +209,8 @@ async fn events_are_found_by_auction_and_by_account() {
     assert!(run_scrub(&archive, Vec::new()).await.1[0].contains("auctions/07"));
 }
 
-/// Verification finds an auction's pointer only through the block that finishes the auction.
 #[tokio::test]
-#[should_panic(expected = "the scrub does not name the damaged pointer")]
-async fn known_issue_verification_does_not_name_the_auction_pointer_of_a_damaged_block() {
+async fn verification_names_the_auction_pointer_of_a_damaged_block() {
     let store = TestStore::new();
     let (archive, _) = write_auction_archive(&store).await;
     let pointer_path = &store.list_paths("auctions").await[0];

@@ -6,7 +6,7 @@
 //!
 //! A window that no source can supply is *lost*: it is reported and retried, and the verified height
 //! passes it once the store has the blocks of it that remain. That endangers no last copy, because
-//! no confirmation's ranges include a lost block.
+//! no confirmation's ranges include a lost block. Damage to its fragments puts it in a run again.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -26,10 +26,10 @@ use super::Context;
 use super::confirmation::{CheckedHeight, RENEWAL_INTERVAL};
 use super::coverage::{Coverage, MIN_CHECKED_WINDOW_COUNT};
 use super::progress::{Progress, Run, replace_file};
-use super::repair::{RepairError, find_parent, repair_window, store_partial_window};
-use super::salvage::salvage_window;
+use super::repair::{RepairError, find_parent, repair_window};
+use super::salvage::{Salvage, salvage_window};
 use super::snapshots::scrub_snapshots;
-use super::source::{BlockSource, LOSS_DELAY};
+use super::source::{BlockSource, SILENT_ARCHIVE_DELAY};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -46,6 +46,8 @@ const MAX_VERIFICATION_DURATION: Duration = Duration::from_secs(10);
 /// The pause after a lost window is salvaged again: this long, plus this multiple of the duration.
 const SALVAGE_INTERVAL: Duration = Duration::from_secs(2);
 const SALVAGE_PAUSE_FACTOR: u32 = 10;
+/// A check covers the fragments of this many of the newest windows. The salvage covers all.
+const MAX_CHECKED_FRAGMENT_WINDOW_COUNT: usize = 64;
 const MAX_DESCRIBED_LOSSES: usize = 4;
 
 #[derive(Debug, thiserror::Error)]
@@ -67,12 +69,12 @@ pub struct Auditor {
     coverage: Coverage,
     sweep: DeletionSweep,
     next_sweep_at: Instant,
-    /// Whether another check can confirm more, even at the same verified height.
-    has_new_coverage: bool,
-    /// Until then, neither that nor a higher verified height starts a check.
+    /// Until then, a higher verified height starts no check.
     check_paused_until: Instant,
-    /// By window, a block that every source has denied holding, and since when.
-    missing_blocks: BTreeMap<WindowNumber, (Height, Instant)>,
+    /// By window, the block that its last repair lacked.
+    missing_blocks: BTreeMap<WindowNumber, Height>,
+    /// By the first window of a run, since when the sources have denied the run's blocks.
+    denial_times: BTreeMap<WindowNumber, Instant>,
     /// The lost window to retry next, because the one before it has just been stored.
     next_lost_window: Option<WindowNumber>,
     next_salvage_window: WindowNumber,
@@ -95,7 +97,7 @@ impl Auditor {
             coverage: Coverage::new(archive.clone(), inventory),
             sweep: DeletionSweep::default(),
             next_sweep_at: Instant::now(),
-            has_new_coverage: false,
+            denial_times: BTreeMap::new(),
             check_paused_until: Instant::now(),
             missing_blocks: BTreeMap::new(),
             next_lost_window: None,
@@ -109,7 +111,6 @@ impl Auditor {
         let [mut next_scrub_at, mut next_read_at, mut next_retry_at, mut next_salvage_at] =
             [Instant::now(); 4];
         loop {
-            self.coverage.survey_validators(&context).await;
             self.publish_height().await;
             let mut has_advanced = false;
             if Instant::now() >= next_read_at {
@@ -118,12 +119,6 @@ impl Auditor {
                 if context.record_result("read back or repair", result).is_none() && !has_advanced {
                     next_read_at = Instant::now() + RETRY_DELAY;
                 }
-            }
-            if let Some(number) = self.coverage.select_due_window(&self.progress) {
-                let result = self.read_window_again(number).await;
-                self.coverage.postpone_window(number);
-                has_advanced |= context.record_result("verify before pruning", result).is_some();
-                self.has_new_coverage = true;
             }
             if self.next_lost_window.is_some() || Instant::now() >= next_retry_at {
                 let started_at = Instant::now();
@@ -177,7 +172,8 @@ impl Auditor {
 
     /// Returns the rest of `run`. Damage often spans windows, so a run ends only with intact blocks.
     async fn advance_run(&mut self, mut run: Run) -> Result<Run, Box<dyn Error>> {
-        let is_intact = match self.read_back_window(run.first_window).await {
+        let denied_since = self.denial_times.remove(&run.first_window);
+        let is_final = match self.read_back_window(run.first_window).await {
             Ok((window, was_damaged)) => {
                 run.first_window += 1;
                 run.parent_height = window.last_header.height;
@@ -187,16 +183,32 @@ impl Auditor {
                 let Some(end_window) = self.find_end_of_loss(&error) else {
                     return Err(error.into());
                 };
-                let end_window =
+                let denied_since = denied_since.unwrap_or_else(Instant::now);
+                self.denial_times.insert(run.first_window, denied_since);
+                if matches!(&error.cause, RepairError::NoSource(cause) if !cause.is_lost(denied_since))
+                    && self.progress.find_lost_run(run.first_window).is_none()
+                {
+                    return Err(error.into());
+                }
+                let Salvage { next_window: end_window, archive_failure, writer } =
                     salvage_window(&self.context, run.first_window..end_window).await?;
+                if let Some(failure) = archive_failure
+                    && denied_since.elapsed() < SILENT_ARCHIVE_DELAY
+                {
+                    return Err(failure.into());
+                }
+                writer.delete_damaged_fragments().await?;
                 tracing::error!(%error, end_window, "blocks are lost; continuing without them");
                 self.progress.add_lost_run(Run { end_window, ..run });
-                self.coverage.make_windows_due(run.first_window..end_window);
+                // Consecutive lost windows share one delay.
+                self.denial_times.remove(&run.first_window);
                 run.first_window = end_window;
-                false
+                let is_final = self.progress.find_lost_run(end_window).is_some();
+                self.denial_times.extend((!is_final).then_some((end_window, denied_since)));
+                is_final
             }
         };
-        run.end_window = run.end_window.max(run.first_window + u64::from(!is_intact));
+        run.end_window = run.end_window.max(run.first_window + u64::from(!is_final));
         Ok(run)
     }
 
@@ -207,9 +219,7 @@ impl Auditor {
     ) -> Option<WindowNumber> {
         let earlier_loss = self.progress.find_lost_run(number.saturating_sub(1));
         match (cause, earlier_loss) {
-            (RepairError::NoSource(_), _) => (self.missing_blocks.get(&number))
-                .filter(|(_, since)| earlier_loss.is_some() || since.elapsed() >= LOSS_DELAY)
-                .map(|_| number + 1),
+            (RepairError::NoSource(error), _) => error.is_denied.then_some(number + 1),
             // A validator that does not answer can hold blocks, so each failure only doubles the loss.
             (RepairError::NoParent, Some(loss)) => {
                 Some((2 * number - loss.first_window).max(number + 1))
@@ -228,9 +238,29 @@ impl Auditor {
         };
         if let Some(numbers) = find_windows(self.next_salvage_window).or_else(|| find_windows(0)) {
             self.next_salvage_window = numbers.start + 1;
-            self.next_salvage_window = salvage_window(&self.context, numbers).await?;
+            self.check_fragments(numbers.start).await?;
+            let salvage = salvage_window(&self.context, numbers).await?;
+            self.next_salvage_window = salvage.next_window;
+            salvage.archive_failure.map_or(Ok(()), Err)?;
         }
         Ok(())
+    }
+
+    /// If a fragment of a lost window is damaged, adds a run that salvages the window again.
+    async fn check_fragments(&mut self, number: WindowNumber) -> Result<(), ArchiveError> {
+        let (Some(loss), None) =
+            (self.progress.find_lost_run(number), self.progress.find_run(number))
+        else {
+            return Ok(());
+        };
+        match self.coverage.inventory.verify_fragments(number).await {
+            Err(error) if error.is_damage() => {
+                tracing::error!(%error, "a fragment is damaged; lowering the confirmation");
+                self.progress.add_run(Run { first_window: number, end_window: number + 1, ..loss });
+                Ok(())
+            }
+            result => result,
+        }
     }
 
     /// Verifies a window, after rewriting it if it is damaged. Also returns whether it was.
@@ -241,7 +271,7 @@ impl Auditor {
         let (context, mut damage) = (&self.context, String::new());
         let verify_or_repair = async {
             context.archive.check_store_id().await?;
-            damage = match self.coverage.verify_window(number).await {
+            damage = match self.coverage.inventory.verify_window(number).await {
                 Ok(window) if window.is_partial() => "it lacks its first blocks, and ".to_owned(),
                 Err(error) if error.is_damage() => format!("{error}, and "),
                 result => return Ok((result?, false)),
@@ -249,15 +279,14 @@ impl Auditor {
             repair_window(context, number).await?;
             tracing::warn!("window {number}: {damage}it is repaired");
             context.state.lock().repaired_window_count += 1;
-            Ok((self.coverage.verify_window(number).await?, true))
+            Ok((self.coverage.inventory.verify_window(number).await?, true))
         };
         let result = verify_or_repair.await;
-        let missing_since = self.missing_blocks.remove(&number).map(|(_, since)| since);
+        self.missing_blocks.remove(&number);
         match &result {
             Ok(_) => self.progress.remove_lost_windows(number..number + 1),
-            Err(RepairError::NoSource(error)) if error.is_lost => {
-                let since = missing_since.unwrap_or_else(Instant::now);
-                self.missing_blocks.insert(number, (error.height, since));
+            Err(RepairError::NoSource(error)) => {
+                self.missing_blocks.insert(number, error.height);
             }
             // The window before it has been damaged since it was read back.
             Err(RepairError::NoParent) if self.progress.find_lost_run(number - 1).is_none() => {
@@ -283,40 +312,15 @@ impl Auditor {
         if find_parent(&self.context, number).await.is_err() {
             return false;
         }
-        if let Some(&(height, _)) = self.missing_blocks.get(&number)
+        if let Some(&height) = self.missing_blocks.get(&number)
             && self.context.archive.read_block(height).await.is_err()
             && BlockSource::new(&self.context).read_certified_block(height).await.is_err()
         {
             return false;
         }
         let result = self.read_back_window(number).await;
-        if let Err(ReadBackError { cause: RepairError::NoSource(error), .. }) = &result {
-            self.missing_blocks.insert(number, (error.height, Instant::now()));
-        }
         self.next_lost_window = result.is_ok().then_some(number + 1);
-        self.has_new_coverage |= result.is_ok();
         result.is_ok()
-    }
-
-    /// Verifies a window that a validator prunes soon. Of a lost one, it stores the blocks that
-    /// validators still hold, because they could otherwise never prune past them.
-    async fn read_window_again(&mut self, number: WindowNumber) -> Result<(), RepairError> {
-        let mut window = ignore_damage(self.coverage.verify_window(number).await)?;
-        if self.progress.find_lost_run(number).is_none() {
-            if window.is_none_or(|window| window.is_partial()) {
-                self.check_window(number).await?;
-            }
-            return Ok(());
-        }
-        let mut result = Ok(());
-        for height in self.coverage.list_first_heights(number) {
-            if window.as_ref().is_none_or(|window| window.parent.height >= height) {
-                result = store_partial_window(&self.context, number, height).await;
-                window = ignore_damage(self.coverage.verify_window(number).await)?;
-            }
-        }
-        self.next_lost_window.get_or_insert(number + u64::from(window.is_some()));
-        result
     }
 
     /// Looks for deletions before the windows that every check lists.
@@ -365,7 +369,8 @@ impl Auditor {
                 run.parent_height = previous.parent_height;
                 break;
             }
-            let window = ignore_damage(self.coverage.verify_window(run.first_window - 1).await)?;
+            let window =
+                ignore_damage(self.coverage.inventory.verify_window(run.first_window - 1).await)?;
             match window.filter(|window| !window.is_partial()) {
                 // The damage can continue before the windows of an outage.
                 Some(window) if !window.is_empty() || run.first_window == run.end_window => {
@@ -391,12 +396,12 @@ impl Auditor {
         self.report_losses();
         let (height, checked_at) = (self.progress.get_verified_height(), Instant::now());
         let is_due = self.context.checked_height.borrow().as_ref().is_none_or(|last| {
-            let has_grown = height > last.height || self.has_new_coverage;
             height < last.height
-                || (has_grown && checked_at >= self.check_paused_until)
+                || (height > last.height && checked_at >= self.check_paused_until)
                 || checked_at >= last.checked_at + RENEWAL_INTERVAL
         });
         if is_due {
+            self.coverage.survey_validators(&self.context).await;
             let result = self.check_store().await;
             if result.is_err() {
                 self.check_paused_until = Instant::now() + RETRY_DELAY;
@@ -405,7 +410,6 @@ impl Auditor {
                 self.context.record_result("check the store", result).unwrap_or_default();
             let checked = CheckedHeight { height, ranges, checked_at };
             self.context.checked_height.send_replace(Some(checked));
-            self.has_new_coverage = false;
             let result = self.save_inventory();
             self.context.record_result("save the inventory", result);
         }
@@ -424,7 +428,7 @@ impl Auditor {
         self.check_paused_until = Instant::now() + PAUSE_FACTOR * started_at.elapsed();
         let deadline = Instant::now() + MAX_VERIFICATION_DURATION;
         let find_last_height = |auditor: &Self, number| {
-            Some(auditor.coverage.get_inventory().get_records().get(&number)?.last_height)
+            Some(auditor.coverage.inventory.get_records().get(&number)?.last_height)
         };
         let (mut intact_height, mut height) = (Height(0), Height(u64::MAX));
         for number in numbers {
@@ -438,7 +442,20 @@ impl Auditor {
                 None => height = height.min(intact_height),
             }
         }
-        Ok((height.min(self.progress.get_verified_height()), self.coverage.list_ranges()))
+        let fragmented = self.context.archive.list_fragmented_windows().await?.into_iter().rev();
+        let numbers: Vec<_> = fragmented.take(MAX_CHECKED_FRAGMENT_WINDOW_COUNT).collect();
+        for number in self.coverage.inventory.list_unverified_fragment_windows(&numbers).await? {
+            if Instant::now() < deadline {
+                self.check_fragments(number).await?;
+            } else if let Some(loss) = self.progress.find_lost_run(number) {
+                height = height.min(loss.parent_height);
+            }
+        }
+        let (height, read_at) = (height.min(self.progress.get_verified_height()), Instant::now());
+        let (ranges, result) = self.coverage.verify_prunable_blocks(height).await;
+        self.context.record_result("verify before pruning", result);
+        self.check_paused_until += read_at.elapsed();
+        Ok((height, ranges))
     }
 
     fn report_losses(&self) {
@@ -471,7 +488,7 @@ impl Auditor {
     }
 
     fn save_inventory(&mut self) -> std::io::Result<()> {
-        let bytes = self.coverage.get_inventory().encode_records();
+        let bytes = self.coverage.inventory.encode_records();
         let digest = Digest::hash_bulk(&bytes);
         if digest != self.saved_inventory_digest {
             replace_file(&self.inventory_path, &bytes)?;

@@ -21,7 +21,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub struct CheckedHeight {
     pub height: Height,
-    /// The blocks that the check covered.
+    /// The blocks that the check has read.
     pub ranges: Vec<HeightRange>,
     pub checked_at: Instant,
 }

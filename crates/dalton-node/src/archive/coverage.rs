@@ -1,49 +1,35 @@
 //! Which windows a confirmation depends on, and which blocks it permits validators to prune.
 //!
-//! A confirmation covers only windows whose objects still have the versions that were verified.
-//! Corruption can keep a version, so the windows that a validator prunes next are also read again.
-//! Validators prune in order, so omitting the first window without such a read stops them there.
+//! The confirmed height depends on windows whose objects still have the versions that were verified.
+//! Corruption can keep a version, so a confirmation permits the pruning only of blocks that its own
+//! check has read. Validators say which blocks those should be.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use dalton_archive::{Archive, ArchiveError, Inventory, VerifiedWindow, WindowNumber};
+use dalton_archive::{Archive, ArchiveError, Inventory, RangeCheck, WindowNumber};
 use dalton_types::{
     Height, HeightRange, MAX_RANGES_PER_CONFIRMATION, ValidatorIndex, ValidatorSet,
 };
-use rand::seq::IteratorRandom;
+use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
 use super::Context;
-use super::progress::Progress;
-use super::source::FirstBlock;
 
 /// The newest windows that are checked whatever the validators report: a day by default.
 pub const MIN_CHECKED_WINDOW_COUNT: u64 = 720;
-const SURVEY_INTERVAL: Duration = Duration::from_secs(10);
-/// How long the read of a window permits its pruning.
-const READ_LIFETIME: Duration = Duration::from_secs(60);
-const READ_INTERVAL: Duration = Duration::from_secs(50);
-/// The limits on the block time after a validator's first block that is read again.
-const MIN_LOOKAHEAD_MS: u64 = 60_000;
-const MAX_LOOKAHEAD_MS: u64 = 1_200_000;
-
-/// Where a validator prunes next.
-struct Frontier {
-    first_block: FirstBlock,
-    /// Twice its last advance, so that a backlog is pruned at a growing rate.
-    lookahead_ms: u64,
-}
+/// The pause after a survey: this long, plus this multiple of its duration.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
+const SURVEY_PAUSE_FACTOR: u32 = 4;
+/// After reading prunable blocks for this long, a check leaves the others to the next check.
+const MAX_READ_DURATION: Duration = Duration::from_secs(10);
 
 pub struct Coverage {
     archive: Archive,
-    inventory: Inventory,
-    /// When each window was last verified or postponed. Only a verified one has a record.
-    read_times: BTreeMap<WindowNumber, Instant>,
-    /// From the last survey that more than `f` stake answered, as is `retained_window`.
-    frontiers: BTreeMap<ValidatorIndex, Frontier>,
+    pub inventory: Inventory,
+    /// One per validator, from the last survey.
+    prunable_ranges: Vec<HeightRange>,
     /// The first window that the validators have not pruned.
     retained_window: Option<WindowNumber>,
     next_survey_at: Instant,
@@ -54,85 +40,29 @@ impl Coverage {
         Self {
             archive,
             inventory,
-            read_times: BTreeMap::new(),
-            frontiers: BTreeMap::new(),
+            prunable_ranges: Vec::new(),
             retained_window: None,
             next_survey_at: Instant::now(),
         }
     }
 
-    pub fn get_inventory(&self) -> &Inventory {
-        &self.inventory
-    }
-
-    /// Asks the validators for their first blocks, if that is due.
+    /// Asks the validators for their first blocks and their prunable ranges, if that is due.
     pub async fn survey_validators(&mut self, context: &Context) {
-        if Instant::now() >= self.next_survey_at {
-            let first_blocks = context.list_first_blocks().await;
-            let configurations = context.client.get_known_configurations();
-            self.record_survey(&configurations.get_latest().validators, first_blocks);
-            self.next_survey_at = Instant::now() + SURVEY_INTERVAL;
+        let started_at = Instant::now();
+        if started_at < self.next_survey_at {
+            return;
         }
-    }
-
-    fn record_survey(
-        &mut self,
-        validators: &ValidatorSet,
-        mut first_blocks: BTreeMap<ValidatorIndex, FirstBlock>,
-    ) {
-        first_blocks.retain(|index, _| index.to_usize() < validators.get_count());
-        let windows = (first_blocks.iter())
-            .map(|(&index, block)| (index, self.archive.get_window_number(block.time_ms)));
-        let Some(retained_window) = find_retained_window(validators, windows) else { return };
-        let create_frontier = |(index, first_block): (_, FirstBlock)| {
-            let previous = self.frontiers.get(&index).map_or(first_block, |last| last.first_block);
-            let advance_ms = first_block.time_ms.get_ms_since(previous.time_ms);
-            let lookahead_ms =
-                advance_ms.saturating_mul(2).clamp(MIN_LOOKAHEAD_MS, MAX_LOOKAHEAD_MS);
-            (index, Frontier { first_block, lookahead_ms })
-        };
-        self.frontiers = first_blocks.into_iter().map(create_frontier).collect();
-        self.retained_window = Some(retained_window);
-    }
-
-    pub async fn verify_window(
-        &mut self,
-        number: WindowNumber,
-    ) -> Result<VerifiedWindow, ArchiveError> {
-        let window = self.inventory.verify_window(number).await?;
-        self.read_times.insert(number, Instant::now());
-        Ok(window)
-    }
-
-    /// Keeps a window whose verification has just failed from being due again at once.
-    pub fn postpone_window(&mut self, number: WindowNumber) {
-        if !self.inventory.get_records().contains_key(&number) {
-            self.read_times.insert(number, Instant::now());
-        }
-    }
-
-    pub fn make_windows_due(&mut self, numbers: Range<WindowNumber>) {
-        self.read_times.retain(|number, _| !numbers.contains(number));
-    }
-
-    /// Returns the heights in a window at which the blocks of a validator start.
-    pub fn list_first_heights(&self, number: WindowNumber) -> BTreeSet<Height> {
-        (self.frontiers.values().map(|frontier| frontier.first_block))
-            .filter(|block| self.archive.get_window_number(block.time_ms) == number)
-            .map(|block| block.height)
-            .collect()
-    }
-
-    /// Returns a window that a validator prunes soon, and that is due to be read again. The
-    /// validator is random, so that false answers cannot starve the others.
-    pub fn select_due_window(&self, progress: &Progress) -> Option<WindowNumber> {
-        let find_due_window = |frontier| {
-            (self
-                .list_lookahead(frontier)
-                .take_while(|&number| progress.find_run(number).is_none()))
-            .find(|&number| !self.was_read_within(number, READ_INTERVAL))
-        };
-        self.frontiers.values().filter_map(find_due_window).choose(&mut rand::rng())
+        let (first_times, ranges) =
+            tokio::join!(context.list_first_times(), context.list_prunable_ranges());
+        let configurations = context.client.get_known_configurations();
+        let validators = &configurations.get_latest().validators;
+        let windows = (first_times.iter())
+            .filter(|(index, _)| index.to_usize() < validators.get_count())
+            .map(|(&index, &time_ms)| (index, self.archive.get_window_number(time_ms)));
+        self.retained_window = find_retained_window(validators, windows).or(self.retained_window);
+        self.prunable_ranges = ranges.into_values().collect();
+        self.next_survey_at =
+            Instant::now() + SURVEY_INTERVAL + SURVEY_PAUSE_FACTOR * started_at.elapsed();
     }
 
     /// Lists the store, and forgets the windows that have changed or are no longer needed. Returns
@@ -146,62 +76,64 @@ impl Coverage {
         let mut first_window = end_window.saturating_sub(MIN_CHECKED_WINDOW_COUNT);
         if let Some(retained_window) = self.retained_window {
             first_window = first_window.min(retained_window);
-            let find_span = |frontier| {
-                Some(self.list_lookahead(frontier).next()?..=self.list_lookahead(frontier).last()?)
-            };
-            let mut spans: Vec<_> = self.frontiers.values().filter_map(find_span).collect();
-            spans.push(oldest_window..=oldest_window);
-            let is_needed =
-                |number| number >= first_window || spans.iter().any(|span| span.contains(&number));
-            self.inventory.retain_windows(is_needed);
+            self.inventory
+                .retain_windows(|number| number >= first_window || number == oldest_window);
         }
-        self.read_times.retain(|_, read_at| read_at.elapsed() < READ_LIFETIME);
         self.inventory.forget_changed_windows().await?;
         let oldest = (oldest_window..end_window).take(1);
         Ok(oldest.chain(first_window.max(oldest_window + 1)..end_window))
     }
 
-    /// Returns the blocks that validators may prune, in ascending order. Call it after a check.
-    pub fn list_ranges(&self) -> Vec<HeightRange> {
-        let mut ranges = Vec::<HeightRange>::new();
-        if self.frontiers.is_empty() {
-            return ranges;
+    /// Reads each validator's prunable range through `last_height`, until its first damaged block.
+    /// Returns the intact blocks in ascending order, and a failure of the store.
+    ///
+    /// The ranges take turns of one segment, so that false ones cannot starve the others.
+    pub async fn verify_prunable_blocks(
+        &mut self,
+        last_height: Height,
+    ) -> (Vec<HeightRange>, Result<(), ArchiveError>) {
+        self.prunable_ranges.shuffle(&mut rand::rng());
+        let mut pending = VecDeque::from(self.prunable_ranges.clone());
+        let (mut check, deadline) =
+            (RangeCheck::new(self.archive.clone()), Instant::now() + MAX_READ_DURATION);
+        // The last height of each verified range, by its first height.
+        let mut verified = BTreeMap::<Height, Height>::new();
+        let (mut failed_heights, mut result) = (BTreeSet::new(), Ok(()));
+        while let Some(request) = pending.pop_front()
+            && Instant::now() < deadline
+        {
+            let mut first_height = request.first_height.max(Height(1));
+            while let Some((_, &end)) = verified.range(..=first_height).next_back()
+                && end >= first_height
+            {
+                first_height = end.add_blocks(1);
+            }
+            let next_verified = verified.range(first_height..).next();
+            let limit = next_verified.map_or(last_height, |(next, _)| next.subtract_blocks(1));
+            let range = HeightRange { first_height, last_height: request.last_height.min(limit) };
+            if first_height > range.last_height || failed_heights.contains(&first_height) {
+                continue;
+            }
+            match check.verify_prefix(range).await {
+                Ok(Some(end)) => {
+                    verified.insert(first_height, end);
+                    pending.push_back(HeightRange { first_height, ..request });
+                }
+                failure => {
+                    failed_heights.insert(first_height);
+                    result = failure.and(result);
+                }
+            }
         }
-        let list_records = |first_window| {
-            let records = self.inventory.get_records().range(first_window..);
-            records.filter(|(_, record)| !record.is_empty())
-        };
-        let find_unread_window = |frontier: &Frontier| {
-            list_records(self.archive.get_window_number(frontier.first_block.time_ms))
-                .find(|&(&number, _)| !self.was_read_within(number, READ_LIFETIME))
-        };
-        let unread: BTreeMap<_, _> =
-            self.frontiers.values().filter_map(find_unread_window).collect();
-        for (_, record) in list_records(0).filter(|(number, _)| !unread.contains_key(number)) {
-            let (first_height, last_height) =
-                (record.parent_height.add_blocks(1), record.last_height);
-            match ranges.last_mut().filter(|last| last.last_height == record.parent_height) {
+        let mut ranges = Vec::<HeightRange>::new();
+        for (first_height, last_height) in verified {
+            match ranges.last_mut().filter(|last| last.last_height.add_blocks(1) == first_height) {
                 Some(last) => last.last_height = last_height,
                 None => ranges.push(HeightRange { first_height, last_height }),
             }
         }
         ranges.truncate(MAX_RANGES_PER_CONFIRMATION);
-        ranges
-    }
-
-    fn was_read_within(&self, number: WindowNumber, duration: Duration) -> bool {
-        self.read_times.get(&number).is_some_and(|read_at| read_at.elapsed() < duration)
-    }
-
-    /// The empty windows of an outage do not count.
-    fn list_lookahead(&self, frontier: &Frontier) -> impl Iterator<Item = WindowNumber> {
-        let (start_ms, windows) = (frontier.first_block.time_ms, self.archive.list_all_windows());
-        let [first, last] = [start_ms, start_ms.add_ms(frontier.lookahead_ms)]
-            .map(|time_ms| self.archive.get_window_number(time_ms));
-        let records = self.inventory.get_records();
-        (first.max(windows.start)..windows.end)
-            .filter(|number| records.get(number).is_none_or(|record| !record.is_empty()))
-            .take((last - first + 1) as usize)
+        (ranges, result)
     }
 }
 
@@ -219,17 +151,27 @@ fn find_retained_window(
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::FileExt;
     use std::path::Path;
 
     use dalton_archive::StoreLocation;
-    use dalton_archive::testing::{ChainBuilder, append_blocks, get_index_name};
-    use dalton_types::Timestamp;
+    use dalton_archive::testing::{ChainBuilder, append_blocks};
     use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
+    use futures_util::TryStreamExt;
 
     use super::*;
 
+    async fn list_covered_heights(coverage: &mut Coverage, requests: &[(u64, u64)]) -> Vec<u64> {
+        let create_range =
+            |&(first, last)| HeightRange { first_height: Height(first), last_height: Height(last) };
+        coverage.prunable_ranges = requests.iter().map(create_range).collect();
+        let (ranges, result) = coverage.verify_prunable_blocks(Height(5)).await;
+        result.unwrap();
+        ranges.into_iter().flat_map(|range| range.first_height.0..=range.last_height.0).collect()
+    }
+
     #[tokio::test]
-    async fn old_blocks_that_only_one_validator_retains_are_checked() {
+    async fn the_ranges_include_only_blocks_that_the_check_has_read_intact() {
         const WINDOW_MS: u64 = 120_000;
         let mut builder = ChainBuilder::new(TestChain::new(&[1; 4], 1), None);
         let blocks = [1, 2, 3, 4, MIN_CHECKED_WINDOW_COUNT + 9, MIN_CHECKED_WINDOW_COUNT + 10].map(
@@ -240,100 +182,34 @@ mod tests {
         let (directory, context) = (tempfile::tempdir().unwrap(), builder.chain.context);
         let location = StoreLocation::from(directory.path().to_str().unwrap().to_owned());
         let store = location.create_store(Path::new("")).unwrap();
-        let archive = Archive::open_or_create(store, context.clone(), WINDOW_MS).await.unwrap();
+        let archive = Archive::open_or_create(store.clone(), context, WINDOW_MS).await.unwrap();
         append_blocks(&archive, &blocks).await.unwrap();
-        let end_window = archive.list_all_windows().end;
-        let mut progress = Progress::load(Path::new(""), dalton_types::StoreId::ZERO, &archive);
-        progress.runs[0].first_window = end_window;
-        let mut coverage = Coverage::new(archive.clone(), Inventory::new(archive.clone()));
-        let get_first_block = |&height: &u64| {
-            let block = blocks.iter().find(|block| block.record.header.height.0 == height);
-            let time_ms = block.map_or(Timestamp(height), |block| block.record.header.time_ms);
-            FirstBlock { height: Height(height), time_ms }
-        };
-        let list_heights = |coverage: &Coverage| -> Vec<_> {
-            let ranges = coverage.list_ranges().into_iter();
-            ranges.flat_map(|range| range.first_height.0..=range.last_height.0).collect()
-        };
-        // Returns the damaged windows that it meets, and the covered heights.
-        let mut run_check = async |first_heights: &[u64]| {
-            let answers = (0..).map(ValidatorIndex).zip(first_heights.iter().map(get_first_block));
-            coverage.record_survey(&context.validators, answers.collect());
-            coverage.read_times.clear();
-            let mut damaged_windows = Vec::new();
-            while let Some(number) = coverage.select_due_window(&progress) {
-                damaged_windows.extend(coverage.verify_window(number).await.err().map(|_| number));
-                coverage.postpone_window(number);
-            }
-            for number in coverage.start_check(end_window).await.unwrap() {
-                if !coverage.inventory.get_records().contains_key(&number) {
-                    coverage.verify_window(number).await.unwrap();
-                }
-            }
-            (damaged_windows, list_heights(&coverage))
-        };
-        assert_eq!(run_check(&[5]).await, (vec![], vec![]));
-        assert_eq!(run_check(&[5, 5, 0, u64::MAX]).await, (vec![], vec![1, 5]));
-        assert_eq!(run_check(&[5, 5, 5, 2]).await, (vec![], vec![1, 2, 3, 5]));
+        let coverage = &mut Coverage::new(archive.clone(), Inventory::new(archive.clone()));
+        let first_window = archive.list_all_windows().start;
+        coverage.inventory.verify_window(first_window).await.unwrap();
+        assert_eq!(list_covered_heights(coverage, &[]).await, [0; 0]);
+        assert_eq!(list_covered_heights(coverage, &[(5, 5), (2, 3), (4, 3)]).await, [2, 3, 5]);
+        let false_requests = [(0, u64::MAX), (u64::MAX, u64::MAX), (3, 3)];
+        assert_eq!(list_covered_heights(coverage, &false_requests).await, [1, 2, 3, 4, 5]);
 
-        let number = archive.get_window_number(blocks[2].record.header.time_ms);
-        std::fs::remove_file(directory.path().join(get_index_name(number))).unwrap();
-        assert_eq!(run_check(&[5, 5, 5, 4]).await, (vec![], vec![1, 4, 5]));
-        assert_eq!(run_check(&[5, 5, 5, 2]).await, (vec![number], vec![1, 2, 5]));
-        // The old blocks of a validator that does not answer are not covered.
-        assert_eq!(run_check(&[5, 5, 5]).await, (vec![], vec![1, 5]));
-        // Nor is the next window of the others, once its read has expired.
-        coverage.read_times.clear();
-        assert_eq!(list_heights(&coverage), [1]);
-    }
+        // The corruption keeps the size and the version of the first object.
+        for prefix in ["segments", "indexes", "heights"] {
+            let objects = store.get_objects().list(Some(&prefix.into()));
+            let names: Vec<_> =
+                objects.map_ok(|object| object.location.to_string()).try_collect().await.unwrap();
+            let path = directory.path().join(names.iter().min().unwrap());
+            let original = std::fs::read(&path).unwrap();
+            let file = std::fs::File::options().write(true).open(path).unwrap();
+            let modified_at = file.metadata().unwrap().modified().unwrap();
+            file.write_all_at(&[0; 4], original.len() as u64 - 4).unwrap();
+            file.set_modified(modified_at).unwrap();
 
-    /// Only the windows after the first block of a validator that answers are read again.
-    #[tokio::test]
-    #[should_panic(expected = "the ranges permit the pruning of corrupt block 1")]
-    async fn known_issue_a_validator_that_no_archive_reaches_may_prune_a_corrupt_block() {
-        use std::os::unix::fs::FileExt;
-
-        use futures_util::TryStreamExt;
-
-        const WINDOW_MS: u64 = 120_000;
-        let mut builder = ChainBuilder::new(TestChain::new(&[1; 4], 1), None);
-        let blocks = [1, 2, 3].map(|offset| {
-            builder.commit_block(GENESIS_TIME_MS.add_ms(offset * WINDOW_MS + 90_000), vec![])
-        });
-        let (directory, context) = (tempfile::tempdir().unwrap(), builder.chain.context);
-        let location = StoreLocation::from(directory.path().to_str().unwrap().to_owned());
-        let store = location.create_store(Path::new("")).unwrap();
-        let archive = Archive::open_or_create(store.clone(), context.clone(), WINDOW_MS);
-        let archive = archive.await.unwrap();
-        append_blocks(&archive, &blocks).await.unwrap();
-        let mut inventory = Inventory::new(archive.clone());
-        let windows = archive.list_all_windows();
-        inventory.verify_window(windows.start).await.unwrap();
-
-        // The corruption keeps the size and the version of the first segment.
-        let segments = store.get_objects().list(Some(&"segments".into()));
-        let names: Vec<_> =
-            segments.map_ok(|object| object.location.to_string()).try_collect().await.unwrap();
-        let path = directory.path().join(names.iter().min().unwrap());
-        let file = std::fs::File::options().write(true).open(path).unwrap();
-        let modified_at = file.metadata().unwrap().modified().unwrap();
-        file.write_all_at(&[0; 64], 100).unwrap();
-        file.set_modified(modified_at).unwrap();
-        assert!(archive.read_block(Height(1)).await.unwrap_err().is_damage());
-
-        // Validators 0 to 2 have pruned block 1. Validator 3 does not answer, and can still hold it.
-        let mut coverage = Coverage::new(archive, inventory);
-        let first_block =
-            FirstBlock { height: Height(2), time_ms: blocks[1].record.header.time_ms };
-        let answers = (0..3).map(|index| (ValidatorIndex(index), first_block));
-        coverage.record_survey(&context.validators, answers.collect());
-        coverage.verify_window(windows.start + 1).await.unwrap();
-        assert!(coverage.start_check(windows.end).await.unwrap().eq(windows));
-        let ranges = coverage.list_ranges();
-        assert!(
-            ranges.iter().all(|range| range.first_height > Height(1)),
-            "the ranges permit the pruning of corrupt block 1: {ranges:?}"
-        );
+            // A validator that no archive hears of can still hold block 1.
+            assert_eq!(list_covered_heights(coverage, &[(2, 3)]).await, [2, 3], "{prefix}");
+            assert_eq!(list_covered_heights(coverage, &[(1, 5), (3, 4)]).await, [3, 4], "{prefix}");
+            assert_eq!(archive.take_suspect_window(), Some(first_window), "{prefix}");
+            file.write_all_at(&original, 0).unwrap();
+        }
     }
 
     #[test]

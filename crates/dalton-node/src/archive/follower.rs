@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_archive::{ArchiveError, ArchiveWriter, verify_block};
-use dalton_types::{BlockHeader, CommittedBlock, Height};
+use dalton_types::{BlockHeader, CommittedBlock, Timestamp};
+use futures_util::future::join_all;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use super::Context;
-use super::source::{BlockSource, LOSS_DELAY};
+use super::source::{BlockSource, IntactBlockReader};
 
 /// Lets reading and checking overlap with compression.
 const QUEUED_BLOCK_COUNT: usize = 8;
@@ -69,15 +70,14 @@ async fn read_blocks(
             verify_block(configurations, &parent, record)
         });
         let result = read.await;
-        let is_lost = result.as_ref().is_err_and(|error| error.is_lost);
-        missing_since = is_lost.then(|| missing_since.unwrap_or_else(Instant::now));
+        let denial = result.as_ref().err().filter(|error| error.is_denied);
+        missing_since = denial.map(|_| missing_since.unwrap_or_else(Instant::now));
+        let is_lost = denial.zip(missing_since).is_some_and(|(error, since)| error.is_lost(since));
         if let Some(block) = context.record_result("read blocks", result) {
             parent = block.record.header.clone();
             // The receiver is dropped only together with this future.
             let _ = sender.send(block).await;
-        } else if missing_since.is_some_and(|since| since.elapsed() >= LOSS_DELAY)
-            && let Some(header) = find_retained_header(context, height).await
-        {
+        } else if is_lost && let Some(header) = find_retained_header(context, &parent).await {
             return header;
         } else {
             sleep(RETRY_DELAY).await;
@@ -85,11 +85,18 @@ async fn read_blocks(
     }
 }
 
-/// Returns the verified header of the lowest first block of a validator above `lost_height`.
-async fn find_retained_header(context: &Context, lost_height: Height) -> Option<BlockHeader> {
-    let first_blocks = context.list_first_blocks().await;
-    let heights: BTreeSet<_> = first_blocks.values().map(|block| block.height).collect();
-    for &height in heights.range(lost_height.add_blocks(1)..) {
+/// Returns the verified header of the first block after the child of `parent` that a validator holds.
+async fn find_retained_header(context: &Context, parent: &BlockHeader) -> Option<BlockHeader> {
+    let find_height = async |endpoint| {
+        let period = parent.time_ms.add_ms(1)..Timestamp(u64::MAX);
+        Some(
+            IntactBlockReader::new(context, endpoint).find_first_header(period).await.ok()??.height,
+        )
+    };
+    let probes = context.client.list_validator_endpoints().into_iter().map(find_height);
+    let heights: BTreeSet<_> = join_all(probes).await.into_iter().flatten().collect();
+    // A faulty validator can offer a header without its batches.
+    for &height in heights.range(parent.height.add_blocks(2)..) {
         if let Ok(block) = BlockSource::new(context).read_certified_block(height).await {
             return Some(block.record.header.clone());
         }

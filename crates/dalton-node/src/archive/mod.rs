@@ -26,7 +26,7 @@ use dalton_archive::Archive;
 use dalton_client::tls::{ClientTls, load_acceptor};
 use dalton_client::{Client, ClientConfig, files};
 use dalton_client_protocol::ArchiveStatus;
-use dalton_types::{BlockHeader, Height, PrivateKey, Signer, StoreId};
+use dalton_types::{ArchiveEntry, BlockHeader, Height, PrivateKey, Signer, StoreId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -58,8 +58,8 @@ struct State {
     followed_transaction_count: u64,
     repaired_window_count: u64,
     damaged_snapshots: BTreeSet<Height>,
-    /// The last addresses of the other archives that the validators gave.
-    archive_addresses: Option<Vec<String>>,
+    /// The other archives, as the validators last listed them.
+    other_archives: Option<Vec<ArchiveEntry>>,
     failures: BTreeMap<&'static str, String>,
 }
 
@@ -154,7 +154,7 @@ impl Context {
             followed_transaction_count: 0,
             repaired_window_count: 0,
             damaged_snapshots: BTreeSet::new(),
-            archive_addresses: None,
+            other_archives: None,
             failures: BTreeMap::new(),
         });
         Self { config, key, client, archive, checked_height: watch::Sender::default(), state }

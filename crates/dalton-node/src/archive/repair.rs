@@ -1,10 +1,10 @@
 //! Rewriting a damaged window from its own segments, the validators and the other archives.
 
 use dalton_archive::{ArchiveError, WindowNumber, WindowRepair};
-use dalton_types::{BlockHeader, Height};
+use dalton_types::BlockHeader;
 
 use super::Context;
-use super::source::{ArchiveFailure, BlockSource, NoSource};
+use super::source::{BlockSource, NoSource, SourceFailure};
 
 #[derive(Debug, thiserror::Error)]
 pub enum RepairError {
@@ -17,7 +17,7 @@ pub enum RepairError {
     #[error("the validators have not listed the other archives")]
     NoRegistry,
     #[error(transparent)]
-    ArchiveFailure(#[from] ArchiveFailure),
+    SourceFailure(#[from] SourceFailure),
 }
 
 /// Returns the last header before a window.
@@ -37,25 +37,7 @@ pub async fn find_parent(
 
 pub async fn repair_window(context: &Context, number: WindowNumber) -> Result<(), RepairError> {
     let parent = find_parent(context, number).await?;
-    complete_repair(context, WindowRepair::new(context.archive.clone(), number, parent)).await
-}
-
-/// Stores the blocks from `first_height` on as a partial window, unless that block is not in the
-/// window `number`.
-pub async fn store_partial_window(
-    context: &Context,
-    number: WindowNumber,
-    first_height: Height,
-) -> Result<(), RepairError> {
-    let block = BlockSource::new(context).read_certified_block(first_height).await?;
-    let (archive, header) = (context.archive.clone(), &block.record.header);
-    if archive.get_window_number(header.time_ms) != number {
-        return Ok(());
-    }
-    complete_repair(context, WindowRepair::start_partial(archive, header).await?).await
-}
-
-async fn complete_repair(context: &Context, mut repair: WindowRepair) -> Result<(), RepairError> {
+    let mut repair = WindowRepair::new(context.archive.clone(), number, parent);
     let mut source = BlockSource::new(context);
     while let Some(height) = repair.add_stored_blocks().await? {
         match source.read_certified_block(height).await {

@@ -9,8 +9,8 @@ use dalton_archive::BlockError;
 use dalton_client::{DataStream, DataStreamError, Endpoint};
 use dalton_client_protocol::{ARCHIVE_INDEX, DataSelection, QueryError};
 use dalton_types::{
-    BlockRecord, CommittedBlock, ConfigurationChain, Digest, Height, Signer, Timestamp,
-    ValidatorIndex,
+    BlockHeader, BlockRecord, CommittedBlock, ConfigurationChain, Digest, Height, HeightRange,
+    Signer, Timestamp, ValidatorIndex,
 };
 use futures_util::future::join_all;
 use rand::seq::SliceRandom;
@@ -24,28 +24,34 @@ const SOURCE_TERM: Duration = Duration::from_secs(30);
 const REGISTRY_TIMEOUT: Duration = Duration::from_secs(2);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_DESCRIBED_FAILURES: usize = 4;
-/// A block counts as lost once [`NoSource::is_lost`] has held for this long.
-pub const LOSS_DELAY: Duration = Duration::from_secs(10);
-
-/// The oldest block that a validator claims to store.
-#[derive(Clone, Copy)]
-pub struct FirstBlock {
-    pub height: Height,
-    pub time_ms: Timestamp,
-}
+/// How long validators must deny holding a block before it counts as lost.
+const LOSS_DELAY: Duration = Duration::from_secs(10);
+/// How long an archive that does not answer can delay that. A wrong verdict endangers no block: no
+/// confirmation includes it, and the node keeps asking for it.
+pub const SILENT_ARCHIVE_DELAY: Duration = Duration::from_secs(120);
 
 #[derive(Debug, thiserror::Error)]
 #[error("no source has block {height} ({})", causes.join("; "))]
 pub struct NoSource {
     pub height: Height,
-    /// Whether every other archive, and validators with more than `f` stake, deny holding the block.
-    pub is_lost: bool,
+    /// Whether validators with more than `f` stake deny holding the block.
+    pub is_denied: bool,
+    /// Whether an archive that has ever confirmed has not denied it.
+    may_be_archived: bool,
     causes: Vec<String>,
 }
 
+impl NoSource {
+    /// `denied_since` is the time since which every attempt has had `is_denied`.
+    pub fn is_lost(&self, denied_since: Instant) -> bool {
+        denied_since.elapsed()
+            >= if self.may_be_archived { SILENT_ARCHIVE_DELAY } else { LOSS_DELAY }
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
-#[error("the archive at {address} has not supplied its remaining blocks: {cause}")]
-pub struct ArchiveFailure {
+#[error("the node at {address} has not supplied its remaining blocks: {cause}")]
+pub struct SourceFailure {
     address: String,
     cause: SourceError,
 }
@@ -118,7 +124,9 @@ impl<'a> BlockSource<'a> {
                 SourceError::Stream(DataStreamError::Refused(QueryError::NotRetained))
             );
             match endpoint.validator {
-                ARCHIVE_INDEX => may_be_archived |= !is_denied,
+                ARCHIVE_INDEX => {
+                    may_be_archived |= !is_denied && self.context.has_confirmed(&endpoint)
+                }
                 index if is_denied => drop(denying_validators.insert(index)),
                 _ => {}
             }
@@ -134,8 +142,8 @@ impl<'a> BlockSource<'a> {
         causes.truncate(MAX_DESCRIBED_FAILURES);
         let configurations = self.context.client.get_known_configurations();
         let validators = &configurations.get_latest().validators;
-        let is_pruned = validators.sum_stake(denying_validators) >= validators.get_witness_stake();
-        Err(NoSource { height, is_lost: is_pruned && !may_be_archived, causes })
+        let is_denied = validators.sum_stake(denying_validators) >= validators.get_witness_stake();
+        Err(NoSource { height, is_denied, may_be_archived, causes })
     }
 
     async fn read_from(
@@ -153,7 +161,9 @@ impl<'a> BlockSource<'a> {
                 (client.open_data_stream(endpoint.clone(), key, selection).await?, Instant::now())
             }
         };
-        let block = receive_block(self.context, &mut stream, check_record).await?;
+        let record = stream.read_record().await?;
+        check_record(&client.get_known_configurations(), &record)?;
+        let block = receive_batches(self.context, &mut stream, record).await?;
         if block.record.header.height != height {
             return Err(SourceError::Mismatch);
         }
@@ -163,7 +173,7 @@ impl<'a> BlockSource<'a> {
     }
 }
 
-/// Reads the blocks that one other archive holds intact, for at most [`SOURCE_TERM`] in total.
+/// Reads the blocks that one source holds intact, for at most [`SOURCE_TERM`] in total.
 pub struct IntactBlockReader<'a> {
     context: &'a Context,
     endpoint: Endpoint,
@@ -182,20 +192,37 @@ impl<'a> IntactBlockReader<'a> {
         (self.unread_period, self.stream) = (period, None);
     }
 
-    /// Returns the next certified block of the period, or `None` if the archive holds no more.
-    pub async fn read_block(&mut self) -> Result<Option<Arc<CommittedBlock>>, ArchiveFailure> {
+    /// Returns the next certified block of the period, or `None` if the source holds no more.
+    pub async fn read_block(&mut self) -> Result<Option<Arc<CommittedBlock>>, SourceFailure> {
+        let context = self.context;
+        let Some((record, mut stream)) = self.read_record().await? else { return Ok(None) };
+        let result = timeout_at(self.deadline, receive_batches(context, &mut stream, record)).await;
+        self.stream = Some(stream);
+        let block = result.unwrap_or(Err(SourceError::TimedOut));
+        block.map(|block| Some(block.into())).map_err(|cause| self.create_failure(cause))
+    }
+
+    /// Returns the header of the first certified block of `period` that the source holds.
+    pub async fn find_first_header(
+        mut self,
+        period: Range<Timestamp>,
+    ) -> Result<Option<BlockHeader>, SourceFailure> {
+        self.select_period(period);
+        Ok(self.read_record().await?.map(|(record, _)| record.header))
+    }
+
+    async fn read_record(&mut self) -> Result<Option<(BlockRecord, DataStream)>, SourceFailure> {
         if self.unread_period.is_empty() {
             return Ok(None);
         }
-        let result = timeout_at(self.deadline, self.receive_next_block()).await;
+        let result = timeout_at(self.deadline, self.receive_record()).await;
         match result.unwrap_or(Err(SourceError::TimedOut)) {
-            Ok(block) => Ok(Some(block.into())),
             Err(SourceError::Stream(DataStreamError::Refused(QueryError::NotRetained))) => Ok(None),
-            Err(cause) => Err(ArchiveFailure { address: self.endpoint.address.clone(), cause }),
+            result => result.map(Some).map_err(|cause| self.create_failure(cause)),
         }
     }
 
-    async fn receive_next_block(&mut self) -> Result<CommittedBlock, SourceError> {
+    async fn receive_record(&mut self) -> Result<(BlockRecord, DataStream), SourceError> {
         let Context { client, key, .. } = self.context;
         let mut stream = match self.stream.take() {
             Some(stream) => stream,
@@ -205,13 +232,17 @@ impl<'a> IntactBlockReader<'a> {
                 client.open_data_stream(self.endpoint.clone(), key, selection).await?
             }
         };
-        let block = receive_block(self.context, &mut stream, verify_certificate).await?;
-        let time_ms = block.record.header.time_ms;
-        if !self.unread_period.contains(&time_ms) {
+        let record = stream.read_record().await?;
+        verify_certificate(&client.get_known_configurations(), &record)?;
+        if !self.unread_period.contains(&record.header.time_ms) {
             return Err(SourceError::Mismatch);
         }
-        (self.unread_period.start, self.stream) = (time_ms.add_ms(1), Some(stream));
-        Ok(block)
+        self.unread_period.start = record.header.time_ms.add_ms(1);
+        Ok((record, stream))
+    }
+
+    fn create_failure(&self, cause: SourceError) -> SourceFailure {
+        SourceFailure { address: self.endpoint.address.clone(), cause }
     }
 }
 
@@ -223,14 +254,12 @@ fn verify_certificate(
     Ok(record.proof.verify(chain, &record.header)?)
 }
 
-/// `check_record` must authenticate the header.
-async fn receive_block(
+/// The header of `record` must be authenticated.
+async fn receive_batches(
     Context { client, .. }: &Context,
     stream: &mut DataStream,
-    check_record: impl Fn(&ConfigurationChain, &BlockRecord) -> Result<(), BlockError>,
+    record: BlockRecord,
 ) -> Result<CommittedBlock, SourceError> {
-    let record = stream.read_record().await?;
-    check_record(&client.get_known_configurations(), &record)?;
     // The certified batch list bounds what is buffered.
     if Digest::hash_value(&record.batches) != record.header.batches_hash {
         return Err(SourceError::Mismatch);
@@ -250,25 +279,62 @@ impl Context {
     pub(super) async fn list_archives(&self) -> Option<Vec<Endpoint>> {
         if let Ok(Ok(mut entries)) = timeout(REGISTRY_TIMEOUT, self.client.list_archives()).await {
             entries.retain(|entry| entry.public_key != self.key.get_public_key());
-            let addresses = entries.into_iter().map(|entry| entry.address).collect();
-            self.state.lock().archive_addresses = Some(addresses);
+            self.state.lock().other_archives = Some(entries);
         }
-        let mut addresses = self.state.lock().archive_addresses.clone()?;
-        addresses.shuffle(&mut rand::rng());
-        Some(addresses.into_iter().map(Endpoint::from_archive_address).collect())
+        let mut entries = self.state.lock().other_archives.clone()?;
+        entries.shuffle(&mut rand::rng());
+        Some(
+            entries
+                .into_iter()
+                .map(|entry| Endpoint::from_archive_address(entry.address))
+                .collect(),
+        )
     }
 
-    /// Asks all validators at once. The answers are not verified.
-    pub(super) async fn list_first_blocks(&self) -> BTreeMap<ValidatorIndex, FirstBlock> {
-        let read_first_block = async |endpoint: Endpoint| {
+    /// Returns whether `endpoint` is an archive with a confirmation, expired or not. No validator
+    /// has pruned a block on account of any other.
+    pub(super) fn has_confirmed(&self, endpoint: &Endpoint) -> bool {
+        (self.state.lock().other_archives.iter().flatten())
+            .any(|entry| entry.address == endpoint.address && entry.confirmation.is_some())
+    }
+
+    /// Returns the time of the oldest block that each validator claims to store.
+    pub(super) async fn list_first_times(&self) -> BTreeMap<ValidatorIndex, Timestamp> {
+        let read_time =
+            async |mut stream: DataStream| Ok(stream.read_record().await?.header.time_ms);
+        self.query_validators(DataSelection::FirstRecord, read_time).await.into_iter().collect()
+    }
+
+    /// Returns the unverified prunable range of each validator. That of one which does not answer
+    /// comes from a random peer, so a faulty peer can only delay its pruning.
+    pub(super) async fn list_prunable_ranges(&self) -> BTreeMap<ValidatorIndex, HeightRange> {
+        let read_ranges = async |mut stream: DataStream| stream.read_prunable_ranges().await;
+        let mut answers = self.query_validators(DataSelection::PrunableRanges, read_ranges).await;
+        answers.shuffle(&mut rand::rng());
+        let find_range = |index| {
+            let own_answer = answers.iter().find(|(sender, _)| *sender == index);
+            let range =
+                own_answer.into_iter().chain(&answers).find_map(|(_, ranges)| ranges.get(&index));
+            Some((index, *range?))
+        };
+        let configurations = self.client.get_known_configurations();
+        let index_count = configurations.get_latest().validators.get_count() as u16;
+        (0..index_count).map(ValidatorIndex).filter_map(find_range).collect()
+    }
+
+    /// Asks all validators at once.
+    async fn query_validators<T>(
+        &self,
+        selection: DataSelection,
+        read_answer: impl AsyncFn(DataStream) -> Result<T, DataStreamError>,
+    ) -> Vec<(ValidatorIndex, T)> {
+        let query_validator = async |endpoint: Endpoint| {
             let index = endpoint.validator;
-            let stream =
-                self.client.open_data_stream(endpoint, &self.key, DataSelection::FirstRecord);
-            let header = stream.await.ok()?.read_record().await.ok()?.header;
-            Some((index, FirstBlock { height: header.height, time_ms: header.time_ms }))
+            let stream = self.client.open_data_stream(endpoint, &self.key, selection).await;
+            Some((index, read_answer(stream.ok()?).await.ok()?))
         };
         let endpoints = self.client.list_validator_endpoints().into_iter();
-        let reads = endpoints.map(|endpoint| timeout(SURVEY_TIMEOUT, read_first_block(endpoint)));
+        let reads = endpoints.map(|endpoint| timeout(SURVEY_TIMEOUT, query_validator(endpoint)));
         join_all(reads).await.into_iter().flatten().flatten().collect()
     }
 }

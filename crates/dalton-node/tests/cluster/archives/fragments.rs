@@ -91,10 +91,8 @@ async fn create_history_gap(fixture: &mut Fixture) -> (u64, Height) {
     (number, child_height)
 }
 
-/// The node reads a lost window only from its start and from each validator's first block.
 #[tokio::test]
-#[should_panic(expected = "the block after the gap is not copied from the validators")]
-async fn known_issue_blocks_after_a_gap_in_the_history_of_validators_are_not_copied() {
+async fn blocks_around_a_gap_in_the_history_of_validators_are_copied_and_pruned() {
     let mut fixture = Fixture::start(&["a"], 2000, false).await;
     let (number, child_height) = create_history_gap(&mut fixture).await;
     fixture.list_window_objects("a", number).iter().for_each(|path| fs::remove_file(path).unwrap());
@@ -103,11 +101,29 @@ async fn known_issue_blocks_after_a_gap_in_the_history_of_validators_are_not_cop
     fixture.wait_for_loss_report(0).await;
     let block = fixture.open_store(0).await.read_block(child_height).await;
     block.expect("the block after the gap is not copied from the validators");
+    assert_pruning_passes_gap(&mut fixture, child_height).await;
+}
+
+/// Also asserts that the store then has every block except the parent of `child_height`.
+async fn assert_pruning_passes_gap(fixture: &mut Fixture, child_height: Height) {
+    let last_height = child_height.add_blocks(100);
+    fixture.wait_for_archive(0, |status| status.verified_height >= last_height).await;
+    fixture.stop_archive(0);
+    for config in &mut fixture.cluster.configs {
+        config.pruning.required_archive_count = 1;
+    }
+    fixture.advance_clocks().await;
+    fixture.start_archive(0);
+    for height in [child_height.subtract_blocks(1), child_height, last_height] {
+        fixture.wait_for_pruning_of(0..VALIDATOR_COUNT, height).await;
+    }
+    let expected_heights = (1..=last_height.0).filter(|height| height + 1 != child_height.0);
+    let heights = list_readable_heights(&fixture.open_store(0).await, last_height.0).await;
+    assert_eq!(heights, Vec::from_iter(expected_heights));
 }
 
 #[tokio::test]
-#[should_panic(expected = "verified_height passes the blocks of a deleted fragment")]
-async fn known_issue_a_deleted_fragment_does_not_lower_the_confirmation() {
+async fn a_deleted_fragment_lowers_the_confirmation() {
     const OBSERVATION_PERIOD: Duration = Duration::from_secs(55);
     let mut fixture = Fixture::start(&["a"], 2000, false).await;
     let (number, child_height) = create_history_gap(&mut fixture).await;
@@ -132,18 +148,18 @@ async fn known_issue_a_deleted_fragment_does_not_lower_the_confirmation() {
     let verification = fixture.wait_for_archive(0, has_passed_fragment);
     let result = tokio::time::timeout(OBSERVATION_PERIOD, verification).await;
     assert!(result.is_err(), "verified_height passes the blocks of a deleted fragment");
+
+    fs::remove_file(fixture.get_path("a/fragments")).unwrap();
+    fixture.wait_for_archive(0, has_passed_fragment).await;
+    archive.read_block(child_height).await.unwrap();
 }
 
-/// After a lost block, the follower resumes only at the first block of a validator.
 #[tokio::test]
-#[should_panic(expected = "stored_height stays below the gap")]
-async fn known_issue_a_gap_in_the_history_of_all_validators_stops_a_new_store() {
-    // Three times the period for which the denials must last.
-    const LOSS_TIMEOUT: Duration = Duration::from_secs(30);
+async fn a_new_store_passes_a_gap_in_the_history_of_all_validators() {
     let mut fixture = Fixture::start(&["a"], 2000, false).await;
     let (_, child_height) = create_history_gap(&mut fixture).await;
     fixture.archives[0].config.store = "b".to_owned().into();
     fixture.start_archive(0);
-    let progress = fixture.wait_for_archive(0, |status| status.stored_height >= child_height);
-    tokio::time::timeout(LOSS_TIMEOUT, progress).await.expect("stored_height stays below the gap");
+    fixture.wait_for_archive(0, |status| status.stored_height >= child_height).await;
+    assert_pruning_passes_gap(&mut fixture, child_height).await;
 }

@@ -122,6 +122,10 @@ async fn a_validator_that_no_archive_reaches_keeps_blocks_that_no_check_covers()
     let height = fixture.get_tip().await.add_blocks(2 * PRUNING_INTERVAL_BLOCKS);
     let last = fixture.cluster.wait_for_status(3, |last| last.committed_height >= height).await;
     assert!(last.history_start <= status.committed_height, "the last copy is pruned");
+    // Its peers relay its prunable range, so it does prune the intact blocks before that one.
+    fixture.wait_for_pruning_of(3..4, fixture.get_old_height()).await;
+    let last = fixture.cluster.wait_for_status(3, |_| true).await;
+    assert!(last.history_start <= status.committed_height, "the last copy is pruned");
 }
 
 #[tokio::test]
@@ -163,18 +167,52 @@ async fn running_nodes_store_the_rest_of_a_lost_window_after_all_stores_are_empt
     fixture.assert_pruning_continues().await;
 }
 
-/// A window counts as lost only once every other registered archive has denied holding it.
+/// Removes a pruned window from the stores `a` and `b`, and waits for a lower confirmation.
+async fn remove_old_window(fixture: &Fixture) {
+    let paths = ["a/segments", "b/segments"].map(|name| fixture.list_old_objects(name));
+    paths.concat().iter().for_each(|path| fs::remove_file(path).unwrap());
+    wait_until(async || fixture.get_archived_height(2).await < fixture.get_old_height()).await;
+}
+
 #[tokio::test]
-#[should_panic(expected = "the archived height stays below the lost window")]
-async fn known_issue_a_silent_archive_blocks_pruning_after_a_lost_window() {
-    // Three times the period for which the denials must last.
-    const LOSS_TIMEOUT: Duration = Duration::from_secs(30);
+async fn an_archive_that_never_ran_does_not_block_pruning_after_a_lost_window() {
     let mut fixture = Fixture::start(&["a", "b", "silent"], 2000, true).await;
     (0..2).for_each(|index| fixture.start_archive(index));
     fixture.wait_for_pruning().await;
-    let paths = ["a/segments", "b/segments"].map(|name| fixture.list_old_objects(name));
-    paths.concat().iter().for_each(|path| fs::remove_file(path).unwrap());
-    wait_until(async || fixture.get_archived_height(1).await < fixture.get_old_height()).await;
-    let recovery = tokio::time::timeout(LOSS_TIMEOUT, fixture.wait_for_copies(2)).await;
-    recovery.expect("the archived height stays below the lost window");
+    remove_old_window(&fixture).await;
+    for index in 0..2 {
+        fixture.wait_for_loss_report(index).await;
+    }
+    fixture.wait_for_copies(2).await;
+}
+
+#[tokio::test]
+async fn a_stopped_archive_only_delays_a_loss_and_repairs_it_when_it_returns() {
+    let mut fixture = Fixture::start(&["a", "b", "c"], 2000, true).await;
+    (0..3).for_each(|index| fixture.start_archive(index));
+    fixture.wait_for_copies(3).await;
+    fixture.wait_for_pruning().await;
+    fixture.stop_archive(2);
+    let removed_at = tokio::time::Instant::now();
+    remove_old_window(&fixture).await;
+    let deadline = removed_at + Duration::from_secs(119);
+    let report = async {
+        let address = fixture.get_address(0);
+        while !(fixture.client.get_archive_status(&address).await)
+            .is_ok_and(|status| status.failures.concat().contains("are lost"))
+        {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        assert!(tokio::time::Instant::now() >= deadline, "the loss is reported within 120 s");
+    };
+    let _ = tokio::time::timeout_at(deadline, report).await;
+    for index in 0..2 {
+        fixture.wait_for_loss_report(index).await;
+    }
+    fixture.wait_for_copies(2).await;
+
+    fixture.start_archive(2);
+    fixture.wait_for_archive(0, |status| !status.failures.concat().contains("are lost")).await;
+    (1..3).for_each(|index| fixture.stop_archive(index));
+    fixture.assert_found(&fixture.old_transfers[0]).await;
 }

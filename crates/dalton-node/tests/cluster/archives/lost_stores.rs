@@ -220,10 +220,8 @@ async fn a_node_whose_store_has_disappeared_is_not_ready() {
     assert!(response.starts_with("HTTP/1.1 503"), "{response}");
 }
 
-/// A confirmation permits pruning for 60 s, whatever happens to the store meanwhile.
 #[tokio::test]
-#[should_panic(expected = "a block is pruned with fewer than required_archive_count copies")]
-async fn known_issue_damage_after_the_last_check_does_not_stop_pruning() {
+async fn a_check_from_before_a_block_became_prunable_does_not_permit_its_pruning() {
     let mut fixture = Fixture::start(&["a", "b"], 2000, true).await;
     // The first snapshot after the old blocks makes them prunable.
     fixture.assert_nothing_is_pruned().await;
