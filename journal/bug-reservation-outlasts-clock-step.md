@@ -11,8 +11,8 @@ Lowering the reservation afterwards was rejected: the log does not say which of 
 
 **Cost.** After a true jump of over 5 s, such as a suspension, a validator flushes nothing until it has committed a recent block.
 
-**What remains.** A process that starts, and aligns with a quorum, while the clocks are wrong still reserves from that time.
+**A narrower case.** A process that started while the clocks were wrong still reserved from its first aligned time, because two of three are a median. That time now counts only once a quorum is reachable
+in which no clock is proven over 5 s behind it. An ordinary joint restart meets that at its alignment. If a whole quorum has the wrong time, blocks can take it too, so its slots must be reserved.
 
-**Test.** `a_forward_clock_step_that_no_block_confirms_reserves_no_distant_slot`, seen to fail before the fix.
-
-**Expected to fail**, for what remains: `known_issue_a_start_with_a_wrong_clock_reserves_distant_slots`.
+**Tests.** `a_forward_clock_step_that_no_block_confirms_reserves_no_distant_slot` was seen to fail before the fix, and `a_start_with_a_wrong_clock_reserves_no_distant_slot` was an expected failure.
+`clock_is_ahead_of_the_quorum_only_while_no_quorum_has_its_time` covers the clock's part.

@@ -27,8 +27,11 @@ pub struct SlotReservation {
     target_ms: Timestamp,
     pending: VecDeque<PendingEntry>,
     durable_ms: Timestamp,
-    /// The time at the monotonic clock's origin, by the first aligned reading or a later block.
-    confirmed_origin_ms: Option<Timestamp>,
+    /// The time at the monotonic clock's origin, by the first reading that a quorum had reached.
+    aligned_origin_ms: Option<Timestamp>,
+    /// A lower bound on that time, by the committed blocks.
+    committed_origin_ms: Timestamp,
+    pub is_clock_ahead_of_quorum: bool,
 }
 
 impl SlotReservation {
@@ -44,16 +47,22 @@ impl SlotReservation {
         }
     }
 
-    /// Returns the time from which to reserve. `committed_ms` is that of the last committed block.
+    /// Returns the time from which to reserve, or `None` until a quorum or a block has confirmed the
+    /// clock. `committed_ms` is the time of the last committed block.
     pub fn limit_clock_step(
         &mut self,
         now: CorrectedReading,
         committed_ms: Timestamp,
-    ) -> Timestamp {
+    ) -> Option<Timestamp> {
         let (now_ms, monotonic_ms) = (now.to_timestamp(), now.monotonic.0 / 1_000_000);
-        let origin_ms = self.confirmed_origin_ms.get_or_insert(now_ms.subtract_ms(monotonic_ms));
-        *origin_ms = committed_ms.subtract_ms(monotonic_ms).max(*origin_ms);
-        now_ms.min(origin_ms.add_ms(monotonic_ms + MAX_UNCONFIRMED_STEP_MS))
+        if !self.is_clock_ahead_of_quorum {
+            self.aligned_origin_ms.get_or_insert(now_ms.subtract_ms(monotonic_ms));
+        }
+        self.committed_origin_ms =
+            self.committed_origin_ms.max(committed_ms.subtract_ms(monotonic_ms));
+        let origin_ms = self.committed_origin_ms.max(self.aligned_origin_ms.unwrap_or_default());
+        let limit_ms = origin_ms.add_ms(monotonic_ms + MAX_UNCONFIRMED_STEP_MS);
+        (self.aligned_origin_ms.is_some() || now_ms <= limit_ms).then(|| now_ms.min(limit_ms))
     }
 
     /// Advances the reservation of later entries, and returns whether one must be written now.

@@ -255,6 +255,7 @@ impl Validator {
 
     fn update_clock(&mut self, now: ClockReading) {
         let update = self.clock.update(now);
+        self.replica.set_clock_ahead_of_quorum(self.clock.is_ahead_of_quorum());
         self.replica.set_time(self.clock.read(now), self.clock.is_synchronized());
         if update.has_stepped {
             self.available_since_ms = None;

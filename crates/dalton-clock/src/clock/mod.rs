@@ -53,6 +53,8 @@ const MAX_SOURCE_JUMP: Nanoseconds = 50 * MILLISECOND;
 /// After a larger gain the samples are discarded. Across a stop of the monotonic clock they would
 /// show drift between the sources, which lifts the cap.
 const MAX_SAMPLED_SOURCE_JUMP: Nanoseconds = 5 * MILLISECOND;
+/// Far above the distance between clocks that start together and have not aligned yet.
+const MAX_QUORUM_LEAD: Nanoseconds = 5000 * MILLISECOND;
 /// A source drifts by at most the elapsed time divided by this: 50 ppm.
 const DRIFT_BOUND_DIVISOR: Nanoseconds = 20_000;
 
@@ -112,6 +114,8 @@ pub struct Clock {
     has_stop_evidence: bool,
     /// The last evaluation at which a quorum had fresh links.
     last_quorum_at: MonotonicTime,
+    /// As of that evaluation.
+    is_ahead_of_quorum: bool,
     /// `suspended_ns` at the last evaluation in [`State::Tracking`].
     tracked_suspended_ns: u64,
     committed: CommittedClockState,
@@ -156,6 +160,7 @@ impl Clock {
             source_slew: SourceSlew::new(now),
             has_stop_evidence: false,
             last_quorum_at: now.monotonic,
+            is_ahead_of_quorum: false,
             tracked_suspended_ns: now.suspended_ns,
             committed: CommittedClockState {
                 time_ms: genesis_ms,
@@ -215,6 +220,11 @@ impl Clock {
         matches!(self.state, State::Holdover | State::Tracking)
     }
 
+    /// Returns whether every reachable quorum includes a clock that is proven over 5 s behind.
+    pub fn is_ahead_of_quorum(&self) -> bool {
+        self.is_ahead_of_quorum
+    }
+
     /// Returns whether the corrected clock may be at any distance from the source.
     pub fn is_cap_lifted(&self) -> bool {
         self.cap.is_lifted
@@ -260,7 +270,8 @@ impl Clock {
         let was_fresh = link.is_fresh(received_at.monotonic);
         let shows_stop = link.detect_own_stop(probe, received_at.monotonic);
         link.record_probe(probe, self.session, received_at.monotonic);
-        if self.state != State::Tracking && !was_fresh && link.is_fresh(received_at.monotonic) {
+        let is_waiting = self.state != State::Tracking || self.is_ahead_of_quorum;
+        if is_waiting && !was_fresh && link.is_fresh(received_at.monotonic) {
             self.next_evaluation = MonotonicTime(0);
         }
         self.has_stop_evidence |= shows_stop;
@@ -410,7 +421,13 @@ impl Clock {
             self.discount_refuted_jumps(&mut survey, allowed_moves, now);
             self.align_clock(&survey, allowed_moves, now)
         };
-        self.follow_attested_sources(&measurements, now) || has_stepped
+        let has_stepped = self.follow_attested_sources(&measurements, now) || has_stepped;
+        let step = self.get_own_offsets(now).corrected - own.corrected;
+        let confirming = (self.list_offsets(&measurements).into_iter())
+            .filter(|it| it.validator == self.index || step - it.bounds.upper <= MAX_QUORUM_LEAD);
+        self.is_ahead_of_quorum = context.validators.sum_stake(confirming.map(|it| it.validator))
+            < context.validators.get_quorum_stake();
+        has_stepped
     }
 
     /// Returns whether the clock stepped.

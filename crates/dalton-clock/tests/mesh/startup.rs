@@ -141,3 +141,30 @@ fn check_repair_during_downtime(
     );
     assert!(mesh.are_honest_synchronized());
 }
+
+#[test]
+fn clock_is_ahead_of_the_quorum_only_while_no_quorum_has_its_time() {
+    for (errors_ns, is_ahead) in [
+        (&[HOUR, HOUR, 0][..], true),
+        (&[HOUR, 0, 0, 0], false),
+        (&[0, -HOUR, 0, 0], false),
+        (&[300 * MILLISECOND, 0, 0], false),
+    ] {
+        let mut mesh = Mesh::new(&[1; 4], 6).start_all();
+        mesh.run_for(5 * SECOND);
+        mesh.machines[3].clock.take_if(|_| errors_ns.len() < 4);
+        for (machine, &error_ns) in mesh.machines.iter_mut().zip(errors_ns) {
+            machine.source_error_ns = error_ns;
+        }
+        // Validator 2 would otherwise align with the other two.
+        mesh.machines[2].behavior = Behavior::Shifted(if is_ahead { -HOUR } else { 0 });
+        (0..2).for_each(|index| mesh.start_process(index));
+        for _ in 0..300 {
+            mesh.run_for(10 * MILLISECOND);
+            let clock = mesh.get_clock(0);
+            let is_expected = clock.is_ahead_of_quorum() == is_ahead;
+            assert!(!clock.is_synchronized() || is_expected, "errors_ns={errors_ns:?}");
+        }
+        assert!(mesh.get_clock(0).is_synchronized());
+    }
+}

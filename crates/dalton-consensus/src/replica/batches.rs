@@ -51,6 +51,12 @@ impl<A: Application> Replica<A> {
         self.batches.find_flush_deadline(&self.env, &self.chain)
     }
 
+    /// Sets whether no quorum's clocks are near this one, so that no block can take its time. Call
+    /// this before [`Self::set_time`].
+    pub fn set_clock_ahead_of_quorum(&mut self, is_ahead: bool) {
+        self.env.outbox.slot_reservation.is_clock_ahead_of_quorum = is_ahead;
+    }
+
     /// Keeps the slots of the next batches reserved in the log.
     pub(super) fn reserve_slots(&mut self) {
         if !self.env.can_close() {
@@ -59,7 +65,7 @@ impl<A: Application> Replica<A> {
         let reservation = &mut self.env.outbox.slot_reservation;
         let now_ms =
             reservation.limit_clock_step(self.env.now, self.chain.tree.committed_header.time_ms);
-        if reservation.update_target(now_ms) {
+        if now_ms.is_some_and(|now_ms| reservation.update_target(now_ms)) {
             self.persist_voting_state();
         }
     }
