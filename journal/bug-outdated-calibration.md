@@ -14,8 +14,9 @@
 
 - The calibration records source minus uptime. If that has changed by over 20 ms, the source has stepped or the machine has rebooted, and the correction is dropped.
   A boot id is not needed, because a reboot changes that difference by the previous uptime.
+  Dropping it entirely was wrong: after a leap second, with one validator down, a rebooted one could not leave its source and was 974 ms off. A lifted cap therefore still reaches to the stored correction, if the median is there.
 - A validator whose own dispute ends before its alignment forgets the peers' disputes. Only a synchronized peer can state one again.
 
 **Cost.** The calibration has format version 3. Earlier versions load as before. After a reboot a clock starts from its source, as at a first start.
 
-**Test.** `outdated_calibration_of_a_large_stake_shifts_no_clock`, seen to fail without either part.
+**Test.** `outdated_calibration_of_a_large_stake_shifts_no_clock`, seen to fail without either part. `reboot_of_one_stepped_validator_keeps_the_time_while_a_validator_is_down` covers the reboot.

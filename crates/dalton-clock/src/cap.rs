@@ -42,6 +42,16 @@ pub(crate) fn proves_disagreement(source_bounds: Interval) -> bool {
     source_bounds.get_proven_offset().abs() > 2 * MAX_SOURCE_ERROR
 }
 
+/// Returns whether `predicate` holds for more than `f` stake of `sources`.
+pub(crate) fn has_recorded_witness(
+    validators: &ValidatorSet,
+    sources: &[SourceRecord],
+    predicate: fn(&SourceRecord) -> bool,
+) -> bool {
+    let peers = validators.iter_indexes().filter(|peer| predicate(&sources[peer.to_usize()]));
+    validators.sum_stake(peers) >= validators.get_witness_stake()
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Cap {
     /// The offsets by which more than `f` stake of sources is proven to be behind and ahead.
@@ -68,11 +78,6 @@ impl Cap {
         drift_bound: Nanoseconds,
     ) -> Self {
         let witness_stake = validators.get_witness_stake();
-        let has_recorded_witness = |predicate: fn(&SourceRecord) -> bool| {
-            let peers =
-                validators.iter_indexes().filter(|peer| predicate(&sources[peer.to_usize()]));
-            validators.sum_stake(peers) >= witness_stake
-        };
         let has_current_witness = |predicate: &dyn Fn(&Measurement, &SourceRecord) -> bool| {
             let peers = (measurements.iter())
                 .filter(|(peer, measurement)| predicate(measurement, &sources[peer.to_usize()]));
@@ -80,13 +85,14 @@ impl Cap {
         };
         let dispute = if has_current_witness(&|peer, _| proves_disagreement(peer.source_bounds)) {
             Dispute::ByHardIntervals
-        } else if has_recorded_witness(|source| source.is_disagreeing) {
+        } else if has_recorded_witness(validators, sources, |source| source.is_disagreeing) {
             Dispute::ByCalibratedIntervals
         } else {
             Dispute::None
         };
-        let has_disagreement =
-            has_recorded_witness(|source| source.is_disagreeing || source.is_disputed);
+        let has_disagreement = has_recorded_witness(validators, sources, |source| {
+            source.is_disagreeing || source.is_disputed
+        });
         let has_hard_disagreement = has_current_witness(&|peer, _| {
             proves_disagreement(peer.source_bounds) || peer.dispute == Dispute::ByHardIntervals
         });

@@ -35,7 +35,7 @@ impl Interval {
     }
 
     pub fn shift_by(self, offset: Nanoseconds) -> Self {
-        Self { lower: self.lower + offset, upper: self.upper + offset }
+        Self { lower: self.lower.saturating_add(offset), upper: self.upper.saturating_add(offset) }
     }
 
     pub fn widen_by(self, margin: Nanoseconds) -> Self {

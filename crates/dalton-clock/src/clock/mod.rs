@@ -17,7 +17,7 @@ use dalton_types::{
 
 use self::persistence::MIN_CALIBRATION_INTERVAL;
 use crate::calibration::{Calibration, CalibrationState, SourceCheckpoint};
-use crate::cap::{BASE_CAP, Cap, is_disciplined};
+use crate::cap::{BASE_CAP, Cap, has_recorded_witness, is_disciplined};
 use crate::correction::{Correction, SLEW_DURATION};
 use crate::interval::{Interval, MILLISECOND, Nanoseconds, saturate_to_i64};
 use crate::link::{ClockOffsets, Link, Measurement, has_delayed_echo};
@@ -104,6 +104,9 @@ pub struct Clock {
     state: State,
     session: u64,
     correction: Correction,
+    /// A stored correction that a step or a reboot has put in doubt. It is no estimate of the time,
+    /// but a lifted cap lets the first alignment return to it.
+    unverified_correction: Nanoseconds,
     /// One element per validator. This validator's own is never fresh.
     links: Vec<Link>,
     sources: Vec<SourceRecord>,
@@ -154,6 +157,7 @@ impl Clock {
             // The source time distinguishes this process from its predecessors.
             session: now.source.0.cast_unsigned(),
             correction: Correction::from_offset(get_source_offset(now)),
+            unverified_correction: 0,
             links: vec![Link::default(); validator_count],
             sources: vec![SourceRecord::default(); validator_count],
             cap: Cap::default(),
@@ -405,8 +409,12 @@ impl Clock {
             Survey { validators: &context.validators, offsets: self.list_offsets(&measurements) };
         self.update_cap(&measurements, survey.has_quorum(), now);
         let own = self.get_own_offsets(now);
-        let allowed_moves =
-            self.cap.get_allowed_moves(own.source - own.corrected, self.state == State::Starting);
+        let is_starting = self.state == State::Starting;
+        let shift = if is_starting { self.unverified_correction } else { 0 };
+        let allowed_moves = self
+            .cap
+            .get_allowed_moves(own.source - own.corrected - shift, is_starting)
+            .shift_by(shift);
 
         if !survey.has_quorum() {
             self.max_alignment_deadline = None;
@@ -486,8 +494,13 @@ impl Clock {
         has_quorum: bool,
         now: ClockReading,
     ) {
+        let was_disputed = self.is_source_disputed();
         for (peer, measurement) in measurements {
             self.sources[peer.to_usize()].record_measurement(measurement, now.source);
+        }
+        if self.state != State::Tracking && was_disputed && !self.is_source_disputed() {
+            // A source was repaired during the outage. The peers' disputes may predate that.
+            self.sources.iter_mut().for_each(|source| source.is_disputed = false);
         }
         if has_quorum && is_disciplined(now) {
             // The discipline may have ended a disagreement that an unreachable peer cannot retract.
@@ -497,15 +510,6 @@ impl Clock {
             }
         }
         let validators = &self.context.validators;
-        let disagreeing =
-            validators.iter_indexes().filter(|peer| self.sources[peer.to_usize()].is_disagreeing);
-        if self.state != State::Tracking
-            && self.cap.dispute != Dispute::None
-            && validators.sum_stake(disagreeing) < validators.get_witness_stake()
-        {
-            // A source was repaired during the outage. The peers' disputes may predate that.
-            self.sources.iter_mut().for_each(|source| source.is_disputed = false);
-        }
         let drift_duration_ms =
             self.read(now).to_timestamp().get_ms_since(self.committed.drift_start_ms);
         let drift_bound = Nanoseconds::from(drift_duration_ms) * MILLISECOND / DRIFT_BOUND_DIVISOR;
@@ -520,6 +524,10 @@ impl Clock {
             tracing::warn!("more than a third of the stake disagrees with the source clock");
         }
         self.cap = cap;
+    }
+
+    fn is_source_disputed(&self) -> bool {
+        has_recorded_witness(&self.context.validators, &self.sources, |it| it.is_disagreeing)
     }
 
     /// Returns the sum of the peer and anchor terms.

@@ -18,7 +18,7 @@ const MIN_CALIBRATION_CHANGE: Nanoseconds = 5 * MILLISECOND;
 const DISAGREEMENT_REFRESH_NS: u64 = 60_000_000_000;
 
 impl Clock {
-    /// The correction and the disagreements are relative to the source, so they are dropped if it
+    /// The correction and the disagreements are relative to the source, so they do not apply if it
     /// has stepped or the machine has rebooted: the source may have been repaired.
     pub(super) fn restore_calibration(&mut self, calibration: Calibration, now: ClockReading) {
         let checkpoint = calibration.get_checkpoint().cloned();
@@ -38,6 +38,7 @@ impl Clock {
                     source_change_ns = change,
                     "ignoring the stored clock correction after a reboot or a source clock step"
                 );
+                self.unverified_correction = state.correction_ns.into();
                 return;
             }
             let age_ns = now.uptime_ns.saturating_sub(checkpoint.uptime_ns);

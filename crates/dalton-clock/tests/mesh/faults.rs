@@ -409,3 +409,23 @@ fn validator_keeps_signing_accurate_time_while_a_time_daemon_slews_its_source() 
         }
     }
 }
+
+#[test]
+fn reboot_of_one_stepped_validator_keeps_the_time_while_a_validator_is_down() {
+    for stated_error_ns in STATED_ERRORS_NS {
+        for step_ns in [-SECOND, SECOND] {
+            for is_down_together in [false, true] {
+                let mut mesh = start_mesh_with_leap_second(4, step_ns, stated_error_ns);
+                mesh.run_for(4 * SECOND);
+                mesh.machines[0].clock = None;
+                mesh.machines[2].clock.take_if(|_| is_down_together);
+                mesh.run_for(3 * SECOND);
+                mesh.machines[2].reset_uptime(mesh.now_ns);
+                mesh.start_process(2);
+                let error_ms = mesh.run_for(5 * SECOND).error_ms;
+                assert!(error_ms <= 50.0, "error_ms={error_ms} step_ns={step_ns}");
+                assert!(mesh.are_honest_synchronized());
+            }
+        }
+    }
+}
