@@ -11,6 +11,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use dalton_client::tls::ClientTls;
 use dalton_client::{Client, ClientConfig, files};
+use dalton_storage::{StorageConfig, check_directory};
 use dalton_types::{ChainContext, MAX_SOURCE_ERROR, Signer, ValidatorIndex};
 use rustix::fs::OFlags;
 use serde::Serialize;
@@ -18,6 +19,7 @@ use tokio::task::JoinSet;
 
 use crate::clock_error_bound::read_error_bound;
 use crate::membership::{Membership, list_endpoints};
+use crate::node::load_tls;
 use crate::{NodeConfig, NodeError};
 
 /// The recovery and safe-lead figures assume round trips up to this.
@@ -53,7 +55,7 @@ impl Severity {
     }
 }
 
-/// Fails only if the genesis file, the key or the peer list would keep the node from starting.
+/// Fails only if the genesis file, a key or the peer list would keep the node from starting.
 /// `tls` is for the other validators' client ports.
 pub async fn diagnose_node(
     config: &NodeConfig,
@@ -63,13 +65,14 @@ pub async fn diagnose_node(
     let public_key = files::load_private_key(&config.key_file)?.get_public_key();
     let membership = Membership::load_latest(config, context.clone(), public_key)?;
     let identity = format!("validator {} of chain {}", membership.index, context.chain_id);
+    load_tls(config)?;
+    let storage = StorageConfig::new(&config.data_directory, context.clone(), membership.index);
     let mut findings = vec![
-        match dalton_storage::read_validator_index(&config.data_directory) {
-            Some(index) if index != membership.index => Severity::Error.create_finding(
-                "identity",
-                format!("{identity}, but the data directory is of validator {index}"),
-            ),
-            _ => Severity::Ok.create_finding("identity", identity),
+        match check_directory(&storage) {
+            Err(error) => {
+                Severity::Error.create_finding("identity", format!("{identity}, but {error}"))
+            }
+            Ok(()) => Severity::Ok.create_finding("identity", identity),
         },
         check_listener("peer_listen_address", config.peer_listen_address, UdpSocket::bind),
         check_listener("client_listen_address", config.client_listen_address, TcpListener::bind),

@@ -384,17 +384,18 @@ impl Credentials {
         let signer = Arc::new(private_key.clone());
         let incarnation = Nonce(rand::random());
         let identity = Identity { context, index: membership.index, signer, incarnation };
-        let tls = config
-            .tls
-            .as_ref()
-            .map(|tls| load_acceptor(&tls.certificate_file, &tls.private_key_file));
-        Ok(Self { genesis, private_key, identity, membership, tls: tls.transpose()? })
+        Ok(Self { genesis, private_key, identity, membership, tls: load_tls(config)? })
     }
 
     pub(crate) fn create_storage_config(&self, config: &NodeConfig) -> StorageConfig {
         let context = self.identity.context.clone();
         StorageConfig::new(&config.data_directory, context, self.identity.index)
     }
+}
+
+pub(crate) fn load_tls(config: &NodeConfig) -> Result<Option<TlsAcceptor>, NodeError> {
+    let tls = config.tls.as_ref();
+    Ok(tls.map(|tls| load_acceptor(&tls.certificate_file, &tls.private_key_file)).transpose()?)
 }
 
 fn create_storage_handler(

@@ -89,13 +89,7 @@ impl Directory {
         let lock = lock_directory(root)?;
         let directory = Self { config: config.clone(), salt: Salt(rand::random()), lock };
         let marker_path = root.join(CREATION_MARKER_FILE);
-        let was_interrupted = is_creation_interrupted(root)?;
-        for entry in fs::read_dir(root).add_context("list", root)? {
-            // The root of a new file system holds this.
-            if entry.add_context("list", root)?.file_name() != "lost+found" && !was_interrupted {
-                return Err(StorageError::NotEmpty(root.clone()));
-            }
-        }
+        check_empty(root)?;
         File::create(&marker_path).add_context("create", &marker_path)?;
         sync_path(root)?;
         for name in [DATA_DIRECTORY, WAL_DIRECTORY, SNAPSHOT_DIRECTORY] {
@@ -134,35 +128,7 @@ impl Directory {
 
     pub fn open(config: &StorageConfig) -> Result<Self> {
         let path = config.directory.clone();
-        if is_creation_interrupted(&path)? {
-            return Err(StorageError::NotInitialized(path));
-        }
-        let copies = [
-            read_manifest(&path.join(MANIFEST_FILE))?,
-            read_manifest(&path.join(MANIFEST_COPY_FILE))?,
-        ];
-        let needs_repair = copies.iter().any(Result::is_err);
-        let needs_upgrade = copies.iter().flatten().any(|copy| copy.version < FORMAT_VERSION);
-        let manifest = match copies {
-            // The versions differ after an interrupted upgrade.
-            [Ok(first), Ok(second)] if first != (Manifest { version: first.version, ..second }) => {
-                let detail = format!("it differs from {MANIFEST_COPY_FILE}");
-                return Err(StorageError::from_corruption(&path.join(MANIFEST_FILE), 0, detail));
-            }
-            [Err(StorageError::MissingFile(_)), Err(StorageError::MissingFile(_))] => {
-                return Err(StorageError::NotInitialized(path));
-            }
-            [Ok(manifest), _] | [_, Ok(manifest)] => manifest,
-            [Err(error), _] => return Err(error),
-        };
-        let (found, expected) = (manifest.chain_id, config.context.chain_id);
-        if found != expected {
-            return Err(StorageError::WrongChain { path, found, expected });
-        }
-        let (found, expected) = (manifest.validator, config.validator);
-        if found != expected {
-            return Err(StorageError::WrongValidator { path, found, expected });
-        }
+        let CheckedManifest { manifest, needs_repair, needs_upgrade } = check_manifests(config)?;
         let lock = lock_directory(&path)?;
         let directory = Self { config: config.clone(), salt: manifest.salt, lock };
         for name in [DATA_DIRECTORY, SNAPSHOT_DIRECTORY] {
@@ -222,6 +188,66 @@ impl Directory {
 
     pub fn get_free_bytes(&self) -> Result<u64> {
         read_free_bytes(&self.config.directory)
+    }
+}
+
+struct CheckedManifest {
+    manifest: Manifest,
+    needs_repair: bool,
+    needs_upgrade: bool,
+}
+
+fn check_manifests(config: &StorageConfig) -> Result<CheckedManifest> {
+    let path = config.directory.clone();
+    if is_creation_interrupted(&path)? {
+        return Err(StorageError::NotInitialized(path));
+    }
+    let copies =
+        [read_manifest(&path.join(MANIFEST_FILE))?, read_manifest(&path.join(MANIFEST_COPY_FILE))?];
+    let needs_repair = copies.iter().any(Result::is_err);
+    let needs_upgrade = copies.iter().flatten().any(|copy| copy.version < FORMAT_VERSION);
+    let manifest = match copies {
+        // The versions differ after an interrupted upgrade.
+        [Ok(first), Ok(second)] if first != (Manifest { version: first.version, ..second }) => {
+            let detail = format!("it differs from {MANIFEST_COPY_FILE}");
+            return Err(StorageError::from_corruption(&path.join(MANIFEST_FILE), 0, detail));
+        }
+        [Err(StorageError::MissingFile(_)), Err(StorageError::MissingFile(_))] => {
+            return Err(StorageError::NotInitialized(path));
+        }
+        [Ok(manifest), _] | [_, Ok(manifest)] => manifest,
+        [Err(error), _] => return Err(error),
+    };
+    let (found, expected) = (manifest.chain_id, config.context.chain_id);
+    if found != expected {
+        return Err(StorageError::WrongChain { path, found, expected });
+    }
+    let (found, expected) = (manifest.validator, config.validator);
+    if found != expected {
+        return Err(StorageError::WrongValidator { path, found, expected });
+    }
+    Ok(CheckedManifest { manifest, needs_repair, needs_upgrade })
+}
+
+/// Accepts the files of an interrupted creation.
+fn check_empty(root: &Path) -> Result<()> {
+    let was_interrupted = is_creation_interrupted(root)?;
+    for entry in fs::read_dir(root).add_context("list", root)? {
+        // The root of a new file system holds this.
+        if entry.add_context("list", root)?.file_name() != "lost+found" && !was_interrupted {
+            return Err(StorageError::NotEmpty(root.to_owned()));
+        }
+    }
+    Ok(())
+}
+
+/// Fails if the data directory can neither be opened nor created. It takes no lock and writes nothing.
+pub fn check_directory(config: &StorageConfig) -> Result<()> {
+    match check_manifests(config) {
+        Err(StorageError::NotInitialized(root)) => {
+            read_file_size(&root)?.map_or(Ok(()), |_| check_empty(&root))
+        }
+        result => result.map(drop),
     }
 }
 

@@ -26,7 +26,9 @@ mod writer;
 
 pub use calibration::CalibrationStore;
 pub use configurations::read_configuration_proofs;
-pub use directory::{FORMAT_VERSION, StorageConfig, read_free_bytes, read_validator_index};
+pub use directory::{
+    FORMAT_VERSION, StorageConfig, check_directory, read_free_bytes, read_validator_index,
+};
 pub use error::StorageError;
 pub use pruning::BlockPruner;
 pub use reader::{BlockReader, TransactionLookup, TransactionSearch};

@@ -212,6 +212,27 @@ async fn the_doctor_refuses_a_retired_key_on_an_empty_disk() {
 }
 
 #[tokio::test]
+async fn the_doctor_refuses_files_that_the_start_refuses() {
+    let (mut cluster, other_chain) = (Cluster::start(1).await, Cluster::start(2).await);
+    cluster.stop_node(0);
+    let config = cluster.configs[0].clone();
+    assert_eq!(run_check(&config, "identity").await.severity, Severity::Ok);
+    let data_directory = other_chain.configs[0].data_directory.clone();
+    let foreign = NodeConfig { data_directory, ..config.clone() };
+    assert_eq!(run_check(&foreign, "identity").await.severity, Severity::Error);
+
+    let tls = toml::from_str("certificate_file = 'absent'\nprivate_key_file = 'absent'").unwrap();
+    assert!(diagnose_node(&NodeConfig { tls: Some(tls), ..config.clone() }, None).await.is_err());
+
+    for name in ["manifest", "data/manifest"] {
+        std::fs::remove_file(config.data_directory.join(name)).unwrap();
+    }
+    assert_eq!(run_check(&config, "identity").await.severity, Severity::Error);
+    std::fs::remove_dir_all(&config.data_directory).unwrap();
+    assert_eq!(run_check(&config, "identity").await.severity, Severity::Ok);
+}
+
+#[tokio::test]
 async fn the_doctor_finds_wrong_addresses_a_skewed_clock_and_a_full_disk() {
     let mut cluster = create_cluster();
     // The system clock is an hour behind the cluster.
