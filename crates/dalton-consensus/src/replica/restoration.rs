@@ -49,16 +49,14 @@ impl<A: Application> Replica<A> {
         self.chain.history_start = height;
     }
 
-    /// Returns the lowest height from which a peer has claimed to serve blocks. One that has never
-    /// been heard counts as 0.
+    /// Returns the lowest height from which a reachable peer claims to serve blocks, once a quorum
+    /// is reachable.
     pub fn find_peer_history_start(&self) -> Option<Height> {
-        let identity = &self.env.identity;
-        let peers = identity
-            .context
-            .validators
-            .iter_entries()
-            .filter(|(index, _)| *index != identity.index);
-        peers.map(|(index, _)| self.env.peers.get_status(index).history_start).min()
+        let peers = &self.env.peers;
+        let starts =
+            peers.rank_sources().into_iter().map(|peer| peers.get_status(peer).history_start);
+        let quorum_stake = self.env.identity.context.validators.get_quorum_stake();
+        starts.min().filter(|_| peers.get_reachable_stake() >= quorum_stake)
     }
 
     /// Returns a height that an honest peer has committed.

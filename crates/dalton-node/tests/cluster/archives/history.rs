@@ -83,6 +83,15 @@ async fn a_validator_without_a_disk_starts_from_peers_or_from_an_archived_snapsh
     }
     fixture.cluster.stop_node(0);
     fixture.cluster.commit_transfers(1).await;
+
+    // This process never hears from validator 0.
+    fixture.cluster.stop_node(1);
+    fixture.cluster.start_node(1, None);
+    wait_until(async || {
+        let result = fixture.client.get_replication_status(dalton_types::ValidatorIndex(1)).await;
+        result.is_ok_and(|replication| !replication.lacks_history)
+    })
+    .await;
 }
 
 #[tokio::test]
