@@ -226,7 +226,16 @@ impl Client {
         let link = link.ok_or(LookupError::NoEndpoint(validator))?;
         let endpoint = self.0.validators.find_endpoint(link);
         let address = endpoint.map_err(|_| LookupError::NoEndpoint(validator))?.address;
-        let detail = match timeout(self.0.lookup_timeout, link.send_query(query)).await {
+        let send_query = async {
+            loop {
+                let move_count = link.get_move_count();
+                let reply = link.send_query(query).await;
+                if reply.is_some() || link.get_move_count() == move_count {
+                    return reply;
+                }
+            }
+        };
+        let detail = match timeout(self.0.lookup_timeout, send_query).await {
             Ok(Some(Reply::Failed(error))) => error.to_string(),
             Ok(Some(reply)) => match unwrap_reply(reply) {
                 Some(status) => return Ok(status),

@@ -35,6 +35,8 @@ pub(crate) enum ConnectionError {
     Io(#[from] std::io::Error),
     #[error("it has left the validator set")]
     Removed,
+    #[error("its address on the ledger has changed")]
+    Moved,
     #[error("the connection is idle")]
     Idle,
     #[error("no response within {0:.1?}")]

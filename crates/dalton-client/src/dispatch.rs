@@ -8,6 +8,7 @@ use dalton_types::{CERTIFICATE_VERSION, TransactionCertificate, ValidatorIndex, 
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::Endpoint;
 use crate::connection::{
     Connection, ConnectionError, Reader, Writer, read_hello, read_until_silence, write_frames,
 };
@@ -50,6 +51,7 @@ async fn run_link(tracker: Arc<Tracker>, validator: ValidatorIndex) {
         let endpoint = tracker.validators.find_endpoint(link);
         let Err(error) = run_connection(&tracker, link, &mut cause).await;
         tracing::debug!(%validator, %error, "connection ended");
+        let has_moved = matches!(error, ConnectionError::Moved);
         match error {
             ConnectionError::Idle => cause = DisconnectCause::Idle,
             ConnectionError::Invalid(_) => tracker.validators.demote_validator(validator, error),
@@ -57,7 +59,7 @@ async fn run_link(tracker: Arc<Tracker>, validator: ValidatorIndex) {
         }
         // Under the tracker's lock, so that no submission is queued between the two steps.
         tracker.update_submitter(|submitter, now| {
-            link.handle_disconnect();
+            link.handle_disconnect(has_moved);
             submitter.handle_disconnect(now, validator, cause);
         });
         if started_at.elapsed() > MAX_RECONNECT_DELAY {
@@ -65,6 +67,9 @@ async fn run_link(tracker: Arc<Tracker>, validator: ValidatorIndex) {
         }
         if cause == DisconnectCause::Idle {
             link.demand.notified().await;
+            continue;
+        }
+        if has_moved {
             continue;
         }
         if let Ok(endpoint) = endpoint {
@@ -89,10 +94,11 @@ async fn run_connection(
 ) -> Result<Infallible, ConnectionError> {
     let hello = Hello::new(tracker.validators.genesis_context.chain_id, link.validator);
     let (endpoint, started_at) = (tracker.validators.find_endpoint(link)?, Instant::now());
-    let mut connection = Connection::send_hello(&hello, &endpoint.address, &link.transport).await?;
+    let connect = Connection::send_hello(&hello, &endpoint.address, &link.transport);
+    let mut connection = run_unless_moved(tracker, &endpoint, connect).await?;
     *cause = DisconnectCause::Failed;
     let read_frames = async {
-        read_hello(&mut connection.reader, &hello).await?;
+        run_unless_moved(tracker, &endpoint, read_hello(&mut connection.reader, &hello)).await?;
         let round_trip_count = if link.transport.tls.is_some() { 3 } else { 2 };
         record_frame(tracker, link, Some(started_at.elapsed() / round_trip_count));
         link.clear_failure();
@@ -104,6 +110,24 @@ async fn run_connection(
         result = read_frames => result,
         result = write_requests(link, &mut connection.writer) => result,
     }
+}
+
+/// Abandons `step` once a configuration gives the validator another address than `endpoint`.
+async fn run_unless_moved<T>(
+    tracker: &Tracker,
+    endpoint: &Endpoint,
+    step: impl Future<Output = Result<T, ConnectionError>>,
+) -> Result<T, ConnectionError> {
+    let (validators, mut step) = (&tracker.validators, std::pin::pin!(step));
+    let link = validators.get_link(endpoint.validator);
+    let mut changes = validators.configurations.subscribe_to_changes();
+    while validators.find_endpoint(link)? == *endpoint {
+        tokio::select! {
+            result = &mut step => return result,
+            _ = changes.changed() => {}
+        }
+    }
+    Err(ConnectionError::Moved)
 }
 
 fn record_frame(tracker: &Tracker, link: &Link, round_trip: Option<Duration>) {

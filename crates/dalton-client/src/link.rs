@@ -49,6 +49,8 @@ struct LinkState {
     queries: HashMap<RequestId, oneshot::Sender<Reply>>,
     /// The submissions and queries so far, without probes.
     request_count: u64,
+    /// The connection attempts so far that a new address has ended.
+    move_count: u64,
     probe: Option<Probe>,
     last_failure: Option<String>,
     /// When an incomplete frame was last seen to grow.
@@ -98,6 +100,10 @@ impl Link {
 
     pub fn set_outdated_address(&self, address: Option<String>) {
         lock_mutex(&self.state).outdated_address = address;
+    }
+
+    pub fn get_move_count(&self) -> u64 {
+        lock_mutex(&self.state).move_count
     }
 
     pub fn record_frame_growth(&self) {
@@ -177,8 +183,9 @@ impl Link {
     }
 
     /// Drops the queued frames and fails the pending queries.
-    pub fn handle_disconnect(&self) {
+    pub fn handle_disconnect(&self, has_moved: bool) {
         let mut state = lock_mutex(&self.state);
+        state.move_count += u64::from(has_moved);
         (state.queued_frames, state.probe) = (Vec::new(), None);
         state.frame_grew_at = None;
         state.queries.clear();

@@ -43,6 +43,27 @@ async fn stream_rejects_a_certified_block_that_does_not_extend_the_chain() {
     assert_blocks(&cluster, &mut stream, 1..=2).await;
 }
 
+/// The old address accepts connections and never answers.
+#[tokio::test]
+async fn a_query_follows_a_moved_validator_while_its_old_address_is_silent() {
+    let mut cluster = Cluster::start(&[1; 4]).await;
+    let old_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = &mut cluster.config.endpoints[3];
+    let (validator, old_address) = (endpoint.validator, old_listener.local_addr().unwrap());
+    let address = std::mem::replace(&mut endpoint.address, old_address.to_string());
+    let mut configuration =
+        Configuration { number: 1, ..cluster.ledger.chain.context.get_configuration() };
+    configuration.validators[3].as_mut().unwrap().addresses =
+        Some(ValidatorAddresses { peer: address.clone(), client: address });
+    cluster.ledger.commit_empty_blocks(1);
+    cluster.ledger.publish_configuration(configuration);
+    // By default a client connects to every endpoint at its first lookup.
+    cluster.config.round_trips.clear();
+    let client = cluster.create_client();
+    await_with_timeout(async { while client.get_current_configurations().await.is_err() {} }).await;
+    client.get_status(validator).await.unwrap();
+}
+
 /// The endpoint has the validator's new address, and the ledger still has its old one.
 #[tokio::test]
 async fn a_stream_uses_the_endpoint_of_a_moved_validator() {
