@@ -13,4 +13,4 @@ reaches a quorum of the new set. Repeating every failed query was rejected, beca
 
 **Cost.** An operator whose endpoints lack a quorum must complete them, or pass `--force`.
 
-**Tests.** `a_query_follows_a_moved_validator_while_its_old_address_is_silent` and `stake_changes_only_if_the_new_quorum_is_reachable`.
+**Tests.** `a_query_follows_a_moved_validator_while_its_old_address_is_silent` and `a_stake_change_without_a_reachable_quorum_needs_force`.

@@ -21,10 +21,12 @@ struct HistoryCopies {
     now_ms: Timestamp,
 }
 
+/// Passes to `handle_risk` each refusal that a machine which is lost for good can make permanent.
 pub async fn check_update(
     session: &mut Session,
     context: &ChainContext,
     update: &ConfigurationUpdate,
+    handle_risk: impl Fn(anyhow::Error) -> Result<()>,
 ) -> Result<()> {
     let changes_validators = |change| matches!(change, &SetStake { .. } | &AddValidator { .. });
     let has_removal = update
@@ -42,7 +44,12 @@ pub async fn check_update(
     let has_log = |(&index, replication): (_, &Option<ReplicationStatus>)| {
         (!replication.as_ref()?.status.is_rejoining).then_some(index)
     };
-    check_quorum(context, update, statuses.iter().filter_map(has_log).collect())?;
+    let voters: ValidatorMask = statuses.iter().filter_map(has_log).collect();
+    match check_quorum(context, update, voters) {
+        // The chain commits without a quorum of `voters`, so the command cannot see all that vote.
+        Err(error) if !has_quorum(&context.validators, voters) => handle_risk(error)?,
+        result => result?,
+    }
     if !has_removal {
         return Ok(());
     }
@@ -60,7 +67,7 @@ pub async fn check_update(
         archives: session.run_lookup(client.list_archives()).await?,
         now_ms: session.get_cluster_time().await?,
     };
-    copies.check_update(context, update)?;
+    copies.check_update(context, update).or_else(handle_risk)?;
     // The first page has the latest cutoffs.
     let auctions = session.run_lookup(client.list_sealed_auctions(None)).await?.items;
     if auctions.iter().any(|auction| auction.opening_key.is_none() && !auction.is_finished()) {
@@ -77,6 +84,10 @@ pub async fn check_update(
     Ok(())
 }
 
+fn has_quorum(validators: &ValidatorSet, voters: ValidatorMask) -> bool {
+    validators.sum_stake(voters.iter_indexes()) >= validators.get_quorum_stake()
+}
+
 /// A validator without its log rejoins only through a quorum of the others. So a quorum that needs
 /// one never forms, and no later update can undo that.
 fn check_quorum(
@@ -84,17 +95,16 @@ fn check_quorum(
     update: &ConfigurationUpdate,
     voters: ValidatorMask,
 ) -> Result<()> {
-    let has_quorum = |validators: &ValidatorSet| {
-        validators.sum_stake(voters.iter_indexes()) >= validators.get_quorum_stake()
-    };
     let next = context.apply_update(update)?.validators;
     let absent =
         next.iter_entries().filter(|(index, entry)| entry.stake.0 > 0 && !voters.contains(*index));
-    // The endpoints need not include a quorum. They then show nothing about the next one.
+    let keeps_stakes = next
+        .iter_indexes()
+        .all(|index| next.get_stake(index) == context.validators.get_stake(index));
     ensure!(
-        has_quorum(&next) || !has_quorum(&context.validators),
+        keeps_stakes || has_quorum(&next, voters),
         "nothing was submitted: after the update a quorum would need some of validators {:?}, which \
-         are unreachable or rejoining",
+         are unreachable, rejoining or not in the endpoints",
         absent.map(|(index, _)| index.0).collect::<Vec<_>>()
     );
     Ok(())

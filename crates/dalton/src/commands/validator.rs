@@ -55,6 +55,9 @@ pub enum Command {
         /// The approval files
         #[arg(required = true)]
         approvals: Vec<PathBuf>,
+        /// Submit even if no quorum is reachable, or a removed node may hold the last copies of blocks
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         submission: SubmissionArguments,
     },
@@ -139,11 +142,15 @@ impl Command {
                 report.add_field("Approval", path.display(), "approval_file", format_path(&path));
                 Ok(report)
             }
-            Self::Submit { proposal, approvals, submission } => {
+            Self::Submit { proposal, approvals, force, submission } => {
                 let (context, update) = load_proposal(&proposal, &submission.connection.genesis)?;
                 let approvals = load_approvals(&approvals, &context, &update)?;
                 let mut session = submission.open_session(output)?;
-                check_update(&mut session, &context, &update).await?;
+                let handle_risk = |error| match force {
+                    true => Ok(()),
+                    false => Err(anyhow::anyhow!("{error}. To accept that risk, add --force")),
+                };
+                check_update(&mut session, &context, &update, handle_risk).await?;
                 session.submit_operation(Operation::UpdateConfiguration { update, approvals }).await
             }
         }

@@ -33,6 +33,19 @@ fn an_update_whose_quorum_needs_an_absent_validator_is_not_submitted() {
 }
 
 #[test]
+fn a_stake_change_without_a_reachable_quorum_needs_force() {
+    let workspace = Workspace::new();
+    let testnet = workspace.start_testnet(4);
+    let endpoints = testnet.get_layout().get_endpoints();
+    dalton_client::files::save_endpoints(&workspace.get_path("two.json"), &endpoints[..2]).unwrap();
+    workspace.run_json(0, "validator propose -o change --set-stake 3 0");
+    let submit = approve_proposal(&workspace, "change");
+    let submit = format!("{submit} --key operator.key --endpoints two.json");
+    workspace.assert_error(1, &submit, "add --force");
+    assert_eq!(workspace.run_json(0, &format!("{submit} --force"))["result"], "applied");
+}
+
+#[test]
 fn a_testnet_resumes_after_a_removal() {
     let workspace = Workspace::new();
     workspace.run_json(0, "testnet start");
