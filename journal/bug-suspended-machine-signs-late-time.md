@@ -19,5 +19,6 @@ it must sign. A check before each signature does not help, because the pause can
 In that interval the validator's source is itself over 20 ms off. A validator with over half of the stake can still move the others to its late time, as with any error of its source.
 
 **Test.** `first_probes_after_a_pause_that_stops_both_clocks_end_the_signing`, seen to fail without either part.
+`framing-by-certificate.toml` needs an honest vote that is dated too early, and no longer got one. It now also lengthens the stopped validator's round trips, which hides the stop.
 
 **Expected to fail**, for what remains: `known_issue_pause_that_stops_both_clocks_allows_late_timestamps`.
