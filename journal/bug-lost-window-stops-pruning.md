@@ -29,7 +29,8 @@ loss, until [fragments](bug-refill-omits-intact-blocks.md) were added. There is 
 `the_status_names_archives_with_the_same_store_id`. All failed before the fix.
 
 **A second case.** At first every other archive had to deny the block, so one that never answered stopped pruning for good. Safety never
-depended on that: no range includes a lost block, and the node keeps asking for it. Such an archive now delays a loss by 120 s, which covers a
-restart, and not at all if it has never confirmed. The cost is that a new store passes blocks that only an archive holds which has been down for longer. It reports
+depended on that: no range includes a lost block, and the node keeps asking for it. Such an archive now delays a loss by at most 120 s, which covers a
+restart. The first version waited that long for each loss, in the follower and again in the auditor, which a model tester's script showed. The wait now
+also ends 120 s after the archive's last confirmation. A faulty validator can hide that confirmation, and so shorten the wait to 10 s. The cost is that a new store passes blocks that only an archive holds which has been down for longer. It reports
 them as lost until that archive returns. `an_archive_that_never_ran_does_not_block_pruning_after_a_lost_window` failed before that, and
 `a_stopped_archive_only_delays_a_loss_and_repairs_it_when_it_returns` was added with it.

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Context;
 
-const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(60);
+pub const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(60);
 pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 

@@ -26,7 +26,7 @@ use dalton_archive::Archive;
 use dalton_client::tls::{ClientTls, load_acceptor};
 use dalton_client::{Client, ClientConfig, files};
 use dalton_client_protocol::ArchiveStatus;
-use dalton_types::{ArchiveEntry, BlockHeader, Height, PrivateKey, Signer, StoreId};
+use dalton_types::{BlockHeader, Height, PrivateKey, Signer, StoreId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -58,8 +58,8 @@ struct State {
     followed_transaction_count: u64,
     repaired_window_count: u64,
     damaged_snapshots: BTreeSet<Height>,
-    /// The other archives, as the validators last listed them.
-    other_archives: Option<Vec<ArchiveEntry>>,
+    /// By address, whether each other archive was active when the validators last listed them.
+    other_archives: Option<Vec<(String, bool)>>,
     failures: BTreeMap<&'static str, String>,
 }
 

@@ -14,7 +14,7 @@ use super::source::{IntactBlockReader, SourceFailure};
 pub struct Salvage {
     /// The next window of which a source can hold a block.
     pub next_window: WindowNumber,
-    /// The failure of an archive that has ever confirmed. That of a validator does not count,
+    /// The failure of an active archive. That of a validator does not count,
     /// because it prunes no block that the stores lack.
     pub archive_failure: Option<SourceFailure>,
     pub writer: FragmentWriter,
@@ -63,7 +63,7 @@ pub async fn salvage_window(
             Ok(())
         };
         match copy_blocks.await {
-            Err(RepairError::SourceFailure(failure)) if context.has_confirmed(endpoint) => {
+            Err(RepairError::SourceFailure(failure)) if context.is_active_archive(endpoint) => {
                 archive_failure = Some(failure)
             }
             Err(RepairError::SourceFailure(_)) => {}

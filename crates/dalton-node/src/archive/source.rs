@@ -12,11 +12,12 @@ use dalton_types::{
     BlockHeader, BlockRecord, CommittedBlock, ConfigurationChain, Digest, Height, HeightRange,
     Signer, Timestamp, ValidatorIndex,
 };
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Context;
+use super::confirmation::CONFIRMATION_LIFETIME;
 
 /// After this time the next source takes over, which spreads the load, and limits the delay that
 /// a slow or lying source can cause. It is also the timeout for one block.
@@ -36,7 +37,7 @@ pub struct NoSource {
     pub height: Height,
     /// Whether validators with more than `f` stake deny holding the block.
     pub is_denied: bool,
-    /// Whether an archive that has ever confirmed has not denied it.
+    /// Whether an active archive has not denied it.
     may_be_archived: bool,
     causes: Vec<String>,
 }
@@ -125,7 +126,7 @@ impl<'a> BlockSource<'a> {
             );
             match endpoint.validator {
                 ARCHIVE_INDEX => {
-                    may_be_archived |= !is_denied && self.context.has_confirmed(&endpoint)
+                    may_be_archived |= !is_denied && self.context.is_active_archive(&endpoint)
                 }
                 index if is_denied => drop(denying_validators.insert(index)),
                 _ => {}
@@ -277,25 +278,35 @@ async fn receive_batches(
 impl Context {
     /// Returns the other registered archives, or `None` if the validators have never listed them.
     pub(super) async fn list_archives(&self) -> Option<Vec<Endpoint>> {
-        if let Ok(Ok(mut entries)) = timeout(REGISTRY_TIMEOUT, self.client.list_archives()).await {
+        let read_registry =
+            try_join(self.client.list_archives(), self.client.estimate_cluster_time());
+        if let Ok(Ok((mut entries, now_ms))) = timeout(REGISTRY_TIMEOUT, read_registry).await {
             entries.retain(|entry| entry.public_key != self.key.get_public_key());
-            self.state.lock().other_archives = Some(entries);
+            let min_expiry_ms = now_ms
+                .subtract_ms((SILENT_ARCHIVE_DELAY - CONFIRMATION_LIFETIME).as_millis() as u64);
+            let archives = entries.into_iter().map(|entry| {
+                (
+                    entry.address,
+                    entry.confirmation.is_some_and(|last| last.expiry_ms >= min_expiry_ms),
+                )
+            });
+            self.state.lock().other_archives = Some(archives.collect());
         }
-        let mut entries = self.state.lock().other_archives.clone()?;
-        entries.shuffle(&mut rand::rng());
+        let mut archives = self.state.lock().other_archives.clone()?;
+        archives.shuffle(&mut rand::rng());
         Some(
-            entries
+            archives
                 .into_iter()
-                .map(|entry| Endpoint::from_archive_address(entry.address))
+                .map(|(address, _)| Endpoint::from_archive_address(address))
                 .collect(),
         )
     }
 
-    /// Returns whether `endpoint` is an archive with a confirmation, expired or not. No validator
-    /// has pruned a block on account of any other.
-    pub(super) fn has_confirmed(&self, endpoint: &Endpoint) -> bool {
+    /// Returns whether `endpoint` is an archive that has confirmed within [`SILENT_ARCHIVE_DELAY`].
+    /// One that has stopped thus causes that delay once, and not once per loss.
+    pub(super) fn is_active_archive(&self, endpoint: &Endpoint) -> bool {
         (self.state.lock().other_archives.iter().flatten())
-            .any(|entry| entry.address == endpoint.address && entry.confirmation.is_some())
+            .any(|(address, is_active)| *address == endpoint.address && *is_active)
     }
 
     /// Returns the time of the oldest block that each validator claims to store.

@@ -193,23 +193,31 @@ async fn a_stopped_archive_only_delays_a_loss_and_repairs_it_when_it_returns() {
     fixture.wait_for_copies(3).await;
     fixture.wait_for_pruning().await;
     fixture.stop_archive(2);
-    let removed_at = tokio::time::Instant::now();
+    let archives = fixture.client.list_archives().await.unwrap();
+    let public_key = fixture.archives[2].key.get_public_key();
+    let entry = archives.iter().find(|entry| entry.public_key == public_key).unwrap();
     remove_old_window(&fixture).await;
-    let deadline = removed_at + Duration::from_secs(119);
-    let report = async {
-        let address = fixture.get_address(0);
-        while !(fixture.client.get_archive_status(&address).await)
-            .is_ok_and(|status| status.failures.concat().contains("are lost"))
-        {
-            tokio::time::sleep(Duration::from_secs(1)).await;
+    // A confirmation expires 60 s after its check, so this is 110 s after the last one.
+    let end_ms = entry.confirmation.unwrap().expiry_ms.add_ms(50_000);
+    loop {
+        let status = fixture.client.get_archive_status(&fixture.get_address(0)).await;
+        if get_unix_time_ms() >= end_ms {
+            break;
         }
-        assert!(tokio::time::Instant::now() >= deadline, "the loss is reported within 120 s");
-    };
-    let _ = tokio::time::timeout_at(deadline, report).await;
+        assert!(!status.is_ok_and(|status| status.failures.concat().contains("are lost")));
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
     for index in 0..2 {
         fixture.wait_for_loss_report(index).await;
     }
     fixture.wait_for_copies(2).await;
+
+    // Neither the follower nor the auditor of a new store waits for that archive again.
+    fixture.stop_archive(1);
+    fixture.archives[1].config.store = "d".to_owned().into();
+    fixture.start_archive(1);
+    fixture.wait_for_archive(1, |status| status.stored_height > fixture.get_old_height()).await;
+    fixture.wait_for_loss_report(1).await;
 
     fixture.start_archive(2);
     fixture.wait_for_archive(0, |status| !status.failures.concat().contains("are lost")).await;
