@@ -4,12 +4,13 @@
 //! confirms the outcome, and the ledger accepts an outcome that more than `f` stake has confirmed,
 //! which includes an honest validator.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dalton_types::{
-    ChainContext, ConfigurationUpdate, Digest, KeyGenerationStep, Round, RoundNumber, SealingKey,
-    SealingState, ShareAllocation, SharedKey, Stake, Timestamp, TransactionResult, ValidatorIndex,
-    ValidatorSet, encode,
+    ChainContext, ConfigurationUpdate, Digest, KeyGenerationStep, Round, RoundNumber, RulesVersion,
+    SealingKey, SealingState, ShareAllocation, SharedKey, Stake, Timestamp, TransactionResult,
+    ValidatorIndex, ValidatorSet, encode,
 };
 
 use crate::epochs::iter_removals;
@@ -23,12 +24,25 @@ pub const ROUND_RESTART_AGE_MS: u64 = 60_000;
 pub(crate) struct SealingExecution {
     state: Arc<SealingState>,
     time_ms: Timestamp,
+    rules_version: RulesVersion,
+    /// By configuration number. One block can start a round for each key.
+    allocations: BTreeMap<u64, ShareAllocation>,
     has_changed: bool,
 }
 
 impl SealingExecution {
-    pub fn new(parent: &Arc<SealingState>, time_ms: Timestamp) -> Self {
-        Self { state: Arc::clone(parent), time_ms, has_changed: false }
+    pub fn new(
+        parent: &Arc<SealingState>,
+        time_ms: Timestamp,
+        rules_version: RulesVersion,
+    ) -> Self {
+        Self {
+            state: Arc::clone(parent),
+            time_ms,
+            rules_version,
+            allocations: BTreeMap::new(),
+            has_changed: false,
+        }
     }
 
     pub fn get_state(&self) -> &SealingState {
@@ -109,11 +123,11 @@ impl SealingExecution {
                 let is_lost = previous.get_entry(holder).is_none()
                     || is_removed(holder)
                     || has_new_disk(holder, round.start_ms);
-                (if is_lost { Stake(0) } else { next.get_stake(holder) }, shares.len())
+                (holder, if is_lost { Stake(0) } else { next.get_stake(holder) }, shares.len())
             };
             let holdings = round.players.chunk_by(|a, b| a.0 == b.0).map(get_holding);
             round.players.iter().any(|&(holder, _)| is_removed(holder))
-                && ShareAllocation::find_blocking_stake(holdings, round.players.len())
+                && ShareAllocation::find_blocking_coalition(holdings, round.players.len()).0
                     <= next.get_max_faulty_stake()
                 && (is_full || is_key_needed(key))
         })
@@ -163,7 +177,11 @@ impl SealingExecution {
 
     /// Starts a reshare of the key at `key_index`, or the generation of a new key.
     fn start_round(&mut self, context: &ChainContext, key_index: Option<usize>) {
-        let holders = ShareAllocation::new(&context.validators).holders;
+        let allocate_shares =
+            || ShareAllocation::with_rules(&context.validators, self.rules_version);
+        let allocation =
+            self.allocations.entry(context.configuration_number).or_insert_with(allocate_shares);
+        let holders = allocation.holders.clone();
         let players = holders
             .iter()
             .filter_map(|&index| Some((index, context.validators.get_public_key(index)?)))

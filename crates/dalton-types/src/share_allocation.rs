@@ -5,10 +5,14 @@
 
 use std::cmp::Reverse;
 
-use crate::{Stake, ValidatorIndex, ValidatorSet};
+use crate::{RulesVersion, Stake, ValidatorIndex, ValidatorMask, ValidatorSet};
 
 /// Keeps a dealer log within one transaction.
 pub const MAX_SHARE_COUNT: usize = 128;
+/// For larger sets the search almost never succeeds, and it runs in block execution.
+const MAX_REBALANCED_VOTERS: usize = 16;
+const REBALANCING_STEP_COUNT: usize = 64;
+const WEIGHT_PER_SHARE: u64 = 1 << 16;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ShareAllocation {
@@ -19,63 +23,114 @@ pub struct ShareAllocation {
 }
 
 impl ShareAllocation {
+    pub fn new(validators: &ValidatorSet) -> Self {
+        Self::with_rules(validators, RulesVersion::CURRENT)
+    }
+
     /// Returns the allocation that tolerates the most stake with the fewest shares, but with no
     /// fewer than there are validators with stake.
-    pub fn new(validators: &ValidatorSet) -> Self {
-        let has_stake = |index: &ValidatorIndex| validators.get_stake(*index) > Stake(0);
-        let mut best =
-            Self::apportion(validators, validators.iter_indexes().filter(has_stake).count());
-        for share_count in best.holders.len() + 1..=MAX_SHARE_COUNT {
+    pub fn with_rules(validators: &ValidatorSet, rules_version: RulesVersion) -> Self {
+        let stakes =
+            Vec::from_iter(validators.iter_indexes().map(|index| validators.get_stake(index).0));
+        let voter_count = stakes.iter().filter(|&&stake| stake > 0).count();
+        let may_rebalance =
+            rules_version >= RulesVersion::V3 && voter_count <= MAX_REBALANCED_VOTERS;
+        let (mut best, _) = Self::apportion(validators, &stakes, voter_count);
+        for share_count in voter_count..=MAX_SHARE_COUNT {
+            let (candidate, _) = Self::apportion(validators, &stakes, share_count);
+            if candidate.tolerated_stake > best.tolerated_stake {
+                best = candidate;
+            }
             if best.tolerated_stake == validators.get_max_faulty_stake() {
                 break;
             }
-            let candidate = Self::apportion(validators, share_count);
-            if candidate.tolerated_stake > best.tolerated_stake {
-                best = candidate;
+            // Other counts tolerate no more faulty shares than the next lower one of this form.
+            if may_rebalance
+                && share_count % 3 == 1
+                && let Some(rebalanced) = Self::rebalance_shares(validators, &stakes, share_count)
+            {
+                return rebalanced;
             }
         }
         best
     }
 
-    /// Uses the largest remainder method, with ties to the lower index.
-    fn apportion(validators: &ValidatorSet, share_count: usize) -> Self {
-        let total_stake = validators.get_total_stake().0;
-        let scale_stake = |index| validators.get_stake(index).0 * share_count as u64;
+    /// Searches for an allocation that tolerates `f`, by moving weight away from the coalition that
+    /// breaks the tolerance with the least stake.
+    fn rebalance_shares(
+        validators: &ValidatorSet,
+        stakes: &[u64],
+        share_count: usize,
+    ) -> Option<Self> {
+        let total_weight = u128::from(WEIGHT_PER_SHARE) * share_count as u128;
+        let total_stake = u128::from(validators.get_total_stake().0);
+        let mut weights = Vec::from_iter(
+            stakes.iter().map(|&stake| (u128::from(stake) * total_weight / total_stake) as u64),
+        );
+        for _ in 0..REBALANCING_STEP_COUNT {
+            let (candidate, coalition) = Self::apportion(validators, &weights, share_count);
+            if candidate.tolerated_stake == validators.get_max_faulty_stake() {
+                return Some(candidate);
+            }
+            // The coalition has at most `f` stake, so another validator keeps the sum positive.
+            for (index, weight) in validators.iter_indexes().zip(&mut weights) {
+                if coalition.contains(index) {
+                    *weight = weight.saturating_sub(WEIGHT_PER_SHARE / 8);
+                } else if stakes[index.to_usize()] > 0 {
+                    *weight += WEIGHT_PER_SHARE / 16;
+                }
+            }
+        }
+        None
+    }
+
+    /// Uses the largest remainder method on `weights`, with ties to the lower index. Also returns the
+    /// result of [`Self::find_blocking_coalition`].
+    fn apportion(
+        validators: &ValidatorSet,
+        weights: &[u64],
+        share_count: usize,
+    ) -> (Self, ValidatorMask) {
+        let total_weight: u64 = weights.iter().sum();
+        let scale_weight = |index: ValidatorIndex| weights[index.to_usize()] * share_count as u64;
         let mut counts: Vec<usize> = validators
             .iter_indexes()
-            .map(|index| (scale_stake(index) / total_stake) as usize)
+            .map(|index| (scale_weight(index) / total_weight) as usize)
             .collect();
         let mut by_remainder: Vec<_> = validators.iter_indexes().collect();
-        by_remainder.sort_by_key(|&index| Reverse(scale_stake(index) % total_stake));
+        by_remainder.sort_by_key(|&index| Reverse(scale_weight(index) % total_weight));
         for index in &by_remainder[..share_count - counts.iter().sum::<usize>()] {
             counts[index.to_usize()] += 1;
         }
         let holdings = || validators.iter_indexes().zip(&counts);
         let holders = holdings().flat_map(|(index, &count)| std::iter::repeat_n(index, count));
-        let blocking_stake = Self::find_blocking_stake(
-            holdings().map(|(index, &count)| (validators.get_stake(index), count)),
+        let (blocking_stake, coalition) = Self::find_blocking_coalition(
+            holdings().map(|(index, &count)| (index, validators.get_stake(index), count)),
             share_count,
         );
         let tolerated_stake = Stake(blocking_stake.0 - 1).min(validators.get_max_faulty_stake());
-        Self { holders: holders.collect(), tolerated_stake }
+        (Self { holders: holders.collect(), tolerated_stake }, coalition)
     }
 
-    /// Returns the least stake whose holders have more than `(share_count - 1) / 3` shares.
+    /// Returns the holders of more than `(share_count - 1) / 3` shares that have the least stake.
     /// `holdings` has each holder's stake and number of shares.
-    pub fn find_blocking_stake(
-        holdings: impl Iterator<Item = (Stake, usize)>,
+    pub fn find_blocking_coalition(
+        holdings: impl Iterator<Item = (ValidatorIndex, Stake, usize)>,
         share_count: usize,
-    ) -> Stake {
-        // A knapsack: `least_stakes[k]` is the least stake that holds at least `k` shares.
+    ) -> (Stake, ValidatorMask) {
+        // A knapsack: `coalitions[k]` has the least stake that holds at least `k` shares.
         let blocking_count = (share_count - 1) / 3 + 1;
-        let mut least_stakes = vec![u64::MAX; blocking_count + 1];
-        least_stakes[0] = 0;
-        for (stake, count) in holdings {
+        let mut coalitions = vec![(Stake(u64::MAX), ValidatorMask::EMPTY); blocking_count + 1];
+        coalitions[0].0 = Stake(0);
+        for (holder, own_stake, count) in holdings {
             for held in (1..=blocking_count).rev() {
-                let stake = least_stakes[held.saturating_sub(count)].saturating_add(stake.0);
-                least_stakes[held] = least_stakes[held].min(stake);
+                let (other_stake, others) = coalitions[held.saturating_sub(count)];
+                let stake = Stake(other_stake.0.saturating_add(own_stake.0));
+                if stake < coalitions[held].0 {
+                    coalitions[held] = (stake, others | holder.into());
+                }
             }
         }
-        Stake(least_stakes[blocking_count])
+        coalitions[blocking_count]
     }
 }

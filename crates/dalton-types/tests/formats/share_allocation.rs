@@ -1,5 +1,5 @@
 use dalton_types::testing::TestChain;
-use dalton_types::{MAX_SHARE_COUNT, ShareAllocation, Stake};
+use dalton_types::{MAX_SHARE_COUNT, RulesVersion, ShareAllocation, Stake};
 use proptest::prelude::*;
 
 fn allocate_shares(stakes: &[u64]) -> ShareAllocation {
@@ -21,6 +21,36 @@ fn stakes_that_do_not_map_exactly_tolerate_less_than_f() {
     let (allocation, total) = (allocate_shares(&stakes), stakes.iter().sum::<u64>());
     assert!(allocation.holders.len() <= MAX_SHARE_COUNT);
     assert!((total / 4..(total - 1) / 3).contains(&allocation.tolerated_stake.0), "{allocation:?}");
+}
+
+#[test]
+fn rules_version_3_rebalances_shares_that_rounding_gives_to_a_tolerated_coalition() {
+    let uneven_stakes = [870, 836, 836, 798, 552, 511, 470, 418, 347, 312, 219];
+    for (stakes, expected) in [
+        (&uneven_stakes[..], [(124, false), (103, true)]),
+        (&[160, 160, 160, 1], [(121, true), (4, true)]),
+    ] {
+        let validators = &TestChain::new(stakes, 0).context.validators;
+        let actual = [RulesVersion::V2, RulesVersion::V3].map(|rules_version| {
+            let ShareAllocation { holders, tolerated_stake } =
+                ShareAllocation::with_rules(validators, rules_version);
+            assert!(holders.iter().all(|holder| stakes[holder.to_usize()] > 0));
+            (holders.len(), tolerated_stake == validators.get_max_faulty_stake())
+        });
+        assert_eq!(actual, expected);
+    }
+}
+
+/// No allocation of up to 128 shares exists for these stakes: see journal/bug-uneven-stake-tolerance.md.
+#[test]
+#[should_panic(expected = "sealing tolerates less than f")]
+fn known_issue_some_stakes_need_more_than_the_maximum_of_shares() {
+    let stakes = [&[1; 100][..], &[2; 15]].concat();
+    assert_eq!(
+        allocate_shares(&stakes).tolerated_stake,
+        Stake(43),
+        "sealing tolerates less than f"
+    );
 }
 
 proptest! {

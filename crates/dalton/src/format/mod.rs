@@ -152,7 +152,7 @@ pub fn format_result(result: TransactionResult) -> String {
             "another update was applied first; propose and approve this one again"
         }
         SealingSharesInUse => {
-            "the removed validators hold shares that an open auction needs; set their stake to 0, and submit the removal a few seconds later"
+            "the removed validators hold shares that an open auction needs; set their stake to 0, and submit the removal once the key is reshared"
         }
         InvalidConfirmation => "the height is not committed, or a later confirmation came first",
         InvalidApprovals => "the approvals are not valid signatures from a quorum of the stake",

@@ -1,0 +1,31 @@
+# With uneven stakes, sealing tolerated less than `f`
+
+**Found in** the simulator, and listed as a limit of release 0.3.0. In `sealed-opening-uneven-stake.toml` three validators with less than a third of the stake were down, blocks committed, and no bid opened.
+
+**Cause.** Rounding gave them 42 of 124 shares, and opening tolerates 41.
+
+**Partial fix.** Under rules version 3 the allocation searches further. For each share count `3t + 1` it moves weight away from the cheapest blocking coalition, 64 times.
+The scenario now gets 103 shares that tolerate `f`. The table has the part of random stakes from 1 to 1,000 that tolerate `f`, from a prototype with 100 sets per cell, or 10 above 16 validators.
+
+| Search steps | 7 validators | 10 | 13 | 16 | 32 | 64 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0 | 100% | 97% | 10% | 0 | 0 | 0 |
+| 64 | 100% | 100% | 12% | 0 | 0 | 0 |
+| 1,024 | 100% | 100% | 12% | 0 | 0 | 0 |
+
+So the search fails as a general fix, and runs only for up to 16 validators.
+
+**No allocation is a general fix.** Let faulty validators hold up to `b` of `n` shares, with threshold `k`. Opening needs `k <= n - b`. A dealer must publish without `b` acknowledgements, and cannot
+tell silent liars from honest players behind a partition, so it can reveal about `b` honest shares, and secrecy needs `k > 2b`. The library therefore fixes `n > 3b`.
+Take 100 validators of stake 1 and 15 of stake 2, so `f` is 43. Without any one validator of stake 1, the others split into three coalitions of stake 43, which hold at most `3b < n` shares.
+So each validator of stake 1 holds a share, `b >= 43`, and `n >= 130`. The limit is 128, which keeps a dealer log within one transaction, and a round's work grows with `n^3`.
+A general fix needs a key generation that reveals nothing, such as publicly verifiable secret sharing. That allows a threshold of one half, which leaves room for rounding.
+
+**Slow rounds.** An independent model tester measured `sealing_key_unavailable` for 143 s after an update, with stakes 160, 160, 160 and 1 and eight keys. Those stakes now get 4 shares instead of 121.
+Sets that still need over 100 shares remain that slow. Running the new key's round first was rejected by reasoning: it delays the reshares that protect open auctions.
+
+**Cost.** Up to 8 ms in the prototype, in a block that starts rounds.
+
+**Tests.** That scenario, which was an expected failure, and `rules_version_3_rebalances_shares_that_rounding_gives_to_a_tolerated_coalition`.
+
+**Expected to fail**, for what remains: `known_issue_some_stakes_need_more_than_the_maximum_of_shares`.
