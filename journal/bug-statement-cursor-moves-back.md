@@ -17,4 +17,6 @@ out.
 **Tests.** `archives::statements::a_lagging_archive_does_not_move_the_cursor_back_while_another_fails`, and new assertions in
 `archive_serves_history_over_http` and `a_killed_archive_resumes_and_serves_a_statement`. All failed before the fix.
 
-**Expected to fail**, for what remains: `known_issue_a_statement_omits_the_refund_of_a_bond`.
+**Refunds.** A bond's recipient had no entry, because the ledger had no event for it. Rules version 3 emits `bond_refunded`. Earlier blocks cannot gain one, since their headers commit to their events.
+A lending auctioneer's statement showed only the net award. It now shows the escrow at the creation, and the refund at the end. Clients of 0.3.0 cannot decode the new event.
+The tests are `a_statement_lists_the_refund_of_a_bond`, which was an expected failure, and `an_escrow_is_paid_at_the_creation_and_its_rest_is_refunded_at_the_end`.

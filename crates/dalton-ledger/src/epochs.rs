@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use dalton_types::{
-    Approval, ChainContext, ConfigurationChange, ConfigurationUpdate, Operation, PublicKey,
-    Transaction, TransactionResult, ValidatorIndex,
+    Approval, ChainContext, ConfigurationChange, ConfigurationUpdate, LedgerEvent, Operation,
+    PublicKey, Transaction, TransactionResult, ValidatorIndex,
 };
 use foldhash::HashMap;
 
@@ -50,13 +50,21 @@ pub(crate) struct EpochExecution<'a> {
     bond_recipients: HashMap<PublicKey, Handle>,
     attempt_count: u32,
     has_rejoin: bool,
+    pub refund_events: Vec<LedgerEvent>,
     /// The context after the update, and the bonds of its added validators.
     update: Option<(ChainContext, Vec<u64>)>,
 }
 
 impl<'a> EpochExecution<'a> {
     pub fn new(context: &'a ChainContext, bond_recipients: HashMap<PublicKey, Handle>) -> Self {
-        Self { context, bond_recipients, attempt_count: 0, has_rejoin: false, update: None }
+        Self {
+            context,
+            bond_recipients,
+            attempt_count: 0,
+            has_rejoin: false,
+            refund_events: Vec::new(),
+            update: None,
+        }
     }
 
     pub fn execute_rejoin(
@@ -112,17 +120,23 @@ impl<'a> EpochExecution<'a> {
         let Some(next_archives) = archives.apply_update(update) else {
             return TransactionResult::InvalidConfiguration;
         };
-        let removals =
-            || iter_removals(update).map(|(index, key)| (index, self.bond_recipients[&key]));
-        if removals().any(|(_, recipient)| accounts.get_account(recipient).is_none()) {
+        if iter_removals(update)
+            .any(|(_, key)| accounts.get_account(self.bond_recipients[&key]).is_none())
+        {
             return TransactionResult::UnknownRecipient;
         }
         let total_cents = iter_added_bonds(update).try_fold(0, u64::checked_add);
         if !total_cents.is_some_and(|total_cents| accounts.withdraw_funds(sender, total_cents)) {
             return TransactionResult::InsufficientFunds;
         }
-        for (index, recipient) in removals() {
-            accounts.deposit_funds(recipient, penalties.take_bond(index));
+        for (validator, recipient) in iter_removals(update) {
+            let amount_cents = penalties.take_bond(validator);
+            accounts.deposit_funds(self.bond_recipients[&recipient], amount_cents);
+            self.refund_events.push(LedgerEvent::BondRefunded {
+                validator,
+                recipient,
+                amount_cents,
+            });
         }
         *archives = next_archives;
         self.update = Some((next_context, iter_added_bonds(update).collect()));

@@ -146,12 +146,13 @@ pub(crate) fn execute_block(
         archives,
         mut auctions,
         mut penalties,
-        epochs,
+        mut epochs,
         mut market,
         sealing,
         ..
     } = block;
     let position = BlockPosition { height: input.height, time_ms: input.time_ms };
+    let refund_events = std::mem::take(&mut epochs.refund_events);
     let next_context = epochs.end_block(&mut penalties, position);
     let next_epoch = next_context.as_ref().map(|next| (next.epoch, next.configuration_hash));
     let departure = next_context.as_ref().and_then(|next| Departure::new(context, next, input));
@@ -163,7 +164,10 @@ pub(crate) fn execute_block(
     let holders = market.holders;
     let mut accounts = accounts.into_changes();
     market.record_transfers(&accounts.balances_cents, &mut balances);
-    let (market, events) = market.end_block();
+    let (market, mut events) = market.end_block();
+    if input.rules_version >= RulesVersion::V3 {
+        events.extend(refund_events);
+    }
     let is_key_needed = |key: &_| market.is_sealing_key_needed(key);
     let (sealing, sealing_hash) =
         sealing.end_block(next_context.as_ref().unwrap_or(context), is_key_needed);

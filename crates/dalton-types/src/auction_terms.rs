@@ -294,4 +294,12 @@ impl AuctionTerms {
     pub fn get_max_awarded_cents(&self) -> u64 {
         self.clearing.offering_cents.saturating_add(self.overallotment_limit_cents)
     }
+
+    /// Returns what the auctioneer pays at the creation. It gets back the part that is not awarded.
+    pub fn get_escrow_cents(&self) -> u64 {
+        match self.clearing.direction {
+            Direction::LowestRateFirst => 0,
+            Direction::HighestRateFirst => self.get_max_awarded_cents(),
+        }
+    }
 }

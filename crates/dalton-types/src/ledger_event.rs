@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AuctionId, BidderSettlement, Height, Loan, PublicKey, SealedAuction};
+use crate::{AuctionId, BidderSettlement, Height, Loan, PublicKey, SealedAuction, ValidatorIndex};
 
 /// An event with an `auction` or a `loan` holds its state just after the event.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -55,6 +55,12 @@ pub enum LedgerEvent {
     LoanWrittenOff {
         loan: Box<Loan>,
     },
+    /// An update has removed `validator`, and paid what was left of its bond. From rules version 3 on.
+    BondRefunded {
+        validator: ValidatorIndex,
+        recipient: PublicKey,
+        amount_cents: u64,
+    },
 }
 
 impl LedgerEvent {
@@ -71,6 +77,7 @@ impl LedgerEvent {
             Self::LoanPayment { loan, .. }
             | Self::LoanDefaulted { loan }
             | Self::LoanWrittenOff { loan } => [Some(loan.lender), Some(loan.borrower)],
+            Self::BondRefunded { recipient, .. } => [Some(*recipient), None],
         }
     }
 
@@ -112,6 +119,7 @@ impl LedgerEvent {
             Self::LoanPayment { loan, .. }
             | Self::LoanDefaulted { loan }
             | Self::LoanWrittenOff { loan } => loan.id.auction_id,
+            Self::BondRefunded { .. } => return None,
         })
     }
 }

@@ -64,7 +64,7 @@ class BlockContent:
 
 
 def read_event(reader: Reader) -> tuple[bytes, Event | None]:
-    """Return the encoding, and the event unless it is auction_activity or loan_written_off."""
+    """Return the encoding, and the event if the checks model its kind."""
     start = reader.offset
     event: Event | None = None
     match reader.read_integer(1):
@@ -82,6 +82,8 @@ def read_event(reader: Reader) -> tuple[bytes, Event | None]:
             event = LoanDefault(read_loan(reader))
         case 8:
             read_loan(reader)
+        case 9:
+            reader.read_array(2 + 32 + 8)
         case tag:
             raise FormatError(f"unknown event tag {tag}")
     return reader.data[start : reader.offset], event

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from typing import ClassVar
 
 from .auctions import BidderSettlement, SealedAuction
-from .codec import U32, U64, Bytes32
+from .codec import U16, U32, U64, Bytes32
 from .loans import Loan
 
 
@@ -75,6 +75,15 @@ class LoanWrittenOff:
     loan: Loan
 
 
+@dataclass(frozen=True)
+class BondRefunded:
+    TAG: ClassVar = 9
+    KIND: ClassVar = "bond_refunded"
+    validator: U16
+    recipient: Bytes32
+    amount_cents: U64
+
+
 LedgerEvent = (
     AuctionActivity
     | AuctionCreated
@@ -85,4 +94,5 @@ LedgerEvent = (
     | LoanPayment
     | LoanDefaulted
     | LoanWrittenOff
+    | BondRefunded
 )

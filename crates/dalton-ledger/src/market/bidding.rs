@@ -59,10 +59,7 @@ impl MarketExecution<'_> {
             return Err(TransactionResult::LimitExceeded);
         }
         let sealing_key = sealing_key.ok_or(TransactionResult::SealingKeyUnavailable)?;
-        let escrow_cents = match terms.clearing.direction {
-            Direction::LowestRateFirst => 0,
-            Direction::HighestRateFirst => terms.get_max_awarded_cents(),
-        };
+        let escrow_cents = terms.get_escrow_cents();
         if !withdraw_funds(escrow_cents) {
             return Err(TransactionResult::InsufficientFunds);
         }

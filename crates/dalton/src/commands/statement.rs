@@ -18,8 +18,8 @@ use crate::output::Report;
 const MAX_ENTRY_COUNT: usize = 1_000_000;
 /// What no statement lists, as JSON and the text name it. The ledger has no event for the first two.
 const OMISSIONS: [(&str, &str); 3] = [
-    ("holds", "escrow and other money that is held and released"),
-    ("bond_refunds", "refunds of bonds"),
+    ("holds", "money that is held for a bid or a collection and released"),
+    ("bond_refunds", "refunds of bonds before release 0.4.0"),
     ("withheld_entries", "any entry that every answering archive lacks or withholds"),
 ];
 
@@ -160,10 +160,19 @@ fn summarize_event(account: PublicKey, event: &LedgerEvent) -> (i128, String) {
             let is_lender = settlement.limits.funds_cents.is_some();
             (apply_sign(is_lender, cents), format!("{kind}, auction {}", settlement.auction_id))
         }
+        LedgerEvent::AuctionCreated { auction } => (
+            -i128::from(auction.terms.get_escrow_cents()),
+            format!("{kind}, auction {}", auction.summary.id),
+        ),
         LedgerEvent::AuctionFinished { auction } => {
             let cents = auction.get_result().map_or(0, |result| result.total_awarded_cents);
             let is_lender = auction.terms.clearing.direction == Direction::HighestRateFirst;
-            (apply_sign(is_lender, cents.into()), format!("{kind}, auction {}", auction.summary.id))
+            let cents =
+                i128::from(auction.terms.get_escrow_cents()) + apply_sign(is_lender, cents.into());
+            (cents, format!("{kind}, auction {}", auction.summary.id))
+        }
+        LedgerEvent::BondRefunded { validator, amount_cents, .. } => {
+            ((*amount_cents).into(), format!("{kind}, validator {validator}"))
         }
         LedgerEvent::LoanPayment { loan, paid_cents, .. } => {
             let cents = apply_sign(loan.borrower == account, (*paid_cents).into());
@@ -201,5 +210,24 @@ mod tests {
             vectors["certificates"].as_array().unwrap().iter().flat_map(list_amounts).collect();
         // A bidder that lends, one without an award, the auctioneer, and a repayment's lender and borrower.
         assert_eq!(amounts, [-400, 0, 1000, 100, -100]);
+    }
+
+    #[test]
+    fn an_escrow_is_paid_at_the_creation_and_its_rest_is_refunded_at_the_end() {
+        let vectors: Value =
+            serde_json::from_str(include_str!("../../../dalton-audit/tests/vectors.json")).unwrap();
+        let certificate: EventCertificate =
+            serde_json::from_value(vectors["certificates"][2]["json"].clone()).unwrap();
+        let mut auction = Box::new(*certificate.get_event().get_auction().unwrap());
+        auction.terms.clearing.direction = Direction::HighestRateFirst;
+        auction.terms.clearing.offering_cents = 5000;
+        let (account, escrow_cents) =
+            (auction.summary.auctioneer, i128::from(auction.terms.get_max_awarded_cents()));
+        let events = [
+            LedgerEvent::AuctionCreated { auction: auction.clone() },
+            LedgerEvent::AuctionFinished { auction },
+        ];
+        let amounts = events.map(|event| summarize_event(account, &event).0);
+        assert_eq!(amounts, [-escrow_cents, escrow_cents - 1000]);
     }
 }

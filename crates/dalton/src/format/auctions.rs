@@ -246,6 +246,10 @@ pub fn format_event(event: &LedgerEvent) -> String {
             let payment = format!("{paid}: principal {principal}, interest {interest}");
             format_field("Paid", payment) + &format_loan(loan)
         }
+        LedgerEvent::BondRefunded { validator, recipient, amount_cents } => {
+            let amount = format_amount(*amount_cents);
+            format_field("Bond refund", format!("{amount} of validator {validator} to {recipient}"))
+        }
         LedgerEvent::LoanDefaulted { loan } => format_loan(loan),
         LedgerEvent::LoanWrittenOff { loan } => {
             format_field("Written off", loan.id) + &format_loan(loan)

@@ -111,10 +111,8 @@ async fn a_block_whose_entries_take_longer_than_the_timeouts_is_listed() {
     }
 }
 
-/// The ledger has no event for a refund.
 #[tokio::test]
-#[should_panic(expected = "the statement has no entry for the refunded bond")]
-async fn known_issue_a_statement_omits_the_refund_of_a_bond() {
+async fn a_statement_lists_the_refund_of_a_bond() {
     let mut fixture = Fixture::create(&["a"], 500, false).await;
     let bond_recipient = fixture.old_transfers[0].0.get_body().sender;
     let get_balance = async || {
