@@ -214,11 +214,12 @@ impl AuctionChecker {
         result: Option<TransactionResult>,
     ) {
         // The arrival at the entry validator counts too, or one that stalls before it accepts the
-        // bid would excuse itself.
+        // bid would excuse itself. A standby must refuse it.
         let entry = context.plan.client_entries[usize::from(bid.client)];
         let arrival = bid.sent_at.add_ms(context.plan.get_one_way_delay_ms(entry, entry));
         let acceptances = self.acceptances.get(&bid.key).into_iter().flatten().copied();
-        let mut arrivals = (acceptances.clone().chain([(entry, arrival)]))
+        let has_stake = context.timeline.get_plan_at(arrival).sum_stake(entry.into()).0 > 0;
+        let mut arrivals = (acceptances.clone().chain(has_stake.then_some((entry, arrival))))
             .filter(|&(_, at)| auction.cutoff.get_ms_since(at) >= self.safe_lead_ms)
             .peekable();
         if arrivals.peek().is_none() {

@@ -26,6 +26,25 @@ fn late_bid_accepted_by_the_safe_lead_violates_timely_inclusion() {
     create_late_bid(90).assert_violations(&[Guarantee::TimelyInclusion]);
 }
 
+#[test]
+fn arrival_at_a_standby_obliges_it_only_if_it_accepts_the_bid() {
+    for (is_accepted, expected) in [(false, &[][..]), (true, VIOLATED)] {
+        let mut history = History::new();
+        let stakes = [0, 1, 1, 1].map(dalton_types::Stake).into();
+        history.observe(
+            1000,
+            0,
+            Observation::EpochStarted { epoch: dalton_types::Epoch(1), stakes },
+        );
+        history.commit_until(4650);
+        let bid = history.certify(Purpose::Bid { auction: 0 }, 4000, TransactionResult::BidLate);
+        if is_accepted {
+            history.observe(4000, 0, Observation::BidAccepted(history.transactions[bid].key));
+        }
+        history.assert_violations(expected);
+    }
+}
+
 /// Release 0.2.0 reported no violation for such a run.
 #[test]
 fn stalls_of_an_overloaded_cluster_excuse_no_missed_bid() {
