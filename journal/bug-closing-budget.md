@@ -30,10 +30,12 @@ was then 556 ms on a loaded host, and no auction was voided.
 - Until its book is visited, a lender cannot spend money that arrives meanwhile, up to what it could lend there.
 - An index of 36 bytes per bidder and open auction.
 
-The budget counts whole books, and clearing one has none. A single auction with hundreds of thousands of registered bidders therefore still makes a long block, at about 1 µs each for the visit.
-Splitting a book needs half-visited participants in every reader of the queue, and was not attempted.
+At first the budget counted whole books, at about 1 µs per bidder. A block now visits at most 16,384 bidders of one book, and the rest stays deferred. Opening waits until the book is whole,
+because its segments and their cache are sized once.
+
+Some cheaper work of one block still grows with the book: copying the visited participants, voiding, and clearing, which sorts all bids at once. It was not measured after this change.
 
 ## Tests
 
 `each_block_visits_one_large_book_and_another_auctioneer_does_not_wait` fails without the budget. Three more tests in `market/deferred_books.rs` and
-`transactions_after_the_cutoffs_change_no_award` fail without the logs. `known_issue_one_book_can_exceed_the_closing_budget` shows what remains.
+`transactions_after_the_cutoffs_change_no_award` fail without the logs. `one_book_cannot_exceed_the_closing_budget` failed while books were visited whole.

@@ -18,4 +18,6 @@ Auctions of rules version 1 alone still postpone nothing. Those rules have no ro
 Each attempt counts one more visit per 64 queued auctions, which bounds the scans for holds.
 
 **Tests.** `version_1_loans_match_the_reference_model` and `version_1_auctions_match_the_reference_model` failed on their second and third seeds before the fix, and so did the last three tests in `version_1_order.rs`.
+The model also found two faults in the first version of this rule, in about 4% of the histories. A loan that was paid early funded its lender's loan with a lower id, and one that
+overtook its borrower's earlier maturity spent receipts that stayed recorded. Both now wait. Seeds 0 to 2,299 of both tests then agreed with the model.
 `postponed_version_1_loan_rejects_a_repayment_while_a_later_cutoff_waits` relied on the bug: its borrower was 1 cent short, and paid from a transfer after a waiting cutoff. It now has that cent.

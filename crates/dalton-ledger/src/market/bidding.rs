@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use dalton_sealing::SEALED_BID_BYTES;
 use dalton_types::{
-    AuctionId, AuctionPhase, AuctionSummary, AuctionTerms, BlockEntry, Direction, LedgerEvent,
-    RulesVersion, SealedAuction, SealingKey, TermsError, TransactionId, TransactionResult,
+    AuctionId, AuctionPhase, AuctionSummary, AuctionTerms, BlockEntry, LedgerEvent, RulesVersion,
+    SealedAuction, SealingKey, TermsError, TransactionId, TransactionResult,
 };
 
 use super::book::{BidHistory, BidVersion, Bidder, OpenBook};

@@ -13,14 +13,16 @@ use dalton_types::{AuctionId, PublicKey, Timestamp};
 use foldhash::HashMap;
 
 use super::book::OpenBook;
+use super::closing::ClosedAuction;
 use super::credit::{CreditLine, ListId};
 use super::timeline::PendingAccounts;
 use super::{AuctionKey, Market, MarketExecution};
 use crate::balances::Balances;
 use crate::collections::PersistentMap;
 
-/// A block starts on no further book once it has visited this many bidders. New books can use half
-/// of it at once, so a backlog does not delay a small auction.
+/// A block visits at most this many bidders of one book, and starts on no further book once it has
+/// visited this many. New books can use half of it at once,
+/// so a backlog does not delay a small auction.
 pub const CLOSED_BIDDERS_PER_BLOCK: usize = 16_384;
 
 /// Sums of changes, by subject and by the last deferred cutoff up to their effective time.
@@ -86,6 +88,13 @@ impl DeferredBooks {
 }
 
 impl Market {
+    /// Returns whether the auction has all its participants, and some whose bids are not opened.
+    pub(super) fn has_bids_to_open(&self, closed: &ClosedAuction) -> bool {
+        let get_key = || (self.auctions[&closed.id].summary.cutoff_ms, closed.id);
+        !closed.is_opened()
+            && (self.deferred.books.is_empty() || !self.deferred.books.contains_key(&get_key()))
+    }
+
     /// Must be called for each change of an account's balance and hold together, but for an award
     /// that it pays.
     pub(super) fn log_funds(&mut self, account: u32, cents: i128, time_ms: Timestamp) {
@@ -155,11 +164,31 @@ impl MarketExecution<'_> {
             if self.closed_bidder_count >= CLOSED_BIDDERS_PER_BLOCK {
                 return;
             }
+            let (visited, rest) = split_book(book);
             self.market.deferred.books.remove(&key);
             self.pending_index.deferred.remove_book(key);
-            self.visit_book(key, book, &mut PendingAccounts::new(self, key.0), balances);
+            self.visit_book(key, &visited, &mut PendingAccounts::new(self, key.0), balances);
+            if let Some(rest) = rest {
+                self.pending_index.deferred.add_book(&self.market, key, &rest, self.time_ms);
+                self.market.deferred.books.insert(key, rest);
+            }
             self.market.collection.needs_retry = true;
         }
-        self.market.deferred = DeferredBooks::default();
+        if self.market.deferred.books.is_empty() {
+            self.market.deferred = DeferredBooks::default();
+        }
     }
+}
+
+/// Returns the first [`CLOSED_BIDDERS_PER_BLOCK`] bidders, and the rest if there is one.
+fn split_book(book: &OpenBook) -> (OpenBook, Option<OpenBook>) {
+    let mut rest = book.clone();
+    if rest.bidders.len() <= CLOSED_BIDDERS_PER_BLOCK {
+        return (rest, None);
+    }
+    let mut first = OpenBook { bidders: PersistentMap::default(), ..*book };
+    first
+        .bidders
+        .extend(std::iter::from_fn(|| rest.bidders.pop_first()).take(CLOSED_BIDDERS_PER_BLOCK));
+    (first, Some(rest))
 }

@@ -83,8 +83,8 @@ impl Market {
     pub(super) fn assign_key_sources(&mut self) {
         let mut pairing_count: u64 =
             self.key_sources.values().map(KeySource::get_executed_pairing_count).sum();
-        for closed in self.queue.iter().filter(|closed| !closed.is_opened()) {
-            if !self.key_sources.contains_key(&closed.id) {
+        for closed in self.queue.iter() {
+            if self.has_bids_to_open(closed) && !self.key_sources.contains_key(&closed.id) {
                 let free_count = MAX_EXECUTED_PAIRINGS.saturating_sub(pairing_count);
                 let source = KeySource::select(&closed.book, free_count);
                 pairing_count += source.get_executed_pairing_count();

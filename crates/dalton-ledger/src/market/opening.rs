@@ -56,7 +56,8 @@ impl ClosedAuction {
 impl Market {
     /// Returns `None` if the book is opened, or waits for its opening key or for reports.
     fn load_next_segment_keys(&self, closed: &ClosedAuction) -> Option<SegmentKeys> {
-        let opening_key = self.auctions[&closed.id].opening_key.filter(|_| !closed.is_opened())?;
+        let opening_key =
+            self.auctions[&closed.id].opening_key.filter(|_| self.has_bids_to_open(closed))?;
         let index = closed.get_next_segment_index();
         let Some(KeySource::Reports(segments)) = self.key_sources.get(&closed.id) else {
             return Some(closed.book.unlock_segment(&opening_key, index));
@@ -112,7 +113,7 @@ impl MarketExecution<'_> {
         let mut by_auctioneer = BTreeMap::<u32, Vec<usize>>::new();
         for (index, closed) in self.market.queue.iter().enumerate() {
             if self.rules_version >= RulesVersion::V2
-                && !closed.is_opened()
+                && self.market.has_bids_to_open(closed)
                 && self.market.auctions[&closed.id].opening_key.is_some()
             {
                 by_auctioneer.entry(closed.auctioneer.index).or_default().push(index);

@@ -78,7 +78,7 @@ impl Market {
     /// Returns the jobs of the auctions whose opening key is known, in the order of execution.
     pub fn list_opening_jobs(&self, validators: &ValidatorSet) -> Vec<OpeningJob> {
         let mut jobs = Vec::new();
-        for closed in self.queue.iter().filter(|closed| !closed.is_opened()) {
+        for closed in self.queue.iter().filter(|closed| self.has_bids_to_open(closed)) {
             let ClosedAuction { id, book, .. } = closed;
             let cached_key = book.cache.opening_key.get().copied();
             let Some(opening_key) = cached_key.or(self.auctions[id].opening_key) else { continue };

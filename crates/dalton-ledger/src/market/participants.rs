@@ -34,7 +34,7 @@ impl MarketExecution<'_> {
         may_have_due_loan && pending.is_pending(self, account)
     }
 
-    /// Only releases the bidders if the auction is voided.
+    /// Appends the bidders of `book` to the participants. Only releases them if the auction is voided.
     pub(super) fn visit_book(
         &mut self,
         key: AuctionKey,
@@ -52,11 +52,11 @@ impl MarketExecution<'_> {
         let is_out_of_order = later.any(|closed| !closed.book.participants.is_empty());
         let visit = BookVisit { key, auction, list, is_out_of_order };
         let bidders = book.bidders.iter().filter(|(_, bidder)| bidder.iter_bids().next().is_some());
-        let participants = bidders
-            .map(|(&account, bidder)| {
-                self.create_participant(&visit, account, bidder, pending, balances)
-            })
-            .collect();
+        let earlier = Arc::clone(&self.market.queue[queue_index].book.participants);
+        let added = bidders.map(|(&account, bidder)| {
+            self.create_participant(&visit, account, bidder, pending, balances)
+        });
+        let participants = earlier.iter().cloned().chain(added).collect();
         Arc::make_mut(&mut self.market.queue)[queue_index].book.participants = participants;
         self.pending_index.add_auction(&self.market, &self.market.queue[queue_index], self.time_ms);
     }

@@ -1,5 +1,6 @@
 //! The budget of closing. A deferred book gives its bidders the limits that they had at the cutoff.
 
+use dalton_ledger::CLOSED_BIDDERS_PER_BLOCK;
 use dalton_types::TransactionResult::*;
 use dalton_types::*;
 
@@ -140,10 +141,8 @@ fn deferred_book_withholds_nothing_for_a_withdrawn_bid() {
     assert_eq!(commit_cutoff(&mut harness, terms), [Applied]);
 }
 
-/// The budget counts whole books, so a block's work still grows with the bidders of one auction.
 #[test]
-#[should_panic(expected = "the closing block visits more than CLOSED_BIDDERS_PER_BLOCK bidders")]
-fn known_issue_one_book_can_exceed_the_closing_budget() {
+fn one_book_cannot_exceed_the_closing_budget() {
     let mut harness = Harness::with_snapshot_interval(1024);
     let terms = harness.create_terms();
     let [id] = create_large_books(&mut harness, terms);
@@ -156,4 +155,35 @@ fn known_issue_one_book_can_exceed_the_closing_budget() {
         held_cents, 0,
         "the closing block visits more than CLOSED_BIDDERS_PER_BLOCK bidders"
     );
+    assert_eq!(harness.settle_auction(id).total_awarded_cents, 1000);
+}
+
+#[test]
+fn book_that_spans_three_blocks_keeps_the_funds_of_the_cutoff_and_opens_whole() {
+    let mut harness = Harness::new();
+    let terms = harness.create_terms();
+    let [id] = create_large_books(&mut harness, terms);
+    let keys = Vec::from_iter((100_000..).take(CLOSED_BIDDERS_PER_BLOCK).map(get_key));
+    for &public_key in keys.iter().chain([&get_key(GENESIS_ACCOUNT_COUNT)]) {
+        harness
+            .queue_operation(0, Operation::RegisterAccount { public_key, roles: Roles::default() });
+    }
+    harness.enlarge_book(id, &keys);
+    let last_bidder = GENESIS_ACCOUNT_COUNT;
+    harness.account_count += 1;
+    harness.queue_operation(2, create_transfer(last_bidder, 1000));
+    [1, last_bidder].into_iter().for_each(|bidder| harness.queue_bid(id, bidder, 0, 1000, 0));
+    // The snapshot after the closing block has a book that is partly visited.
+    while harness.fixture.ledger.get_height().0 < 2 * SNAPSHOT_INTERVAL_BLOCKS - 1 {
+        harness.commit_after(1);
+    }
+    harness.queue_opening_key(id);
+    harness.queue_operation(last_bidder, create_transfer(2, 1));
+    harness.queue_operation(2, create_transfer(last_bidder, 5000));
+    assert_eq!(commit_cutoff(&mut harness, terms), [Applied, InsufficientFunds, Applied]);
+    assert!(harness.fixture.ledger.list_opening_jobs().is_empty());
+    let limits = settle_and_list_limits(&mut harness, &[id]);
+    assert!(limits.iter().map(|limits| limits.funds_cents).eq([Some(1_000_000), Some(1000)]));
+    assert_eq!(harness.get_auction(id).get_result().unwrap().total_awarded_cents, 2000);
+    check_replay(&harness, 2, true, 1);
 }
