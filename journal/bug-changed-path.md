@@ -23,6 +23,6 @@ Padded and empty pings let the detector count ten losses in 200 ms. A ping prece
 
 **Regression.** The changed packet timing moves `chaos-seed-9000377.toml` from 1,969 ms to 2.0 to 2.2 s, so it now expects `recovery` to fail. One validator there requests the next view 600 ms after it suspects the leader, on new and lossy connections.
 Copying `Control` bytes in a session's first 2 s gave 1.5 to 1.9 s, but moved other marginal scenarios over their limits. Ignoring unmeasured round trips in the test for a stall had no effect.
-`backlog-after-heavy-loss.toml` now also shows the known failure of `median_accuracy`.
+`backlog-after-heavy-loss.toml` then also failed `median_accuracy`, until that was [fixed](bug-late-readings-date-blocks.md).
 
 **Tests.** The three `a_connection_is_replaced_promptly_after_*` tests, each over delays, outages and loads.

@@ -67,6 +67,8 @@ pub struct CommitObservation {
     pub header_hash: Digest,
     pub time_ms: Timestamp,
     pub readings: Vec<TimeReading>,
+    /// The close of the last cutoff certificate in the block.
+    pub cutoff_close_ms: Option<Timestamp>,
     pub batches: Vec<BatchId>,
 }
 
@@ -77,6 +79,7 @@ impl From<&BlockRecord> for CommitObservation {
             header_hash: record.header.get_hash(),
             time_ms: record.header.time_ms,
             readings: record.time_votes.iter_all_readings().copied().collect(),
+            cutoff_close_ms: record.time_votes.cutoff_certificates.last().map(|last| last.close_ms),
             batches: record.batches.iter().map(|batch| batch.id).collect(),
         }
     }

@@ -9,7 +9,8 @@
 //!
 //! Byzantine validators hold less than half of a quorum, so the median lies between two honest
 //! timestamps, and each of those exceeds `P`: time strictly increases without a clamp. An honest
-//! validator has one eligible vote for `P`, so a leader cannot skip a close. More than `f` stake
+//! validator signs a second eligible vote for `P` only if the first one's close cannot have a
+//! quorum, so a leader cannot skip a close in a timely cluster. More than `f` stake
 //! includes an honest validator, which held the batch before the block's time: nothing can be
 //! backdated. A quorum includes more than `f` honest stake, so a batch that all honest validators
 //! list cannot be omitted.
@@ -29,7 +30,10 @@
 use dalton_types::{
     BatchId, BlockVotes, CUTOFF_GUARD_MS, ChainContext, Height, MAX_CUTOFF_CERTIFICATES_PER_BLOCK,
     OwnerBudgets, OwnerRate, Parameters, RulesVersion, Stake, TimeVoteSet, Timestamp, TokenBucket,
-};
+ TimeReading, ValidatorIndex, ValidatorSet};
+
+use crate::close_exchange::QuorumClose;
+use crate::timing::READING_WINDOW_MS;
 
 /// Under rules version 1, an owner's limit in one block is this many quotas plus one per elapsed
 /// block interval.
@@ -46,6 +50,33 @@ pub struct Derivation {
 
 pub fn are_all_eligible(time_votes: &TimeVoteSet, parent_time_ms: Timestamp) -> bool {
     time_votes.iter_readings().all(|reading| reading.is_eligible(parent_time_ms))
+}
+
+pub fn is_in_reading_window(close_ms: Timestamp, time_ms: Timestamp) -> bool {
+    (close_ms..close_ms.add_ms(READING_WINDOW_MS)).contains(&time_ms)
+}
+
+/// Returns the earliest close at which a quorum of `readings` was taken.
+pub(crate) fn find_punctual_close(
+    validators: &ValidatorSet,
+    readings: impl Iterator<Item = TimeReading>,
+) -> Option<QuorumClose> {
+    let punctual = readings.filter(|vote| is_in_reading_window(vote.close_ms, vote.timestamp_ms));
+    find_quorum_close(validators, punctual.map(|vote| (vote.close_ms, vote.validator)))
+}
+
+/// Returns the earliest close that a quorum has in `closes`, whose pairs must be distinct.
+pub(crate) fn find_quorum_close(
+    validators: &ValidatorSet,
+    closes: impl Iterator<Item = (Timestamp, ValidatorIndex)>,
+) -> Option<QuorumClose> {
+    let mut closes: Vec<_> = closes.collect();
+    closes.sort_unstable();
+    closes.chunk_by(|left, right| left.0 == right.0).find_map(|pairs| {
+        let voters = pairs.iter().map(|&(_, voter)| voter);
+        (validators.sum_stake(voters.clone()) >= validators.get_quorum_stake())
+            .then(|| QuorumClose { close_ms: pairs[0].0, voters: voters.collect() })
+    })
 }
 
 /// Yields the cutoff closes after `after_ms` and at or before `last_ms`.

@@ -19,6 +19,7 @@ mod block_fetcher;
 pub mod block_rule;
 mod block_tree;
 mod chain_state;
+mod close_exchange;
 pub mod cutoff;
 mod delivery;
 mod discard_limit;
@@ -54,6 +55,7 @@ mod view_synchronizer;
 
 pub use action::Action;
 pub use batch_builder::{AdmissionClass, UNKNOWN_CUTOFF_MS};
+pub use close_exchange::RetainedCloses;
 pub use dalton_types::Priority;
 pub use delivery::BatchReceipt;
 pub use identity::Identity;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::close_exchange::RetainedCloses;
 use crate::cutoff::CutoffMessage;
 use crate::dissemination::StreamMessage;
 use dalton_types::{
@@ -70,6 +71,8 @@ pub enum Message {
     /// To everyone, during a fetch that all must make: the owners and slots of batches just received.
     FetchedSlots(Vec<(ValidatorIndex, Timestamp)>),
     Stream(StreamMessage),
+    /// To everyone, when the sender lacks a time vote or commits have paused.
+    RetainedCloses(RetainedCloses),
 }
 
 impl Message {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use dalton_types::{
-    ChainContext, Height, Phase, QuorumCertificate, Stake, ValidatorMask, View, Vote,
+    ChainContext, Height, Phase, QuorumCertificate, Stake, ValidatorMask, View, Vote, VoteTarget,
 };
 
 /// Only each validator's most recent votes count, which bounds the memory that a Byzantine
@@ -107,6 +107,14 @@ impl VoteTallies {
         }
         self.evict_oldest_vote(&vote, slot);
         outcome
+    }
+
+    /// Returns whether more than `f` stake, and so an honest validator, has prepared `target`.
+    pub fn has_honest_prepare(&self, target: VoteTarget) -> bool {
+        let tally = self.tallies.get(&(target.height, target.view, Phase::Prepare));
+        let votes = tally.iter().flat_map(|tally| &tally.votes).filter(|vote| vote.target == target);
+        let validators = &self.context.validators;
+        validators.sum_stake(votes.map(|vote| vote.signer.validator)) >= validators.get_witness_stake()
     }
 
     pub fn handle_commit(&mut self, height: Height) {

@@ -8,9 +8,11 @@ use std::collections::VecDeque;
 use dalton_types::{BatchId, TimeReading, TimeVote, TimeVoteSet, Timestamp};
 
 use crate::Identity;
+use crate::block_rule::is_in_reading_window;
 
 /// With this many retained votes a validator votes only at cutoff closes, up to twice as many.
 pub const MAX_REGULAR_VOTE_COUNT: usize = 256;
+pub const MAX_RETAINED_VOTE_COUNT: usize = 2 * MAX_REGULAR_VOTE_COUNT;
 /// Votes are resent in sets of this size, which bounds each set's dictionary and bitmaps.
 pub const VOTES_PER_SET: usize = 32;
 
@@ -31,11 +33,20 @@ impl TimeVoter {
         self.handled_close_ms
     }
 
+    pub fn get_committed_time(&self) -> Timestamp {
+        self.committed_time_ms
+    }
+
+    /// Yields the closes of the retained votes, in ascending order.
+    pub fn iter_closes(&self) -> impl Iterator<Item = Timestamp> {
+        self.retained.iter().map(|vote| vote.reading.close_ms)
+    }
+
     pub fn is_backlog_full(&self) -> bool {
         self.retained.len() >= MAX_REGULAR_VOTE_COUNT
     }
 
-    /// Signs a vote for `close_ms`, unless the backlog is too long for it.
+    /// Signs a vote for `close_ms`, unless `timestamp_ms` is late or the backlog is too long.
     pub fn cast_vote(
         &mut self,
         identity: &Identity,
@@ -45,8 +56,8 @@ impl TimeVoter {
         batches: Vec<BatchId>,
     ) -> Option<&TimeVote> {
         self.handled_close_ms = close_ms;
-        let limit = MAX_REGULAR_VOTE_COUNT * if is_cutoff_close { 2 } else { 1 };
-        if self.retained.len() >= limit {
+        let limit = if is_cutoff_close { MAX_RETAINED_VOTE_COUNT } else { MAX_REGULAR_VOTE_COUNT };
+        if self.retained.len() >= limit || !is_in_reading_window(close_ms, timestamp_ms) {
             return None;
         }
         let previous_close_ms = self.get_last_voted_close();
@@ -59,6 +70,26 @@ impl TimeVoter {
             batches,
         ));
         self.retained.back()
+    }
+
+    /// Drops the votes for `closes_ms`, which ascend. A vote that followed a dropped one is signed
+    /// again, with the same reading and batches, so that it covers the gap. Returns those votes.
+    pub fn abandon_closes(&mut self, identity: &Identity, closes_ms: &[Timestamp]) -> Vec<TimeVoteSet> {
+        let (mut gap_start_ms, mut extended) = (None, Vec::new());
+        self.retained.retain_mut(|vote| {
+            if closes_ms.binary_search(&vote.reading.close_ms).is_ok() {
+                gap_start_ms.get_or_insert(vote.reading.previous_close_ms);
+                return false;
+            }
+            if let Some(previous_close_ms) = gap_start_ms.take() {
+                let reading = TimeReading { previous_close_ms, ..vote.reading };
+                let batches = std::mem::take(&mut vote.batches);
+                *vote = TimeVote::sign(&identity.context, identity.signer.as_ref(), reading, batches);
+                extended.push(vote.clone());
+            }
+            true
+        });
+        extended.chunks(VOTES_PER_SET).map(TimeVoteSet::pack).collect()
     }
 
     pub fn pack_retained_votes(&mut self) -> Vec<TimeVoteSet> {

@@ -9,6 +9,10 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// The corrected clock slews, so the monotonic time of a close moves a little. The deadline lies
 /// this far after the close, and is replaced only when it would be early or twice as late.
 pub const CLOSE_DEADLINE_SLACK: Duration = Duration::from_micros(100);
+/// A clock reading belongs to a close only if it is less than this after it.
+pub const READING_WINDOW_MS: u64 = dalton_types::CUTOFF_GUARD_MS;
+/// Validators exchange their retained closes for this long after a block has needed that.
+pub const CLOSE_EXCHANGE_PERIOD: Duration = Duration::from_secs(1);
 /// A block is prepared only once the clock is within this of its time.
 pub const FUTURE_BLOCK_TOLERANCE_MS: u64 = 50;
 
@@ -117,11 +121,8 @@ pub const ATTESTATION_TIMEOUT: Duration = Duration::from_millis(30);
 
 // Selecting time votes
 
-/// If the median is further than this after the earliest close, the leader waits for more votes.
-pub const MAX_MEDIAN_LATENESS_MS: u64 = 25;
-pub const MIN_LATE_MEDIAN_WAIT: Duration = Duration::from_millis(100);
-/// How long after a close the leader waits for a quorum within the budget of unknown ids and
-/// without a late median: a long one-way delay.
+/// How long after a close the leader waits for a quorum of punctual votes within the budget of
+/// unknown ids: a long one-way delay.
 pub const VOTE_WAIT_MS: u64 = 250;
 /// A leader suspects an owner of withholding batches if a majority requests some within this time.
 pub const WITHHOLDING_WINDOW: Duration = Duration::from_secs(3);

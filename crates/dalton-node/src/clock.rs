@@ -126,10 +126,31 @@ fn read_host_clocks() -> (RawInstant, SystemTime, Duration) {
     }
 }
 
+/// When the close thread reads the clock.
+#[derive(Default)]
+struct CloseDeadlines {
+    next_deadline: Option<MonotonicTime>,
+    interval: Duration,
+    last_read_at: MonotonicTime,
+}
+
+impl CloseDeadlines {
+    /// Returns the first deadline after the last reading. A deadline repeats at the block interval,
+    /// so that a protocol thread with a longer backlog than that still misses no regular close.
+    fn find_deadline(&mut self) -> Option<MonotonicTime> {
+        let deadline = self.next_deadline.as_mut()?;
+        if *deadline <= self.last_read_at {
+            let interval_ns = self.interval.as_nanos() as u64;
+            deadline.0 += (self.last_read_at.0 - deadline.0 + 1).next_multiple_of(interval_ns);
+        }
+        Some(*deadline)
+    }
+}
+
 /// Arms the close thread. That thread does nothing else, so that no other work can delay the clock
 /// reading that the validator signs.
 pub(crate) struct CloseTimer {
-    mailbox: Arc<Mailbox<Option<MonotonicTime>>>,
+    mailbox: Arc<Mailbox<CloseDeadlines>>,
     armed_deadline: Option<MonotonicTime>,
 }
 
@@ -142,11 +163,14 @@ impl CloseTimer {
         let timer = Self { mailbox: threads.create_mailbox(), armed_deadline: None };
         let (mailbox, clock) = (timer.mailbox.clone(), clock.clone());
         threads.spawn_thread("close", ThreadPriority::RealTime, move || {
-            let poll_deadline = |deadline: &mut Option<MonotonicTime>| {
+            let poll_deadline = |deadlines: &mut CloseDeadlines| {
                 let reading = clock.read_clocks();
-                match deadline.take_if(|deadline| *deadline <= reading.monotonic) {
-                    Some(_) => Poll::Ready(reading),
-                    None => Poll::Pending(deadline.map(|deadline| clock.get_wake_time(deadline))),
+                match deadlines.find_deadline() {
+                    Some(deadline) if deadline <= reading.monotonic => {
+                        deadlines.last_read_at = reading.monotonic;
+                        Poll::Ready(reading)
+                    }
+                    deadline => Poll::Pending(deadline.map(|due| clock.get_wake_time(due))),
                 }
             };
             while let Some(reading) = mailbox.wait_for_work(poll_deadline) {
@@ -157,21 +181,32 @@ impl CloseTimer {
         Ok(timer)
     }
 
-    pub fn set_deadline(&mut self, deadline: Option<MonotonicTime>) {
+    pub fn set_deadline(&mut self, deadline: Option<MonotonicTime>, interval_ms: u64) {
         if std::mem::replace(&mut self.armed_deadline, deadline) != deadline {
-            self.mailbox.update_state(|armed| *armed = deadline);
+            self.mailbox.update_state(|deadlines| {
+                deadlines.next_deadline = deadline;
+                deadlines.interval = Duration::from_millis(interval_ms);
+            });
         }
-    }
-
-    /// Records that the timer has fired, so that the same deadline can arm it again.
-    pub fn handle_expiry(&mut self) {
-        self.armed_deadline = None;
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_close_deadline_repeats_until_it_is_replaced() {
+        let mut deadlines = CloseDeadlines {
+            next_deadline: Some(MonotonicTime(1000)),
+            interval: Duration::from_nanos(150),
+            last_read_at: MonotonicTime(0),
+        };
+        for (read_ns, expected_ns) in [(999, 1000), (1000, 1150), (1151, 1300), (1600, 1750)] {
+            deadlines.last_read_at = MonotonicTime(read_ns);
+            assert_eq!(deadlines.find_deadline(), Some(MonotonicTime(expected_ns)));
+        }
+    }
 
     #[test]
     fn a_converted_deadline_is_never_early_under_drift() {

@@ -66,9 +66,6 @@ impl Driver {
                 {
                     message.remove_attestations();
                 }
-                if matches!(event, Event::Close(_)) {
-                    self.close_timer.handle_expiry();
-                }
                 self.early_sync.observe_event(self.machine.get_validator(), &event, || {
                     self.storage.start_data_sync()
                 });
@@ -250,7 +247,8 @@ impl Driver {
                 Action::Halt { reason } => return Err(NodeError::Halted { reason }),
             }
         }
-        self.close_timer.set_deadline(self.machine.get_close_deadline());
+        let parameters = &self.machine.get_validator().get_identity().context.parameters;
+        self.close_timer.set_deadline(self.machine.get_close_deadline(), parameters.block_interval_ms);
         Ok(())
     }
 }

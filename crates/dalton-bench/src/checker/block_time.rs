@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
 use dalton_types::{
     CUTOFF_GUARD_MS, Height, TimeReading, Timestamp, ValidatorIndex, ValidatorMask,
@@ -13,6 +14,7 @@ use dalton_types::{
 use super::Context;
 use super::clocks::ClockChecker;
 use crate::history::{CommitObservation, ReferenceTime};
+use crate::plan::Plan;
 use crate::report::{Guarantee, Samples, update_maximum};
 
 /// A validator whose timestamp is further past the close is late.
@@ -27,6 +29,14 @@ struct ObservedVote {
     read_at: ReferenceTime,
     /// Whether the scenario had paused the validator at the vote's close.
     was_paused: bool,
+}
+
+impl ObservedVote {
+    /// Ignores `previous_close_ms`, which the signer lowers when it abandons that close.
+    fn is_among(&self, readings: &[TimeReading]) -> bool {
+        let previous_close_ms = self.reading.previous_close_ms;
+        readings.iter().any(|&other| TimeReading { previous_close_ms, ..other } == self.reading)
+    }
 }
 
 /// When a block's contents were closed.
@@ -99,10 +109,13 @@ impl BlockTimeChecker {
         commit: &CommitObservation,
     ) -> Option<BlockClose> {
         let CommitObservation { height, time_ms, .. } = *commit;
-        let votes = self.list_eligible_votes(parent_time_ms, commit);
+        for votes in &mut self.votes {
+            votes.retain(|vote| vote.reading.close_ms > parent_time_ms);
+        }
+        let mut votes = self.list_eligible_votes(parent_time_ms, &commit.readings);
         // A cutoff certificate can hold a second vote of a validator.
         let used =
-            self.votes.iter().flatten().filter(|vote| commit.readings.contains(&vote.reading));
+            self.votes.iter().flatten().filter(|vote| vote.is_among(&commit.readings));
         let signed: Vec<_> = used.chain(&votes).copied().collect();
         let range = find_range(signed.iter().map(|vote| vote.reading.timestamp_ms));
         context.report.cases.add_judged(Guarantee::HonestTimeRange);
@@ -112,8 +125,21 @@ impl BlockTimeChecker {
             );
             context.report.add_violation(Guarantee::HonestTimeRange, detail);
         }
-        let close_ms = find_median(votes.iter().map(|vote| vote.reading.close_ms))?;
-        let read_at = find_median(votes.iter().map(|vote| vote.read_at))?;
+        // A cutoff's block must precede the cutoff even if only `f + 1` stake has read its clock by
+        // then. The later readings are for the next block.
+        let is_for_cutoff = |vote: &ObservedVote| {
+            let cutoff_ms = vote.reading.close_ms.add_ms(CUTOFF_GUARD_MS);
+            Some(vote.reading.close_ms) == commit.cutoff_close_ms
+                && vote.reading.timestamp_ms < cutoff_ms
+        };
+        let plan = &Arc::clone(&context.plan);
+        let get_close = |vote: &ObservedVote| vote.reading.close_ms;
+        if find_median(plan, votes.iter(), get_close)? > time_ms && votes.iter().any(is_for_cutoff) {
+            votes.retain(is_for_cutoff);
+        }
+        let close_ms = find_median(plan, votes.iter(), get_close)?;
+        let read_at = find_median(plan, votes.iter(), |vote| vote.read_at)?;
+        self.check_skipped_close(context, clocks, at, parent_time_ms, commit);
         let for_close = votes.iter().filter(|vote| vote.reading.close_ms == close_ms);
         let latest_punctual_ms = close_ms.add_ms(MAX_TIMER_LATENESS_MS);
         let punctual =
@@ -141,7 +167,7 @@ impl BlockTimeChecker {
             report.add_violation(Guarantee::BoundedInfluence, detail);
         }
         let (first_read_at, last_read_at) = match is_punctual {
-            true => find_median(punctual.map(|vote| vote.read_at)).map(|at| (at, at))?,
+            true => find_median(plan, punctual, |vote| vote.read_at).map(|at| (at, at))?,
             false => find_range(signed.iter().map(|vote| vote.read_at))?,
         };
         let time = ReferenceTime::from_timestamp(time_ms);
@@ -225,19 +251,46 @@ impl BlockTimeChecker {
             (report.block_count > 0).then(|| self.time_span_ms as f64 / report.block_count as f64);
     }
 
-    /// Returns one vote per honest validator. Where votes overlap, after a restart or a clock
-    /// step, it is the one in the block, or else the newest.
-    fn list_eligible_votes(
-        &mut self,
+    /// Validators may abandon a close only if the cluster is not timely before it is committed.
+    fn check_skipped_close(
+        &self,
+        context: &mut Context,
+        clocks: &ClockChecker,
+        at: ReferenceTime,
         parent_time_ms: Timestamp,
-        commit: &CommitObservation,
+        &CommitObservation { height, time_ms, .. }: &CommitObservation,
+    ) -> Option<()> {
+        let (plan, mut votes) = (&context.plan, self.list_eligible_votes(parent_time_ms, &[]));
+        let close_ms = find_median(plan, votes.iter(), |vote| vote.reading.close_ms)?;
+        votes.retain(|vote| vote.reading.close_ms == close_ms);
+        let voters: ValidatorMask = votes.iter().map(|vote| vote.reading.validator).collect();
+        let period = votes.iter().map(|vote| vote.read_at).min()?..at;
+        if time_ms >= close_ms.add_ms(CUTOFF_GUARD_MS)
+            && clocks.are_sources_accurate_since(period.start)
+            && self.first_commit_at? < period.start
+            && plan.is_quorum(voters - context.timeline.find_effects(period.clone()).late)
+        {
+            let detail = format_args!(
+                "block {height} has time {time_ms} and skips {close_ms}, at which a quorum closed"
+            );
+            context.report.add_timing_violation(Guarantee::BoundedInfluence, period, detail);
+        }
+        Some(())
+    }
+
+    /// Returns one vote per honest validator: its earliest among `used_readings`, or else its newest
+    /// eligible one. Votes overlap after a restart, a clock step or an abandoned close.
+    fn list_eligible_votes(
+        &self,
+        parent_time_ms: Timestamp,
+        used_readings: &[TimeReading],
     ) -> Vec<ObservedVote> {
-        let select_vote = |votes: &mut VecDeque<ObservedVote>| {
-            votes.retain(|vote| vote.reading.close_ms > parent_time_ms);
-            let eligible = votes.iter().filter(|vote| vote.reading.is_eligible(parent_time_ms));
-            eligible.max_by_key(|vote| commit.readings.contains(&vote.reading)).copied()
+        let select_vote = |votes: &VecDeque<ObservedVote>| {
+            let used = votes.iter().find(|vote| vote.is_among(used_readings));
+            used.or_else(|| votes.iter().rfind(|vote| vote.reading.is_eligible(parent_time_ms)))
+                .copied()
         };
-        self.votes.iter_mut().filter_map(select_vote).collect()
+        self.votes.iter().filter_map(select_vote).collect()
     }
 }
 
@@ -253,8 +306,18 @@ fn find_range<T: Ord>(values: impl Iterator<Item = T> + Clone) -> Option<(T, T)>
     values.clone().min().zip(values.max())
 }
 
-fn find_median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
-    let mut values: Vec<T> = values.collect();
+/// Returns the first value at which the cumulative stake exceeds half of the stake of `votes`.
+fn find_median<'a, T: Ord>(
+    plan: &Plan,
+    votes: impl Iterator<Item = &'a ObservedVote>,
+    get_value: impl Fn(&ObservedVote) -> T,
+) -> Option<T> {
+    let get_stake = |vote: &ObservedVote| plan.sum_stake(vote.reading.validator.into()).0;
+    let mut values: Vec<_> = votes.map(|vote| (get_value(vote), get_stake(vote))).collect();
     values.sort_unstable();
-    values.get(values.len() / 2).copied()
+    let (total_stake, mut cumulative_stake) = (values.iter().map(|it| it.1).sum::<u64>(), 0);
+    values.into_iter().find_map(|(value, stake)| {
+        cumulative_stake += stake;
+        (cumulative_stake > total_stake / 2).then_some(value)
+    })
 }

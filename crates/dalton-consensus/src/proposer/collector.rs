@@ -10,16 +10,21 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use dalton_types::{
-    BatchId, ChainContext, PackedTimeVote, SlotKind, TimeReading, TimeVoteSet, Timestamp,
+    BatchId, ChainContext, PackedTimeVote, SlotKind, Stake, TimeReading, TimeVoteSet, Timestamp,
     ValidatorIndex, ValidatorMask, get_encoded_size,
 };
 
+use crate::block_rule::{find_punctual_close, is_in_reading_window};
+use crate::close_exchange::QuorumClose;
 use crate::time_voter::MAX_REGULAR_VOTE_COUNT;
 use crate::timing::MAX_OBSERVED_SLOT_LEAD_MS;
 
 /// Per validator. Beyond either limit, the votes for the latest closes are dropped.
 const MAX_VOTE_COUNT: usize = 3 * MAX_REGULAR_VOTE_COUNT;
 const MAX_VOTE_BYTES: usize = 16 << 20;
+/// A vote replaces those of the closes that it covers. The latest of them may still get a quorum,
+/// but a long stall must not fill [`MAX_VOTE_COUNT`] with the others.
+const MAX_REPLACED_VOTE_COUNT: usize = 64;
 /// Leaves room for the rest of a proposal in a control frame of 8 MiB.
 const MAX_SELECTION_BYTES: usize = (8 << 20) - 1024;
 
@@ -99,6 +104,8 @@ pub struct Preferences<'a> {
     pub avoided_batches: &'a [BatchId],
     /// Whether to select the smallest quorum if none is within the budget.
     pub may_exceed_budget: bool,
+    /// The close to select for if no close has a quorum of punctual votes.
+    pub confirmed_close: Option<QuorumClose>,
 }
 
 #[derive(Debug)]
@@ -140,6 +147,12 @@ impl TimeVoteCollector {
                 CollectedVote { set: Arc::clone(set), index, set_bytes, unknown_batch_count },
             );
         }
+        for reading in set.iter_readings().filter(|vote| vote.previous_close_ms < vote.close_ms) {
+            let covered = (Bound::Excluded(reading.previous_close_ms), Bound::Excluded(reading.close_ms));
+            while let Some((&close_ms, _)) = votes.range(covered).nth_back(MAX_REPLACED_VOTE_COUNT) {
+                votes.remove(&close_ms);
+            }
+        }
         // Any one vote keeps its whole set in memory.
         let (mut kept_sets, mut vote_count, mut total_bytes) = (BTreeSet::new(), 0, 0);
         votes.retain(|_, vote| {
@@ -159,22 +172,24 @@ impl TimeVoteCollector {
 
     /// Returns the earliest close at which a quorum of eligible votes exists, if any does.
     pub fn find_quorum_close(&self, parent_time_ms: Timestamp) -> Option<Timestamp> {
-        self.find_close_among(self.iter_eligible(parent_time_ms, &[]))
+        let closes = self.iter_readings(parent_time_ms).map(|vote| (vote.validator, vote.close_ms));
+        let validators = &self.context.validators;
+        validators.find_weighted_quantile(closes, validators.get_quorum_stake())
     }
 
     /// Returns how many ids the eligible votes list, counted once per vote.
     pub fn count_listings(&self, parent_time_ms: Timestamp) -> u64 {
-        let bytes = self.iter_eligible(parent_time_ms, &[]).flat_map(|it| &it.get_vote().bitmap);
+        let bytes = self.iter_eligible(parent_time_ms).flat_map(|it| &it.get_vote().bitmap);
         bytes.map(|byte| u64::from(byte.count_ones())).sum()
     }
 
     /// Yields the reading of each validator's eligible vote, which may be unverified.
     pub fn iter_readings(&self, parent_time_ms: Timestamp) -> impl Iterator<Item = TimeReading> {
-        self.iter_eligible(parent_time_ms, &[]).map(|collected| collected.get_vote().reading)
+        self.iter_eligible(parent_time_ms).map(|collected| collected.get_vote().reading)
     }
 
-    /// Returns a quorum of eligible votes that meets `preferences`: by default all those up to the
-    /// earliest close that has a quorum, if that close is at or before `now_ms`. Its links have
+    /// Returns a quorum of eligible votes that meets `preferences`: by default all punctual ones for
+    /// the earliest close that has a quorum of them, if that close is at or before `now_ms`. Its links have
     /// authenticated the votes, but a proposal also needs [`Self::verify_selection`].
     pub fn select_votes(
         &self,
@@ -185,13 +200,12 @@ impl TimeVoteCollector {
     ) -> Option<TimeVoteSet> {
         let budget = get_unknown_id_budget(&self.context);
         let select_within = |max_unknown_count| {
-            let eligible = self.iter_eligible(parent_time_ms, preferences.excluded_batches);
-            let mut selected: Vec<_> =
-                eligible.filter(|vote| vote.unknown_batch_count <= max_unknown_count).collect();
-            let close_ms = self
-                .find_close_among(selected.iter().copied())
-                .filter(|&close_ms| close_ms <= now_ms)?;
-            selected.retain(|vote| vote.get_vote().reading.close_ms <= close_ms);
+            let is_usable = |vote: &CollectedVote| {
+                vote.unknown_batch_count <= max_unknown_count
+                    && vote.get_vote().reading.close_ms <= now_ms
+                    && !preferences.excluded_batches.iter().any(|id| vote.lists_batch(id))
+            };
+            let mut selected = self.list_candidates(parent_time_ms, preferences.confirmed_close, is_usable)?;
             (self.reduce_unknown_ids(&mut selected, budget, &is_known) <= max_unknown_count)
                 .then_some(selected)
         };
@@ -202,6 +216,45 @@ impl TimeVoteCollector {
             selected.iter().map(|vote| vote.set.unpack_vote(vote.get_vote())).collect();
         Some(TimeVoteSet::pack(&unpacked))
             .filter(|votes| get_encoded_size(votes) <= MAX_SELECTION_BYTES)
+    }
+
+    /// Returns the usable votes for the next block's close, if they are a quorum.
+    ///
+    /// Other eligible votes can stand in for the withheld ones of `confirmed_close`. They hold at most
+    /// `f` stake, so the median of every quorum stays at that close.
+    fn list_candidates(
+        &self,
+        parent_time_ms: Timestamp,
+        confirmed_close: Option<QuorumClose>,
+        is_usable: impl Fn(&CollectedVote) -> bool,
+    ) -> Option<Vec<&CollectedVote>> {
+        let validators = &self.context.validators;
+        let eligible = self.votes.iter().flat_map(|votes| iter_eligible_votes(votes, parent_time_ms));
+        let mut votes: Vec<_> = eligible.filter(|vote| is_usable(vote)).collect();
+        let punctual_close = find_punctual_close(validators, votes.iter().map(|vote| vote.get_vote().reading));
+        let QuorumClose { close_ms, voters } = punctual_close.or(confirmed_close)?;
+        let is_substitute = |vote: &CollectedVote| {
+            let reading = vote.get_vote().reading;
+            reading.close_ms != close_ms || !is_in_reading_window(close_ms, reading.timestamp_ms)
+        };
+        votes.sort_by_key(|vote| (vote.get_voter(), is_substitute(vote)));
+        votes.dedup_by_key(|vote| vote.get_voter());
+        // Honest substitutes are outside of `voters`, so those come first.
+        votes.sort_by_key(|vote| voters.contains(vote.get_voter()));
+        let mut substitute_stake = Stake(0);
+        votes.retain(|vote| {
+            if is_substitute(vote) {
+                let stake = substitute_stake + validators.get_stake(vote.get_voter());
+                if punctual_close.is_some() || stake >= validators.get_witness_stake() {
+                    return false;
+                }
+                substitute_stake = stake;
+            }
+            true
+        });
+        votes.sort_by_key(|vote| vote.get_voter());
+        let stake = validators.sum_stake(votes.iter().map(|vote| vote.get_voter()));
+        (stake >= validators.get_quorum_stake()).then_some(votes)
     }
 
     /// Returns whether every signature of a selection is valid, and drops all votes of a forger.
@@ -224,15 +277,6 @@ impl TimeVoteCollector {
             self.votes[forger.to_usize()].clear();
         }
         false
-    }
-
-    fn find_close_among<'a>(
-        &self,
-        votes: impl Iterator<Item = &'a CollectedVote>,
-    ) -> Option<Timestamp> {
-        let closes = votes.map(|vote| (vote.get_voter(), vote.get_vote().reading.close_ms));
-        let validators = &self.context.validators;
-        validators.find_weighted_quantile(closes, validators.get_quorum_stake())
     }
 
     /// Drops votes until at most `budget` distinct ids are unknown, and returns a bound on how many
@@ -305,21 +349,20 @@ impl TimeVoteCollector {
         true
     }
 
-    /// Yields each validator's eligible vote with the earliest close. It can have several after a
-    /// restart or a clock step.
-    fn iter_eligible(
-        &self,
-        parent_time_ms: Timestamp,
-        excluded_batches: &[BatchId],
-    ) -> impl Iterator<Item = &CollectedVote> {
-        self.votes.iter().filter_map(move |votes| {
-            let later_votes = votes.range((Bound::Excluded(parent_time_ms), Bound::Unbounded));
-            later_votes.map(|(_, collected)| collected).find(|collected| {
-                collected.get_vote().reading.is_eligible(parent_time_ms)
-                    && !excluded_batches.iter().any(|id| collected.lists_batch(id))
-            })
-        })
+    /// Yields each validator's eligible vote with the earliest close.
+    fn iter_eligible(&self, parent_time_ms: Timestamp) -> impl Iterator<Item = &CollectedVote> {
+        self.votes.iter().filter_map(move |votes| iter_eligible_votes(votes, parent_time_ms).next())
     }
+}
+
+/// One validator can have several eligible votes after a restart, a clock step or an abandoned close.
+fn iter_eligible_votes(
+    votes: &BTreeMap<Timestamp, CollectedVote>,
+    parent_time_ms: Timestamp,
+) -> impl Iterator<Item = &CollectedVote> {
+    let later_votes = votes.range((Bound::Excluded(parent_time_ms), Bound::Unbounded));
+    (later_votes.map(|(_, collected)| collected))
+        .filter(move |collected| collected.get_vote().reading.is_eligible(parent_time_ms))
 }
 
 #[cfg(test)]

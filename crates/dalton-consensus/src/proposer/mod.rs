@@ -22,6 +22,7 @@ use self::collector::TimeVoteCollector;
 use self::selection::Selection;
 use crate::batch_exchange::BatchExchange;
 use crate::chain_state::{ChainState, MAX_PIPELINE_BYTES, MAX_PIPELINE_DEPTH};
+use crate::close_exchange::QuorumClose;
 use crate::cutoff::CutoffCertifier;
 use crate::environment::{Environment, log_invalid_message};
 use crate::time_voter::VOTES_PER_SET;
@@ -38,8 +39,8 @@ struct Leadership {
     start_view: Arc<StartView>,
     /// The parent of the block that the fields below are for.
     parent_hash: Digest,
-    /// When the leader stops waiting for votes that could lower the next block's median.
-    late_median_deadline: Option<MonotonicTime>,
+    /// The close after that parent which a quorum says that it has voted for.
+    confirmed_close: Option<QuorumClose>,
     /// The first verified selection for the next block, and the latest replacement for it.
     selections: Vec<Selection>,
     /// The batches of those and of earlier replacements whose fetch has timed out.
@@ -54,7 +55,7 @@ impl Leadership {
         Self {
             start_view,
             parent_hash: Digest::ZERO,
-            late_median_deadline: None,
+            confirmed_close: None,
             selections: Vec::new(),
             failed_batches: Vec::new(),
             prefetched_block: Default::default(),
@@ -170,6 +171,7 @@ impl Proposer {
         chain: &ChainState<impl Application>,
         batches: &mut BatchExchange,
         cutoffs: &mut CutoffCertifier,
+        find_confirmed_close: impl FnOnce(&Environment, Timestamp) -> Option<QuorumClose>,
     ) -> Option<Proposal> {
         let parent = self.find_leader_tip(chain)?;
         if !env.is_clock_synchronized {
@@ -188,6 +190,7 @@ impl Proposer {
             env.timers.schedule(Timer::Propose, next_attempt_at);
             return None;
         }
+        self.leadership.as_mut()?.confirmed_close = find_confirmed_close(env, parent.time_ms);
         let Some(time_votes) =
             self.select_time_votes(env, chain, batches, &parent).and_then(|quorum| {
                 cutoffs::add_certificates(env, chain, batches, cutoffs, &parent, quorum)

@@ -18,7 +18,7 @@ use crate::block_rule::Derivation;
 use crate::chain_state::ChainState;
 use crate::environment::Environment;
 use crate::timer::Timer;
-use crate::timing::{MAX_MEDIAN_LATENESS_MS, MIN_LATE_MEDIAN_WAIT, VOTE_WAIT_MS};
+use crate::timing::VOTE_WAIT_MS;
 
 const MAX_PREFETCH_BLOCK_COUNT: u64 = 16;
 
@@ -83,10 +83,6 @@ impl Proposer {
                     MAX_PREFETCH_BLOCK_COUNT,
                 );
             }
-            if self.defer_late_median(env, chain, &selection.time_votes, selection.time_ms, parent)
-            {
-                return None;
-            }
             if self.collector.verify_selection(&selection.time_votes) {
                 let selections = &mut self.leadership.as_mut()?.selections;
                 selections.truncate(1);
@@ -114,7 +110,8 @@ impl Proposer {
         let vote_deadline = get_vote_deadline(env, quorum_close_ms);
         let may_exceed_budget =
             env.now.monotonic >= vote_deadline || !self.expects_more_votes(env, parent);
-        let preferences = Preferences { may_exceed_budget, ..Preferences::default() };
+        let confirmed_close = self.leadership.as_ref()?.confirmed_close.filter(|_| may_exceed_budget);
+        let preferences = Preferences { may_exceed_budget, confirmed_close, ..Preferences::default() };
         let create_selection = |preferences: Preferences<'_>| {
             let time_votes =
                 self.collector.select_votes(parent.time_ms, now_ms, preferences, |id| {
@@ -124,7 +121,7 @@ impl Proposer {
             let batch_ids = batches.select_batches(env, chain, &derivation, parent);
             Some(Selection { time_votes, time_ms: derivation.time_ms, batch_ids })
         };
-        let Some(selection) = create_selection(preferences) else {
+        let Some(mut selection) = create_selection(preferences) else {
             if !may_exceed_budget {
                 env.timers.schedule(Timer::Propose, vote_deadline);
                 // A leader that has missed batches fetches them during the wait, not after it.
@@ -143,8 +140,6 @@ impl Proposer {
                 batch_ids,
             )
         };
-        let (max_time_ms, mut selection) =
-            (selection.time_ms.add_ms(MAX_MEDIAN_LATENESS_MS), selection);
         if !list_withheld(&selection).is_empty() {
             // Leaving out only the selected batches would make room for their owners' next ones.
             let Derivation { supported_batches: batch_ids, .. } =
@@ -152,7 +147,7 @@ impl Proposer {
             let avoided_batches = &list_withheld(&Selection { batch_ids, ..selection.clone() });
             let reduced = create_selection(Preferences { avoided_batches, ..preferences });
             selection =
-                reduced.filter(|reduced| reduced.time_ms <= max_time_ms).unwrap_or(selection);
+                reduced.unwrap_or(selection);
             if !may_exceed_budget && !list_withheld(&selection).is_empty() {
                 env.timers.schedule(Timer::Propose, vote_deadline);
                 return None;
@@ -164,7 +159,7 @@ impl Proposer {
         }
         // A batch that was sent selectively may have no support in a smaller quorum.
         let reduced = create_selection(Preferences { avoided_batches: &missing, ..preferences })
-            .filter(|reduced| reduced.is_complete(batches) && reduced.time_ms <= max_time_ms);
+            .filter(|reduced| reduced.is_complete(batches));
         let leadership = self.leadership.as_mut()?;
         let Some(latest) = leadership.selections.last() else { return reduced.or(Some(selection)) };
         reduced.or_else(|| {
@@ -226,45 +221,6 @@ impl Proposer {
             self.leadership.as_mut()?.prefetched_block = (height, time_ms);
         }
         Some(())
-    }
-
-    /// Returns whether to wait for votes that could lower `median_ms`, and sets the timer if so.
-    ///
-    /// The Byzantine validators and one late honest validator are a majority of a bare quorum.
-    /// Lateness counts from the earliest close, because the first vote after a restart or a pause
-    /// is punctual for its own close but also eligible for every close that its signer missed.
-    fn defer_late_median(
-        &mut self,
-        env: &mut Environment,
-        chain: &ChainState<impl Application>,
-        time_votes: &TimeVoteSet,
-        median_ms: Timestamp,
-        parent: &BlockHeader,
-    ) -> bool {
-        let validators = &env.identity.context.validators;
-        let readings = self.collector.iter_readings(parent.time_ms);
-        // A Byzantine validator can name a close that precedes the schedule's.
-        let scheduled_ms = chain.get_schedule().find_next_close(parent.time_ms);
-        let earliest_ms = time_votes.iter_readings().map(|vote| vote.close_ms).min();
-        let close_ms = earliest_ms.unwrap_or(scheduled_ms).max(scheduled_ms);
-        let limit_ms = close_ms.add_ms(MAX_MEDIAN_LATENESS_MS);
-        // After an outage most of the stake is late, and no further vote can lower the median.
-        let late_votes = readings.filter(|vote| vote.timestamp_ms > limit_ms);
-        let late_stake = validators.sum_stake(late_votes.map(|vote| vote.validator));
-        if median_ms <= limit_ms
-            || late_stake >= validators.get_majority_stake()
-            || !self.expects_more_votes(env, parent)
-        {
-            return false;
-        }
-        let arrival_deadline =
-            get_vote_deadline(env, close_ms).max(env.now.monotonic + MIN_LATE_MEDIAN_WAIT);
-        let Some(leadership) = &mut self.leadership else { return true };
-        let deadline = *leadership.late_median_deadline.get_or_insert(arrival_deadline);
-        if deadline > env.now.monotonic {
-            env.timers.schedule(Timer::Propose, deadline);
-        }
-        deadline > env.now.monotonic
     }
 }
 

@@ -55,7 +55,7 @@ impl Fixture {
     fn propose_block(&mut self) -> Option<Vec<u16>> {
         let Harness { env, chain, .. } = &mut self.harness;
         let proposal =
-            self.proposer.propose_block(env, chain, &mut self.batches, &mut Default::default())?;
+            self.proposer.propose_block(env, chain, &mut self.batches, &mut Default::default(), |_, _| None)?;
         Some(proposal.time_votes.quorum.iter_readings().map(|vote| vote.validator.0).collect())
     }
 

@@ -7,7 +7,7 @@ use dalton_types::{
 };
 
 use super::Replica;
-use crate::Message;
+use crate::{Message, RetainedCloses};
 use crate::batch_pool::VoteKind;
 use crate::timer::Timer;
 use crate::timing::CLOSE_DEADLINE_SLACK;
@@ -21,7 +21,13 @@ impl<A: Application> Replica<A> {
     /// Casts a time vote with `reading`, for the latest close at or before it, and returns it.
     pub fn handle_close(&mut self, reading: CorrectedReading) -> Option<TimeReading> {
         self.accept_arrivals();
+        let handled_close_ms = self.time_voter.get_handled_close();
         let vote = self.cast_time_vote(reading);
+        if self.time_voter.get_handled_close() > handled_close_ms {
+            let due_close_ms = self.chain.get_schedule().find_next_close(handled_close_ms);
+            let lacks_vote = vote.is_none_or(|vote| vote.close_ms != due_close_ms);
+            self.close_exchange.handle_own_change(&mut self.env, &self.time_voter, lacks_vote);
+        }
         self.env.timers.schedule(Timer::Cutoff, self.env.now.monotonic);
         self.close_deadline = None;
         self.update_close_deadline();
@@ -57,12 +63,43 @@ impl<A: Application> Replica<A> {
                 cutoffs.cast_vote(context, time_reading, &batches, last_bid_slot_ms)
             });
         }
+        self.send_time_votes(votes);
+        Some(time_reading)
+    }
+
+    fn send_time_votes(&mut self, votes: TimeVoteSet) {
         let message = Message::TimeVotes(Arc::new(votes));
         if let Some(next_leader) = self.next_leader {
             self.env.outbox.send_message(next_leader, message.clone());
         }
         self.send_to_leader(message);
-        Some(time_reading)
+    }
+
+    pub(super) fn handle_retained_closes(&mut self, sender: ValidatorIndex, list: RetainedCloses) {
+        if self.close_exchange.handle_list(&mut self.env, &self.time_voter, sender, list) {
+            self.abandon_failed_closes();
+        }
+        self.env.timers.schedule(Timer::Propose, self.env.now.monotonic);
+        self.retry_deferred_prepare();
+    }
+
+    /// Call this at each tick, after the peers' reachability is updated.
+    pub(super) fn review_closes(&mut self) {
+        self.close_exchange.handle_tick(&mut self.env, &self.time_voter);
+        self.abandon_failed_closes();
+        self.retry_deferred_prepare();
+    }
+
+    fn abandon_failed_closes(&mut self) {
+        let closes_ms = self.close_exchange.list_failed_closes(&self.env, &self.time_voter);
+        if closes_ms.is_empty() {
+            return;
+        }
+        tracing::debug!(?closes_ms, "abandoning closes that cannot have a quorum of time votes");
+        for votes in self.time_voter.abandon_closes(&self.env.identity, &closes_ms) {
+            self.send_time_votes(votes);
+        }
+        self.close_exchange.handle_own_change(&mut self.env, &self.time_voter, true);
     }
 
     /// Handles a step of the corrected clock, after [`Self::set_time`].

@@ -25,6 +25,7 @@ use self::load::Backlog;
 use crate::batch_exchange::{BatchExchange, ReceivedBatch};
 use crate::block_fetcher::BlockFetcher;
 use crate::chain_state::{ChainState, MAX_LAG_BLOCKS};
+use crate::close_exchange::CloseExchange;
 use crate::cutoff::CutoffCertifier;
 use crate::environment::Environment;
 use crate::participation::Participation;
@@ -51,6 +52,7 @@ pub struct Replica<A: Application> {
     backlog: Backlog,
 
     time_voter: TimeVoter,
+    close_exchange: CloseExchange,
     close_deadline: Option<MonotonicTime>,
     /// The leader of the requested view or of the next epoch. It receives every time vote in advance.
     next_leader: Option<ValidatorIndex>,
@@ -65,6 +67,8 @@ pub struct Replica<A: Application> {
     commit_vote_bound: Option<VoteTarget>,
     /// Whether a commit vote waits for messages from a quorum.
     is_commit_vote_deferred: bool,
+    /// Whether a prepare vote waits for the confirmation of its block's close.
+    is_prepare_vote_deferred: bool,
 }
 
 impl<A: Application> Replica<A> {
@@ -94,6 +98,7 @@ impl<A: Application> Replica<A> {
             time_voter: TimeVoter::new(
                 last_record.map_or(&context.genesis_header, |record| &record.header).time_ms,
             ),
+            close_exchange: CloseExchange::default(),
             close_deadline: None,
             next_leader: None,
             tallies: VoteTallies::new(Arc::clone(&context)),
@@ -101,6 +106,7 @@ impl<A: Application> Replica<A> {
             recovered_prepare_target: None,
             commit_vote_bound: None,
             is_commit_vote_deferred: false,
+            is_prepare_vote_deferred: false,
             env,
         };
         let Self { env, chain, batches, views, .. } = &mut replica;
@@ -196,6 +202,7 @@ impl<A: Application> Replica<A> {
                 sender,
                 &votes,
             ),
+            Message::RetainedCloses(list) => self.handle_retained_closes(sender, list),
             Message::Proposal { epoch, .. } if epoch != self.env.identity.context.epoch => {}
             Message::Proposal { view, proposal, .. } => {
                 self.handle_proposal(sender, view, proposal)
@@ -342,6 +349,7 @@ impl<A: Application> Replica<A> {
         self.views.update_placement(&self.env, &self.chain);
         self.handle_peer_change();
         self.send_keepalive();
+        self.review_closes();
         self.update_close_deadline();
         self.reserve_slots();
         self.block_fetcher.request_blocks(&mut self.env, &mut self.chain);

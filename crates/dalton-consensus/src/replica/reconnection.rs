@@ -17,6 +17,7 @@ impl<A: Application> Replica<A> {
         self.env
             .outbox
             .send_message(peer, Message::Hello(Box::new(self.env.peers.create_hello(peer))));
+        self.close_exchange.handle_peer_connected(&mut self.env, &self.time_voter, peer);
         // The status can complete the peer's quorum, and it then reports the votes that it holds.
         self.call_certifier(|cutoffs, context| cutoffs.handle_peer_connected(context, peer));
         self.env.outbox.send_message(peer, Message::Status(self.get_status()));

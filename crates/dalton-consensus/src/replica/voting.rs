@@ -10,6 +10,7 @@ use dalton_types::{
 use super::Replica;
 use crate::Message;
 use crate::block_fetcher::MAX_WINDOW_BLOCK_COUNT;
+use crate::block_rule::{find_punctual_close, is_in_reading_window};
 use crate::block_tree::ProposalId;
 use crate::environment::log_invalid_message;
 use crate::tally::TallyOutcome;
@@ -22,6 +23,7 @@ const MAX_COMMIT_CERTIFICATE_COUNT: usize = MAX_WINDOW_BLOCK_COUNT as usize + 25
 impl<A: Application> Replica<A> {
     /// Prepares the view's start block and the leader's proposals, as far as the rules allow.
     pub(super) fn prepare_blocks(&mut self) {
+        self.is_prepare_vote_deferred = false;
         if !self.env.can_vote() {
             return;
         }
@@ -51,12 +53,38 @@ impl<A: Application> Replica<A> {
                     .timers
                     .schedule(Timer::Prepare, self.env.now.get_monotonic_time_at(earliest_ms));
             }
+            // The start block has a prepare certificate from an earlier view.
+            if !is_repetition && Some(id) != start_id && !self.confirm_close(&id, target) {
+                self.is_prepare_vote_deferred = true;
+                continue;
+            }
             if !is_repetition {
                 self.chain.rules.record_prepare(target, id.parent_hash);
             }
             self.recovered_prepare_target = None;
-            let ids = self.chain.tree.list_chain(id.height, block.hash);
+            let ids = self.chain.tree.list_chain(id.height, target.header_hash);
             self.cast_vote(Phase::Prepare, target, &ids);
+        }
+    }
+
+    /// Returns whether a quorum has read its clock at the close of an executed block's median.
+    fn confirm_close(&mut self, id: &ProposalId, target: VoteTarget) -> bool {
+        let Self { env, chain, close_exchange, time_voter, .. } = self;
+        let votes = &chain.tree.executed[id].proposal.time_votes.quorum;
+        if find_punctual_close(&env.identity.context.validators, votes.iter_readings().copied()).is_some() {
+            return true;
+        }
+        close_exchange.start_exchange(env, time_voter);
+        let parent = chain.tree.find_header(id.height.subtract_blocks(1), id.parent_hash);
+        let close = parent.and_then(|parent| close_exchange.find_confirmed_close(env, time_voter, parent.time_ms));
+        (close.zip(votes.find_median_ms(&env.identity.context)))
+            .is_some_and(|(close, median_ms)| is_in_reading_window(close.close_ms, median_ms))
+            || self.tallies.has_honest_prepare(target)
+    }
+
+    pub(super) fn retry_deferred_prepare(&mut self) {
+        if self.is_prepare_vote_deferred {
+            self.env.timers.schedule(Timer::Prepare, self.env.now.monotonic);
         }
     }
 
@@ -134,6 +162,7 @@ impl<A: Application> Replica<A> {
         {
             return;
         }
+        self.retry_deferred_prepare();
         match self.tallies.add_vote(vote) {
             Some(TallyOutcome::Certified(certificate)) => {
                 self.accept_certificate(Arc::new(certificate))

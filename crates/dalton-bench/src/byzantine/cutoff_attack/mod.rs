@@ -49,6 +49,8 @@ pub struct CutoffAttack {
     tactics: Vec<Tactic>,
     /// From a cutoff's close to its proposal. The last reports arrive after about 420 ms.
     hold_ms: u64,
+    /// Whether it also dates blocks by the readings of later closes, which ends its view.
+    use_later_readings: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -62,7 +64,7 @@ enum Tactic {
 
 impl Default for CutoffAttack {
     fn default() -> Self {
-        Self { tactics: vec![Tactic::Delay, Tactic::Backdate], hold_ms: 450 }
+        Self { tactics: vec![Tactic::Delay, Tactic::Backdate], hold_ms: 450, use_later_readings: false }
     }
 }
 

@@ -133,7 +133,12 @@ impl Proposer {
         let tactic = config.tactics[self.attacked_count % config.tactics.len()];
         let count_bids = |id: &BatchId| self.batches.get_bids(id).len();
         let byzantine = context.coalition.plan.byzantine;
-        let selection = select_votes(&chain.validators, byzantine, tactic, candidates, count_bids)?;
+        let for_close = candidates.iter().filter(|vote| vote.reading.close_ms == close_ms);
+        let latest_ms = for_close.map(|vote| vote.reading.timestamp_ms).max()?;
+        let mut selection = select_votes(&chain.validators, byzantine, tactic, candidates, count_bids)?;
+        if !config.use_later_readings {
+            selection.timestamp_ms = selection.timestamp_ms.min(latest_ms);
+        }
         let late_batch = self.rounds.get(&close_ms).and_then(|round| round.late_batch);
         self.late_batch = late_batch
             .or(self.late_batch)

@@ -132,6 +132,7 @@ impl History {
             header_hash: header.get_hash(),
             time_ms: header.time_ms,
             readings: Vec::new(),
+            cutoff_close_ms: None,
             batches: vec![batch],
         };
         for (validator, lateness_ms) in (0..).zip(deviation.lateness_ms) {

@@ -3,6 +3,7 @@ use dalton_types::{Digest, MAX_LISTED_BATCHES_PER_OWNER, TimeVote};
 
 use super::*;
 use crate::batch_pool::get_listing_limit;
+use crate::timing::READING_WINDOW_MS;
 
 const CLOSE_MS: Timestamp = Timestamp(150);
 
@@ -25,7 +26,7 @@ fn sign_vote(
         validator: ValidatorIndex(voter),
         previous_close_ms: Timestamp(0),
         close_ms: CLOSE_MS,
-        timestamp_ms: CLOSE_MS.add_ms(voter.into()),
+        timestamp_ms: CLOSE_MS.add_ms(u64::from(voter) % READING_WINDOW_MS),
     };
     let key = &chain.validator_keys[usize::from(voter)];
     TimeVote::sign(&chain.context, key, reading, owners.flat_map(list_batches).collect())
@@ -137,4 +138,45 @@ fn a_set_counts_in_full_while_any_of_its_votes_is_kept() {
     }
     let kept_count = sets.iter().filter(|set| set.strong_count() > 0).count();
     assert_eq!(kept_count, MAX_VOTE_BYTES / get_encoded_size(&set));
+}
+
+/// Inserts a vote that lists nothing and is eligible for a parent at time 0.
+fn insert_reading(collector: &mut TimeVoteCollector, chain: &TestChain, voter: u16, close_ms: u64, timestamp_ms: u64) {
+    let mut vote = sign_vote(chain, voter, 0..0, 0);
+    (vote.reading.close_ms, vote.reading.timestamp_ms) = (Timestamp(close_ms), Timestamp(timestamp_ms));
+    collector.insert_votes(ValidatorIndex(voter), &Arc::new(TimeVoteSet::pack([&vote])), |_| true);
+}
+
+fn select_median(collector: &TimeVoteCollector, confirmed_close: Option<QuorumClose>) -> Option<u64> {
+    let preferences = Preferences { confirmed_close, ..Preferences::default() };
+    let votes = collector.select_votes(Timestamp(0), Timestamp(u64::MAX), preferences, |_| true)?;
+    Some(votes.find_median_ms(&collector.context)?.0)
+}
+
+#[test]
+fn late_votes_complete_only_a_confirmed_close_and_never_give_the_median() {
+    let chain = TestChain::new(&[1; 7], 1);
+    let mut collector = TimeVoteCollector::new(Arc::clone(&chain.context));
+    let confirmed = Some(QuorumClose { close_ms: CLOSE_MS, voters: ValidatorMask::from_count(5) });
+    for (voter, close_ms, timestamp_ms) in [(0, 150, 150), (1, 150, 150), (3, 150, 175), (4, 150, 900), (5, 900, 900), (6, 900, 900)] {
+        insert_reading(&mut collector, &chain, voter, close_ms, timestamp_ms);
+    }
+    assert_eq!(select_median(&collector, confirmed), None);
+    insert_reading(&mut collector, &chain, 2, 150, 174);
+    assert_eq!(select_median(&collector, None), None);
+    assert_eq!(select_median(&collector, confirmed), Some(174));
+}
+
+#[test]
+fn abandoned_votes_of_a_long_stall_do_not_displace_the_newest() {
+    let chain = TestChain::new(&[1; 4], 1);
+    let mut collector = TimeVoteCollector::new(Arc::clone(&chain.context));
+    let last_close_ms = 2 * MAX_VOTE_COUNT as u64;
+    for close_ms in 1..=last_close_ms {
+        insert_reading(&mut collector, &chain, 0, close_ms, close_ms);
+    }
+    for voter in [1, 2] {
+        insert_reading(&mut collector, &chain, voter, last_close_ms, last_close_ms);
+    }
+    assert_eq!(select_median(&collector, None), Some(last_close_ms));
 }
