@@ -13,7 +13,7 @@ use std::time::Duration;
 use dalton_types::{MonotonicTime, ValidatorIndex, ValidatorSet};
 
 use crate::timing::{
-    CLAIM_TOLERANCE, DISTRUST_DURATION, MIN_HANDOVER_INTERVAL, PROPOSAL_ALLOWANCE, SETTLING_TIME,
+    CLAIM_TOLERANCE, DISTRUST_DURATION, MIN_HANDOVER_INTERVAL, MIN_MISPLACEMENT_DURATION, PROPOSAL_ALLOWANCE, SETTLING_TIME,
 };
 
 /// A leader is distrusted once this many more of its proposals were late than on time.
@@ -71,6 +71,11 @@ impl Placement {
     /// Returns whether a working leader may be replaced by a better one now.
     pub fn can_hand_over(&self, now: MonotonicTime) -> bool {
         self.is_settled(now) && now >= self.next_handover_at
+    }
+
+    /// One delayed probe changes the claims for a moment, which must move no leader.
+    pub fn record_preferred_leader(&mut self, now: MonotonicTime) {
+        self.next_handover_at = self.next_handover_at.max(now + MIN_MISPLACEMENT_DURATION);
     }
 
     pub fn record_handover(&mut self, now: MonotonicTime) {

@@ -200,6 +200,8 @@ pub const SLOW_VIEW_MEMORY: Duration = Duration::from_secs(5);
 pub const CLAIM_TOLERANCE: Duration = Duration::from_millis(10);
 /// Round trips settle for this long after a view starts or a quorum returns.
 pub const SETTLING_TIME: Duration = Duration::from_secs(2);
+/// A working leader is replaced only after it has been misplaced for this long: two heartbeats.
+pub const MIN_MISPLACEMENT_DURATION: Duration = Duration::from_millis(450);
 /// Bounds the view changes that Byzantine validators can cause by changing their claims.
 pub const MIN_HANDOVER_INTERVAL: Duration = Duration::from_secs(30);
 /// How much later than its leader's claim implies a proposal may arrive.

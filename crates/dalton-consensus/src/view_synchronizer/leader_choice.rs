@@ -335,5 +335,8 @@ impl ViewSynchronizer {
             .collect();
         let validators = &env.identity.context.validators;
         self.placement.update_witness_claim(env.now.monotonic, validators, claims);
+        if chain.leader.is_some_and(|leader| self.is_preferred_leader(env, chain, leader)) {
+            self.placement.record_preferred_leader(env.now.monotonic);
+        }
     }
 }

@@ -29,6 +29,7 @@ use crate::chain_state::ChainState;
 use crate::environment::Environment;
 use crate::pacemaker::Pacemaker;
 use crate::placement::Placement;
+use crate::timing::LONG_ROUND_TRIP;
 use crate::{Message, Status, Suspicion};
 
 /// Why a validator requests a later view.
@@ -84,6 +85,8 @@ struct ContinuedViews {
 pub struct ViewSynchronizer {
     continued: Option<ContinuedViews>,
     requested_view: View,
+    /// Until when a view with a quorum of requests is not entered, because a later one is echoed.
+    echo_deadline: Option<MonotonicTime>,
     /// The view found in the log, in which this validator may already have proposed.
     recovered_view: View,
     /// The senders of a `Rejoin` in the block that started the epoch.
@@ -104,6 +107,7 @@ impl ViewSynchronizer {
         Self {
             continued: None,
             requested_view: View(0),
+            echo_deadline: None,
             recovered_view: View(0),
             rejoined_validators: ValidatorMask::EMPTY,
             pacemaker: Pacemaker::new(now),
@@ -337,11 +341,8 @@ impl ViewSynchronizer {
         let validators = &env.identity.context.validators;
         let (witness_stake, quorum_stake) =
             (validators.get_witness_stake(), validators.get_quorum_stake());
-        self.raise_request(
-            env,
-            chain,
-            env.peers.find_requested_view(self.requested_view, witness_stake),
-        );
+        let witnessed_view = env.peers.find_requested_view(self.requested_view, witness_stake);
+        self.raise_request(env, chain, witnessed_view);
         if self.requested_view <= chain.rules.get_view() {
             return None;
         }
@@ -354,7 +355,17 @@ impl ViewSynchronizer {
             true => self.get_first_view(),
             false => env.peers.find_requested_view(self.requested_view, quorum_stake),
         };
-        (view > chain.rules.get_view()).then_some(view)
+        if view <= chain.rules.get_view() {
+            return None;
+        }
+        // The others are about to echo a later view, unless Byzantine validators requested it only here.
+        if !is_implied && view < witnessed_view {
+            let wait = self.pacemaker.get_quorum_round_trip().min(LONG_ROUND_TRIP);
+            if env.now.monotonic < *self.echo_deadline.get_or_insert(env.now.monotonic + wait) {
+                return None;
+            }
+        }
+        Some(view)
     }
 
     /// Call this before the leader changes. A validator that only echoed the requests must also
@@ -374,6 +385,7 @@ impl ViewSynchronizer {
         chain: &ChainState<impl Application>,
     ) {
         let view = chain.rules.get_view();
+        self.echo_deadline = None;
         self.pacemaker.handle_view_entered(env.now.monotonic);
         env.recovery.handle_view_entered(env.now.monotonic);
         if self.continued.is_none_or(|continued| continued.view != view) {
