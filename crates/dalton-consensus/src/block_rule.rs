@@ -29,8 +29,9 @@
 
 use dalton_types::{
     BatchId, BlockVotes, CUTOFF_GUARD_MS, ChainContext, Height, MAX_CUTOFF_CERTIFICATES_PER_BLOCK,
-    OwnerBudgets, OwnerRate, Parameters, RulesVersion, Stake, TimeVoteSet, Timestamp, TokenBucket,
- TimeReading, ValidatorIndex, ValidatorSet};
+    OwnerBudgets, OwnerRate, Parameters, RulesVersion, Stake, TimeReading, TimeVoteSet, Timestamp,
+    TokenBucket, ValidatorIndex, ValidatorSet,
+};
 
 use crate::close_exchange::QuorumClose;
 use crate::timing::READING_WINDOW_MS;

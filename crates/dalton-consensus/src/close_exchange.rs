@@ -17,9 +17,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{
-    MAX_VALIDATOR_COUNT, MonotonicTime, Timestamp, ValidatorIndex, ValidatorMask,
-};
+use dalton_types::{MAX_VALIDATOR_COUNT, MonotonicTime, Timestamp, ValidatorIndex, ValidatorMask};
 
 use crate::Message;
 use crate::block_rule::find_quorum_close;
@@ -94,7 +92,12 @@ impl Default for CloseExchange {
 
 impl CloseExchange {
     /// Call this after a close is handled or abandoned. A missing vote is announced at once.
-    pub fn handle_own_change(&mut self, env: &mut Environment, voter: &TimeVoter, lacks_vote: bool) {
+    pub fn handle_own_change(
+        &mut self,
+        env: &mut Environment,
+        voter: &TimeVoter,
+        lacks_vote: bool,
+    ) {
         (self.informed_peers, self.has_requested) = (ValidatorMask::EMPTY, false);
         self.request_lists(env, voter);
         if lacks_vote && !self.has_requested {
@@ -127,7 +130,9 @@ impl CloseExchange {
         let now = env.now.monotonic;
         let is_stalled = env.can_close() && env.recovery.are_commits_paused(now);
         self.stalled_since = is_stalled.then(|| self.stalled_since.unwrap_or(now));
-        if (is_stalled || now < self.exchange_end) && !std::mem::replace(&mut self.has_requested, true) {
+        if (is_stalled || now < self.exchange_end)
+            && !std::mem::replace(&mut self.has_requested, true)
+        {
             self.broadcast_list(env, voter);
         }
     }

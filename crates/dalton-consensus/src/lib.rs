@@ -6,6 +6,7 @@
 //! the block is a function of them ([`block_rule`]). Blocks are then prepared and committed in a
 //! pipeline under the rules of [`safety`].
 
+mod abstention;
 mod account_shares;
 mod action;
 mod allowance;

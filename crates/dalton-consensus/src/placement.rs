@@ -13,7 +13,8 @@ use std::time::Duration;
 use dalton_types::{MonotonicTime, ValidatorIndex, ValidatorSet};
 
 use crate::timing::{
-    CLAIM_TOLERANCE, DISTRUST_DURATION, MIN_HANDOVER_INTERVAL, MIN_MISPLACEMENT_DURATION, PROPOSAL_ALLOWANCE, SETTLING_TIME,
+    CLAIM_TOLERANCE, DISTRUST_DURATION, MIN_HANDOVER_INTERVAL, MIN_MISPLACEMENT_DURATION,
+    PROPOSAL_ALLOWANCE, SETTLING_TIME,
 };
 
 /// A leader is distrusted once this many more of its proposals were late than on time.

@@ -112,9 +112,11 @@ impl VoteTallies {
     /// Returns whether more than `f` stake, and so an honest validator, has prepared `target`.
     pub fn has_honest_prepare(&self, target: VoteTarget) -> bool {
         let tally = self.tallies.get(&(target.height, target.view, Phase::Prepare));
-        let votes = tally.iter().flat_map(|tally| &tally.votes).filter(|vote| vote.target == target);
+        let votes =
+            tally.iter().flat_map(|tally| &tally.votes).filter(|vote| vote.target == target);
         let validators = &self.context.validators;
-        validators.sum_stake(votes.map(|vote| vote.signer.validator)) >= validators.get_witness_stake()
+        validators.sum_stake(votes.map(|vote| vote.signer.validator))
+            >= validators.get_witness_stake()
     }
 
     pub fn handle_commit(&mut self, height: Height) {

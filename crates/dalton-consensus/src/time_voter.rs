@@ -46,6 +46,10 @@ impl TimeVoter {
         self.retained.len() >= MAX_REGULAR_VOTE_COUNT
     }
 
+    pub fn skip_close(&mut self, close_ms: Timestamp) {
+        self.handled_close_ms = close_ms;
+    }
+
     /// Signs a vote for `close_ms`, unless `timestamp_ms` is late or the backlog is too long.
     pub fn cast_vote(
         &mut self,
@@ -74,7 +78,11 @@ impl TimeVoter {
 
     /// Drops the votes for `closes_ms`, which ascend. A vote that followed a dropped one is signed
     /// again, with the same reading and batches, so that it covers the gap. Returns those votes.
-    pub fn abandon_closes(&mut self, identity: &Identity, closes_ms: &[Timestamp]) -> Vec<TimeVoteSet> {
+    pub fn abandon_closes(
+        &mut self,
+        identity: &Identity,
+        closes_ms: &[Timestamp],
+    ) -> Vec<TimeVoteSet> {
         let (mut gap_start_ms, mut extended) = (None, Vec::new());
         self.retained.retain_mut(|vote| {
             if closes_ms.binary_search(&vote.reading.close_ms).is_ok() {
@@ -84,7 +92,8 @@ impl TimeVoter {
             if let Some(previous_close_ms) = gap_start_ms.take() {
                 let reading = TimeReading { previous_close_ms, ..vote.reading };
                 let batches = std::mem::take(&mut vote.batches);
-                *vote = TimeVote::sign(&identity.context, identity.signer.as_ref(), reading, batches);
+                *vote =
+                    TimeVote::sign(&identity.context, identity.signer.as_ref(), reading, batches);
                 extended.push(vote.clone());
             }
             true

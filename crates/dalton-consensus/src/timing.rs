@@ -13,6 +13,8 @@ pub const CLOSE_DEADLINE_SLACK: Duration = Duration::from_micros(100);
 pub const READING_WINDOW_MS: u64 = dalton_types::CUTOFF_GUARD_MS;
 /// Validators exchange their retained closes for this long after a block has needed that.
 pub const CLOSE_EXCHANGE_PERIOD: Duration = Duration::from_secs(1);
+/// A lagging validator casts no regular time vote for this long after the others have committed.
+pub const ABSTENTION_PERIOD: Duration = Duration::from_millis(450);
 /// A block is prepared only once the clock is within this of its time.
 pub const FUTURE_BLOCK_TOLERANCE_MS: u64 = 50;
 

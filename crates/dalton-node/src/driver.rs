@@ -248,7 +248,8 @@ impl Driver {
             }
         }
         let parameters = &self.machine.get_validator().get_identity().context.parameters;
-        self.close_timer.set_deadline(self.machine.get_close_deadline(), parameters.block_interval_ms);
+        self.close_timer
+            .set_deadline(self.machine.get_close_deadline(), parameters.block_interval_ms);
         Ok(())
     }
 }

@@ -114,8 +114,7 @@ impl BlockTimeChecker {
         }
         let mut votes = self.list_eligible_votes(parent_time_ms, &commit.readings);
         // A cutoff certificate can hold a second vote of a validator.
-        let used =
-            self.votes.iter().flatten().filter(|vote| vote.is_among(&commit.readings));
+        let used = self.votes.iter().flatten().filter(|vote| vote.is_among(&commit.readings));
         let signed: Vec<_> = used.chain(&votes).copied().collect();
         let range = find_range(signed.iter().map(|vote| vote.reading.timestamp_ms));
         context.report.cases.add_judged(Guarantee::HonestTimeRange);
@@ -134,7 +133,8 @@ impl BlockTimeChecker {
         };
         let plan = &Arc::clone(&context.plan);
         let get_close = |vote: &ObservedVote| vote.reading.close_ms;
-        if find_median(plan, votes.iter(), get_close)? > time_ms && votes.iter().any(is_for_cutoff) {
+        if find_median(plan, votes.iter(), get_close)? > time_ms && votes.iter().any(is_for_cutoff)
+        {
             votes.retain(is_for_cutoff);
         }
         let close_ms = find_median(plan, votes.iter(), get_close)?;

@@ -148,8 +148,10 @@ impl TimeVoteCollector {
             );
         }
         for reading in set.iter_readings().filter(|vote| vote.previous_close_ms < vote.close_ms) {
-            let covered = (Bound::Excluded(reading.previous_close_ms), Bound::Excluded(reading.close_ms));
-            while let Some((&close_ms, _)) = votes.range(covered).nth_back(MAX_REPLACED_VOTE_COUNT) {
+            let covered =
+                (Bound::Excluded(reading.previous_close_ms), Bound::Excluded(reading.close_ms));
+            while let Some((&close_ms, _)) = votes.range(covered).nth_back(MAX_REPLACED_VOTE_COUNT)
+            {
                 votes.remove(&close_ms);
             }
         }
@@ -205,7 +207,8 @@ impl TimeVoteCollector {
                     && vote.get_vote().reading.close_ms <= now_ms
                     && !preferences.excluded_batches.iter().any(|id| vote.lists_batch(id))
             };
-            let mut selected = self.list_candidates(parent_time_ms, preferences.confirmed_close, is_usable)?;
+            let mut selected =
+                self.list_candidates(parent_time_ms, preferences.confirmed_close, is_usable)?;
             (self.reduce_unknown_ids(&mut selected, budget, &is_known) <= max_unknown_count)
                 .then_some(selected)
         };
@@ -229,9 +232,11 @@ impl TimeVoteCollector {
         is_usable: impl Fn(&CollectedVote) -> bool,
     ) -> Option<Vec<&CollectedVote>> {
         let validators = &self.context.validators;
-        let eligible = self.votes.iter().flat_map(|votes| iter_eligible_votes(votes, parent_time_ms));
+        let eligible =
+            self.votes.iter().flat_map(|votes| iter_eligible_votes(votes, parent_time_ms));
         let mut votes: Vec<_> = eligible.filter(|vote| is_usable(vote)).collect();
-        let punctual_close = find_punctual_close(validators, votes.iter().map(|vote| vote.get_vote().reading));
+        let punctual_close =
+            find_punctual_close(validators, votes.iter().map(|vote| vote.get_vote().reading));
         let QuorumClose { close_ms, voters } = punctual_close.or(confirmed_close)?;
         let is_substitute = |vote: &CollectedVote| {
             let reading = vote.get_vote().reading;

@@ -110,8 +110,10 @@ impl Proposer {
         let vote_deadline = get_vote_deadline(env, quorum_close_ms);
         let may_exceed_budget =
             env.now.monotonic >= vote_deadline || !self.expects_more_votes(env, parent);
-        let confirmed_close = self.leadership.as_ref()?.confirmed_close.filter(|_| may_exceed_budget);
-        let preferences = Preferences { may_exceed_budget, confirmed_close, ..Preferences::default() };
+        let confirmed_close =
+            self.leadership.as_ref()?.confirmed_close.filter(|_| may_exceed_budget);
+        let preferences =
+            Preferences { may_exceed_budget, confirmed_close, ..Preferences::default() };
         let create_selection = |preferences: Preferences<'_>| {
             let time_votes =
                 self.collector.select_votes(parent.time_ms, now_ms, preferences, |id| {
@@ -146,8 +148,7 @@ impl Proposer {
                 Derivation::new(&env.identity.context, &selection.time_votes);
             let avoided_batches = &list_withheld(&Selection { batch_ids, ..selection.clone() });
             let reduced = create_selection(Preferences { avoided_batches, ..preferences });
-            selection =
-                reduced.unwrap_or(selection);
+            selection = reduced.unwrap_or(selection);
             if !may_exceed_budget && !list_withheld(&selection).is_empty() {
                 env.timers.schedule(Timer::Propose, vote_deadline);
                 return None;

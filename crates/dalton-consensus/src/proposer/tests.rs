@@ -54,8 +54,13 @@ impl Fixture {
     /// Returns the voters of the proposal, if there is one.
     fn propose_block(&mut self) -> Option<Vec<u16>> {
         let Harness { env, chain, .. } = &mut self.harness;
-        let proposal =
-            self.proposer.propose_block(env, chain, &mut self.batches, &mut Default::default(), |_, _| None)?;
+        let proposal = self.proposer.propose_block(
+            env,
+            chain,
+            &mut self.batches,
+            &mut Default::default(),
+            |_, _| None,
+        )?;
         Some(proposal.time_votes.quorum.iter_readings().map(|vote| vote.validator.0).collect())
     }
 

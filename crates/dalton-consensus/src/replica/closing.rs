@@ -7,10 +7,10 @@ use dalton_types::{
 };
 
 use super::Replica;
-use crate::{Message, RetainedCloses};
 use crate::batch_pool::VoteKind;
 use crate::timer::Timer;
 use crate::timing::CLOSE_DEADLINE_SLACK;
+use crate::{Message, RetainedCloses};
 
 impl<A: Application> Replica<A> {
     /// Returns when to read the clock for [`Self::handle_close`]; `None` while voting is paused.
@@ -43,6 +43,10 @@ impl<A: Application> Replica<A> {
         let close_ms =
             self.chain.get_schedule().find_latest_close(handled_close_ms, timestamp_ms)?;
         let is_cutoff_close = self.chain.get_schedule().is_cutoff_close(close_ms);
+        if !is_cutoff_close && self.abstention.is_active(reading.monotonic) {
+            self.time_voter.skip_close(close_ms);
+            return None;
+        }
         let closed_at = reading.get_monotonic_time_at(close_ms);
         let list_batches =
             |kind| self.batches.list_batches(&self.env, &self.chain, kind, close_ms, closed_at);
@@ -85,6 +89,7 @@ impl<A: Application> Replica<A> {
 
     /// Call this at each tick, after the peers' reachability is updated.
     pub(super) fn review_closes(&mut self) {
+        self.abstention.update_lag(&self.env, &self.chain);
         self.close_exchange.handle_tick(&mut self.env, &self.time_voter);
         self.abandon_failed_closes();
         self.retry_deferred_prepare();

@@ -22,6 +22,7 @@ use dalton_types::{
 };
 
 use self::load::Backlog;
+use crate::abstention::Abstention;
 use crate::batch_exchange::{BatchExchange, ReceivedBatch};
 use crate::block_fetcher::BlockFetcher;
 use crate::chain_state::{ChainState, MAX_LAG_BLOCKS};
@@ -52,6 +53,7 @@ pub struct Replica<A: Application> {
     backlog: Backlog,
 
     time_voter: TimeVoter,
+    abstention: Abstention,
     close_exchange: CloseExchange,
     close_deadline: Option<MonotonicTime>,
     /// The leader of the requested view or of the next epoch. It receives every time vote in advance.
@@ -99,6 +101,7 @@ impl<A: Application> Replica<A> {
                 last_record.map_or(&context.genesis_header, |record| &record.header).time_ms,
             ),
             close_exchange: CloseExchange::default(),
+            abstention: Abstention::default(),
             close_deadline: None,
             next_leader: None,
             tallies: VoteTallies::new(Arc::clone(&context)),

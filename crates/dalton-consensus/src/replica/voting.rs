@@ -71,12 +71,16 @@ impl<A: Application> Replica<A> {
     fn confirm_close(&mut self, id: &ProposalId, target: VoteTarget) -> bool {
         let Self { env, chain, close_exchange, time_voter, .. } = self;
         let votes = &chain.tree.executed[id].proposal.time_votes.quorum;
-        if find_punctual_close(&env.identity.context.validators, votes.iter_readings().copied()).is_some() {
+        if find_punctual_close(&env.identity.context.validators, votes.iter_readings().copied())
+            .is_some()
+        {
             return true;
         }
         close_exchange.start_exchange(env, time_voter);
         let parent = chain.tree.find_header(id.height.subtract_blocks(1), id.parent_hash);
-        let close = parent.and_then(|parent| close_exchange.find_confirmed_close(env, time_voter, parent.time_ms));
+        let close = parent.and_then(|parent| {
+            close_exchange.find_confirmed_close(env, time_voter, parent.time_ms)
+        });
         (close.zip(votes.find_median_ms(&env.identity.context)))
             .is_some_and(|(close, median_ms)| is_in_reading_window(close.close_ms, median_ms))
             || self.tallies.has_honest_prepare(target)

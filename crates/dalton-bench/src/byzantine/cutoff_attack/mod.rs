@@ -64,7 +64,11 @@ enum Tactic {
 
 impl Default for CutoffAttack {
     fn default() -> Self {
-        Self { tactics: vec![Tactic::Delay, Tactic::Backdate], hold_ms: 450, use_later_readings: false }
+        Self {
+            tactics: vec![Tactic::Delay, Tactic::Backdate],
+            hold_ms: 450,
+            use_later_readings: false,
+        }
     }
 }
 

@@ -135,7 +135,8 @@ impl Proposer {
         let byzantine = context.coalition.plan.byzantine;
         let for_close = candidates.iter().filter(|vote| vote.reading.close_ms == close_ms);
         let latest_ms = for_close.map(|vote| vote.reading.timestamp_ms).max()?;
-        let mut selection = select_votes(&chain.validators, byzantine, tactic, candidates, count_bids)?;
+        let mut selection =
+            select_votes(&chain.validators, byzantine, tactic, candidates, count_bids)?;
         if !config.use_later_readings {
             selection.timestamp_ms = selection.timestamp_ms.min(latest_ms);
         }

@@ -141,13 +141,23 @@ fn a_set_counts_in_full_while_any_of_its_votes_is_kept() {
 }
 
 /// Inserts a vote that lists nothing and is eligible for a parent at time 0.
-fn insert_reading(collector: &mut TimeVoteCollector, chain: &TestChain, voter: u16, close_ms: u64, timestamp_ms: u64) {
+fn insert_reading(
+    collector: &mut TimeVoteCollector,
+    chain: &TestChain,
+    voter: u16,
+    close_ms: u64,
+    timestamp_ms: u64,
+) {
     let mut vote = sign_vote(chain, voter, 0..0, 0);
-    (vote.reading.close_ms, vote.reading.timestamp_ms) = (Timestamp(close_ms), Timestamp(timestamp_ms));
+    (vote.reading.close_ms, vote.reading.timestamp_ms) =
+        (Timestamp(close_ms), Timestamp(timestamp_ms));
     collector.insert_votes(ValidatorIndex(voter), &Arc::new(TimeVoteSet::pack([&vote])), |_| true);
 }
 
-fn select_median(collector: &TimeVoteCollector, confirmed_close: Option<QuorumClose>) -> Option<u64> {
+fn select_median(
+    collector: &TimeVoteCollector,
+    confirmed_close: Option<QuorumClose>,
+) -> Option<u64> {
     let preferences = Preferences { confirmed_close, ..Preferences::default() };
     let votes = collector.select_votes(Timestamp(0), Timestamp(u64::MAX), preferences, |_| true)?;
     Some(votes.find_median_ms(&collector.context)?.0)
@@ -158,7 +168,9 @@ fn late_votes_complete_only_a_confirmed_close_and_never_give_the_median() {
     let chain = TestChain::new(&[1; 7], 1);
     let mut collector = TimeVoteCollector::new(Arc::clone(&chain.context));
     let confirmed = Some(QuorumClose { close_ms: CLOSE_MS, voters: ValidatorMask::from_count(5) });
-    for (voter, close_ms, timestamp_ms) in [(0, 150, 150), (1, 150, 150), (3, 150, 175), (4, 150, 900), (5, 900, 900), (6, 900, 900)] {
+    for (voter, close_ms, timestamp_ms) in
+        [(0, 150, 150), (1, 150, 150), (3, 150, 175), (4, 150, 900), (5, 900, 900), (6, 900, 900)]
+    {
         insert_reading(&mut collector, &chain, voter, close_ms, timestamp_ms);
     }
     assert_eq!(select_median(&collector, confirmed), None);
