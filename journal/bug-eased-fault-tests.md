@@ -10,11 +10,11 @@ Its test runs it, and fails if anything else fails or one of those passes. A fie
 | --- | --- | --- |
 | 7999af9 | `saturated-links.toml` | Fails: timely bids are refused or late |
 | f899007 | `catch-up-spare-bandwidth-4-mbit.toml` | Fails: a commit gap of 3.4 s when it was restored, and of 5.1 s after later changes to fetching and the transport |
-| a4fa48b | `lossy-leader-link-six-regions.toml` | Fails: the leader is replaced |
+| a4fa48b | `lossy-leader-link-six-regions.toml` | Failed, and is [fixed](bug-needless-view-changes.md) |
 | d9fc1b3, aa90160 | `scenarios/catch-up-shared-bandwidth-40-mbit.toml`, and the bound of 620 ms | Pass |
 | da3385f | `scenarios/cutoff-attack-packet-loss.toml` | Fails: 4 of 7 cutoffs are attacked |
 | d5d0542 | The bound on `time_error_max_ms` and the seeds of `clock_sweep.rs` | The first 24 seeds pass. The 2,000 others were stopped after 2.3 CPU hours, unfinished and without a failure |
-| 240110f, 713d815 | `region-failure-one-view-change.toml` | Fails: two view changes |
+| 240110f, 713d815 | `region-failure-one-view-change.toml` | Failed, and is [fixed](bug-needless-view-changes.md) |
 | b1d81e1, 713d815 | The view changes of `scenarios/region-failure.toml` and `scenarios/leader-failure.toml` | The first has three. The second meets that bound, but misses its latency by 48 ms |
 | b0490e1 | `cutoff-attack*-unsealed.toml`, `cutoff-attack-one-paused.toml` | Meet their bounds. The untimely one fails `median_accuracy` |
 | b0490e1 | `scenarios/cutoff-attack-one-paused.toml` | Fails: 6 of 14 cutoffs are attacked. The bounds on time hold |

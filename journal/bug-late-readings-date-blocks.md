@@ -1,0 +1,42 @@
+# A block's time could be seconds from the median honest reading
+
+**Found by** the simulator's `median_accuracy` check, once it [stopped excusing](bug-checker-excused-halts.md) untimely blocks. About a fifth of the chaos seeds failed it, by up to 5 s.
+
+**Cause.** The first vote after a pause, a restart or an outage is eligible for every close that its signer has missed. One quorum could therefore hold readings
+that were seconds apart. Its median was an honest reading, but the choice of votes decided which.
+
+**Fix.** A block needs a close at which a quorum has read its clock, within 25 ms. With Byzantine stake `b <= f`, that quorum holds `S - f - b` of the `S - b` honest stake,
+which is more than half. So the median honest reading lies in the same 25 ms as the block's time, whoever leads. A close that cannot have such a quorum is
+[abandoned](../docs/protocol.md#closes-without-a-quorum). This is a voting rule: formats and derivation are unchanged. The leader's wait for votes that could lower a late median is gone.
+
+| Alternative | Why not |
+| --- | --- |
+| The leader asks for fresh votes | A Byzantine leader could skip closes in a timely cluster |
+| Only the signed votes in the block count | Liars that claim a vote and withhold it would halt the chain after one honest validator misses one close |
+| Refresh the whole backlog | One bad close would discard the later good ones |
+
+**Failed attempts.**
+
+- The first version completed a confirmed close only with the votes of validators that had not claimed it. In `suspension.toml` the liars claim each close and sign
+  a false time, and the chain halted for the 60 s that an honest validator was away.
+- A validator that could not vote sent its list only on request. In `chaos-seed-170.toml` such a validator receives nothing, and the recovery missed its 2 s.
+- Reading the design found two more attacks. Liars could list an earlier close for ever, so that the next was neither confirmed nor abandoned. They could also
+  make just the next `f` leaders abandon a close. Both have unit tests, but no scenario.
+
+**Cost.**
+
+- After an outage the first new block waits for a close that the whole quorum has voted at: up to one block interval, and one message delay.
+- Nothing commits while more than `f` stake reads its clock 25 ms late at every close. The close thread now repeats its reading at the block interval, so a busy protocol thread does not cause that.
+- Each validator broadcasts one list per close while commits pause, of at most 4 KB.
+- The liars and one late or unreachable honest validator can have a close abandoned. Its transactions go into the next block.
+- The bound is 25 ms plus the error of the corrected clock. That error is at most 45 ms, so 50 ms is not proven if both are near their limits.
+
+**What no rule can change.** A cutoff's block is dated by the cutoff votes, even if only `f + 1` stake cast one. Take two executions in which `f + 1` honest stake is punctual and
+`f` is late. In the first the remaining `f` is Byzantine and silent, and timely inclusion requires a block before the cutoff. In the second it is honest, late and slow to be heard, so most honest
+readings are after the cutoff. The others receive the same messages in both, and must build the same block.
+
+**Changes to the tests.** The checker now weights the median by stake, recognizes a vote that was signed again, compares such a cutoff block with the cutoff votes, and reports
+a close that a timely cluster skips. With that checker the old code fails `median_accuracy` in seven of the nine scenarios that were rerun, by up to 1,290 ms.
+The `cutoff_attack` leader would lose its view with a later reading, so it now uses one only in `leader-uses-later-readings.toml`.
+
+**Tests.** That scenario, `cutoff-attack-paused.toml`, `sealed-backlog-after-restart.toml`, the chaos seeds, and `close_exchange/tests.rs`.
