@@ -131,7 +131,10 @@ fn a_set_counts_in_full_while_any_of_its_votes_is_kept() {
     set.votes = vec![set.votes[0].clone(); 32];
     let mut sets = Vec::new();
     for close_ms in (1..=MAX_VOTE_COUNT as u64).map(Timestamp) {
-        set.votes.iter_mut().for_each(|vote| vote.reading.close_ms = close_ms);
+        for vote in &mut set.votes {
+            vote.reading.previous_close_ms = close_ms.subtract_ms(1);
+            vote.reading.close_ms = close_ms;
+        }
         let sent = Arc::new(set.clone());
         collector.insert_votes(ValidatorIndex(3), &sent, |_| true);
         sets.push(Arc::downgrade(&sent));
