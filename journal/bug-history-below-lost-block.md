@@ -13,7 +13,6 @@ so it rests on its commit proof and its configuration's term.
 
 **Test.** `a_new_disk_fetches_the_history_below_blocks_that_no_peer_has`.
 
-**What remains.** After each answer from below a lost block, of about 4 MiB at most, every peer is asked for that block again.
-That costs a round trip and 100 ms per peer.
-
-**Expected to fail**, for what remains: `known_issue_a_lost_block_is_requested_again_after_each_answer_below_it`.
+**Second fix.** One failure count covered all gaps, and each answer from below the lost block reset it. So every peer was asked for that block again before each 4 MiB.
+Each gap now has its own count, which an answer resets only after 30 s, or at once while a restore waits. A gap that all peers fail briefly can therefore wait 30 s behind the others.
+The test is `a_lost_block_is_not_requested_again_after_each_answer_below_it`.

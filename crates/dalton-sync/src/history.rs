@@ -3,6 +3,7 @@
 //! A block needs a valid commit proof, because this validator will pass that proof on. It must also
 //! be the parent of the stored block above it, so the keys of a retired validator set cannot forge it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,14 +21,16 @@ const BACKGROUND_BYTES_PER_SECOND: u64 = 16 << 20;
 const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// While other gaps are being filled, one that no peer could fill is requested again after this long.
+const FAILURE_LIFETIME: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct HistoryFetcher {
     sources: Sources,
     request: Option<Request>,
     next_request_at: MonotonicTime,
-    /// Consecutive requests that gave no block.
-    failure_count: usize,
+    /// By the last height of a gap, how many requests gave no block, and when the latest ended.
+    failures: BTreeMap<Height, (usize, MonotonicTime)>,
     last_stored_height: Height,
 }
 
@@ -76,14 +79,28 @@ impl HistoryFetcher {
         let (mut gaps, first_retained) =
             (host.list_gaps(top_height), host.get_pruned_height().0 + 1);
         gaps.retain(|gap| gap.end > first_retained);
-        let skipped_count = self.failure_count / progress.peer_heights.len();
-        let Some(gap) = gaps.iter().rev().nth(skipped_count % gaps.len().max(1)) else { return };
+        self.failures
+            .retain(|height, _| gaps.binary_search_by_key(&(height.0 + 1), |gap| gap.end).is_ok());
+        let count_rounds = |last_height| {
+            self.failures.get(&last_height).map_or(0, |it| it.0) / progress.peer_heights.len()
+        };
+        let rounds = gaps.iter().map(|gap| (count_rounds(Height(gap.end - 1)), gap));
+        // Among gaps at which every peer has failed, the lowest is where the download has got to.
+        let untried = rounds.clone().rfind(|(count, _)| *count == 0);
+        let Some((round_count, gap)) = untried.or_else(|| rounds.min_by_key(|(count, _)| *count))
+        else {
+            return;
+        };
+        // A new gap must not need many rounds of failures before the older ones get another.
+        for (failure_count, _) in self.failures.values_mut() {
+            *failure_count = (*failure_count).min((round_count + 1) * progress.peer_heights.len());
+        }
 
         let (first_height, last_height) =
             (Height(gap.start.max(first_retained)), Height(gap.end - 1));
         let configuration_number = host.get_configurations().get_latest().configuration_number;
         // Only once every peer has failed at every gap, so that a liar cannot divert the download.
-        let skips_gap = skipped_count >= gaps.len();
+        let skips_gap = round_count > 0;
         let request =
             SyncRequest::History { configuration_number, first_height, last_height, skips_gap };
         host.send_message(source, SyncMessage::Request(request));
@@ -186,7 +203,13 @@ impl HistoryFetcher {
         let Some(request) = self.request.take() else { return };
         let is_success = request.has_stored_block;
         self.sources.record_result(request.source, request.started_at, now, is_success);
-        self.failure_count = if is_success { 0 } else { self.failure_count.saturating_add(1) };
+        if is_success {
+            // A restore waits for the highest gap, so that one is requested again at once.
+            self.failures.retain(|_, (_, at)| !request.is_urgent && now < *at + FAILURE_LIFETIME);
+        } else {
+            let failure = self.failures.entry(request.last_height).or_default();
+            *failure = (failure.0.saturating_add(1), now);
+        }
         self.next_request_at = match (is_success, request.is_urgent) {
             (false, _) => now + RETRY_INTERVAL,
             (true, true) => now,

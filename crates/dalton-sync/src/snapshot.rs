@@ -76,9 +76,11 @@ impl SnapshotFetcher {
                 return download.request_chunks(now, timeout, progress, host);
             }
         }
-        if let Some((source, asked_at)) =
-            self.offer_request.take_if(|(_, asked_at)| now >= *asked_at + 2 * timeout)
-        {
+        let is_lost = |&mut (source, asked_at): &mut (_, MonotonicTime)| {
+            now >= asked_at + 2 * timeout
+                || !progress.peer_heights.iter().any(|(peer, _)| *peer == source)
+        };
+        if let Some((source, asked_at)) = self.offer_request.take_if(is_lost) {
             self.sources.record_result(source, asked_at, now, false);
         }
         let iter_candidates = |min_height: Height| {

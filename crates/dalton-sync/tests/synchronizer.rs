@@ -237,6 +237,25 @@ fn a_silent_peer_only_delays() {
 }
 
 #[test]
+fn an_offer_is_not_awaited_from_a_peer_that_has_stopped() {
+    let mut host = MemoryHost::default();
+    let mut synchronizer = Synchronizer::new(Height(0), &host);
+    for peer in (1..3).map(ValidatorIndex) {
+        synchronizer.set_progress(Progress {
+            witnessed_height: LAST_HEIGHT,
+            peer_heights: vec![(peer, LAST_HEIGHT)],
+            ..Progress::default()
+        });
+        synchronizer
+            .make_progress(MonotonicTime(0) + Duration::from_secs(peer.0.into()), &mut host);
+        let is_asked = host.outbox.iter().any(|(recipient, message)| {
+            *recipient == peer && matches!(message, SyncMessage::Request(SyncRequest::Offer { .. }))
+        });
+        assert!(is_asked, "no request for an offer went to validator {peer}");
+    }
+}
+
+#[test]
 fn an_offer_needs_a_quorum_and_the_certified_digest() {
     for is_header_changed in [false, true] {
         let false_chunk = Bytes::from_static(b"false state");
@@ -313,11 +332,9 @@ fn a_new_disk_fetches_the_history_below_blocks_that_no_peer_has() {
     assert_eq!(cluster.nodes[0].1.list_gaps(SNAPSHOT_HEIGHT), [5..6, 20..23]);
 }
 
-/// Each answer with blocks makes the fetcher ask every peer for the highest lost block again. Here the
-/// lower lost blocks end the answers, as `HISTORY_RESPONSE_BYTES` does in a longer chain.
+/// The lower lost blocks end the answers, as `HISTORY_RESPONSE_BYTES` does in a longer chain.
 #[test]
-#[should_panic(expected = "requests for the lost block 20")]
-fn known_issue_a_lost_block_is_requested_again_after_each_answer_below_it() {
+fn a_lost_block_is_not_requested_again_after_each_answer_below_it() {
     let mut cluster = Cluster::new();
     for (_, host) in &mut cluster.nodes {
         host.blocks.retain(|height, _| ![5, 10, 15, 20].contains(&height.0));
