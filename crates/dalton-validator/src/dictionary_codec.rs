@@ -3,10 +3,11 @@
 //! The recipient looks the ids up among those that their owners have sent it, and those that came in
 //! full on the same link. If one is still unknown after a short wait, it asks for the message again.
 //! For a while the sender then sends each new id of that owner in full, so an owner that hides its
-//! batches delays a link once. A validator that notices such an owner does the same on all its links.
-//! See `journal/proposal-size.md`.
+//! batches delays a link once. Once more than `f` stake has shown it such an owner, a validator does the
+//! same on all its links. See `journal/proposal-size.md`.
 
 mod format;
+mod hiding;
 mod receiving;
 mod sending;
 #[cfg(test)]
@@ -28,6 +29,7 @@ use self::format::{
     ExpansionError, MAX_ID_COUNT, Slot, SlotSet, create_slot_set, get_slot, hash_dictionaries,
     list_sets,
 };
+use self::hiding::HidingDetector;
 use crate::{Action, Event, PeerMessage, StateMachine, Validator};
 
 /// An honest owner's batch can arrive this much later than a vote that lists it, or be repaired.
@@ -118,8 +120,7 @@ pub struct DictionaryCodec<M: ?Sized> {
     pending: Vec<PendingMessage>,
     /// Set if an event has not been followed by a retry of `pending`.
     retry_at: Option<MonotonicTime>,
-    /// By owner, for those with an id that only a third validator has shown.
-    hiding_until: BTreeMap<ValidatorIndex, MonotonicTime>,
+    hiding: HidingDetector,
     leader: Option<ValidatorIndex>,
     recovering_until: MonotonicTime,
     now: MonotonicTime,
@@ -133,7 +134,7 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
             links: BTreeMap::new(),
             pending: Vec::new(),
             retry_at: None,
-            hiding_until: BTreeMap::new(),
+            hiding: HidingDetector::default(),
             leader: None,
             recovering_until: MonotonicTime::default(),
             now: MonotonicTime::default(),
@@ -209,6 +210,10 @@ impl<M: StateMachine + ?Sized> StateMachine for DictionaryCodec<M> {
                     (Some(*recipient), message)
                 }
                 Action::Broadcast(PeerMessage::Consensus(message)) => (None, message),
+                Action::Commit(block) => {
+                    self.hiding.handle_commit(self.now, &block.record.time_votes.quorum);
+                    return Some(action);
+                }
                 _ => return Some(action),
             };
             if self.encode_message(recipient, message).is_none() {

@@ -29,7 +29,7 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
                 && !id.is_expired_at(time_ms, &context.parameters)
                 && id.owner.to_usize() < context.validators.get_count()
             {
-                self.hiding_until.insert(id.owner, self.now + FULL_ID_PERIOD);
+                self.hiding.record_unknown_id(self.now, sender, *id, self.leader == Some(sender));
             }
         }
     }

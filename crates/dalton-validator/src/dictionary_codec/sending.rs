@@ -27,9 +27,8 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
         }
         let all_owners = ValidatorMask::from_count(context.validators.get_count());
         let (ids, checksum) = (list_ids(message), hash_dictionaries(message));
-        self.hiding_until.retain(|_, until| now < *until);
-        let hiding: ValidatorMask = self.hiding_until.keys().copied().collect();
-        // The ids that show it are unsigned, and at most `f` stake really hides batches.
+        let hiding = self.hiding.list_hiding_owners(now, &context.validators);
+        // At most `f` stake really hides batches. More shows that this validator was cut off.
         let is_plausible = context.validators.sum_stake(hiding.iter_indexes())
             < context.validators.get_witness_stake();
         let hiding = if is_plausible && ids.len() <= MAX_HIDING_ID_COUNT {

@@ -234,8 +234,7 @@ fn a_quorum_of_64_validators_fits_three_packets() {
 }
 
 #[test]
-#[should_panic(expected = "one peer's invented id forces full ids on another link")]
-fn known_issue_one_peer_forces_full_ids_on_all_links() {
+fn one_peer_cannot_force_full_ids_on_other_links() {
     let (mut pair, other_peer) = (Pair::new(), ValidatorIndex(3));
     pair.codecs[0].links.insert(other_peer, Link::default());
     let ids = [create_id(2, 0, 0), create_id(2, 1, 0)];
@@ -268,4 +267,27 @@ fn known_issue_one_peer_forces_full_ids_on_all_links() {
     codec.handle_event(now, Event::Message { sender: PEER, message, received_at: now });
     let full_count = count_full_ids(codec, ids[1]);
     assert_eq!(full_count, 0, "one peer's invented id forces full ids on another link");
+}
+
+#[test]
+fn an_owner_counts_as_hiding_once_more_than_f_stake_shows_or_lists_its_unknown_ids() {
+    let (chain, id, now) = (TestChain::new(&[1; 4], 1), create_id(2, 0, 0), MonotonicTime(0));
+    let is_hiding = |detector: &mut HidingDetector, now| {
+        detector.list_hiding_owners(now, &chain.context.validators).contains(id.owner)
+    };
+    for is_listed in [false, true] {
+        let mut detector = HidingDetector::default();
+        detector.record_unknown_id(now, PEER, id, true);
+        assert!(!is_hiding(&mut detector, now));
+        if is_listed {
+            let mut votes =
+                chain.sign_time_votes(GENESIS_TIME_MS, GENESIS_TIME_MS.add_ms(150), &[]);
+            votes[2].batches = vec![id];
+            detector.handle_commit(now, &TimeVoteSet::pack(&votes));
+        } else {
+            detector.record_unknown_id(now, ValidatorIndex(3), id, false);
+        }
+        assert!(is_hiding(&mut detector, now));
+        assert!(!is_hiding(&mut detector, now + FULL_ID_PERIOD));
+    }
 }
