@@ -13,6 +13,7 @@ const MAX_FAILURE_COUNT: u32 = 10;
 pub(crate) const SIZE_TEST_INTERVAL: Duration = Duration::from_millis(10);
 /// Covers the padded pings of the longest round trip.
 const MAX_SEND_TIME_COUNT: usize = 64;
+const MAX_TIMELY_ACK_DELAY: Duration = Duration::from_millis(250);
 /// QUIC reserves space for its largest headers, so a padded ping is up to this much below the MTU.
 const PADDING_TOLERANCE_BYTES: usize = 16;
 
@@ -44,10 +45,14 @@ impl LossRun {
         }
     }
 
-    fn record_ack(&mut self, sent_at: Instant, size_bytes: usize) {
+    fn record_ack(&mut self, sent_at: Instant, size_bytes: usize, is_late: bool) {
         if size_bytes >= self.suspect_bytes {
-            (self.suspect_bytes, self.started_at, self.failure_count) = (0, None, 0);
-            self.send_times.clear();
+            // A late acknowledgement may be of the previous path, so it verifies no later packet.
+            self.send_times.retain(|&time| is_late && time > sent_at);
+            (self.started_at, self.failure_count) = (self.send_times.front().copied(), 0);
+            if self.started_at.is_none() {
+                self.suspect_bytes = 0;
+            }
         } else if self.send_times.front().is_some_and(|&time| time < sent_at) {
             self.send_times.retain(|&time| time >= sent_at);
             self.failure_count += 1;
@@ -72,9 +77,11 @@ impl BlackHoleDetector {
         }
     }
 
-    pub fn record_ack(&mut self, sent_at: Instant, size_bytes: usize) {
-        self.exact_run.record_ack(sent_at, size_bytes);
-        self.testable_run.record_ack(sent_at, size_bytes);
+    /// `ack_delay` is how much longer than a round trip the acknowledgement took.
+    pub fn record_ack(&mut self, sent_at: Instant, size_bytes: usize, ack_delay: Duration) {
+        let is_late = ack_delay > MAX_TIMELY_ACK_DELAY;
+        self.exact_run.record_ack(sent_at, size_bytes, is_late);
+        self.testable_run.record_ack(sent_at, size_bytes, is_late);
     }
 
     /// Returns since when large packets have been sent without an acknowledgement.

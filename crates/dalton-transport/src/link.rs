@@ -38,7 +38,10 @@ const ACK_SPACE_BYTES: usize = 16;
 /// Exceeds the usual size of the headers and the acknowledgement in one packet.
 const PACKET_OVERHEAD_BYTES: usize = 64;
 const MIN_PACING_PACKETS_PER_S: f64 = 20.0;
-const MIN_BURST_BYTES: f64 = 32e3;
+const FAST_LINK_BURST_BYTES: f64 = 32e3;
+/// At a low pacing rate that burst would form a queue, which the windows would take for congestion.
+const SLOW_LINK_BURST_DURATION: Duration = Duration::from_millis(5);
+const MIN_BURST_BYTES: f64 = 2e3;
 /// Paced data is sent in bursts at this interval.
 const PACING_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -378,7 +381,9 @@ impl Link {
     fn get_size_test_start(&self) -> Option<Instant> {
         let controller = self.controller.lock();
         let sent_at = controller.black_hole.get_unverified_since()?;
-        Some(sent_at + controller.get_base_round_trip() + SIZE_TEST_DELAY)
+        // Padded pings would lengthen a queue that only delays the acknowledgement.
+        let queue_delay = controller.get_queue_delay().min(SIZE_TEST_DELAY);
+        Some(sent_at + controller.get_base_round_trip() + queue_delay + SIZE_TEST_DELAY)
     }
 
     fn create_ping(&mut self, now: Instant) -> Datagram {
@@ -409,7 +414,9 @@ impl Link {
         });
         let min_rate = MIN_PACING_PACKETS_PER_S * f64::from(self.sessions.connection.current_mtu());
         let rate = self.controller.lock().get_pacing_rate(priority).max(min_rate);
-        let burst_bytes = MIN_BURST_BYTES.max(3.0 * rate * PACING_INTERVAL.as_secs_f64());
+        let burst_bytes = (rate * SLOW_LINK_BURST_DURATION.as_secs_f64())
+            .clamp(MIN_BURST_BYTES, FAST_LINK_BURST_BYTES)
+            .max(3.0 * rate * PACING_INTERVAL.as_secs_f64());
         self.pacer.refill_balance(now, rate, burst_bytes)
     }
 

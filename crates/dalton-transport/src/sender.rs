@@ -138,7 +138,7 @@ impl Sender {
         if !is_copy_due && !self.queues.iter().any(SendQueue::is_ready) {
             return 0;
         }
-        self.is_mirroring = controller.has_recent_loss(now);
+        self.is_mirroring = controller.has_recent_loss(now) && !controller.is_saturated();
         for priority in [UrgentDatagram, Priority::Datagram] {
             self.queues[priority as usize].drop_stale_datagrams(now, priority);
         }

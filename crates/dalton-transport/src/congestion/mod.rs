@@ -8,6 +8,7 @@
 //! the windows before it hands data to QUIC, so that it chooses what is sent first, and so that
 //! pings are never blocked. See `journal/quic-transport.md`.
 
+mod bottleneck;
 mod observer;
 mod window;
 
@@ -18,14 +19,18 @@ use dalton_types::Priority;
 use parking_lot::Mutex;
 use quinn_proto::Connection;
 
+use self::bottleneck::BottleneckEstimator;
 use self::observer::Observer;
 pub(crate) use self::observer::ObserverFactory;
-use self::window::{BULK_SETTINGS, MAX_WINDOW_BYTES, Window, create_windows};
+use self::window::{BULK_SETTINGS, MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, Window, create_windows};
 use crate::black_hole::BlackHoleDetector;
 use crate::config::MIN_PACKET_BYTES;
 
 /// QUIC's default, for which an acknowledged packet can still count as in flight.
 const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
+const MEAN_ACK_DELAY: Duration = Duration::from_millis(8);
+/// A window that meets a queue shrinks at least to this fraction.
+const MAX_DRAIN_FACTOR: f64 = 0.95;
 /// Covers the heaviest owner, and the fetches that faulty owners can force at a cutoff.
 const FLOOR_BYTES_PER_S: f64 = 12.5e6;
 /// A delay alone takes no link below this rate, because it may not be the link's own queue.
@@ -50,6 +55,7 @@ const HEAVY_LOSS_FRACTION: f64 = 0.15;
 const LIGHT_LOSS_FRACTION: f64 = 0.02;
 const LOSS_SAMPLE_PACKET_COUNT: u64 = 50;
 const LOSS_DECREASE_FACTOR: f64 = 0.7;
+const OVERFLOW_BULK_FRACTION: f64 = 0.75;
 const LOSS_MEMORY: Duration = Duration::from_secs(30);
 
 /// QUIC keeps a record of each packet until a later one is acknowledged. These two limits bound
@@ -76,6 +82,9 @@ pub(crate) struct CongestionController {
     /// The minimum of the last completed round.
     round_trip: Duration,
     latest_round_trip: Duration,
+    /// The least that the latest acknowledged packet can have taken, without smoothing.
+    raw_round_trip: Duration,
+    bottleneck: BottleneckEstimator,
     round_started_at: Instant,
     round_min_round_trip: Duration,
     round_peak_bytes: u64,
@@ -94,6 +103,8 @@ pub(crate) struct CongestionController {
     loss_fraction: f64,
     last_loss_at: Option<Instant>,
     last_outage_at: Option<Instant>,
+    /// Whether loss stayed heavy although the windows could shrink no further.
+    is_loss_unavoidable: bool,
     has_new_ack: bool,
     /// When the latest acknowledged packet was sent.
     acked_until: Instant,
@@ -109,6 +120,8 @@ impl CongestionController {
             base_round_trip: round_trip,
             round_trip,
             latest_round_trip: round_trip,
+            raw_round_trip: round_trip,
+            bottleneck: BottleneckEstimator::default(),
             round_started_at: now,
             round_min_round_trip: Duration::MAX,
             round_peak_bytes: 0,
@@ -123,6 +136,7 @@ impl CongestionController {
             loss_fraction: 0.0,
             last_loss_at: None,
             last_outage_at: None,
+            is_loss_unavoidable: false,
             has_new_ack: false,
             acked_until: now,
         };
@@ -143,7 +157,7 @@ impl CongestionController {
     }
 
     pub fn get_queue_delay(&self) -> Duration {
-        self.latest_round_trip.saturating_sub(self.base_round_trip)
+        self.latest_round_trip.max(self.raw_round_trip).saturating_sub(self.base_round_trip)
     }
 
     pub fn has_too_many_unacked_packets(&self, now: Instant) -> bool {
@@ -161,7 +175,13 @@ impl CongestionController {
     /// Returns the bytes per second that spread the window over most of a round trip.
     pub fn get_pacing_rate(&self, priority: Priority) -> f64 {
         let interval = self.round_trip + Duration::from_millis(10);
-        1.25 * self.get_window_bytes(priority) / interval.as_secs_f64()
+        let bytes_per_s = 1.25 * self.get_window_bytes(priority) / interval.as_secs_f64();
+        bytes_per_s.min(self.bottleneck.get_rate_limit().unwrap_or(f64::MAX))
+    }
+
+    /// Returns whether this link has lately overflowed a queue on its path.
+    pub fn is_saturated(&self) -> bool {
+        self.bottleneck.get_rate_limit().is_some()
     }
 
     pub fn record_live_bytes(&mut self, byte_count: usize) {
@@ -190,8 +210,28 @@ impl CongestionController {
         std::mem::take(&mut self.has_new_ack)
     }
 
+    fn record_overflow(&mut self, now: Instant, sent_at: Instant, lost_bytes: u64) {
+        if self.bottleneck.record_loss(now, sent_at, lost_bytes, self.get_queue_delay()) {
+            // The windows must not react to the same losses.
+            (self.loss_sample, self.measured_from) = (LossSample::default(), now);
+            self.start_round(now);
+            // `Bulk` yields at once, because other links may share the queue.
+            let round_trip = self.base_round_trip + MAX_ACK_DELAY;
+            let max_bytes = OVERFLOW_BULK_FRACTION
+                * self.bottleneck.get_delivery_rate()
+                * round_trip.as_secs_f64();
+            let [bulk, _] = &mut self.windows;
+            bulk.size_bytes = bulk.size_bytes.min(max_bytes).max(MIN_WINDOW_BYTES);
+            bulk.slow_round_count = BULK_SETTINGS.slow_round_count;
+        }
+    }
+
     fn has_loss_within(&self, now: Instant, duration: Duration) -> bool {
         self.last_loss_at.is_some_and(|lost_at| now - lost_at < duration)
+    }
+
+    fn has_loss_ended(&self, now: Instant) -> bool {
+        !self.has_loss_within(now, 2 * self.round_trip.max(MIN_ROUND_DURATION))
     }
 
     fn get_used_bytes(&self) -> u64 {
@@ -227,6 +267,12 @@ impl CongestionController {
         let mean_round_trip = self.round_samples.0 / self.round_samples.1;
         let mean_queue_delay = mean_round_trip.saturating_sub(self.base_round_trip);
         let previous_queue_delay = previous_round_trip.saturating_sub(self.base_round_trip);
+        let is_limiting = self.windows.iter().any(|window| window.is_limiting);
+        self.bottleneck.finish_round(
+            now,
+            mean_queue_delay.max(self.get_queue_delay()),
+            is_limiting,
+        );
         // Without a queue, a single sample of heavy loss may be a burst of random loss.
         let has_heavy_loss = losses.is_some_and(|[previous, latest]| {
             latest > HEAVY_LOSS_FRACTION
@@ -245,11 +291,22 @@ impl CongestionController {
         // This empties the queue, so that the base round trip is measured again.
         let drain_factor =
             0.9 * self.base_round_trip.div_duration_f64(mean_round_trip.max(self.round_trip));
+        let path_bytes = self.bottleneck.get_delivery_rate()
+            * (self.base_round_trip + MEAN_ACK_DELAY).as_secs_f64();
         let min_bytes = self.round_trip.as_secs_f64()
             * match self.has_loss_within(now, LOSS_MEMORY) {
                 true => MIN_LOSSY_BYTES_PER_S,
                 false => MIN_BYTES_PER_S,
             };
+        if has_heavy_loss {
+            self.is_loss_unavoidable =
+                self.windows[0].size_bytes <= 1.25 * min_bytes.max(MIN_WINDOW_BYTES);
+        } else if self.has_loss_ended(now) && std::mem::take(&mut self.is_loss_unavoidable) {
+            // No window ended that loss, so the path has changed.
+            (self.windows, self.bottleneck) = (create_windows(), BottleneckEstimator::default());
+            (self.loss_sample, self.loss_fraction) = Default::default();
+            return self.set_base_round_trip(self.base_round_trip);
+        }
         let previous_datagram_bytes = self.windows[1].size_bytes;
         for window in &mut self.windows {
             let is_queue_long =
@@ -258,7 +315,10 @@ impl CongestionController {
                 LOSS_DECREASE_FACTOR.min(1.0 - self.loss_fraction)
             } else if (window.is_limiting || is_queue_full) && is_queue_long && !is_queue_draining {
                 window.slow_round_count = window.settings.slow_round_count;
-                if is_queue_full { 0.5 } else { drain_factor.max(0.5) }
+                // A queue on the reverse path delays acknowledgements too, and no window drains it.
+                let used_bytes = window.size_bytes.min(self.round_peak_bytes as f64);
+                let delivery_factor = (path_bytes / used_bytes).min(MAX_DRAIN_FACTOR);
+                if is_queue_full { 0.5 } else { drain_factor.max(delivery_factor).max(0.5) }
             } else if is_queue_growing {
                 1.0
             } else {
@@ -269,6 +329,14 @@ impl CongestionController {
             };
             window.shrink(self.round_peak_bytes, factor, min_bytes);
             self.measured_from = now;
+        }
+        // The rate limit hides the bottleneck from the windows, which must not overflow it again later.
+        if let Some(bytes_per_s) = self.bottleneck.get_rate_limit() {
+            let limit_bytes = bytes_per_s * (self.base_round_trip + MAX_ACK_DELAY).as_secs_f64();
+            let clamped_count = if self.windows[1].is_limiting { 2 } else { 1 };
+            for window in &mut self.windows[..clamped_count] {
+                window.size_bytes = window.size_bytes.min(limit_bytes);
+            }
         }
         // The other priorities may use more than the window of `Bulk`, so that shrinks with theirs.
         let [bulk, datagram] = &mut self.windows;
@@ -318,8 +386,7 @@ impl CongestionController {
         let LossSample { acked_packet_count, acked_bytes, lost_bytes } = self.loss_sample;
         let packet_count = acked_packet_count + lost_bytes / u64::from(MIN_PACKET_BYTES);
         // A window that heavy loss has shrunk would take many rounds to fill a sample.
-        let has_loss_ended = self.loss_fraction > HEAVY_LOSS_FRACTION
-            && !self.has_loss_within(now, 2 * self.round_trip.max(MIN_ROUND_DURATION));
+        let has_loss_ended = self.loss_fraction > HEAVY_LOSS_FRACTION && self.has_loss_ended(now);
         if packet_count < LOSS_SAMPLE_PACKET_COUNT && !has_loss_ended {
             return None;
         }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 
-use super::CongestionController;
+use super::{CongestionController, MAX_ACK_DELAY};
 
 pub(crate) struct ObserverFactory;
 
@@ -42,7 +42,10 @@ impl Controller for Observer {
         controller.acked_until = controller.acked_until.max(sent_at);
         // A packet from before an outage may have taken another path.
         if controller.last_outage_at.is_none_or(|end| sent_at >= end) {
-            controller.black_hole.record_ack(sent_at, bytes as usize);
+            let ack_delay = (now - sent_at).saturating_sub(controller.base_round_trip);
+            controller.black_hole.record_ack(sent_at, bytes as usize, ack_delay);
+            controller.bottleneck.record_ack(now, sent_at, bytes);
+            controller.raw_round_trip = (now - sent_at).saturating_sub(MAX_ACK_DELAY);
         }
         if sent_at < controller.measured_from {
             controller.abandoned_bytes = controller.abandoned_bytes.saturating_sub(bytes);
@@ -77,6 +80,7 @@ impl Controller for Observer {
         }
         if controller.last_outage_at.is_none_or(|end| sent_at >= end) {
             controller.last_loss_at = Some(now);
+            controller.record_overflow(now, sent_at, lost_bytes);
         }
     }
 

@@ -18,10 +18,13 @@ const DATAGRAM_SETTINGS: WindowSettings = WindowSettings {
     is_restored_when_idle: true,
 };
 const PACKET_BYTES: f64 = MIN_PACKET_BYTES as f64;
-const MIN_WINDOW_BYTES: f64 = 2.0 * PACKET_BYTES;
+pub(super) const MIN_WINDOW_BYTES: f64 = 2.0 * PACKET_BYTES;
 pub(super) const MAX_WINDOW_BYTES: f64 = 16e6;
 const EMPTY_QUEUE_DELAY: Duration = Duration::from_millis(5);
 const GROWTH_FACTOR: f64 = 1.05;
+/// More clear rounds in a row show that the bottleneck is gone. Below the floor, growth then doubles
+/// with each.
+const CONSTANT_GROWTH_ROUND_COUNT: u32 = 2;
 /// Applies at the start, and after [`WindowSettings::slow_round_count`] rounds without a queue.
 const FAST_GROWTH_FACTOR: f64 = 1.5;
 
@@ -45,6 +48,8 @@ pub(super) struct Window {
     pub is_limiting: bool,
     /// The rounds without a queue that must pass before it grows fast.
     pub slow_round_count: u32,
+    /// The rounds in a row in which it held data back although the path had no queue or loss.
+    clear_round_count: u32,
 }
 
 /// They take their floors when the base round trip is set.
@@ -54,6 +59,7 @@ pub(super) fn create_windows() -> [Window; 2] {
 
 impl Window {
     pub fn shrink(&mut self, peak_bytes: u64, factor: f64, min_bytes: f64) {
+        self.clear_round_count = 0;
         self.size_bytes = (factor * self.size_bytes.min(peak_bytes as f64))
             .max(MIN_WINDOW_BYTES)
             .max(min_bytes.min(self.size_bytes));
@@ -70,6 +76,11 @@ impl Window {
             || loss_fraction > HEAVY_LOSS_FRACTION / 2.0;
         let factor = if is_slow { GROWTH_FACTOR } else { FAST_GROWTH_FACTOR };
         let may_exceed_floor = self.is_limiting && loss_fraction <= LIGHT_LOSS_FRACTION;
+        let is_clear = may_exceed_floor && queue_delay <= EMPTY_QUEUE_DELAY;
+        self.clear_round_count = if is_clear { self.clear_round_count + 1 } else { 0 };
+        let doubling_count = self.clear_round_count.saturating_sub(CONSTANT_GROWTH_ROUND_COUNT);
+        let recovery_factor = 1.0 + (GROWTH_FACTOR - 1.0) * f64::from(1 << doubling_count.min(6));
+        let factor = factor.max(recovery_factor.min(self.floor_bytes / self.size_bytes));
         let max_bytes = if may_exceed_floor { MAX_WINDOW_BYTES } else { self.floor_bytes };
         self.size_bytes =
             self.size_bytes.max(max_bytes.min(self.size_bytes * factor + PACKET_BYTES));

@@ -202,3 +202,59 @@ fn a_reduced_bulk_window_recovers_beside_live_traffic() {
     println!("fetches take up to {:?} ms", latencies.last());
     assert!(latencies.len() == 15 && latencies[14] < 200);
 }
+
+#[test]
+fn a_burst_into_a_slow_link_stops_losing_packets_after_the_first_loss_reports() {
+    for (delay_ms, mbit_per_s) in [(35, 1), (100, 1), (35, 20), (100, 20)] {
+        let mut mesh = Mesh::connect(2, delay_ms);
+        mesh.update_links(|link| link.bandwidth_mbit_per_s = Some(mbit_per_s as f64));
+        let send_load =
+            |mesh: &mut Mesh, time_ms| send_chunks(mesh, 1, time_ms, mbit_per_s * 375_000);
+        mesh.run_steps(2 * delay_ms + 350, send_load);
+        (mesh.nodes[0].sent_packet_count, mesh.nodes[0].dropped_packet_count) = (0, 0);
+        mesh.run_steps(1000, send_load);
+        let Node { sent_packet_count, dropped_packet_count, .. } = mesh.nodes[0];
+        assert!(
+            dropped_packet_count * 20 < sent_packet_count
+                && sent_packet_count > 60 * mbit_per_s as usize,
+            "{dropped_packet_count} of {sent_packet_count} dropped at {delay_ms} ms, {mbit_per_s} Mbit/s"
+        );
+    }
+}
+
+/// Asserts that 2 MB of `Bulk` arrive within 1.5 s after a link has had these conditions for 15 s.
+fn assert_bulk_recovery(delay_ms: u64, mbit_per_s: Option<f64>, loss_percent: f64) {
+    let mut mesh = Mesh::connect(2, delay_ms);
+    mesh.update_link(0, 1, |link| {
+        (link.bandwidth_mbit_per_s, link.loss_percent) = (mbit_per_s, loss_percent)
+    });
+    mesh.run_steps(15_000, |mesh, _| refill_bulk_queue(mesh, 1));
+    mesh.update_links(|link| (link.bandwidth_mbit_per_s, link.loss_percent) = (None, 0.0));
+    mesh.deliveries.clear();
+    let start = mesh.now;
+    while mesh.deliveries.len() < 20 {
+        mesh.run_steps(10, |mesh, _| refill_bulk_queue(mesh, 1));
+    }
+    let duration = mesh.now - start;
+    assert!(duration < from_ms(1500), "slow recovery: {duration:?} for delay_ms={delay_ms}");
+}
+
+#[test]
+fn bulk_recovers_promptly_after_heavy_loss() {
+    for delay_ms in [5, 40, 100] {
+        assert_bulk_recovery(delay_ms, None, 30.0);
+    }
+}
+
+#[test]
+fn bulk_recovers_promptly_after_a_slow_link_is_repaired() {
+    for delay_ms in [5, 40] {
+        assert_bulk_recovery(delay_ms, Some(1.0), 0.0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "slow recovery")]
+fn known_issue_bulk_needs_ten_round_trips_after_a_slow_link_is_repaired() {
+    assert_bulk_recovery(100, Some(1.0), 0.0);
+}

@@ -181,8 +181,7 @@ fn a_connection_is_replaced_promptly_after_the_path_mtu_shrinks() {
 }
 
 #[test]
-#[should_panic(expected = "slow recovery")]
-fn known_issue_late_acknowledgements_delay_the_detection_of_a_smaller_mtu() {
+fn late_acknowledgements_do_not_delay_the_detection_of_a_smaller_mtu() {
     assert_recovery(&[LATE_DETECTION_CASE], 7, shrink_mtu);
 }
 
