@@ -1,4 +1,4 @@
-# New transactions wait behind a backlog of old closes (open)
+# New transactions waited behind a backlog of old closes
 
 **Found by** an independent model tester, on real processes.
 
@@ -6,7 +6,10 @@
 
 **Cause.** Validators that still hear a quorum keep up to 256 time votes. The leader builds a block for each close, at most 32 uncommitted ones at a time, so the backlog takes up to eight commit latencies.
 
-**Not fixed.** Two changes were considered, and neither was built. Fewer retained votes would skip closes after a shorter stall, against the guarantee that a successor skips none.
-A deeper pipeline exceeds the 63 descendants that a commit proof may have, unless execution and voting run ahead of proofs.
+**Fix.** Two other changes shorten it: closes without a quorum of readings are [abandoned](bug-late-readings-date-blocks.md), and the links' windows are [restored](bug-window-outlasts-slow-link.md) when the loss ends.
+The scenario's p99 fell from 3.1 s to 1.9 to 2.7 s with the second alone (8 seeds), and to 1.3 to 1.5 s with both (4 seeds).
 
-**Test.** `backlog-after-heavy-loss.toml` expects `latency_p99_ms` to fail.
+**Still open.** Nothing commits while half of the packets are lost. The hung disk, in which every close has a quorum of readings, was not measured again.
+A deeper pipeline would exceed the 63 descendants that a commit proof may have.
+
+**Test.** `backlog-after-heavy-loss.toml` bounds `latency_p99_ms`, and expects `fair_capacity` to fail.

@@ -21,7 +21,10 @@ The measured sources must hold more than `f` stake, and the measurements end wit
 **Cost.** On slow links a silent source is replaced only after twice a batch's transfer time, and one that keeps delivering after four times as long.
 A stall during a fetch counts as transfer time until the next large batch arrives.
 
-**What remains.** Duplicates are still requested until the first answers arrive. A Byzantine source that answers one large batch quickly restores the short timeouts for 2 minutes.
+**What remains.** Duplicates are still requested until the first answers arrive.
+
+**Second fix.** A Byzantine source that answered one large batch quickly restored the short timeouts for 2 minutes. The fastest source no longer counts in this fetch once a request to it times out
+while another source is over twice as slow. The test is `one_quick_answer_does_not_shorten_the_timeouts_after_its_source_has_timed_out`.
 
 **Tests.** `large_batches_on_slow_links_are_fetched_with_few_duplicates` took 2.7 to over 10 transfer times before the fix, and takes 1.1 to 2.2.
 `only_slow_answers_of_all_measured_sources_in_this_fetch_delay_a_retry` covers the conditions.

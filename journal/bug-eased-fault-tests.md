@@ -8,8 +8,8 @@ Its test runs it, and fails if anything else fails or one of those passes. A fie
 
 | Eased in | Original | Result |
 | --- | --- | --- |
-| 7999af9 | `saturated-links.toml` | Fails: timely bids are refused or late |
-| f899007 | `catch-up-spare-bandwidth-4-mbit.toml` | Fails: a commit gap of 3.4 s when it was restored, and of 5.1 s after later changes to fetching and the transport |
+| 7999af9 | `saturated-links.toml` | Passes since [its fix](bug-bids-on-saturated-links.md) |
+| f899007 | `catch-up-spare-bandwidth-4-mbit.toml` | Fails: a commit gap of 3.4 s when it was restored, and of 5.1 s after later changes to fetching and the transport. It is [now 1.3 s](bug-catch-up-on-loaded-links.md) |
 | a4fa48b | `lossy-leader-link-six-regions.toml` | Failed, and is [fixed](bug-needless-view-changes.md) |
 | d9fc1b3, aa90160 | `scenarios/catch-up-shared-bandwidth-40-mbit.toml`, and the bound of 620 ms | Pass |
 | da3385f | `scenarios/cutoff-attack-packet-loss.toml` | Fails: 4 of 7 cutoffs are attacked |

@@ -79,7 +79,9 @@ minimum interval, since at 30% loss it leaves a gap in nearly every batch.
 The link status first showed a full path queue after 0.9 s, because it used the minimum of the last completed round. It now uses the
 latest round trip. On links of 1 Mbit/s all this was not enough.
 
-## Still failing: links of 1 Mbit/s
+## Links of 1 Mbit/s
+
+These attempts preceded [the fix](bug-bids-on-saturated-links.md).
 
 `saturated-links.toml` offers seven validators twice what such links carry for 3 s before a cutoff. The owners pause after 0.4 s, but repairing
 that excess takes over 1.5 s, and commits lag by about 2 s. The uncommitted bids are then sent again in the bid slots, and fill the links once more.

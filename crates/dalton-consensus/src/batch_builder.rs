@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use dalton_types::{
     AuctionId, BID_SLOT_WINDOW_MS, Batch, BatchId, BlockRecord, ChainContext, CheckedBatch,
-    CorrectedReading, MAX_BATCH_BYTES, MAX_TRANSACTION_BYTES, MonotonicTime, Refusal, SlotKind,
-    Timestamp, Transaction, TransactionId,
+    CommittedBlock, CorrectedReading, MAX_BATCH_BYTES, MAX_TRANSACTION_BYTES, MonotonicTime,
+    Refusal, SlotKind, Timestamp, Transaction, TransactionId,
 };
 
 use self::lost_bids::LostBids;
@@ -71,6 +71,11 @@ struct Queue {
 }
 
 impl Queue {
+    fn push_transaction(&mut self, transaction: Transaction) {
+        self.size_bytes += get_size_bytes(&transaction);
+        self.transactions.push_back(transaction);
+    }
+
     /// Moves transactions to `target` while it stays within `limit_bytes` and `try_take` accepts their
     /// sizes. Returns whether all were moved.
     fn move_transactions(
@@ -89,7 +94,7 @@ impl Queue {
         self.transactions.is_empty()
     }
 
-    fn retain_transactions(&mut self, is_retained: impl Fn(&TransactionId) -> bool) {
+    fn retain_transactions(&mut self, mut is_retained: impl FnMut(&TransactionId) -> bool) {
         self.transactions.retain(|transaction| is_retained(&transaction.get_id()));
         self.size_bytes = self.transactions.iter().map(get_size_bytes).sum();
     }
@@ -145,6 +150,10 @@ pub struct BatchBuilder {
     /// Of the uncommitted transactions in `unflushed`, `open_batch` and `flushed`.
     ids: HashSet<TransactionId>,
     early_bids: EarlyBids,
+    /// Due bids that were sent in regular slots, and wait for spare capacity on saturated links.
+    repetitions: Queue,
+    /// `None` unless the links are saturated.
+    repetition_credit_bytes: Option<i64>,
     pub lost_bids: LostBids,
     allowance: Allowance,
     next_cutoff: NextCutoff,
@@ -170,6 +179,8 @@ impl BatchBuilder {
             flushed_bytes: [0; 2],
             ids: HashSet::new(),
             early_bids: EarlyBids::default(),
+            repetitions: Queue::default(),
+            repetition_credit_bytes: None,
             lost_bids: LostBids::default(),
             allowance: Allowance::default(),
             next_cutoff: NextCutoff::default(),
@@ -219,9 +230,8 @@ impl BatchBuilder {
         self.unflushed[Lane::DueBids as usize].size_bytes > 0
     }
 
-    /// Returns the size of the uncommitted bids that will be flushed again in bid slots.
-    pub fn get_early_bid_bytes(&self) -> u64 {
-        self.early_bids.size_bytes
+    pub fn get_due_bid_bytes(&self) -> u64 {
+        self.unflushed[Lane::DueBids as usize].size_bytes
     }
 
     /// Returns the size of the transfers that wait for the send window. Bids overtake them.
@@ -293,6 +303,7 @@ impl BatchBuilder {
     pub fn sum_uncommitted_bid_bytes(&self) -> u64 {
         let [_, bid_slot_bytes] = self.flushed_bytes;
         self.early_bids.size_bytes
+            + self.repetitions.size_bytes
             + self.unflushed[Lane::DueBids as usize].size_bytes
             + bid_slot_bytes
     }
@@ -302,6 +313,7 @@ impl BatchBuilder {
         let [_, bid_slot_bytes] = self.flushed_bytes;
         let debt_bytes = self.allowance.committed_debt_bytes + bid_slot_bytes;
         self.early_bids.size_bytes
+            + self.repetitions.size_bytes
             + self.unflushed[Lane::DueBids as usize].size_bytes
             + debt_bytes.max(self.bucket.refill(now).get_debt_bytes())
     }
@@ -377,30 +389,55 @@ impl BatchBuilder {
         }
     }
 
-    /// Exempts the bids for `cutoff_ms` in the batches of `slots_ms` from being flushed again.
-    pub fn cancel_repetitions(&mut self, cutoff_ms: Timestamp, slots_ms: &[Timestamp]) {
-        let parameters = &self.identity.context.parameters;
-        let batches = self.flushed.iter().filter(|(id, _)| {
-            slots_ms.contains(&id.flush_ms) && !id.is_expired_at(cutoff_ms, parameters)
-        });
-        for id in batches.flat_map(|(_, batch)| batch.iter().map(Transaction::get_id)) {
-            if self.early_bids.keys.get(&id).is_some_and(|key| key.0 == cutoff_ms) {
-                self.early_bids.remove_bid(&id);
+    /// Queues each uncommitted bid whose cutoff's bid slots have opened, even if it was flushed.
+    pub fn queue_due_bids(&mut self, now_ms: Timestamp) {
+        let due_bids: Vec<_> = std::iter::from_fn(|| self.early_bids.pop_due_bid(now_ms)).collect();
+        if due_bids.is_empty() {
+            return;
+        }
+        let mut sent_ids: HashSet<_> = due_bids.iter().map(Transaction::get_id).collect();
+        for queue in &mut self.unflushed[Lane::Reserved as usize..] {
+            queue.retain_transactions(|id| !sent_ids.remove(id));
+        }
+        for bid in due_bids {
+            if self.repetition_credit_bytes.is_some() && sent_ids.contains(&bid.get_id()) {
+                self.repetitions.push_transaction(bid);
+            } else {
+                self.queue_transaction(Lane::DueBids, bid);
             }
         }
     }
 
-    /// Queues each uncommitted bid whose cutoff's bid slots have opened, even if it was flushed.
-    pub fn queue_due_bids(&mut self, now_ms: Timestamp) {
-        let mut due_ids = HashSet::new();
-        while let Some(bid) = self.early_bids.pop_due_bid(now_ms) {
-            due_ids.insert(bid.get_id());
+    /// Call this at each tick. On saturated links, `budget_bytes` is what they carry in one, and
+    /// repetitions get what the new bids leave of it. The newest is first, because it commits last.
+    pub fn release_repetitions(&mut self, budget_bytes: Option<u64>) {
+        let credit_bytes = self.repetition_credit_bytes.unwrap_or(0);
+        self.repetition_credit_bytes = budget_bytes
+            .map(|budget_bytes| credit_bytes.min(budget_bytes as i64) + budget_bytes as i64);
+        while self.repetition_credit_bytes.is_none_or(|credit_bytes| credit_bytes > 0)
+            && let Some(bid) = self.repetitions.transactions.pop_back()
+        {
+            self.repetitions.size_bytes -= get_size_bytes(&bid);
             self.queue_transaction(Lane::DueBids, bid);
         }
-        for queue in
-            self.unflushed[Lane::Reserved as usize..].iter_mut().filter(|_| !due_ids.is_empty())
-        {
-            queue.retain_transactions(|id| !due_ids.contains(id));
+    }
+
+    /// Clients send a bid to several validators. Once one copy has a position, none needs repeating.
+    pub fn forget_committed_bids(&mut self, block: &CommittedBlock) {
+        if self.sum_uncommitted_bid_bytes() == 0 {
+            return;
+        }
+        for transaction in block.iter_positioned_transactions() {
+            if transaction.get_body().operation.is_bid() {
+                self.forget_transaction(transaction, false);
+            }
+        }
+        self.remove_obsolete_bids();
+    }
+
+    fn remove_obsolete_bids(&mut self) {
+        for queue in [&mut self.unflushed[Lane::DueBids as usize], &mut self.repetitions] {
+            queue.retain_transactions(|id| self.ids.contains(id));
         }
     }
 
@@ -471,9 +508,12 @@ impl BatchBuilder {
             BatchContents::AllButDueBids => &[Lane::Reserved, Lane::Ordinary],
             BatchContents::All => &[Lane::DueBids, Lane::Reserved, Lane::Ordinary],
         };
+        // Paced transfers would keep the links full while the bids need them.
+        let are_transfers_held = self.next_cutoff.is_near && self.send_window.is_limiting();
         for &lane in lanes {
             let try_take = |size_bytes| {
-                !matches!(lane, Lane::Ordinary) || self.send_window.try_send(size_bytes)
+                !matches!(lane, Lane::Ordinary)
+                    || (!are_transfers_held && self.send_window.try_send(size_bytes))
             };
             if !self.unflushed[lane as usize].move_transactions(&mut batch, limit_bytes, try_take) {
                 break;
@@ -514,7 +554,7 @@ impl BatchBuilder {
                 self.forget_transaction(transaction, is_dropped || !listed.is_valid);
             }
         }
-        self.unflushed[Lane::DueBids as usize].retain_transactions(|id| self.ids.contains(id));
+        self.remove_obsolete_bids();
         while let Some(&id) = self.flushed.keys().next()
             && id.is_expired_at(time_ms, &self.identity.context.parameters)
         {
@@ -532,9 +572,10 @@ impl BatchBuilder {
     }
 
     fn queue_transaction(&mut self, lane: Lane, transaction: Transaction) {
-        let queue = &mut self.unflushed[lane as usize];
-        queue.size_bytes += get_size_bytes(&transaction);
-        queue.transactions.push_back(transaction);
+        if let (Lane::DueBids, Some(credit_bytes)) = (lane, &mut self.repetition_credit_bytes) {
+            *credit_bytes -= get_size_bytes(&transaction) as i64;
+        }
+        self.unflushed[lane as usize].push_transaction(transaction);
     }
 
     fn forget_transaction(&mut self, transaction: &Transaction, is_lost: bool) {

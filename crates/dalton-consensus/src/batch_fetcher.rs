@@ -1,5 +1,6 @@
 //! Requests for batches that a block needs and this validator lacks.
 
+mod later_epochs;
 mod outstanding;
 mod source_window;
 mod transfer_times;
@@ -12,6 +13,7 @@ use dalton_types::{
     BatchId, Height, MAX_VALIDATOR_COUNT, MonotonicTime, TimeVoteSet, ValidatorIndex, ValidatorMask,
 };
 
+use self::later_epochs::LaterEpochBuffer;
 use self::outstanding::OutstandingCopies;
 use self::source_window::SourceWindow;
 use self::transfer_times::TransferTimes;
@@ -35,6 +37,8 @@ const MAX_TRANSFER_ALLOWANCE: Duration = Duration::from_millis(500);
 const MAX_ALLOWANCE_DOUBLING_COUNT: u32 = 4;
 /// The least count while the peers commit without this validator, whose catch-up duplicates would slow.
 const BACKGROUND_DOUBLING_COUNT: u32 = 2;
+/// A catch-up's first requests precede any measurement, and wait behind resent batches and blocks.
+const MIN_BACKGROUND_ALLOWANCE: Duration = Duration::from_secs(1);
 /// A source that is still delivering gets this many times as long for a request, up to a limit.
 const EXTENSION_FACTOR: u32 = 4;
 const MAX_EXTENSION: Duration = Duration::from_secs(1);
@@ -122,6 +126,7 @@ impl MissingBatches<'_> {
 pub struct BatchFetcher {
     requests: BTreeMap<BatchId, Request>,
     pub work_stealing: WorkStealingFetcher,
+    pub later_epochs: LaterEpochBuffer,
     outstanding: OutstandingCopies,
     windows: BTreeMap<ValidatorIndex, SourceWindow>,
     transfer_times: TransferTimes,
@@ -129,7 +134,7 @@ pub struct BatchFetcher {
     deferred_at: Option<MonotonicTime>,
     prefetched_at: MonotonicTime,
     /// Whether no commit waits for this fetch.
-    pub is_background: bool,
+    is_background: bool,
 }
 
 impl BatchFetcher {
@@ -143,6 +148,13 @@ impl BatchFetcher {
         let is_enabled = self.work_stealing.add_batches(now, ids, min_bytes);
         self.requests.retain(|id, _| !self.work_stealing.contains_batch(id));
         is_enabled
+    }
+
+    /// Once commits wait for the fetch, the delays that shrank the windows may have ended.
+    pub fn set_background(&mut self, is_background: bool) {
+        if std::mem::replace(&mut self.is_background, is_background) && !is_background {
+            self.windows.values_mut().for_each(SourceWindow::restore_initial_size);
+        }
     }
 
     pub fn is_requested(&self, id: &BatchId) -> bool {
@@ -368,7 +380,8 @@ impl BatchFetcher {
                     + retry_timeout.unwrap_or_default()
                     + get_transfer_allowance(transfer_time, failure_count, false);
                 let background_timeout = retry_timeout.unwrap_or_default()
-                    + get_transfer_allowance(transfer_time, failure_count, true);
+                    + get_transfer_allowance(transfer_time, failure_count, true)
+                        .max(MIN_BACKGROUND_ALLOWANCE);
                 self.requests.insert(
                     *id,
                     Request {
@@ -426,6 +439,7 @@ impl BatchFetcher {
                     && now < request.sent_at + EXTENSION_FACTOR * timeout
             });
             if (deadline + extension <= now && !may_be_in_transit) || is_source_lost {
+                request.sources.iter().for_each(|&it| self.transfer_times.record_timeout(it));
                 failed_sources.extend(request.sources.drain(..).take(request.holder_count));
                 request.failure_count = request.failure_count.saturating_add(1);
             }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use dalton_types::{
     Application, Digest, Height, MonotonicTime, Proposal, QuorumCertificate, ValidatorIndex,
-    get_encoded_size,
+    ValidatorMask, get_encoded_size,
 };
 
 use self::window::BlockWindow;
@@ -50,6 +50,8 @@ pub struct BlockFetcher {
     /// Whether the block at `proven_height` ends the epoch. Later proofs need the next epoch's set.
     is_epoch_proven: bool,
     request: Option<Request>,
+    /// Of the latest request. Its answers continue after the epoch's last block has completed it.
+    last_sources: ValidatorMask,
     window: BlockWindow,
     /// The last witnessed height, and since when it has been that.
     witnessed_height: (Height, MonotonicTime),
@@ -94,15 +96,20 @@ impl BlockFetcher {
         let proven_height = self.proven_height.max(committed_height);
         let is_paused = env.recovery.are_commits_paused(env.now.monotonic);
         // Far behind, a request for the tip would repeat the committed blocks that are arriving.
-        let tip = chain
-            .find_missing_block(is_paused)
-            .filter(|_| chain.witnessed_height <= proven_height.add_blocks(NORMAL_LAG_BLOCKS));
+        let is_background = chain.is_catching_up && chain.are_peers_committing;
+        let tip = chain.find_missing_block(is_paused).filter(|_| {
+            !is_background && chain.witnessed_height <= proven_height.add_blocks(NORMAL_LAG_BLOCKS)
+        });
         if let Some(request) = &self.request {
+            // While earlier blocks wait for batches, the answer queues behind those.
+            let may_be_queued = env.overload.is_overloaded()
+                || (is_background
+                    && proven_height > committed_height.add_blocks(NORMAL_LAG_BLOCKS));
             // A request on a new link precedes the measurement of its round trip.
             let has_timed_out = |&source: &_| {
                 now >= request.timeout_origin
                     + get_fetch_timeout(&env.peers, source)
-                    + OVERLOAD_FETCH_DELAY * env.overload.is_overloaded().into()
+                    + OVERLOAD_FETCH_DELAY * may_be_queued.into()
             };
             let has_all_blocks = proven_height >= request.last_height
                 || self.is_epoch_proven
@@ -167,6 +174,7 @@ impl BlockFetcher {
             }
         }
         self.window.record_requests();
+        self.last_sources = sources.iter().copied().collect();
         let tip = tip.filter(|_| last_height <= proven_height);
         self.request = Some(Request { sources, timeout_origin: now, last_height, tip });
     }
@@ -187,6 +195,11 @@ impl BlockFetcher {
             NORMAL_COMMIT_PAUSE + Duration::from_millis(context.parameters.block_interval_ms);
         context.validators.sum_stake(other_voters) < context.validators.get_quorum_stake()
             || now >= self.witnessed_height.1 + pause
+    }
+
+    /// Returns whether `sender` may be answering a request beyond the end of the current epoch.
+    pub fn expects_later_epochs(&self, sender: ValidatorIndex) -> bool {
+        self.last_sources.contains(sender)
     }
 
     /// Returns `block` if it is needed and authentic. The caller must add it to the tree.

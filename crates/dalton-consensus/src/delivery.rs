@@ -23,6 +23,7 @@ use dalton_types::{
 
 use crate::account_shares::Headroom;
 use crate::allowance::LocalBucket;
+use crate::dissemination::{get_link_threshold, list_receivers};
 use crate::environment::Environment;
 use crate::timing::{
     CONGESTED_LINK_DELAY, CONGESTION_MEMORY, CUTOFF_LINK_DELAY_TARGET, CUTOFF_QUIET_PERIOD_MS,
@@ -62,6 +63,7 @@ struct SentBatch {
     recipients: ValidatorMask,
     slot_ms: Timestamp,
     size_bytes: f64,
+    bid_bytes: f64,
     /// None of its bytes left before this.
     opened_at: MonotonicTime,
     flushed_at: MonotonicTime,
@@ -84,6 +86,10 @@ struct Link {
 }
 
 impl Link {
+    fn get_usable_rate(&self) -> u64 {
+        (USABLE_FRACTION * self.rates.iter().copied().fold(MIN_BYTES_PER_S, f64::max)) as u64
+    }
+
     fn record_bytes(&mut self, time_ms: Timestamp, chunk_bytes: f64, batch_bytes: f64) {
         let (start_ms, earlier_chunk_bytes, earlier_batch_bytes) = self.sample;
         self.sample =
@@ -137,7 +143,8 @@ impl LinkQueue {
 impl DeliveryMonitor {
     pub fn record_admission(&mut self, now: MonotonicTime, size_bytes: u64, is_bid: bool) {
         self.unflushed.get_or_insert((0, now)).0 += size_bytes;
-        for queue in [&mut self.transfer_queue, &mut self.bid_queue].into_iter().flatten() {
+        let bid_queue = self.bid_queue.as_mut().filter(|_| is_bid);
+        for queue in self.transfer_queue.iter_mut().chain(bid_queue) {
             queue.add_bytes(now, size_bytes as f64);
         }
         if let Some(mut pacer) = self.get_bid_pacer().filter(|_| is_bid) {
@@ -152,7 +159,7 @@ impl DeliveryMonitor {
         Some(LinkQueue { drained_at: self.bids_paced_until, bytes_per_s, ..queue })
     }
 
-    pub fn record_flush(&mut self, now: MonotonicTime, id: &BatchId) {
+    pub fn record_flush(&mut self, now: MonotonicTime, id: &BatchId, bid_bytes: u64) {
         let (unflushed_bytes, opened_at) = self.unflushed.take().unwrap_or((0, now));
         // A batch may leave transfers waiting, and may repeat bids that were flushed before.
         if unflushed_bytes > id.size_bytes.into() {
@@ -165,6 +172,7 @@ impl DeliveryMonitor {
             recipients: ValidatorMask::EMPTY,
             slot_ms: id.flush_ms,
             size_bytes: id.size_bytes.into(),
+            bid_bytes: bid_bytes as f64,
             opened_at,
             flushed_at: now,
         });
@@ -226,12 +234,12 @@ impl DeliveryMonitor {
         }
     }
 
-    /// Call this at each tick. Bid slots may repeat `early_bid_bytes`, and bids overtake the
+    /// Call this at each tick. The `due_bid_bytes` wait for a bid slot, and bids overtake the
     /// `waiting_transfer_bytes` that have not been sent.
     pub fn update_limits(
         &mut self,
         env: &Environment,
-        early_bid_bytes: u64,
+        due_bid_bytes: u64,
         waiting_transfer_bytes: u64,
     ) {
         let (now, validators) = (env.now.monotonic, &env.identity.context.validators);
@@ -246,22 +254,25 @@ impl DeliveryMonitor {
                 (peer, self.predict_queue(env, peer, link, waiting_transfer_bytes))
             })
             .collect();
+        let receivers = list_receivers(env);
         let longest_first = queues.iter().map(|(&peer, &queue)| (peer, Reverse(queue)));
-        self.transfer_queue = validators
-            .find_weighted_quantile(longest_first, validators.get_majority_stake())
-            .map(|Reverse(mut queue)| {
+        let longest_first = longest_first.filter(|(peer, _)| receivers.contains(*peer));
+        let threshold = get_link_threshold(env, receivers, validators.get_majority_stake());
+        self.transfer_queue = validators.find_weighted_quantile(longest_first, threshold).map(
+            |Reverse(mut queue)| {
                 queue.add_bytes(now, waiting_transfer_bytes as f64);
                 queue
-            });
+            },
+        );
         let get_arrival = |peer| {
             let queue = queues.get(&peer).filter(|_| self.links[&peer].is_capacity_known);
-            (peer, queue.map(|&queue| (queue.drained_at + queue.one_way_delay, queue)))
+            let queue = queue.map(|&queue| self.predict_bid_queue(peer, queue));
+            (peer, queue.map(|queue| (queue.drained_at + queue.one_way_delay, queue)))
         };
         let arrivals = env.peers.iter_reachable().map(get_arrival);
         let deciding = validators.find_weighted_quantile(arrivals, validators.get_witness_stake());
         self.bid_queue = deciding.flatten().map(|(_, mut queue)| {
-            // A bid may use half of its lead, so this reserves the repetitions' whole time.
-            queue.add_bytes(now, early_bid_bytes as f64 / 2.0);
+            queue.add_bytes(now, due_bid_bytes as f64);
             queue
         });
     }
@@ -280,16 +291,6 @@ impl DeliveryMonitor {
                 (link.congested_until, link.is_capacity_known) = (now + CONGESTION_MEMORY, true);
             }
         }
-    }
-
-    /// Returns the slots of the recent batches that a quorum has acknowledged.
-    pub fn list_delivered_slots(&self, env: &Environment) -> Vec<Timestamp> {
-        let validators = &env.identity.context.validators;
-        let is_delivered = |batch: &&SentBatch| {
-            let holders = batch.recipients | env.identity.index.into();
-            validators.sum_stake(holders.iter_indexes()) >= validators.get_quorum_stake()
-        };
-        self.sent.iter().filter(is_delivered).map(|batch| batch.slot_ms).collect()
     }
 
     pub fn is_limiting_bids(&self) -> bool {
@@ -315,23 +316,44 @@ impl DeliveryMonitor {
         link: &Link,
         unsent_bytes: u64,
     ) -> LinkQueue {
-        let rate = link.rates.iter().copied().fold(MIN_BYTES_PER_S, f64::max);
         let mut queue = LinkQueue {
             drained_at: MonotonicTime::default(),
-            bytes_per_s: (USABLE_FRACTION * rate) as u64,
+            bytes_per_s: link.get_usable_rate(),
             one_way_delay: env.peers.get_round_trip(peer) / 2,
         };
-        for batch in self.sent.iter().filter(|batch| !batch.recipients.contains(peer)) {
-            let is_overdue = batch.flushed_at < link.horizon;
-            queue.add_bytes(
-                if is_overdue { link.horizon } else { batch.opened_at },
-                batch.size_bytes,
-            );
-        }
+        self.add_pending_batches(&mut queue, peer, |batch| batch.size_bytes);
         if let Some((size_bytes, opened_at)) = self.unflushed {
             queue.add_bytes(opened_at, size_bytes.saturating_sub(unsent_bytes) as f64);
         }
         queue
+    }
+
+    /// Returns the queue that the bids would form alone, because due bids overtake the transfers.
+    fn predict_bid_queue(&self, peer: ValidatorIndex, queue: LinkQueue) -> LinkQueue {
+        let mut queue = LinkQueue { drained_at: MonotonicTime::default(), ..queue };
+        self.add_pending_batches(&mut queue, peer, |batch| batch.bid_bytes);
+        queue
+    }
+
+    fn add_pending_batches(
+        &self,
+        queue: &mut LinkQueue,
+        peer: ValidatorIndex,
+        get_bytes: fn(&SentBatch) -> f64,
+    ) {
+        let horizon = self.links[&peer].horizon;
+        for batch in self.sent.iter().filter(|batch| !batch.recipients.contains(peer)) {
+            let is_overdue = batch.flushed_at < horizon;
+            queue.add_bytes(if is_overdue { horizon } else { batch.opened_at }, get_bytes(batch));
+        }
+    }
+
+    /// Returns the rate that the links to more than `f` stake have lately carried.
+    pub fn estimate_bytes_per_s(&self, env: &Environment) -> u64 {
+        let validators = &env.identity.context.validators;
+        let rates = self.links.iter().map(|(&peer, link)| (peer, Reverse(link.get_usable_rate())));
+        let rate = validators.find_weighted_quantile(rates, validators.get_witness_stake());
+        rate.map_or(MIN_BYTES_PER_S as u64, |Reverse(bytes_per_s)| bytes_per_s)
     }
 
     /// Returns the limit on a transaction of `size_bytes`, if there is one. `cutoff_ms` is given for

@@ -3,6 +3,9 @@
 //! A link drops datagrams that wait too long. An owner that kept streaming into it would complete no
 //! batch, and would send each transaction again when its batch expired. So transfers stay in the
 //! builder while the links are backlogged. See `journal/streaming-batches.md`.
+//!
+//! A backlog shows only after a round trip, and what is lost meanwhile takes seconds to repair. So
+//! before a cutoff, slow start limits the transfers to 1.5 times what the links have lately carried.
 
 use dalton_types::MAX_TRANSACTION_BYTES;
 
@@ -13,6 +16,7 @@ const MIN_WINDOW_BYTES: u64 = 2048;
 const RELEASE_INTERVAL_COUNT: u32 = 40;
 /// Transfers are refused while this many windows of them wait.
 const QUEUED_WINDOW_COUNT: u64 = 8;
+const SLOW_START_BURST_INTERVAL_COUNT: i64 = 3;
 
 #[derive(Debug)]
 struct Window {
@@ -30,6 +34,12 @@ pub struct SendWindow {
     sent_bytes: u64,
     /// An exponential average of `sent_bytes` over the intervals.
     average_sent_bytes: u64,
+    /// A decaying maximum of `average_sent_bytes` since the last backlog.
+    proven_bytes: u64,
+    /// What slow start still allows. A transaction may overdraw it.
+    slow_start_credit_bytes: i64,
+    /// Whether a cutoff is so near that the links could not recover from an overload before it.
+    pub is_slow_start_enabled: bool,
 }
 
 impl SendWindow {
@@ -39,6 +49,7 @@ impl SendWindow {
         self.average_sent_bytes = (3 * self.average_sent_bytes + sent_bytes) / 4;
         self.backlogged_interval_count =
             if is_backlogged { self.backlogged_interval_count.saturating_add(1) } else { 0 };
+        self.refill_slow_start_credit();
         let size_bytes = match &self.window {
             // One sample can result from a pause of the process, and a light load is not the cause.
             None if self.backlogged_interval_count < 2
@@ -61,6 +72,16 @@ impl SendWindow {
         });
     }
 
+    fn refill_slow_start_credit(&mut self) {
+        self.proven_bytes = match self.window {
+            Some(_) => self.average_sent_bytes,
+            None => self.average_sent_bytes.max(self.proven_bytes * 255 / 256),
+        };
+        let refill_bytes = (self.proven_bytes / 2 * 3).max(MIN_WINDOW_BYTES) as i64;
+        self.slow_start_credit_bytes = (self.slow_start_credit_bytes + refill_bytes)
+            .min(SLOW_START_BURST_INTERVAL_COUNT * refill_bytes);
+    }
+
     pub fn is_limiting(&self) -> bool {
         self.window.is_some()
     }
@@ -70,7 +91,11 @@ impl SendWindow {
         let has_room = |window: &Window| {
             self.backlogged_interval_count == 0 && self.sent_bytes < window.size_bytes
         };
-        let is_allowed = self.window.as_ref().is_none_or(has_room);
+        let is_allowed = self.window.as_ref().is_none_or(has_room)
+            && (!self.is_slow_start_enabled || self.slow_start_credit_bytes > 0);
+        if is_allowed && self.is_slow_start_enabled {
+            self.slow_start_credit_bytes -= size_bytes as i64;
+        }
         self.sent_bytes += if is_allowed { size_bytes } else { 0 };
         is_allowed
     }
@@ -113,5 +138,19 @@ mod tests {
         }
         assert_eq!(run_link(&mut window, 200_000).0, 100_000);
         assert!(window.get_headroom(0).is_none());
+    }
+
+    #[test]
+    fn slow_start_avoids_a_long_queue_and_reaches_the_rate_of_a_fast_link() {
+        let measure_sent_bytes = |window: &mut SendWindow| {
+            window.start_interval(false);
+            250 * (0..400).filter(|_| window.try_send(250)).count()
+        };
+        let mut window = SendWindow { is_slow_start_enabled: true, ..SendWindow::default() };
+        let sizes: Vec<_> = (0..40).map(|_| measure_sent_bytes(&mut window)).collect();
+        assert!(sizes[..8].iter().sum::<usize>() < 25_000, "{sizes:?}");
+        assert_eq!(sizes.last(), Some(&100_000));
+        (0..40).for_each(|_| window.start_interval(false));
+        assert_eq!(measure_sent_bytes(&mut window), 100_000, "after 2 s without load");
     }
 }

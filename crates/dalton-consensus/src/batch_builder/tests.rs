@@ -207,3 +207,22 @@ fn a_batch_starts_with_the_streamed_bytes_even_if_the_bucket_has_shrunk() {
         assert_eq!(flushed, admitted);
     }
 }
+
+#[test]
+fn on_saturated_links_the_newest_bids_are_repeated_within_the_budget() {
+    let mut fixture = Fixture::new();
+    let bids = fixture.fill_limit(0, Reserved, Some(CUTOFF_MS));
+    let (_, mut sent) = fixture.flush_all(0, SlotKind::Regular);
+    fixture.builder.release_repetitions(Some(0));
+    fixture.builder.queue_due_bids(get_time(3450).to_timestamp());
+    let (_, unsent) = fixture.flush_all(3450, SlotKind::Bid);
+    assert_eq!(unsent, bids[sent.len()..]);
+    assert_nearly_equal(&bids, fixture.builder.sum_uncommitted_bid_bytes());
+
+    sent.reverse();
+    let budget_bytes = unsent.iter().chain(&sent[..3]).map(get_size_bytes).sum();
+    fixture.builder.release_repetitions(Some(budget_bytes));
+    assert_eq!(fixture.flush_all(3600, SlotKind::Bid).1, sent[..3]);
+    fixture.builder.release_repetitions(None);
+    assert_eq!(fixture.flush_all(3700, SlotKind::Bid).1, sent[3..]);
+}

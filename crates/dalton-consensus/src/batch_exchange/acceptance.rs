@@ -13,11 +13,13 @@ use crate::allowance::Allowance;
 use crate::chain_state::ChainState;
 use crate::environment::Environment;
 use crate::timer::Timer;
-use crate::timing::CUTOFF_QUIET_PERIOD_MS;
+use crate::timing::{CUTOFF_QUIET_PERIOD_MS, TICK_INTERVAL};
 use crate::{AdmissionClass, BatchReceipt};
 
 /// More due bids than this are flushed at once, because a slow link needs the whole window for them.
 const MAX_DEFERRED_BID_BYTES: u64 = 8 << 10;
+/// The part of a saturated link up to which bids are repeated. Their small batches add much overhead.
+const REPETITION_RATE_FRACTION: f64 = 0.7;
 
 impl BatchExchange {
     pub(super) fn admit_within_link_limit(
@@ -59,33 +61,24 @@ impl BatchExchange {
     }
 
     /// Call this at each tick, after [`Self::update_allowances`].
-    pub fn update_link_limits(
-        &mut self,
-        env: &mut Environment,
-        chain: &ChainState<impl Application>,
-    ) {
-        // On saturated links a repetition of delivered bids would displace the undelivered ones. If
-        // those bids have not committed by the close, this validator is unconfirmed.
-        let now_ms = env.now.to_timestamp();
-        if self.delivery.is_limiting_bids()
-            && let Some(cutoff_ms) = chain.application.find_next_cutoff(now_ms)
-            && cutoff_ms <= now_ms.add_ms(CUTOFF_QUIET_PERIOD_MS)
-        {
-            self.builder.cancel_repetitions(cutoff_ms, &self.delivery.list_delivered_slots(env));
-        }
+    pub fn update_link_limits(&mut self, env: &mut Environment) {
+        let is_saturated =
+            self.delivery.is_limiting_bids() || self.builder.send_window.is_limiting();
+        let budget_bytes = is_saturated.then(|| {
+            let bytes_per_s =
+                REPETITION_RATE_FRACTION * self.delivery.estimate_bytes_per_s(env) as f64;
+            (bytes_per_s * TICK_INTERVAL.as_secs_f64()) as u64
+        });
+        self.builder.release_repetitions(budget_bytes);
         let unflushed_bytes = self.builder.sum_unflushed_bytes();
         let waiting_transfer_bytes = self.builder.get_waiting_transfer_bytes();
         if self.builder.has_due_bids()
-            && unflushed_bytes - waiting_transfer_bytes > MAX_DEFERRED_BID_BYTES
+            && (is_saturated || unflushed_bytes - waiting_transfer_bytes > MAX_DEFERRED_BID_BYTES)
         {
             self.delivery.record_repetition(env.now.monotonic, unflushed_bytes);
             env.timers.schedule(Timer::FlushBids, env.now.monotonic);
         }
-        self.delivery.update_limits(
-            env,
-            self.builder.get_early_bid_bytes(),
-            waiting_transfer_bytes,
-        );
+        self.delivery.update_limits(env, self.builder.get_due_bid_bytes(), waiting_transfer_bytes);
     }
 
     /// Returns [`dalton_types::CutoffCertificate::last_bid_slots_ms`] for the own vote at `close_ms`.

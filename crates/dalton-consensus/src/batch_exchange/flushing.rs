@@ -229,7 +229,10 @@ impl BatchExchange {
         let (batch, checked) = self.builder.flush_batch(env.now.monotonic, slot_ms, contents)?;
         let id = batch.id;
         self.slots.record_slot(kind, slot_ms);
-        self.delivery.record_flush(env.now.monotonic, &id);
+        let transactions = checked.transactions.iter().flat_map(|all| all.iter());
+        let bids = transactions.filter(|it| it.get_body().operation.is_bid());
+        let bid_bytes = bids.map(|bid| bid.get_size_bytes() as u64).sum();
+        self.delivery.record_flush(env.now.monotonic, &id, bid_bytes);
         let signature = env.identity.context.sign_message(env.identity.signer.as_ref(), &id);
         self.record_signed_id(env, SignedBatchId { id, signature });
         let verifiers = self.select_verifiers(env);

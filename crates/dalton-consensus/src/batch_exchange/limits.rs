@@ -10,6 +10,9 @@ use crate::chain_state::ChainState;
 use crate::environment::Environment;
 use crate::timing::{CUTOFF_QUIET_PERIOD_MS, MAX_BID_SLOT_LEAD_MS};
 
+/// Saturated links need about this long to repair the losses of a sudden overload.
+const CUTOFF_SLOW_START_PERIOD_MS: u64 = 5000;
+
 impl BatchExchange {
     /// Call this after each commit and at each tick.
     pub fn update_allowances(
@@ -35,9 +38,10 @@ impl BatchExchange {
                     || self.slots.get_used_lead_ms(env, SlotKind::Bid) > window_lead_ms,
             }
         };
-        let next_cutoff =
-            chain.application.find_next_cutoff(now_ms).map(describe_cutoff).unwrap_or_default();
-        self.set_allowances(env, allowances, next_cutoff);
+        let cutoff_ms = chain.application.find_next_cutoff(now_ms);
+        self.set_allowances(env, allowances, cutoff_ms.map(describe_cutoff).unwrap_or_default());
+        self.builder.send_window.is_slow_start_enabled =
+            cutoff_ms.is_some_and(|it| it <= now_ms.add_ms(CUTOFF_SLOW_START_PERIOD_MS));
         let start_ms = env.is_clock_synchronized.then(|| self.slots.get_start_ms(env));
         self.builder.lost_bids.update_auctions(chain, start_ms);
         self.builder.resolve_cutoffs(|id| chain.application.find_auction_cutoff(id));

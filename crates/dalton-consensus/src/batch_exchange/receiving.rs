@@ -10,7 +10,7 @@ use dalton_types::{
 use super::BatchExchange;
 use crate::Action;
 use crate::batch_fetcher::{MIN_PROPOSAL_FETCH_BYTES, MissingBatches};
-use crate::chain_state::{ChainState, MAX_EXECUTION_DEPTH};
+use crate::chain_state::{ChainState, MAX_EXECUTION_DEPTH, MAX_LAG_BLOCKS};
 use crate::environment::{Environment, log_invalid_message};
 use crate::timing::OVERLOAD_FETCH_DELAY;
 
@@ -95,9 +95,25 @@ impl BatchExchange {
     ) -> BatchArrival {
         self.fetcher.record_arrival(env.now.monotonic, sender, batch.id, &env.peers);
         if !self.fetcher.is_requested(&batch.id) {
+            if self.fetcher.later_epochs.insert_batch(&batch) {
+                return BatchArrival::NotAwaited;
+            }
             return self.discard_batch(env, chain, sender, &batch);
         }
         self.accept_batch(env, chain, sender, batch, ValidatorMask::EMPTY, received_at)
+    }
+
+    /// `batch` must match its id, and a verified block must support it.
+    pub fn insert_prefetched_batch(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+        sender: ValidatorIndex,
+        batch: Arc<Batch>,
+    ) {
+        if self.pool.is_missing(&batch.id) {
+            self.store_batch(env, chain, sender, batch, ValidatorMask::EMPTY, env.now.monotonic);
+        }
     }
 
     fn discard_batch(
@@ -177,10 +193,27 @@ impl BatchExchange {
                 && env.now.monotonic
                     < env.now.get_monotonic_time_at(id.flush_ms) + OVERLOAD_FETCH_DELAY
         };
-        self.fetcher.is_background = chain.are_peers_committing && chain.get_lag_blocks() > 0;
+        self.fetcher.set_background(chain.are_peers_committing && chain.get_lag_blocks() > 0);
         let is_prefetching =
             !chain.are_peers_committing && self.fetcher.begin_prefetch(env.now.monotonic);
         let mut missing = self.predict_missing_batches(chain, is_prefetching);
+        if chain.get_lag_blocks() > MAX_LAG_BLOCKS / 2 {
+            // The batches of a block above a gap would delay those that are needed first.
+            let mut last_height = chain
+                .tree
+                .executed
+                .keys()
+                .map(|id| id.height)
+                .max()
+                .unwrap_or(chain.get_committed_height());
+            missing.retain(|block| {
+                let is_contiguous = block.height <= last_height.add_blocks(1);
+                if is_contiguous {
+                    last_height = last_height.max(block.height);
+                }
+                is_contiguous
+            });
+        }
         if env.overload.is_overloaded() && !chain.is_catching_up {
             missing.iter_mut().for_each(|block| block.ids.retain(|id| !may_be_queued(id)));
         }

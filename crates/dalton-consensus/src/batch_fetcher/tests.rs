@@ -422,3 +422,17 @@ fn only_slow_answers_of_all_measured_sources_in_this_fetch_delay_a_retry() {
         assert_eq!(timeout_ms, Some(expected_timeout_ms), "arrivals_ms={arrivals_ms:?}");
     }
 }
+
+#[test]
+fn one_quick_answer_does_not_shorten_the_timeouts_after_its_source_has_timed_out() {
+    let mut fixture = Fixture::new();
+    let [measured_id, id] = [0, 1].map(|flush_ms| create_batch_id(flush_ms, 1 << 20));
+    for (source, arrival_ms) in (0..).map(ValidatorIndex).zip([100, 2000, 2000]) {
+        fixture.fetcher.transfer_times.record_request(MonotonicTime(0), measured_id, source);
+        let now = MonotonicTime(arrival_ms * 1_000_000);
+        fixture.fetcher.record_arrival(now, source, measured_id, &fixture.peers);
+    }
+    let is_requested = |delay_ms: &u64| !fixture.request_batches(2000 + delay_ms, &[id]).is_empty();
+    let request_times_ms: Vec<_> = (0..5000).step_by(50).filter(is_requested).collect();
+    assert_eq!(request_times_ms, [0, 700, 4850]);
+}

@@ -25,6 +25,9 @@ struct Measurement {
     max_transfer_time: Duration,
     /// For `max_size_bytes` at the latest rate, and at most `max_transfer_time`.
     expected_transfer_time: Duration,
+    /// Whether a request timed out although the source was by far the fastest. One quick answer of
+    /// a Byzantine source must not shorten the timeouts of the others.
+    is_refuted: bool,
 }
 
 #[derive(Debug, Default)]
@@ -61,7 +64,25 @@ impl TransferTimes {
             max_transfer_time,
             expected_transfer_time: (transfer_time * max_size_bytes / id.size_bytes)
                 .min(max_transfer_time),
+            is_refuted: measurement.is_refuted,
         };
+    }
+
+    pub fn record_timeout(&mut self, source: ValidatorIndex) {
+        let shortest_time = self.find_shortest_time();
+        let has_slower_source = self.measurements.values().any(|measurement| {
+            !measurement.is_refuted
+                && Some(measurement.expected_transfer_time / TRANSFER_TIME_FACTOR) > shortest_time
+        });
+        if let Some(measurement) = self.measurements.get_mut(&source) {
+            measurement.is_refuted |=
+                has_slower_source && Some(measurement.expected_transfer_time) == shortest_time;
+        }
+    }
+
+    fn find_shortest_time(&self) -> Option<Duration> {
+        let credible = self.measurements.values().filter(|measurement| !measurement.is_refuted);
+        credible.map(|measurement| measurement.expected_transfer_time).min()
     }
 
     pub fn get_last_arrival_time(&self, source: ValidatorIndex) -> Option<MonotonicTime> {
@@ -72,7 +93,7 @@ impl TransferTimes {
     /// exceeds `MAX_TRANSFER_ALLOWANCE`. The measured sources must include an honest one, so that
     /// Byzantine validators cannot raise it.
     pub fn find_slow_link_allowance(&self, peers: &Peers) -> Option<Duration> {
-        let transfer_time = self.measurements.values().map(|it| it.expected_transfer_time).min()?;
+        let transfer_time = self.find_shortest_time()?;
         let allowance = (TRANSFER_TIME_FACTOR * transfer_time).min(MAX_SLOW_LINK_ALLOWANCE);
         let has_honest_source = peers.has_witness_stake(self.measurements.keys().copied());
         (has_honest_source && allowance > MAX_TRANSFER_ALLOWANCE).then_some(allowance)

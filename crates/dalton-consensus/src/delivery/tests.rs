@@ -3,9 +3,13 @@ use dalton_types::Digest;
 use super::*;
 use crate::testing::{Harness, get_time};
 
-/// Validator 0 of 7 flushes 20 KB every 100 ms for a second. The links to the last `slow_count` peers
-/// carry half of that.
+/// Validator 0 of 7 flushes 20 KB of bids every 100 ms for a second. The links to the last `slow_count`
+/// peers carry half of that.
 fn load_links(slow_count: u16) -> (Harness, DeliveryMonitor) {
+    load_links_with_bids(slow_count, 20_000)
+}
+
+fn load_links_with_bids(slow_count: u16, bid_bytes: u64) -> (Harness, DeliveryMonitor) {
     let (mut harness, mut monitor) = (Harness::new(7), DeliveryMonitor::default());
     for now_ms in (1000..=2000).step_by(100) {
         harness.set_time(now_ms);
@@ -20,7 +24,7 @@ fn load_links(slow_count: u16) -> (Harness, DeliveryMonitor) {
         }
         let (owner, flush_ms) = (ValidatorIndex(0), get_time(now_ms + 1));
         let id = BatchId { owner, flush_ms, size_bytes: 20_000, digest: Digest::ZERO };
-        monitor.record_flush(env.now.monotonic, &id);
+        monitor.record_flush(env.now.monotonic, &id, bid_bytes);
     }
     monitor.update_limits(&harness.env, 0, 0);
     (harness, monitor)
@@ -53,5 +57,19 @@ fn admission_resumes_as_the_predicted_queue_drains() {
     });
     assert_eq!(admissions, [[false; 3], [true, false, false], [true; 3]]);
     state.1.record_admission(state.0.env.now.monotonic, 20_000, false);
+    assert!(!can_admit(&state, None));
+}
+
+#[test]
+fn a_backlog_of_transfers_refuses_transfers_but_no_bid() {
+    let state = load_links_with_bids(6, 1000);
+    assert_eq!([Some(300), None].map(|lead_ms| can_admit(&state, lead_ms)), [true, false]);
+}
+
+#[test]
+fn a_stopped_peer_counts_as_a_slow_link() {
+    let mut state = load_links(3);
+    state.0.env.peers.record_disconnection(ValidatorIndex(1));
+    state.1.update_limits(&state.0.env, 0, 0);
     assert!(!can_admit(&state, None));
 }

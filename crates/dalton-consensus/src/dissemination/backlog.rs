@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use dalton_types::{LinkStatus, MonotonicTime, ValidatorIndex, ValidatorMask};
+use dalton_types::{LinkStatus, MonotonicTime, Stake, ValidatorIndex, ValidatorMask};
 
 use crate::environment::Environment;
 use crate::timing::{
@@ -64,17 +64,46 @@ impl BacklogDetector {
                     || has_loss(link.peer)
             })
         });
+        let bulk_peers = select_peers(&|link| link.bulk_queue_delay > BACKLOGGED_LINK_DELAY);
         let sum_stake = |peers: ValidatorMask| validators.sum_stake(peers.iter_indexes());
-        if sum_stake(self.backlogged_peers) >= validators.get_majority_stake() {
+        let receivers = list_receivers(env);
+        // Transfers would compete with the fetch that commits wait for.
+        let is_fetch_awaited = env.recovery.are_commits_paused(now)
+            && env.is_quorum_reachable
+            && sum_stake(env.peers.iter_reachable().collect::<ValidatorMask>() - bulk_peers)
+                < validators.get_quorum_stake();
+        if is_fetch_awaited {
+            return true;
+        }
+        let has_stake = |peers: ValidatorMask, threshold| {
+            sum_stake(peers - (peers - receivers)) >= get_link_threshold(env, receivers, threshold)
+        };
+        if has_stake(self.backlogged_peers, validators.get_majority_stake()) {
             self.congested_until = now + CONGESTION_MEMORY;
         }
         if now >= self.congested_until {
             return false;
         }
-        self.backlogged_peers |=
-            select_peers(&|link| link.bulk_queue_delay > BACKLOGGED_LINK_DELAY);
-        sum_stake(self.backlogged_peers) >= validators.get_witness_stake()
+        self.backlogged_peers |= bulk_peers;
+        has_stake(self.backlogged_peers, validators.get_witness_stake())
     }
+}
+
+/// Returns the peers that get this validator's new batches.
+pub fn list_receivers(env: &Environment) -> ValidatorMask {
+    let is_receiver =
+        |&peer: &_| peer != env.identity.index && !env.peers.get_status(peer).is_catching_up;
+    env.peers.iter_reachable().filter(is_receiver).collect()
+}
+
+/// Returns the stake of `receivers` whose slow links reach `threshold`. The other peers count as slow,
+/// because no batch reaches them either. Otherwise one stopped validator could disable backpressure.
+pub fn get_link_threshold(env: &Environment, receivers: ValidatorMask, threshold: Stake) -> Stake {
+    let validators = &env.identity.context.validators;
+    let receiving_stake = validators.sum_stake(receivers.iter_indexes()).0;
+    let peer_stake = validators.get_total_stake().0 - validators.get_stake(env.identity.index).0;
+    let threshold = threshold.0.min(peer_stake.max(validators.get_witness_stake().0));
+    Stake(threshold.saturating_sub(peer_stake - receiving_stake).max(1))
 }
 
 #[cfg(test)]
@@ -84,7 +113,14 @@ mod tests {
 
     /// Returns the result of each sample: the time, the count of delayed links, and their unsent bytes.
     fn run_samples<const COUNT: usize>(samples: [(u64, u16, usize); COUNT]) -> [bool; COUNT] {
-        let (mut harness, mut detector) = (Harness::new(7), BacklogDetector::default());
+        run_samples_in(Harness::new(7), samples)
+    }
+
+    fn run_samples_in<const COUNT: usize>(
+        mut harness: Harness,
+        samples: [(u64, u16, usize); COUNT],
+    ) -> [bool; COUNT] {
+        let mut detector = BacklogDetector::default();
         samples.map(|(now_ms, delayed_count, queued_bytes)| {
             let create_status = |peer| LinkStatus {
                 peer: ValidatorIndex(peer),
@@ -111,5 +147,14 @@ mod tests {
     #[test]
     fn a_lasting_delay_without_unsent_data_or_loss_is_no_backlog() {
         assert_eq!(run_samples([(0, 6, 0), (750, 6, 0), (800, 6, 10_000)]), [true, false, true]);
+    }
+
+    #[test]
+    fn a_peer_that_receives_no_batches_counts_as_backlogged_but_starts_no_backlog() {
+        let mut harness = Harness::new(7);
+        harness.env.peers.record_disconnection(ValidatorIndex(6));
+        harness.change_status(5, |status| status.is_catching_up = true);
+        let samples = [(0, 1, 10_000), (50, 2, 10_000), (100, 0, 0)];
+        assert_eq!(run_samples_in(harness, samples), [false, true, false]);
     }
 }

@@ -264,7 +264,8 @@ impl<A: Application> Replica<A> {
 
     /// Commits every executed block that has a commit certificate, with its ancestors.
     pub(super) fn commit_blocks(&mut self) {
-        let first_height = self.chain.get_committed_height();
+        let (first_height, first_epoch) =
+            (self.chain.get_committed_height(), self.env.identity.context.epoch);
         while let Some((chain, votes)) = self.find_committable_chain() {
             let mut descendants: Vec<_> =
                 chain.iter().map(|id| self.chain.tree.executed[id].header.clone()).collect();
@@ -276,6 +277,14 @@ impl<A: Application> Replica<A> {
                     CommitProof { descendants: descendants.clone(), votes: Arc::clone(&votes) },
                 );
             }
+        }
+        let epoch = self.env.identity.context.epoch;
+        if epoch > first_epoch {
+            let height = self.chain.get_committed_height();
+            for (sender, block) in self.batches.fetcher.later_epochs.take_blocks(epoch, height) {
+                self.insert_fetched_block(sender, block);
+            }
+            self.batches.fetcher.later_epochs.clear_unless_needed(self.chain.witnessed_height);
         }
         if self.chain.get_committed_height() > first_height {
             self.batches.cancel_obsolete_requests();
@@ -325,6 +334,7 @@ impl<A: Application> Replica<A> {
         self.env.recovery.handle_commit(self.env.now.monotonic);
         let block = Arc::new(CommittedBlock { record, batches, body });
         self.env.outbox.push_action(Action::Commit(Arc::clone(&block)));
+        self.batches.builder.forget_committed_bids(&block);
         self.record_rejoins(&block);
         if block.record.header.ends_epoch {
             self.start_next_epoch(&block.record);
@@ -332,15 +342,32 @@ impl<A: Application> Replica<A> {
     }
 
     pub(super) fn handle_block(&mut self, sender: ValidatorIndex, block: StoredBlock) {
+        if block.header.epoch > self.env.identity.context.epoch && block.proof.is_some() {
+            if !self.chain.are_peers_committing && self.block_fetcher.expects_later_epochs(sender) {
+                self.batches.fetcher.later_epochs.insert_block(sender, block, &mut self.env.outbox);
+            }
+        } else if self.insert_fetched_block(sender, block) {
+            self.block_fetcher.request_blocks(&mut self.env, &mut self.chain);
+            self.batches.request_batches(&mut self.env, &self.chain);
+        }
+    }
+
+    /// Returns whether the block is needed and authentic.
+    fn insert_fetched_block(&mut self, sender: ValidatorIndex, block: StoredBlock) -> bool {
         let Some(block) = self.block_fetcher.accept_block(&self.env, &self.chain, sender, block)
         else {
-            return;
+            return false;
         };
         match self.chain.tree.insert_proposal(&self.env.identity.context, block.id, block.proposal)
         {
             Some(pending) => {
                 pending.certified_hash = Some(block.hash);
                 pending.certified_batches_hash = Some(block.batches_hash);
+                let ids = pending.derivation.supported_batches.iter();
+                let held = ids.filter_map(|id| self.batches.fetcher.later_epochs.take_batch(id));
+                for batch in held.collect::<Vec<_>>() {
+                    self.batches.insert_prefetched_batch(&mut self.env, &self.chain, sender, batch);
+                }
             }
             None => self.check_execution(&block.id, block.hash),
         }
@@ -348,8 +375,7 @@ impl<A: Application> Replica<A> {
             self.accept_certificate(certificate);
         }
         self.env.timers.schedule(Timer::Execute, self.env.now.monotonic);
-        self.block_fetcher.request_blocks(&mut self.env, &mut self.chain);
-        self.batches.request_batches(&mut self.env, &self.chain);
+        true
     }
 
     pub(super) fn propose_block(&mut self) {

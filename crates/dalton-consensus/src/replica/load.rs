@@ -42,7 +42,7 @@ impl<A: Application> Replica<A> {
 
     pub(super) fn update_admission_limit(&mut self) {
         let now = self.env.now.monotonic;
-        self.batches.update_link_limits(&mut self.env, &self.chain);
+        self.batches.update_link_limits(&mut self.env);
         let get_age = |since: Option<_>| now.get_duration_since(since.unwrap_or(now));
         if self.chain.tree.pending.is_empty() {
             self.backlog.execution_delay = Duration::ZERO;
