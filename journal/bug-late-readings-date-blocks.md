@@ -20,6 +20,7 @@ which is more than half. So the median honest reading lies in the same 25 ms as 
 - The first version completed a confirmed close only with the votes of validators that had not claimed it. In `suspension.toml` the liars claim each close and sign
   a false time, and the chain halted for the 60 s that an honest validator was away.
 - A validator that could not vote sent its list only on request. In `chaos-seed-170.toml` such a validator receives nothing, and the recovery missed its 2 s.
+- A proposal whose close was abandoned afterwards waited for the view timeout, and chaos seed 141 took 2.8 s to recover. It now ends its view at once.
 - Reading the design found two more attacks. Liars could list an earlier close for ever, so that the next was neither confirmed nor abandoned. They could also
   make just the next `f` leaders abandon a close. Both have unit tests, but no scenario.
 

@@ -16,6 +16,7 @@ use crate::environment::log_invalid_message;
 use crate::tally::TallyOutcome;
 use crate::timer::Timer;
 use crate::timing::FUTURE_BLOCK_TOLERANCE_MS;
+use crate::view_synchronizer::ViewChangeReason;
 
 /// A validator that is catching up keeps the lowest commit certificates and the newest.
 const MAX_COMMIT_CERTIFICATE_COUNT: usize = MAX_WINDOW_BLOCK_COUNT as usize + 256;
@@ -81,9 +82,16 @@ impl<A: Application> Replica<A> {
         let close = parent.and_then(|parent| {
             close_exchange.find_confirmed_close(env, time_voter, parent.time_ms)
         });
-        (close.zip(votes.find_median_ms(&env.identity.context)))
-            .is_some_and(|(close, median_ms)| is_in_reading_window(close.close_ms, median_ms))
-            || self.tallies.has_honest_prepare(target)
+        let is_at_close = (close.zip(votes.find_median_ms(&env.identity.context)))
+            .map(|(close, median_ms)| is_in_reading_window(close.close_ms, median_ms));
+        if is_at_close == Some(true) || self.tallies.has_honest_prepare(target) {
+            return true;
+        }
+        // Another close is confirmed, and a leader cannot replace its proposal.
+        if is_at_close == Some(false) {
+            self.views.request_next_view(env, chain, ViewChangeReason::UnconfirmedClose);
+        }
+        false
     }
 
     pub(super) fn retry_deferred_prepare(&mut self) {
