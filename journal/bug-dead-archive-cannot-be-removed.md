@@ -10,4 +10,4 @@ until another archive held those blocks, which could never happen. A dead valida
 **Fix.** `--force` overrides that refusal, which names it. It overrides neither a visible halt nor the loss of a sealing key. Permitting the removal of any unreachable holder was rejected:
 an operator would then discard a stopped machine with the last copy.
 
-**Test.** `a_stake_change_without_a_reachable_quorum_needs_force` covers the option. The tester's script, with the option added, covers the archive.
+**Test.** `a_stake_change_without_a_reachable_quorum_needs_force` covers the option. `removing_a_dead_archive_needs_force_while_the_other_reports_lost_blocks` covers the archive.

@@ -18,6 +18,7 @@ use std::time::Duration;
 use dalton_archive::{
     ArchiveError, DeletionSweep, Inventory, VerifiedWindow, WindowNumber, ignore_damage,
 };
+use dalton_client_protocol::ArchiveStatus;
 use dalton_types::{Digest, Height, HeightRange};
 use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep};
@@ -476,7 +477,7 @@ impl Auditor {
                 periods.join("; ")
             )),
         };
-        self.context.record_result("serve all history", result);
+        self.context.record_result(ArchiveStatus::LOSS_ACTIVITY, result);
     }
 
     fn save_progress(&mut self) -> Result<(), Box<dyn Error>> {

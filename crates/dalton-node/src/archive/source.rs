@@ -28,7 +28,8 @@ const MAX_DESCRIBED_FAILURES: usize = 4;
 /// How long validators must deny holding a block before it counts as lost.
 const LOSS_DELAY: Duration = Duration::from_secs(10);
 /// How long an archive that does not answer can delay that. A wrong verdict endangers no block: no
-/// confirmation includes it, and the node keeps asking for it.
+/// confirmation's ranges include it, the node keeps asking for it, and `validator submit` does not
+/// count a store that reports a loss.
 pub const SILENT_ARCHIVE_DELAY: Duration = Duration::from_secs(120);
 
 #[derive(Debug, thiserror::Error)]

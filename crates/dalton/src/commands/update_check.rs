@@ -5,10 +5,11 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
+use dalton_client::Client;
 use dalton_types::ConfigurationChange::{AddValidator, RemoveArchive, RemoveValidator, SetStake};
 use dalton_types::{
-    ArchiveEntry, ChainContext, ConfigurationUpdate, Height, ReplicationStatus, ShareAllocation,
-    Timestamp, ValidatorIndex, ValidatorMask, ValidatorSet, find_archived_height,
+    ArchiveEntry, ChainContext, ConfigurationUpdate, Height, PublicKey, ReplicationStatus,
+    ShareAllocation, Timestamp, ValidatorIndex, ValidatorMask, ValidatorSet, find_archived_height,
 };
 
 use super::validator::fetch_statuses;
@@ -18,6 +19,9 @@ struct HistoryCopies {
     /// Only of validators that are reachable and current. One that is behind knows of no gap yet.
     history_starts: BTreeMap<ValidatorIndex, Height>,
     archives: Vec<ArchiveEntry>,
+    /// The archives that answer and report no loss. A confirmed height passes lost blocks, so only
+    /// theirs implies that the store holds every earlier block.
+    complete_archives: Vec<PublicKey>,
     now_ms: Timestamp,
 }
 
@@ -59,12 +63,14 @@ pub async fn check_update(
             Some((index, replication.filter(|replication| replication.status.is_current)?))
         })
         .collect::<Vec<_>>();
+    let archives = session.run_lookup(client.list_archives()).await?;
     let copies = HistoryCopies {
         history_starts: current
             .iter()
             .map(|(index, replication)| (*index, replication.status.history_start))
             .collect(),
-        archives: session.run_lookup(client.list_archives()).await?,
+        complete_archives: list_complete_archives(&client, &archives, update).await,
+        archives,
         now_ms: session.get_cluster_time().await?,
     };
     copies.check_update(context, update).or_else(handle_risk)?;
@@ -82,6 +88,31 @@ pub async fn check_update(
         check_shares(context, update, dealers.map(|(index, _)| *index).collect(), is_reshared)?;
     }
     Ok(())
+}
+
+/// Returns the archives that `update` keeps, and whose status supports their confirmation.
+async fn list_complete_archives(
+    client: &Client,
+    archives: &[ArchiveEntry],
+    update: &ConfigurationUpdate,
+) -> Vec<PublicKey> {
+    let is_kept = |&&ArchiveEntry { public_key, .. }: &_| {
+        !update.changes.contains(&RemoveArchive { public_key })
+    };
+    let check_archive = |archive: ArchiveEntry| {
+        let client = client.clone();
+        async move {
+            let confirmation = archive.confirmation?;
+            let status = client.get_archive_status(&archive.address).await.ok()?;
+            let is_complete = status.store_id == confirmation.store_id
+                && status.verified_height >= confirmation.height
+                && !status.has_lost_blocks();
+            is_complete.then_some(archive.public_key)
+        }
+    };
+    let checks: tokio::task::JoinSet<_> =
+        archives.iter().filter(is_kept).cloned().map(check_archive).collect();
+    checks.join_all().await.into_iter().flatten().collect()
 }
 
 fn has_quorum(validators: &ValidatorSet, voters: ValidatorMask) -> bool {
@@ -142,10 +173,18 @@ fn check_shares(
 impl HistoryCopies {
     fn check_update(&self, context: &ChainContext, update: &ConfigurationUpdate) -> Result<()> {
         let next = context.apply_update(update)?.validators;
-        let (removed_archives, remaining_archives): (Vec<_>, Vec<_>) =
+        let (removed_archives, mut remaining_archives): (Vec<_>, Vec<_>) =
             self.archives.iter().cloned().partition(|archive| {
                 update.changes.contains(&RemoveArchive { public_key: archive.public_key })
             });
+        // As if expired, such a confirmation only limits other archives of its store.
+        for ArchiveEntry { public_key, confirmation, .. } in &mut remaining_archives {
+            if let Some(confirmation) = confirmation
+                && !self.complete_archives.contains(public_key)
+            {
+                confirmation.expiry_ms = Timestamp(0);
+            }
+        }
         let archived_height = find_archived_height(&remaining_archives, 1, self.now_ms);
         // A claim of more than `f` stake includes an honest one.
         let claims = self.history_starts.iter().map(|(&index, &height)| (index, height));
@@ -169,7 +208,8 @@ impl HistoryCopies {
                 "nothing was submitted: the update may remove the last copies of blocks \
                  {first_missing} to {}, which neither a remaining archive nor a third of the \
                  remaining stake holds. Wait until `dalton validator list` shows no \
-                 missing_history, or `dalton archive status` shows them in another archive",
+                 missing_history, or `dalton archive status` shows them in another archive \
+                 that answers and reports no lost blocks",
                 history_start.subtract_blocks(1)
             );
         }
@@ -203,8 +243,13 @@ mod tests {
         let context = TestChain::new(&[1; 5], 0).context;
         let history_starts =
             (0..).map(ValidatorIndex).zip(history_starts.iter().copied().map(Height)).collect();
-        let copies =
-            HistoryCopies { history_starts, archives: archives.to_vec(), now_ms: Timestamp(0) };
+        let complete_archives = archives.iter().map(|archive| archive.public_key).collect();
+        let copies = HistoryCopies {
+            history_starts,
+            archives: archives.to_vec(),
+            complete_archives,
+            now_ms: Timestamp(0),
+        };
         let update = ConfigurationUpdate {
             configuration_hash: context.configuration_hash,
             changes: vec![change.clone()],
@@ -232,6 +277,28 @@ mod tests {
                 expected,
                 "{history_starts:?}, {archived_height}"
             );
+        }
+    }
+
+    #[test]
+    fn an_incomplete_archive_permits_no_removal_of_a_stopped_validator_or_archive() {
+        let context = TestChain::new(&[1; 5], 0).context;
+        let archives = vec![create_archive(0, 600), create_archive(1, 900)];
+        let public_key = archives[0].public_key;
+        let copies = HistoryCopies {
+            history_starts: (0..4).map(|index| (ValidatorIndex(index), Height(500))).collect(),
+            archives,
+            complete_archives: Vec::new(),
+            now_ms: Timestamp(0),
+        };
+        for change in [
+            RemoveArchive { public_key },
+            RemoveValidator { index: ValidatorIndex(4), bond_recipient: public_key },
+        ] {
+            let configuration_hash = context.configuration_hash;
+            let update = ConfigurationUpdate { configuration_hash, changes: vec![change] };
+            let error = copies.check_update(&context, &update).unwrap_err();
+            assert!(error.to_string().contains("last copies of blocks 1 to 499"), "{error}");
         }
     }
 

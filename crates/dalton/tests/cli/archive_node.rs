@@ -1,6 +1,11 @@
+use std::time::Duration;
+
 use rustix::process::{Signal, kill_process};
 
-use crate::support::{PROGRAM, Workspace, convert_pid, get_text, is_running, wait_until};
+use crate::support::{
+    PROGRAM, Workspace, convert_pid, get_text, is_running, restart_with_clock_offset, wait_until,
+};
+use crate::validator::approve_proposal;
 
 #[test]
 fn a_killed_archive_resumes_and_serves_a_statement() {
@@ -111,4 +116,57 @@ fn the_status_names_archives_with_the_same_store_id() {
         let output = workspace.create_command(PROGRAM).args(["archive", "status"]).output();
         String::from_utf8(output.unwrap().stdout).unwrap().contains("have the same store id")
     });
+}
+
+#[test]
+fn removing_a_dead_archive_needs_force_while_the_other_reports_lost_blocks() {
+    let workspace = Workspace::new();
+    let mut testnet = workspace.start_testnet_with(
+        4,
+        |spec| spec.parameters.snapshot_interval_blocks = 32,
+        |config| {
+            config.pruning.retained_history_seconds = 150;
+            config.pruning.required_archive_count = 1;
+        },
+    );
+    wait_until("block 5 is committed", || {
+        workspace.run_json(0, "block get")["height"].as_u64() >= Some(5)
+    });
+    restart_with_clock_offset(&mut testnet, Duration::from_secs(160));
+    let prepare_update = |name: &str, change: &str| {
+        workspace.run_json(0, &format!("validator propose -o {name} {change}"));
+        format!("{} --key operator.key", approve_proposal(&workspace, name))
+    };
+    for index in 0..2 {
+        testnet.get_layout().add_archive(|config, _| config.window_ms = 5000).unwrap();
+        let address = testnet.get_layout().read_archive_address(index).unwrap();
+        let change = format!("--set-archive testnet/archive-{index}/key.json {address}");
+        workspace.run_json(0, &prepare_update(&format!("addition-{index}"), &change));
+    }
+    let start_archive = |index| {
+        workspace
+            .spawn_command(&format!("archive start --config testnet/archive-{index}/config.toml"))
+    };
+    let (first_archive, runtime) = (start_archive(0), tokio::runtime::Runtime::new().unwrap());
+    wait_until("all validators have pruned block 1", || {
+        let statuses = runtime.block_on(dalton_testnet::query_statuses(testnet.get_layout()));
+        statuses.iter().all(|status| status.is_some_and(|status| status.history_start.0 > 1))
+    });
+    drop(first_archive);
+    // The offset ends the time for which the second archive waits for the first.
+    restart_with_clock_offset(&mut testnet, Duration::from_secs(320));
+    let _second_archive = start_archive(1);
+    let height = workspace.run_json(0, "block get")["height"].as_u64();
+    wait_until("the second archive has confirmed a height above the lost blocks", || {
+        let output =
+            workspace.create_command(PROGRAM).args(["archive", "status", "--json"]).output();
+        let status: serde_json::Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
+        (0..2).any(|index| {
+            status["archives"][index]["entry"]["confirmation"]["height"].as_u64() >= height
+        })
+    });
+
+    let submit = prepare_update("removal", "--remove-archive testnet/archive-0/key.json");
+    workspace.assert_error(1, &submit, "the last copies of blocks 1 to");
+    assert_eq!(workspace.run_json(0, &format!("{submit} --force"))["result"], "applied");
 }

@@ -8,7 +8,7 @@ use dalton_types::ValidatorIndex;
 use crate::support::*;
 
 /// Has validators 0 to 2 approve `proposal`, and returns the arguments that submit it.
-fn approve_proposal(workspace: &Workspace, proposal: &str) -> String {
+pub fn approve_proposal(workspace: &Workspace, proposal: &str) -> String {
     let approve = |index| {
         let (key, approval) =
             (format!("testnet/validator-{index}/key.json"), format!("{proposal}.{index}"));
