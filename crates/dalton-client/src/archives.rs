@@ -3,6 +3,7 @@
 //! An archive is not trusted. Only its answers with a certificate count, and the absence of a
 //! transaction is established by reading every block that could hold it.
 
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -28,6 +29,8 @@ use crate::{
 
 const REGISTRY_LIFETIME: Duration = Duration::from_secs(10);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long an archive is asked last after a failure.
+const FAILURE_LIFETIME: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Archives {
@@ -35,6 +38,8 @@ pub(crate) struct Archives {
     configured_addresses: Vec<String>,
     addresses: Mutex<Option<(Instant, Vec<String>)>>,
     pub last_failure: Mutex<Option<String>>,
+    /// By address, the time of the last failed query.
+    failure_times: Mutex<HashMap<String, Instant>>,
     /// A proof of absence can read 200 MB, so they run one at a time.
     scan_turn: tokio::sync::Mutex<()>,
 }
@@ -47,6 +52,19 @@ impl Archives {
     /// Returns whether lookups of history bypass the validators.
     pub fn are_sole_source(&self) -> bool {
         !self.configured_addresses.is_empty()
+    }
+
+    fn record_failure(&self, address: &str, failure: &str) {
+        *lock_mutex(&self.last_failure) = Some(format!("archive at {address}: {failure}"));
+        lock_mutex(&self.failure_times).insert(address.to_owned(), Instant::now());
+    }
+
+    /// Shuffles `addresses`, and moves those with a recent failure to the end, the latest last.
+    fn order_addresses(&self, addresses: &mut [String], now: Instant) {
+        let mut failure_times = lock_mutex(&self.failure_times);
+        failure_times.retain(|_, failed_at| now < *failed_at + FAILURE_LIFETIME);
+        addresses.shuffle(&mut rand::rng());
+        addresses.sort_by_key(|address| failure_times.get(address).copied());
     }
 }
 
@@ -154,6 +172,7 @@ impl Validators {
     }
 
     /// Returns the archives in random order, so that a slow one does not delay every lookup.
+    /// Those that have just failed come last.
     pub async fn list_archive_endpoints(self: &Arc<Self>) -> Option<Vec<Endpoint>> {
         let cached = lock_mutex(&self.archives.addresses).clone();
         let mut addresses = match cached {
@@ -165,7 +184,7 @@ impl Validators {
                 addresses
             }
         };
-        addresses.shuffle(&mut rand::rng());
+        self.archives.order_addresses(&mut addresses, Instant::now());
         Some(addresses.into_iter().map(Endpoint::from_archive_address).collect())
     }
 
@@ -223,8 +242,7 @@ impl Validators {
             },
             Err(error) => error.to_string(),
         };
-        let failure = format!("archive at {}: {failure}", endpoint.address);
-        *lock_mutex(&self.archives.last_failure) = Some(failure);
+        self.archives.record_failure(&endpoint.address, &failure);
         ArchiveAnswer::Unknown
     }
 
@@ -303,5 +321,23 @@ fn is_first_block_at(parent: &BlockHeader, header: &BlockHeader, time_ms: Timest
 impl Endpoint {
     pub fn from_archive_address(address: String) -> Self {
         Self { validator: ARCHIVE_INDEX, address }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_archive_is_asked_last_until_its_failure_expires() {
+        let (archives, started_at) = (Archives::default(), Instant::now());
+        archives.record_failure("frozen", "timeout");
+        let is_asked_last = |now| {
+            let mut addresses = ["frozen", "running"].map(str::to_owned);
+            archives.order_addresses(&mut addresses, now);
+            addresses[1] == "frozen"
+        };
+        assert!((0..100).all(|_| is_asked_last(started_at)));
+        assert!(!(0..100).all(|_| is_asked_last(Instant::now() + FAILURE_LIFETIME)));
     }
 }
