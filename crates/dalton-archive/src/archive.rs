@@ -83,6 +83,10 @@ impl Archive {
         let Some(root) = rebuild_root_from_segments(&store, &genesis).await? else {
             return Err(error);
         };
+        // A concurrent writer can have created the root, and then these segments, since the read.
+        if let Some(root) = ignore_damage(store.read_value(&get_root_path()).await)? {
+            return Self::from_root(store, genesis, root).await;
+        }
         let archive = Self::from_root(store, genesis, root).await?;
         // Segments do not name their chain, so one of the first blocks must be certified by it.
         let numbers =
