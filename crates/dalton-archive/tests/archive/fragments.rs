@@ -1,7 +1,7 @@
 //! The intact blocks of windows that no copy can complete.
 
 use dalton_archive::*;
-use dalton_types::{Height, HeightRange, Signer};
+use dalton_types::{Height, HeightRange, Operation, Signer};
 use futures_util::{StreamExt, TryStreamExt};
 
 use crate::support::*;
@@ -73,6 +73,33 @@ async fn assert_only_lost(history: &History, store: &TestStore, lost_heights: &[
         if lost_heights.iter().any(|&lost_height| lost_height >= height.0) {
             assert_eq!(count_blocks(archive.get_end().end_ms).await, None, "{height}");
         }
+    }
+}
+
+#[tokio::test]
+async fn a_range_check_reads_a_large_segment_in_growing_prefixes() {
+    let (mut history, store) = (History::new(), TestStore::new());
+    // Each block has 0.6 MB of incompressible memos.
+    for offset_ms in (0..26).map(|index| WINDOW_MS + 1000 + 100 * index) {
+        let chain = &history.builder.chain;
+        let expiry_ms = dalton_types::testing::GENESIS_TIME_MS.add_ms(offset_ms + 1000);
+        let sign_transfer = |_| {
+            let (recipient, mut memo) = (chain.account_keys[0].get_public_key(), vec![0; 4000]);
+            rand::fill(&mut memo[..]);
+            chain.sign_operation(
+                1,
+                expiry_ms,
+                Operation::Transfer { recipient, amount_cents: 1, memo },
+            )
+        };
+        history.add_block(offset_ms, &(0..150).map(sign_transfer).collect::<Vec<_>>());
+    }
+    history.add_transfers(3 * WINDOW_MS, 1);
+    let mut check = RangeCheck::new(history.write_archive(&store.store, WINDOW_MS).await.unwrap());
+    assert_eq!(store.list_paths("segments").await.len(), 1);
+    for (first, expected_last) in [(1, 2), (3, 6), (7, 14), (15, 26)] {
+        let range = HeightRange { first_height: Height(first), last_height: Height(26) };
+        assert_eq!(check.verify_prefix(range).await.unwrap(), Some(Height(expected_last)));
     }
 }
 

@@ -87,7 +87,8 @@ impl Coverage {
     /// Reads each validator's prunable range through `last_height`, until its first damaged block.
     /// Returns the intact blocks in ascending order, and a failure of the store.
     ///
-    /// The ranges take turns of one segment, so that false ones cannot starve the others.
+    /// The ranges take turns of at most one segment, so that false ones cannot starve the others.
+    /// The lowest gets every second turn, so that it reaches the others and shares their reads.
     pub async fn verify_prunable_blocks(
         &mut self,
         last_height: Height,
@@ -99,7 +100,8 @@ impl Coverage {
         // The last height of each verified range, by its first height.
         let mut verified = BTreeMap::<Height, Height>::new();
         let (mut failed_heights, mut result) = (BTreeSet::new(), Ok(()));
-        while let Some(request) = pending.pop_front()
+        let mut is_turn_of_lowest = false;
+        while let Some(request) = pop_range(&mut pending, is_turn_of_lowest)
             && Instant::now() < deadline
         {
             let mut first_height = request.first_height.max(Height(1));
@@ -114,6 +116,7 @@ impl Coverage {
             if first_height > range.last_height || failed_heights.contains(&first_height) {
                 continue;
             }
+            is_turn_of_lowest = !is_turn_of_lowest;
             match check.verify_prefix(range).await {
                 Ok(Some(end)) => {
                     verified.insert(first_height, end);
@@ -135,6 +138,11 @@ impl Coverage {
         ranges.truncate(MAX_RANGES_PER_CONFIRMATION);
         (ranges, result)
     }
+}
+
+fn pop_range(pending: &mut VecDeque<HeightRange>, is_turn_of_lowest: bool) -> Option<HeightRange> {
+    let lowest_index = (0..pending.len()).min_by_key(|&index| pending[index].first_height)?;
+    pending.remove(if is_turn_of_lowest { lowest_index } else { 0 })
 }
 
 /// Returns a window below which an honest validator has pruned, and at most `f` of the answering
@@ -210,6 +218,15 @@ mod tests {
             assert_eq!(archive.take_suspect_window(), Some(first_window), "{prefix}");
             file.write_all_at(&original, 0).unwrap();
         }
+    }
+
+    #[test]
+    fn the_lowest_range_is_read_ahead_of_its_position_in_the_queue() {
+        let ranges = [30, 20, 10]
+            .map(|first| HeightRange { first_height: Height(first), last_height: Height(99) });
+        let pending = &mut VecDeque::from(ranges);
+        assert_eq!(pop_range(pending, false), Some(ranges[0]));
+        assert_eq!(pop_range(pending, true), Some(ranges[2]));
     }
 
     #[test]
