@@ -101,4 +101,4 @@ groups:
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: Too few archives confirm recent blocks, so they are not pruned.
+          summary: Blocks are not pruned. Too few archives may confirm them or read them intact.

@@ -42,6 +42,7 @@ pub fn create_registry(
     validator: &Validator,
     replication: ReplicationStatus,
     required_archive_count: u32,
+    prunable_block_count: u64,
 ) -> Registry {
     let status = replication.status;
     let mut registry = Registry::with_prefix("dalton");
@@ -62,10 +63,11 @@ pub fn create_registry(
     let archives = validator.get_ledger().list_archives();
     let archived_height =
         find_archived_height(archives, required_archive_count as usize, status.cluster_time_ms).0;
-    let archive_lag_blocks = status.committed_height.0.saturating_sub(archived_height);
+    let archive_lag_blocks =
+        status.committed_height.0.saturating_sub(archived_height) + prunable_block_count;
     for (name, help, value) in [
         ("archived_height", "The last block that enough archives hold", archived_height),
-        ("archive_lag_blocks", "Committed blocks above the archived height", archive_lag_blocks),
+        ("archive_lag_blocks", "Blocks that are unarchived or await pruning", archive_lag_blocks),
         ("sealing_key_ready", "1 if a new auction can get a sealing key", has_key.into()),
         ("sealing_keys_without_shares", "Keys for which it lacks its shares", lost_key_count),
         ("committed_height", "The last committed block", status.committed_height.0),

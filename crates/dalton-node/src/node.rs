@@ -189,6 +189,7 @@ impl Node {
         };
         let sync_inbox = SyncInbox::new(&threads);
         let prunable_ranges = PrunableRanges::default();
+        let prunable_block_count = Arc::default();
         let handler = peers::create_event_handler(
             clock.clone(),
             inbox.clone(),
@@ -259,6 +260,7 @@ impl Node {
 
         let metrics = CommitMetrics::default();
         let monitored = MonitoredValidator {
+            prunable_block_count: Arc::clone(&prunable_block_count),
             inbox: inbox.clone(),
             metrics: metrics.clone(),
             config: config.clone(),
@@ -290,6 +292,7 @@ impl Node {
                 &context.parameters,
                 &storage,
                 publish_range,
+                Arc::clone(&prunable_block_count),
             )?,
             health: HealthMonitor::new(config.limits.min_free_disk_mib, height),
             membership: membership.clone(),

@@ -4,6 +4,7 @@
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use dalton_admission::{Listener, Origins};
@@ -108,6 +109,8 @@ pub struct MonitoredValidator {
     pub metrics: CommitMetrics,
     pub config: NodeConfig,
     pub reader: BlockReader,
+    /// The blocks that are prunable and not pruned yet.
+    pub prunable_block_count: Arc<AtomicU64>,
 }
 
 impl MonitoredNode for MonitoredValidator {
@@ -122,9 +125,10 @@ impl MonitoredNode for MonitoredValidator {
     async fn collect_metrics(&self) -> Result<String, String> {
         let archive_count = self.config.pruning.required_archive_count;
         let pruned_height = self.reader.get_pruned_height();
+        let prunable_block_count = self.prunable_block_count.load(Ordering::Relaxed);
         let registry = self.inspect_validator(move |validator, status| {
             let replication = get_replication_status(validator, status, pruned_height);
-            create_registry(validator, replication, archive_count)
+            create_registry(validator, replication, archive_count, prunable_block_count)
         });
         Ok(encode_metrics(registry.await?, &self.metrics, &self.config))
     }

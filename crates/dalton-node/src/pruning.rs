@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use dalton_ledger::Ledger;
@@ -86,6 +87,7 @@ impl Pruning {
         parameters: &Parameters,
         storage: &Storage,
         publish_range: RangePublisher,
+        prunable_block_count: Arc<AtomicU64>,
     ) -> Result<Self, NodeError> {
         let mailbox = threads.create_mailbox::<Option<PruningInput>>();
         let pruning = Self { ranges: HashMap::new(), mailbox: mailbox.clone() };
@@ -96,6 +98,7 @@ impl Pruning {
             snapshots: storage.get_snapshot_store(),
             pruner: storage.create_pruner(),
             publish_range,
+            prunable_block_count,
             next_advance_at: Instant::now(),
             forecast: DiskForecast::default(),
         };
@@ -170,6 +173,7 @@ struct Worker {
     snapshots: SnapshotStore,
     pruner: BlockPruner,
     publish_range: RangePublisher,
+    prunable_block_count: Arc<AtomicU64>,
     next_advance_at: Instant,
     forecast: DiskForecast,
 }
@@ -190,6 +194,9 @@ impl Worker {
             find_archived_height(&confirmations.archives, copy_count, confirmations.now_ms);
         let covered_height = confirmations.find_covered_height(copy_count, &gaps);
         let unneeded_height = self.find_unneeded_height(history_start, last_height)?;
+        let prunable_height = archived_height.min(unneeded_height);
+        self.prunable_block_count
+            .store(prunable_height.0.saturating_sub(pruned_height.0), Ordering::Relaxed);
         // Archives read only prunable blocks, so their ranges always lag `unneeded_height`.
         let is_held_back = archived_height <= unneeded_height || covered_height <= pruned_height;
         if let Some(time_left) = self.forecast.record_sample(now, is_held_back, usable_bytes) {
@@ -212,7 +219,7 @@ impl Worker {
             let gap = gaps.iter().find(|gap| gap.contains(&first_height.0));
             (self.publish_range)(HeightRange {
                 first_height: gap.map_or(first_height, |gap| Height(gap.end)),
-                last_height: archived_height.min(unneeded_height),
+                last_height: prunable_height,
             });
         }
         Ok(())
@@ -304,7 +311,48 @@ impl DiskForecast {
 
 #[cfg(test)]
 mod tests {
+    use dalton_archive::testing::{ChainBuilder, append_blocks};
+    use dalton_archive::{Archive, RangeCheck, StoreLocation};
+    use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
+    use dalton_types::{ArchiveConfirmation, StoreId};
+
     use super::*;
+
+    /// A confirmation permits pruning until its expiry, whatever happens to the store meanwhile.
+    #[tokio::test]
+    #[should_panic(expected = "a block is pruned with fewer than required_archive_count copies")]
+    async fn known_issue_damage_after_the_last_check_does_not_stop_pruning() {
+        const WINDOW_MS: u64 = 120_000;
+        let mut builder = ChainBuilder::new(TestChain::new(&[1; 4], 1), None);
+        let blocks = [1, 2, 3]
+            .map(|offset| builder.commit_block(GENESIS_TIME_MS.add_ms(offset * WINDOW_MS), vec![]));
+        let directory = tempfile::tempdir().unwrap();
+        let location = StoreLocation::from(directory.path().to_str().unwrap().to_owned());
+        let store = location.create_store(directory.path()).unwrap();
+        let archive =
+            Archive::open_or_create(store, builder.chain.context, WINDOW_MS).await.unwrap();
+        append_blocks(&archive, &blocks).await.unwrap();
+
+        let (height, expiry_ms, public_key) = (Height(1), Timestamp(1), PublicKey([0; 32]));
+        let range = HeightRange { first_height: height, last_height: height };
+        let verify_block =
+            async || RangeCheck::new(archive.clone()).verify_prefix(range).await.unwrap();
+        assert_eq!(verify_block().await, Some(height));
+        let confirmation =
+            Some(ArchiveConfirmation { store_id: StoreId([0; 16]), height, expiry_ms });
+        let confirmations = Confirmations {
+            archives: vec![ArchiveEntry { public_key, address: String::new(), confirmation }],
+            ranges: [(public_key, (expiry_ms, [range].into()))].into(),
+            now_ms: Timestamp(0),
+        };
+
+        std::fs::remove_dir_all(directory.path().join("segments")).unwrap();
+        assert_eq!(verify_block().await, None);
+        assert!(
+            confirmations.find_covered_height(1, &[]) < height,
+            "a block is pruned with fewer than required_archive_count copies"
+        );
+    }
 
     #[test]
     fn pruning_stays_within_the_ranges_of_unexpired_confirmations() {

@@ -26,7 +26,7 @@ fn create_cluster() -> Cluster {
 }
 
 /// Returns the status code and the body.
-async fn fetch_path(cluster: &Cluster, index: usize, path: &str) -> (u16, String) {
+pub async fn fetch_path(cluster: &Cluster, index: usize, path: &str) -> (u16, String) {
     let address = cluster.nodes[index].as_ref().unwrap().get_operator_address().unwrap();
     let mut stream = TcpStream::connect(address).await.unwrap();
     stream.write_all(format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes()).await.unwrap();
@@ -38,6 +38,10 @@ async fn fetch_path(cluster: &Cluster, index: usize, path: &str) -> (u16, String
 
 async fn find_metric(cluster: &Cluster, name: &str) -> Option<f64> {
     let (_, text) = fetch_path(cluster, 0, "/metrics").await;
+    parse_metric(&text, name)
+}
+
+pub fn parse_metric(text: &str, name: &str) -> Option<f64> {
     text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
 }
 

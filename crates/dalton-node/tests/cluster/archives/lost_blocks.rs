@@ -1,6 +1,7 @@
 //! Objects that every store has lost after the validators have pruned.
 
 use super::*;
+use crate::operations::{fetch_path, parse_metric};
 
 impl Fixture {
     /// Starts the archives of the stores `a` and `b`, and waits until the old blocks are pruned.
@@ -118,6 +119,7 @@ async fn a_validator_that_no_archive_reaches_keeps_blocks_that_no_check_covers()
     (0..2).for_each(|index| fixture.start_archive(index));
     fixture.wait_for_copies(2).await;
 
+    fixture.cluster.configs[3].operator_listen_address = Some("127.0.0.1:0".parse().unwrap());
     restart_validator(&mut fixture, RETAINED_HISTORY_SECONDS).await;
     let height = fixture.get_tip().await.add_blocks(2 * PRUNING_INTERVAL_BLOCKS);
     let last = fixture.cluster.wait_for_status(3, |last| last.committed_height >= height).await;
@@ -126,6 +128,16 @@ async fn a_validator_that_no_archive_reaches_keeps_blocks_that_no_check_covers()
     fixture.wait_for_pruning_of(3..4, fixture.get_old_height()).await;
     let last = fixture.cluster.wait_for_status(3, |_| true).await;
     assert!(last.history_start <= status.committed_height, "the last copy is pruned");
+
+    // Once the confirmations have passed the loss, the lag must include the blocks that it keeps.
+    wait_until(async || {
+        let (_, text) = fetch_path(&fixture.cluster, 3, "/metrics").await;
+        let [lag_blocks, committed_height, archived_height] =
+            ["dalton_archive_lag_blocks", "dalton_committed_height", "dalton_archived_height"]
+                .map(|name| parse_metric(&text, name).unwrap());
+        archived_height > later_height.0 as f64 && lag_blocks > committed_height - archived_height
+    })
+    .await;
 }
 
 #[tokio::test]
