@@ -28,4 +28,5 @@ Sets that still need over 100 shares remain that slow. Running the new key's rou
 
 **Tests.** That scenario, which was an expected failure, and `rules_version_3_rebalances_shares_that_rounding_gives_to_a_tolerated_coalition`.
 
-**Expected to fail**, for what remains: `known_issue_some_stakes_need_more_than_the_maximum_of_shares`.
+**Expected to fail**, for what remains: `known_issue_some_stakes_need_more_than_the_maximum_of_shares`, and `known_issue_reshares_of_large_keys_delay_a_new_key`,
+which counts the shares that the ledger's order of rounds deals before those of the new key.

@@ -1,6 +1,8 @@
 //! The budget of closing. A deferred book gives its bidders the limits that they had at the cutoff.
 
-use dalton_ledger::CLOSED_BIDDERS_PER_BLOCK;
+use dalton_ledger::{
+    CLOSED_BIDDERS_PER_BLOCK, MIN_OPENING_TIMEOUT_BLOCKS, SETTLED_BIDDERS_PER_BLOCK,
+};
 use dalton_types::TransactionResult::*;
 use dalton_types::*;
 
@@ -186,4 +188,32 @@ fn book_that_spans_three_blocks_keeps_the_funds_of_the_cutoff_and_opens_whole() 
     assert!(limits.iter().map(|limits| limits.funds_cents).eq([Some(1_000_000), Some(1000)]));
     assert_eq!(harness.get_auction(id).get_result().unwrap().total_awarded_cents, 2000);
     check_replay(&harness, 2, true, 1);
+}
+
+/// Each bidder has a hold of 1 cent, so the held cents count the bidders that are not released.
+#[test]
+#[should_panic(expected = "one block releases more than SETTLED_BIDDERS_PER_BLOCK bidders")]
+fn known_issue_one_block_voids_a_book_of_any_size() {
+    let mut harness = Harness::with_snapshot_interval(1024);
+    let mut terms = harness.create_terms();
+    terms.clearing.lot_cents = 1;
+    let (auction_id, bidder_count) = (harness.create_auction(terms), SETTLED_BIDDERS_PER_BLOCK + 1);
+    for bidder in harness.register_accounts(bidder_count, Roles::default()) {
+        let payload = vec![0; dalton_sealing::SEALED_BID_BYTES];
+        harness.queue_operation(1, create_transfer(bidder, 1));
+        harness
+            .queue_operation(bidder, Operation::Bid { auction_id, bid_id: 0, version: 0, payload });
+    }
+    harness.close_auction(auction_id);
+    for _ in 0..MIN_OPENING_TIMEOUT_BLOCKS {
+        harness.commit_unrecorded(0, []);
+    }
+    assert_eq!(harness.fixture.ledger.sum_auction_held_cents(), bidder_count as u128);
+    harness.commit_after(terms.opening_timeout_ms);
+    let released_count = bidder_count - harness.fixture.ledger.sum_auction_held_cents() as usize;
+    assert_ne!(released_count, 0);
+    assert!(
+        released_count <= SETTLED_BIDDERS_PER_BLOCK,
+        "one block releases more than SETTLED_BIDDERS_PER_BLOCK bidders: {released_count}"
+    );
 }
