@@ -12,7 +12,7 @@ A second model tester then found three more faults after an outage: a later loan
 **Fix.** One exact index holds the active loans of rules version 1 (`collection/version_1.rs`), and each loan is an event of the timeline between its maturity's cutoff and round. Its parties are pending,
 and its borrower's later receipts are recorded and left out. Nothing blocks the schedule or the rounds. Awards and collections at the maturity itself are recorded apart, because the loan precedes them.
 
-Auctions of rules version 1 alone still postpone nothing. Those rules have no roll-over, and an attempt that waited for them failed the test of the 0.2.0 fixture.
+This fix left [two wrong defaults](bug-outage-defaults-version-1-loan.md), and made [retries quadratic](bug-version-1-retries-are-quadratic.md).
 
 **Cost.** Three map entries per active loan, rebuilt when a snapshot loads. While a loan waits, its borrower cannot spend its amount, and every block retries it within the visit budget.
 Each attempt counts one more visit per 64 queued auctions, which bounds the scans for holds.

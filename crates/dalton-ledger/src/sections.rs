@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{AuctionId, Height, OwnerBudgets, RulesVersion, SealingState};
+use dalton_types::{
+    AuctionId, Height, LoanId, OwnerBudgets, RulesVersion, SealingState, Timestamp,
+};
 
 use crate::archives::Archives;
 use crate::collections::PersistentMap;
@@ -111,18 +113,21 @@ impl Version4Sections {
 pub(crate) struct OptionalSections {
     departure: Option<Departure>,
     excluded_cents: ReceiptAmounts,
+    version_1_cursor: Option<(Timestamp, LoanId)>,
 }
 
 impl OptionalSections {
     /// Returns `None` if every section is empty.
     pub fn from_head(head: &Head) -> Option<Self> {
         let excluded_cents = head.market.timeline.receipts.excluded_cents.clone();
-        (head.departure.is_some() || !excluded_cents.is_empty())
-            .then_some(Self { departure: head.departure, excluded_cents })
+        let version_1_cursor = head.market.version_1_cursor;
+        (head.departure.is_some() || !excluded_cents.is_empty() || version_1_cursor.is_some())
+            .then_some(Self { departure: head.departure, excluded_cents, version_1_cursor })
     }
 
     pub fn move_into_head(self, head: &mut Head) {
         head.departure = self.departure;
         head.market.timeline.receipts.excluded_cents = self.excluded_cents;
+        head.market.version_1_cursor = self.version_1_cursor;
     }
 }

@@ -125,7 +125,7 @@ impl MarketExecution<'_> {
             let is_excludable = auction.has_rules_version_2
                 && auction.terms.clearing.direction == Direction::LowestRateFirst;
             let is_pending = is_excludable && self.is_pending_borrower(auctioneer, pending);
-            let is_in_arrears = self.market.collection.debts.is_in_arrears(auctioneer);
+            let is_in_arrears = self.has_arrears_at_cutoff(auctioneer, cutoff_ms);
             let is_ineligible = is_excludable && is_in_arrears && !is_pending;
             let auction = self.edit_auction(id);
             let closed_summary = record_closing(&auction.summary, input, parent_time_ms);

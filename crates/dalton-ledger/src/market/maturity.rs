@@ -1,4 +1,4 @@
-//! Drops old loans, and schedules the collection of those of rules version 1.
+//! Drops old loans, and before rules version 3 schedules the collection of those of rules version 1.
 //!
 //! The schedule has one entry per auction. A block that reaches no entry reads only the first.
 
@@ -15,7 +15,6 @@ pub const LOANS_PER_BLOCK: usize = 512;
 pub const REPAID_LOAN_RETENTION_MS: u64 = 86_400_000;
 /// How long after its maturity a defaulted loan of rules version 1 can be repaid: 90 days.
 pub const DEFAULTED_LOAN_RETENTION_MS: u64 = 90 * 86_400_000;
-/// Rules version 3 retries in the next block instead, because later events wait for the loan.
 const COLLECTION_RETRY_MS: u64 = 1000;
 
 /// The progress of one pass over an auction's loans.
@@ -49,6 +48,9 @@ impl MarketExecution<'_> {
     /// The payments of rules version 1 are receipts for those of version 2, and a loan of version 2 is
     /// collected before the visit that can drop it.
     pub(super) fn process_due_loans(&mut self, balances: &mut Balances<'_>) {
+        if self.has_timeline() {
+            self.collect_version_1_loans(balances);
+        }
         let mut visit_count = 0;
         self.visit_due_loans(RulesVersion::V1, &mut visit_count, balances);
         self.collect_debts(balances);
@@ -77,12 +79,6 @@ impl MarketExecution<'_> {
             let next = LoanId { auction_id: key.1, index: pass.next_index };
             *visit_count += 1;
             if let Some(loan) = self.market.loans.find_next_loan(next, self.time_ms) {
-                if self.has_timeline()
-                    && rules_version == RulesVersion::V1
-                    && loan.record.status == LoanStatus::Active
-                {
-                    *visit_count += self.market.count_queue_scan_steps();
-                }
                 let due_ms = self.visit_loan(loan, balances);
                 let next_due_ms = pass.next_due_ms.into_iter().chain(due_ms).min();
                 let pass = Pass { next_index: loan.id.index + 1, next_due_ms };
@@ -108,7 +104,7 @@ impl MarketExecution<'_> {
                 return Some(self.time_ms.add_ms(REPAID_LOAN_RETENTION_MS));
             }
         } else {
-            if loan.record.status == LoanStatus::Active {
+            if loan.record.status == LoanStatus::Active && !self.has_timeline() {
                 self.collect_version_1_loan(&mut loan, balances);
             }
             if self.rules_version == RulesVersion::V2 {
@@ -116,7 +112,6 @@ impl MarketExecution<'_> {
             }
         }
         let end_ms = loan.terms.maturity_ms.add_ms(match loan.record.status {
-            LoanStatus::Active if self.has_timeline() => return Some(self.time_ms.add_ms(1)),
             LoanStatus::Active => return Some(self.time_ms.add_ms(COLLECTION_RETRY_MS)),
             LoanStatus::Repaid => REPAID_LOAN_RETENTION_MS,
             LoanStatus::Defaulted => DEFAULTED_LOAN_RETENTION_MS,

@@ -36,7 +36,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    AuctionId, AuctionPhase, BlockInput, ChainContext, Height, LedgerEvent, PublicKey,
+    AuctionId, AuctionPhase, BlockInput, ChainContext, Height, LedgerEvent, LoanId, PublicKey,
     RulesVersion, SealedAuction, SealingKey, Timestamp, ValidatorIndex,
 };
 
@@ -103,6 +103,10 @@ pub(crate) struct Market {
     pub loans: Loans,
     #[borsh(skip)]
     version_1_loans: Version1Loans,
+    /// The maturity and id of the last loan that an unfinished pass over `version_1_loans` has
+    /// attempted. In [`crate::sections::OptionalSections`].
+    #[borsh(skip)]
+    pub version_1_cursor: Option<(Timestamp, LoanId)>,
     /// In [`crate::sections::Version3Sections`].
     #[borsh(skip)]
     pub collection: Collection,

@@ -94,7 +94,8 @@ impl MarketExecution<'_> {
             };
             market.holds.add_claim(account_index, request, balances)
         });
-        let is_in_arrears = market.collection.debts.is_in_arrears(account_index);
+        let is_in_arrears = self.has_arrears_at_cutoff(account_index, cutoff_ms);
+        let market = &mut self.market;
         if is_pending {
             // Repayments free credit only once the principal is within the limit.
             let excess_cents =

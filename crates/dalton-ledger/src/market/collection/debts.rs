@@ -95,6 +95,16 @@ impl Debts {
             .map(|(key, _)| key.0)
     }
 
+    /// Returns the maturity and id of the first active loan after `after`, if it is due by `last_ms`.
+    pub fn find_due_key(
+        &self,
+        after: Option<(Timestamp, LoanId)>,
+        last_ms: Timestamp,
+    ) -> Option<(Timestamp, LoanId)> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        self.active_ids.find_first_key((start, Bound::Unbounded)).filter(|key| key.0 <= last_ms)
+    }
+
     pub fn find_active_id(&self, maturity_ms: Timestamp, after: Option<LoanId>) -> Option<LoanId> {
         iter_ids_after(&self.active_ids, maturity_ms, after).next()
     }

@@ -28,7 +28,7 @@ use dalton_types::{AuctionId, LoanId, LoanStatus, Operation, RulesVersion, Times
 use self::debts::{Debts, FIRST_LOAN_ID};
 use self::round::Round;
 pub(super) use self::version_1::Version1Loans;
-use super::loans::AccruedLoan;
+use super::loans::{AccruedLoan, Loans};
 use super::{LOANS_PER_BLOCK, Market, MarketExecution};
 use crate::balances::Balances;
 use crate::collections::PersistentMap;
@@ -84,6 +84,16 @@ impl Collection {
     pub(super) fn is_in_round_at(&self, account: u32, time_ms: Timestamp) -> bool {
         self.get_round_time() == Some(time_ms)
             && self.is_in_round_before(account, time_ms.add_ms(1))
+    }
+
+    /// Returns whether the account's defaulted loans owe anything at `time_ms`, or number more than
+    /// [`MAX_SUMMED_DEBTS`]. A negative rate can reduce what one owes to 0 without any collection.
+    pub(super) fn owes_arrears_at(&self, loans: &Loans, account: u32, time_ms: Timestamp) -> bool {
+        let is_owed =
+            |id| loans.find_loan(id, time_ms).is_some_and(|loan| loan.get_due_cents() > 0);
+        self.debts.is_in_arrears(account)
+            && (self.debts.iter_defaulted_ids(account, None).enumerate())
+                .any(|(index, id)| index == MAX_SUMMED_DEBTS || is_owed(id))
     }
 
     /// Makes a pass reach `time_ms`, even if one has been there.
@@ -200,6 +210,14 @@ impl Market {
 }
 
 impl MarketExecution<'_> {
+    pub(super) fn has_arrears_at_cutoff(&self, account: u32, cutoff_ms: Timestamp) -> bool {
+        let Market { collection, loans, .. } = &self.market;
+        match self.has_timeline() {
+            true => collection.owes_arrears_at(loans, account, cutoff_ms),
+            false => collection.debts.is_in_arrears(account),
+        }
+    }
+
     /// Returns the part of the sender's balance that `operation` must leave. An overdue loan can be
     /// repaid only if the balance covers all overdue loans, so that no lender is preferred.
     #[inline]

@@ -13,9 +13,10 @@ use crate::balances::Balances;
 use crate::collections::PersistentMap;
 use crate::market::loans::AccruedLoan;
 use crate::market::timeline::PendingAccounts;
-use crate::market::{Market, MarketExecution};
+use crate::market::{LOANS_PER_BLOCK, Market, MarketExecution};
 
-/// How long after maturity a collection may wait for funds that auctions hold.
+/// How long after maturity a collection may wait for funds that auctions hold. Rules version 3 has no
+/// such limit, because an outage can exceed it, and those auctions finish without the loan.
 const MAX_HOLD_POSTPONEMENT_MS: u64 = MAX_OPENING_TIMEOUT_MS;
 
 /// Indexes the active loans of rules version 1. A snapshot omits it, because the loans determine it.
@@ -84,21 +85,27 @@ impl Market {
         self.loans.iter_loans(is_version_1).for_each(|loan| index.add_loan(&loan));
         self.version_1_loans = index;
     }
-
-    /// Returns whether a collection before `time_ms` is unfinished, or an auction that later rules
-    /// created or delayed. Otherwise only auctions of rules version 1 are, which have no roll-over.
-    fn has_ordered_event_before(&self, time_ms: Timestamp) -> bool {
-        let mut auctions = self.queue.iter().map(|closed| &self.auctions[&closed.id]);
-        self.find_first_collection_time().is_some_and(|first_ms| first_ms < time_ms)
-            || auctions.any(|auction| {
-                auction.summary.cutoff_ms < time_ms
-                    && (auction.has_rules_version_2
-                        || self.timeline.limits.has_corrections(auction.summary.id))
-            })
-    }
 }
 
 impl MarketExecution<'_> {
+    /// Continues the pass over the due loans, or begins one. A loan waits only for earlier events, so a
+    /// pass in order of collection decides a whole chain of them.
+    pub(in crate::market) fn collect_version_1_loans(&mut self, balances: &mut Balances<'_>) {
+        let mut visit_count = 0;
+        while let Some(key @ (_, id)) = (self.market.version_1_loans.debts)
+            .find_due_key(self.market.version_1_cursor, self.time_ms)
+        {
+            if visit_count >= LOANS_PER_BLOCK {
+                return;
+            }
+            visit_count += 1 + self.market.count_queue_scan_steps();
+            let loan = self.market.loans.find_loan(id, self.time_ms);
+            self.collect_version_1_loan(&mut loan.expect("an active loan is retained"), balances);
+            self.market.version_1_cursor = Some(key);
+        }
+        self.market.version_1_cursor = None;
+    }
+
     /// Leaves the loan active if an earlier event can change its outcome, or if the borrower could pay
     /// but for a hold. Under rules version 3 the auctions with later cutoffs wait for the loan, so it
     /// takes from their holds.
@@ -123,7 +130,8 @@ impl MarketExecution<'_> {
         {
             return;
         }
-        let can_wait = self.time_ms < maturity_ms.add_ms(MAX_HOLD_POSTPONEMENT_MS);
+        let can_wait =
+            self.has_timeline() || self.time_ms < maturity_ms.add_ms(MAX_HOLD_POSTPONEMENT_MS);
         match loan.compute_payment(None) {
             Ok(payment) if payment.paid_cents <= cash_cents => {
                 if fixed_cents < held_cents {
@@ -154,7 +162,6 @@ impl MarketExecution<'_> {
             || self.pending_index.deferred.has_bid_until(&self.market, borrower, maturity_ms)
             || ((cash_cents < loan.get_due_cents()
                 || self.may_owe_to_rounds_or_auctions(borrower, maturity_ms))
-                && self.market.has_ordered_event_before(maturity_ms)
                 && PendingAccounts::new(self, maturity_ms).is_pending(self, borrower))
     }
 
@@ -165,7 +172,6 @@ impl MarketExecution<'_> {
         let loans = &self.market.version_1_loans;
         (loans.find_first_loan(lender, maturity_ms) != Some((maturity_ms, loan.id))
             && loans.sum_overdue_cents(lender, maturity_ms) > 0)
-            || (self.may_borrow_until(lender, maturity_ms)
-                && self.market.has_ordered_event_before(maturity_ms))
+            || self.may_borrow_until(lender, maturity_ms)
     }
 }

@@ -52,11 +52,6 @@ impl ProvisionalLimits {
         self.waiting_keys.contains_key(&key)
     }
 
-    /// Returns whether the queued auction waits or has waited for pending accounts.
-    pub fn has_corrections(&self, id: AuctionId) -> bool {
-        self.corrections.contains_key(&id)
-    }
-
     /// Returns the last cutoff whose limits can still change.
     pub fn find_last_cutoff(&self) -> Option<Timestamp> {
         self.waiting_keys.get_max().map(|(key, ())| key.0)
@@ -130,8 +125,10 @@ impl Market {
         time_ms: Timestamp,
     ) {
         let (limits, borrower) = (&mut self.timeline.limits, loan.get_parties().1.index);
-        limits.edit_corrections(borrower, time_ms, |_, correction| {
-            correction.is_in_arrears = self.collection.debts.is_in_arrears(borrower);
+        limits.edit_corrections(borrower, time_ms, |id, correction| {
+            let cutoff_ms = self.auctions[&id].summary.cutoff_ms;
+            correction.is_in_arrears =
+                self.collection.owes_arrears_at(&self.loans, borrower, cutoff_ms);
         });
         limits.edit_corrections(loan.record.bidder.index, time_ms, |id, correction| {
             let (auction, auctioneer) = (&self.auctions[&id], loan.terms.auctioneer);

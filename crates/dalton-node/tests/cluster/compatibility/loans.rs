@@ -1,10 +1,10 @@
 //! The open loans of release 0.2.0 finish under their own rules, in blocks of the current rules.
 
-use dalton_types::LoanStatus::{Defaulted, Repaid};
+use dalton_types::LoanStatus::{Active, Defaulted, Repaid};
 use dalton_types::{
-    Application, BatchId, BlockInput, CheckedBatch, Digest, LedgerEvent, Loan, Nonce, Operation,
-    PublicKey, Signature, Signer, TRANSACTION_VERSION, TimeVoteSet, Timestamp, Transaction,
-    TransactionBody, TransactionResult,
+    Application, BatchId, BlockInput, CheckedBatch, Digest, LedgerEvent, Loan,
+    MAX_OPENING_TIMEOUT_MS, Nonce, Operation, PublicKey, Signature, Signer, TRANSACTION_VERSION,
+    TimeVoteSet, Timestamp, Transaction, TransactionBody, TransactionResult,
 };
 
 use super::*;
@@ -64,7 +64,16 @@ fn released_loans_are_paid_in_full_or_not_at_all_and_are_written_off() {
         let transfers = [(operator, carol, surplus_cents), (carol, alice, surplus_cents)];
         commit_transfers(ledger, ledger.get_time_ms().add_ms(1), &transfers);
 
+        // The operator's open auction has an earlier cutoff and can finance it, until it times out.
         commit_transfers(ledger, maturity_ms, &[]);
+        assert_eq!(list_debts(ledger, operator)[0].status, Active);
+        for index in 0..=dalton_ledger::MIN_OPENING_TIMEOUT_BLOCKS {
+            commit_transfers(
+                ledger,
+                maturity_ms.add_ms(MAX_OPENING_TIMEOUT_MS + 1000 * index),
+                &[],
+            );
+        }
         let debts = list_debts(ledger, operator);
         let states: Vec<_> = debts.iter().map(|loan| (loan.status, loan.principal_cents)).collect();
         assert_eq!(states, [(Defaulted, 5_000_000), (Repaid, 0), (Repaid, 0)]);

@@ -162,14 +162,9 @@ impl History {
         }));
         scenario.harness.fixture.rules_version = rules_version;
         auction_ids.extend(scenario.loan_ids.iter().map(|id| id.auction_id));
-        // Auctions of rules version 1 alone postpone no loan, so their timing would decide it.
-        let unopened_id = self.auctions[0].is_version_1.then(|| {
-            let terms = scenario.create_terms(Direction::LowestRateFirst, start_ms.subtract_ms(50));
-            scenario.create_auction(AUCTIONEER, terms)
-        });
         scenario.commit_blocks(1);
         scenario.set_balances(self.balances_cents);
-        Run { history: self, scenario, auction_ids, unopened_id }
+        Run { history: self, scenario, auction_ids }
     }
 }
 
@@ -178,8 +173,6 @@ struct Run<'a> {
     scenario: Scenario,
     /// Of the auctions, and then of the debts.
     auction_ids: Vec<AuctionId>,
-    /// An auction without bids that gets no opening key.
-    unopened_id: Option<AuctionId>,
 }
 
 impl Run<'_> {
@@ -188,7 +181,7 @@ impl Run<'_> {
         let harness = &mut self.scenario.harness;
         for _ in 0..block_count {
             for (id, _) in harness.fixture.ledger.list_auctions_awaiting_key() {
-                if Some(id) != self.unopened_id && generator.random_bool(key_probability) {
+                if generator.random_bool(key_probability) {
                     harness.queue_opening_key(id);
                 }
             }

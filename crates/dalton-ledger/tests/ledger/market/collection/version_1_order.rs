@@ -1,5 +1,6 @@
 //! A loan of rules version 1 follows the earlier events of its borrower.
 
+use dalton_ledger::LOANS_PER_BLOCK;
 use dalton_types::Direction::*;
 use dalton_types::LoanStatus::*;
 
@@ -144,4 +145,57 @@ fn borrower_can_fund_a_waiting_version_1_loan_but_not_spend_what_it_needs() {
     assert_eq!(harness.commit_operation(TREASURY, create_transfer(DEALER, 500)), Applied);
     scenario.commit_blocks(1);
     assert_eq!(scenario.list_statuses()[1], Repaid);
+}
+
+#[test]
+fn version_1_loan_waits_for_an_earlier_hold_after_a_long_outage() {
+    for (award_cents, expected) in [(1, Repaid), (2, Defaulted)] {
+        let debts = [Debt { delay_ms: DAY_MS, ..create_debt(MEMBERS[0], MEMBERS[1], 1) }];
+        let mut scenario = create_scenario(&[(DEALER, 1000)], &debts, 1001);
+        let terms = scenario.create_terms(LowestRateFirst, scenario.maturity_ms);
+        let id = scenario.create_auction(MEMBERS[2], terms);
+        scenario.harness.queue_bid(id, DEALER, 0, award_cents, 0);
+        scenario.commit_blocks(1);
+        scenario.harness.commit_at(scenario.maturity_ms.add_ms(2 * MAX_OPENING_TIMEOUT_MS));
+        assert_eq!(scenario.list_statuses()[1], Active);
+        scenario.harness.settle_auction(id);
+        assert_eq!(scenario.list_statuses()[1], expected);
+    }
+}
+
+/// More loans than one block attempts wait for an auction without a key, and precede the dealer's.
+#[test]
+fn waiting_version_1_loans_are_collected_within_two_passes() {
+    let (blocked_count, dealer_count) = (LOANS_PER_BLOCK + 8, 40);
+    let mut harness = Harness::with_rules(RulesVersion::V1);
+    let maturity_ms = harness.fixture.get_time_after(10 * DAY_MS);
+    let mut terms = AuctionTerms { maturity_ms, ..harness.create_terms() };
+    terms.clearing.max_bids_per_bidder = 100;
+    let ids = [(); 8].map(|()| harness.create_auction(terms));
+    for index in 0..blocked_count {
+        harness.queue_bid(ids[index % 8], TREASURY, (index / 8) as _, 1000, 0);
+    }
+    harness.close_auction(ids[0]);
+    ids.into_iter().for_each(|id| harness.queue_opening_key(id));
+    (0..5).for_each(|_| drop(harness.commit_after(1)));
+    let cents = 1_000_000 + 1000 * blocked_count as u64;
+    assert_eq!(harness.commit_operation(AUCTIONEER, create_transfer(TREASURY, cents)), Applied);
+
+    let debt = Debt { is_version_1: true, ..create_debt(DEALER, MEMBERS[0], 1) };
+    let debts = Vec::from_iter((1..=dealer_count).map(|delay_ms| Debt { delay_ms, ..debt }));
+    let mut scenario =
+        Scenario::from_harness(harness, maturity_ms, &debts, [0, dealer_count, 0, 0, 0]);
+    scenario.harness.fixture.rules_version = RulesVersion::CURRENT;
+    let terms = scenario.create_terms(LowestRateFirst, maturity_ms.subtract_ms(INTERVAL_MS));
+    let [_, dealer_id] =
+        [AUCTIONEER, DEALER].map(|account| scenario.create_auction(account, terms));
+    scenario.harness.queue_bid(dealer_id, MEMBERS[1], 0, dealer_count, 0);
+    scenario.commit_blocks(1);
+    scenario.harness.commit_at(maturity_ms.add_ms(4000));
+    scenario.commit_blocks(2 * SNAPSHOT_INTERVAL_BLOCKS);
+    assert_eq!(scenario.list_statuses(), vec![Active; debts.len()]);
+    scenario.harness.settle_auction(dealer_id);
+    scenario.commit_blocks(3);
+    assert_eq!(scenario.list_statuses(), vec![Repaid; debts.len()]);
+    scenario.check_replay();
 }
