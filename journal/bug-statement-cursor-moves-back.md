@@ -18,5 +18,6 @@ out.
 `archive_serves_history_over_http` and `a_killed_archive_resumes_and_serves_a_statement`. All failed before the fix.
 
 **Refunds.** A bond's recipient had no entry, because the ledger had no event for it. Rules version 3 emits `bond_refunded`. Earlier blocks cannot gain one, since their headers commit to their events.
+An independent model tester found that this event stops the block stream of a 0.3.0 client even for a bond of 0. A refund of 0 now has no event: see `removal_has_a_refund_event_only_if_the_bond_is_positive`. Other refunds still need an upgraded client.
 A lending auctioneer's statement showed only the net award. It now shows the escrow at the creation, and the refund at the end. Clients of 0.3.0 cannot decode the new event.
 The tests are `a_statement_lists_the_refund_of_a_bond`, which was an expected failure, and `an_escrow_is_paid_at_the_creation_and_its_rest_is_refunded_at_the_end`.

@@ -132,11 +132,13 @@ impl<'a> EpochExecution<'a> {
         for (validator, recipient) in iter_removals(update) {
             let amount_cents = penalties.take_bond(validator);
             accounts.deposit_funds(self.bond_recipients[&recipient], amount_cents);
-            self.refund_events.push(LedgerEvent::BondRefunded {
-                validator,
-                recipient,
-                amount_cents,
-            });
+            if amount_cents > 0 {
+                self.refund_events.push(LedgerEvent::BondRefunded {
+                    validator,
+                    recipient,
+                    amount_cents,
+                });
+            }
         }
         *archives = next_archives;
         self.update = Some((next_context, iter_added_bonds(update).collect()));

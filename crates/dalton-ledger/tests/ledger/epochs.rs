@@ -206,3 +206,19 @@ fn the_context_changes_only_on_commit_and_survives_a_snapshot() {
     fixture.ledger = restored;
     assert!(!fixture.commit_rejoin(1, 0));
 }
+
+#[test]
+fn removal_has_a_refund_event_only_if_the_bond_is_positive() {
+    for bond_cents in [0, 1] {
+        let mut fixture = Fixture::new();
+        assert_eq!(fixture.commit_update(&[create_addition(0, bond_cents, "[::1]:1")]), Applied);
+        let removal = fixture.create_update(&[create_removal(6, 1)], &[1, 2, 3, 4, 5]);
+        let time_ms = fixture.get_time_after(1);
+        let transaction = fixture.create_transaction(get_key(0), time_ms.add_ms(1), removal);
+        let output = fixture.create_child(time_ms, &[transaction]).commit_to(&mut fixture.ledger);
+        assert_eq!(output.results, [Some(Applied)]);
+        let mut events = output.events.iter().flat_map(|events| events.get_events());
+        let has_refund = events.any(|event| matches!(event, LedgerEvent::BondRefunded { .. }));
+        assert_eq!(has_refund, bond_cents > 0);
+    }
+}
