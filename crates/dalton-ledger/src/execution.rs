@@ -85,7 +85,7 @@ pub(crate) fn execute_block(
     let recipient_handles = handles[2 * transactions.len()..].iter().copied();
     let epochs =
         EpochExecution::new(context, bond_recipients.into_iter().zip(recipient_handles).collect());
-    let sealing = SealingExecution::new(&parent.sealing, input.time_ms, input.rules_version);
+    let sealing = SealingExecution::new(parent, input.time_ms, input.rules_version);
     let mut block = BlockState {
         rules_version: input.rules_version,
         accounts,

@@ -14,6 +14,7 @@ use dalton_types::{
 };
 
 use crate::epochs::iter_removals;
+use crate::state::Head;
 
 /// With this many keys in use, the newest is reshared in place of a new one.
 pub const MAX_SEALING_KEYS: usize = 8;
@@ -25,21 +26,21 @@ pub(crate) struct SealingExecution {
     state: Arc<SealingState>,
     time_ms: Timestamp,
     rules_version: RulesVersion,
+    /// Whether this is the first block of rules version 3, which changes the allocation of shares.
+    is_upgrade: bool,
     /// By configuration number. One block can start a round for each key.
     allocations: BTreeMap<u64, ShareAllocation>,
     has_changed: bool,
 }
 
 impl SealingExecution {
-    pub fn new(
-        parent: &Arc<SealingState>,
-        time_ms: Timestamp,
-        rules_version: RulesVersion,
-    ) -> Self {
+    pub fn new(parent: &Head, time_ms: Timestamp, rules_version: RulesVersion) -> Self {
         Self {
-            state: Arc::clone(parent),
+            state: Arc::clone(&parent.sealing),
             time_ms,
             rules_version,
+            is_upgrade: rules_version >= RulesVersion::V3
+                && parent.rules_version < RulesVersion::V3,
             allocations: BTreeMap::new(),
             has_changed: false,
         }
@@ -163,8 +164,37 @@ impl SealingExecution {
         {
             self.start_round(context, None);
         }
+        if self.is_upgrade && !self.state.is_empty() {
+            self.reallocate_shares(context, is_full);
+        }
         let hash = self.has_changed.then(|| Digest::hash_bulk(&encode(&self.state)));
         (self.state, hash)
+    }
+
+    /// Starts a round for each key or pending round whose shares earlier rules allocated differently.
+    /// The newest key is reshared too, because auctions can use it until its successor exists.
+    fn reallocate_shares(&mut self, context: &ChainContext, is_full: bool) {
+        let holders = self.allocate_holders(context);
+        let is_outdated =
+            |round: &Round| !round.players.iter().map(|(holder, _)| holder).eq(&holders);
+        for index in 0..self.state.keys.len() {
+            let shared = &self.state.keys[index];
+            if is_outdated(shared.reshare.as_ref().unwrap_or(&shared.round)) {
+                self.start_round(context, Some(index));
+            }
+        }
+        let newest = self.state.keys.last().filter(|_| !is_full).map(|shared| &*shared.round);
+        if self.state.generation.as_deref().or(newest).is_some_and(is_outdated) {
+            self.start_round(context, None);
+        }
+    }
+
+    fn allocate_holders(&mut self, context: &ChainContext) -> Vec<ValidatorIndex> {
+        let allocate_shares =
+            || ShareAllocation::with_rules(&context.validators, self.rules_version);
+        let allocation =
+            self.allocations.entry(context.configuration_number).or_insert_with(allocate_shares);
+        allocation.holders.clone()
     }
 
     fn needs_start(&self, context: &ChainContext, pending: Option<&Round>) -> bool {
@@ -177,11 +207,7 @@ impl SealingExecution {
 
     /// Starts a reshare of the key at `key_index`, or the generation of a new key.
     fn start_round(&mut self, context: &ChainContext, key_index: Option<usize>) {
-        let allocate_shares =
-            || ShareAllocation::with_rules(&context.validators, self.rules_version);
-        let allocation =
-            self.allocations.entry(context.configuration_number).or_insert_with(allocate_shares);
-        let holders = allocation.holders.clone();
+        let holders = self.allocate_holders(context);
         let players = holders
             .iter()
             .filter_map(|&index| Some((index, context.validators.get_public_key(index)?)))

@@ -242,3 +242,30 @@ fn known_issue_reshares_of_large_keys_delay_a_new_key() {
         "the shares of reshares are dealt before those of the new key: {earlier_count} > {own_count}"
     );
 }
+
+#[test]
+fn upgrade_reallocates_shares_that_the_current_rules_allocate_differently() {
+    let uneven_stakes = [251, 251, 151, 100, 1];
+    for (stakes, is_confirmed, expected_rounds, share_count) in [
+        (uneven_stakes, true, &[1, 2][..], 7),
+        (uneven_stakes, false, &[1], 7),
+        ([1; 5], true, &[], 5),
+        ([1; 5], false, &[0], 5),
+    ] {
+        let mut fixture = Fixture::with_stakes(&stakes);
+        fixture.rules_version = RulesVersion::V2;
+        fixture.commit_step(0, Start);
+        if is_confirmed {
+            fixture.confirm_pending_rounds();
+        }
+        fixture.rules_version = RulesVersion::V3;
+        assert_eq!(fixture.commit_step(0, Start), StaleKeyGenerationStep);
+        assert_eq!(fixture.commit_day_long_auction() == Applied, is_confirmed);
+        assert_eq!(fixture.list_pending_rounds(), expected_rounds);
+        fixture.confirm_pending_rounds();
+        assert_eq!(fixture.commit_day_long_auction(), Applied);
+        assert!(fixture.list_pending_rounds().is_empty());
+        let keys = &fixture.ledger.get_sealing_state().keys;
+        assert!(keys.iter().all(|shared| shared.round.players.len() == share_count));
+    }
+}
