@@ -40,4 +40,9 @@ By symmetry, B subtracts at most 30 ms. So in execution 1 their clocks are at le
 
 A source that states a true error bound within 20 ms excludes execution 1, so disciplined sources keep both bounds. The error in the case above is then 26 ms.
 
-**Expected to fail:** `known_issue_shifting_asymmetry_moves_undisciplined_clocks`.
+## Shifts that are faster than drift
+
+An independent model tester noted that this proof covers only a shift at the rate of drift, and so not the 200 ppm of the symptom. Its script shifts 98 ms at 1,000 ppm, and a clock ends about 80 ms off.
+A bound on the rate at which calibrated intervals widen the cap might close those cases. It is untried. At 100 ppm it would conflict with `drift-accelerated.toml`, which drifts by 250 ppm.
+
+**Expected to fail:** `known_issue_shifting_asymmetry_moves_undisciplined_clocks` and `known_issue_asymmetry_that_shifts_faster_than_drift_moves_an_undisciplined_clock`.

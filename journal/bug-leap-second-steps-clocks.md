@@ -29,17 +29,21 @@ Keeping the cap removed, as for undisciplined sources, was rejected without a tr
 
 The fix above left two cases, in which only `f` running stake has a source without the step.
 
-**A forward step while a validator is down.** Too few synchronized peers remained to refute the jump. I first took this for unfixable, because the probes equal those of a
+**A forward step while a validator is down (open).** Too few synchronized peers remained to refute the jump. I first took this for unfixable, because the probes equal those of a
 suspension in which the remaining witness lies. But that needs more than `f` honest stake to stop together, and the kernel reports a suspension in `CLOCK_BOOTTIME`.
-So a jump is now also discounted if the monotonic clocks of a quorum have kept their offsets, the kernel reports none, and the cap lets the clock stay.
+So I also discounted a jump if the monotonic clocks of a quorum had kept their offsets, the kernel reported none, and the cap let the clock stay.
+That [ignored repairs](bug-repair-taken-for-leap-second.md), and is undone. A tester showed the same case with a step of 550 ms.
 
 **A restart of every stepped validator.** The measurement of the stopped witness was lost. It is now stored with the calibration, and applies only if the source has not moved against the
 machine's uptime. Trusting it whenever a quorum's measurements match the stored ones failed on paper: a liar can fake the match after a repair, and the clocks would be 1 s off with accurate sources.
 
-**Cost.** Two more `clock_gettime` calls per reading, and one write of the calibration per minute while a source disagrees.
+**Cost.** One write of the calibration per minute while a source disagrees.
 
-**Tests.** `leap_second_steps_no_clock_while_a_validator_is_down` and `restart_of_all_stepped_validators_after_a_leap_second_moves_no_clock` were seen to fail before.
-`suspension_that_the_kernel_reports_is_not_taken_for_a_leap_second` and `stored_measurements_do_not_outlast_a_repair_of_the_source` guard the opposite cases.
+**Tests.** `restart_of_all_stepped_validators_after_a_leap_second_moves_no_clock` was seen to fail before.
+`suspension_of_a_quorum_is_not_taken_for_a_leap_second` and `stored_measurements_do_not_outlast_a_repair_of_the_source` guard the opposite cases.
+
+**Expected to fail:** `known_issue_forward_leap_second_steps_clocks_while_a_validator_is_down`, `known_issue_forward_step_of_550_ms_steps_clocks_while_a_validator_is_down` and,
+for the cost of the first fix, `known_issue_backward_repair_is_slewed_with_one_validator_down_and_one_faulty`.
 
 ## What no fix can close
 

@@ -1,4 +1,4 @@
-# A liar that attested nothing escaped the skew penalty
+# A liar that attests nothing escapes the skew penalty (open)
 
 **Found** by reading the promise to penalize skew against the documented limits.
 
@@ -14,19 +14,26 @@
 | Convict on a quorum of witnesses, and let a validator step toward more than `f` stake of them | The witnesses can reach it in turns, so that it never sees that many |
 | Commit a warning, on which an honest validator stops signing, and convict one that continues | A liar ends the warning by pausing for one report, as an honest validator would |
 | Bound the limit while a quorum attests, with no change to the clock | Built: an honest validator with hidden drift of 50 ppm was penalized within 9 hours |
-| The same, and a validator signs only near an attested source | Chosen |
+| The same, and a validator signs only near an attested source | Built, and undone: see below |
 
-**Fix.** A quorum of attesters and any quorum of peers share an honest validator, whose source is accurate. Attesters mark their probes, and a marked source counts toward a validator's quorum only
+**The last attempt.** A quorum of attesters and any quorum of peers share an honest validator, whose source is accurate. Attesters mark their probes, and a marked source counts toward a validator's quorum only
 if it is proven within 500 ms of that validator's clock. A false mark gains a liar no more than silence would. So honest signing clocks are within 1.2 s of each other, and under rules version 3
 the limit is at most that. The ledger counts consecutive attestations in the streak of a report's own entry, which was always zero, so snapshots keep their encoding.
 
 500 ms is the least round figure above the longest round trip plus the range of accurate sources. At 1 s the limit would exceed 2 s.
 
-**Cost.** One byte per probe. While a quorum attests, a validator with an undisciplined source does not sign if its one-way delays to the attesters exceed about 480 ms. The marks expire
-30 s after the last block, so they cannot prolong a longer outage.
+It penalized the liar, but an independent model tester broke it on four processes, of which three attested:
 
-**What remains.** Without a quorum of attesters the limit grows as before. The `f` liars and `f + 1` honest validators that attest nothing are then a quorum without an accurate source.
+| Trigger | Effect | Test, seen to fail with the attempt |
+| --- | --- | --- |
+| One attester stops, and the fourth validator has 520 ms of outbound delay | No commit for 31 s | `undisciplined_validator_signs_with_520_ms_of_outbound_delay` |
+| One attester stops, and another's source steps by 550 ms, or by 1 s during a restart | No commit for 28 to 29 s | `one_wrong_source_in_a_bare_quorum_pauses_no_clock` |
+| Two attesters restart across a leap second | All clocks step | `restart_of_half_of_the_validators_across_a_step_moves_no_other_clock` |
+
+Stricter marks might close the last two. The first is inherent: a validator that cannot prove its distance from an attested source must stop signing, or risk a false penalty.
+A halt is worse than a missed penalty, which gives a liar no influence on block time. So the attempt is undone. Its byte in the probe stays reserved, because the simulated scenarios depend on message sizes.
+
+**What no fix can close.** Without a quorum of attesters the limit must grow. The `f` liars and `f + 1` honest validators that attest nothing are then a quorum without an accurate source.
 If the latter drift together and are cut off from the others, they must sign, and their timestamps equal those of liars. A penalty for such timestamps would be false.
 
-**Tests.** `validator_that_attests_nothing_is_penalized_for_2_s_of_skew` was an expected failure before. `hidden_drift_ends_the_signing_before_it_reaches_the_bounded_skew_limit` and
-`drifted_validators_step_to_the_attested_sources_against_a_majority` were seen to fail with the ledger's part alone.
+**Expected to fail:** `known_issue_validator_that_attests_nothing_escapes_the_skew_penalty`.

@@ -27,7 +27,7 @@ const MONOTONIC_DRIFT_DIVISOR: u64 = 5000;
 /// An unreachable peer's source may have been repaired, so its last measurement expires. The slew
 /// after a leap second takes 500 s.
 const MAX_SOURCE_MEASUREMENT_AGE_NS: u64 = 3_600_000_000_000;
-/// Evidence of a stop and a tracked sample expire after this time, which covers a reconnection.
+/// Evidence of a stop expires after this time, which covers a reconnection.
 const MAX_COMPARISON_AGE_NS: u64 = 10_000_000_000;
 /// A shorter stop of the monotonic clock would not justify a step.
 const MIN_PROVEN_STOP: Nanoseconds = 25 * MILLISECOND;
@@ -49,15 +49,6 @@ impl Sample {
     }
 }
 
-/// How a validator's clocks have changed since it and this validator were both synchronized.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct OffsetChange {
-    /// What its corrected clock has gained on its monotonic clock.
-    pub claimed_jump: Nanoseconds,
-    /// The most that its monotonic clock can have gained on this validator's, or lost.
-    pub max_stop: Nanoseconds,
-}
-
 /// The offsets of this validator's clocks from its monotonic clock.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct ClockOffsets {
@@ -75,7 +66,6 @@ pub(crate) struct Measurement {
     pub round_trip: Nanoseconds,
     pub round_trip_floor: Nanoseconds,
     pub is_synchronized: bool,
-    pub is_source_attested: bool,
     pub dispute: Dispute,
     pub fault_dispute: Dispute,
     /// What this validator's source and the peer's state.
@@ -102,7 +92,6 @@ impl Measurement {
             round_trip: bounds.get_width(),
             round_trip_floor: bounds.get_width(),
             is_synchronized: true,
-            is_source_attested: false,
             dispute: Dispute::None,
             fault_dispute: Dispute::None,
             error_bounds: [error_bound_ms * MILLISECOND; 2],
@@ -126,7 +115,6 @@ pub(crate) struct Link {
     peer_session: u64,
     peer_offsets: ClockOffsets,
     is_peer_synchronized: bool,
-    is_peer_source_attested: bool,
     peer_dispute: Dispute,
     peer_fault_dispute: Dispute,
     /// Bounds on the monotonic offset, newest first.
@@ -143,8 +131,6 @@ pub(crate) struct Link {
     estimate_jump: Nanoseconds,
     /// The peer's source as an earlier process measured it. The first exchange replaces it.
     restored_source: Option<Sample>,
-    /// The peer's monotonic clock and its corrected offset, while both clocks were synchronized.
-    tracked_sample: Option<(Sample, Nanoseconds)>,
     /// The estimated length of a stop of this validator's monotonic clock, and when a probe showed it.
     own_stop: Option<(Nanoseconds, MonotonicTime)>,
 }
@@ -198,25 +184,6 @@ impl Link {
         Some(Sample { taken_at: self.sampled_at?.0.into(), bounds: self.get_bounds()? })
     }
 
-    /// Call this while this validator's clock is aligned with a quorum.
-    pub fn record_tracked_sample(&mut self, now: MonotonicTime) {
-        if self.is_peer_synchronized && self.is_fresh(now) {
-            self.tracked_sample =
-                self.get_monotonic_sample().map(|sample| (sample, self.peer_offsets.corrected));
-        }
-    }
-
-    /// Compares the current bounds with the tracked sample, also across a change of session.
-    pub fn measure_offset_change(&self, now: MonotonicTime) -> Option<OffsetChange> {
-        let (sample, corrected_offset) = self.tracked_sample?;
-        let before = sample.extrapolate_bounds(now, MAX_COMPARISON_AGE_NS)?;
-        let after = self.get_bounds()?;
-        Some(OffsetChange {
-            claimed_jump: self.peer_offsets.corrected - corrected_offset,
-            max_stop: (after.upper - before.lower).max(before.upper - after.lower),
-        })
-    }
-
     /// `bounds` is on the peer's source minus this validator's monotonic clock, `age_ns` before `now`.
     pub fn restore_source_sample(&mut self, bounds: Interval, age_ns: u64, now: MonotonicTime) {
         let taken_at = Nanoseconds::from(now.0) - Nanoseconds::from(age_ns);
@@ -252,7 +219,6 @@ impl Link {
         }
         self.insert_sample(sample, received_at);
         self.is_peer_synchronized = probe.is_synchronized;
-        self.is_peer_source_attested = probe.is_source_attested;
         self.peer_dispute = probe.source_dispute;
         self.peer_fault_dispute = probe.fault_dispute;
         self.peer_offsets = ClockOffsets {
@@ -342,7 +308,6 @@ impl Link {
             round_trip: bounds.get_width(),
             round_trip_floor: self.round_trip_floor.unwrap_or(bounds.get_width()),
             is_synchronized: self.is_peer_synchronized,
-            is_source_attested: self.is_peer_source_attested,
             dispute: self.peer_dispute,
             fault_dispute: self.peer_fault_dispute,
             error_bounds: [own.source_error_bound, self.peer_offsets.source_error_bound],

@@ -12,8 +12,8 @@ pub struct Probe {
     pub source: SourceTime,
     /// As in [`dalton_types::ClockReading`].
     pub source_error_bound_ns: u64,
-    /// The sender has recently attested accuracy, as one of a quorum that did.
-    pub is_source_attested: bool,
+    /// Sent as zero, and ignored.
+    pub reserved: u8,
     pub corrected: CorrectedTime,
     /// If false, `corrected` is provisional and the sender signs nothing.
     pub is_synchronized: bool,

@@ -88,8 +88,7 @@ proptest! {
         let mut clock = Clock::new(chain.context.clone(), OBSERVER, None, read_clocks(0));
         let anchor = Some(Anchor { offset_ns: 0, expiry_ms: Timestamp(u64::MAX) });
         let time_ms = Timestamp(0);
-        let (drift_start_ms, attesters) = (time_ms, Default::default());
-        clock.set_committed_state(CommittedClockState { time_ms, anchor, drift_start_ms, attesters });
+        clock.set_committed_state(CommittedClockState { time_ms, anchor, drift_start_ms: time_ms });
         for (round, (selector, [sent_at, hold_ns, source, corrected, timestamp_ms])) in (1..).zip(forgeries) {
             let (now, peer) = (read_clocks(round * 200), ValidatorIndex(selector % 5));
             prop_assert!(!clock.update(now).has_stepped);
@@ -100,8 +99,8 @@ proptest! {
                 sent_at: MonotonicTime(sent_at),
                 source: SourceTime(source.cast_signed()),
                 corrected: CorrectedTime(corrected.cast_signed()),
+reserved: 0,
                 is_synchronized: true,
-                is_source_attested: true,
                 source_error_bound_ns: hold_ns,
                 source_dispute: Dispute::ByHardIntervals,
                 fault_dispute: Dispute::ByHardIntervals,

@@ -146,17 +146,12 @@ impl Ledger {
             time_ms: self.get_time_ms(),
             anchor: self.find_anchor(),
             drift_start_ms: drift_starts.map_or(genesis_ms, |starts| starts.latest_ms),
-            attesters: (self.state.head.penalties)
-                .find_attesting_quorum(&self.state.context.validators, self.get_time_ms()),
         }
     }
 
     /// Returns the proven skew beyond which any clock is penalized.
     pub fn get_skew_limit_ms(&self) -> u64 {
-        self.state
-            .head
-            .penalties
-            .get_skew_limit_ms(&self.state.context.validators, self.get_time_ms())
+        self.state.head.penalties.get_skew_limit_ms(self.get_time_ms())
     }
 
     /// Returns whether `validator` was added after genesis and has committed no `Rejoin` since.

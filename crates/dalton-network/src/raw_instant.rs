@@ -12,24 +12,14 @@ pub struct RawInstant(Duration);
 
 impl RawInstant {
     pub fn now() -> Self {
-        Self(read_kernel_clock(ClockId::MonotonicRaw))
+        let time = clock_gettime(ClockId::MonotonicRaw);
+        Self(time.try_into().expect("CLOCK_MONOTONIC_RAW is not negative"))
     }
 
     /// Returns the time since the machine's boot, without suspensions.
     pub fn get_uptime(self) -> Duration {
         self.0
     }
-
-    /// Returns for how long the kernel has been suspended since its boot. A preemption during the
-    /// call is added to the result.
-    pub fn read_suspended_duration() -> Duration {
-        let running = read_kernel_clock(ClockId::Monotonic);
-        read_kernel_clock(ClockId::Boottime).saturating_sub(running)
-    }
-}
-
-fn read_kernel_clock(id: ClockId) -> Duration {
-    clock_gettime(id).try_into().expect("a clock that starts at boot is not negative")
 }
 
 impl Add<Duration> for RawInstant {

@@ -47,14 +47,14 @@ impl NodeClock {
     }
 
     pub fn read_clocks(&self) -> ClockReading {
-        let (instant, system_time, suspended) = read_host_clocks();
-        self.create_reading(instant, system_time, suspended)
+        let (instant, system_time) = read_host_clocks();
+        self.create_reading(instant, system_time)
     }
 
     /// Returns what the clocks showed at `instant`, in the recent past.
     pub(crate) fn get_reading_at(&self, instant: RawInstant) -> ClockReading {
-        let (now, system_time, suspended) = read_host_clocks();
-        self.create_reading(instant.min(now), system_time - (now - instant), suspended)
+        let (now, system_time) = read_host_clocks();
+        self.create_reading(instant.min(now), system_time - (now - instant))
     }
 
     /// Returns when a thread that waits for `deadline` must wake and read the clock again.
@@ -66,7 +66,7 @@ impl NodeClock {
 
     /// Returns the host's system time, without emulated errors, at a `time` near the present.
     pub fn convert_to_system_time(&self, time: MonotonicTime) -> SystemTime {
-        let ((now, system_time, _), instant) = (read_host_clocks(), self.convert_to_raw(time));
+        let ((now, system_time), instant) = (read_host_clocks(), self.convert_to_raw(time));
         // One of the two differences saturates at zero.
         system_time + (instant - now) - (now - instant)
     }
@@ -78,12 +78,7 @@ impl NodeClock {
         self.origin + Duration::from_nanos(elapsed.0)
     }
 
-    fn create_reading(
-        &self,
-        instant: RawInstant,
-        system_time: SystemTime,
-        suspended: Duration,
-    ) -> ClockReading {
+    fn create_reading(&self, instant: RawInstant, system_time: SystemTime) -> ClockReading {
         let elapsed = MonotonicTime(0) + (instant - self.origin);
         let drift_ns = (elapsed.0 as f64 * self.emulation.drift_ppm / 1e6).ceil() as i64;
         let since_epoch = system_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
@@ -98,7 +93,6 @@ impl NodeClock {
                 false => read_cached_error_bound_ns(system_time),
             },
             uptime_ns: instant.get_uptime().as_nanos() as u64,
-            suspended_ns: suspended.as_nanos() as u64,
         }
     }
 }
@@ -111,16 +105,14 @@ fn limit_sleep(remaining: Duration) -> Duration {
     }
 }
 
-/// Also returns the suspended duration. Retries after a preemption, which would look like a step of
-/// the source clock or a suspension.
-fn read_host_clocks() -> (RawInstant, SystemTime, Duration) {
+/// Retries after a preemption, which would look like a step of the source clock.
+fn read_host_clocks() -> (RawInstant, SystemTime) {
     let mut before = RawInstant::now();
     let mut attempt_count = 1;
     loop {
-        let suspended = RawInstant::read_suspended_duration();
         let (system_time, after) = (SystemTime::now(), RawInstant::now());
         if after - before <= MAX_READ_GAP || attempt_count == MAX_READ_ATTEMPTS {
-            return (after, system_time, suspended);
+            return (after, system_time);
         }
         (before, attempt_count) = (after, attempt_count + 1);
     }
@@ -214,8 +206,7 @@ mod tests {
             let clock = NodeClock::new(SourceClockEmulation { drift_ppm, ..Default::default() });
             for deadline_ns in [0, 7, 150_000_001, 86_400_000_000_123] {
                 let instant = clock.convert_to_raw(MonotonicTime(deadline_ns));
-                let reached_ns =
-                    clock.create_reading(instant, SystemTime::now(), Duration::ZERO).monotonic.0;
+                let reached_ns = clock.create_reading(instant, SystemTime::now()).monotonic.0;
                 assert!((deadline_ns..deadline_ns + 5).contains(&reached_ns), "{drift_ppm} ppm");
             }
             assert!(clock.get_wake_time(MonotonicTime(u64::MAX)) > Instant::now());
@@ -227,8 +218,8 @@ mod tests {
         let first = NodeClock::new(SourceClockEmulation::default());
         let second = NodeClock { origin: first.origin + Duration::from_secs(1), ..first.clone() };
         let instant = second.origin + Duration::from_secs(1);
-        let [first, second] = [first, second]
-            .map(|clock| clock.create_reading(instant, SystemTime::now(), Duration::ZERO));
+        let [first, second] =
+            [first, second].map(|clock| clock.create_reading(instant, SystemTime::now()));
         assert_eq!((first.monotonic.0, second.monotonic.0), (2_000_000_000, 1_000_000_000));
         assert_eq!(first.uptime_ns, second.uptime_ns);
     }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Standing, Timestamp, ValidatorIndex, ValidatorMask};
+use crate::{Standing, Timestamp, ValidatorIndex};
 
 /// How often a validator submits a [`ClockReport`].
 pub const CLOCK_REPORT_INTERVAL_MS: u64 = 3000;
@@ -57,8 +57,6 @@ pub struct CommittedClockState {
     pub anchor: Option<Anchor>,
     /// The last block time at which every validator attested accuracy, or the chain's start.
     pub drift_start_ms: Timestamp,
-    /// The validators whose unexpired reports attest accuracy. It is empty unless they are a quorum.
-    pub attesters: ValidatorMask,
 }
 
 /// The committed weighted median of source minus corrected time.

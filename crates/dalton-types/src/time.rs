@@ -90,14 +90,12 @@ pub struct ClockReading {
     pub source_error_bound_ns: u64,
     /// The monotonic clock, counted from the machine's boot. It continues across a process restart.
     pub uptime_ns: u64,
-    /// The total duration of the suspensions that the kernel knows of. They stop the monotonic clock.
-    pub suspended_ns: u64,
 }
 
 impl ClockReading {
     pub const fn without_error_bound(monotonic: MonotonicTime, source: SourceTime) -> Self {
         let uptime_ns = monotonic.0;
-        Self { monotonic, source, source_error_bound_ns: u64::MAX, uptime_ns, suspended_ns: 0 }
+        Self { monotonic, source, source_error_bound_ns: u64::MAX, uptime_ns }
     }
 }
 

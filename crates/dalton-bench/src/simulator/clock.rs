@@ -31,7 +31,6 @@ pub struct MachineClock {
     pub monotonic: MonotonicClock,
     /// The same clock with the origin of the first process.
     uptime: MonotonicClock,
-    suspended_ns: i64,
     source: SourceClockEmulation,
     step_ns: i64,
     stopped_at: Option<ReferenceTime>,
@@ -49,7 +48,7 @@ impl MachineClock {
             steps: Vec::new(),
         };
         let monotonic = MonotonicClock { origin: started_at, rate: 1.0 + plan.drift_ppm / 1e6 };
-        Self { monotonic, uptime: monotonic, suspended_ns: 0, source, step_ns: 0, stopped_at: None }
+        Self { monotonic, uptime: monotonic, source, step_ns: 0, stopped_at: None }
     }
 
     pub fn read(&self, now: ReferenceTime) -> ClockReading {
@@ -60,7 +59,6 @@ impl MachineClock {
             source,
             source_error_bound_ns,
             uptime_ns: self.uptime.read(now).0,
-            suspended_ns: self.suspended_ns.cast_unsigned(),
         }
     }
 
@@ -77,7 +75,6 @@ impl MachineClock {
         let stopped_ns = self.stopped_at.take().map_or(0, |stopped_at| now.0 - stopped_at.0);
         self.monotonic.origin.0 += stopped_ns;
         self.uptime.origin.0 += stopped_ns;
-        self.suspended_ns += stopped_ns;
     }
 
     pub fn step_source(&mut self, step_ns: i64) {

@@ -68,6 +68,7 @@ impl Clock {
             false => MAX_MEDIAN_UNCERTAINTY,
         };
         let is_certain = (median - adjustment).abs() <= STEP_THRESHOLD
+            && !self.is_own_jump_refutable(survey)
             && survey.bound_median().is_some_and(|range| range.get_width() <= max_uncertainty);
         let is_complete = survey.sum_stake() == survey.validators.get_total_stake();
         let is_alone =

@@ -1,7 +1,6 @@
 //! The rules that steer the corrected clock.
 
 mod alignment;
-mod attested_sources;
 mod persistence;
 mod reporting;
 mod source_steps;
@@ -12,7 +11,7 @@ use std::time::Duration;
 
 use dalton_types::{
     ChainContext, ClockReading, CommittedClockState, CorrectedReading, CorrectedTime,
-    MonotonicTime, Timestamp, ValidatorIndex, ValidatorMask,
+    MonotonicTime, ValidatorIndex,
 };
 
 use self::persistence::MIN_CALIBRATION_INTERVAL;
@@ -93,8 +92,6 @@ enum State {
 ///   stake is proven to have, unless two honest sources are proven to be over 40 ms apart. Then it
 ///   may move as much further as sources can have drifted, or any distance if one has a fault.
 /// - **Source steps.** A step of the source moves no clock while more than `f` stake contradicts it.
-/// - **Attested sources.** While a quorum attests accuracy, it signs only within 500 ms of an honest
-///   attester's source.
 /// - **Holdover.** Without a quorum it runs on the monotonic clock, and signs for at most 10 s
 ///   unless its source is known to be accurate.
 #[derive(Debug)]
@@ -119,15 +116,9 @@ pub struct Clock {
     last_quorum_at: MonotonicTime,
     /// As of that evaluation.
     is_ahead_of_quorum: bool,
-    /// `suspended_ns` at the last evaluation in [`State::Tracking`].
-    tracked_suspended_ns: u64,
     committed: CommittedClockState,
     /// Every later reading was within 45 ms of the reference. `None` until the first alignment.
     accurate_since: Option<CorrectedTime>,
-    /// Corrected minus monotonic and suspended time, at the start or the last accurate reading.
-    accurate_offset: Nanoseconds,
-    /// The time of the last block at which this validator was one of a quorum of attesters.
-    attested_at_ms: Option<Timestamp>,
     /// Per validator, the furthest that a timestamp was ahead of its arrival since the last report.
     timestamp_leads_ms: Vec<i16>,
     next_report: MonotonicTime,
@@ -165,16 +156,12 @@ impl Clock {
             has_stop_evidence: false,
             last_quorum_at: now.monotonic,
             is_ahead_of_quorum: false,
-            tracked_suspended_ns: now.suspended_ns,
             committed: CommittedClockState {
                 time_ms: genesis_ms,
                 anchor: None,
                 drift_start_ms: genesis_ms,
-                attesters: ValidatorMask::default(),
             },
             accurate_since: None,
-            accurate_offset: 0,
-            attested_at_ms: None,
             timestamp_leads_ms: vec![0; validator_count],
             next_report: now.monotonic,
             last_update: now,
@@ -187,7 +174,6 @@ impl Clock {
         if let Some(calibration) = calibration {
             clock.restore_calibration(calibration, now);
         }
-        clock.record_accurate_offset(now);
         clock.evaluate_rules(now);
         clock
     }
@@ -251,7 +237,7 @@ impl Clock {
             sent_at: now.monotonic,
             source: now.source,
             source_error_bound_ns: now.source_error_bound_ns,
-            is_source_attested: self.is_source_attested(now),
+            reserved: 0,
             corrected: CorrectedTime(saturate_to_i64(corrected)),
             is_synchronized: self.is_synchronized(),
             source_dispute: cap.dispute,
@@ -292,9 +278,6 @@ impl Clock {
     }
 
     pub fn set_committed_state(&mut self, committed: CommittedClockState) {
-        if committed.attesters.contains(self.index) {
-            self.attested_at_ms = Some(committed.time_ms);
-        }
         self.committed = committed;
     }
 
@@ -426,10 +409,9 @@ impl Clock {
         let has_stepped = if self.state == State::Tracking {
             self.track_peers(survey, allowed_moves, now)
         } else {
-            self.discount_refuted_jumps(&mut survey, allowed_moves, now);
+            self.discount_refuted_jumps(&mut survey);
             self.align_clock(&survey, allowed_moves, now)
         };
-        let has_stepped = self.follow_attested_sources(&measurements, now) || has_stepped;
         let step = self.get_own_offsets(now).corrected - own.corrected;
         let confirming = (self.list_offsets(&measurements).into_iter())
             .filter(|it| it.validator == self.index || step - it.bounds.upper <= MAX_QUORUM_LEAD);
@@ -445,8 +427,6 @@ impl Clock {
         allowed_moves: Interval,
         now: ClockReading,
     ) -> bool {
-        self.tracked_suspended_ns = now.suspended_ns;
-        self.links.iter_mut().for_each(|link| link.record_tracked_sample(now.monotonic));
         survey.offsets.retain(|offset| offset.is_synchronized);
         let mut adjustment = self.compute_slew(&survey, now);
         if survey.find_proven_offset().abs() > STEP_THRESHOLD {

@@ -29,7 +29,6 @@ impl Clock {
             self.accurate_since = self.accurate_since.max(Some(corrected));
         } else {
             self.accurate_since.get_or_insert(corrected);
-            self.record_accurate_offset(now);
         }
     }
 

@@ -2,10 +2,9 @@
 
 use dalton_types::{ClockReading, ValidatorIndex};
 
-use super::{Clock, MAX_SAMPLED_SOURCE_JUMP, MAX_SLEW, MAX_SOURCE_JUMP, State};
+use super::{Clock, MAX_SOURCE_JUMP, State};
 use crate::cap::{BASE_CAP, MAX_SOURCE_ERROR};
 use crate::interval::{Interval, Nanoseconds};
-use crate::link::OffsetChange;
 use crate::probe::Dispute;
 use crate::survey::{PeerOffset, Survey, find_supported_bounds};
 
@@ -52,19 +51,7 @@ impl Clock {
     /// A paused validator adds its source's jump to its time, because its monotonic clock may have
     /// stopped. Synchronized peers with more than `f` stake refute that if they are provably behind
     /// the result, since one of them is honest and has kept the time. Their estimate then replaces it.
-    pub(super) fn discount_refuted_jumps(
-        &self,
-        survey: &mut Survey,
-        allowed_moves: Interval,
-        now: ClockReading,
-    ) {
-        let suspension = now.suspended_ns.saturating_sub(self.tracked_suspended_ns);
-        // If the cap forces a step, no honest source contradicts the jump, so it may be a repair.
-        if Nanoseconds::from(suspension) <= MAX_SAMPLED_SOURCE_JUMP
-            && allowed_moves.clamp_value(0).abs() <= MAX_SLEW
-        {
-            self.discount_jumps_without_stop(survey, now);
-        }
+    pub(super) fn discount_refuted_jumps(&self, survey: &mut Survey) {
         let validators = survey.validators;
         let find_witnessed = |get_value: fn(&PeerOffset) -> Nanoseconds| {
             let peers =
@@ -90,28 +77,20 @@ impl Clock {
         }
     }
 
-    /// Needs no synchronized peer: a monotonic clock that has kept its offset to those of a quorum
-    /// has not stopped, unless more than `f` honest stake stopped with it and for as long.
-    fn discount_jumps_without_stop(&self, survey: &mut Survey, now: ClockReading) {
-        let get_change = |validator: ValidatorIndex| match validator == self.index {
-            true => Some(OffsetChange { claimed_jump: self.get_source_jump(), max_stop: 0 }),
-            false => self.links[validator.to_usize()].measure_offset_change(now.monotonic),
+    /// Returns whether the missing validators could still refute this validator's own jump. Synchronized
+    /// peers with more than `f` stake that do not contradict it make waiting for them unnecessary.
+    pub(super) fn is_own_jump_refutable(&self, survey: &Survey) -> bool {
+        let (validators, jump) = (survey.validators, self.get_source_jump());
+        let sum_peer_stake = |is_behind: bool| {
+            let peers = (survey.offsets.iter())
+                .filter(|peer| peer.is_synchronized && peer.validator != self.index)
+                .filter(|peer| (jump > peer.bounds.upper + MAX_HONEST_SPREAD) == is_behind);
+            validators.sum_stake(peers.map(|peer| peer.validator))
         };
-        let validators = survey.validators;
-        let stops = (survey.offsets.iter())
-            .filter_map(|peer| Some((peer.validator, get_change(peer.validator)?.max_stop)));
-        let Some(max_own_stop) =
-            validators.find_weighted_quantile(stops, validators.get_quorum_stake())
-        else {
-            return;
-        };
-        for offset in &mut survey.offsets {
-            if let Some(OffsetChange { claimed_jump, max_stop }) = get_change(offset.validator)
-                && (offset.validator == self.index || !offset.is_synchronized)
-                && claimed_jump > max_own_stop + max_stop + MAX_SOURCE_JUMP
-            {
-                offset.estimate -= claimed_jump;
-            }
-        }
+        let (behind_stake, witness_stake) = (sum_peer_stake(true), validators.get_witness_stake());
+        let missing_stake = validators.get_total_stake().0 - survey.sum_stake().0;
+        jump > 0
+            && behind_stake.max(sum_peer_stake(false)) < witness_stake
+            && behind_stake.0 + missing_stake >= witness_stake.0
     }
 }

@@ -87,6 +87,26 @@ fn known_issue_shifting_asymmetry_moves_undisciplined_clocks() {
     assert!(error_ms <= 50.0, "time_accuracy: a corrected clock is {error_ms:.1} ms off");
 }
 
+/// Moves 98 ms of delay at 1,000 ppm, a rate that no permitted drift explains.
+#[test]
+#[should_panic(expected = "time_accuracy: a corrected clock is")]
+fn known_issue_asymmetry_that_shifts_faster_than_drift_moves_an_undisciplined_clock() {
+    let mut mesh = Mesh::new(&[1; 4], 1).with_sources(1, 0);
+    mesh.machines.iter_mut().for_each(|machine| machine.stated_error_ns = Some(50 * MILLISECOND));
+    mesh.network.change_paths(|_, _, path| path.delay_ns = 100 * MILLISECOND);
+    let mut mesh = mesh.start_all();
+    mesh.run_for(5 * SECOND);
+    for _ in 0..98 {
+        for peer in 0..3 {
+            mesh.network.paths[3][peer].delay_ns += MILLISECOND;
+            mesh.network.paths[peer][3].delay_ns -= MILLISECOND;
+        }
+        mesh.run_for(SECOND);
+    }
+    let error_ms = mesh.run_for(27 * SECOND).error_ms;
+    assert!(error_ms <= 50.0, "time_accuracy: a corrected clock is {error_ms:.1} ms off");
+}
+
 #[test]
 fn unreachable_peer_does_not_keep_the_cap_of_a_repaired_source_lifted() {
     let mut mesh = create_mesh(1, 0, 5);

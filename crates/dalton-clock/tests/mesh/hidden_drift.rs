@@ -54,17 +54,17 @@ fn anchor_does_not_move_a_clock_with_a_lifted_cap_beyond_the_drift_bound() {
     assert_eq!(mesh.count_penalized_honest(), 0);
 }
 
-/// While validator 4 is down, the skew limit grows to 1.2 s, so only attestations convict a skew of 1 s.
+/// While validator 4 is down, the skew limit grows to 2 s, which is more than the witnesses can prove.
 #[test]
 fn validator_that_is_2_s_ahead_is_penalized_on_an_old_chain() {
-    for (is_validator_down, skew_s, timeout_s) in [(false, 2, 15), (true, 2, 15), (true, 1, 35)] {
+    for (is_validator_down, timeout_s) in [(false, 15), (true, 35)] {
         let mut mesh = Mesh::new(&[1; 7], 2).with_sources(5, 50);
         mesh.machines.iter_mut().for_each(|machine| machine.discipline_interval_ns = 16 * SECOND);
         let mut mesh = mesh.start_all();
         mesh.machines[4].is_paused = is_validator_down;
         mesh.run_for(5 * HOUR / 2);
-        assert_eq!(mesh.ledger.get_skew_limit_ms(), if is_validator_down { 1200 } else { 100 });
-        let mut mesh = mesh.with_byzantine_validators(5..7, Behavior::Shifted(skew_s * SECOND));
+        assert_eq!(mesh.ledger.get_skew_limit_ms() > 1900, is_validator_down);
+        let mut mesh = mesh.with_byzantine_validators(5..7, Behavior::Shifted(2 * SECOND));
         mesh.run_for(timeout_s * SECOND);
         assert_eq!(mesh.list_penalized(), [5, 6], "is_validator_down: {is_validator_down}");
     }

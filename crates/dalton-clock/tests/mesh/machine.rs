@@ -48,7 +48,6 @@ pub struct Machine {
     pub monotonic_origin_ns: i64,
     /// The machine's uptime at the origin of the process's monotonic clock.
     pub origin_uptime_ns: i64,
-    pub suspended_ns: u64,
     /// A paused process handles no event.
     pub is_paused: bool,
     pub step_count: usize,
@@ -67,7 +66,6 @@ impl Machine {
             source: SourceTime(START_NS + now_ns + drift_ns + self.source_error_ns),
             source_error_bound_ns: (stated_error_ns + undisciplined_ns / 2000) as u64,
             uptime_ns: (self.origin_uptime_ns + self.monotonic_origin_ns + local_ns) as u64,
-            suspended_ns: self.suspended_ns,
         }
     }
 

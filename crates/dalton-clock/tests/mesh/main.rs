@@ -2,7 +2,6 @@
 
 mod alignment;
 mod attacks;
-mod attested_sources;
 mod cap;
 mod drift;
 mod faults;
@@ -12,4 +11,5 @@ mod machine;
 mod measurements;
 mod network;
 mod simulation;
+mod source_changes;
 mod startup;

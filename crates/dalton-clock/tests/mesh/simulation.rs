@@ -57,7 +57,6 @@ impl Mesh {
             drift_ppm: 0,
             monotonic_origin_ns: rng.random_range(100 * HOUR..200 * HOUR),
             origin_uptime_ns: 0,
-            suspended_ns: 0,
             is_paused: false,
             step_count: 0,
             last_corrected: CorrectedTime(0),

@@ -177,11 +177,10 @@ impl Penalties {
         else {
             return Vec::new();
         };
-        let skew_limit_ms = self.get_skew_limit_ms(validators, block.time_ms);
         let mut offences = Vec::new();
         for FutureVotes { height, timestamps } in &self.future_votes {
             for &(validator, timestamp_ms) in timestamps.iter() {
-                let limit_ms = skew_limit_ms + get_allowance_ms(validator);
+                let limit_ms = self.get_skew_limit_ms(block.time_ms) + get_allowance_ms(validator);
                 if *height <= target.height
                     && timestamp_ms.get_ms_since(date_ms) > limit_ms
                     && self.is_punishable(validator, *height, block)

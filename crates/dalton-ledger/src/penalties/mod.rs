@@ -15,7 +15,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
     BlockInput, ChainContext, Genesis, Height, MAX_FLUSH_LEAD_MS, Offence, Penalty, RulesVersion,
-    Standing, StandingState, Timestamp, ValidatorIndex, ValidatorMask, ValidatorSet,
+    Standing, StandingState, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 pub use self::evidence::EVIDENCE_WINDOW_BLOCKS;
@@ -134,8 +134,6 @@ impl Penalties {
             });
             self.forget_reports_about(index);
         }
-        // A quorum of the previous set need not intersect one of the next.
-        self.update_attestation_streaks(ValidatorMask::default());
         // Commit votes of the previous set cannot be verified any more.
         self.future_votes.clear();
     }
@@ -201,10 +199,6 @@ impl Penalties {
         }
         if input.rules_version >= RulesVersion::V2 {
             self.advance_drift_starts(context, block);
-        }
-        if input.rules_version >= RulesVersion::V3 {
-            let attesters = self.find_attesting_quorum(&context.validators, block.time_ms);
-            self.update_attestation_streaks(attesters);
         }
         self.record_future_votes(input.time_votes, block);
         for batch in input.batches.iter().filter(|batch| batch.transactions.is_none()) {

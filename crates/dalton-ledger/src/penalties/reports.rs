@@ -6,8 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
     Anchor, CLOCK_REPORT_INTERVAL_MS, ClockReport, NANOSECONDS_PER_MILLISECOND, Offence,
-    RulesVersion, Skew, SkewWitness, Timestamp, TransactionResult, ValidatorIndex, ValidatorMask,
-    ValidatorSet,
+    RulesVersion, Skew, SkewWitness, Timestamp, TransactionResult, ValidatorIndex, ValidatorSet,
 };
 
 use super::{BlockPosition, MAX_SKEW_MS, Penalties};
@@ -43,16 +42,7 @@ pub(super) struct StoredReport {
 struct Entry {
     skew: Skew,
     /// The number of consecutive reports, up to this one, that prove the skew over the limit.
-    /// For an attestation, it is the number of consecutive ones while a quorum attested.
     streak: u8,
-}
-
-impl StoredReport {
-    /// Returns `None` unless the report attests accuracy. Before rules version 3 the streak is 0.
-    fn get_attestation_streak(&self, reporter: ValidatorIndex) -> Option<u8> {
-        let own_entry = self.entries.get(reporter.to_usize())?;
-        (own_entry.skew == Skew::ACCURACY_ATTESTATION).then_some(own_entry.streak)
-    }
 }
 
 impl Penalties {
@@ -78,19 +68,12 @@ impl Penalties {
             let streak = last.map_or(0, |entry| entry.streak).saturating_add(1);
             Entry { skew, streak: if is_proven { streak } else { 0 } }
         };
-        let mut entries: Vec<Entry> = report.skews.iter().enumerate().map(create_entry).collect();
+        let entries: Vec<Entry> = report.skews.iter().enumerate().map(create_entry).collect();
         let accused: Vec<ValidatorIndex> = validators
             .iter_indexes()
             .filter(|&validator| entries[validator.to_usize()].streak >= MIN_STREAK)
             .filter(|&validator| !self.is_penalized(validator, block.time_ms))
             .collect();
-        let own_entry = &mut entries[reporter.to_usize()];
-        if own_entry.skew == Skew::ACCURACY_ATTESTATION
-            && let Some(streak @ 1..) =
-                previous.and_then(|last| last.get_attestation_streak(reporter))
-        {
-            own_entry.streak = streak.saturating_add(1);
-        }
 
         let record = self.edit_record(reporter);
         let &ClockReport { source_offset_ns, is_source_disputed, .. } = report;
@@ -177,7 +160,7 @@ impl Penalties {
         subject: ValidatorIndex,
         block: BlockPosition,
     ) {
-        let limit_ms = self.get_skew_limit_ms(validators, block.time_ms);
+        let limit_ms = self.get_skew_limit_ms(block.time_ms);
         let is_witness = |&(reporter, entry): &(ValidatorIndex, &Entry)| {
             let exceeds_limit = u64::from(entry.skew.proven_ms.unsigned_abs()) > limit_ms;
             let are_attested = [subject, reporter]
@@ -188,7 +171,6 @@ impl Penalties {
         };
         let witnesses: Vec<SkewWitness> = self
             .iter_entries(subject, block.time_ms)
-            .filter(|(_, entry)| entry.skew != Skew::ACCURACY_ATTESTATION)
             .filter(is_witness)
             .map(|(reporter, entry)| SkewWitness { reporter, proven_ms: entry.skew.proven_ms })
             .collect();
@@ -199,28 +181,9 @@ impl Penalties {
     }
 
     pub(super) fn attests_accuracy(&self, validator: ValidatorIndex, time_ms: Timestamp) -> bool {
-        self.find_attestation_streak(validator, time_ms).is_some()
-    }
-
-    pub(super) fn find_attestation_streak(
-        &self,
-        validator: ValidatorIndex,
-        time_ms: Timestamp,
-    ) -> Option<u8> {
-        self.find_report(validator, time_ms)?.get_attestation_streak(validator)
-    }
-
-    /// Starts the streaks of `attesters`, and ends all others.
-    pub(super) fn update_attestation_streaks(&mut self, attesters: ValidatorMask) {
-        for (validator, record) in (0..).map(ValidatorIndex).zip(&mut self.records) {
-            let is_attester = attesters.contains(validator);
-            let streak = record.report.as_ref().and_then(|it| it.get_attestation_streak(validator));
-            if streak.is_some_and(|streak| (streak > 0) != is_attester)
-                && let Some(report) = &mut Arc::make_mut(record).report
-            {
-                report.entries[validator.to_usize()].streak = is_attester.into();
-            }
-        }
+        let report = self.find_report(validator, time_ms);
+        let own_entry = report.and_then(|report| report.entries.get(validator.to_usize()));
+        own_entry.is_some_and(|entry| entry.skew == Skew::ACCURACY_ATTESTATION)
     }
 
     /// Returns the reporter's last report, unless it has expired.

@@ -1,0 +1,131 @@
+//! Repairs and steps of sources in a set of four validators that attest accuracy.
+
+use crate::machine::{Behavior, MILLISECOND, SECOND};
+use crate::simulation::Mesh;
+
+fn start_mesh(source_error_ns: i64, undisciplined_index: Option<usize>, seed: u64) -> Mesh {
+    let mut mesh = Mesh::new(&[1; 4], seed).with_sources(1, 0);
+    for (index, machine) in mesh.machines.iter_mut().enumerate() {
+        let stated_error_ns = if undisciplined_index == Some(index) { SECOND } else { MILLISECOND };
+        machine.step_source(source_error_ns, Some(stated_error_ns));
+        machine.discipline_interval_ns = SECOND;
+    }
+    mesh.network.change_paths(|_, _, path| path.delay_ns = 20 * MILLISECOND);
+    let mut mesh = mesh.start_all();
+    mesh.run_for(80 * SECOND);
+    mesh
+}
+
+/// Validator 0 is down, and the faulty validator 1 keeps its source error.
+fn assert_clocks_follow_repair(source_error_ns: i64) {
+    let mut mesh =
+        start_mesh(source_error_ns, None, 1).with_byzantine_validators(1..2, Behavior::Shifted(0));
+    mesh.machines[0].clock = None;
+    mesh.run_for(3 * SECOND);
+    mesh.machines[2..].iter_mut().for_each(|machine| machine.step_source(-source_error_ns, None));
+    mesh.run_for(10 * SECOND);
+    assert!(mesh.are_honest_synchronized());
+    let error_ms = mesh.run_for(10 * SECOND).error_ms;
+    assert!(error_ms <= 50.0, "a clock with a repaired source is {error_ms:.1} ms off");
+}
+
+#[test]
+fn clocks_follow_a_forward_repair_with_one_validator_down_and_one_faulty() {
+    assert_clocks_follow_repair(-3 * SECOND);
+}
+
+/// The measurements equal those of a leap second on half of the sources.
+#[test]
+#[should_panic(expected = "a clock with a repaired source is")]
+fn known_issue_backward_repair_is_slewed_with_one_validator_down_and_one_faulty() {
+    assert_clocks_follow_repair(3 * SECOND);
+}
+
+/// A validator that signs the true time and then steps back is convicted of a future time vote.
+#[test]
+fn no_clock_returns_to_the_wrong_time_after_a_repair_of_three_sources() {
+    for seed in 0..60 {
+        let mut mesh = start_mesh(-3 * SECOND, None, seed);
+        mesh.run_for(seed as i64 * 17 * MILLISECOND);
+        let mut was_accurate = [false; 4];
+        for index in [0, 2, 3] {
+            mesh.machines[index].step_source(3 * SECOND, None);
+        }
+        for _ in 0..500 {
+            mesh.run_for(10 * MILLISECOND);
+            for (index, machine) in mesh.machines.iter().enumerate() {
+                let Some(error_ns) = machine.get_error_ns(mesh.now_ns) else { continue };
+                let is_accurate = error_ns.abs() <= 50 * MILLISECOND;
+                assert!(is_accurate || !was_accurate[index], "seed={seed}: {index} stepped back");
+                was_accurate[index] = is_accurate;
+            }
+        }
+        assert_eq!(was_accurate, [true; 4], "seed={seed}");
+    }
+}
+
+#[test]
+fn one_wrong_source_in_a_bare_quorum_pauses_no_clock() {
+    for (step_ns, has_restarted) in [(SECOND, true), (550 * MILLISECOND, false)] {
+        let mut mesh = start_mesh(0, Some(0), 1);
+        mesh.machines[1].clock = None;
+        mesh.machines[3].step_source(step_ns, Some(MILLISECOND));
+        if has_restarted {
+            mesh.start_process(3);
+        }
+        mesh.run_for(5 * SECOND);
+        assert!(mesh.are_honest_synchronized(), "step_ns={step_ns}");
+    }
+}
+
+#[test]
+fn restart_of_half_of_the_validators_across_a_step_moves_no_other_clock() {
+    for step_ns in [-SECOND, SECOND, 20 * SECOND] {
+        let mut mesh = start_mesh(0, Some(0), 1);
+        for index in 2..4 {
+            mesh.machines[index].step_source(step_ns, Some(MILLISECOND));
+            mesh.start_process(index);
+            let clock = mesh.machines[index].get_running_clock().unwrap();
+            clock.set_committed_state(mesh.ledger.get_clock_state());
+        }
+        mesh.run_for(5 * SECOND);
+        let error_ns = mesh.machines[0].read_error_ns(mesh.now_ns);
+        assert!(error_ns.abs() <= 50 * MILLISECOND, "step_ns={step_ns}, error_ns={error_ns}");
+    }
+}
+
+#[test]
+fn undisciplined_validator_signs_with_520_ms_of_outbound_delay() {
+    let mut mesh = start_mesh(0, Some(3), 1);
+    mesh.network.paths[3].iter_mut().for_each(|path| path.delay_ns = 520 * MILLISECOND);
+    mesh.run_for(8 * SECOND);
+    mesh.machines[0].clock = None;
+    for elapsed_s in 1..=30 {
+        mesh.run_for(SECOND);
+        assert!(mesh.are_honest_synchronized(), "elapsed_s={elapsed_s}");
+    }
+}
+
+#[test]
+fn restart_of_peers_with_wrong_sources_leaves_a_clock_in_the_range_of_the_sources() {
+    const STEP_NS: i64 = 86_400 * SECOND;
+    let mut mesh = start_mesh(0, None, 1);
+    mesh.machines[0].clock = None;
+    mesh.run_for(SECOND);
+    mesh.machines[2..].iter_mut().for_each(|machine| machine.clock = None);
+    mesh.run_for(4 * SECOND);
+    for index in 2..4 {
+        let machine = &mut mesh.machines[index];
+        machine.step_source(STEP_NS, Some(MILLISECOND));
+        // The monotonic clock of a process excludes the uptime of its predecessor.
+        machine.monotonic_origin_ns -= 85 * SECOND;
+        machine.origin_uptime_ns += 85 * SECOND;
+        mesh.start_process(index);
+    }
+    for _ in 0..100 {
+        mesh.run_for(50 * MILLISECOND);
+        let error_ns = mesh.machines[1].read_error_ns(mesh.now_ns);
+        let excess_ns = error_ns - error_ns.clamp(0, STEP_NS);
+        assert!(excess_ns.abs() <= 50 * MILLISECOND, "error_ns={error_ns}");
+    }
+}
