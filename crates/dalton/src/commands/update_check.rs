@@ -129,9 +129,9 @@ fn check_quorum(
     let next = context.apply_update(update)?.validators;
     let absent =
         next.iter_entries().filter(|(index, entry)| entry.stake.0 > 0 && !voters.contains(*index));
-    let keeps_stakes = next
-        .iter_indexes()
-        .all(|index| next.get_stake(index) == context.validators.get_stake(index));
+    let mut indexes = next.iter_indexes().chain(context.validators.iter_indexes());
+    let keeps_stakes =
+        indexes.all(|index| next.get_stake(index) == context.validators.get_stake(index));
     ensure!(
         keeps_stakes || has_quorum(&next, voters),
         "nothing was submitted: after the update a quorum would need some of validators {:?}, which \

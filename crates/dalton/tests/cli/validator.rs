@@ -29,6 +29,9 @@ fn an_update_whose_quorum_needs_an_absent_validator_is_not_submitted() {
         format!("{} --key operator.key", approve_proposal(&workspace, name))
     };
     workspace.assert_error(1, &prepare_update("unsafe", 2), "would need some of validators [3]");
+    workspace.run_json(0, "validator propose -o removal --remove 2 alice.key");
+    let removal = format!("{} --key operator.key --force", approve_proposal(&workspace, "removal"));
+    workspace.assert_error(1, &removal, "would need some of validators [3]");
     workspace.run_json(0, &prepare_update("safe", 3));
 }
 
