@@ -15,18 +15,17 @@ Its test runs it, and fails if anything else fails or one of those passes. A fie
 | da3385f | `scenarios/cutoff-attack-packet-loss.toml` | Fails: 4 of 7 cutoffs are attacked |
 | d5d0542 | The bound on `time_error_max_ms` and the seeds of `clock_sweep.rs` | The first 24 seeds pass. The 2,000 others were stopped after 2.3 CPU hours, unfinished and without a failure |
 | 240110f, 713d815 | `region-failure-one-view-change.toml` | Failed, and is [fixed](bug-needless-view-changes.md) |
-| b1d81e1, 713d815 | The view changes of `scenarios/region-failure.toml` and `scenarios/leader-failure.toml` | The first has three. The second meets that bound, but misses its latency by 48 ms |
+| b1d81e1, 713d815 | The view changes of `scenarios/region-failure.toml` and `scenarios/leader-failure.toml` | The first is fixed too. The second meets that bound, but misses its latency by 48 ms |
 | b0490e1 | `cutoff-attack*-unsealed.toml`, `cutoff-attack-one-paused.toml` | Meet their bounds. The untimely one fails `median_accuracy` |
 | b0490e1 | `scenarios/cutoff-attack-one-paused.toml` | Fails: 6 of 14 cutoffs are attacked. The bounds on time hold |
+| b0490e1 | `scenarios/cutoff-attack*-unsealed.toml`, with 10,000 accounts | No violation, but only 8 and 10 of 14 cutoffs are attacked |
 | 0e0292c | The 20 s window of `control_frames_that_overload_a_slow_link_back_off` | Passes |
 
 Two originals were wrong. `scenarios/region-failure.toml` paused `us-east`, where the leader is not, so no view changed. It keeps `us-west`.
 `scenarios/cutoff-attack-one-paused.toml` has 10,000 accounts like the other attacks. With a million it had no result after 16 minutes on one core,
 apparently because each attempt of the search for its leader order hashes the genesis.
 
-**Not restored:** the 64-validator `cutoff-attack.toml` and `cutoff-attack-untimely.toml` from before b0490e1. Only their small versions are back.
-
-**Not in CI:** `scenarios/catch-up-shared-bandwidth*.toml`, which were simulated once. The two 64-validator cutoff attacks take about 15 CPU minutes each, and run with the ignored 64-validator test.
+**Not in CI:** `scenarios/catch-up-shared-bandwidth*.toml`, which were simulated once. The four 64-validator cutoff attacks take about 15 CPU minutes each, and run with the ignored 64-validator test.
 
 **Two ceilings were raised.** `chaos-seed-170.toml` and `chaos-seed-9200231.toml` first bounded the open `median_accuracy` failure at 500 and 1,000 ms, about twice one run's
 213 and 465 ms. Once standbys refused bids, the same seeds gave 1,472 and 2,415 ms. The error depends on packet timing. With the same faults and ten consecutive seeds it was

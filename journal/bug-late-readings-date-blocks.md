@@ -32,12 +32,24 @@ which is more than half. So the median honest reading lies in the same 25 ms as 
 - The liars and one late or unreachable honest validator can have a close abandoned. Its transactions go into the next block.
 - The bound is 25 ms plus the error of the corrected clock. That error is at most 45 ms, so 50 ms is not proven if both are near their limits.
 
-**What no rule can change.** A cutoff's block is dated by the cutoff votes, even if only `f + 1` stake cast one. Take two executions in which `f + 1` honest stake is punctual and
-`f` is late. In the first the remaining `f` is Byzantine and silent, and timely inclusion requires a block before the cutoff. In the second it is honest, late and slow to be heard, so most honest
+**What remains.** A cutoff's block is dated by the cutoff votes, even if only `f + 1` stake cast one. Take two executions in which `f + 1` honest stake is punctual and
+`f` is late. In the first the remaining `f` is Byzantine and silent, and timely bids count only in a block before the cutoff. In the second it is honest, late and slow to be heard, so most honest
 readings are after the cutoff. The others receive the same messages in both, and must build the same block.
+An independent model reviewer showed that this is a trade-off and no impossibility: both could report the close as `missed`. `majority-paused-at-cutoff.toml` is expected to fail.
 
-**Changes to the tests.** The checker now weights the median by stake, recognizes a vote that was signed again, compares such a cutoff block with the cutoff votes, and reports
+**Regressions, all open.** An independent model tester found three on real processes:
+
+| Trigger | Effect | Proposed repair, not tried |
+| --- | --- | --- |
+| One of four validators is down, and another pauses for 40 ms across every close. Or all are throttled to 15% of a core | No commit while it lasts, or gaps of 4 to 5 s (`quorum-paused-at-every-close.toml`) | Use the previous rule once every close of a second is abandoned |
+| A bid is accepted after the quorum is lost, and the outage passes the cutoff | It is late in the `missed` close. It used to count, in a block dated by old readings | Keep the last close before a missed cutoff |
+| A genesis block interval of 2 s | Recovery waits for the next close, and takes 2.3 s | Close early after an outage |
+
+The fix stays, because the old rule gave wrong times after ordinary faults.
+
+**Changes to the tests.** The checker now weights the median by stake, recognizes a vote that was signed again, and reports
 a close that a timely cluster skips. With that checker the old code fails `median_accuracy` in seven of the nine scenarios that were rerun, by up to 1,290 ms.
-The `cutoff_attack` leader would lose its view with a later reading, so it now uses one only in `leader-uses-later-readings.toml`.
+The first version also excused such cutoff blocks, and kept the `cutoff_attack` leader from using later readings. The reviewer found both less strict, and they are undone.
+Two scenarios in which that leader would lose its view run with and without the tactic.
 
 **Tests.** That scenario, `cutoff-attack-paused.toml`, `sealed-backlog-after-restart.toml`, the chaos seeds, and `close_exchange/tests.rs`.

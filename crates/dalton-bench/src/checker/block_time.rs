@@ -125,7 +125,7 @@ impl BlockTimeChecker {
             context.report.add_violation(Guarantee::HonestTimeRange, detail);
         }
         // A cutoff's block must precede the cutoff even if only `f + 1` stake has read its clock by
-        // then. The later readings are for the next block.
+        // then. The later readings are for the next block, but `median_accuracy` counts them.
         let is_for_cutoff = |vote: &ObservedVote| {
             let cutoff_ms = vote.reading.close_ms.add_ms(CUTOFF_GUARD_MS);
             Some(vote.reading.close_ms) == commit.cutoff_close_ms
@@ -133,6 +133,7 @@ impl BlockTimeChecker {
         };
         let plan = &Arc::clone(&context.plan);
         let get_close = |vote: &ObservedVote| vote.reading.close_ms;
+        let median_read_at = find_median(plan, votes.iter(), |vote| vote.read_at)?;
         if find_median(plan, votes.iter(), get_close)? > time_ms && votes.iter().any(is_for_cutoff)
         {
             votes.retain(is_for_cutoff);
@@ -181,7 +182,7 @@ impl BlockTimeChecker {
             report.add_violation(Guarantee::TimeAccuracy, detail);
         }
         // Correct clocks meet `time_accuracy` however late they are read. This check counts that.
-        let median_error_ms = time.get_ms_since(read_at);
+        let median_error_ms = time.get_ms_since(median_read_at);
         let is_judged = are_sources_accurate && has_started;
         report.cases.add_case(Guarantee::MedianAccuracy, is_judged);
         if median_error_ms.abs() > MAX_TIME_ERROR_MS && is_judged {
@@ -189,7 +190,7 @@ impl BlockTimeChecker {
                 "the time of block {height} is {median_error_ms:.1} ms from the median honest clock \
                  reading"
             );
-            let period = time.min(read_at)..time.max(read_at);
+            let period = time.min(median_read_at)..time.max(median_read_at);
             report.add_timing_violation(Guarantee::MedianAccuracy, period, detail);
         }
 
@@ -200,7 +201,7 @@ impl BlockTimeChecker {
             report.untimely_block_count += u64::from(!is_timely);
             report.missed_close_count += count_closes(previous_close_ms, close_ms, interval_ms);
             self.time_span_ms += time_ms.get_ms_since(parent_time_ms);
-            update_maximum(&mut report.time_error_max_ms, time.get_ms_since(read_at).abs());
+            update_maximum(&mut report.time_error_max_ms, median_error_ms.abs());
             let cutoff_ms = close_ms.add_ms(CUTOFF_GUARD_MS);
             if context.cutoffs.contains(&ReferenceTime::from_timestamp(cutoff_ms)) {
                 update_maximum(

@@ -67,6 +67,7 @@ async fn a_query_follows_a_moved_validator_while_its_old_address_is_silent() {
 /// The endpoint has the validator's new address, and the ledger still has its old one.
 #[tokio::test]
 async fn a_stream_uses_the_endpoint_of_a_moved_validator() {
+    const MAX_ATTEMPT_COUNT: usize = 5;
     let cluster = Cluster::start(&[1]).await;
     let old_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let old_address = old_listener.local_addr().unwrap().to_string();
@@ -80,13 +81,13 @@ async fn a_stream_uses_the_endpoint_of_a_moved_validator() {
     await_with_timeout(async { while client.get_current_configurations().await.is_err() {} }).await;
 
     let close_connections = async {
-        loop {
+        for _ in 0..MAX_ATTEMPT_COUNT {
             old_listener.accept().await.unwrap();
         }
     };
     let mut stream = client.stream_blocks(Height(1), true);
     tokio::select! {
         () = assert_blocks(&cluster, &mut stream, 1..=1) => {}
-        () = close_connections => unreachable!(),
+        () = close_connections => panic!("the stream connects only to the address on the ledger"),
     }
 }

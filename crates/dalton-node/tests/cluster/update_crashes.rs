@@ -409,7 +409,7 @@ async fn a_validator_that_missed_an_addition_accepts_its_key_in_peers() {
     let public_key = cluster.chain.validator_keys[4].get_public_key();
     let address = cluster.configs[4].peer_listen_address.to_string();
     cluster.configs[3].peers.push(dalton_node::PeerConfig { public_key, address });
-    wait_until(async || try_start_node(&mut cluster, 3).is_ok()).await;
+    try_start_node(&mut cluster, 3).unwrap();
     cluster.wait_for_status(3, |status| status.configuration_number == 1).await;
 
     cluster.stop_node(3);

@@ -67,7 +67,7 @@ impl Default for CutoffAttack {
         Self {
             tactics: vec![Tactic::Delay, Tactic::Backdate],
             hold_ms: 450,
-            use_later_readings: false,
+            use_later_readings: true,
         }
     }
 }
