@@ -7,7 +7,7 @@ until another archive held those blocks, which could never happen. A dead valida
 
 **Cause.** The command cannot tell a machine that is lost from one that is down, and had no way to be told.
 
-**Fix.** `--force` overrides that refusal, which names it. It overrides neither a visible halt nor the loss of a sealing key. Permitting the removal of any unreachable holder was rejected:
+**Fix.** `--force` overrides that refusal, which names it. It overrides neither the loss of a sealing key nor a halt that a reachable quorum shows. Permitting the removal of any unreachable holder was rejected:
 an operator would then discard a stopped machine with the last copy.
 
 **Test.** `a_stake_change_without_a_reachable_quorum_needs_force` covers the option. `removing_a_dead_archive_needs_force_while_the_other_reports_lost_blocks` covers the archive.

@@ -12,7 +12,7 @@ configuration, and attestations are ignored until the links are current, so the 
 
 **Cost.** The other link changes of such an update wait as long. A validator that is cut off throughout still needs `endpoints` to learn of it.
 
-**Why that remains.** Without `endpoints` it knows only the peer ports. They are promised to accept only validator keys, and to answer anyone else with at most
+**Why that remains.** Without `endpoints` or addresses on the ledger it knows only the peer ports. They are promised to accept only validator keys, and to answer anyone else with at most
 one packet no larger than the request. So it gets no proof, and exiting on an unauthenticated answer would let anyone stop a validator. It signs nothing that counts.
 
 **Test.** `a_validator_that_misses_the_votes_for_its_retirement_exits`.

@@ -11,3 +11,13 @@
 | Sync before a commit vote, ms | 1.06 to 1.15 | 1.47 to 1.60 |
 
 Only the syncs differ by more than the runs do. The likely cause is the second copy of the last vote.
+
+The same comparison with a4e3a95, which has the fixes of block time and congestion control, ran on a contended host: each run waited 300 to 550 s for CPUs.
+Neither commit had a violation. The lower latency is not counted as a gain.
+
+| | 0.3.0 (95e30a0) | a4e3a95 |
+| --- | --- | --- |
+| Latency p99, ms | 981, 995, 1,054 | 831, 879, 887 |
+| Cores per validator | 0.84 to 0.91 | 0.83 to 0.90 |
+| Resident memory, MB | 533 to 555 | 505 to 549 |
+| Sync before a commit vote, ms | 7.9 to 10.0 | 9.9 to 12.8 |

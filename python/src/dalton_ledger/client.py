@@ -264,7 +264,7 @@ class Client:
         """A mistyped id gives `Expired` or `Pending`, whatever became of the intended one.
 
         For a sealed bid that this client has signed again, it is the status of that copy, unless
-        the original succeeded or only the original has a position.
+        the original succeeded or the copy expired.
         """
         transaction_id = Bytes(40).encode(transaction_id)
         sent_id = self._bids.find_copy_id(transaction_id) or transaction_id
