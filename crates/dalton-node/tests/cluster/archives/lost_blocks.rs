@@ -166,6 +166,8 @@ async fn running_nodes_store_the_rest_of_a_lost_window_after_all_stores_are_empt
     fixture.advance_clocks().await;
     (0..2).for_each(|index| fixture.start_archive(index));
     fixture.wait_for_pruning_of(0..VALIDATOR_COUNT, Height(50)).await;
+    // On a busy host the transfer that must be lost is in a later block.
+    fixture.wait_for_pruning().await;
     for (store, empty_store) in [("a", "c"), ("b", "d")] {
         fs::create_dir(fixture.get_path(empty_store)).unwrap();
         fixture.exchange_stores(store, empty_store);
