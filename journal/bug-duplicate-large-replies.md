@@ -15,7 +15,8 @@ ends before any is complete. `dispatch.rs` also closes a connection on which one
 After such a wait, the next large lookup starts at a validator drawn by stake, and stays with it while it is fast. So slow liars are left
 after 1.5 lookups on average, however near they are. The timeouts of a connection and of an archive's reply count silence.
 
-**Cost.** A Byzantine validator that trickles can delay a large lookup by 15 s instead of 0.5 s, until an honest one is drawn.
+**Cost.** A validator that sends slowly can delay a large lookup by 15 s instead of 0.5 s, until a fast one is drawn. With the nearest at 10 kB/s,
+a tester's audit took 23 s instead of 1.5 s.
 
 **Tests.** `an_arriving_reply_is_requested_from_no_further_validator`, which failed before the fix, and
 `a_reply_that_never_ends_is_requested_from_another_validator`, which guards its bound.

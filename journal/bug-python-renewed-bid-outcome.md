@@ -30,6 +30,8 @@ exclude a copy that the sealing client sends later or has in flight; a replaceme
 if the ledger has their version, the client follows the auction's `auction_activity` events backwards and compares the accepted operations.
 Answering `Undetermined` instead would have made a program that retries loop forever. That scan does not replace the search by id:
 under load it reads megabytes per block, where a bid that is ten minutes old needs seven lookups.
+A tester showed that the scan failed on any block with a validator's own operation; it now skips what it cannot decode. Still open: such bytes return their own
+failure if they have not expired yet, or were withdrawn before a settlement. Searching superseded versions also makes 100 old bids `Undetermined` at the timeout.
 
 **Tests.** The last six of `test_bidding.py`, which fail without the fixes, and `test_late_copy_of_a_bid_needs_no_pruned_blocks`.
 

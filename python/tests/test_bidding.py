@@ -5,7 +5,9 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from unittest.mock import ANY
+from copy import deepcopy
+from typing import Any
+from unittest.mock import ANY, patch
 
 import pytest
 
@@ -20,6 +22,7 @@ from dalton_ledger import (
     TransactionError,
     Undetermined,
 )
+from dalton_ledger.transport import Transport
 
 from .cluster import DAY_MS, Cluster
 from .proxy import EQUAL_ROUND_TRIPS_S, Reply, Request, start_proxy
@@ -241,7 +244,22 @@ def test_bid_renewed_by_release_0_3_0_keeps_its_position(cluster: Cluster, clien
     stored = [Transaction.sign(key, body.chain_id, body.operation, expiry_ms) for body in bodies]
     original = client.execute_operation(key, bodies[0].operation)
     client.place_bid(key, auction_id, Bid(amount_cents=20_000, rate_ppm=0, bid_id=1))
-    with Client.from_files(cluster.genesis_file) as new_client:
+    fetch_json = Transport.fetch_json
+
+    async def add_clock_report(
+        transport: Transport, endpoint: Any, path: str, *arguments: Any
+    ) -> Any:
+        value: Any = await fetch_json(transport, endpoint, path, *arguments)
+        if "/transactions?" in path:
+            item = deepcopy(value["transactions"][0])
+            item["transaction"]["body"]["operation"] = {"kind": "report_clock"}
+            value["transactions"].append(item)
+        return value
+
+    with (
+        patch.object(Transport, "fetch_json", add_clock_report),
+        Client.from_files(cluster.genesis_file) as new_client,
+    ):
         sent, unsent = new_client.submit_transactions(stored)
     assert isinstance(sent, Committed) and unsent == Expired()
     assert sent.certificate.inclusion == original.certificate.inclusion

@@ -1,14 +1,15 @@
 """Reads the bids that one block accepted, with their certificates."""
 
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from functools import partial
 
 from .cluster import Cluster
 from .codec import encode, from_json
+from .errors import FormatError
 from .files import Endpoint
 from .lookup import EntryStream
 from .outcomes import Committed
-from .replies import BlockTransactionsReply
+from .replies import ProvenTransaction
 from .transactions import TransactionBody
 from .verifier import require
 
@@ -23,9 +24,14 @@ async def fetch_accepted_bids(
     async def request_page(first: Committed, endpoint: Endpoint) -> dict[bytes, TransactionBody]:
         path = f"blocks/{height}/transactions?first_index={first.certificate.inclusion.index}"
         value = await cluster.transport.fetch_json(endpoint, path)
-        items = from_json(BlockTransactionsReply, value).transactions
-        # An id is the hash of its body, so the verified entries authenticate the bodies.
-        page = {b.compute_id(encode(b)): b for b in (item.transaction.body for item in items)}
+        items = value.get("transactions") if isinstance(value, dict) else None
+        page = {}
+        for item in items if isinstance(items, list) else ():
+            # The client cannot decode the operations of validators and archives.
+            with suppress(FormatError):
+                body = from_json(ProvenTransaction, item).transaction.body
+                # An id is the hash of its body, so the verified entries authenticate the bodies.
+                page[body.compute_id(encode(body))] = body
         require(first.id in page, "it withheld or altered a transaction")
         return page
 

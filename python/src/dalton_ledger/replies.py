@@ -79,11 +79,6 @@ class ProvenTransaction:
 
 
 @dataclass(frozen=True)
-class BlockTransactionsReply:
-    transactions: tuple[ProvenTransaction, ...]
-
-
-@dataclass(frozen=True)
 class CommittedReply:
     KIND_FIELD: ClassVar = "status"
     KIND: ClassVar = "committed"
