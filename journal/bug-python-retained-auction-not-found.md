@@ -8,12 +8,13 @@ ledger's dropping of the auction is mocked there.
 **Cause.** `fetch_event` stopped once more than `f` stake and every archive had answered `not_retained`. That shows only that one honest
 validator lacks the blocks. `get_settlement` uses the same function.
 
-**Fix.** Every listed validator is asked. Only up to `f` stake may remain without an answer, and each of those is awaited for 5 s.
+**Failed attempt.** Every validator was asked, but up to `f` stake could stay silent for 5 s, so that a mistyped id was reported during an outage.
+An unreachable holder still gave `NotFoundError`. The two cases give a client the same replies, so it cannot answer one without misreporting the other.
 
-**Cost.** While a validator is down, `NotFoundError` takes 5 s. If the only holder is unreachable for that long, it is still raised.
-A client cannot tell that holder from a Byzantine validator that never answers, so waiting longer would let one liar turn every mistyped id into a timeout.
+**Fix.** `NotFoundError` needs an answer from every listed validator and archive. Otherwise the lookup raises `UnavailableError`, with each node's reply.
+The Rust client's `UnknownAuction` already states that it proves nothing.
 
-**Tests.** `test_dropped_auction_is_found_at_its_only_holder` and `test_unknown_auction_is_reported_with_a_frozen_validator` in
-`python/tests/test_lookups.py`.
+**Cost.** While a listed node is down or silent, a mistyped auction id takes `timeout_s` and raises `UnavailableError`. `get_auction` still returns `None` at once.
 
-**Expected to fail**, for what remains: `test_known_issue_auction_at_an_unavailable_holder_is_not_found`.
+**Tests.** In `python/tests/test_lookups.py`: `test_dropped_auction_is_found_at_its_only_holder`, `test_auction_at_an_unavailable_holder_is_unavailable`, and
+`test_frozen_validator_does_not_count_as_lacking_an_auction`, which replaces the failed attempt's test of the opposite.

@@ -1,6 +1,5 @@
 """Open bugs. Only `pytest.fail` is an expected failure, so a failed assertion fails the run."""
 
-from contextlib import suppress
 from unittest.mock import patch
 
 import pytest
@@ -8,12 +7,9 @@ import pytest
 from dalton_ledger import (
     Client,
     Expired,
-    NotFoundError,
     Transaction,
-    UnavailableError,
     Undetermined,
 )
-from dalton_ledger.auction_lookup import AuctionLookup
 from dalton_ledger.lookup import TransactionLookup
 from dalton_ledger.operations import Transfer
 from dalton_ledger.submission import MAX_COPY_LOOKUP_COUNT
@@ -21,7 +17,6 @@ from dalton_ledger.submission import MAX_COPY_LOOKUP_COUNT
 from .cluster import DAY_MS, Cluster
 from .proxy import Reply, Request
 from .test_bidding import BID
-from .test_exactly_once import NOT_RETAINED
 from .test_lookups import BID_LADDER, EIGHT_HOURS_MS, connect_through_proxies
 
 expect_failure = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
@@ -50,28 +45,6 @@ def test_known_issue_old_withdrawn_bid_loses_its_position(cluster: Cluster, clie
     with Client.from_files(cluster.genesis_file) as new_client:
         if new_client.submit_transactions([sealed]) == [Expired()]:
             pytest.fail("the resubmission of a committed bid returns Expired")
-
-
-@expect_failure(reason="up to f stake without an answer counts as not holding the auction")
-def test_known_issue_auction_at_an_unavailable_holder_is_not_found(
-    cluster: Cluster, client: Client
-) -> None:
-    def deny_result(request: Request) -> Reply:
-        if request.upstream == cluster.endpoints[3]:
-            return Reply({"error": {"code": "unavailable", "message": ""}}, 503)
-        return NOT_RETAINED if "/result" in request.path else request.forward()
-
-    auction_id = cluster.create_auction(client, 8_000)
-    client.wait_for_result(auction_id)
-    with (
-        patch.object(AuctionLookup, "find_auction", return_value=None),
-        connect_through_proxies(cluster, deny_result) as late_client,
-        suppress(UnavailableError),
-    ):
-        try:
-            late_client.wait_for_result(auction_id)
-        except NotFoundError:
-            pytest.fail("wait_for_result raises NotFoundError while the only holder is unavailable")
 
 
 @expect_failure(reason="each copy of a version in force needs its own lookup")

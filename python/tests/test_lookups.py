@@ -22,6 +22,7 @@ from dalton_ledger import (
     Pending,
     PrivateKey,
     TransactionError,
+    UnavailableError,
     Undetermined,
 )
 from dalton_ledger.auction_lookup import AuctionLookup
@@ -41,13 +42,15 @@ EIGHT_HOURS_MS = DAY_MS // 3
 
 @contextmanager
 def connect_through_proxies(
-    cluster: Cluster, behaviour: Behaviour, *archives: Endpoint
+    cluster: Cluster, behaviour: Behaviour, *archives: Endpoint, timeout_s: float = 60
 ) -> Iterator[Client]:
     with ExitStack() as stack:
         proxies = [
             stack.enter_context(start_proxy(e, "/v1/", behaviour)) for e in cluster.endpoints
         ]
-        yield stack.enter_context(Client(cluster.genesis, [*proxies, *archives]))
+        yield stack.enter_context(
+            Client(cluster.genesis, [*proxies, *archives], timeout_s=timeout_s)
+        )
 
 
 def relay_stream(request: Request) -> Reply:
@@ -208,7 +211,6 @@ def test_dropped_auction_is_found_at_its_only_holder(cluster: Cluster, client: C
     expected = client.wait_for_result(auction_id).value
     with (
         patch.object(AuctionLookup, "find_auction", return_value=None),
-        patch("dalton_ledger.history.HISTORY_RESPONSE_TIMEOUT_S", 60, create=True),
         connect_through_proxies(cluster, deny_history) as late_client,
     ):
         assert late_client.wait_for_result(auction_id).value == expected
@@ -217,11 +219,31 @@ def test_dropped_auction_is_found_at_its_only_holder(cluster: Cluster, client: C
         assert late_client.get_settlement(auction_id, cluster.alice.public_key)
 
 
-def test_unknown_auction_is_reported_with_a_frozen_validator(cluster: Cluster) -> None:
+def test_auction_at_an_unavailable_holder_is_unavailable(cluster: Cluster, client: Client) -> None:
+    def deny_history(request: Request) -> Reply:
+        if request.upstream == cluster.endpoints[3]:
+            return Reply({"error": {"code": "unavailable", "message": ""}}, 503)
+        is_history = "/result" in request.path or "/settlements" in request.path
+        return NOT_RETAINED if is_history else request.forward()
+
+    auction_id = cluster.create_auction(client, 8_000)
+    client.wait_for_result(auction_id)
     with (
+        patch.object(AuctionLookup, "find_auction", return_value=None),
+        connect_through_proxies(cluster, deny_history, timeout_s=8) as late_client,
+    ):
+        with pytest.raises(UnavailableError):
+            late_client.wait_for_result(auction_id)
+        with pytest.raises(UnavailableError):
+            late_client.get_settlement(auction_id, cluster.alice.public_key)
+
+
+def test_frozen_validator_does_not_count_as_lacking_an_auction(cluster: Cluster) -> None:
+    with (
+        patch.object(AuctionLookup, "find_auction", return_value=None),
         create_frozen_node(0) as validator,
-        Client(cluster.genesis, [*cluster.endpoints[1:], validator]) as client,
-        pytest.raises(NotFoundError),
+        Client(cluster.genesis, [*cluster.endpoints[1:], validator], timeout_s=8) as client,
+        pytest.raises(UnavailableError, match="unknown only if every node says so"),
     ):
         client.wait_for_result(bytes(32))
 

@@ -1,17 +1,20 @@
 """Lookups about one auction that take several steps, also after validators have pruned it."""
 
 import asyncio
+from collections.abc import Callable, Collection
 from contextlib import aclosing
 from dataclasses import dataclass
 from functools import partial
+from typing import TypeVar
 
 from . import state
 from .accepted_bids import fetch_accepted_bids
 from .auctions import BidderSettlement, Open, SealedAuction, Settled
+from .certificates import EventCertificate
 from .clock import ClusterClock
 from .cluster import Cluster
 from .codec import encode
-from .errors import NotFoundError
+from .errors import NotFoundError, UnavailableError
 from .events import AuctionActivity, BidderSettled
 from .history import Absence, Block, BlockStream, Certified, fetch_event
 from .lookup import MAX_SCAN_POSITION_COUNT, StatusSearch
@@ -20,6 +23,8 @@ from .outcomes import Committed
 from .renewal import RENEWAL_PERIOD_MS, compute_copy_index, is_renewable, list_other_copy_ids
 from .transactions import TransactionBody
 from .verifier import MAX_LIFETIME_MS
+
+T = TypeVar("T")
 
 
 class AuctionLookup:
@@ -52,7 +57,7 @@ class AuctionLookup:
         verify = partial(self._cluster.verifier.verify_result, auction_id=self._id)
         path = f"auctions/{self._id.hex()}/result"
         accepted = () if is_in_ledger else (Absence.NOT_RETAINED,)
-        result = await fetch_event(self._cluster, path, verify, self._deadline, accepted)
+        result = await self._fetch_event(path, verify, accepted)
         if isinstance(result, Absence):
             raise self._create_not_found_error()
         return result
@@ -61,15 +66,25 @@ class AuctionLookup:
         cluster = self._cluster
         verify = partial(cluster.verifier.verify_settlement, auction_id=self._id, bidder=bidder)
         path = f"auctions/{self._id.hex()}/settlements/{bidder.hex()}"
-        answer = await fetch_event(cluster, path, verify, self._deadline, tuple(Absence))
+        answer = await self._fetch_event(path, verify, tuple(Absence))
         if answer is Absence.NOT_RETAINED:
             if not await self.find_auction():
                 raise self._create_not_found_error()
             accepted = Absence.ATTESTED, Absence.CLAIMED
-            answer = await fetch_event(cluster, path, verify, self._deadline, accepted)
+            answer = await self._fetch_event(path, verify, accepted)
         if answer is Absence.CLAIMED:
             return await self._scan_settlements(bidder)
         return None if isinstance(answer, Absence) else answer
+
+    async def _fetch_event(
+        self, path: str, verify: Callable[[EventCertificate], T], accepted: Collection[Absence]
+    ) -> Certified[T] | Absence:
+        try:
+            return await fetch_event(self._cluster, path, verify, self._deadline, accepted)
+        except UnavailableError as error:
+            if Absence.NOT_RETAINED in accepted:
+                error.add_note(f"auction {self._id.hex()} is unknown only if every node says so")
+            raise
 
     async def _scan_settlements(self, bidder: bytes) -> Certified[BidderSettlement] | None:
         """Reads the auction's blocks backwards, until it has seen `bidder_count` settlements."""

@@ -313,7 +313,7 @@ class Client:
     ) -> Certified[SealedAuction]:
         """Waits until the auction is settled or voided, or raises `TimeoutError`.
 
-        Raises `NotFoundError` if neither the ledger nor an archive holds the auction.
+        Raises `NotFoundError` once every listed node has answered that it lacks the auction.
         """
         deadline = time.monotonic() + timeout_s
         lookup_deadline = max(deadline, time.monotonic() + MIN_RESULT_TIMEOUT_S)
@@ -335,7 +335,7 @@ class Client:
         """Returns the opened bids and awards of `bidder` in a finished auction.
 
         `None` means that the auction was voided or the bidder had no final bid.
-        Raises `NotFoundError` if neither the ledger nor an archive holds the auction.
+        Raises `NotFoundError` once every listed node has answered that it lacks the auction.
         """
         lookup = self._create_auction_lookup(auction_id)
         return self._runner.run(lookup.fetch_settlement(state.KEY.encode(bidder)))

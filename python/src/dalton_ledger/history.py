@@ -26,8 +26,6 @@ MAX_STREAM_LAG_S = 3.0
 # A timeout after this much of a block has arrived may be due to the client's own link.
 MIN_PARTIAL_BLOCK_BYTES = 16_000
 MAX_STREAM_EXTENSION_S = 600.0
-# How long a validator that may be the only holder of an event is awaited.
-HISTORY_RESPONSE_TIMEOUT_S = 5.0
 
 
 @dataclass(frozen=True)
@@ -53,8 +51,8 @@ class Absence(Enum):
     ATTESTED = auto()
     # A node says so, and more than f stake either agrees or lacks the blocks.
     CLAIMED = auto()
-    # More than f stake and every archive lack the blocks or the auction, and so does every other
-    # validator, except at most f stake that does not respond.
+    # More than f stake and every archive lack the blocks or the auction, and every validator has
+    # answered, because a single one may hold the event.
     NOT_RETAINED = auto()
 
 
@@ -68,26 +66,17 @@ async def fetch_event(
     """Asks the nodes until one has a certificate, or one of `accepted_absences` holds."""
     deniers: set[Endpoint] = set()
     pruned: set[Endpoint] = set()
-    first_requested_at: dict[Endpoint, float] = {}
-
-    def is_polling_complete() -> bool:
-        # Validators retain different amounts of history, so a single one may hold the event.
-        unanswered, now = set(cluster.rank_endpoints()) - pruned - deniers, time.monotonic()
-        return not cluster.includes_honest(unanswered) and all(
-            now - first_requested_at.get(e, now) >= HISTORY_RESPONSE_TIMEOUT_S for e in unanswered
-        )
 
     def find_absence() -> Absence | None:
         is_pruned = cluster.includes_honest(pruned) and pruned >= {*cluster.archives}
         conditions = {
             Absence.ATTESTED: cluster.includes_honest(deniers),
             Absence.CLAIMED: bool(deniers) and cluster.includes_honest(deniers | pruned),
-            Absence.NOT_RETAINED: is_pruned and is_polling_complete(),
+            Absence.NOT_RETAINED: is_pruned and pruned | deniers >= {*cluster.rank_endpoints()},
         }
         return next((a for a in Absence if a in accepted_absences and conditions[a]), None)
 
     async def request_event(endpoint: Endpoint) -> Certified[T] | Absence | None:
-        first_requested_at.setdefault(endpoint, time.monotonic())
         try:
             reply = from_json(EventReply, await cluster.transport.fetch_json(endpoint, path))
         except DaltonError as error:
