@@ -218,3 +218,15 @@ def test_threads_share_a_client_until_it_closes(cluster: Cluster, client: Client
     client.close()
     with pytest.raises(DaltonError, match="closed"):
         client.get_height()
+
+
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_abandoned_streams_log_no_error(
+    cluster: Cluster, caplog: pytest.LogCaptureFixture, is_dropped: bool
+) -> None:
+    with Client.from_files(cluster.genesis_file) as client:
+        streams = [client.stream_blocks(1) for _ in range(10)]
+        assert all(next(stream).header.height == 1 for stream in streams)
+        if is_dropped:
+            streams.clear()
+    assert not [record for record in caplog.records if record.levelname == "ERROR"]

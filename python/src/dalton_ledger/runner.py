@@ -4,9 +4,11 @@ An event loop can cancel a request to a node that stalls, which a thread per req
 """
 
 import asyncio
+import math
 import ssl
 import threading
 from collections.abc import AsyncGenerator, Coroutine, Generator
+from concurrent.futures import Future
 from typing import Any, TypeVar
 
 from .errors import DaltonError
@@ -31,12 +33,7 @@ class Runner:
         self.transport = self.run(create_transport())
 
     def run(self, coroutine: Coroutine[Any, Any, T]) -> T:
-        with self._lock:
-            # The thread does not survive a fork.
-            if self._is_closed or not self._thread.is_alive():
-                coroutine.close()
-                raise DaltonError("the client is closed, or belongs to the parent process")
-            future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+        future = self._start_task(coroutine)
         try:
             return future.result()
         finally:
@@ -44,13 +41,27 @@ class Runner:
             future.cancel()
 
     def iterate(self, values: AsyncGenerator[T, None]) -> Generator[T, None, None]:
-        """`values` must not end. Once it is dropped, the loop closes it."""
+        """`values` must not end. It is closed with the returned generator, or with the loop."""
+        lock = asyncio.Lock()
 
         async def get_next() -> T:
-            return await anext(values)
+            async with lock:
+                return await anext(values)
 
-        while True:
-            yield self.run(get_next())
+        # asyncio would close `values` and the generators within it concurrently, which fails.
+        async def close_when_cancelled() -> None:
+            try:
+                await asyncio.sleep(math.inf)
+            finally:
+                async with lock:
+                    await values.aclose()
+
+        closer = self._start_task(close_when_cancelled())
+        try:
+            while True:
+                yield self.run(get_next())
+        finally:
+            closer.cancel()
 
     def close(self) -> None:
         """Must be called once. The garbage collector may call it on the loop's own thread."""
@@ -59,6 +70,14 @@ class Runner:
             self._loop.call_soon_threadsafe(self._loop.stop)
         if threading.current_thread() is not self._thread:
             self._thread.join()
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, T]) -> Future[T]:
+        with self._lock:
+            # The thread does not survive a fork.
+            if self._is_closed or not self._thread.is_alive():
+                coroutine.close()
+                raise DaltonError("the client is closed, or belongs to the parent process")
+            return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
 
     def _run_loop(self) -> None:
         # Leaving the context closes the remaining streams and the loop.
