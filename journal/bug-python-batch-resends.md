@@ -21,4 +21,12 @@ three alternating runs). With the first validator frozen it takes 0.87 to 1.04 s
 
 **Tests.** `test_late_batches_share_one_hedge_and_delay_no_bid`, `test_long_list_starts_with_small_batches`.
 
-**Expected to fail**, for the last row: `test_known_issue_each_expired_transaction_needs_its_own_requests`. A statement for many ids needs a new endpoint.
+**Expected to fail**, for the last row: `test_known_issue_each_expired_transaction_needs_its_own_requests`. An attempt proved the expiry from the 120 s of blocks
+instead of by id. One run each, with four idle validators, without HTTP headers:
+
+| Expired transfers | Requests and bytes received, by id | From blocks |
+| --- | --- | --- |
+| 100 | 201, 0.1 MB | 6, 2.3 MB |
+| 3,000 | 6,018, 2.8 MB | 15, 2.6 MB |
+
+That would pass the test, but a slow link is limited by bytes, and the blocks grow with the cluster's load. It was dropped. One statement for many ids needs a new signed format and endpoint.

@@ -6,18 +6,11 @@
 
 **Cause.** Each failed bid was followed by one lookup per 85 s of its age, 34,000 in all, before the settlement was read.
 
-**Fix.** `BidCopyLookup` reads the auction and the settlement once per bidder. A bid with more copies than its share of 1,024 lookups is
-searched only if the ledger has its version or a later one. Applying that test to every bid would lose the original position of each withdrawn
-bid, and make each old late bid wait for the settlement.
+**Failed attempt.** Above its share of 1,024 lookups, a bid was searched only if the open book or the settlement had its version. That lost the position of
+withdrawn and amended bids. Searching for later versions too made 100 superseded bids, 16 hours old, `Undetermined` after 63 s, as another tester showed.
 
-Bids in force had the same cost. Their search now ends at the first success, latest copy first, and the client remembers expired ids, so
-a search that timed out continues on resubmission.
+**Fix.** The sealing client signs one copy, so the only other candidate for a copy is the original: one lookup at any age. For stored bytes, the limit now only
+moves the search to the auction's blocks. That tester's 100 bids return `stale_bid_version` in 0.5 s.
 
-**Cost.** Above the limit, a bid that succeeded and was then withdrawn or voided can return its own failure after the cutoff, instead of the
-earlier position. If a version is in force and the search times out, the outcome is still `Undetermined`: a copy may hold an award.
-
-**Tests.** `test_old_late_bids_need_no_lookup_per_copy`, `test_search_for_old_settled_bids_ends_at_the_accepted_copy` and
-`test_expired_id_is_requested_once` in `python/tests/test_lookups.py`.
-
-**Expected to fail**, for the two costs: `test_known_issue_old_withdrawn_bid_loses_its_position` and
-`test_known_issue_search_for_old_bids_in_force_is_unbounded`.
+**Tests.** `test_superseded_old_bids_need_one_lookup_each` and `test_search_for_old_bids_in_force_is_bounded` in `python/tests/test_bid_copies.py`, which failed before.
+`test_old_late_bids_need_no_lookup_per_copy`, `test_search_for_old_settled_bids_ends_at_the_accepted_copy` and `test_expired_id_is_requested_once` in `test_lookups.py`.

@@ -90,8 +90,9 @@ class Cluster:
         # which no block holds it.
         self.stream_extension_s = 0.0
         self.scanned_until_ms: OrderedDict[bytes, int] = OrderedDict()
-        # By bid, the next block to read in the backward search for its accepted copy.
-        self.copy_scan_heights: OrderedDict[bytes, int] = OrderedDict()
+        # By bid, the backward search for its accepted copy: the height up to which earlier searches
+        # have read, the next height to read, and the height at which it started.
+        self.copy_scans: OrderedDict[bytes, tuple[int, int, int]] = OrderedDict()
         self._configuration_checked_at: dict[Endpoint, float] = {}
         self._demotion_ends: dict[Endpoint, float] = {}
 

@@ -2,7 +2,8 @@
 
 Copy `index` differs from copy 0 only in its nonce, which holds the index, and in its expiry, which
 is `index` periods later. An id does not cover the signature, so computing one needs no key. The
-ledger accepts each version of a bid once, so at most one copy succeeds.
+ledger accepts each version of a bid once, so at most one copy succeeds. Only the client that sealed
+a bid signs it again, and only once.
 """
 
 import secrets
@@ -12,6 +13,7 @@ from .codec import encode
 from .crypto import PrivateKey
 from .operations import SubmitBid
 from .transactions import Transaction, TransactionBody
+from .verifier import MAX_LIFETIME_MS
 
 # A transaction lives for at most 120 s. The difference covers the error of the cluster's time.
 BID_LIFETIME_MS = 115_000
@@ -53,7 +55,17 @@ def compute_copy_index(body: TransactionBody, time_ms: int) -> int:
     return get_copy_index(body) + (time_ms + BID_LIFETIME_MS - body.expiry_ms) // RENEWAL_PERIOD_MS
 
 
-def list_other_copy_ids(body: TransactionBody, time_ms: int) -> list[bytes]:
-    """Returns the ids of the other copies that can have been sent by `time_ms`."""
-    copies = (derive_copy(body, index) for index in range(compute_copy_index(body, time_ms) + 1))
-    return [copy.compute_id(encode(copy)) for copy in copies if copy != body]
+def compute_copy_id(body: TransactionBody, index: int) -> bytes:
+    copy = derive_copy(body, index)
+    return copy.compute_id(encode(copy))
+
+
+def list_other_indexes(body: TransactionBody, time_ms: int) -> range:
+    """Returns the indexes of the other copies that can have been signed by `time_ms`."""
+    return range(1) if get_copy_index(body) else range(1, compute_copy_index(body, time_ms) + 1)
+
+
+def list_valid_indexes(body: TransactionBody, block_time_ms: int) -> range:
+    """Returns the indexes of the copies that a block can hold. They can be negative."""
+    offset_ms = block_time_ms - body.expiry_ms + (get_copy_index(body) + 1) * RENEWAL_PERIOD_MS
+    return range(offset_ms // RENEWAL_PERIOD_MS, (offset_ms + MAX_LIFETIME_MS) // RENEWAL_PERIOD_MS)

@@ -134,6 +134,11 @@ class StateLookup(Generic[T]):
             cluster.observe_height(state.height)
             return state
 
+    async def read_past_value(self, height: int, deadline: float) -> T:
+        """Raises `UnavailableError` after `ROUND_TIMEOUT_S` if `height` is no longer retained."""
+        self._min_height, fanout = height, self._cluster.count_attesting_endpoints()
+        return (await self._read_at(height, fanout, deadline)).value
+
     async def _request_latest(self, endpoint: Endpoint) -> int | None:
         """Returns a height that is at least an honest validator's, once it knows one."""
         self._latest_heights[endpoint] = await self._fetch_statement(endpoint, {})

@@ -6,17 +6,18 @@ from collections import defaultdict, deque
 from collections.abc import Iterable, Sequence
 from functools import cache, partial
 
-from .auction_lookup import BidCopyLookup
+from .bids import SEALED_PAYLOAD_BYTES
 from .certificates import TransactionCertificate
 from .clock import ClusterClock
 from .cluster import Cluster, compute_backoff_s
 from .codec import from_json
+from .copy_lookup import BidCopyLookup
 from .errors import FormatError, NotFoundError, UnavailableError
 from .files import Endpoint
 from .lookup import StatusSearch, run_lookups
 from .operations import SubmitBid, WithdrawBid
-from .outcomes import Committed, Expired, Outcome, Pending, Undetermined, is_failure
-from .renewal import compute_copy_index, is_renewable
+from .outcomes import Committed, Outcome, Pending, Undetermined, is_failure
+from .renewal import is_renewable, list_other_indexes
 from .replies import (
     FailedReply,
     Failure,
@@ -36,7 +37,7 @@ MAX_CONCURRENT_BATCH_COUNT = 8
 WAIT_MS = 5_000
 # The most by which two clients' estimates of the cluster's time differ.
 MAX_CLIENT_SKEW_MS = 5_000
-# The failed bids of a submission share this many lookups for copies that cannot be in force.
+# The failed bids of a submission share this many lookups by id. Blocks decide the other copies.
 MAX_COPY_LOOKUP_COUNT, MIN_COPY_LOOKUPS_PER_BID = 1_024, 2
 RESEND_DELAY_S = 2.0
 # The resend delay grows by the time that a request takes at this rate.
@@ -266,7 +267,7 @@ async def submit_transactions(
         undecided = {signed.id: signed for signed in overdue if signed.id not in outcomes}
 
     failed_bids = {
-        bid.id: bid for bid in transactions if may_have_accepted_copy(bid, outcomes[bid.id])
+        bid.id: bid for bid in transactions if is_sealed_bid(bid) and is_failure(outcomes[bid.id])
     }
     get_lookup = cache(partial(BidCopyLookup, cluster, clock, deadline=deadline))
 
@@ -274,8 +275,8 @@ async def submit_transactions(
         bid = failed_bids[transaction_id]
         assert isinstance(bid.body.operation, SubmitBid)
         lookup = get_lookup(bytes(bid.body.operation.auction_id), bytes(bid.body.sender))
-        max_copy_count = max(MAX_COPY_LOOKUP_COUNT // len(failed_bids), MIN_COPY_LOOKUPS_PER_BID)
-        if outcome := await find_other_copy(lookup, clock, bid, deadline, max_copy_count):
+        max_lookup_count = max(MAX_COPY_LOOKUP_COUNT // len(failed_bids), MIN_COPY_LOOKUPS_PER_BID)
+        if outcome := await find_other_copy(lookup, clock, bid, deadline, max_lookup_count):
             outcomes[transaction_id] = outcome
 
     if failed_bids:
@@ -283,10 +284,9 @@ async def submit_transactions(
     return [outcomes[transaction.id] for transaction in transactions]
 
 
-def may_have_accepted_copy(transaction: Transaction, outcome: Outcome) -> bool:
-    if is_renewable(transaction.body):
-        return is_failure(outcome)
-    return isinstance(transaction.body.operation, SubmitBid) and outcome == Expired()
+def is_sealed_bid(transaction: Transaction) -> bool:
+    operation = transaction.body.operation
+    return isinstance(operation, SubmitBid) and len(operation.payload) == SEALED_PAYLOAD_BYTES
 
 
 async def find_other_copy(
@@ -294,16 +294,13 @@ async def find_other_copy(
     clock: ClusterClock,
     bid: Transaction,
     deadline: float,
-    max_copy_count: int,
+    max_lookup_count: int,
 ) -> Committed | Undetermined | None:
     """Returns `None` if no other copy of `bid` has succeeded."""
     try:
         time_ms = await clock.estimate_time_ms(deadline) + MAX_CLIENT_SKEW_MS
-        if is_renewable(bid.body) and compute_copy_index(bid.body, time_ms) == 0:
+        if is_renewable(bid.body) and not list_other_indexes(bid.body, time_ms):
             return None
-        return await lookup.find_accepted_copy(bid.body, time_ms, max_copy_count)
+        return await lookup.find_accepted_copy(bid, time_ms, max_lookup_count)
     except (NotFoundError, UnavailableError) as error:
-        # Unlike a sealed bid, one that a program built itself can name any auction id.
-        if isinstance(error, NotFoundError) and not is_renewable(bid.body):
-            return None
         return Undetermined(bid, f"another copy of the sealed bid may have succeeded: {error}")
