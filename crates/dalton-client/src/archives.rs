@@ -14,7 +14,7 @@ use rand::seq::SliceRandom;
 
 use tokio::time::{Instant, timeout};
 
-use crate::connection::{Connection, ConnectionError, read_until_silence, write_frames};
+use crate::connection::{Connection, ConnectionError, Transport, read_until_silence, write_frames};
 use crate::link::lock_mutex;
 use crate::lookup::{Attempt, UNEXPECTED_REPLY};
 use crate::protocol::{
@@ -251,8 +251,18 @@ impl Validators {
         endpoint: &Endpoint,
         query: Query,
     ) -> Result<Reply, ConnectionError> {
+        self.query_on_new_connection(endpoint, &self.transport, query).await
+    }
+
+    /// Unlike on a link, dropping the future ends the transfer.
+    pub async fn query_on_new_connection(
+        &self,
+        endpoint: &Endpoint,
+        transport: &Transport,
+        query: Query,
+    ) -> Result<Reply, ConnectionError> {
         let mut connection =
-            Connection::open(self.genesis_context.chain_id, endpoint, &self.transport).await?;
+            Connection::open(self.genesis_context.chain_id, endpoint, transport).await?;
         let request = Request::Query { request_id: 0, query };
         write_frames(&mut connection.writer, &encode_frame(&request)).await?;
         let total_timeout = self.transfer_timeout.max(REPLY_TIMEOUT);
@@ -260,7 +270,7 @@ impl Validators {
         let response = timeout(total_timeout, response).await;
         let response = response.map_err(|_| ConnectionError::TimedOut(total_timeout))??;
         let response = response.ok_or(ConnectionError::TimedOut(REPLY_TIMEOUT))?;
-        self.configurations.follow_response(endpoint, &self.transport, &response).await?;
+        self.configurations.follow_response(endpoint, transport, &response).await?;
         match response {
             Response::Reply { reply, .. } => Ok(reply),
             Response::Closing { reason } => Err(ConnectionError::from_closing(&reason)),

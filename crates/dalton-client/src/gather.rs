@@ -6,7 +6,7 @@ use std::time::Duration;
 use dalton_types::{ValidatorIndex, ValidatorMask};
 use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::LookupError;
 use crate::archives::ArchiveAnswer;
@@ -21,8 +21,21 @@ use crate::verifier::VerifyError;
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// How long it waits after it has asked all.
 const FINAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a large reply may be arriving before the first trial of another validator.
+const FIRST_TRIAL_DELAY: Duration = Duration::from_secs(3);
 const HEIGHT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_HEIGHT_POLL_COUNT: u32 = 100;
+
+/// Each task returns a validator and its reply, if any. A trial that fails returns `None`.
+type Replies = JoinSet<Option<(ValidatorIndex, Option<Reply>)>>;
+
+/// The wait for a large reply. The durations count from `started_at`.
+struct Transfer {
+    started_at: Instant,
+    timeout: Duration,
+    trial_delay: Duration,
+    trial_sources: ValidatorMask,
+}
 
 impl Validators {
     /// Acts as [`Self::query_validators`], and asks the archives once a validator lacks the history.
@@ -68,14 +81,20 @@ impl Validators {
             [ValidatorMask::EMPTY; 4];
         let mut final_deadline = None;
         let bulk_source = lock_mutex(&self.bulk_source).filter(|_| has_large_reply(query));
-        let (started_at, mut sources) = (Instant::now(), ValidatorMask::EMPTY);
-        let spawn_query = |replies: &mut JoinSet<_>, index| {
-            let validators = self.clone();
-            replies.spawn(
-                async move { (index, fetch_reply(validators.get_link(index), query).await) },
-            );
+        let mut sources = ValidatorMask::EMPTY;
+        let mut transfer = Transfer {
+            started_at: Instant::now(),
+            timeout: self.transfer_timeout,
+            trial_delay: FIRST_TRIAL_DELAY,
+            trial_sources: ValidatorMask::EMPTY,
         };
-        let mut query_next = |replies: &mut JoinSet<_>| {
+        let spawn_query = |replies: &mut Replies, index| {
+            let validators = self.clone();
+            replies.spawn(async move {
+                Some((index, fetch_reply(validators.get_link(index), query).await))
+            });
+        };
+        let mut query_next = |replies: &mut Replies| {
             let mut ranking = self.rank_validators();
             ranking.sort_by_key(|&index| Some(index) != bulk_source);
             let index = ranking.into_iter().find(|&index| !asked.contains(index))?;
@@ -131,11 +150,13 @@ impl Validators {
             sources |= group;
             loop {
                 let (index, reply) = match timeout_at(deadline, replies.join_next()).await {
-                    Ok(Some(Ok(result))) => result,
+                    Ok(Some(Ok(Some(result)))) => result,
+                    Ok(Some(Ok(None))) => continue,
                     Err(_)
                         if has_large_reply(query)
-                            && self.postpone_hedge(sources - answered, started_at) =>
+                            && self.postpone_hedge(sources - answered, &transfer) =>
                     {
+                        self.start_due_trial(query, sources, &mut transfer, &mut replies);
                         deadline += HEDGE_DELAY;
                         continue;
                     }
@@ -166,7 +187,12 @@ impl Validators {
                         self.get_link(index).record_failure(error);
                     }
                     Some(reply) => match verify_reply(index, reply) {
-                        Ok(Some(answer)) => return Some(Ok(answer)),
+                        Ok(Some(answer)) => {
+                            if transfer.trial_sources.contains(index) {
+                                *lock_mutex(&self.bulk_source) = Some(index);
+                            }
+                            return Some(Ok(answer));
+                        }
                         Ok(None) => continue,
                         Err(error) => self.demote_validator(index, error),
                     },
@@ -197,15 +223,49 @@ impl Validators {
 
     /// Returns whether to keep waiting for `sources`, whose large reply is overdue. While it is
     /// arriving, copies would only share the client's link with it.
-    fn postpone_hedge(&self, sources: ValidatorMask, started_at: Instant) -> bool {
+    fn postpone_hedge(&self, sources: ValidatorMask, transfer: &Transfer) -> bool {
         let is_arriving =
             sources.iter_indexes().any(|index| self.get_link(index).is_frame_arriving());
-        // The sender may be slow on purpose. A draw by stake is honest two times in three.
-        let (ranking, context) = (self.rank_validators(), self.get_context());
-        let drawn = ranking
-            .choose_weighted(&mut rand::rng(), |&index| context.validators.get_stake(index).0);
-        *lock_mutex(&self.bulk_source) = drawn.ok().copied().filter(|_| is_arriving);
-        is_arriving && started_at.elapsed() < self.transfer_timeout
+        let drawn = self.draw_validator(ValidatorMask::EMPTY);
+        *lock_mutex(&self.bulk_source) = drawn.filter(|_| is_arriving);
+        is_arriving && transfer.started_at.elapsed() < transfer.timeout
+    }
+
+    /// Only a second sender shows whether the first is slow or the client's link is. A trial is
+    /// aborted at its timeout, and only one runs at a time, so it takes little of a slow link.
+    fn start_due_trial(
+        self: &Arc<Self>,
+        query: Query,
+        sources: ValidatorMask,
+        transfer: &mut Transfer,
+        replies: &mut Replies,
+    ) {
+        if transfer.started_at.elapsed() < transfer.trial_delay {
+            return;
+        }
+        let untried = self.draw_validator(sources | transfer.trial_sources);
+        let Some(index) = untried.or_else(|| self.draw_validator(sources)) else { return };
+        let (validators, trial_timeout) = (self.clone(), transfer.trial_delay / 2);
+        transfer.trial_sources |= index.into();
+        transfer.trial_delay += transfer.started_at.elapsed();
+        // On a slow link, the trial takes half of the bandwidth.
+        transfer.timeout += trial_timeout / 2;
+        replies.spawn(async move {
+            let link = validators.get_link(index);
+            let endpoint = validators.find_endpoint(link).ok()?;
+            let reply = validators.query_on_new_connection(&endpoint, &link.transport, query);
+            let reply = timeout(trial_timeout, reply).await.ok()?.ok()?;
+            validators.update_members();
+            (!matches!(reply, Reply::Failed(_))).then_some((index, Some(reply)))
+        });
+    }
+
+    /// A sender may be slow on purpose. A draw by stake is honest two times in three.
+    fn draw_validator(&self, excluded: ValidatorMask) -> Option<ValidatorIndex> {
+        let (mut ranking, context) = (self.rank_validators(), self.get_context());
+        ranking.retain(|&index| !excluded.contains(index));
+        let get_stake = |&index: &ValidatorIndex| context.validators.get_stake(index).0;
+        ranking.choose_weighted(&mut rand::rng(), get_stake).ok().copied()
     }
 }
 

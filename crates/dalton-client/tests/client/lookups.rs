@@ -300,3 +300,29 @@ async fn a_reply_that_never_ends_is_requested_from_another_validator() {
     cluster.create_client().get_block_content(Height(1), true).await.unwrap();
     assert_eq!(cluster.mocks[0].get_throttled_reply_count(), 1);
 }
+
+/// The slow reply would be complete within half of `lookup_timeout`.
+#[tokio::test]
+async fn a_fast_validator_replaces_one_that_sends_slowly() {
+    let mut cluster = Cluster::start(&[1; 4]).await;
+    cluster.config.lookup_timeout = Duration::from_secs(120);
+    cluster.ledger.commit_empty_blocks(1);
+    cluster.set_all_faults(Fault::Throttle(Duration::from_millis(1)));
+    cluster.mocks[0].set_fault(Fault::Throttle(Duration::from_secs(20)));
+    cluster.create_client().get_block_content(Height(1), true).await.unwrap();
+    let counts: Vec<_> =
+        cluster.mocks.iter().map(|mock| mock.get_throttled_reply_count()).collect();
+    assert!(counts[0] == 1 && counts[1..].contains(&1), "reply counts {counts:?}");
+}
+
+#[tokio::test]
+async fn a_failed_trial_causes_no_further_request() {
+    let mut cluster = Cluster::start(&[1; 7]).await;
+    cluster.config.lookup_timeout = Duration::from_secs(120);
+    cluster.ledger.commit_empty_blocks(1);
+    cluster.set_all_faults(Fault::Throttle(Duration::from_secs(8)));
+    cluster.create_client().get_block_content(Height(1), true).await.unwrap();
+    let reply_count: usize =
+        cluster.mocks.iter().map(|mock| mock.get_throttled_reply_count()).sum();
+    assert!(reply_count <= 3, "{reply_count} replies for one request and two trials");
+}

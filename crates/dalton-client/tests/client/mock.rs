@@ -342,9 +342,10 @@ impl Mock {
             if let (Fault::Throttle(duration), true) = (fault, has_content) {
                 const CHUNK_COUNT: u32 = 50;
                 self.throttled_reply_count.fetch_add(1, Ordering::Relaxed);
+                let mut interval = tokio::time::interval(duration / CHUNK_COUNT);
                 for chunk in bytes.chunks(bytes.len().div_ceil(CHUNK_COUNT as usize)) {
+                    interval.tick().await;
                     writer.write_all(chunk).await?;
-                    tokio::time::sleep(duration / CHUNK_COUNT).await;
                 }
             } else {
                 writer.write_all(&bytes).await?;
