@@ -11,6 +11,7 @@ mod table;
 pub mod text;
 pub mod time;
 pub mod topology;
+mod unread_text;
 
 use std::fs::File;
 use std::io::Read;
