@@ -3,6 +3,8 @@
 //! No list has every way to exclude a row or to state a scale, so these lists have only what is
 //! accepted, and a missing word costs a refusal. They must have no negation, condition or unit.
 
+use std::ops::RangeInclusive;
+
 use anyhow::Result;
 
 use super::amount::split_currency;
@@ -17,9 +19,9 @@ const PROSE_HEADINGS: &str = "bemerkung* comment* desc description kommentar lab
     notiz* purpose remark* tag*";
 /// In these columns, a code such as `Mkr` is a scale.
 const UNIT_HEADINGS: &str = "amounts balances ccy currency in limits rates stakes value";
-const PROSE_WORDS: &str = "a account all an and bid by call called client confirmed core customer \
-    desk email first for from fund house in line lines million new of one order our per phone \
-    return second the third three total tranche two urgent wants";
+const PROSE_WORDS: &str = "a account all an and bid by call called checked client confirmed core \
+    customer desk email first for from fund house in line lines million new of one order our \
+    per phone return second the third three total tranche two urgent wants";
 const TITLE_WORDS: &str = "accounts amounts as auction balances bank bidder bidders bids created \
     credit data date day days deposit export exported funding generated genesis limits list loan maximum \
     minimum month offering overnight prepared q1 q2 q3 q4 rates repo report sheet source stakes \
@@ -35,7 +37,8 @@ const NUMBER_SUFFIXES: &str = "bp bps d nd rd st th w y";
 const WORDS_BEFORE_NAME: &str = "by source";
 const WORDS_AFTER_NAME: &str = "ag bank desk fund gmbh inc llc ltd plc report treasury";
 const NAME_PARTICLES: &str = "& and de del der of plc the van von";
-const PUNCTUATION: &str = ".,:;/-–—_&'’\"()%+#$€£";
+const COMBINING_ACCENTS: RangeInclusive<char> = '\u{300}'..='\u{36f}';
+const PUNCTUATION: &str = ".,:;/-–—_&'’\"()%+=#$€£";
 
 /// `ignored_names` has `title` or the headings of columns whose text the user has checked.
 pub fn check_unread_text(
@@ -172,8 +175,10 @@ fn is_login(cell: &str) -> bool {
 }
 
 fn is_bare_word(text: &str) -> bool {
-    text.starts_with(char::is_alphanumeric)
-        && text
-            .chars()
-            .all(|character| character.is_alphanumeric() || ".-/:&'’_@".contains(character))
+    let is_word_part = |character: char| {
+        character.is_alphanumeric()
+            || COMBINING_ACCENTS.contains(&character)
+            || ".-/:&'’_@".contains(character)
+    };
+    text.starts_with(char::is_alphanumeric) && text.chars().all(is_word_part)
 }

@@ -252,6 +252,8 @@ fn descriptions_without_a_second_reading_are_accepted() {
         ("Bids by M. Smith", "Comment", "\"two\nlines\"", "client wants 5 million in all"),
         ("Minimum bid USD 1 million", "Allotted", "0", "0"),
         ("USD MM desk", "Trader", "Don Smith", "Ann Lee"),
+        ("sep=;", "Client", "Mu\u{308}ller AG", "Bank of Oslo"),
+        ("Acme Bank bids, 8 Jan 2030", "Remarks", "checked", "confirmed by phone"),
         ("", "Country", "NO", "NO"),
         ("", "State", "NY", "NY"),
         ("", "Valid until", "11:00", "11:00"),
