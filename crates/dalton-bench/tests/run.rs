@@ -28,7 +28,7 @@ fn create_command(directory: &Path, arguments: &[&str]) -> Command {
 
 /// Returns a directory with `scenario.toml` and an empty directory `data`.
 fn create_directory(scenario: &str) -> TempDir {
-    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let directory = tempfile::tempdir().unwrap();
     fs::write(directory.path().join("scenario.toml"), scenario).unwrap();
     fs::create_dir(directory.path().join("data")).unwrap();
     directory

@@ -153,9 +153,12 @@ async fn a_client_that_does_not_read_is_paused_and_others_are_served() {
     }
     let mut next_height = Height(1);
     while next_height < Height(20) {
-        if let Response::Reply { reply: Reply::Block(block), .. } = stalled.read_response().await {
-            assert_eq!(block.certified.header.height, next_height);
-            next_height = next_height.add_blocks(1);
+        match stalled.read_response().await {
+            Response::Reply { reply: Reply::Block(block), .. } => {
+                assert_eq!(block.certified.header.height, next_height);
+                next_height = next_height.add_blocks(1);
+            }
+            response => assert!(matches!(response, Response::Refused { .. }), "{response:?}"),
         }
     }
 }

@@ -20,6 +20,7 @@ pub struct Workspace(TempDir);
 
 impl Workspace {
     pub fn new() -> Self {
+        dalton_types::testing::acquire_cluster_permit();
         Self(tempfile::tempdir().unwrap())
     }
 
