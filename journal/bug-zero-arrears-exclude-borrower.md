@@ -9,3 +9,4 @@ This was a lead of an independent model tester. A defaulted loan with a negative
 **What remains.** The loan reads `defaulted` until the next receipt or a `repay_loan`, and its negative `interest_cents` can exceed the principal. An account with over 16 such loans stays excluded until then, which bounds the work per bidder.
 
 **Test.** `arrears_that_a_negative_rate_reduces_to_zero_do_not_exclude_the_borrower`, which failed before the fix.
+`known_issue_a_loan_that_a_negative_rate_reduces_to_zero_stays_defaulted` is expected to fail.
