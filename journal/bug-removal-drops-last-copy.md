@@ -11,6 +11,9 @@ and the lookup of a certified transfer failed. A stopped validator with the only
 
 **Cost.** The command must reach a remaining archive. If each has lost a block, even one that the removed node never held, the removal of an archive or a stopped validator needs `--force`.
 
-**Not covered.** A running validator reports only the first block after its last gap, so the check does not see blocks that it holds before that gap.
+**Two more ways past the check.** A running validator reported only the first block after its last gap, so blocks before a gap did not count as its copies.
+It now reports up to 1,024 gaps, and the command counts the holders of each height. A tester also removed the last readable copy while the remaining archive
+reported a read error, because only a loss disqualified it. Any failure does now, so a transient one makes the operator repeat the command.
 
-**Tests.** `removing_a_dead_archive_needs_force_while_the_other_reports_lost_blocks` and `an_incomplete_archive_permits_no_removal_of_a_stopped_validator_or_archive`.
+**Tests.** `blocks_before_a_gap_count_as_copies`, `an_archive_with_a_read_error_is_incomplete`,
+`removing_a_dead_archive_needs_force_while_the_other_reports_lost_blocks` and `an_incomplete_archive_permits_no_removal_of_a_stopped_validator_or_archive`.

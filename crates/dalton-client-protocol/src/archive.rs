@@ -80,16 +80,6 @@ pub struct ArchiveStatus {
     pub failures: Vec<String>,
 }
 
-impl ArchiveStatus {
-    /// The activity whose failure reports lost blocks. A failure names its activity.
-    pub const LOSS_ACTIVITY: &str = "serve all history";
-
-    /// Returns whether the store lacks blocks, which its confirmed height can have passed.
-    pub fn has_lost_blocks(&self) -> bool {
-        self.failures.iter().any(|failure| failure.contains(Self::LOSS_ACTIVITY))
-    }
-}
-
 pub const MAX_STATEMENT_ENTRIES_PER_PAGE: usize = 256;
 
 /// A position in an account's statement.

@@ -4,14 +4,14 @@ use std::time::Instant;
 
 use dalton_network::{InboundPermit, Network, NetworkSender};
 use dalton_storage::{PendingSync, Storage};
-use dalton_types::{ClockReading, Height, Refusal, Transaction, ValidatorStatus};
+use dalton_types::{ClockReading, Refusal, Transaction, ValidatorStatus};
 use dalton_validator::{Action, DictionaryCodec, EarlySync, Event, StateMachine, Task};
 
 use crate::account_limits::AccountLimits;
 use crate::admission::{AdmissionResult, AdmissionResultSender, Allowance, FlushDeadline};
 use crate::catch_up::{CatchUpRequest, CatchUpServer};
 use crate::clock::CloseTimer;
-use crate::health::HealthMonitor;
+use crate::health::{HealthMonitor, get_history_start};
 use crate::inbox::{Inbox, Queues};
 use crate::membership::Membership;
 use crate::metrics::CommitMetrics;
@@ -121,9 +121,9 @@ impl Driver {
 
     fn report_progress(&mut self, now: ClockReading) -> Result<(), NodeError> {
         let progress = self.machine.get_validator().get_progress(self.health.is_disk_full);
-        let last_gap = self.storage.get_reader().list_gaps(progress.committed_height).pop();
+        let gaps = self.storage.get_reader().list_gaps(progress.committed_height);
         self.sync_inbox.set_progress(progress);
-        let history_start = Height(last_gap.map_or(1, |gap| gap.end));
+        let history_start = get_history_start(&gaps);
         self.health.check_history(history_start, self.storage.get_reader().get_pruned_height());
         self.machine.handle_event(now, Event::HistoryStart(history_start));
         self.execute_actions()

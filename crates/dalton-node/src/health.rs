@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use dalton_storage::BlockReader;
 use dalton_types::{Height, ReplicationStatus, ValidatorStatus, find_archived_height};
 use dalton_validator::Validator;
 
@@ -113,15 +114,23 @@ impl HealthMonitor {
     }
 }
 
+pub fn get_history_start(gaps: &[std::ops::Range<u64>]) -> Height {
+    Height(gaps.last().map_or(1, |gap| gap.end))
+}
+
 fn is_history_complete(history_start: Height, pruned_height: Height) -> bool {
     history_start <= pruned_height.add_blocks(1)
 }
 
 pub fn get_replication_status(
     validator: &Validator,
-    status: ValidatorStatus,
-    pruned_height: Height,
+    mut status: ValidatorStatus,
+    reader: &BlockReader,
 ) -> ReplicationStatus {
+    const MAX_REPORTED_GAPS: usize = 1024;
+    let mut history_gaps = reader.list_gaps(status.committed_height);
+    status.history_start = get_history_start(&history_gaps);
+    history_gaps.truncate(MAX_REPORTED_GAPS);
     // Its peers have pruned what it lacks, although it may not prune that itself at present.
     let archived_height =
         find_archived_height(validator.get_ledger().list_archives(), 1, status.cluster_time_ms);
@@ -130,8 +139,10 @@ pub fn get_replication_status(
         .unwrap_or_default()
         .subtract_blocks(1)
         .min(archived_height);
+    let quorum_stake = validator.get_identity().context.validators.get_quorum_stake();
     ReplicationStatus {
         status,
+        is_unable_to_vote: validator.is_log_stalled() || status.connected_stake < quorum_stake,
         lacks_shares: validator.count_keys_without_shares() > 0,
         has_pending_reshare: validator
             .get_ledger()
@@ -141,8 +152,9 @@ pub fn get_replication_status(
             .any(|key| key.reshare.is_some()),
         lacks_history: !is_history_complete(
             status.history_start,
-            pruned_height.max(peer_pruned_height),
+            reader.get_pruned_height().max(peer_pruned_height),
         ),
+        history_gaps,
     }
 }
 

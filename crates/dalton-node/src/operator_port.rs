@@ -124,10 +124,10 @@ impl MonitoredNode for MonitoredValidator {
 
     async fn collect_metrics(&self) -> Result<String, String> {
         let archive_count = self.config.pruning.required_archive_count;
-        let pruned_height = self.reader.get_pruned_height();
+        let reader = self.reader.clone();
         let prunable_block_count = self.prunable_block_count.load(Ordering::Relaxed);
         let registry = self.inspect_validator(move |validator, status| {
-            let replication = get_replication_status(validator, status, pruned_height);
+            let replication = get_replication_status(validator, status, &reader);
             create_registry(validator, replication, archive_count, prunable_block_count)
         });
         Ok(encode_metrics(registry.await?, &self.metrics, &self.config))

@@ -20,6 +20,7 @@ use dalton_types::{
 use dalton_validator::PeerMessage;
 use parking_lot::Mutex;
 
+use crate::health::get_history_start;
 use crate::mailbox::Mailbox;
 use crate::peers::send_message;
 use crate::threads::{ThreadGroup, ThreadPriority};
@@ -188,7 +189,7 @@ impl Worker {
         let (pruned_height, last_height) =
             (self.reader.get_pruned_height(), self.reader.get_last_height());
         let gaps = self.reader.list_gaps(last_height);
-        let history_start = Height(gaps.last().map_or(1, |gap| gap.end));
+        let history_start = get_history_start(&gaps);
         let copy_count = self.config.required_archive_count as usize;
         let archived_height =
             find_archived_height(&confirmations.archives, copy_count, confirmations.now_ms);

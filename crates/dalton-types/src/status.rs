@@ -1,5 +1,7 @@
 //! What a validator reports about itself.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -37,15 +39,20 @@ pub struct ValidatorStatus {
 
 /// A validator's status, and what it has yet to get from the others after it started on an empty
 /// or damaged disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReplicationStatus {
     pub status: ValidatorStatus,
+    /// Whether its log does not sync, or it hears no quorum.
+    pub is_unable_to_vote: bool,
     /// Whether it lacks its shares of a sealing key.
     pub lacks_shares: bool,
     /// Whether it lacks a block that it may not prune.
     pub lacks_history: bool,
     /// Whether the shares of a key in use are still with the validators of an earlier epoch.
     pub has_pending_reshare: bool,
+    /// The first ranges of heights that it lacks or has pruned, in ascending order. If the last one
+    /// ends before `status.history_start`, more gaps follow.
+    pub history_gaps: Vec<Range<u64>>,
 }
 
 impl ReplicationStatus {

@@ -18,7 +18,6 @@ use std::time::Duration;
 use dalton_archive::{
     ArchiveError, DeletionSweep, Inventory, VerifiedWindow, WindowNumber, ignore_damage,
 };
-use dalton_client_protocol::ArchiveStatus;
 use dalton_types::{Digest, Height, HeightRange};
 use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep};
@@ -132,8 +131,11 @@ impl Auditor {
                 next_salvage_at =
                     Instant::now() + SALVAGE_INTERVAL + SALVAGE_PAUSE_FACTOR * started_at.elapsed();
             }
-            if let Some(number) = context.archive.take_suspect_window() {
-                context.record_result("scrub", self.check_window(number).await);
+            // A success here must not clear the failure at which the scrub has stopped.
+            if let Some(number) = context.archive.take_suspect_window()
+                && let failure @ Err(_) = self.check_window(number).await
+            {
+                context.record_result("scrub", failure);
             }
             if Instant::now() >= self.next_sweep_at {
                 context.record_result("list old windows", self.sweep_old_windows().await);
@@ -453,7 +455,7 @@ impl Auditor {
             }
         }
         let (height, read_at) = (height.min(self.progress.get_verified_height()), Instant::now());
-        let (ranges, result) = self.coverage.verify_prunable_blocks(height).await;
+        let (height, ranges, result) = self.coverage.verify_prunable_blocks(height).await;
         self.context.record_result("verify before pruning", result);
         self.check_paused_until += read_at.elapsed();
         Ok((height, ranges))
@@ -477,7 +479,7 @@ impl Auditor {
                 periods.join("; ")
             )),
         };
-        self.context.record_result(ArchiveStatus::LOSS_ACTIVITY, result);
+        self.context.record_result("serve all history", result);
     }
 
     fn save_progress(&mut self) -> Result<(), Box<dyn Error>> {

@@ -30,6 +30,8 @@ pub struct Coverage {
     pub inventory: Inventory,
     /// One per validator, from the last survey.
     prunable_ranges: Vec<HeightRange>,
+    /// A block with a read error. Validators stop announcing it once it is unconfirmed.
+    unreadable_height: Option<Height>,
     /// The first window that the validators have not pruned.
     retained_window: Option<WindowNumber>,
     next_survey_at: Instant,
@@ -41,6 +43,7 @@ impl Coverage {
             archive,
             inventory,
             prunable_ranges: Vec::new(),
+            unreadable_height: None,
             retained_window: None,
             next_survey_at: Instant::now(),
         }
@@ -85,22 +88,28 @@ impl Coverage {
     }
 
     /// Reads each validator's prunable range through `last_height`, until its first damaged block.
-    /// Returns the intact blocks in ascending order, and a failure of the store.
+    /// Returns the height to confirm, the intact blocks in ascending order, and a read error.
+    ///
+    /// That height ends before a read error, because a validator with a new disk fetches only the
+    /// blocks after it.
     ///
     /// The ranges take turns of at most one segment, so that false ones cannot starve the others.
     /// The lowest gets every second turn, so that it reaches the others and shares their reads.
     pub async fn verify_prunable_blocks(
         &mut self,
         last_height: Height,
-    ) -> (Vec<HeightRange>, Result<(), ArchiveError>) {
+    ) -> (Height, Vec<HeightRange>, Result<(), ArchiveError>) {
         self.prunable_ranges.shuffle(&mut rand::rng());
         let mut pending = VecDeque::from(self.prunable_ranges.clone());
+        if let Some(height) = self.unreadable_height.take_if(|height| *height <= last_height) {
+            pending.push_front(HeightRange { first_height: height, last_height: height });
+        }
         let (mut check, deadline) =
             (RangeCheck::new(self.archive.clone()), Instant::now() + MAX_READ_DURATION);
         // The last height of each verified range, by its first height.
         let mut verified = BTreeMap::<Height, Height>::new();
         let (mut failed_heights, mut result) = (BTreeSet::new(), Ok(()));
-        let mut is_turn_of_lowest = false;
+        let (mut is_turn_of_lowest, mut readable_height) = (false, last_height);
         while let Some(request) = pop_range(&mut pending, is_turn_of_lowest)
             && Instant::now() < deadline
         {
@@ -124,6 +133,10 @@ impl Coverage {
                 }
                 failure => {
                     failed_heights.insert(first_height);
+                    if failure.is_err() && first_height <= readable_height {
+                        readable_height = first_height.subtract_blocks(1);
+                        self.unreadable_height = Some(first_height);
+                    }
                     result = failure.and(result);
                 }
             }
@@ -136,7 +149,7 @@ impl Coverage {
             }
         }
         ranges.truncate(MAX_RANGES_PER_CONFIRMATION);
-        (ranges, result)
+        (readable_height, ranges, result)
     }
 }
 
@@ -160,12 +173,11 @@ fn find_retained_window(
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::FileExt;
-    use std::path::Path;
+    use std::path::{Path, PathBuf};
 
     use dalton_archive::StoreLocation;
     use dalton_archive::testing::{ChainBuilder, append_blocks};
     use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
-    use futures_util::TryStreamExt;
 
     use super::*;
 
@@ -173,13 +185,14 @@ mod tests {
         let create_range =
             |&(first, last)| HeightRange { first_height: Height(first), last_height: Height(last) };
         coverage.prunable_ranges = requests.iter().map(create_range).collect();
-        let (ranges, result) = coverage.verify_prunable_blocks(Height(5)).await;
+        let (height, ranges, result) = coverage.verify_prunable_blocks(Height(5)).await;
         result.unwrap();
+        assert_eq!(height, Height(5));
         ranges.into_iter().flat_map(|range| range.first_height.0..=range.last_height.0).collect()
     }
 
-    #[tokio::test]
-    async fn the_ranges_include_only_blocks_that_the_check_has_read_intact() {
+    /// Each block has its own window.
+    async fn create_archive(directory: &Path) -> Archive {
         const WINDOW_MS: u64 = 120_000;
         let mut builder = ChainBuilder::new(TestChain::new(&[1; 4], 1), None);
         let blocks = [1, 2, 3, 4, MIN_CHECKED_WINDOW_COUNT + 9, MIN_CHECKED_WINDOW_COUNT + 10].map(
@@ -187,11 +200,45 @@ mod tests {
                 builder.commit_block(GENESIS_TIME_MS.add_ms(offset * WINDOW_MS + 90_000), vec![])
             },
         );
-        let (directory, context) = (tempfile::tempdir().unwrap(), builder.chain.context);
-        let location = StoreLocation::from(directory.path().to_str().unwrap().to_owned());
+        let location = StoreLocation::from(directory.to_str().unwrap().to_owned());
         let store = location.create_store(Path::new("")).unwrap();
-        let archive = Archive::open_or_create(store.clone(), context, WINDOW_MS).await.unwrap();
+        let archive =
+            Archive::open_or_create(store, builder.chain.context, WINDOW_MS).await.unwrap();
         append_blocks(&archive, &blocks).await.unwrap();
+        archive
+    }
+
+    fn list_files(path: PathBuf) -> BTreeSet<PathBuf> {
+        match path.read_dir() {
+            Ok(entries) => entries.flat_map(|entry| list_files(entry.unwrap().path())).collect(),
+            Err(_) => [path].into(),
+        }
+    }
+
+    #[tokio::test]
+    async fn the_confirmed_height_ends_before_an_unreadable_prunable_block() {
+        let directory = tempfile::tempdir().unwrap();
+        let archive = create_archive(directory.path()).await;
+        let path = list_files(directory.path().join("segments")).into_iter().nth(2).unwrap();
+        let backup_path = directory.path().join("backup");
+        std::fs::rename(&path, &backup_path).unwrap();
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        let mut coverage = Coverage::new(archive.clone(), Inventory::new(archive));
+        coverage.prunable_ranges =
+            vec![HeightRange { first_height: Height(1), last_height: Height(5) }];
+        let (height, _, result) = coverage.verify_prunable_blocks(Height(5)).await;
+        assert!(!result.unwrap_err().is_damage());
+        assert_eq!(height, Height(2));
+        coverage.prunable_ranges.clear();
+        assert_eq!(coverage.verify_prunable_blocks(Height(5)).await.0, Height(2));
+        std::fs::rename(backup_path, path).unwrap();
+        assert_eq!(coverage.verify_prunable_blocks(Height(5)).await.0, Height(5));
+    }
+
+    #[tokio::test]
+    async fn the_ranges_include_only_blocks_that_the_check_has_read_intact() {
+        let directory = tempfile::tempdir().unwrap();
+        let archive = create_archive(directory.path()).await;
         let coverage = &mut Coverage::new(archive.clone(), Inventory::new(archive.clone()));
         let first_window = archive.list_all_windows().start;
         coverage.inventory.verify_window(first_window).await.unwrap();
@@ -202,10 +249,7 @@ mod tests {
 
         // The corruption keeps the size and the version of the first object.
         for prefix in ["segments", "indexes", "heights"] {
-            let objects = store.get_objects().list(Some(&prefix.into()));
-            let names: Vec<_> =
-                objects.map_ok(|object| object.location.to_string()).try_collect().await.unwrap();
-            let path = directory.path().join(names.iter().min().unwrap());
+            let path = list_files(directory.path().join(prefix)).pop_first().unwrap();
             let original = std::fs::read(&path).unwrap();
             let file = std::fs::File::options().write(true).open(path).unwrap();
             let modified_at = file.metadata().unwrap().modified().unwrap();

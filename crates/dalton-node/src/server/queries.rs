@@ -56,9 +56,9 @@ impl Server {
         match query {
             Query::Status => Ok(Reply::Status(self.get_status().await?)),
             Query::ReplicationStatus => {
-                let pruned_height = self.backend.reader.get_pruned_height();
+                let reader = self.backend.reader.clone();
                 let status = self.inspect_validator(move |validator, status| {
-                    get_replication_status(validator, status, pruned_height)
+                    get_replication_status(validator, status, &reader)
                 });
                 Ok(Reply::ReplicationStatus(status.await?))
             }

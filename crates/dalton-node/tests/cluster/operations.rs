@@ -119,6 +119,8 @@ async fn a_validator_whose_log_does_not_sync_is_neither_ready_nor_voting() {
     cluster.start_nodes(1..4).await;
     wait_until(async || fetch_path(&cluster, 0, "/ready").await.1.starts_with("disk_stalled"))
         .await;
+    let replication = cluster.create_client().get_replication_status(ValidatorIndex(0)).await;
+    assert!(replication.unwrap().is_unable_to_vote);
     assert_eq!(find_metric(&cluster, "dalton_voting").await, Some(0.0));
 }
 

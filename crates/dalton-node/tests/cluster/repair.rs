@@ -161,6 +161,9 @@ async fn a_damaged_block_is_never_reported_absent_and_returns_from_a_peer() {
     }
     assert_eq!(connection.submit_transaction(&transaction).await, Err(Refusal::Unavailable));
     cluster.wait_for_status(0, |status| status.history_start == height.add_blocks(1)).await;
+    let reply = connection.send_query(Query::ReplicationStatus).await;
+    let Reply::ReplicationStatus(replication) = reply else { panic!("{reply:?}") };
+    assert_eq!(replication.history_gaps, [std::ops::Range { start: height.0, end: height.0 + 1 }]);
 
     cluster.start_node(1, None);
     cluster.wait_for_status(0, |status| status.history_start == Height(1)).await;

@@ -2,25 +2,33 @@
 //!
 //! The ledger cannot check this, because it does not know what a validator stores or whether it runs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
 use dalton_client::Client;
+use dalton_client::protocol::ArchiveStatus;
 use dalton_types::ConfigurationChange::{AddValidator, RemoveArchive, RemoveValidator, SetStake};
 use dalton_types::{
-    ArchiveEntry, ChainContext, ConfigurationUpdate, Height, PublicKey, ReplicationStatus,
-    ShareAllocation, Timestamp, ValidatorIndex, ValidatorMask, ValidatorSet, find_archived_height,
+    ArchiveConfirmation, ArchiveEntry, ChainContext, ConfigurationUpdate, Height, PublicKey,
+    ReplicationStatus, ShareAllocation, Timestamp, ValidatorIndex, ValidatorMask, ValidatorSet,
+    find_archived_height,
 };
 
 use super::validator::fetch_statuses;
 use crate::submission::Session;
 
+/// The blocks that one validator reports to hold.
+struct StoredHistory {
+    gaps: Vec<Range<u64>>,
+    history_start: Height,
+}
+
 struct HistoryCopies {
     /// Only of validators that are reachable and current. One that is behind knows of no gap yet.
-    history_starts: BTreeMap<ValidatorIndex, Height>,
+    histories: BTreeMap<ValidatorIndex, StoredHistory>,
     archives: Vec<ArchiveEntry>,
-    /// The archives that answer and report no loss. A confirmed height passes lost blocks, so only
-    /// theirs implies that the store holds every earlier block.
+    /// The archives that answer and report no failure, so that they hold every confirmed block.
     complete_archives: Vec<PublicKey>,
     now_ms: Timestamp,
 }
@@ -45,15 +53,22 @@ pub async fn check_update(
     session.run_lookup(client.get_current_configurations()).await?;
     let statuses =
         session.run_lookup(async { anyhow::Ok(fetch_statuses(&client, context).await) }).await?;
-    let has_log = |(&index, replication): (_, &Option<ReplicationStatus>)| {
-        (!replication.as_ref()?.status.is_rejoining).then_some(index)
+    let is_voter = |replication: &ReplicationStatus| {
+        !replication.status.is_rejoining && !replication.is_unable_to_vote
     };
-    let voters: ValidatorMask = statuses.iter().filter_map(has_log).collect();
-    match check_quorum(context, update, voters) {
-        // The chain commits without a quorum of `voters`, so the command cannot see all that vote.
-        Err(error) if !has_quorum(&context.validators, voters) => handle_risk(error)?,
-        result => result?,
-    }
+    let list_validators = |expected| {
+        let matching = statuses
+            .iter()
+            .filter(|(_, replication)| replication.as_ref().map(is_voter) == expected);
+        matching.map(|(&index, _)| index).collect()
+    };
+    check_voters(
+        context,
+        update,
+        list_validators(Some(true)),
+        list_validators(None),
+        &handle_risk,
+    )?;
     if !has_removal {
         return Ok(());
     }
@@ -64,11 +79,12 @@ pub async fn check_update(
         })
         .collect::<Vec<_>>();
     let archives = session.run_lookup(client.list_archives()).await?;
+    let get_history = |(index, replication): &(_, ReplicationStatus)| {
+        let gaps = replication.history_gaps.clone();
+        (*index, StoredHistory { gaps, history_start: replication.status.history_start })
+    };
     let copies = HistoryCopies {
-        history_starts: current
-            .iter()
-            .map(|(index, replication)| (*index, replication.status.history_start))
-            .collect(),
+        histories: current.iter().map(get_history).collect(),
         complete_archives: list_complete_archives(&client, &archives, update).await,
         archives,
         now_ms: session.get_cluster_time().await?,
@@ -104,10 +120,7 @@ async fn list_complete_archives(
         async move {
             let confirmation = archive.confirmation?;
             let status = client.get_archive_status(&archive.address).await.ok()?;
-            let is_complete = status.store_id == confirmation.store_id
-                && status.verified_height >= confirmation.height
-                && !status.has_lost_blocks();
-            is_complete.then_some(archive.public_key)
+            supports_confirmation(&status, &confirmation).then_some(archive.public_key)
         }
     };
     let checks: tokio::task::JoinSet<_> =
@@ -115,8 +128,34 @@ async fn list_complete_archives(
     checks.join_all().await.into_iter().flatten().collect()
 }
 
+/// A confirmed height passes lost and unreadable blocks, which only the failures show.
+fn supports_confirmation(status: &ArchiveStatus, confirmation: &ArchiveConfirmation) -> bool {
+    status.store_id == confirmation.store_id
+        && status.verified_height >= confirmation.height
+        && status.failures.is_empty()
+}
+
 fn has_quorum(validators: &ValidatorSet, voters: ValidatorMask) -> bool {
     validators.sum_stake(voters.iter_indexes()) >= validators.get_quorum_stake()
+}
+
+fn check_voters(
+    context: &ChainContext,
+    update: &ConfigurationUpdate,
+    voters: ValidatorMask,
+    unreachable: ValidatorMask,
+    handle_risk: impl Fn(anyhow::Error) -> Result<()>,
+) -> Result<()> {
+    if has_quorum(&context.validators, voters) {
+        return check_quorum(context, update, voters);
+    }
+    // The chain commits without a quorum of `voters`, so some of the `unreachable` validators vote.
+    check_quorum(
+        context,
+        update,
+        voters.iter_indexes().chain(unreachable.iter_indexes()).collect(),
+    )?;
+    check_quorum(context, update, voters).or_else(handle_risk)
 }
 
 /// A validator without its log rejoins only through a quorum of the others. So a quorum that needs
@@ -135,7 +174,7 @@ fn check_quorum(
     ensure!(
         keeps_stakes || has_quorum(&next, voters),
         "nothing was submitted: after the update a quorum would need some of validators {:?}, which \
-         are unreachable, rejoining or not in the endpoints",
+         are unreachable, rejoining, unable to vote or not in the endpoints",
         absent.map(|(index, _)| index.0).collect::<Vec<_>>()
     );
     Ok(())
@@ -170,6 +209,21 @@ fn check_shares(
     Ok(())
 }
 
+impl StoredHistory {
+    /// Returns `None` for a height in the part that a truncated list of gaps omits.
+    fn contains_block(&self, height: u64) -> Option<bool> {
+        match self.gaps.get(self.gaps.partition_point(|gap| gap.end <= height)) {
+            Some(gap) => Some(height < gap.start),
+            None => (height >= self.history_start.0).then_some(true),
+        }
+    }
+
+    /// Returns the heights at which the result of `contains_block` can change.
+    fn list_boundaries(&self) -> impl Iterator<Item = u64> {
+        self.gaps.iter().flat_map(|gap| [gap.start, gap.end]).chain([self.history_start.0])
+    }
+}
+
 impl HistoryCopies {
     fn check_update(&self, context: &ChainContext, update: &ConfigurationUpdate) -> Result<()> {
         let next = context.apply_update(update)?.validators;
@@ -187,30 +241,34 @@ impl HistoryCopies {
         }
         let archived_height = find_archived_height(&remaining_archives, 1, self.now_ms);
         // A claim of more than `f` stake includes an honest one.
-        let claims = self.history_starts.iter().map(|(&index, &height)| (index, height));
-        let Some(history_start) = next.find_weighted_quantile(claims, next.get_witness_stake())
-        else {
-            bail!(
-                "nothing was submitted: validators with a third of the remaining stake must report \
-                 which blocks they hold, and too few are reachable and current"
-            );
+        ensure!(
+            next.sum_stake(self.histories.keys().copied()) >= next.get_witness_stake(),
+            "nothing was submitted: validators with a third of the remaining stake must report \
+             which blocks they hold, and too few are reachable and current"
+        );
+        let removes_archive = removed_archives.iter().any(|archive| archive.confirmation.is_some());
+        let may_lose_block = |&height: &u64| {
+            let contains_block = |index| self.histories.get(&index)?.contains_block(height);
+            let holders = next.iter_indexes().filter(|&index| contains_block(index) == Some(true));
+            let removes_holder = context.validators.iter_indexes().any(|index| {
+                next.get_entry(index).is_none() && contains_block(index) != Some(false)
+            });
+            (removes_archive || removes_holder)
+                && next.sum_stake(holders) < next.get_witness_stake()
         };
-        let first_missing = archived_height.add_blocks(1);
-        let may_hold_more =
-            |index| self.history_starts.get(&index).is_none_or(|&start| start < history_start);
-        let removes_holder = context
-            .validators
-            .iter_entries()
-            .any(|(index, _)| next.get_entry(index).is_none() && may_hold_more(index))
-            || removed_archives.iter().any(|archive| archive.confirmation.is_some());
-        if first_missing < history_start && removes_holder {
+        let first_unarchived = archived_height.add_blocks(1).0;
+        let boundaries = self.histories.values().flat_map(StoredHistory::list_boundaries);
+        let boundaries: BTreeSet<_> = boundaries.chain([first_unarchived]).collect();
+        let mut heights = boundaries.range(first_unarchived..).copied();
+        if let Some(first_missing) = heights.find(may_lose_block) {
+            let end_height = heights.find(|height| !may_lose_block(height)).unwrap_or(u64::MAX);
             bail!(
                 "nothing was submitted: the update may remove the last copies of blocks \
                  {first_missing} to {}, which neither a remaining archive nor a third of the \
                  remaining stake holds. Wait until `dalton validator list` shows no \
                  missing_history, or `dalton archive status` shows them in another archive \
-                 that answers and reports no lost blocks",
-                history_start.subtract_blocks(1)
+                 that answers and reports no failure",
+                end_height - 1
             );
         }
         Ok(())
@@ -220,7 +278,7 @@ impl HistoryCopies {
 #[cfg(test)]
 mod tests {
     use dalton_types::testing::{TestChain, derive_key};
-    use dalton_types::{ArchiveConfirmation, ConfigurationChange, Signer, StoreId};
+    use dalton_types::{ConfigurationChange, Signer, StoreId};
 
     use super::*;
 
@@ -234,18 +292,31 @@ mod tests {
         ArchiveEntry { public_key, address: String::new(), confirmation: Some(confirmation) }
     }
 
-    /// The validators beyond `history_starts`, of five, are unreachable.
+    fn create_history(gaps: &[(u64, u64)]) -> StoredHistory {
+        let history_start = Height(gaps.last().map_or(1, |gap| gap.1));
+        StoredHistory { gaps: gaps.iter().map(|&(start, end)| start..end).collect(), history_start }
+    }
+
     fn is_permitted(
         history_starts: &[u64],
         archives: &[ArchiveEntry],
         change: &ConfigurationChange,
     ) -> bool {
+        let histories = history_starts.iter().map(|&start| create_history(&[(1, start)]));
+        check_change(histories, archives, change).is_ok()
+    }
+
+    /// The validators beyond `histories`, of five, are unreachable.
+    fn check_change(
+        histories: impl IntoIterator<Item = StoredHistory>,
+        archives: &[ArchiveEntry],
+        change: &ConfigurationChange,
+    ) -> Result<()> {
         let context = TestChain::new(&[1; 5], 0).context;
-        let history_starts =
-            (0..).map(ValidatorIndex).zip(history_starts.iter().copied().map(Height)).collect();
+        let histories = (0..).map(ValidatorIndex).zip(histories).collect();
         let complete_archives = archives.iter().map(|archive| archive.public_key).collect();
         let copies = HistoryCopies {
-            history_starts,
+            histories,
             archives: archives.to_vec(),
             complete_archives,
             now_ms: Timestamp(0),
@@ -254,7 +325,69 @@ mod tests {
             configuration_hash: context.configuration_hash,
             changes: vec![change.clone()],
         };
-        copies.check_update(&context, &update).is_ok()
+        copies.check_update(&context, &update)
+    }
+
+    #[test]
+    fn blocks_before_a_gap_count_as_copies() {
+        let bond_recipient = derive_key("account", 0).get_public_key();
+        let removal = RemoveValidator { index: ValidatorIndex(4), bond_recipient };
+        let check_gaps = |gaps: [&[_]; 5]| check_change(gaps.map(create_history), &[], &removal);
+        let (late, gapped) = (&[(1, 500)][..], &[(1, 100), (499, 500)][..]);
+        let error = check_gaps([late, late, late, gapped, gapped]).unwrap_err();
+        assert!(error.to_string().contains("last copies of blocks 100 to 498"), "{error}");
+        let error = check_gaps([late, late, late, late, &[(900, 901)]]).unwrap_err();
+        assert!(error.to_string().contains("last copies of blocks 1 to 499"), "{error}");
+        check_gaps([late, late, gapped, gapped, gapped]).unwrap();
+        check_gaps([&[(1, 9)], &[(9, 20)], &[(20, 30)], late, &[]]).unwrap();
+    }
+
+    #[test]
+    fn blocks_in_the_unreported_part_of_a_history_are_neither_held_nor_absent() {
+        let bond_recipient = derive_key("account", 0).get_public_key();
+        let removal = RemoveValidator { index: ValidatorIndex(4), bond_recipient };
+        let create_truncated =
+            |_| StoredHistory { history_start: Height(500), ..create_history(&[(1, 100)]) };
+        let error = check_change((0..5).map(create_truncated), &[], &removal).unwrap_err();
+        assert!(error.to_string().contains("last copies of blocks 100 to 499"), "{error}");
+    }
+
+    #[test]
+    fn an_archive_with_a_read_error_is_incomplete() {
+        let ArchiveEntry { public_key, confirmation, .. } = create_archive(0, 600);
+        let confirmation @ ArchiveConfirmation { store_id, height, .. } = confirmation.unwrap();
+        let mut status = ArchiveStatus {
+            public_key,
+            store_id,
+            followed_height: height,
+            followed_time_ms: Timestamp(0),
+            stored_height: height,
+            verified_height: height,
+            confirmed_height: height,
+            followed_transaction_count: 0,
+            repaired_window_count: 0,
+            failures: Vec::new(),
+        };
+        assert!(supports_confirmation(&status, &confirmation));
+        status.failures.push("cannot scrub: Input/output error".into());
+        assert!(!supports_confirmation(&status, &confirmation));
+    }
+
+    #[test]
+    fn force_permits_no_quorum_that_needs_a_rejoining_validator() {
+        let context = TestChain::new(&[1; 4], 0).context;
+        let check_forced_demotion = |index| {
+            let changes =
+                vec![SetStake { index: ValidatorIndex(index), stake: dalton_types::Stake(0) }];
+            let update =
+                ConfigurationUpdate { configuration_hash: context.configuration_hash, changes };
+            let [voters, unreachable] =
+                [0..2, 2..3].map(|indexes| indexes.map(ValidatorIndex).collect());
+            check_voters(&context, &update, voters, unreachable, |_| Ok(()))
+        };
+        let error = check_forced_demotion(0).unwrap_err();
+        assert!(error.to_string().contains("some of validators [3]"), "{error}");
+        check_forced_demotion(3).unwrap();
     }
 
     #[test]
@@ -286,7 +419,9 @@ mod tests {
         let archives = vec![create_archive(0, 600), create_archive(1, 900)];
         let public_key = archives[0].public_key;
         let copies = HistoryCopies {
-            history_starts: (0..4).map(|index| (ValidatorIndex(index), Height(500))).collect(),
+            histories: (0..4)
+                .map(|index| (ValidatorIndex(index), create_history(&[(1, 500)])))
+                .collect(),
             archives,
             complete_archives: Vec::new(),
             now_ms: Timestamp(0),

@@ -306,8 +306,9 @@ pub(super) async fn fetch_statuses(
 }
 
 fn describe_state(replication: Option<ReplicationStatus>, stake: Stake) -> &'static str {
-    let Some(ReplicationStatus { status, lacks_shares, lacks_history, has_pending_reshare }) =
-        replication
+    let Some(ReplicationStatus {
+        status, lacks_shares, lacks_history, has_pending_reshare, ..
+    }) = replication
     else {
         return "unreachable";
     };
