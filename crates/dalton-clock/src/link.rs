@@ -10,6 +10,7 @@
 
 use dalton_types::MonotonicTime;
 
+use crate::delay_shift::{OffsetSample, ShiftDetector};
 use crate::interval::{Interval, MILLISECOND, Nanoseconds, SECOND, saturate_to_i64};
 use crate::probe::{Dispute, Echo, Probe};
 
@@ -70,8 +71,8 @@ pub(crate) struct Measurement {
     pub fault_dispute: Dispute,
     /// What this validator's source and the peer's state.
     pub error_bounds: [Nanoseconds; 2],
-    /// How far the estimate has just moved because a one-way delay fell below its earlier minimum.
-    pub estimate_jump: Nanoseconds,
+    /// The result of [`Link::detect_delay_shift`], or zero.
+    pub delay_shift: Nanoseconds,
 }
 
 #[cfg(test)]
@@ -95,7 +96,7 @@ impl Measurement {
             dispute: Dispute::None,
             fault_dispute: Dispute::None,
             error_bounds: [error_bound_ms * MILLISECOND; 2],
-            estimate_jump: 0,
+            delay_shift: 0,
         }
     }
 }
@@ -126,9 +127,8 @@ pub(crate) struct Link {
     previous_bounds: Option<Interval>,
     /// The estimate minus the midpoint of the bounds.
     asymmetry: Nanoseconds,
-    /// The filter has run without a reset since the round trip was last at its floor.
-    is_asymmetry_known: bool,
-    estimate_jump: Nanoseconds,
+    /// Outlasts disconnections and sessions, during which a route can change.
+    shift_detector: Option<ShiftDetector>,
     /// The peer's source as an earlier process measured it. The first exchange replaces it.
     restored_source: Option<Sample>,
     /// The estimated length of a stop of this validator's monotonic clock, and when a probe showed it.
@@ -238,7 +238,6 @@ impl Link {
         if !is_consistent || !self.is_fresh(now) {
             self.buckets = Default::default();
             self.previous_bounds = None;
-            self.is_asymmetry_known = false;
         } else if self.sampled_at.map(get_second) < Some(get_second(now)) {
             self.buckets.rotate_right(1);
             self.buckets[0] = None;
@@ -272,10 +271,37 @@ impl Link {
             self.asymmetry += common_change - (bounds.get_midpoint() - previous.get_midpoint());
         }
         let limit = (bounds.get_width() - floor).max(0) / 2;
-        let jump = self.asymmetry.abs() - limit;
-        self.estimate_jump = if self.is_asymmetry_known && jump > DRIFT_MARGIN { jump } else { 0 };
-        self.is_asymmetry_known |= limit <= DRIFT_MARGIN;
         self.asymmetry = self.asymmetry.clamp(-limit, limit);
+    }
+
+    /// Returns how far a shift of delay between the two directions has moved the measured offsets.
+    pub fn detect_delay_shift(
+        &mut self,
+        own: ClockOffsets,
+        calibrated_round_trip: Option<Nanoseconds>,
+        now: MonotonicTime,
+    ) -> Nanoseconds {
+        let Some(bounds) = self.get_bounds() else { return 0 };
+        let (source_term, round_trip) = (self.peer_offsets.source - own.source, bounds.get_width());
+        let offset = bounds.get_midpoint() + source_term;
+        let sample = OffsetSample { offset, round_trip, source_term, taken_at: now.0.into() };
+        (self.shift_detector.get_or_insert(ShiftDetector::new(sample)))
+            .detect_shift(sample, calibrated_round_trip.unwrap_or(round_trip))
+    }
+
+    /// `bounds` is on the peer's source minus this validator's, `age` before `now`.
+    pub fn restore_shift_detector(
+        &mut self,
+        bounds: Interval,
+        age: Nanoseconds,
+        now: MonotonicTime,
+    ) {
+        self.shift_detector = Some(ShiftDetector::new(OffsetSample {
+            offset: bounds.get_midpoint(),
+            round_trip: bounds.get_width(),
+            source_term: 0,
+            taken_at: Nanoseconds::from(now.0) - age,
+        }));
     }
 
     /// Bounds the peer's source minus this validator's, unless the former has stepped since the last
@@ -311,7 +337,7 @@ impl Link {
             dispute: self.peer_dispute,
             fault_dispute: self.peer_fault_dispute,
             error_bounds: [own.source_error_bound, self.peer_offsets.source_error_bound],
-            estimate_jump: self.estimate_jump,
+            delay_shift: 0,
         })
     }
 }

@@ -20,6 +20,7 @@ use crate::cap::{BASE_CAP, Cap, has_recorded_witness, is_disciplined};
 use crate::correction::{Correction, SLEW_DURATION};
 use crate::interval::{Interval, MILLISECOND, Nanoseconds, saturate_to_i64};
 use crate::link::{ClockOffsets, Link, Measurement, has_delayed_echo};
+use crate::minimum_delays::MinimumDelays;
 use crate::probe::{Dispute, Probe};
 use crate::source_record::SourceRecord;
 use crate::source_slew::SourceSlew;
@@ -447,7 +448,11 @@ impl Clock {
         let measure_peer = |peer: ValidatorIndex| {
             let link = &mut self.links[peer.to_usize()];
             link.track_asymmetry();
-            Some((peer, link.measure_offsets(own, now.monotonic)?))
+            let measurement = link.measure_offsets(own, now.monotonic)?;
+            let minimum_delays = self.sources[peer.to_usize()].minimum_delays;
+            let round_trip = minimum_delays.map(MinimumDelays::get_round_trip);
+            let delay_shift = link.detect_delay_shift(own, round_trip, now.monotonic);
+            Some((peer, Measurement { delay_shift, ..measurement }))
         };
         self.context.validators.iter_indexes().filter_map(measure_peer).collect()
     }

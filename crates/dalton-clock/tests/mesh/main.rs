@@ -3,6 +3,7 @@
 mod alignment;
 mod attacks;
 mod cap;
+mod delay_shifts;
 mod drift;
 mod faults;
 mod hidden_drift;
