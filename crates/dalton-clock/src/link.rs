@@ -8,7 +8,7 @@
 //!
 //! A Byzantine peer controls the measurement of itself and nothing else.
 
-use dalton_types::MonotonicTime;
+use dalton_types::{Epoch, MonotonicTime};
 
 use crate::delay_shift::{OffsetSample, ShiftDetector};
 use crate::interval::{Interval, MILLISECOND, Nanoseconds, SECOND, saturate_to_i64};
@@ -67,6 +67,7 @@ pub(crate) struct Measurement {
     pub round_trip: Nanoseconds,
     pub round_trip_floor: Nanoseconds,
     pub is_synchronized: bool,
+    pub claims_accuracy: bool,
     pub dispute: Dispute,
     pub fault_dispute: Dispute,
     /// What this validator's source and the peer's state.
@@ -93,6 +94,7 @@ impl Measurement {
             round_trip: bounds.get_width(),
             round_trip_floor: bounds.get_width(),
             is_synchronized: true,
+            claims_accuracy: false,
             dispute: Dispute::None,
             fault_dispute: Dispute::None,
             error_bounds: [error_bound_ms * MILLISECOND; 2],
@@ -107,6 +109,7 @@ pub(crate) struct Link {
     pub echo: Option<Echo>,
     /// Set from a connection until its first valid exchange.
     pub connected_at: Option<MonotonicTime>,
+    pub peer_epoch: Epoch,
     /// An upper bound on the end of the path's last outage.
     pub reachable_since: MonotonicTime,
     /// The arrival of the latest valid exchange of any session.
@@ -116,6 +119,7 @@ pub(crate) struct Link {
     peer_session: u64,
     peer_offsets: ClockOffsets,
     is_peer_synchronized: bool,
+    peer_claims_accuracy: bool,
     peer_dispute: Dispute,
     peer_fault_dispute: Dispute,
     /// Bounds on the monotonic offset, newest first.
@@ -219,6 +223,7 @@ impl Link {
         }
         self.insert_sample(sample, received_at);
         self.is_peer_synchronized = probe.is_synchronized;
+        self.peer_claims_accuracy = probe.claims_accuracy;
         self.peer_dispute = probe.source_dispute;
         self.peer_fault_dispute = probe.fault_dispute;
         self.peer_offsets = ClockOffsets {
@@ -334,6 +339,7 @@ impl Link {
             round_trip: bounds.get_width(),
             round_trip_floor: self.round_trip_floor.unwrap_or(bounds.get_width()),
             is_synchronized: self.is_peer_synchronized,
+            claims_accuracy: self.peer_claims_accuracy,
             dispute: self.peer_dispute,
             fault_dispute: self.peer_fault_dispute,
             error_bounds: [own.source_error_bound, self.peer_offsets.source_error_bound],

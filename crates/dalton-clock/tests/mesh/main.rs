@@ -1,5 +1,6 @@
 //! Clocks and a real ledger in a virtual network, without consensus.
 
+mod accurate_peers;
 mod alignment;
 mod attacks;
 mod cap;
