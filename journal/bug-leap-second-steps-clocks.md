@@ -55,3 +55,19 @@ and two executions:
 
 C and D have the same readings, disks and messages in both. In the second, every honest source is accurate, so the promise of 50 ms makes them follow their sources. They therefore
 do so in the first too. The last measurement of A only postpones that choice, which is why it expires.
+
+## The three expected failures
+
+Each is one execution with two possible reference clocks. A is down, all sources agree, and then those of C and D step by `s`. No validator can read the reference, so all act alike whether it equals the old time
+(a fault of two sources) or the new one (a repair that the faulty B misses). A signed time cannot be within 50 ms of both if `s` exceeds 100 ms.
+
+So a rule can only choose the earlier time, the later time, or none. The earlier time admits late bids under one of the references, and no time is a halt. The clocks choose the later time in
+both directions: they follow a forward step and defer a backward one. A timely bid can then be refused, but no late bid counts. I built the other choices in the mesh:
+
+| Attempt | Passes | Breaks |
+| --- | --- | --- |
+| Ignore a forward jump of 0.5 to 1.1 s | Both forward cases | After a repair by 1 s the clocks are 984 ms late, and after a suspension 999 ms |
+| Sign nothing while the missing validators could refute a forward jump | Neither, although no clock steps | No quorum signs, also after a repair or a suspension |
+| Defer only a backward step of up to 1.1 s | The backward repair | One source that steps back by 3 s, confirmed by a liar, makes its clock 2,975 ms late. The two are a majority of the quorum |
+
+`clocks_follow_a_forward_repair_of_up_to_a_leap_second` and `backward_step_that_a_byzantine_validator_confirms_moves_no_clock_with_one_validator_down` guard that choice, and failed under these attempts.

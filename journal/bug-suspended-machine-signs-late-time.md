@@ -18,6 +18,14 @@ correct clocks for source jumps, and stepped back by 30 s. An estimate that agre
 it must sign. A check before each signature does not help, because the pause can begin between the check and the reading. Probes from at most `f` stake cannot count, or Byzantine validators could stop everyone.
 In that interval the validator's source is itself over 20 ms off. A validator with over half of the stake can still move the others to its late time, as with any error of its source.
 
+**Failed attempt.** I let a validator sign only within a lease after the last probe. The lease runs on the stopped clock too, so the validator signs late after a pause exactly
+if it could sign when the pause began. Of 200 instants across one probe interval, with 7 validators:
+
+| Lease | 200 ms | 50 ms | 10 ms | 1 ms |
+| --- | --- | --- | --- | --- |
+| Can sign without a pause | 200 | 150 | 58 | 6 |
+| Can sign 30 s late after one | 200 | 150 | 58 | 6 |
+
 **Test.** `first_probes_after_a_pause_that_stops_both_clocks_end_the_signing`, seen to fail without either part.
 `framing-by-certificate.toml` needs an honest vote that is dated too early, and no longer got one. It now also lengthens the stopped validator's round trips, which hides the stop.
 

@@ -34,6 +34,27 @@ fn clocks_follow_a_forward_repair_with_one_validator_down_and_one_faulty() {
     assert_clocks_follow_repair(-3 * SECOND);
 }
 
+/// The measurements equal those of a forward step of half of the sources. A clock that ignored the
+/// step would be late, and admit late bids.
+#[test]
+fn clocks_follow_a_forward_repair_of_up_to_a_leap_second() {
+    assert_clocks_follow_repair(-SECOND);
+    assert_clocks_follow_repair(-550 * MILLISECOND);
+}
+
+/// Validator 3 measures a backward repair in which validator 2 is faulty. If it followed its source,
+/// it and the Byzantine validator would date the blocks 3 s late.
+#[test]
+fn backward_step_that_a_byzantine_validator_confirms_moves_no_clock_with_one_validator_down() {
+    let mut mesh = start_mesh(0, None, 1).with_byzantine_validators(1..2, Behavior::Shifted(0));
+    mesh.machines[0].clock = None;
+    mesh.run_for(3 * SECOND);
+    for index in [1, 3] {
+        mesh.machines[index].step_source(-3 * SECOND, Some(MILLISECOND));
+    }
+    mesh.run_for(10 * SECOND).assert_within(50.0, 50.0);
+}
+
 /// The measurements equal those of a leap second on half of the sources.
 #[test]
 #[should_panic(expected = "a clock with a repaired source is")]
