@@ -26,8 +26,8 @@ which is more than half. So the median honest reading lies in the same 25 ms as 
 
 **Cost.**
 
-- After an outage the first new block waits for a close that the whole quorum has voted at: up to one block interval, and one message delay.
-- Nothing commits while more than `f` stake reads its clock 25 ms late at every close. The close thread now repeats its reading at the block interval, so a busy protocol thread does not cause that.
+- After an outage the first new block waits for a close that the whole quorum has voted at: up to one block interval or retry period, and one message delay.
+- A close is lost if more than `f` stake reads its clock 25 ms late. The close thread now repeats its reading by itself, so a busy protocol thread does not cause that.
 - Each validator broadcasts one list per close while commits pause, of at most 4 KB.
 - The liars and one late or unreachable honest validator can have a close abandoned. Its transactions go into the next block.
 - The bound is 25 ms plus the error of the corrected clock. That error is at most 45 ms, so 50 ms is not proven if both are near their limits.
@@ -37,15 +37,8 @@ which is more than half. So the median honest reading lies in the same 25 ms as 
 readings are after the cutoff. The others receive the same messages in both, and must build the same block.
 An independent model reviewer showed that this is a trade-off and no impossibility: both could report the close as `missed`. `majority-paused-at-cutoff.toml` is expected to fail.
 
-**Regressions, all open.** An independent model tester found three on real processes:
-
-| Trigger | Effect | Proposed repair, not tried |
-| --- | --- | --- |
-| One of four validators is down, and another pauses for 40 ms across every close. Or all are throttled to 15% of a core | No commit while it lasts, or gaps of 4 to 5 s (`quorum-paused-at-every-close.toml`) | Use the previous rule once every close of a second is abandoned |
-| A bid is accepted after the quorum is lost, and the outage passes the cutoff | It is late in the `missed` close. It used to count, in a block dated by old readings | Keep the last close before a missed cutoff |
-| A genesis block interval of 2 s | Recovery waits for the next close, and takes 2.3 s | Close early after an outage |
-
-The fix stays, because the old rule gave wrong times after ordinary faults.
+**Regressions.** An independent model tester found three on real processes: [a halt under late timers](bug-late-timers-halt-quorum.md),
+[a slow recovery with a long block interval](bug-recovery-waits-for-close.md), and a late bid after an outage that passes its cutoff.
 
 **Changes to the tests.** The checker now weights the median by stake, recognizes a vote that was signed again, and reports
 a close that a timely cluster skips. With that checker the old code fails `median_accuracy` in seven of the nine scenarios that were rerun, by up to 1,290 ms.

@@ -56,7 +56,7 @@ pub struct Recorder<S> {
     close_due: Option<(MonotonicTime, MonotonicTime)>,
     /// The sequence number and start of each unfinished log sync.
     pending_syncs: VecDeque<(u64, MonotonicTime)>,
-    last_time_vote: Option<(TimeReading, MonotonicTime)>,
+    last_time_votes: Vec<(TimeReading, MonotonicTime)>,
     view: (Epoch, View),
     penalized: ValidatorMask,
     /// Those announced since the start of the process and not yet closed.
@@ -78,7 +78,7 @@ impl<S: ObservationSink> Recorder<S> {
             last_stall_at: now.monotonic,
             close_due: None,
             pending_syncs: VecDeque::new(),
-            last_time_vote: None,
+            last_time_votes: Vec::new(),
             view: (Epoch(0), View(0)),
             penalized: ValidatorMask::EMPTY,
             open_auctions: Vec::new(),
@@ -130,10 +130,11 @@ impl<S: ObservationSink> Recorder<S> {
     }
 
     fn record_time_vote(&mut self) {
-        let vote = self.get_validator().get_last_time_vote();
-        if std::mem::replace(&mut self.last_time_vote, vote) != vote
-            && let Some((reading, read_at)) = vote
-        {
+        if self.last_time_votes == self.get_validator().get_last_time_votes() {
+            return;
+        }
+        self.last_time_votes = self.get_validator().get_last_time_votes().to_vec();
+        for (reading, read_at) in self.last_time_votes.clone() {
             let read_at = self.sink.convert_to_reference(read_at);
             self.record_observation(Observation::TimeVote { reading, read_at });
         }

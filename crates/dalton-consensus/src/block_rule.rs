@@ -57,12 +57,27 @@ pub fn is_in_reading_window(close_ms: Timestamp, time_ms: Timestamp) -> bool {
     (close_ms..close_ms.add_ms(READING_WINDOW_MS)).contains(&time_ms)
 }
 
+pub(crate) fn is_punctual(reading: &TimeReading) -> bool {
+    is_in_reading_window(reading.close_ms, reading.timestamp_ms)
+}
+
+/// Returns whether the quorum `votes` needs no confirmation of its close: a quorum of them is punctual
+/// for one close, or each is either punctual for one close or late.
+///
+/// Unless an honest validator has cast a late vote, more than half of the honest stake has then read
+/// its clock in the same window as the median.
+pub(crate) fn has_common_close(validators: &ValidatorSet, votes: &TimeVoteSet) -> bool {
+    let mut closes_ms = votes.iter_readings().filter(|it| is_punctual(it)).map(|it| it.close_ms);
+    closes_ms.next().is_none_or(|first_ms| closes_ms.all(|close_ms| close_ms == first_ms))
+        || find_punctual_close(validators, votes.iter_readings().copied()).is_some()
+}
+
 /// Returns the earliest close at which a quorum of `readings` was taken.
 pub(crate) fn find_punctual_close(
     validators: &ValidatorSet,
     readings: impl Iterator<Item = TimeReading>,
 ) -> Option<QuorumClose> {
-    let punctual = readings.filter(|vote| is_in_reading_window(vote.close_ms, vote.timestamp_ms));
+    let punctual = readings.filter(is_punctual);
     find_quorum_close(validators, punctual.map(|vote| (vote.close_ms, vote.validator)))
 }
 

@@ -102,6 +102,7 @@ impl<A: Application> ChainState<A> {
     pub fn get_schedule(&self) -> Schedule<impl Fn(Timestamp) -> Option<Timestamp>> {
         Schedule {
             interval_ms: self.application.get_context().parameters.block_interval_ms,
+            committed_time_ms: self.tree.committed_header.time_ms,
             find_next_cutoff: |after_ms| self.application.find_next_cutoff(after_ms),
         }
     }

@@ -4,11 +4,24 @@
 //! cutoff. No regular close lies within the guard on either side of a cutoff's close: after it,
 //! timer noise would decide whether the block counts; before it, a slightly late block would make
 //! the votes for the cutoff's close ineligible.
+//!
+//! While a block is overdue, *retry closes* divide a long interval, so that a recovery need not wait
+//! for its end.
 
 use dalton_types::{CUTOFF_GUARD_MS, Timestamp};
 
+const MIN_RETRY_SPACING_MS: u64 = 250;
+/// A block is overdue this long after its close.
+const RETRY_DELAY_MS: u64 = 750;
+
+/// Returns into how many equal parts retry closes divide `interval_ms`.
+pub fn count_retry_periods(interval_ms: u64) -> u64 {
+    (interval_ms / MIN_RETRY_SPACING_MS).max(1)
+}
+
 pub struct Schedule<F> {
     pub interval_ms: u64,
+    pub committed_time_ms: Timestamp,
     /// Returns the earliest cutoff after its argument.
     pub find_next_cutoff: F,
 }
@@ -46,7 +59,14 @@ impl<F: Fn(Timestamp) -> Option<Timestamp>> Schedule<F> {
     }
 
     fn round_up(&self, time_ms: Timestamp) -> Timestamp {
-        Timestamp(time_ms.0.next_multiple_of(self.interval_ms))
+        let Self { interval_ms, committed_time_ms, .. } = *self;
+        let overdue_ms = (committed_time_ms.0 + 1).next_multiple_of(interval_ms) + RETRY_DELAY_MS;
+        let (earliest_ms, period_count) =
+            (time_ms.0.max(overdue_ms), count_retry_periods(interval_ms));
+        let offset_ms = earliest_ms % interval_ms;
+        let period_index = (offset_ms * period_count).div_ceil(interval_ms);
+        let retry_ms = earliest_ms - offset_ms + period_index * interval_ms / period_count;
+        Timestamp(time_ms.0.next_multiple_of(interval_ms).min(retry_ms))
     }
 }
 
@@ -56,6 +76,25 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn retry_closes_divide_a_long_interval_while_a_block_is_overdue() {
+        for (interval_ms, committed_ms, expected_ms) in [
+            (2000, 2001, [4000, 4750, 5000, 5250]),
+            (2000, 1750, [2000, 2750, 3000, 3250]),
+            (800, 800, [1600, 2400, 2666, 2933]),
+            (499, 0, [499, 998, 1497, 1996]),
+        ] {
+            let mut close_ms = Timestamp(committed_ms);
+            let schedule =
+                Schedule { interval_ms, committed_time_ms: close_ms, find_next_cutoff: |_| None };
+            for expected_ms in expected_ms.map(Timestamp) {
+                assert_eq!(schedule.find_latest_close(close_ms, expected_ms), Some(expected_ms));
+                close_ms = schedule.find_next_close(close_ms);
+                assert_eq!(close_ms, expected_ms);
+            }
+        }
+    }
 
     proptest! {
         #[test]
@@ -72,6 +111,7 @@ mod tests {
             };
             let schedule = Schedule {
                 interval_ms,
+                committed_time_ms: Timestamp(0),
                 find_next_cutoff: |after: Timestamp| cutoffs.iter().map(|&cutoff| Timestamp(cutoff)).find(|&cutoff| cutoff > after),
             };
             for time_ms in (0..3500).step_by(7) {

@@ -2,6 +2,10 @@
 //!
 //! A new leader builds blocks for the same closes from the retained votes, so a failed leader
 //! delays certificates but changes no block's time.
+//!
+//! A *late vote* holds a reading from after its close's window. It can complete the quorum of any
+//! close, so it lets commits continue however late the timers are, but can move a block's time. A
+//! validator therefore casts one only if it has already lost a close since its last committed vote.
 
 use std::collections::VecDeque;
 
@@ -18,7 +22,14 @@ pub const VOTES_PER_SET: usize = 32;
 
 #[derive(Debug)]
 pub struct TimeVoter {
+    /// The punctual votes.
     retained: VecDeque<TimeVote>,
+    /// The newest late vote. The next punctual vote covers its close too.
+    late_vote: Option<TimeVote>,
+    /// The last close that was missed or abandoned, until a later punctual vote is committed.
+    failed_close_ms: Option<Timestamp>,
+    /// Since when this validator may vote. Its timer is not the reason for an earlier miss.
+    active_since_ms: Option<Timestamp>,
     committed_time_ms: Timestamp,
     /// The last close that was voted at or skipped.
     handled_close_ms: Timestamp,
@@ -26,7 +37,20 @@ pub struct TimeVoter {
 
 impl TimeVoter {
     pub fn new(committed_time_ms: Timestamp) -> Self {
-        Self { retained: VecDeque::new(), committed_time_ms, handled_close_ms: committed_time_ms }
+        Self {
+            retained: VecDeque::new(),
+            late_vote: None,
+            failed_close_ms: None,
+            active_since_ms: None,
+            committed_time_ms,
+            handled_close_ms: committed_time_ms,
+        }
+    }
+
+    pub fn set_active(&mut self, is_active: bool, now_ms: Timestamp) {
+        self.active_since_ms =
+            is_active.then(|| self.active_since_ms.unwrap_or(now_ms).min(now_ms));
+        self.late_vote.take_if(|_| !is_active);
     }
 
     pub fn get_handled_close(&self) -> Timestamp {
@@ -64,16 +88,37 @@ impl TimeVoter {
         if self.retained.len() >= limit || !is_in_reading_window(close_ms, timestamp_ms) {
             return None;
         }
-        let previous_close_ms = self.get_last_voted_close();
+        self.retained.push_back(self.sign_vote(identity, close_ms, timestamp_ms, batches));
+        self.retained.back()
+    }
+
+    /// Handles a close whose window ended before `timestamp_ms`. Returns the late vote, if one is due.
+    pub fn handle_missed_close(
+        &mut self,
+        identity: &Identity,
+        close_ms: Timestamp,
+        timestamp_ms: Timestamp,
+        list_batches: impl FnOnce() -> Vec<BatchId>,
+    ) -> Option<&TimeVote> {
+        self.handled_close_ms = close_ms;
+        self.active_since_ms.filter(|&since_ms| since_ms <= close_ms)?;
+        self.failed_close_ms.replace(close_ms)?;
+        self.late_vote = Some(self.sign_vote(identity, close_ms, timestamp_ms, list_batches()));
+        self.late_vote.as_ref()
+    }
+
+    fn sign_vote(
+        &self,
+        identity: &Identity,
+        close_ms: Timestamp,
+        timestamp_ms: Timestamp,
+        batches: Vec<BatchId>,
+    ) -> TimeVote {
+        let previous = self.retained.iter().rfind(|vote| vote.reading.close_ms < close_ms);
+        let previous_close_ms = previous.map_or(self.committed_time_ms, |it| it.reading.close_ms);
         let reading =
             TimeReading { validator: identity.index, previous_close_ms, close_ms, timestamp_ms };
-        self.retained.push_back(TimeVote::sign(
-            &identity.context,
-            identity.signer.as_ref(),
-            reading,
-            batches,
-        ));
-        self.retained.back()
+        TimeVote::sign(&identity.context, identity.signer.as_ref(), reading, batches)
     }
 
     /// Drops the votes for `closes_ms`, which ascend. A vote that followed a dropped one is signed
@@ -98,26 +143,100 @@ impl TimeVoter {
             }
             true
         });
+        let is_extended =
+            |vote: &mut TimeVote| closes_ms.binary_search(&vote.reading.previous_close_ms).is_ok();
+        if let Some(TimeVote { reading, batches, .. }) = self.late_vote.take_if(is_extended) {
+            let vote = self.sign_vote(identity, reading.close_ms, reading.timestamp_ms, batches);
+            extended.push(self.late_vote.insert(vote).clone());
+        }
+        self.failed_close_ms = self.failed_close_ms.max(closes_ms.last().copied());
         extended.chunks(VOTES_PER_SET).map(TimeVoteSet::pack).collect()
     }
 
     pub fn pack_retained_votes(&mut self) -> Vec<TimeVoteSet> {
-        self.retained.make_contiguous().chunks(VOTES_PER_SET).map(TimeVoteSet::pack).collect()
+        let chunks = self.retained.make_contiguous().chunks(VOTES_PER_SET);
+        chunks.chain(self.late_vote.as_slice().chunks(1)).map(TimeVoteSet::pack).collect()
     }
 
     pub fn handle_commit(&mut self, time_ms: Timestamp) {
         self.committed_time_ms = time_ms;
         self.handled_close_ms = self.handled_close_ms.max(time_ms);
-        while self.retained.pop_front_if(|vote| vote.reading.close_ms <= time_ms).is_some() {}
+        self.late_vote.take_if(|vote| vote.reading.close_ms <= time_ms);
+        while let Some(vote) = self.retained.pop_front_if(|vote| vote.reading.close_ms <= time_ms) {
+            self.failed_close_ms.take_if(|close_ms| *close_ms < vote.reading.close_ms);
+        }
     }
 
     /// Discards the votes that a backward step of the clock has left in the future.
     pub fn discard_votes_after(&mut self, now_ms: Timestamp) {
         self.retained.retain(|vote| vote.reading.timestamp_ms <= now_ms);
+        self.late_vote.take_if(|vote| vote.reading.timestamp_ms > now_ms);
+        self.failed_close_ms.take_if(|close_ms| *close_ms > now_ms);
         self.handled_close_ms = self.handled_close_ms.min(now_ms).max(self.get_last_voted_close());
     }
 
     fn get_last_voted_close(&self) -> Timestamp {
         self.retained.back().map_or(self.committed_time_ms, |vote| vote.reading.close_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{Harness, get_time};
+
+    fn create_voter() -> (TimeVoter, Identity) {
+        let mut voter = TimeVoter::new(get_time(0));
+        voter.set_active(true, get_time(0));
+        (voter, Harness::new(4).env.identity)
+    }
+
+    fn cast_punctual_vote(voter: &mut TimeVoter, identity: &Identity, close_ms: u64) {
+        let close_ms = get_time(close_ms);
+        voter.cast_vote(identity, close_ms, false, close_ms, Vec::new()).unwrap();
+    }
+
+    /// Returns whether a late vote is cast.
+    fn miss_close(voter: &mut TimeVoter, identity: &Identity, close_ms: u64) -> bool {
+        let close_ms = get_time(close_ms);
+        voter.handle_missed_close(identity, close_ms, close_ms.add_ms(60), Vec::new).is_some()
+    }
+
+    #[test]
+    fn a_late_vote_needs_a_failed_close_after_the_last_committed_vote() {
+        let (mut voter, identity) = create_voter();
+        cast_punctual_vote(&mut voter, &identity, 150);
+        assert!(!miss_close(&mut voter, &identity, 300));
+        voter.handle_commit(get_time(150));
+        assert!(miss_close(&mut voter, &identity, 450));
+        voter.handle_commit(get_time(450));
+        assert!(miss_close(&mut voter, &identity, 600));
+        cast_punctual_vote(&mut voter, &identity, 750);
+        voter.handle_commit(get_time(750));
+        assert!(!miss_close(&mut voter, &identity, 900));
+        assert_eq!(voter.pack_retained_votes(), []);
+    }
+
+    #[test]
+    fn a_close_during_an_outage_gets_no_late_vote() {
+        let (mut voter, identity) = create_voter();
+        cast_punctual_vote(&mut voter, &identity, 150);
+        voter.set_active(false, get_time(200));
+        voter.set_active(true, get_time(950));
+        voter.abandon_closes(&identity, &[get_time(150)]);
+        assert!(!miss_close(&mut voter, &identity, 900));
+        assert!(miss_close(&mut voter, &identity, 1050));
+    }
+
+    #[test]
+    fn a_late_vote_covers_an_abandoned_close_and_is_retained_but_not_listed() {
+        let (mut voter, identity) = create_voter();
+        cast_punctual_vote(&mut voter, &identity, 150);
+        miss_close(&mut voter, &identity, 300);
+        miss_close(&mut voter, &identity, 450);
+        let extended = voter.abandon_closes(&identity, &[get_time(150)]);
+        assert!(extended[0].votes[0].reading.is_eligible(get_time(0)));
+        assert_eq!(extended, voter.pack_retained_votes());
+        assert_eq!(voter.iter_closes().count(), 0);
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use dalton_network::RawInstant;
 use dalton_types::{ClockReading, MonotonicTime, SourceTime};
-use dalton_validator::Event;
+use dalton_validator::{Event, count_retry_periods};
 
 use crate::clock_error_bound::read_cached_error_bound_ns;
 use crate::inbox::Inbox;
@@ -127,8 +127,8 @@ struct CloseDeadlines {
 }
 
 impl CloseDeadlines {
-    /// Returns the first deadline after the last reading. A deadline repeats at the block interval,
-    /// so that a protocol thread with a longer backlog than that still misses no regular close.
+    /// Returns the first deadline after the last reading. A deadline repeats at a divisor of the block
+    /// interval, so that a protocol thread with a longer backlog than that still misses no regular close.
     fn find_deadline(&mut self) -> Option<MonotonicTime> {
         let deadline = self.next_deadline.as_mut()?;
         if *deadline <= self.last_read_at {
@@ -177,7 +177,8 @@ impl CloseTimer {
         if std::mem::replace(&mut self.armed_deadline, deadline) != deadline {
             self.mailbox.update_state(|deadlines| {
                 deadlines.next_deadline = deadline;
-                deadlines.interval = Duration::from_millis(interval_ms);
+                deadlines.interval =
+                    Duration::from_millis(interval_ms) / count_retry_periods(interval_ms) as u32;
             });
         }
     }

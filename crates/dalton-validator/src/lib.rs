@@ -11,6 +11,7 @@ mod opening_scheduler;
 mod validator;
 
 pub use dalton_consensus::dissemination::DisseminationConfig;
+pub use dalton_consensus::schedule::count_retry_periods;
 pub use dalton_consensus::{Identity, Priority};
 pub use dictionary_codec::{CompactMessage, DictionaryCodec};
 pub use early_sync::EarlySync;

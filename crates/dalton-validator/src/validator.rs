@@ -42,7 +42,7 @@ pub struct Validator {
     /// While earlier epochs are replayed, these are not the validators of the current one.
     connected_peers: BTreeSet<ValidatorIndex>,
     next_heartbeat_at: MonotonicTime,
-    last_time_vote: Option<(TimeReading, MonotonicTime)>,
+    last_time_votes: Vec<(TimeReading, MonotonicTime)>,
     /// When this validator last became available, while it is.
     available_since_ms: Option<Timestamp>,
     /// Or the start, before the first commit.
@@ -81,7 +81,7 @@ impl Validator {
             sealing: None,
             opening: OpeningScheduler::default(),
             next_heartbeat_at: now.monotonic,
-            last_time_vote: None,
+            last_time_votes: Vec::new(),
             available_since_ms: None,
             last_commit_at: now.monotonic,
             awaited_entry: None,
@@ -164,9 +164,9 @@ impl Validator {
         Some(self.replica.find_prepared_overlay()?.get_context())
     }
 
-    /// Returns the newest own time vote, and when the clock was read for it.
-    pub fn get_last_time_vote(&self) -> Option<(TimeReading, MonotonicTime)> {
-        self.last_time_vote
+    /// Returns the own time votes of the last close event, each with when the clock was read for it.
+    pub fn get_last_time_votes(&self) -> &[(TimeReading, MonotonicTime)] {
+        &self.last_time_votes
     }
 
     pub fn get_status(&self, now: ClockReading) -> ValidatorStatus {
@@ -434,9 +434,8 @@ impl StateMachine for Validator {
                 self.handle_message(now, sender, message, received_at)
             }
             Event::Close(reading) => {
-                if let Some(vote) = self.replica.handle_close(self.clock.read(reading)) {
-                    self.last_time_vote = Some((vote, reading.monotonic));
-                }
+                let votes = self.replica.handle_close(self.clock.read(reading)).into_iter();
+                self.last_time_votes = votes.map(|vote| (vote, reading.monotonic)).collect();
             }
             Event::Timer => self.handle_timer(now),
             Event::Stopping => self.replica.begin_stop(),

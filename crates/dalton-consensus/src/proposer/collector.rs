@@ -14,7 +14,7 @@ use dalton_types::{
     ValidatorIndex, ValidatorMask, get_encoded_size,
 };
 
-use crate::block_rule::{find_punctual_close, is_in_reading_window};
+use crate::block_rule::{find_punctual_close, is_punctual};
 use crate::close_exchange::QuorumClose;
 use crate::time_voter::MAX_REGULAR_VOTE_COUNT;
 use crate::timing::MAX_OBSERVED_SLOT_LEAD_MS;
@@ -102,7 +102,8 @@ pub struct Preferences<'a> {
     pub excluded_batches: &'a [BatchId],
     /// Votes are left out, as far as a quorum remains, until at most `f` stake lists each of these.
     pub avoided_batches: &'a [BatchId],
-    /// Whether to select the smallest quorum if none is within the budget.
+    /// Whether to select the smallest quorum if none is within the budget, and late votes if no
+    /// close has a quorum without them.
     pub may_exceed_budget: bool,
     /// The close to select for if no close has a quorum of punctual votes.
     pub confirmed_close: Option<QuorumClose>,
@@ -207,8 +208,10 @@ impl TimeVoteCollector {
                     && vote.get_vote().reading.close_ms <= now_ms
                     && !preferences.excluded_batches.iter().any(|id| vote.lists_batch(id))
             };
-            let mut selected =
-                self.list_candidates(parent_time_ms, preferences.confirmed_close, is_usable)?;
+            let list_with_late_votes = || self.list_with_late_votes(parent_time_ms, is_usable);
+            let mut selected = self
+                .list_candidates(parent_time_ms, preferences.confirmed_close, is_usable)
+                .or_else(|| preferences.may_exceed_budget.then(list_with_late_votes)?)?;
             (self.reduce_unknown_ids(&mut selected, budget, &is_known) <= max_unknown_count)
                 .then_some(selected)
         };
@@ -240,7 +243,7 @@ impl TimeVoteCollector {
         let QuorumClose { close_ms, voters } = punctual_close.or(confirmed_close)?;
         let is_substitute = |vote: &CollectedVote| {
             let reading = vote.get_vote().reading;
-            reading.close_ms != close_ms || !is_in_reading_window(close_ms, reading.timestamp_ms)
+            reading.close_ms != close_ms || !is_punctual(&reading)
         };
         votes.sort_by_key(|vote| (vote.get_voter(), is_substitute(vote)));
         votes.dedup_by_key(|vote| vote.get_voter());
@@ -260,6 +263,41 @@ impl TimeVoteCollector {
         votes.sort_by_key(|vote| vote.get_voter());
         let stake = validators.sum_stake(votes.iter().map(|vote| vote.get_voter()));
         (stake >= validators.get_quorum_stake()).then_some(votes)
+    }
+
+    /// Returns the punctual votes for the earliest close at which late votes complete a quorum, and
+    /// each other validator's late vote that is nearest to that close.
+    fn list_with_late_votes(
+        &self,
+        parent_time_ms: Timestamp,
+        is_usable: impl Fn(&CollectedVote) -> bool,
+    ) -> Option<Vec<&CollectedVote>> {
+        let validators = &self.context.validators;
+        let eligible =
+            self.votes.iter().flat_map(|votes| iter_eligible_votes(votes, parent_time_ms));
+        let mut votes: Vec<_> = eligible.filter(|vote| is_usable(vote)).collect();
+        let mut voters_by_close = BTreeMap::<Timestamp, ValidatorMask>::new();
+        let mut late_voters = ValidatorMask::EMPTY;
+        for reading in votes.iter().map(|vote| &vote.get_vote().reading) {
+            *voters_by_close.entry(reading.close_ms).or_default() |= reading.validator.into();
+            if !is_punctual(reading) {
+                late_voters |= reading.validator.into();
+            }
+        }
+        let (close_ms, _) = voters_by_close.into_iter().find(|&(_, voters)| {
+            validators.sum_stake((voters | late_voters).iter_indexes())
+                >= validators.get_quorum_stake()
+        })?;
+        votes.retain(|vote| {
+            let reading = &vote.get_vote().reading;
+            reading.close_ms == close_ms || !is_punctual(reading)
+        });
+        votes.sort_by_key(|vote| {
+            let reading = &vote.get_vote().reading;
+            (reading.validator, !is_punctual(reading), reading.timestamp_ms.0.abs_diff(close_ms.0))
+        });
+        votes.dedup_by_key(|vote| vote.get_voter());
+        Some(votes)
     }
 
     /// Returns whether every signature of a selection is valid, and drops all votes of a forger.

@@ -9,7 +9,7 @@ use dalton_types::{
 use super::Replica;
 use crate::batch_pool::VoteKind;
 use crate::timer::Timer;
-use crate::timing::CLOSE_DEADLINE_SLACK;
+use crate::timing::{CLOSE_DEADLINE_SLACK, READING_WINDOW_MS};
 use crate::{Message, RetainedCloses};
 
 impl<A: Application> Replica<A> {
@@ -18,10 +18,11 @@ impl<A: Application> Replica<A> {
         self.close_deadline
     }
 
-    /// Casts a time vote with `reading`, for the latest close at or before it, and returns it.
-    pub fn handle_close(&mut self, reading: CorrectedReading) -> Option<TimeReading> {
+    /// Casts and returns the time votes that are due with `reading`: at most a late and a punctual one.
+    pub fn handle_close(&mut self, reading: CorrectedReading) -> Vec<TimeReading> {
         self.accept_arrivals();
         let handled_close_ms = self.time_voter.get_handled_close();
+        let late_vote = self.cast_late_vote(reading);
         let vote = self.cast_time_vote(reading);
         if self.time_voter.get_handled_close() > handled_close_ms {
             let due_close_ms = self.chain.get_schedule().find_next_close(handled_close_ms);
@@ -31,7 +32,26 @@ impl<A: Application> Replica<A> {
         self.env.timers.schedule(Timer::Cutoff, self.env.now.monotonic);
         self.close_deadline = None;
         self.update_close_deadline();
-        vote
+        late_vote.into_iter().chain(vote).collect()
+    }
+
+    fn cast_late_vote(&mut self, reading: CorrectedReading) -> Option<TimeReading> {
+        let Self { env, chain, batches, time_voter, .. } = self;
+        if !env.can_close() || self.abstention.is_active(reading.monotonic) {
+            return None;
+        }
+        let timestamp_ms = reading.to_timestamp();
+        let close_ms = chain.get_schedule().find_latest_close(
+            time_voter.get_handled_close(),
+            timestamp_ms.subtract_ms(READING_WINDOW_MS),
+        )?;
+        let closed_at = reading.get_monotonic_time_at(close_ms);
+        let vote = time_voter.handle_missed_close(&env.identity, close_ms, timestamp_ms, || {
+            batches.list_batches(env, chain, VoteKind::Time, close_ms, closed_at)
+        })?;
+        let (time_reading, votes) = (vote.reading, TimeVoteSet::pack([vote]));
+        self.send_time_votes(votes);
+        Some(time_reading)
     }
 
     fn cast_time_vote(&mut self, reading: CorrectedReading) -> Option<TimeReading> {
@@ -114,6 +134,7 @@ impl<A: Application> Replica<A> {
     }
 
     pub(super) fn update_close_deadline(&mut self) {
+        self.time_voter.set_active(self.env.can_close(), self.env.now.to_timestamp());
         if !self.env.can_close() {
             self.close_deadline = None;
             return;

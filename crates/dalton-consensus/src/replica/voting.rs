@@ -10,7 +10,7 @@ use dalton_types::{
 use super::Replica;
 use crate::Message;
 use crate::block_fetcher::MAX_WINDOW_BLOCK_COUNT;
-use crate::block_rule::{find_punctual_close, is_in_reading_window};
+use crate::block_rule::{has_common_close, is_in_reading_window};
 use crate::block_tree::ProposalId;
 use crate::environment::log_invalid_message;
 use crate::tally::TallyOutcome;
@@ -68,13 +68,11 @@ impl<A: Application> Replica<A> {
         }
     }
 
-    /// Returns whether a quorum has read its clock at the close of an executed block's median.
+    /// Returns whether an executed block's votes are for one close, or its median is at a confirmed one.
     fn confirm_close(&mut self, id: &ProposalId, target: VoteTarget) -> bool {
         let Self { env, chain, close_exchange, time_voter, .. } = self;
         let votes = &chain.tree.executed[id].proposal.time_votes.quorum;
-        if find_punctual_close(&env.identity.context.validators, votes.iter_readings().copied())
-            .is_some()
-        {
+        if has_common_close(&env.identity.context.validators, votes) {
             return true;
         }
         close_exchange.start_exchange(env, time_voter);

@@ -3,6 +3,7 @@ use dalton_types::{Digest, MAX_LISTED_BATCHES_PER_OWNER, TimeVote};
 
 use super::*;
 use crate::batch_pool::get_listing_limit;
+use crate::block_rule::has_common_close;
 use crate::timing::READING_WINDOW_MS;
 
 const CLOSE_MS: Timestamp = Timestamp(150);
@@ -194,4 +195,27 @@ fn abandoned_votes_of_a_long_stall_do_not_displace_the_newest() {
         insert_reading(&mut collector, &chain, voter, last_close_ms, last_close_ms);
     }
     assert_eq!(select_median(&collector, None), Some(last_close_ms));
+}
+
+#[test]
+fn late_votes_complete_any_close_but_punctual_votes_for_another_do_not() {
+    let chain = TestChain::new(&[1; 7], 1);
+    let mut collector = TimeVoteCollector::new(Arc::clone(&chain.context));
+    let select_votes = |collector: &TimeVoteCollector| {
+        let preferences = Preferences { may_exceed_budget: true, ..Preferences::default() };
+        collector.select_votes(Timestamp(0), Timestamp(u64::MAX), preferences, |_| true)
+    };
+    for (voter, close_ms, timestamp_ms) in
+        [(0, 450, 450), (1, 450, 451), (2, 450, 452), (3, 150, 200), (3, 300, 440), (4, 600, 600)]
+    {
+        insert_reading(&mut collector, &chain, voter, close_ms, timestamp_ms);
+    }
+    assert_eq!(select_votes(&collector), None);
+    insert_reading(&mut collector, &chain, 5, 600, 625);
+    let mut votes = select_votes(&collector).unwrap();
+    let timestamps_ms: Vec<_> = votes.iter_readings().map(|vote| vote.timestamp_ms.0).collect();
+    assert_eq!(timestamps_ms, [450, 451, 452, 440, 625]);
+    assert!(has_common_close(&chain.context.validators, &votes));
+    votes.votes[4].reading.timestamp_ms = Timestamp(624);
+    assert!(!has_common_close(&chain.context.validators, &votes));
 }
