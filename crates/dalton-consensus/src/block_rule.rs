@@ -78,19 +78,21 @@ pub(crate) fn find_punctual_close(
     readings: impl Iterator<Item = TimeReading>,
 ) -> Option<QuorumClose> {
     let punctual = readings.filter(is_punctual);
-    find_quorum_close(validators, punctual.map(|vote| (vote.close_ms, vote.validator)))
+    let closes = punctual.map(|vote| (vote.close_ms, vote.validator));
+    find_supported_close(validators, closes, validators.get_quorum_stake())
 }
 
-/// Returns the earliest close that a quorum has in `closes`, whose pairs must be distinct.
-pub(crate) fn find_quorum_close(
+/// Returns the earliest close that `min_stake` has in `closes`, whose pairs must be distinct.
+pub(crate) fn find_supported_close(
     validators: &ValidatorSet,
     closes: impl Iterator<Item = (Timestamp, ValidatorIndex)>,
+    min_stake: Stake,
 ) -> Option<QuorumClose> {
     let mut closes: Vec<_> = closes.collect();
     closes.sort_unstable();
     closes.chunk_by(|left, right| left.0 == right.0).find_map(|pairs| {
         let voters = pairs.iter().map(|&(_, voter)| voter);
-        (validators.sum_stake(voters.clone()) >= validators.get_quorum_stake())
+        (validators.sum_stake(voters.clone()) >= min_stake)
             .then(|| QuorumClose { close_ms: pairs[0].0, voters: voters.collect() })
     })
 }

@@ -12,15 +12,22 @@
 //! Byzantine validators can split the honest ones between the two. But one part exceeds `f` stake,
 //! and the other follows it: an abandoned vote counts as lacking, and more than `f` stake that
 //! has confirmed a close, or prepared its block, counts as a confirmation.
+//!
+//! No later block can take a bid once its cutoff has passed. So the closes before that cutoff are
+//! *pinned*: they need only the `S - 2f` stake that decides the median of a quorum.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{MAX_VALIDATOR_COUNT, MonotonicTime, Timestamp, ValidatorIndex, ValidatorMask};
+use dalton_types::{
+    CUTOFF_GUARD_MS, MAX_VALIDATOR_COUNT, MonotonicTime, Stake, Timestamp, ValidatorIndex,
+    ValidatorMask, ValidatorSet,
+};
 
 use crate::Message;
-use crate::block_rule::find_quorum_close;
+use crate::block_rule::find_supported_close;
 use crate::environment::{Environment, log_invalid_message};
 use crate::time_voter::{MAX_RETAINED_VOTE_COUNT, TimeVoter};
 use crate::timing::{CLOSE_EXCHANGE_PERIOD, MAX_QUEUE_DELAY, READING_WINDOW_MS, SILENCE_TIMEOUT};
@@ -35,6 +42,8 @@ pub struct RetainedCloses {
     pub handled_time_ms: Timestamp,
     /// The close that is the first after `committed_time_ms` in the lists of a quorum at the sender.
     pub confirmed_close_ms: Option<Timestamp>,
+    /// The sender has pinned its closes before this time.
+    pub pinned_until_ms: Timestamp,
     /// Whether the sender asks for the recipient's list.
     pub is_request: bool,
 }
@@ -70,6 +79,11 @@ pub struct CloseExchange {
     has_requested: bool,
     /// Since when a quorum is reachable and nothing commits.
     stalled_since: Option<MonotonicTime>,
+    /// Since when the validators that cast time votes are a quorum.
+    ready_since: Option<MonotonicTime>,
+    /// The cutoffs up to this time have been checked for uncommitted bids.
+    reviewed_cutoff_ms: Timestamp,
+    pinned_until_ms: Timestamp,
     /// The first retained close at the last tick, and since when it has been the first.
     first_close: (Option<Timestamp>, MonotonicTime),
     exchange_end: MonotonicTime,
@@ -83,6 +97,9 @@ impl Default for CloseExchange {
             informed_peers: ValidatorMask::EMPTY,
             has_requested: false,
             stalled_since: None,
+            ready_since: None,
+            reviewed_cutoff_ms: Timestamp(0),
+            pinned_until_ms: Timestamp(0),
             first_close: Default::default(),
             exchange_end: MonotonicTime::default(),
             broadcast_at: MonotonicTime::default(),
@@ -116,6 +133,31 @@ impl CloseExchange {
             self.broadcast_list(env, voter);
         }
         self.request_lists(env, voter);
+        let validators = &env.identity.context.validators;
+        let ready = env.peers.iter_reachable().filter(|&index| env.is_known_ready(index));
+        let is_quorum_ready = validators.sum_stake(ready) >= validators.get_quorum_stake();
+        self.ready_since = is_quorum_ready.then(|| self.ready_since.unwrap_or(env.now.monotonic));
+    }
+
+    /// Pins the closes before the cutoffs that have passed since the last call, if commits are paused.
+    /// `find_bid_cutoff` returns the last cutoff in a range for which a bid is uncommitted.
+    pub fn pin_closes(
+        &mut self,
+        env: &mut Environment,
+        voter: &TimeVoter,
+        find_bid_cutoff: impl FnOnce(RangeInclusive<Timestamp>) -> Option<Timestamp>,
+    ) {
+        let Some(first_close_ms) = voter.iter_closes().next() else { return };
+        if !env.recovery.are_commits_paused(env.now.monotonic) {
+            return;
+        }
+        let now_ms = env.now.to_timestamp();
+        let reviewed_ms = std::mem::replace(&mut self.reviewed_cutoff_ms, now_ms);
+        let after_ms = reviewed_ms.max(first_close_ms.add_ms(CUTOFF_GUARD_MS));
+        if let Some(cutoff_ms) = find_bid_cutoff(after_ms.add_ms(1)..=now_ms) {
+            self.pinned_until_ms = cutoff_ms.subtract_ms(CUTOFF_GUARD_MS);
+            self.broadcast_list(env, voter);
+        }
     }
 
     /// Call this for a block whose votes are not a punctual quorum. Its successors probably need the
@@ -206,9 +248,24 @@ impl CloseExchange {
             true => voter.iter_closes().find(|&close_ms| close_ms > parent_time_ms),
             false => self.lists[index.to_usize()].find_next_close(parent_time_ms),
         };
-        let closes =
-            env.peers.iter_reachable().filter_map(|index| Some((find_first_close(index)?, index)));
-        find_quorum_close(&env.identity.context.validators, closes)
+        let iter_closes = || {
+            env.peers.iter_reachable().filter_map(|index| Some((find_first_close(index)?, index)))
+        };
+        let is_pinned =
+            |&(close_ms, index): &(Timestamp, ValidatorIndex)| match index == env.identity.index {
+                true => close_ms < self.pinned_until_ms,
+                false => close_ms < self.lists[index.to_usize()].pinned_until_ms,
+            };
+        let validators = &env.identity.context.validators;
+        find_supported_close(validators, iter_closes(), validators.get_quorum_stake()).or_else(
+            || {
+                find_supported_close(
+                    validators,
+                    iter_closes().filter(is_pinned),
+                    get_pinned_close_stake(validators),
+                )
+            },
+        )
     }
 
     /// Returns the retained closes that cannot have a quorum, in ascending order.
@@ -240,6 +297,9 @@ impl CloseExchange {
         let may_be_voting = |index| are_statuses_outdated || env.is_known_ready(index);
         let has_failed = |&close_ms: &Timestamp| {
             let is_overdue = has_timed_out(env.now.get_monotonic_time_at(close_ms));
+            // Byzantine validators may have pinned a close for which they withhold their votes.
+            let is_pinned =
+                close_ms < self.pinned_until_ms && !self.ready_since.is_some_and(has_timed_out);
             let voters = env.peers.iter_reachable().filter(|&index| {
                 index == env.identity.index
                     || (self.lists[index.to_usize()]
@@ -247,7 +307,8 @@ impl CloseExchange {
                         .unwrap_or(!is_overdue && may_be_voting(index))
                         && !(is_overdue && blocking_peers.contains(index)))
             });
-            validators.sum_stake(voters) < quorum_stake
+            validators.sum_stake(voters)
+                < if is_pinned { get_pinned_close_stake(validators) } else { quorum_stake }
         };
         voter.iter_closes().filter(has_failed).collect()
     }
@@ -263,9 +324,15 @@ impl CloseExchange {
             confirmed_close_ms: self
                 .find_listed_close(env, voter, voter.get_committed_time())
                 .map(|close| close.close_ms),
+            pinned_until_ms: self.pinned_until_ms,
             is_request,
         })
     }
+}
+
+/// Returns the stake that `f` stake of other votes completes to a quorum.
+fn get_pinned_close_stake(validators: &ValidatorSet) -> Stake {
+    Stake(validators.get_quorum_stake().0 - validators.get_max_faulty_stake().0)
 }
 
 #[cfg(test)]

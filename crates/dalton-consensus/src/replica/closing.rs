@@ -1,13 +1,15 @@
 //! Casting time votes at each close.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use dalton_types::{
-    Application, CorrectedReading, MonotonicTime, TimeReading, TimeVoteSet, ValidatorIndex,
+    Application, CorrectedReading, MonotonicTime, TimeReading, TimeVoteSet, Timestamp,
+    ValidatorIndex,
 };
 
 use super::Replica;
-use crate::batch_pool::VoteKind;
+use crate::batch_pool::{BatchPool, VoteKind};
 use crate::timer::Timer;
 use crate::timing::{CLOSE_DEADLINE_SLACK, READING_WINDOW_MS};
 use crate::{Message, RetainedCloses};
@@ -116,6 +118,9 @@ impl<A: Application> Replica<A> {
     }
 
     fn abandon_failed_closes(&mut self) {
+        self.close_exchange.pin_closes(&mut self.env, &self.time_voter, |period_ms| {
+            find_bid_cutoff(&self.chain.application, &self.batches.pool, period_ms)
+        });
         let closes_ms = self.close_exchange.list_failed_closes(&self.env, &self.time_voter);
         if closes_ms.is_empty() {
             return;
@@ -165,4 +170,23 @@ impl<A: Application> Replica<A> {
             self.send_to_leader(Message::TimeVotes(Arc::new(votes)));
         }
     }
+}
+
+/// Returns the last cutoff in `period_ms` for which an uncommitted batch holds a bid.
+fn find_bid_cutoff(
+    application: &impl Application,
+    pool: &BatchPool,
+    period_ms: RangeInclusive<Timestamp>,
+) -> Option<Timestamp> {
+    let is_in_period = |cutoff_ms: &Timestamp| period_ms.contains(cutoff_ms);
+    application.find_next_cutoff(period_ms.start().subtract_ms(1)).filter(is_in_period)?;
+    let context = application.get_context();
+    (context.validators.iter_indexes())
+        .flat_map(|owner| pool.iter_owned_batches(owner))
+        .filter_map(|pooled| pooled.load_decoded(context.chain_id).transactions.as_deref())
+        .flatten()
+        .filter_map(|transaction| transaction.get_body().operation.get_bid_auction())
+        .filter_map(|auction| application.find_auction_cutoff(&auction))
+        .filter(is_in_period)
+        .max()
 }
