@@ -3,16 +3,18 @@
 
 mod common;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::hash::{DefaultHasher, Hasher};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use dalton_bench::history::Observation;
 use dalton_bench::plan::Plan;
 use dalton_bench::report::Report;
 use dalton_bench::scenario::{Scenario, Selector};
-use dalton_bench::simulator::simulate;
+use dalton_bench::simulator::{ORIGIN, simulate};
 use rayon::prelude::*;
 
 use self::common::{check_failures, list_failed_checks};
@@ -144,6 +146,24 @@ fn check_seeds(path: &str, seed_count: u64) {
     };
     let reports: Vec<Report> = (0..seed_count).into_par_iter().map(run_seed).collect();
     check_failures(&reports, &scenario.expected_failures).unwrap_or_else(|error| panic!("{error}"));
+}
+
+/// The clients leave a censored validator, so the scenario's latencies do not show this.
+#[test]
+fn no_batch_is_censored_with_the_votes_of_a_validator_that_its_owner_cannot_reach() {
+    let scenario = read_scenario(Path::new("tests/scenarios/censorship-with-delayed-link.toml"));
+    let end = ORIGIN.add_seconds(scenario.duration_s - 1.0);
+    let (mut flushed, mut committed) = (BTreeSet::new(), BTreeSet::new());
+    simulate(Arc::new(Plan::new(scenario).unwrap()), &mut |at, _, observation| match observation {
+        Observation::BatchArrival { id, .. } if id.owner.0 == 0 && (ORIGIN..end).contains(&at) => {
+            flushed.insert(*id);
+        }
+        Observation::Commit(commit) => committed.extend(commit.batches.iter().copied()),
+        _ => {}
+    });
+    assert!(flushed.len() > 20);
+    let omitted_count = flushed.difference(&committed).count();
+    assert_eq!(omitted_count, 0, "{omitted_count} of {} batches never committed", flushed.len());
 }
 
 /// Returns the report, and a hash of every observation with its time.

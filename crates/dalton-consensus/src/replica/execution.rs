@@ -338,6 +338,8 @@ impl<A: Application> Replica<A> {
         self.record_rejoins(&block);
         if block.record.header.ends_epoch {
             self.start_next_epoch(&block.record);
+        } else {
+            self.fetch_omitted_batches(&block.record.time_votes.quorum);
         }
     }
 

@@ -8,6 +8,7 @@ mod epochs;
 mod execution;
 mod handover;
 mod load;
+mod omitted_batches;
 mod reconnection;
 mod restoration;
 mod view_change;
