@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use dalton_bench::history::Observation;
 use dalton_bench::plan::Plan;
-use dalton_bench::report::Report;
+use dalton_bench::report::{Guarantee, Report, Violation};
 use dalton_bench::scenario::{Scenario, Selector};
 use dalton_bench::simulator::{ORIGIN, simulate};
 use rayon::prelude::*;
@@ -146,6 +146,14 @@ fn check_seeds(path: &str, seed_count: u64) {
     };
     let reports: Vec<Report> = (0..seed_count).into_par_iter().map(run_seed).collect();
     check_failures(&reports, &scenario.expected_failures).unwrap_or_else(|error| panic!("{error}"));
+    // The known issue must not hide a wrong time of any other block.
+    for report in &reports {
+        let is_known_issue = |violation: &Violation| {
+            violation.guarantee != Guarantee::MedianAccuracy
+                || violation.detail.contains("cutoff block")
+        };
+        assert!(report.violations.iter().all(is_known_issue), "seed {}\n{report}", report.seed);
+    }
 }
 
 /// The clients leave a censored validator, so the scenario's latencies do not show this.

@@ -72,27 +72,39 @@ pub(crate) fn has_common_close(validators: &ValidatorSet, votes: &TimeVoteSet) -
         || find_punctual_close(validators, votes.iter_readings().copied()).is_some()
 }
 
+/// Returns whether the quorum `votes` has its median before `cutoff_close_ms`, and each reading before
+/// that is punctual for one close. Like a cutoff's block, it may be dated by `f + 1` stake, because
+/// the other voters have no close before the cutoff that could take its bids.
+pub(crate) fn has_common_close_before_cutoff(
+    context: &ChainContext,
+    votes: &TimeVoteSet,
+    cutoff_close_ms: Timestamp,
+) -> bool {
+    let mut earlier = votes.iter_readings().filter(|it| it.timestamp_ms < cutoff_close_ms);
+    let close_ms = earlier.clone().next().map(|reading| reading.close_ms);
+    earlier.all(|reading| is_punctual(reading) && Some(reading.close_ms) == close_ms)
+        && votes.find_median_ms(context).is_some_and(|median_ms| median_ms < cutoff_close_ms)
+}
+
 /// Returns the earliest close at which a quorum of `readings` was taken.
 pub(crate) fn find_punctual_close(
     validators: &ValidatorSet,
     readings: impl Iterator<Item = TimeReading>,
 ) -> Option<QuorumClose> {
     let punctual = readings.filter(is_punctual);
-    let closes = punctual.map(|vote| (vote.close_ms, vote.validator));
-    find_supported_close(validators, closes, validators.get_quorum_stake())
+    find_quorum_close(validators, punctual.map(|vote| (vote.close_ms, vote.validator)))
 }
 
-/// Returns the earliest close that `min_stake` has in `closes`, whose pairs must be distinct.
-pub(crate) fn find_supported_close(
+/// Returns the earliest close that a quorum has in `closes`, whose pairs must be distinct.
+pub(crate) fn find_quorum_close(
     validators: &ValidatorSet,
     closes: impl Iterator<Item = (Timestamp, ValidatorIndex)>,
-    min_stake: Stake,
 ) -> Option<QuorumClose> {
     let mut closes: Vec<_> = closes.collect();
     closes.sort_unstable();
     closes.chunk_by(|left, right| left.0 == right.0).find_map(|pairs| {
         let voters = pairs.iter().map(|&(_, voter)| voter);
-        (validators.sum_stake(voters.clone()) >= min_stake)
+        (validators.sum_stake(voters.clone()) >= validators.get_quorum_stake())
             .then(|| QuorumClose { close_ms: pairs[0].0, voters: voters.collect() })
     })
 }

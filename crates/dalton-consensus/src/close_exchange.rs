@@ -12,22 +12,15 @@
 //! Byzantine validators can split the honest ones between the two. But one part exceeds `f` stake,
 //! and the other follows it: an abandoned vote counts as lacking, and more than `f` stake that
 //! has confirmed a close, or prepared its block, counts as a confirmation.
-//!
-//! No later block can take a bid once its cutoff has passed. So the closes before that cutoff are
-//! *pinned*: they need only the `S - 2f` stake that decides the median of a quorum.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{
-    CUTOFF_GUARD_MS, MAX_VALIDATOR_COUNT, MonotonicTime, Stake, Timestamp, ValidatorIndex,
-    ValidatorMask, ValidatorSet,
-};
+use dalton_types::{MAX_VALIDATOR_COUNT, MonotonicTime, Timestamp, ValidatorIndex, ValidatorMask};
 
 use crate::Message;
-use crate::block_rule::find_supported_close;
+use crate::block_rule::find_quorum_close;
 use crate::environment::{Environment, log_invalid_message};
 use crate::time_voter::{MAX_RETAINED_VOTE_COUNT, TimeVoter};
 use crate::timing::{CLOSE_EXCHANGE_PERIOD, MAX_QUEUE_DELAY, READING_WINDOW_MS, SILENCE_TIMEOUT};
@@ -42,7 +35,7 @@ pub struct RetainedCloses {
     pub handled_time_ms: Timestamp,
     /// The close that is the first after `committed_time_ms` in the lists of a quorum at the sender.
     pub confirmed_close_ms: Option<Timestamp>,
-    /// The sender has pinned its closes before this time.
+    /// The last cutoff close before which the sender has pinned its votes.
     pub pinned_until_ms: Timestamp,
     /// Whether the sender asks for the recipient's list.
     pub is_request: bool,
@@ -79,11 +72,6 @@ pub struct CloseExchange {
     has_requested: bool,
     /// Since when a quorum is reachable and nothing commits.
     stalled_since: Option<MonotonicTime>,
-    /// Since when the validators that cast time votes are a quorum.
-    ready_since: Option<MonotonicTime>,
-    /// The cutoffs up to this time have been checked for uncommitted bids.
-    reviewed_cutoff_ms: Timestamp,
-    pinned_until_ms: Timestamp,
     /// The first retained close at the last tick, and since when it has been the first.
     first_close: (Option<Timestamp>, MonotonicTime),
     exchange_end: MonotonicTime,
@@ -97,9 +85,6 @@ impl Default for CloseExchange {
             informed_peers: ValidatorMask::EMPTY,
             has_requested: false,
             stalled_since: None,
-            ready_since: None,
-            reviewed_cutoff_ms: Timestamp(0),
-            pinned_until_ms: Timestamp(0),
             first_close: Default::default(),
             exchange_end: MonotonicTime::default(),
             broadcast_at: MonotonicTime::default(),
@@ -133,31 +118,6 @@ impl CloseExchange {
             self.broadcast_list(env, voter);
         }
         self.request_lists(env, voter);
-        let validators = &env.identity.context.validators;
-        let ready = env.peers.iter_reachable().filter(|&index| env.is_known_ready(index));
-        let is_quorum_ready = validators.sum_stake(ready) >= validators.get_quorum_stake();
-        self.ready_since = is_quorum_ready.then(|| self.ready_since.unwrap_or(env.now.monotonic));
-    }
-
-    /// Pins the closes before the cutoffs that have passed since the last call, if commits are paused.
-    /// `find_bid_cutoff` returns the last cutoff in a range for which a bid is uncommitted.
-    pub fn pin_closes(
-        &mut self,
-        env: &mut Environment,
-        voter: &TimeVoter,
-        find_bid_cutoff: impl FnOnce(RangeInclusive<Timestamp>) -> Option<Timestamp>,
-    ) {
-        let Some(first_close_ms) = voter.iter_closes().next() else { return };
-        if !env.recovery.are_commits_paused(env.now.monotonic) {
-            return;
-        }
-        let now_ms = env.now.to_timestamp();
-        let reviewed_ms = std::mem::replace(&mut self.reviewed_cutoff_ms, now_ms);
-        let after_ms = reviewed_ms.max(first_close_ms.add_ms(CUTOFF_GUARD_MS));
-        if let Some(cutoff_ms) = find_bid_cutoff(after_ms.add_ms(1)..=now_ms) {
-            self.pinned_until_ms = cutoff_ms.subtract_ms(CUTOFF_GUARD_MS);
-            self.broadcast_list(env, voter);
-        }
     }
 
     /// Call this for a block whose votes are not a punctual quorum. Its successors probably need the
@@ -179,7 +139,7 @@ impl CloseExchange {
         }
     }
 
-    fn broadcast_list(&mut self, env: &mut Environment, voter: &TimeVoter) {
+    pub fn broadcast_list(&mut self, env: &mut Environment, voter: &TimeVoter) {
         self.informed_peers = ValidatorMask::from_count(MAX_VALIDATOR_COUNT);
         self.broadcast_at = env.now.monotonic;
         env.outbox.broadcast_message(self.create_message(env, voter, self.has_requested));
@@ -217,6 +177,18 @@ impl CloseExchange {
         lacks_vote
     }
 
+    /// Returns the time before which more than `f` stake has pinned its votes.
+    pub fn find_pinned_until(&self, env: &Environment, voter: &TimeVoter) -> Timestamp {
+        let validators = &env.identity.context.validators;
+        let times_ms = validators.iter_indexes().map(|index| match index == env.identity.index {
+            true => (index, voter.get_pinned_until()),
+            false => (index, self.lists[index.to_usize()].pinned_until_ms),
+        });
+        validators
+            .find_weighted_quantile(times_ms, validators.get_quorum_stake())
+            .unwrap_or_default()
+    }
+
     pub fn find_confirmed_close(
         &self,
         env: &Environment,
@@ -248,24 +220,9 @@ impl CloseExchange {
             true => voter.iter_closes().find(|&close_ms| close_ms > parent_time_ms),
             false => self.lists[index.to_usize()].find_next_close(parent_time_ms),
         };
-        let iter_closes = || {
-            env.peers.iter_reachable().filter_map(|index| Some((find_first_close(index)?, index)))
-        };
-        let is_pinned =
-            |&(close_ms, index): &(Timestamp, ValidatorIndex)| match index == env.identity.index {
-                true => close_ms < self.pinned_until_ms,
-                false => close_ms < self.lists[index.to_usize()].pinned_until_ms,
-            };
-        let validators = &env.identity.context.validators;
-        find_supported_close(validators, iter_closes(), validators.get_quorum_stake()).or_else(
-            || {
-                find_supported_close(
-                    validators,
-                    iter_closes().filter(is_pinned),
-                    get_pinned_close_stake(validators),
-                )
-            },
-        )
+        let closes =
+            env.peers.iter_reachable().filter_map(|index| Some((find_first_close(index)?, index)));
+        find_quorum_close(&env.identity.context.validators, closes)
     }
 
     /// Returns the retained closes that cannot have a quorum, in ascending order.
@@ -297,9 +254,6 @@ impl CloseExchange {
         let may_be_voting = |index| are_statuses_outdated || env.is_known_ready(index);
         let has_failed = |&close_ms: &Timestamp| {
             let is_overdue = has_timed_out(env.now.get_monotonic_time_at(close_ms));
-            // Byzantine validators may have pinned a close for which they withhold their votes.
-            let is_pinned =
-                close_ms < self.pinned_until_ms && !self.ready_since.is_some_and(has_timed_out);
             let voters = env.peers.iter_reachable().filter(|&index| {
                 index == env.identity.index
                     || (self.lists[index.to_usize()]
@@ -307,8 +261,7 @@ impl CloseExchange {
                         .unwrap_or(!is_overdue && may_be_voting(index))
                         && !(is_overdue && blocking_peers.contains(index)))
             });
-            validators.sum_stake(voters)
-                < if is_pinned { get_pinned_close_stake(validators) } else { quorum_stake }
+            validators.sum_stake(voters) < quorum_stake
         };
         voter.iter_closes().filter(has_failed).collect()
     }
@@ -324,15 +277,10 @@ impl CloseExchange {
             confirmed_close_ms: self
                 .find_listed_close(env, voter, voter.get_committed_time())
                 .map(|close| close.close_ms),
-            pinned_until_ms: self.pinned_until_ms,
+            pinned_until_ms: voter.get_pinned_until(),
             is_request,
         })
     }
-}
-
-/// Returns the stake that `f` stake of other votes completes to a quorum.
-fn get_pinned_close_stake(validators: &ValidatorSet) -> Stake {
-    Stake(validators.get_quorum_stake().0 - validators.get_max_faulty_stake().0)
 }
 
 #[cfg(test)]

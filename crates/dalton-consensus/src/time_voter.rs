@@ -6,10 +6,14 @@
 //! A *late vote* holds a reading from after its close's window. It can complete the quorum of any
 //! close, so it lets commits continue however late the timers are, but can move a block's time. A
 //! validator therefore casts one only if it has already lost a close since its last committed vote.
+//!
+//! No later block can take a bid once its cutoff has passed. The votes before that cutoff are then
+//! *pinned*: leaders get them even if their closes are abandoned.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
-use dalton_types::{BatchId, TimeReading, TimeVote, TimeVoteSet, Timestamp};
+use dalton_types::{BatchId, CUTOFF_GUARD_MS, TimeReading, TimeVote, TimeVoteSet, Timestamp};
 
 use crate::Identity;
 use crate::block_rule::is_in_reading_window;
@@ -24,6 +28,11 @@ pub const VOTES_PER_SET: usize = 32;
 pub struct TimeVoter {
     /// The punctual votes.
     retained: VecDeque<TimeVote>,
+    /// The newest abandoned votes before `pinned_until_ms`, at most one set.
+    pinned: VecDeque<TimeVote>,
+    pinned_until_ms: Timestamp,
+    /// The cutoffs up to this time have been checked for uncommitted bids.
+    reviewed_time_ms: Timestamp,
     /// The newest late vote. The next punctual vote covers its close too.
     late_vote: Option<TimeVote>,
     /// The last close that was missed or abandoned, until a later punctual vote is committed.
@@ -39,6 +48,9 @@ impl TimeVoter {
     pub fn new(committed_time_ms: Timestamp) -> Self {
         Self {
             retained: VecDeque::new(),
+            pinned: VecDeque::new(),
+            pinned_until_ms: Timestamp(0),
+            reviewed_time_ms: committed_time_ms,
             late_vote: None,
             failed_close_ms: None,
             active_since_ms: None,
@@ -59,6 +71,25 @@ impl TimeVoter {
 
     pub fn get_committed_time(&self) -> Timestamp {
         self.committed_time_ms
+    }
+
+    pub fn get_pinned_until(&self) -> Timestamp {
+        self.pinned_until_ms
+    }
+
+    /// Checks the cutoffs that have passed since the last call, and returns whether votes were pinned.
+    /// `find_bid_cutoff` returns the last cutoff in a period for which a bid is uncommitted.
+    pub fn pin_votes(
+        &mut self,
+        now_ms: Timestamp,
+        find_bid_cutoff: impl FnOnce(RangeInclusive<Timestamp>) -> Option<Timestamp>,
+    ) -> bool {
+        let reviewed_ms = std::mem::replace(&mut self.reviewed_time_ms, now_ms);
+        let cutoff_ms = self.iter_closes().next().and_then(|first_close_ms| {
+            let after_ms = reviewed_ms.max(first_close_ms.add_ms(CUTOFF_GUARD_MS));
+            find_bid_cutoff(after_ms.add_ms(1)..=now_ms)
+        });
+        cutoff_ms.inspect(|it| self.pinned_until_ms = it.subtract_ms(CUTOFF_GUARD_MS)).is_some()
     }
 
     /// Yields the closes of the retained votes, in ascending order.
@@ -130,19 +161,21 @@ impl TimeVoter {
     ) -> Vec<TimeVoteSet> {
         let (mut gap_start_ms, mut extended) = (None, Vec::new());
         self.retained.retain_mut(|vote| {
-            if closes_ms.binary_search(&vote.reading.close_ms).is_ok() {
-                gap_start_ms.get_or_insert(vote.reading.previous_close_ms);
-                return false;
-            }
-            if let Some(previous_close_ms) = gap_start_ms.take() {
+            let is_abandoned = closes_ms.binary_search(&vote.reading.close_ms).is_ok();
+            let is_pinned = is_abandoned && vote.reading.close_ms < self.pinned_until_ms;
+            if let Some(previous_close_ms) = gap_start_ms.filter(|_| !is_abandoned || is_pinned) {
                 let reading = TimeReading { previous_close_ms, ..vote.reading };
                 let batches = std::mem::take(&mut vote.batches);
                 *vote =
                     TimeVote::sign(&identity.context, identity.signer.as_ref(), reading, batches);
                 extended.push(vote.clone());
             }
-            true
+            gap_start_ms =
+                is_abandoned.then(|| gap_start_ms.unwrap_or(vote.reading.previous_close_ms));
+            self.pinned.extend(is_pinned.then(|| vote.clone()));
+            !is_abandoned
         });
+        self.pinned.drain(..self.pinned.len().saturating_sub(VOTES_PER_SET));
         let is_extended =
             |vote: &mut TimeVote| closes_ms.binary_search(&vote.reading.previous_close_ms).is_ok();
         if let Some(TimeVote { reading, batches, .. }) = self.late_vote.take_if(is_extended) {
@@ -154,13 +187,21 @@ impl TimeVoter {
     }
 
     pub fn pack_retained_votes(&mut self) -> Vec<TimeVoteSet> {
-        let chunks = self.retained.make_contiguous().chunks(VOTES_PER_SET);
-        chunks.chain(self.late_vote.as_slice().chunks(1)).map(TimeVoteSet::pack).collect()
+        [
+            &*self.pinned.make_contiguous(),
+            self.retained.make_contiguous(),
+            self.late_vote.as_slice(),
+        ]
+        .iter()
+        .flat_map(|votes| votes.chunks(VOTES_PER_SET))
+        .map(TimeVoteSet::pack)
+        .collect()
     }
 
     pub fn handle_commit(&mut self, time_ms: Timestamp) {
         self.committed_time_ms = time_ms;
         self.handled_close_ms = self.handled_close_ms.max(time_ms);
+        self.pinned.retain(|vote| vote.reading.close_ms > time_ms);
         self.late_vote.take_if(|vote| vote.reading.close_ms <= time_ms);
         while let Some(vote) = self.retained.pop_front_if(|vote| vote.reading.close_ms <= time_ms) {
             self.failed_close_ms.take_if(|close_ms| *close_ms < vote.reading.close_ms);
@@ -170,6 +211,8 @@ impl TimeVoter {
     /// Discards the votes that a backward step of the clock has left in the future.
     pub fn discard_votes_after(&mut self, now_ms: Timestamp) {
         self.retained.retain(|vote| vote.reading.timestamp_ms <= now_ms);
+        self.pinned.retain(|vote| vote.reading.timestamp_ms <= now_ms);
+        self.pinned_until_ms = self.pinned_until_ms.min(now_ms);
         self.late_vote.take_if(|vote| vote.reading.timestamp_ms > now_ms);
         self.failed_close_ms.take_if(|close_ms| *close_ms > now_ms);
         self.handled_close_ms = self.handled_close_ms.min(now_ms).max(self.get_last_voted_close());
@@ -214,6 +257,27 @@ mod tests {
         cast_punctual_vote(&mut voter, &identity, 750);
         voter.handle_commit(get_time(750));
         assert!(!miss_close(&mut voter, &identity, 900));
+        assert_eq!(voter.pack_retained_votes(), []);
+    }
+
+    #[test]
+    fn abandoned_votes_before_a_cutoff_with_bids_are_resent_until_a_commit_passes_them() {
+        let (mut voter, identity) = create_voter();
+        for close_ms in [150, 300, 450] {
+            cast_punctual_vote(&mut voter, &identity, close_ms);
+        }
+        let find_bid_cutoff =
+            |period_ms: RangeInclusive<_>| Some(get_time(400)).filter(|it| period_ms.contains(it));
+        for (now_ms, expected) in [(399, false), (500, true), (550, false)] {
+            assert_eq!(voter.pin_votes(get_time(now_ms), find_bid_cutoff), expected);
+        }
+        voter.abandon_closes(&identity, &[150, 300, 450].map(get_time));
+        let sets = voter.pack_retained_votes();
+        let periods_ms: Vec<_> = (sets.iter().flat_map(TimeVoteSet::iter_readings))
+            .map(|reading| reading.previous_close_ms..reading.close_ms)
+            .collect();
+        assert_eq!(periods_ms, [get_time(0)..get_time(150), get_time(0)..get_time(300)]);
+        voter.handle_commit(get_time(300));
         assert_eq!(voter.pack_retained_votes(), []);
     }
 

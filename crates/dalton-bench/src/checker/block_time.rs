@@ -186,8 +186,11 @@ impl BlockTimeChecker {
         let is_judged = are_sources_accurate && has_started;
         report.cases.add_case(Guarantee::MedianAccuracy, is_judged);
         if median_error_ms.abs() > MAX_TIME_ERROR_MS && is_judged {
+            let is_cutoff_block = (commit.cutoff_close_ms)
+                .is_some_and(|close_ms| time_ms < close_ms.add_ms(CUTOFF_GUARD_MS));
+            let kind = if is_cutoff_block { "cutoff block" } else { "block" };
             let detail = format_args!(
-                "the time of block {height} is {median_error_ms:.1} ms from the median honest clock \
+                "the time of {kind} {height} is {median_error_ms:.1} ms from the median honest clock \
                  reading"
             );
             let period = time.min(median_read_at)..time.max(median_read_at);

@@ -143,24 +143,3 @@ fn an_earlier_close_that_a_quorum_lists_blocks_no_later_one() {
         assert_eq!(fixture.list_failed_closes(), []);
     }
 }
-
-#[test]
-fn pinned_closes_need_no_quorum_until_a_timeout() {
-    let mut fixture = Fixture::new();
-    fixture.deliver_lists(&[3, 4, 5, 6], &[]);
-    let Fixture { harness, voter, exchange } = &mut fixture;
-    exchange.pin_closes(&mut harness.env, voter, |_| Some(get_time(400)));
-    let Some((None, Message::RetainedCloses(list))) = harness.take_messages().pop() else {
-        panic!("the pinned closes are not broadcast");
-    };
-    for (sender, expected) in [(1, None), (2, Some(get_time(150)))] {
-        let Fixture { harness, voter, exchange } = &mut fixture;
-        exchange.handle_list(&mut harness.env, voter, ValidatorIndex(sender), list.clone());
-        assert_eq!(fixture.find_confirmed_close(0), expected);
-    }
-    for (elapsed_ms, kept_count) in [(450, 2), (1139, 2), (1140, 0)] {
-        fixture.harness.set_time(elapsed_ms);
-        fixture.exchange.handle_tick(&mut fixture.harness.env, &fixture.voter);
-        assert_eq!(fixture.list_failed_closes(), [150, 300, 450].map(get_time)[kept_count..]);
-    }
-}

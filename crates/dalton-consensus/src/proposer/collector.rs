@@ -107,6 +107,10 @@ pub struct Preferences<'a> {
     pub may_exceed_budget: bool,
     /// The close to select for if no close has a quorum of punctual votes.
     pub confirmed_close: Option<QuorumClose>,
+    /// The first cutoff close after the parent, if the votes before it are pinned.
+    pub pinned_until_ms: Option<Timestamp>,
+    /// A pinned close needs over half of this, or most validators' readings for its block are later.
+    pub reachable_stake: Stake,
 }
 
 #[derive(Debug)]
@@ -201,6 +205,44 @@ impl TimeVoteCollector {
         preferences: Preferences<'_>,
         is_known: impl Fn(&BatchId) -> bool,
     ) -> Option<TimeVoteSet> {
+        let selection =
+            self.select_among(parent_time_ms, now_ms, preferences, &is_known, |votes| {
+                self.list_candidates(votes.clone(), preferences.confirmed_close).or_else(|| {
+                    preferences.may_exceed_budget.then(|| self.list_with_late_votes(votes))?
+                })
+            });
+        let is_missed = |close_ms: &Timestamp| {
+            let validators = &self.context.validators;
+            let votes = self.votes.iter().filter_map(|votes| votes.get(close_ms));
+            let punctual = votes.filter(|vote| is_punctual(&vote.get_vote().reading));
+            validators.sum_stake(punctual.map(CollectedVote::get_voter))
+                < validators.get_witness_stake()
+        };
+        // Otherwise the cutoff's own block takes the bids.
+        let Some(until_ms) = preferences.pinned_until_ms.filter(is_missed) else {
+            return selection;
+        };
+        if selection
+            .as_ref()
+            .is_some_and(|votes| votes.find_median_ms(&self.context) < Some(until_ms))
+        {
+            return selection;
+        }
+        let list_pinned_votes =
+            |votes| self.list_pinned_votes(votes, until_ms, preferences.reachable_stake);
+        self.select_among(parent_time_ms, now_ms, preferences, &is_known, list_pinned_votes)
+            .or(selection)
+    }
+
+    /// `list_candidates` chooses a quorum among the usable votes.
+    fn select_among<'a>(
+        &'a self,
+        parent_time_ms: Timestamp,
+        now_ms: Timestamp,
+        preferences: Preferences<'_>,
+        is_known: impl Fn(&BatchId) -> bool,
+        list_candidates: impl Fn(Vec<&'a CollectedVote>) -> Option<Vec<&'a CollectedVote>>,
+    ) -> Option<TimeVoteSet> {
         let budget = get_unknown_id_budget(&self.context);
         let select_within = |max_unknown_count| {
             let is_usable = |vote: &CollectedVote| {
@@ -208,10 +250,7 @@ impl TimeVoteCollector {
                     && vote.get_vote().reading.close_ms <= now_ms
                     && !preferences.excluded_batches.iter().any(|id| vote.lists_batch(id))
             };
-            let list_with_late_votes = || self.list_with_late_votes(parent_time_ms, is_usable);
-            let mut selected = self
-                .list_candidates(parent_time_ms, preferences.confirmed_close, is_usable)
-                .or_else(|| preferences.may_exceed_budget.then(list_with_late_votes)?)?;
+            let mut selected = list_candidates(self.list_usable_votes(parent_time_ms, is_usable))?;
             (self.reduce_unknown_ids(&mut selected, budget, &is_known) <= max_unknown_count)
                 .then_some(selected)
         };
@@ -228,16 +267,12 @@ impl TimeVoteCollector {
     ///
     /// Other eligible votes can stand in for the withheld ones of `confirmed_close`. They hold at most
     /// `f` stake, so the median of every quorum stays at that close.
-    fn list_candidates(
+    fn list_candidates<'a>(
         &self,
-        parent_time_ms: Timestamp,
+        mut votes: Vec<&'a CollectedVote>,
         confirmed_close: Option<QuorumClose>,
-        is_usable: impl Fn(&CollectedVote) -> bool,
-    ) -> Option<Vec<&CollectedVote>> {
+    ) -> Option<Vec<&'a CollectedVote>> {
         let validators = &self.context.validators;
-        let eligible =
-            self.votes.iter().flat_map(|votes| iter_eligible_votes(votes, parent_time_ms));
-        let mut votes: Vec<_> = eligible.filter(|vote| is_usable(vote)).collect();
         let punctual_close =
             find_punctual_close(validators, votes.iter().map(|vote| vote.get_vote().reading));
         let QuorumClose { close_ms, voters } = punctual_close.or(confirmed_close)?;
@@ -267,15 +302,11 @@ impl TimeVoteCollector {
 
     /// Returns the punctual votes for the earliest close at which late votes complete a quorum, and
     /// each other validator's late vote that is nearest to that close.
-    fn list_with_late_votes(
+    fn list_with_late_votes<'a>(
         &self,
-        parent_time_ms: Timestamp,
-        is_usable: impl Fn(&CollectedVote) -> bool,
-    ) -> Option<Vec<&CollectedVote>> {
+        mut votes: Vec<&'a CollectedVote>,
+    ) -> Option<Vec<&'a CollectedVote>> {
         let validators = &self.context.validators;
-        let eligible =
-            self.votes.iter().flat_map(|votes| iter_eligible_votes(votes, parent_time_ms));
-        let mut votes: Vec<_> = eligible.filter(|vote| is_usable(vote)).collect();
         let mut voters_by_close = BTreeMap::<Timestamp, ValidatorMask>::new();
         let mut late_voters = ValidatorMask::EMPTY;
         for reading in votes.iter().map(|vote| &vote.get_vote().reading) {
@@ -298,6 +329,50 @@ impl TimeVoteCollector {
         });
         votes.dedup_by_key(|vote| vote.get_voter());
         Some(votes)
+    }
+
+    /// Returns the punctual votes for the earliest close that still has the median when votes from
+    /// `cutoff_close_ms` on complete its quorum. Those hold at most `f` stake, so any votes may be dropped.
+    fn list_pinned_votes<'a>(
+        &self,
+        votes: Vec<&'a CollectedVote>,
+        cutoff_close_ms: Timestamp,
+        reachable_stake: Stake,
+    ) -> Option<Vec<&'a CollectedVote>> {
+        let validators = &self.context.validators;
+        let (mut earlier, later): (Vec<_>, Vec<_>) = votes
+            .into_iter()
+            .partition(|vote| vote.get_vote().reading.timestamp_ms < cutoff_close_ms);
+        let get_close = |vote: &&CollectedVote| vote.get_vote().reading.close_ms;
+        earlier.retain(|vote| is_punctual(&vote.get_vote().reading));
+        earlier.sort_by_key(get_close);
+        earlier.chunk_by(|left, right| get_close(left) == get_close(right)).find_map(|punctual| {
+            let mut voters: ValidatorMask = punctual.iter().map(|vote| vote.get_voter()).collect();
+            let mut stake = validators.sum_stake(voters.iter_indexes());
+            let max_stake = stake + validators.get_max_faulty_stake();
+            if max_stake < validators.get_quorum_stake() || stake + stake <= reachable_stake {
+                return None;
+            }
+            let mut votes = punctual.to_vec();
+            for &vote in &later {
+                let extended_stake = stake + validators.get_stake(vote.get_voter());
+                if !voters.contains(vote.get_voter()) && extended_stake <= max_stake {
+                    (voters, stake) = (voters | vote.get_voter().into(), extended_stake);
+                    votes.push(vote);
+                }
+            }
+            votes.sort_by_key(|vote| vote.get_voter());
+            (stake >= validators.get_quorum_stake()).then_some(votes)
+        })
+    }
+
+    fn list_usable_votes(
+        &self,
+        parent_time_ms: Timestamp,
+        is_usable: impl Fn(&CollectedVote) -> bool,
+    ) -> Vec<&CollectedVote> {
+        let votes = self.votes.iter().flat_map(|votes| iter_eligible_votes(votes, parent_time_ms));
+        votes.filter(|vote| is_usable(vote)).collect()
     }
 
     /// Returns whether every signature of a selection is valid, and drops all votes of a forger.

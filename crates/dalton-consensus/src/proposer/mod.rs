@@ -22,10 +22,10 @@ use self::collector::TimeVoteCollector;
 use self::selection::Selection;
 use crate::batch_exchange::BatchExchange;
 use crate::chain_state::{ChainState, MAX_PIPELINE_BYTES, MAX_PIPELINE_DEPTH};
-use crate::close_exchange::QuorumClose;
+use crate::close_exchange::{CloseExchange, QuorumClose};
 use crate::cutoff::CutoffCertifier;
 use crate::environment::{Environment, log_invalid_message};
-use crate::time_voter::VOTES_PER_SET;
+use crate::time_voter::{TimeVoter, VOTES_PER_SET};
 use crate::timer::Timer;
 use crate::{Message, StartView};
 
@@ -41,6 +41,8 @@ struct Leadership {
     parent_hash: Digest,
     /// The close after that parent which a quorum says that it has voted for.
     confirmed_close: Option<QuorumClose>,
+    /// The time before which more than `f` stake has pinned its votes.
+    pinned_until_ms: Timestamp,
     /// The first verified selection for the next block, and the latest replacement for it.
     selections: Vec<Selection>,
     /// The batches of those and of earlier replacements whose fetch has timed out.
@@ -56,6 +58,7 @@ impl Leadership {
             start_view,
             parent_hash: Digest::ZERO,
             confirmed_close: None,
+            pinned_until_ms: Timestamp(0),
             selections: Vec::new(),
             failed_batches: Vec::new(),
             prefetched_block: Default::default(),
@@ -171,7 +174,8 @@ impl Proposer {
         chain: &ChainState<impl Application>,
         batches: &mut BatchExchange,
         cutoffs: &mut CutoffCertifier,
-        find_confirmed_close: impl FnOnce(&Environment, Timestamp) -> Option<QuorumClose>,
+        close_exchange: &CloseExchange,
+        voter: &TimeVoter,
     ) -> Option<Proposal> {
         let parent = self.find_leader_tip(chain)?;
         if !env.is_clock_synchronized {
@@ -190,7 +194,10 @@ impl Proposer {
             env.timers.schedule(Timer::Propose, next_attempt_at);
             return None;
         }
-        self.leadership.as_mut()?.confirmed_close = find_confirmed_close(env, parent.time_ms);
+        let leadership = self.leadership.as_mut()?;
+        leadership.confirmed_close =
+            close_exchange.find_confirmed_close(env, voter, parent.time_ms);
+        leadership.pinned_until_ms = close_exchange.find_pinned_until(env, voter);
         let Some(time_votes) =
             self.select_time_votes(env, chain, batches, &parent).and_then(|quorum| {
                 cutoffs::add_certificates(env, chain, batches, cutoffs, &parent, quorum)

@@ -14,7 +14,7 @@ use dalton_types::{
 use super::Proposer;
 use super::collector::Preferences;
 use crate::batch_exchange::BatchExchange;
-use crate::block_rule::Derivation;
+use crate::block_rule::{Derivation, iter_cutoff_closes};
 use crate::chain_state::ChainState;
 use crate::environment::Environment;
 use crate::timer::Timer;
@@ -112,8 +112,16 @@ impl Proposer {
             env.now.monotonic >= vote_deadline || !self.expects_more_votes(env, parent);
         let confirmed_close =
             self.leadership.as_ref()?.confirmed_close.filter(|_| may_exceed_budget);
-        let preferences =
-            Preferences { may_exceed_budget, confirmed_close, ..Preferences::default() };
+        let last_ms = self.leadership.as_ref()?.pinned_until_ms;
+        let pinned_until_ms =
+            iter_cutoff_closes(parent.time_ms, last_ms, chain.get_cutoff_lookup(parent)).next();
+        let preferences = Preferences {
+            may_exceed_budget,
+            confirmed_close,
+            pinned_until_ms,
+            reachable_stake: env.peers.get_reachable_stake(),
+            ..Preferences::default()
+        };
         let create_selection = |preferences: Preferences<'_>| {
             let time_votes =
                 self.collector.select_votes(parent.time_ms, now_ms, preferences, |id| {

@@ -59,7 +59,8 @@ impl Fixture {
             chain,
             &mut self.batches,
             &mut Default::default(),
-            |_, _| None,
+            &CloseExchange::default(),
+            &TimeVoter::new(get_time(0)),
         )?;
         Some(proposal.time_votes.quorum.iter_readings().map(|vote| vote.validator.0).collect())
     }

@@ -118,9 +118,13 @@ impl<A: Application> Replica<A> {
     }
 
     fn abandon_failed_closes(&mut self) {
-        self.close_exchange.pin_closes(&mut self.env, &self.time_voter, |period_ms| {
-            find_bid_cutoff(&self.chain.application, &self.batches.pool, period_ms)
-        });
+        if self.env.recovery.are_commits_paused(self.env.now.monotonic)
+            && self.time_voter.pin_votes(self.env.now.to_timestamp(), |period_ms| {
+                find_bid_cutoff(&self.chain.application, &self.batches.pool, period_ms)
+            })
+        {
+            self.close_exchange.broadcast_list(&mut self.env, &self.time_voter);
+        }
         let closes_ms = self.close_exchange.list_failed_closes(&self.env, &self.time_voter);
         if closes_ms.is_empty() {
             return;

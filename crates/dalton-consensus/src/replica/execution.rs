@@ -386,9 +386,8 @@ impl<A: Application> Replica<A> {
             &self.chain,
             &mut self.batches,
             &mut self.cutoffs,
-            |env, parent_time_ms| {
-                self.close_exchange.find_confirmed_close(env, &self.time_voter, parent_time_ms)
-            },
+            &self.close_exchange,
+            &self.time_voter,
         ) {
             self.accept_proposal(proposal);
             // The proposal leaves before the leader spends time on executing it.

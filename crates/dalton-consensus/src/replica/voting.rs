@@ -3,14 +3,16 @@
 use std::sync::Arc;
 
 use dalton_types::{
-    Application, Evidence, LogEntry, Phase, Proposal, QuorumCertificate, ValidatorIndex, Vote,
-    VoteContent, VoteTarget,
+    Application, Evidence, LogEntry, Phase, Proposal, QuorumCertificate, Timestamp, ValidatorIndex,
+    Vote, VoteContent, VoteTarget,
 };
 
 use super::Replica;
 use crate::Message;
 use crate::block_fetcher::MAX_WINDOW_BLOCK_COUNT;
-use crate::block_rule::{has_common_close, is_in_reading_window};
+use crate::block_rule::{
+    has_common_close, has_common_close_before_cutoff, is_in_reading_window, iter_cutoff_closes,
+};
 use crate::block_tree::ProposalId;
 use crate::environment::log_invalid_message;
 use crate::tally::TallyOutcome;
@@ -75,8 +77,17 @@ impl<A: Application> Replica<A> {
         if has_common_close(&env.identity.context.validators, votes) {
             return true;
         }
-        close_exchange.start_exchange(env, time_voter);
         let parent = chain.tree.find_header(id.height.subtract_blocks(1), id.parent_hash);
+        let cutoff_close_ms = parent.and_then(|parent| {
+            iter_cutoff_closes(parent.time_ms, Timestamp(u64::MAX), chain.get_cutoff_lookup(parent))
+                .next()
+        });
+        if cutoff_close_ms.is_some_and(|close_ms| {
+            has_common_close_before_cutoff(&env.identity.context, votes, close_ms)
+        }) {
+            return true;
+        }
+        close_exchange.start_exchange(env, time_voter);
         let close = parent.and_then(|parent| {
             close_exchange.find_confirmed_close(env, time_voter, parent.time_ms)
         });

@@ -3,7 +3,7 @@ use dalton_types::{Digest, MAX_LISTED_BATCHES_PER_OWNER, TimeVote};
 
 use super::*;
 use crate::batch_pool::get_listing_limit;
-use crate::block_rule::has_common_close;
+use crate::block_rule::{has_common_close, has_common_close_before_cutoff};
 use crate::timing::READING_WINDOW_MS;
 
 const CLOSE_MS: Timestamp = Timestamp(150);
@@ -218,4 +218,28 @@ fn late_votes_complete_any_close_but_punctual_votes_for_another_do_not() {
     assert!(has_common_close(&chain.context.validators, &votes));
     votes.votes[4].reading.timestamp_ms = Timestamp(624);
     assert!(!has_common_close(&chain.context.validators, &votes));
+}
+
+#[test]
+fn a_pinned_close_precedes_a_later_quorum_only_if_it_has_the_median() {
+    let chain = TestChain::new(&[1; 7], 1);
+    let mut collector = TimeVoteCollector::new(Arc::clone(&chain.context));
+    (0..7).for_each(|voter| insert_reading(&mut collector, &chain, voter, 900, 900));
+    let cutoff_close_ms = Timestamp(500);
+    let preferences =
+        Preferences { pinned_until_ms: Some(cutoff_close_ms), ..Preferences::default() };
+    for (voter, expected_ms) in [(0, 900), (1, 900), (2, 150)] {
+        insert_reading(&mut collector, &chain, voter, 150, 150);
+        let votes =
+            collector.select_votes(Timestamp(0), Timestamp(900), preferences, |_| true).unwrap();
+        assert_eq!(votes.find_median_ms(&chain.context), Some(Timestamp(expected_ms)));
+        let is_accepted =
+            |close_ms| has_common_close_before_cutoff(&chain.context, &votes, close_ms);
+        assert_eq!(is_accepted(cutoff_close_ms), expected_ms == 150);
+        assert_eq!(is_accepted(Timestamp(1000)), expected_ms == 900);
+    }
+    assert_eq!(select_median(&collector, None), Some(900));
+    let preferences = Preferences { reachable_stake: Stake(6), ..preferences };
+    let votes = collector.select_votes(Timestamp(0), Timestamp(900), preferences, |_| true);
+    assert_eq!(votes.unwrap().find_median_ms(&chain.context), Some(Timestamp(900)));
 }
