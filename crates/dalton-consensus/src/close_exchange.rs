@@ -139,7 +139,7 @@ impl CloseExchange {
         }
     }
 
-    pub fn broadcast_list(&mut self, env: &mut Environment, voter: &TimeVoter) {
+    fn broadcast_list(&mut self, env: &mut Environment, voter: &TimeVoter) {
         self.informed_peers = ValidatorMask::from_count(MAX_VALIDATOR_COUNT);
         self.broadcast_at = env.now.monotonic;
         env.outbox.broadcast_message(self.create_message(env, voter, self.has_requested));

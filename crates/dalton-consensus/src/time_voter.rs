@@ -37,7 +37,7 @@ pub struct TimeVoter {
     late_vote: Option<TimeVote>,
     /// The last close that was missed or abandoned, until a later punctual vote is committed.
     failed_close_ms: Option<Timestamp>,
-    /// Since when this validator may vote. Its timer is not the reason for an earlier miss.
+    /// Since when this validator may vote. An earlier close failed because of an outage, not of a timer.
     active_since_ms: Option<Timestamp>,
     committed_time_ms: Timestamp,
     /// The last close that was voted at or skipped.
@@ -77,19 +77,21 @@ impl TimeVoter {
         self.pinned_until_ms
     }
 
-    /// Checks the cutoffs that have passed since the last call, and returns whether votes were pinned.
+    /// Checks the cutoffs that have passed since the last call.
     /// `find_bid_cutoff` returns the last cutoff in a period for which a bid is uncommitted.
     pub fn pin_votes(
         &mut self,
         now_ms: Timestamp,
         find_bid_cutoff: impl FnOnce(RangeInclusive<Timestamp>) -> Option<Timestamp>,
-    ) -> bool {
+    ) {
         let reviewed_ms = std::mem::replace(&mut self.reviewed_time_ms, now_ms);
         let cutoff_ms = self.iter_closes().next().and_then(|first_close_ms| {
             let after_ms = reviewed_ms.max(first_close_ms.add_ms(CUTOFF_GUARD_MS));
             find_bid_cutoff(after_ms.add_ms(1)..=now_ms)
         });
-        cutoff_ms.inspect(|it| self.pinned_until_ms = it.subtract_ms(CUTOFF_GUARD_MS)).is_some()
+        if let Some(cutoff_ms) = cutoff_ms {
+            self.pinned_until_ms = cutoff_ms.subtract_ms(CUTOFF_GUARD_MS);
+        }
     }
 
     /// Yields the closes of the retained votes, in ascending order.
@@ -132,8 +134,8 @@ impl TimeVoter {
         list_batches: impl FnOnce() -> Vec<BatchId>,
     ) -> Option<&TimeVote> {
         self.handled_close_ms = close_ms;
-        self.active_since_ms.filter(|&since_ms| since_ms <= close_ms)?;
-        self.failed_close_ms.replace(close_ms)?;
+        let since_ms = self.active_since_ms.filter(|&since_ms| since_ms <= close_ms)?;
+        self.failed_close_ms.replace(close_ms).filter(|&failed_ms| since_ms <= failed_ms)?;
         self.late_vote = Some(self.sign_vote(identity, close_ms, timestamp_ms, list_batches()));
         self.late_vote.as_ref()
     }
@@ -268,8 +270,10 @@ mod tests {
         }
         let find_bid_cutoff =
             |period_ms: RangeInclusive<_>| Some(get_time(400)).filter(|it| period_ms.contains(it));
-        for (now_ms, expected) in [(399, false), (500, true), (550, false)] {
-            assert_eq!(voter.pin_votes(get_time(now_ms), find_bid_cutoff), expected);
+        for (now_ms, expected) in [(399, Timestamp(0)), (500, get_time(375)), (550, get_time(375))]
+        {
+            voter.pin_votes(get_time(now_ms), find_bid_cutoff);
+            assert_eq!(voter.get_pinned_until(), expected);
         }
         voter.abandon_closes(&identity, &[150, 300, 450].map(get_time));
         let sets = voter.pack_retained_votes();
@@ -289,7 +293,8 @@ mod tests {
         voter.set_active(true, get_time(950));
         voter.abandon_closes(&identity, &[get_time(150)]);
         assert!(!miss_close(&mut voter, &identity, 900));
-        assert!(miss_close(&mut voter, &identity, 1050));
+        assert!(!miss_close(&mut voter, &identity, 1050));
+        assert!(miss_close(&mut voter, &identity, 1200));
     }
 
     #[test]

@@ -118,12 +118,11 @@ impl<A: Application> Replica<A> {
     }
 
     fn abandon_failed_closes(&mut self) {
-        if self.env.recovery.are_commits_paused(self.env.now.monotonic)
-            && self.time_voter.pin_votes(self.env.now.to_timestamp(), |period_ms| {
+        // In a stall the list is sent once per block interval, which announces this.
+        if self.env.recovery.are_commits_paused(self.env.now.monotonic) {
+            self.time_voter.pin_votes(self.env.now.to_timestamp(), |period_ms| {
                 find_bid_cutoff(&self.chain.application, &self.batches.pool, period_ms)
-            })
-        {
-            self.close_exchange.broadcast_list(&mut self.env, &self.time_voter);
+            });
         }
         let closes_ms = self.close_exchange.list_failed_closes(&self.env, &self.time_voter);
         if closes_ms.is_empty() {
