@@ -27,6 +27,7 @@ The argument needs one validator set. So a change of the set shortens the streak
 
 - After a stall of 5 s, a validator attests nothing for 60 s, in which the skew limit grows by 13 ms.
 - After those 4 hours, an undisciplined validator with one-way delays of about 1.5 s signs only once the chain has halted for 5 s. The same holds if its quorum needs a peer that falsely claims accuracy from that far away.
+  With 1.6 s of delay in a bare quorum of processes, the longest commit gap was 8.4 s with these rules and 6.7 s without, in one run each.
 
 **Tests.** `validator_that_attests_nothing_is_penalized_for_2_s_of_skew` was an expected failure. `hidden_drift_ends_the_signing_before_it_is_punishable` was seen to fail with the ledger's part alone.
 The other tests in `dalton-clock/tests/mesh/accurate_peers.rs` repeat the tester's cases on a chain that is 5 hours old.
