@@ -71,7 +71,8 @@ impl Archives {
 /// What the archives made of a query.
 pub(crate) enum ArchiveAnswer<T> {
     Verified(T),
-    /// None is registered, or each says that it does not hold the data.
+    /// None is registered, or each says that it does not hold the data. For a transaction one
+    /// suffices, because [`Validators::prove_absence`] then checks the claim.
     NotHeld,
     /// One that may hold the data has failed.
     Unknown,
@@ -211,15 +212,20 @@ impl Validators {
         let Some(endpoints) = self.list_archive_endpoints().await else {
             return ArchiveAnswer::Unknown;
         };
-        let mut answer = ArchiveAnswer::NotHeld;
+        let (mut has_denial, mut has_failure) = (false, false);
         for endpoint in endpoints {
             match self.ask_archive(&endpoint, query, &mut verify_reply).await {
-                ArchiveAnswer::NotHeld => {}
-                ArchiveAnswer::Unknown => answer = ArchiveAnswer::Unknown,
+                ArchiveAnswer::NotHeld => has_denial = true,
+                ArchiveAnswer::Unknown => has_failure = true,
                 verified => return verified,
             }
         }
-        answer
+        let is_denial_checked = has_denial && matches!(query, Query::Transaction(_));
+        if has_failure && !is_denial_checked {
+            ArchiveAnswer::Unknown
+        } else {
+            ArchiveAnswer::NotHeld
+        }
     }
 
     /// Passes to `verify_reply` only a reply that does not rest on its sender's stake.

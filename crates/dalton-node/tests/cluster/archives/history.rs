@@ -46,6 +46,20 @@ async fn validators_prune_what_two_stores_hold_and_clients_find_it_there() {
 }
 
 #[tokio::test]
+async fn one_running_archive_proves_that_a_pruned_transaction_has_expired() {
+    let mut fixture = Fixture::start(&["a", "b"], 2000, true).await;
+    (0..2).for_each(|index| fixture.start_archive(index));
+    fixture.wait_for_pruning().await;
+    fixture.archives.pop();
+
+    let expiry_ms = fixture.old_transfers[0].0.get_id().get_expiry_ms();
+    let unsent_id = fixture.cluster.chain.sign_transfer(1, expiry_ms).get_id();
+    let state = fixture.create_client(Duration::from_secs(60)).get_transaction(unsent_id).await;
+    assert_eq!(state, Ok(TransactionState::Expired));
+    fixture.assert_found(&fixture.old_transfers[0]).await;
+}
+
+#[tokio::test]
 async fn a_validator_without_a_disk_starts_from_peers_or_from_an_archived_snapshot() {
     let mut fixture = Fixture::start(&["a", "b"], 2000, true).await;
     (0..2).for_each(|index| fixture.start_archive(index));
