@@ -111,3 +111,23 @@ fn prepared_bids_and_withdrawal_are_checked_and_sent_at_a_lead_or_without_a_look
     assert_eq!(workspace.run_json(0, send)["result"], "withdrawal_applied");
     assert_eq!(workspace.run_json(3, send)["result"], "stale_bid_version");
 }
+
+#[test]
+fn a_lead_counts_from_the_cluster_time_despite_a_wrong_stored_clock_offset() {
+    let workspace = Workspace::new();
+    let _testnet = workspace.start_testnet(4);
+    // With these offsets, the time appears to be before and after the cutoff.
+    for offset_ms in [600_000, 7_200_000] {
+        let id = get_text(&workspace.run_json(0, CREATE)["auction_id"]);
+        let name = format!("{offset_ms}.json");
+        let bid = format!("auction bid --key alice.key --auction {id} --amount 10 --rate 4%");
+        let prepared = workspace.run_json(0, &format!("{bid} --prepare {name}"));
+        let mut file = read_json(&workspace, &name);
+        file["clock_offset_ms"] = json!(offset_ms);
+        workspace.write_file(&name, file.to_string());
+        let send_at_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 1000;
+        let lead_ms = prepared["cutoff_ms"].as_u64().unwrap() - send_at_ms;
+        let send = format!("auction send {name} --key alice.key --lead {lead_ms}ms");
+        assert_eq!(workspace.run_json(0, &send)["result"], "bid_in_time");
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use dalton_client::Client;
@@ -19,6 +19,8 @@ use crate::submission::{Session, SubmissionArguments};
 const CLOCK_TOLERANCE_MS: u64 = 500;
 /// The cluster time is measured again after a sleep of this length.
 const MAX_SLEEP: Duration = Duration::from_secs(5);
+/// The longest delay of a send that is due only by the stored clock offset.
+const MAX_MEASUREMENT_DELAY: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct SendArguments {
@@ -85,12 +87,12 @@ impl SendArguments {
             file.verify_operations(client.get_context(), &session.key).with_context(|| {
                 format!("nothing was submitted: prepared file {}", self.file.display())
             })?;
-        let mut clock = SendClock { offset_ms: file.clock_offset_ms };
+        let mut clock = SendClock::new(file.clock_offset_ms);
         if let Some(lead_ms) = self.lead {
             session.check_certificate_paths(operations.len())?;
             let send_at_ms = file.cutoff_ms.subtract_ms(lead_ms);
             output.print_notice(&format_field("Sending at", format_time(send_at_ms)));
-            session.run_lookup(clock.wait_until(&client, send_at_ms)).await?;
+            session.run_lookup(clock.wait_until(&client, send_at_ms, file.cutoff_ms)).await?;
         }
         session.assumed_time_ms = Some(clock.read_time());
         match <[Operation; 1]>::try_from(operations) {
@@ -106,11 +108,22 @@ impl SendArguments {
 /// The cluster's time as an offset from the local clock, so that reading it never waits.
 struct SendClock {
     offset_ms: i64,
+    started_at: Instant,
+    local_start_ms: Timestamp,
 }
 
 impl SendClock {
+    fn new(offset_ms: i64) -> Self {
+        Self { offset_ms, started_at: Instant::now(), local_start_ms: read_local_time() }
+    }
+
+    /// Returns the local time without its steps since the start, which would falsify `offset_ms`.
+    fn read_monotonic_time(&self) -> Timestamp {
+        self.local_start_ms.add_ms(self.started_at.elapsed().as_millis() as u64)
+    }
+
     fn read_time(&self) -> Timestamp {
-        let local_ms = read_local_time();
+        let local_ms = self.read_monotonic_time();
         // The measurement can be late, by a one-way delay or through a Byzantine validator. Of two
         // plausible clocks, the one that is ahead is safe.
         let is_local_plausible = self.offset_ms.unsigned_abs() <= CLOCK_TOLERANCE_MS;
@@ -132,18 +145,29 @@ impl SendClock {
     }
 
     /// Measures the offset meanwhile, which also opens the connections. An unreachable cluster
-    /// leaves the last offset in use, and never delays the return.
-    async fn wait_until(&mut self, client: &Client, time_ms: Timestamp) -> Result<()> {
+    /// leaves the last offset in use. Only the first measurement can delay the return, by at most a
+    /// quarter of the time until `cutoff_ms` if that appears to be in the future.
+    async fn wait_until(
+        &mut self,
+        client: &Client,
+        time_ms: Timestamp,
+        cutoff_ms: Timestamp,
+    ) -> Result<()> {
         let get_remaining =
             |clock: &Self| Duration::from_millis(time_ms.get_ms_since(clock.read_time()));
-        while !get_remaining(self).is_zero() {
-            let started_ms = read_local_time();
+        let mut timeout = get_remaining(self).max(match cutoff_ms.get_ms_since(self.read_time()) {
+            0 => MAX_MEASUREMENT_DELAY,
+            margin_ms => Duration::from_millis(margin_ms / 4).min(MAX_MEASUREMENT_DELAY),
+        });
+        while !timeout.is_zero() {
+            let started_ms = self.read_monotonic_time();
             if let Ok(Ok(now_ms)) =
-                tokio::time::timeout(get_remaining(self), client.measure_cluster_time()).await
+                tokio::time::timeout(timeout, client.measure_cluster_time()).await
             {
-                self.apply_measurement(now_ms, started_ms..=read_local_time());
+                self.apply_measurement(now_ms, started_ms..=self.read_monotonic_time());
             }
             tokio::time::sleep(get_remaining(self).min(MAX_SLEEP)).await;
+            timeout = get_remaining(self);
         }
         Ok(())
     }
@@ -158,7 +182,7 @@ mod tests {
         for (measured_ms, started_ms, expected_offset_ms) in
             [(9000, 9000, 0), (9000, 9990, -990), (11_000, 9000, 1000)]
         {
-            let mut clock = SendClock { offset_ms: 0 };
+            let mut clock = SendClock::new(0);
             clock.apply_measurement(
                 Timestamp(measured_ms),
                 Timestamp(started_ms)..=Timestamp(10_000),
