@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dalton_client_protocol::{Query, StateAnswer, StateQuery, Statement, read_settlement_blocks};
+use dalton_client_protocol::{
+    ARCHIVE_INDEX, Query, StateAnswer, StateQuery, Statement, read_settlement_blocks,
+};
 use dalton_types::{
     AuctionId, BidOutcome, BlockContent, Direction, EventCertificate, EventStatus, LedgerEvent,
     PublicKey,
@@ -18,6 +20,7 @@ use crate::session::describe_unexpected_response;
 impl Gateway {
     async fn load_final_block(&self, auction_id: AuctionId) -> Result<BlockContent, ApiError> {
         let state = self.query_state(StateQuery::SealedAuction(auction_id), None).await;
+        let state_error = state.as_ref().err().cloned();
         if let Ok(Statement::State { answer: StateAnswer::SealedAuctions(auctions), .. }) =
             state.map(|answer| answer.statement)
             && let Some(auction) = auctions.first()
@@ -28,8 +31,16 @@ impl Gateway {
             }
             return self.load_events(auction.last_activity_height).await;
         }
-        // An archive has no state, but it finds an auction by its id.
-        self.load_content(Query::AuctionHistory { auction_id, last_height: None }).await
+        // An archive has no state, but it finds an auction by its id. So does a validator that is
+        // not current, if the auction is finished.
+        let query = Query::AuctionHistory { auction_id, last_height: None };
+        let is_validator = self.config.validator != ARCHIVE_INDEX;
+        self.load_content(query).await.map_err(|error| match state_error {
+            Some(state_error) if is_validator && error.code == ErrorCode::NotRetained => {
+                ErrorCode::Unavailable.with_message(state_error.message)
+            }
+            _ => error,
+        })
     }
 
     async fn load_settlement_blocks(&self, id: AuctionId) -> Result<Vec<BlockContent>, ApiError> {

@@ -45,6 +45,22 @@ impl Cluster {
         client
     }
 
+    /// Repeats the creation until the cluster has a sealing key.
+    async fn create_auction(&self, client: &Client, cutoff_ms: Timestamp) -> AuctionId {
+        let mut auction_id = AuctionId::ZERO;
+        wait_until(async || {
+            let operation =
+                Operation::CreateAuction { terms: testing::create_auction_terms(cutoff_ms).into() };
+            let transaction = client.create_transaction(&self.chain.account_keys[0], operation);
+            let entry =
+                commit_transaction(client, transaction.await.unwrap()).await.inclusion.entry;
+            auction_id = entry.id.into();
+            entry.result.is_success()
+        })
+        .await;
+        auction_id
+    }
+
     #[track_caller]
     fn check_certificate(
         &self,
@@ -306,4 +322,42 @@ async fn both_ports_serve_tls_and_refuse_plaintext() {
     config.tls = Some(TlsConfig { private_key_file: untrusted.private_key_file, ..trusted });
     let error = dalton_node::init_node(&config).unwrap_err().to_string();
     assert!(error.contains("untrusted.key"), "{error}");
+}
+
+#[tokio::test]
+async fn an_open_auction_is_unavailable_at_a_validator_that_is_not_current() {
+    let mut cluster = Cluster::start_with_http(4, |_| {}).await;
+    let cutoff_ms = get_unix_time_ms().add_ms(3_600_000);
+    let auction_id = cluster.create_auction(&cluster.create_client(), cutoff_ms).await;
+    let (mut client, path) =
+        (cluster.connect_http(0, None).await, format!("/v1/auctions/{auction_id}"));
+    wait_until(async || client.get_json(&format!("{path}/result")).await.0 == 409).await;
+    (1..4).for_each(|index| cluster.stop_node(index));
+    wait_until(async || client.get_json("/v1/health").await.0 == 503).await;
+    for suffix in ["result", "demand", &format!("settlements/{}", "00".repeat(32))] {
+        let (status, answer) = client.get_json(&format!("{path}/{suffix}")).await;
+        assert!(matches!(status, 409 | 503), "{answer}");
+    }
+}
+
+#[tokio::test]
+async fn a_page_of_auctions_has_the_latest_cutoffs_in_descending_order() {
+    let cluster = Cluster::start_with_http(4, |_| {}).await;
+    let (client, now_ms) = (cluster.create_client(), get_unix_time_ms());
+    let create_auction =
+        |index: u64| cluster.create_auction(&client, now_ms.add_ms(3_600_000 - 1000 * index));
+    let ids = futures_util::future::join_all((0..100).map(create_auction)).await;
+    let block = client.get_block(None, false).await.unwrap();
+    cluster.wait_for_height(0, block.certified.header.height).await;
+    let (mut client, mut answer) = (cluster.connect_http(0, None).await, String::new());
+    wait_until(async || {
+        let (status, body) = client.get_json("/v1/auctions").await;
+        answer = body.to_string();
+        status == 200
+    })
+    .await;
+    let offsets: Vec<_> = ids.iter().map(|id| answer.find(&id.to_string())).collect();
+    let (listed, omitted) = offsets.split_at(dalton_client::protocol::PAGE_LENGTH);
+    assert!(listed[0].is_some() && listed.is_sorted(), "{listed:?}");
+    assert!(omitted.iter().all(Option::is_none), "{omitted:?}");
 }
