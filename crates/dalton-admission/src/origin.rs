@@ -54,17 +54,35 @@ pub enum Resource {
     ClientThread,
     HttpThread,
     HttpWorker,
+    SmallBodyParser,
     LargeBodyParser,
+    SmallResponseEncoder,
+    /// The announced bytes of HTTP bodies, from their first read until their response.
+    AnnouncedBodyBytes,
+    /// The body bytes of HTTP submissions that are parsed and not yet answered.
+    SmallSubmissionBytes,
+    LargeSubmissionBytes,
     QueryRead,
     QueryStart,
+    /// A query in the queue of the protocol thread.
+    Inspection,
     BlockLoad,
     /// A block that the HTTP gateway has requested and not yet encoded.
     HttpBlock,
     ArchiveStore,
 }
 
-/// The concurrent turns of one address at [`Resource::HttpBlock`]. Every other resource has one.
+/// The concurrent turns of one address at [`Resource::HttpBlock`].
 pub const HTTP_BLOCKS_PER_ADDRESS: usize = 8;
+/// The concurrent turns of one address. Every other resource has one.
+const TURN_COUNTS: [(Resource, usize); 5] = [
+    (Resource::AnnouncedBodyBytes, 32 << 20),
+    (Resource::SmallSubmissionBytes, 8 << 20),
+    (Resource::LargeSubmissionBytes, 16 << 20),
+    // One round of the protocol thread.
+    (Resource::Inspection, 16),
+    (Resource::HttpBlock, HTTP_BLOCKS_PER_ADDRESS),
+];
 
 struct Source {
     address: IpAddr,
@@ -97,8 +115,8 @@ impl Origins {
             sources.count_after_sweep = sources.by_address.len();
         }
         let create_turns = |index| {
-            let is_http_block = index == Resource::HttpBlock as usize;
-            Arc::new(Semaphore::new(if is_http_block { HTTP_BLOCKS_PER_ADDRESS } else { 1 }))
+            let entry = TURN_COUNTS.iter().find(|&&(resource, _)| resource as usize == index);
+            Arc::new(Semaphore::new(entry.map_or(1, |&(_, turn_count)| turn_count)))
         };
         let create_source = || {
             Arc::new(Source {
@@ -191,8 +209,13 @@ impl Origin {
 
     /// Waits for the address's other connections, in order of arrival.
     pub async fn acquire_turn(&self, resource: Resource) -> OwnedSemaphorePermit {
+        self.acquire_turns(resource, 1).await
+    }
+
+    /// `turn_count` must not exceed the address's concurrent turns at `resource`.
+    pub async fn acquire_turns(&self, resource: Resource, turn_count: u32) -> OwnedSemaphorePermit {
         let turns = self.0.source.turns[resource as usize].clone();
-        turns.acquire_owned().await.expect("the semaphore is never closed")
+        turns.acquire_many_owned(turn_count).await.expect("the semaphore is never closed")
     }
 
     /// Lets the current thread's other tasks run. Of those that yield in this way, one per address

@@ -1,7 +1,9 @@
 //! Accepting HTTP connections, with their limits and timeouts.
 
 use std::io;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::extract::Request;
@@ -14,7 +16,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -32,6 +34,9 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(60);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Bounds the request line and headers, and a connection's read buffer.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
+/// Hyper doubles its read buffer whenever a read fills it, and a connection whose body waits holds
+/// three such buffers. This keeps them at 16 KiB.
+const MAX_READ_BYTES: u64 = (16 << 10) - 1;
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; \
     frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
@@ -102,6 +107,19 @@ impl Gateway {
     }
 }
 
+/// Returns at most [`MAX_READ_BYTES`] per read.
+struct LimitedReader<R>(R);
+
+impl<R: AsyncRead + Unpin> AsyncRead for LimitedReader<R> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        pin!((&mut self.0).take(MAX_READ_BYTES)).poll_read(context, buffer)
+    }
+}
+
 async fn serve_requests(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     router: Router,
@@ -112,6 +130,8 @@ async fn serve_requests(
         request.extensions_mut().insert(gateway.clone());
         router.call(request)
     });
+    let (reader, writer) = tokio::io::split(stream);
+    let stream = tokio::io::join(LimitedReader(reader), writer);
     http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)

@@ -18,6 +18,7 @@ use futures_util::StreamExt;
 use schemars::JsonSchema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -30,10 +31,20 @@ use crate::openapi::{Description, Operation};
 const MAX_BODY_BYTES: usize = 8 << 20;
 /// A larger submission goes to the worker. 100 sealed bids take 75 KB.
 const MAX_SMALL_BODY_BYTES: usize = 128 << 10;
+/// A submission up to this size, such as one bid, never waits for the commit of another. The limit
+/// on connections bounds their total.
+const MAX_UNQUEUED_BODY_BYTES: usize = 2 << 10;
+const SUBMISSION_QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(20);
 
 type PathParameters = Result<Path<Vec<(String, String)>>, PathRejection>;
+
+struct RequestBody {
+    bytes: Vec<u8>,
+    _reservation: Option<Reservation>,
+    _read_permit: Option<OwnedSemaphorePermit>,
+}
 
 #[derive(Default)]
 pub struct Routes {
@@ -77,16 +88,21 @@ impl Routes {
     {
         self.description.add_post::<Input, Output>(operation);
         let handler = move |Extension(gateway): Extension<Arc<Gateway>>, RawQuery(query), body| async move {
-            let (bytes, _reservation) = gateway.read_body(body).await?;
+            let RequestBody { bytes, _reservation, _read_permit } = gateway.read_body(body).await?;
             let _request = gateway.origin.start_request();
             if query.is_some() {
                 let message = "a POST has no query parameters; its options are fields of the body";
                 return Err(ErrorCode::InvalidRequest.with_message(message));
             }
             if bytes.len() <= MAX_SMALL_BODY_BYTES {
-                let input = gateway.parse_or_penalize(bytes)?;
-                return gateway.encode_response(&handle(gateway.clone(), input).await?);
+                let _permit =
+                    gateway.admit_body(Resource::SmallSubmissionBytes, bytes.len()).await?;
+                gateway.origin.yield_thread(Resource::SmallBodyParser).await;
+                let output = handle(gateway.clone(), gateway.parse_or_penalize(bytes)?).await?;
+                gateway.origin.yield_thread(Resource::SmallResponseEncoder).await;
+                return gateway.encode_response(&output);
             }
+            let _permit = gateway.admit_body(Resource::LargeSubmissionBytes, bytes.len()).await?;
             gateway
                 .clone()
                 .answer_on_worker(async move {
@@ -167,6 +183,25 @@ impl Gateway {
         .await
     }
 
+    /// Bounds the bodies, decoded transactions and proofs of one address, and so also the work
+    /// that one commit can release on its behalf.
+    async fn admit_body(
+        &self,
+        resource: Resource,
+        body_bytes: usize,
+    ) -> Result<Option<OwnedSemaphorePermit>, ApiError> {
+        if body_bytes <= MAX_UNQUEUED_BODY_BYTES {
+            return Ok(None);
+        }
+        let permit = self.origin.acquire_turns(resource, body_bytes as u32);
+        timeout(SUBMISSION_QUEUE_TIMEOUT, permit).await.map(Some).map_err(|_| {
+            ErrorCode::Overloaded.with_message(format!(
+                "the request waited {SUBMISSION_QUEUE_TIMEOUT:?} for other submissions from its \
+                 address"
+            ))
+        })
+    }
+
     fn parse_or_penalize<Input: DeserializeOwned>(&self, body: Vec<u8>) -> Result<Input, ApiError> {
         parse_body(&body).inspect_err(|_| self.penalize_request(body.len()))
     }
@@ -180,8 +215,9 @@ impl Gateway {
         self.memory.count_bytes(encode_json(output)).map(create_json_response)
     }
 
-    /// Counts the bytes as they arrive, so that an announced length reserves nothing.
-    async fn read_body(&self, body: Body) -> Result<(Vec<u8>, Option<Reservation>), ApiError> {
+    /// Counts the bytes as they arrive, so that an announced length reserves nothing that other
+    /// addresses share.
+    async fn read_body(&self, body: Body) -> Result<RequestBody, ApiError> {
         let check_size = |size_bytes: usize| {
             (size_bytes <= MAX_BODY_BYTES).then_some(()).ok_or_else(|| {
                 self.penalize_request(MAX_BODY_BYTES);
@@ -191,6 +227,9 @@ impl Gateway {
             })
         };
         let announced_bytes = body.size_hint().lower();
+        // Capped, so that a few slow uploads cannot block the others of their address.
+        let admitted_bytes =
+            body.size_hint().upper().unwrap_or(u64::MAX).min(MAX_SMALL_BODY_BYTES as u64);
         let mut chunks =
             pin!(body.into_data_stream().enumerate().then(|(index, chunk)| async move {
                 if index > 0 {
@@ -200,6 +239,8 @@ impl Gateway {
             }));
         let read_chunks = async {
             check_size(announced_bytes as usize)?;
+            let _read_permit =
+                self.admit_body(Resource::AnnouncedBodyBytes, admitted_bytes as usize).await?;
             let (mut bytes, mut permit) = (Vec::new(), self.memory.reserve_bytes(0)?);
             while let Some(chunk) = chunks.next().await {
                 let chunk = chunk.map_err(|error| ErrorCode::InvalidRequest.with_message(error))?;
@@ -208,7 +249,7 @@ impl Gateway {
                 permit = self.memory.reserve_bytes(bytes.len() + chunk.len())?;
                 bytes.extend_from_slice(&chunk);
             }
-            Ok((bytes, permit))
+            Ok(RequestBody { bytes, _reservation: permit, _read_permit })
         };
         let deadline = Instant::now() + BODY_TIMEOUT;
         let result = timeout_at(deadline, read_chunks).await.map_err(|_| {

@@ -16,10 +16,11 @@ use super::connection::Connection;
 impl Server {
     pub(super) async fn answer_state_query(
         &self,
+        connection: &Connection,
         query: StateQuery,
         height: Height,
     ) -> Result<Reply, QueryError> {
-        self.sign_ledger_statement(move |ledger| {
+        self.sign_ledger_statement(connection, move |ledger| {
             Ok(Statement::State { query, height, answer: read_state(ledger, query, height)? })
         })
         .await
@@ -31,7 +32,7 @@ impl Server {
         height: Height,
         first_index: Option<u32>,
     ) -> Result<Reply, QueryError> {
-        let height = self.resolve_height(Some(height)).await?;
+        let height = self.resolve_height(connection, Some(height)).await?;
         let _turn = connection.acquire_load_turn().await;
         let content = match first_index {
             None => self.blocks.load_events(height).await?,
@@ -51,16 +52,20 @@ impl Server {
     ) -> Result<Reply, QueryError> {
         let last_height = match last_height {
             Some(height) => height,
-            None => self.find_final_height(auction_id).await?,
+            None => self.find_final_height(connection, auction_id).await?,
         };
-        let last_height = self.resolve_height(Some(last_height)).await?;
+        let last_height = self.resolve_height(connection, Some(last_height)).await?;
         let _turn = connection.acquire_load_turn().await;
         let load_block = |height| self.blocks.load_block(DiskLane::Queries, height);
         Ok(Reply::BlockContents(read_auction_history(auction_id, last_height, load_block).await?))
     }
 
-    async fn find_final_height(&self, auction_id: AuctionId) -> Result<Height, QueryError> {
-        let auction = self.inspect_ledger(move |ledger, _| {
+    async fn find_final_height(
+        &self,
+        connection: &Connection,
+        auction_id: AuctionId,
+    ) -> Result<Height, QueryError> {
+        let auction = self.inspect_ledger(connection, move |ledger, _| {
             ledger.get_sealed_auction_at(&auction_id, ledger.get_height()).ok().flatten()
         });
         let auction = auction.await?.filter(SealedAuction::is_finished);
@@ -82,9 +87,12 @@ fn read_state(
                 .map(|auction| (AuctionCursor::from(auction), auction))
                 .filter(|&(cursor, _)| after.is_none_or(|after| cursor < after))
                 .collect();
+            if auctions.len() > PAGE_LENGTH {
+                auctions.select_nth_unstable_by(PAGE_LENGTH, |left, right| right.0.cmp(&left.0));
+                auctions.truncate(PAGE_LENGTH);
+            }
             auctions.sort_unstable_by_key(|&(cursor, _)| Reverse(cursor));
-            let page = auctions.into_iter().take(PAGE_LENGTH);
-            StateAnswer::SealedAuctions(page.map(|(_, auction)| *auction).collect())
+            StateAnswer::SealedAuctions(auctions.into_iter().map(|(_, auction)| *auction).collect())
         }
         StateQuery::OpenBids { auction_id, bidder } => {
             StateAnswer::OpenBids(ledger.list_open_bids_at(auction_id, &bidder, height)?)

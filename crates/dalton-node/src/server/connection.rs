@@ -14,7 +14,7 @@ use dalton_types::{CertifiedHeader, CommittedBlock, Height, Refusal};
 use foldhash::HashMap;
 use futures_util::FutureExt;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
-use tokio::sync::{Mutex, MutexGuard, Notify};
+use tokio::sync::{Mutex, MutexGuard, Notify, OwnedSemaphorePermit};
 use tokio::task::JoinSet;
 
 use super::expired::ExpiredSubmission;
@@ -55,6 +55,7 @@ pub struct Connection {
     output_sent: Notify,
     aborted: Notify,
     query_turn: Mutex<()>,
+    inspection_turn: Mutex<()>,
     load_turn: Mutex<()>,
     queries: RefCell<JoinSet<()>>,
 }
@@ -95,6 +96,7 @@ impl Connection {
             output_sent: Default::default(),
             aborted: Default::default(),
             query_turn: Default::default(),
+            inspection_turn: Default::default(),
             load_turn: Default::default(),
             queries: Default::default(),
         }
@@ -182,6 +184,13 @@ impl Connection {
     pub async fn wait_for_query_turn(&self) {
         let _turn = self.query_turn.lock().await;
         self.origin.yield_thread(Resource::QueryStart).await;
+    }
+
+    /// Bounds the address's queries in the protocol thread's queue, which all clients and the
+    /// operator port share. The connections of an address alternate.
+    pub async fn acquire_inspection_turn(&self) -> OwnedSemaphorePermit {
+        let _turn = self.inspection_turn.lock().await;
+        self.origin.acquire_turn(Resource::Inspection).await
     }
 
     /// Admits one loader of blocks at a time, once the output has space. So a connection has at

@@ -68,7 +68,7 @@ impl Server {
         request_id: RequestId,
         signed: SignedDataRequest,
     ) -> Result<Infallible, QueryError> {
-        self.check_archive(signed).await?;
+        self.check_archive(connection, signed).await?;
         let _slot = self.data_slots.try_acquire().map_err(|_| QueryError::Overloaded)?;
         let mut sender = DataSender::new(connection, request_id);
         match signed.request.selection {
@@ -86,9 +86,13 @@ impl Server {
         }
     }
 
-    async fn check_archive(&self, signed: SignedDataRequest) -> Result<(), QueryError> {
+    async fn check_archive(
+        &self,
+        connection: &Connection,
+        signed: SignedDataRequest,
+    ) -> Result<(), QueryError> {
         let (SignedDataRequest { request, signature }, identity) = (signed, &self.backend.identity);
-        let is_registered = self.inspect_ledger(move |ledger, _| {
+        let is_registered = self.inspect_ledger(connection, move |ledger, _| {
             ledger.list_archives().iter().any(|entry| entry.public_key == request.archive)
         });
         let check = identity.context.create_key_check(request.archive, &request, signature);
@@ -104,7 +108,7 @@ impl Server {
         mut height: Height,
     ) -> Result<Infallible, QueryError> {
         loop {
-            self.wait_for_block(height).await?;
+            self.wait_for_block(sender.connection, height).await?;
             let (record, batches) = match self.backend.recent_blocks.find_block(height) {
                 Some(block) => (block.record.clone(), block.batches.clone()),
                 // The archive checks the block, so the transactions are not decoded here.

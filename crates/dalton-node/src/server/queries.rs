@@ -36,7 +36,7 @@ impl Server {
     ) -> Result<std::convert::Infallible, QueryError> {
         let send_blocks = async {
             loop {
-                self.wait_for_block(height).await?;
+                self.wait_for_block(connection, height).await?;
                 connection.wait_for_stream_space().await;
                 let _turn = connection.acquire_load_turn().await;
                 let block = self.blocks.load_block_reply(height, include_entries).await?;
@@ -54,17 +54,18 @@ impl Server {
         query: Query,
     ) -> Result<Reply, QueryError> {
         match query {
-            Query::Status => Ok(Reply::Status(self.get_status().await?)),
+            Query::Status => Ok(Reply::Status(self.get_status(connection).await?)),
             Query::ReplicationStatus => {
                 let reader = self.backend.reader.clone();
-                let status = self.inspect_validator(move |validator, status| {
+                let status = self.inspect_validator(connection, move |validator, status| {
                     get_replication_status(validator, status, &reader)
                 });
                 Ok(Reply::ReplicationStatus(status.await?))
             }
             Query::ClockStatus => {
                 let _turn = connection.acquire_load_turn().await;
-                let status = self.inspect_validator(|validator, _| validator.get_clock_status());
+                let status =
+                    self.inspect_validator(connection, |validator, _| validator.get_clock_status());
                 Ok(Reply::ClockStatus(Box::new(status.await?)))
             }
             Query::Configurations { after_number } => {
@@ -73,7 +74,9 @@ impl Server {
             }
             Query::Archives => {
                 let (archives, status) = self
-                    .inspect_ledger(|ledger, status| (ledger.list_archives().to_vec(), status))
+                    .inspect_ledger(connection, |ledger, status| {
+                        (ledger.list_archives().to_vec(), status)
+                    })
                     .await?;
                 // An empty list from a validator that is behind would end a client's lookup.
                 if archives.is_empty() {
@@ -89,11 +92,13 @@ impl Server {
             Query::ArchiveStatus | Query::AccountStatement { .. } => Err(QueryError::NotRetained),
             Query::Transaction(id) => self.find_transaction(connection, id).await,
             Query::Block { height, include_entries } => {
-                let height = self.resolve_height(height).await?;
+                let height = self.resolve_height(connection, height).await?;
                 let _turn = connection.acquire_load_turn().await;
                 Ok(Reply::Block(self.blocks.load_block_reply(height, include_entries).await?))
             }
-            Query::State { query, height } => self.answer_state_query(query, height).await,
+            Query::State { query, height } => {
+                self.answer_state_query(connection, query, height).await
+            }
             Query::BlockContent { height, first_index } => {
                 self.load_block_content(connection, height, first_index).await
             }
@@ -101,14 +106,14 @@ impl Server {
                 self.load_auction_history(connection, auction_id, last_height).await
             }
             Query::Account { public_key, height } => {
-                self.sign_ledger_statement(move |ledger| {
+                self.sign_ledger_statement(connection, move |ledger| {
                     let account = ledger.get_account_at(&public_key, height)?;
                     Ok(Statement::Account { public_key, height, account })
                 })
                 .await
             }
             Query::Auction { auction_id, height } => {
-                self.sign_ledger_statement(move |ledger| {
+                self.sign_ledger_statement(connection, move |ledger| {
                     let auction = ledger.get_auction_at(&auction_id, height)?;
                     Ok(Statement::Auction { auction_id, height, auction })
                 })
@@ -117,10 +122,14 @@ impl Server {
         }
     }
 
-    pub(super) async fn wait_for_block(&self, height: Height) -> Result<(), QueryError> {
+    pub(super) async fn wait_for_block(
+        &self,
+        connection: &Connection,
+        height: Height,
+    ) -> Result<(), QueryError> {
         let recent_blocks = &self.backend.recent_blocks;
         while timeout(STREAM_CHECK_INTERVAL, recent_blocks.wait_for_height(height)).await.is_err() {
-            check_current(&self.get_status().await?)?;
+            check_current(&self.get_status(connection).await?)?;
         }
         Ok(())
     }
@@ -128,13 +137,14 @@ impl Server {
     /// Returns a committed height. `None` is the last one.
     pub(super) async fn resolve_height(
         &self,
+        connection: &Connection,
         height: Option<Height>,
     ) -> Result<Height, QueryError> {
         let last_height = self.backend.recent_blocks.get_last_height();
         if let Some(height) = height.filter(|&height| height <= last_height) {
             return Ok(height);
         }
-        let status = self.get_status().await?;
+        let status = self.get_status(connection).await?;
         check_current(&status)?;
         let committed_height = status.committed_height;
         let height = height.unwrap_or(committed_height.max(Height(1)));
@@ -149,7 +159,7 @@ impl Server {
         id: TransactionId,
     ) -> Result<Reply, QueryError> {
         let (position, ledger_time_ms, status) = self
-            .inspect_ledger(move |ledger, status| {
+            .inspect_ledger(connection, move |ledger, status| {
                 (ledger.find_position(&id), ledger.get_time_ms(), status)
             })
             .await?;
@@ -173,9 +183,13 @@ impl Server {
 
     pub(super) async fn sign_ledger_statement(
         &self,
+        connection: &Connection,
         create_statement: impl FnOnce(&Ledger) -> Result<Statement, HeightUnavailable> + Send + 'static,
     ) -> Result<Reply, QueryError> {
-        match self.inspect_ledger(|ledger, status| (create_statement(ledger), status)).await? {
+        match self
+            .inspect_ledger(connection, |ledger, status| (create_statement(ledger), status))
+            .await?
+        {
             (Ok(statement), _) => Ok(self.sign_statement(statement)),
             (Err(error), _) if error.height < error.oldest => Err(QueryError::NotRetained),
             (Err(error), status) => {
@@ -191,22 +205,33 @@ impl Server {
         Reply::Signed(SignedStatement::sign(&context, &**signer, statement).into())
     }
 
-    async fn get_status(&self) -> Result<ValidatorStatus, QueryError> {
-        self.inspect_ledger(|_, status| status).await
+    async fn get_status(&self, connection: &Connection) -> Result<ValidatorStatus, QueryError> {
+        self.inspect_ledger(connection, |_, status| status).await
     }
 
     pub(super) async fn inspect_ledger<T: Send + 'static>(
         &self,
+        connection: &Connection,
         inspect: impl FnOnce(&Ledger, ValidatorStatus) -> T + Send + 'static,
     ) -> Result<T, QueryError> {
-        self.inspect_validator(|validator, status| inspect(validator.get_ledger(), status)).await
+        self.inspect_validator(connection, |validator, status| {
+            inspect(validator.get_ledger(), status)
+        })
+        .await
     }
 
     /// Runs `inspect` on the protocol thread.
     async fn inspect_validator<T: Send + 'static>(
         &self,
+        connection: &Connection,
         inspect: impl FnOnce(&Validator, ValidatorStatus) -> T + Send + 'static,
     ) -> Result<T, QueryError> {
+        let turn = connection.acquire_inspection_turn().await;
+        // The queue entry owns the turn, because it outlives a cancelled query.
+        let inspect = move |validator: &Validator, status| {
+            drop(turn);
+            inspect(validator, status)
+        };
         self.backend.inbox.inspect_validator(inspect).await.ok_or(QueryError::Overloaded)
     }
 }

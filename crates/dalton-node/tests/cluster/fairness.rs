@@ -1,12 +1,15 @@
 //! One client cannot take what another needs, even from the same address.
 
-use dalton_client::protocol::{QueryError, Reply, Request, encode_frame};
+use std::sync::Arc;
+
+use dalton_client::protocol::{Query, QueryError, Reply, Request, encode_frame};
 use dalton_types::{AuctionId, Height, Operation, Refusal, Signature, Transaction};
 use serde_json::json;
 use tokio::net::TcpStream;
 
 use crate::harness::{Cluster, RawConnection, encode_submission, get_unix_time_ms, wait_until};
 use crate::http_client::{HttpClient, encode_hex};
+use crate::interception::drop_events;
 
 fn encode_stream_request(first_height: Height) -> Vec<u8> {
     encode_frame(&Request::StreamBlocks { request_id: 1, first_height, include_entries: false })
@@ -115,4 +118,32 @@ async fn a_malformed_body_is_parsed_only_to_its_first_error_and_is_not_quoted_in
     let answer =
         client.submit_many(vec![encode_hex(&cluster.sign_transfer(1)); 1000], 50_000).await;
     assert_eq!(answer["outcomes"][999]["status"], "committed");
+}
+
+#[tokio::test]
+async fn one_address_cannot_fill_the_query_queue_of_the_protocol_thread() {
+    let (mut cluster, pause) = (Cluster::create(1, |_| {}), Arc::new(tokio::sync::Mutex::new(())));
+    let pause_guard = pause.clone().lock_owned().await;
+    let wait_for_resume = drop_events(move |_, _| {
+        drop(pause.blocking_lock());
+        false
+    });
+    cluster.start_node(0, Some(wait_for_resume));
+    let encode_query = |query| encode_frame(&Request::Query { request_id: 0, query });
+    // The last query starts last, and is answered without the protocol thread.
+    let queries = [encode_query(Query::Status).repeat(63), encode_query(Query::ArchiveStatus)];
+    let mut connections = Vec::new();
+    for _ in 0..270 {
+        let mut connection = cluster.open_connection(0).await;
+        connection.send_bytes(&queries.concat()).await;
+        let first_reply = connection.read_reply().await;
+        assert_ne!(first_reply, Reply::Failed(QueryError::Overloaded));
+        connections.push(connection);
+    }
+    drop(pause_guard);
+    for mut connection in connections {
+        for _ in 0..63 {
+            assert_ne!(connection.read_reply().await, Reply::Failed(QueryError::Overloaded));
+        }
+    }
 }

@@ -1,0 +1,104 @@
+//! Submissions to a gateway whose host answers nothing.
+
+use std::net::{SocketAddr, TcpListener};
+
+use dalton_admission::Origins;
+use dalton_client::SharedConfigurations;
+use dalton_http::{GatewayConfig, GatewayRequests, GatewayServer};
+use dalton_types::testing::TestChain;
+use dalton_types::{Timestamp, ValidatorIndex};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::runtime::Handle;
+
+fn start_gateway(chain: &TestChain, origins: &Origins) -> (SocketAddr, GatewayRequests) {
+    let (gateway, requests) = GatewayServer::new(GatewayConfig {
+        genesis: chain.genesis.clone(),
+        configurations: SharedConfigurations::new(chain.context.clone()),
+        validator: ValidatorIndex(0),
+        regions: Default::default(),
+        max_connections: 512,
+        origins: origins.clone(),
+        tls: None,
+    });
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(gateway.serve_http(listener, Handle::current()));
+    (address, requests)
+}
+
+async fn send_headers(address: SocketAddr, source_host: u8, body_bytes: usize) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, source_host], 0).into()).unwrap();
+    let mut stream = socket.connect(address).await.unwrap();
+    let headers = format!("Expect: 100-continue\r\nContent-Length: {body_bytes}");
+    let head = format!("POST /v1/transactions HTTP/1.1\r\n{headers}\r\n\r\n");
+    stream.write_all(head.as_bytes()).await.unwrap();
+    stream
+}
+
+async fn post_submission(address: SocketAddr, source_host: u8, body: &[u8]) -> TcpStream {
+    let mut stream = send_headers(address, source_host, body.len()).await;
+    stream.write_all(body).await.unwrap();
+    stream
+}
+
+/// The gateway sends `100 Continue` when it starts to read a body.
+async fn wait_for_body_read(mut stream: TcpStream) -> TcpStream {
+    let mut status_line = [0; 12];
+    stream.read_exact(&mut status_line).await.unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 100");
+    stream
+}
+
+#[tokio::test]
+async fn a_body_beyond_the_limit_of_its_address_stays_unread_until_another_ends() {
+    let (address, _requests) = start_gateway(&TestChain::new(&[1], 0), &Origins::default());
+    let mut streams = Vec::new();
+    for _ in 0..256 {
+        streams.push(wait_for_body_read(send_headers(address, 1, 8 << 20).await).await);
+    }
+    let queued = send_headers(address, 1, 8 << 20).await;
+    for _ in 0..3 {
+        wait_for_body_read(send_headers(address, 2, 8 << 20).await).await;
+    }
+    assert!(queued.try_read(&mut [0]).is_err(), "the gateway reads 257 bodies of one address");
+    streams.pop();
+    wait_for_body_read(queued).await;
+}
+
+#[tokio::test]
+async fn submissions_beyond_the_limit_of_their_address_wait_and_delay_no_others() {
+    let chain = TestChain::new(&[1], 2);
+    let transaction = hex::encode(dalton_types::encode(&chain.sign_transfer(1, Timestamp(1))));
+    let json = serde_json::json!({ "transaction": transaction, "wait_ms": 60_000 }).to_string();
+    for (body_bytes, max_count) in [(128 << 10, 64), (2 << 20, 8)] {
+        let origins = Origins::default();
+        let (address, mut requests) = start_gateway(&chain, &origins);
+        let mut body = json.clone().into_bytes();
+        body.resize(body_bytes, b' ');
+        let (mut streams, mut sessions) = (Vec::new(), Vec::new());
+        for _ in 0..max_count + 8 {
+            streams.push(post_submission(address, 1, &body).await);
+        }
+        for _ in 0..max_count {
+            sessions.push(requests.recv().await.unwrap());
+        }
+
+        // Connection ids increase, so this one separates the later connections from the earlier.
+        let boundary = origins.create_origin(address.ip(), std::time::Instant::now());
+        for (source_host, body) in [(2, &body[..]), (1, json.as_bytes())] {
+            streams.push(post_submission(address, source_host, body).await);
+            let (_, origin) = requests.recv().await.unwrap();
+            assert!(
+                origin.get_connection_id() > boundary.get_connection_id(),
+                "one address has over {max_count} submissions of {body_bytes} bytes in progress"
+            );
+        }
+        sessions.clear();
+        for _ in 0..8 {
+            let request = tokio::time::timeout(std::time::Duration::from_secs(60), requests.recv());
+            request.await.unwrap().unwrap();
+        }
+    }
+}
