@@ -20,6 +20,11 @@ Each figure is one simulated run.
 
 **Cost.** A lagging validator counts as late for those closes.
 
-**Open.** A validator that keeps up with the blocks, but does not receive one owner's batches, still votes. The liars and their leader can then postpone that owner's transactions. No test shows that.
+**Second case.** A validator that keeps up with the blocks, but does not receive one owner's batches, still votes. With a delay of 5 s on that one link, the liars and their leader
+left 36 of the owner's 69 batches out of every block. Clients that could fail over hid it.
 
-**Test.** `censorship-with-lossy-voters.toml`.
+The blocks' other votes list those batches. A validator now fetches them from those voters if the owner is silent or over 1.3 s of round trip away, and all 69 commit.
+It asks for the signature first, so that an invented id cannot use up the owner's limits. The leader can still delay such a batch for the few blocks that this takes.
+An overloaded or lagging validator fetches nothing.
+
+**Tests.** `censorship-with-lossy-voters.toml` and `no_batch_is_censored_with_the_votes_of_a_validator_that_its_owner_cannot_reach`.

@@ -32,13 +32,23 @@ which is more than half. So the median honest reading lies in the same 25 ms as 
 - The liars and one late or unreachable honest validator can have a close abandoned. Its transactions go into the next block.
 - The bound is 25 ms plus the error of the corrected clock. That error is at most 45 ms, so 50 ms is not proven if both are near their limits.
 
-**What remains.** A cutoff's block is dated by the cutoff votes, even if only `f + 1` stake cast one. Take two executions in which `f + 1` honest stake is punctual and
-`f` is late. In the first the remaining `f` is Byzantine and silent, and timely bids count only in a block before the cutoff. In the second it is honest, late and slow to be heard, so most honest
-readings are after the cutoff. The others receive the same messages in both, and must build the same block.
-An independent model reviewer showed that this is a trade-off and no impossibility: both could report the close as `missed`. `majority-paused-at-cutoff.toml` is expected to fail.
+**What remains.** A cutoff's block is dated by the cutoff votes, even if only `f + 1` stake cast one. Its time is a true honest reading, and no late bid counts,
+but the paused majority reads its clock later. `majority-paused-at-cutoff.toml` is expected to fail. The chaos test excuses only such blocks.
+
+The attempt was to call the close `missed` unless more stake has voted. Each cell is one simulation of seven validators, paused for 0.6 s:
+
+| Stake that a cutoff's block needs | Four honest validators paused | Two honest paused, two liars silent | One honest paused, two liars silent |
+| --- | --- | --- | --- |
+| `f + 1`, as shipped | The block is 625 ms early | All 3 timely bids count | All count |
+| A majority | Passes | All 3 are late, and the next block is 625 ms after the median reading | All count |
+| A quorum | Passes | The same | All 3 are late, with the same error |
+
+The first two columns differ only in who is honest. Every validator receives the same messages, so every rule builds the same block in both. If its time is before the cutoff, it is 0.6 s
+from the median honest reading in the first. Otherwise the timely bids are lost in the second, with no more faults than `timely_inclusion` tolerates. That guarantee's wording would permit
+it, since the result says `missed`, but lost bids are worse. `liars-silent-at-cutoff.toml` guards the choice.
 
 **Regressions.** An independent model tester found three on real processes: [a halt under late timers](bug-late-timers-halt-quorum.md),
-[a slow recovery with a long block interval](bug-recovery-waits-for-close.md), and a late bid after an outage that passes its cutoff.
+[a slow recovery with a long block interval](bug-recovery-waits-for-close.md), and [a late bid after an outage](bug-abandoned-closes-drop-bid.md).
 
 **Changes to the tests.** The checker now weights the median by stake, recognizes a vote that was signed again, and reports
 a close that a timely cluster skips. With that checker the old code fails `median_accuracy` in seven of the nine scenarios that were rerun, by up to 1,290 ms.

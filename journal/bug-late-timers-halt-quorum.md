@@ -15,13 +15,16 @@ Liars can sign late readings at will, but that gains them nothing: unless an hon
 | A validator announces that it is late | A liar could tell only the leader, whose proposal the others would then refuse. A signed late reading is the same statement, and everyone sees it |
 | Always sign late readings | One pause and `f` liars would again move a block's time |
 
+The first version also counted closes that had failed before or during an outage. One of 60 simulated fault schedules then had a block 454 ms from the median reading.
+
 | Longest commit gap of four real processes in 12 s | Before (the tester's runs) | After (one run each, busy host) |
 | --- | --- | --- |
-| One down, one stopped for 40 ms across each close | 12 s | 0.33 s |
-| One down, one runs 18 ms per 100 ms | 3.9 s | 0.50 s |
-| One down, two run 30 ms per about 200 ms | 4.3 s | 0.80 s |
-| All run 30 ms per about 200 ms | 4.8 s | 0.87 s |
-| Half of the stake runs 30 ms per about 300 ms | 2.7 s | 1.38 s |
+| One down, one stopped for 40 ms across each close | 12 s | 0.31 s |
+| One down, one runs 18 ms per 100 ms | 3.9 s | 0.46 s |
+| One down, two run 30 ms per about 200 ms | 4.3 s | 1.09 s |
+| All run 30 ms per about 200 ms | 4.8 s | 1.04 s |
+| Half of the stake runs 30 ms per about 300 ms | 2.7 s | 0.86 s |
+| One down, one runs 30 ms per about 450 ms | | 1.73 s |
 
 **Cost.** A block with a late honest vote lies in the range of the honest readings, but can be as far from their median as that timer was late.
 No rule that commits can avoid that. Let one of four validators be silent, two read at `t`, and one at `t + 200 ms`. If the silent one is Byzantine, the median honest reading is `t`.

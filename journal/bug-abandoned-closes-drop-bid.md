@@ -1,0 +1,23 @@
+# A bid accepted 5 s before the cutoff was late after an outage
+
+**Found by** an independent model tester on real processes. One of four validators was down, and another paused until after the cutoff. A third accepted a bid 50 ms into the pause.
+
+**Cause.** The two running validators voted for the bid until they noticed the outage. Since [the fix of block times](bug-late-readings-date-blocks.md), they then abandoned
+those closes, and the next block was after the cutoff. The result said `missed`, but the bid used to count.
+
+**Fix.** Validators [pin](../docs/protocol.md#pinned-votes) their votes before a cutoff for which they hold a bid. If that close is missed, the leader builds their blocks first.
+
+**Failed attempts.**
+
+- Pinned closes were first confirmed by the validators' lists, and abandoned only after a timeout. Liars claimed them and signed false times. The recovery in
+  `chaos-seed-9401520.toml` went from 1.1 to 2.4 s. Now the proposal alone decides, and nobody waits.
+- The leader then built such blocks before every cutoff with bids. Other seeds of `chaos-successive-fetch-timeouts.toml` got ordinary blocks up to 450 ms before the
+  median reading, one of them directly before a cutoff block that takes the bids anyway.
+
+**Cost.** If liars are among its voters, or lead, such a block can be older than the median honest reading, like a cutoff's block. Its time is still an honest reading, before which an
+honest validator held each of its batches.
+
+**What remains.** If half of the running stake or more was paused, the bid is still late and the close `missed`. The bid could count only in a block before the cutoff,
+and the median honest reading is then after it. The first attempt counted it on real processes, with such a block. `bid-after-majority-pause.toml` is expected to fail.
+
+**Tests.** `bid-after-quorum-loss.toml`, and unit tests in `time_voter.rs` and `collector/tests.rs`.
