@@ -1,9 +1,12 @@
 //! Following changes of the validator set. A proof needs no trust in the validator that serves it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_types::{CertificateError, ChainContext, ConfigurationChain, ConfigurationProof};
+use dalton_types::{
+    CertificateError, ChainContext, ConfigurationChain, ConfigurationProof, ValidatorIndex,
+};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -45,19 +48,37 @@ impl SharedConfigurations {
 
     /// Asks all of `endpoints` at once for newer proofs, and returns a description of each failure.
     pub async fn fetch_from_endpoints(&self, endpoints: Vec<Endpoint>) -> Vec<String> {
+        self.fetch_until(endpoints, |_| false).await
+    }
+
+    /// Acts as [`Self::fetch_from_endpoints`], but ends once `is_sufficient` accepts the validators
+    /// that have supplied all their proofs.
+    pub async fn fetch_until(
+        &self,
+        endpoints: Vec<Endpoint>,
+        is_sufficient: impl Fn(&BTreeSet<ValidatorIndex>) -> bool,
+    ) -> Vec<String> {
         let start_fetch = |endpoint: Endpoint| {
             let configurations = self.clone();
             async move {
-                let error =
-                    configurations.fetch_proofs(&endpoint, &Transport::default()).await.err()?;
-                Some(format!("validator {} at {}: {error}", endpoint.validator, endpoint.address))
+                (configurations.fetch_proofs(&endpoint, &Transport::default()).await, endpoint)
             }
         };
-        let fetches: JoinSet<_> = endpoints.into_iter().map(start_fetch).collect();
-        fetches.join_all().await.into_iter().flatten().collect()
+        let mut fetches: JoinSet<_> = endpoints.into_iter().map(start_fetch).collect();
+        let (mut answered, mut failures) = (BTreeSet::new(), Vec::new());
+        while !is_sufficient(&answered)
+            && let Some(fetch) = fetches.join_next().await
+        {
+            let (result, Endpoint { validator, address }) = fetch.expect("a fetch does not panic");
+            match result {
+                Ok(()) => answered.extend([validator]),
+                Err(error) => failures.push(format!("validator {validator} at {address}: {error}")),
+            }
+        }
+        failures
     }
 
-    pub(crate) fn subscribe_to_changes(&self) -> watch::Receiver<Arc<ConfigurationChain>> {
+    pub fn subscribe_to_changes(&self) -> watch::Receiver<Arc<ConfigurationChain>> {
         self.0.subscribe()
     }
 

@@ -98,15 +98,18 @@ impl Driver {
             self.machine.handle_event(now, Event::Timer);
             self.execute_actions()?;
         }
-        if Instant::now() >= self.health.next_check_at {
+        let is_check_due = Instant::now() >= self.health.next_check_at;
+        if is_check_due {
             let usable_bytes = self.health.check_disk(self.storage.get_free_bytes()?);
             let archives = self.machine.get_validator().get_ledger().list_archives();
             self.pruning.set_input(archives, &self.get_status(now), usable_bytes);
             self.report_progress(now)?;
             let validator = self.machine.get_validator();
-            let context = &validator.get_identity().context;
             self.health.check_progress(validator, &validator.get_status(now));
-            self.membership.apply_changes(context, &mut self.storage, &self.network)?;
+        }
+        if is_check_due || self.membership.has_new_proofs() {
+            let validator = self.machine.get_validator();
+            self.membership.apply_changes(validator, &mut self.storage, &self.network)?;
             self.membership.link_prepared_keys(validator, &self.network)?;
             self.report_configurations()?;
         }
@@ -210,7 +213,12 @@ impl Driver {
                     // The proof comes first: clients ask for it, and a restart needs it.
                     let context = &self.machine.get_validator().get_identity().context;
                     if self.membership.handle_commit(&block.record, context) {
-                        self.membership.apply_changes(context, &mut self.storage, &self.network)?;
+                        let validator = self.machine.get_validator();
+                        self.membership.apply_changes(
+                            validator,
+                            &mut self.storage,
+                            &self.network,
+                        )?;
                     }
                     let time_ms = block.record.header.time_ms;
                     self.verification.drop_expired_batches(time_ms, &context.parameters);

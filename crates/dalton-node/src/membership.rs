@@ -1,10 +1,10 @@
 //! Following the validator set: its proofs, the peer links, and this validator's own key.
 //!
 //! Links follow the latest configuration that has a proof, which is ahead of the ledger while the
-//! validator replays earlier epochs. Proofs come from committed blocks, from peers and, when commits
-//! stall, from other validators' client ports, because the known peers may all have left.
+//! validator replays earlier epochs. Proofs come from committed blocks, from peers and, at the start
+//! and when commits stall, from other validators' client ports: the known peers may all have left.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -18,9 +18,12 @@ use dalton_types::{
     Signer, ValidatorIndex,
 };
 use dalton_validator::{PeerMessage, Validator};
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use rand::seq::SliceRandom;
+use tokio::time::MissedTickBehavior;
 
 use crate::error::describe_system_error;
+use crate::inbox::Inbox;
 use crate::peers::send_message;
 use crate::proof_exchange::ProofExchange;
 use crate::threads::{ThreadGroup, ThreadPriority};
@@ -120,13 +123,26 @@ impl Membership {
             config.check_peer_keys(&chain)?;
             Ok((index, chain.get_latest().clone(), config.list_peer_addresses(&chain, index)?))
         };
+        // A start on a data directory may have to complete a quorum, so it does not wait for the
+        // rest. If only those hold a proof that retires the key, the fetcher finds it.
+        let is_sufficient = |answered: &BTreeSet<ValidatorIndex>| {
+            exchange.is_some()
+                && !needs_latest
+                && resolve_links().is_ok_and(|(own_index, context, _)| {
+                    let validators = &context.validators;
+                    let has_answered = |index: &_| *index == own_index || answered.contains(index);
+                    validators.sum_stake(validators.iter_indexes().filter(has_answered))
+                        >= validators.get_quorum_stake()
+                })
+        };
         let stored_links = resolve_links().ok().filter(|_| !needs_latest);
         let links = stored_links.map(Ok).unwrap_or_else(|| {
             let endpoints = list_endpoints(config, &configurations.get_latest());
             // On a thread of its own, because the caller may be inside another runtime.
             let fetch_proofs = || {
-                create_runtime()
-                    .map(|runtime| runtime.block_on(configurations.fetch_from_endpoints(endpoints)))
+                create_runtime().map(|runtime| {
+                    runtime.block_on(configurations.fetch_until(endpoints, is_sufficient))
+                })
             };
             let failures = std::thread::scope(|scope| scope.spawn(fetch_proofs).join());
             for failure in failures.map_err(|_| NodeError::Panicked("configurations"))?? {
@@ -172,34 +188,71 @@ impl Membership {
         })
     }
 
-    /// Starts the thread that asks random validators for proofs while they are needed.
-    pub fn start_fetcher(&self, threads: &mut ThreadGroup) -> Result<(), NodeError> {
+    /// Starts the thread that asks for proofs, and wakes the protocol thread for each new one.
+    pub fn start_fetcher(&self, threads: &mut ThreadGroup, inbox: Inbox) -> Result<(), NodeError> {
         let (membership, stop_signal) = (self.clone(), threads.stop_signal.clone());
+        let mut changes = self.configurations.subscribe_to_changes();
         threads.spawn_thread("configurations", ThreadPriority::Low, move || {
-            let Self { configurations, config, needs_proofs, index, .. } = membership;
-            let fetch_proofs = async {
-                loop {
-                    tokio::time::sleep(FETCH_INTERVAL).await;
-                    if needs_proofs.load(Ordering::Relaxed) {
-                        let mut endpoints = list_endpoints(&config, &configurations.get_latest());
-                        endpoints.retain(|endpoint| endpoint.validator != index);
-                        endpoints.shuffle(&mut rand::rng());
-                        endpoints.truncate(ENDPOINTS_PER_FETCH);
-                        let failures = configurations.fetch_from_endpoints(endpoints).await;
-                        tracing::debug!(?failures, "asked for configuration proofs");
-                    }
+            let report_changes = async {
+                while changes.changed().await.is_ok() {
+                    inbox.push_inspection(Box::new(|_, _| {}));
                 }
             };
             let runtime = create_runtime()?;
             runtime.block_on(async {
                 tokio::select! {
                     () = stop_signal.wait_for_stop() => {}
-                    () = fetch_proofs => {}
+                    () = membership.run_fetches() => {}
+                    () = report_changes => {}
                 }
             });
             runtime.shutdown_background();
             Ok(())
         })
+    }
+
+    /// Asks every endpoint once, because the validator may have missed changes while it was down,
+    /// and then random ones while proofs are needed. No endpoint waits for another.
+    async fn run_fetches(&self) {
+        let mut fetches = FuturesUnordered::new();
+        let mut pending: Vec<Endpoint> = Vec::new();
+        let mut interval = tokio::time::interval(FETCH_INTERVAL);
+        interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        interval.reset();
+        let mut fetch_count = usize::MAX;
+        loop {
+            let mut endpoints = list_endpoints(&self.config, &self.configurations.get_latest());
+            endpoints.shuffle(&mut rand::rng());
+            for endpoint in endpoints {
+                if fetch_count > 0
+                    && endpoint.validator != self.index
+                    && !pending.contains(&endpoint)
+                {
+                    fetch_count -= 1;
+                    pending.push(endpoint.clone());
+                    fetches.push(async move {
+                        let failures =
+                            self.configurations.fetch_from_endpoints(vec![endpoint.clone()]).await;
+                        tracing::debug!(?failures, "asked for configuration proofs");
+                        endpoint
+                    });
+                }
+            }
+            fetch_count = tokio::select! {
+                _ = interval.tick() => {
+                    if self.needs_proofs.load(Ordering::Relaxed) { ENDPOINTS_PER_FETCH } else { 0 }
+                }
+                Some(finished) = fetches.next() => {
+                    pending.retain(|endpoint| *endpoint != finished);
+                    0
+                }
+            };
+        }
+    }
+
+    /// Returns whether there is a proof that [`Self::apply_changes`] has not seen.
+    pub fn has_new_proofs(&self) -> bool {
+        self.configurations.get_latest().configuration_number > self.stored_number
     }
 
     /// Returns whether the block changes the configuration. `context` is that of its child.
@@ -232,12 +285,13 @@ impl Membership {
     /// Stores new proofs and updates the links. Fails once this validator's key has left the set.
     pub fn apply_changes(
         &mut self,
-        ledger_context: &ChainContext,
+        validator: &Validator,
         storage: &mut Storage,
         network: &Network,
     ) -> Result<(), NodeError> {
         let (now, chain) = (Instant::now(), self.configurations.get_chain());
         let (latest, number) = (chain.get_latest(), chain.get_latest().configuration_number);
+        let ledger_context = &validator.get_identity().context;
         let is_stalled = now >= self.last_commit_at + STALL_THRESHOLD;
         self.needs_proofs
             .store(is_stalled || number < ledger_context.configuration_number, Ordering::Relaxed);
@@ -250,7 +304,7 @@ impl Membership {
                 return Err(describe_retirement(latest, self.index));
             }
         } else if number > self.linked_context.configuration_number
-            && self.drain_retired_links(&chain, network, now)
+            && self.drain_retired_links(&chain, validator, network, now)
         {
             tracing::info!(number, "connecting to the validators of a new configuration");
             self.peer_addresses = self.config.list_peer_addresses(&chain, self.index)?;
@@ -262,11 +316,12 @@ impl Membership {
         Ok(())
     }
 
-    /// Sends each retired key the proof, without which its process may never learn that it must
-    /// exit. Returns whether those links can be closed.
+    /// Sends each connected retired key the proof, without which its process may never learn that
+    /// it must exit. Returns whether those links can be closed.
     fn drain_retired_links(
         &mut self,
         chain: &ConfigurationChain,
+        validator: &Validator,
         network: &Network,
         now: Instant,
     ) -> bool {
@@ -274,7 +329,9 @@ impl Membership {
             let proof = &chain.get_proofs()[self.linked_context.configuration_number as usize];
             let message = PeerMessage::Sync(SyncMessage::Configurations(vec![proof.clone()]));
             for (index, entry) in self.linked_context.validators.iter_entries() {
-                if chain.get_latest().validators.find_index(&entry.public_key) != Some(index) {
+                if validator.is_peer_connected(index)
+                    && chain.get_latest().validators.find_index(&entry.public_key) != Some(index)
+                {
                     send_message(&network.get_sender(), Some(index), &message);
                     self.drained_at = Some(now + LINK_DRAIN_DELAY);
                 }

@@ -198,7 +198,7 @@ impl Node {
         );
         let network = Network::start(network_config, peer_socket, handler)?;
 
-        membership.start_fetcher(&mut threads)?;
+        membership.start_fetcher(&mut threads, inbox.clone())?;
 
         let host = NodeHost {
             source,

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use dalton_types::{
-    Application, BlockHeader, BlockRecord, CommittedBlock, ConfigurationProof, LogEntry, Operation,
-    Proposal, VotingState,
+    Application, BlockHeader, BlockRecord, CommittedBlock, ConfigurationProof, Height, LogEntry,
+    Operation, Proposal, VotingState,
 };
 
 use super::Replica;
@@ -36,6 +36,22 @@ impl<A: Application> Replica<A> {
         if let Some(proof) = self.chain.configuration_proofs.get(number) {
             self.handle_certificate(self.env.identity.index, Arc::clone(&proof.block.proof.votes));
         }
+    }
+
+    /// Returns a committed height that a peer claims. Peers that joined later have no stake in the
+    /// ledger's configuration, so the proof of the latest one vouches for their claims.
+    pub(super) fn find_witnessed_height(&self) -> Height {
+        let peers = &self.env.peers;
+        let proven_height = (self.chain.configuration_proofs.last())
+            .map(|proof| proof.block.header.height)
+            .filter(|&height| height > self.chain.get_committed_height())
+            .filter(|&height| {
+                peers
+                    .rank_sources()
+                    .iter()
+                    .any(|&peer| peers.get_status(peer).committed_height >= height)
+            });
+        peers.find_witnessed_height().max(proven_height.unwrap_or_default())
     }
 
     /// Returns the state after the highest prepared block, if that is executed and uncommitted.

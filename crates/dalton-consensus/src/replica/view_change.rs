@@ -31,7 +31,7 @@ impl<A: Application> Replica<A> {
 
     /// Re-evaluates everything that depends on the peers' reachability and status.
     pub(super) fn handle_peer_change(&mut self) {
-        self.chain.witnessed_height = self.env.peers.find_witnessed_height();
+        self.chain.witnessed_height = self.find_witnessed_height();
         self.chain.update_catch_up();
         if self.views.update_reachability(&mut self.env, &self.chain) {
             self.resume_work();

@@ -1,14 +1,21 @@
 //! Changes of the validator set and the parameters, under load.
 
 use std::fs;
+use std::io::{Read, Write};
 use std::net::{TcpListener, UdpSocket};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
-use dalton_client::{Client, files};
+use dalton_client::protocol::{Hello, Reply, Response, encode_frame};
+use dalton_client::{Client, Endpoint, files};
+use dalton_consensus::Message;
 use dalton_node::{Node, NodeError, NodeOptions};
 use dalton_types::ConfigurationChange::*;
 use dalton_types::*;
+use dalton_validator::{Event, PeerMessage};
 
 use crate::harness::{Cluster, Load, await_with_timeout, commit_transaction, wait_until};
+use crate::interception::drop_events;
 use crate::recovery::check_validator;
 
 pub fn create_restake(index: u16, stake: u64) -> ConfigurationChange {
@@ -290,4 +297,113 @@ async fn validators_that_moved_without_a_quorum_are_reached_at_their_configured_
         cluster.start_nodes(0..2).await;
         cluster.commit_transfers(1).await;
     }
+}
+
+/// The kernel accepts its connections, and nothing reads them.
+fn create_frozen_endpoint(index: u16) -> (TcpListener, Endpoint) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (listener, Endpoint { validator: ValidatorIndex(index), address })
+}
+
+#[tokio::test]
+async fn a_restart_asks_every_endpoint_for_proofs_without_a_stall() {
+    // A sole validator commits from its start on.
+    let mut cluster = Cluster::start(1).await;
+    cluster.stop_node(0);
+    let (listeners, endpoints): (Vec<_>, _) = (1..12).map(create_frozen_endpoint).unzip();
+    cluster.configs[0].endpoints = endpoints;
+    cluster.start_node(0, None);
+    for listener in &listeners {
+        wait_until(async || listener.accept().is_ok()).await;
+    }
+}
+
+/// Serves one connection, with `proofs` after `delay` or with no reply. The thread returns when the
+/// client closed the connection.
+fn start_proof_endpoint(
+    cluster: &Cluster,
+    index: u16,
+    proofs: Option<&[ConfigurationProof]>,
+    delay: Duration,
+) -> (Endpoint, JoinHandle<Instant>) {
+    let (listener, endpoint) = create_frozen_endpoint(index);
+    let mut frames = encode_frame(&Hello::new(cluster.chain.context.chain_id, endpoint.validator));
+    if let Some(proofs) = proofs {
+        let reply = Reply::Configurations(proofs.to_vec());
+        frames.extend(encode_frame(&Response::Reply { request_id: 0, reply }));
+    }
+    let serve_connection = move || {
+        listener.set_nonblocking(false).unwrap();
+        let (mut socket, _) = listener.accept().unwrap();
+        std::thread::sleep(delay);
+        // The client may reset the connection.
+        let _ = socket.write_all(&frames).and_then(|()| socket.read_to_end(&mut Vec::new()));
+        Instant::now()
+    };
+    (endpoint, std::thread::spawn(serve_connection))
+}
+
+async fn commit_key_rotation(cluster: &Cluster, index: u16) -> PrivateKey {
+    let key = PrivateKey::generate();
+    let rotation = RotateKey { index: ValidatorIndex(index), public_key: key.get_public_key() };
+    cluster.commit_update(&cluster.create_client(), vec![rotation]).await;
+    key
+}
+
+#[tokio::test]
+async fn a_rotated_key_starts_before_a_frozen_endpoint_times_out() {
+    const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
+    let mut cluster = Cluster::start(4).await;
+    cluster.stop_node(3);
+    let key = commit_key_rotation(&cluster, 3).await;
+    cluster.replace_key(3, key);
+    let proofs = cluster.configurations.get_chain().get_proofs().clone();
+    let start_endpoint = |index| {
+        start_proof_endpoint(&cluster, index, (index != 2).then_some(&proofs[..]), Duration::ZERO)
+    };
+    let [(first, _), (second, _), (frozen, closed_at)] = [0, 1, 2].map(start_endpoint);
+    cluster.configs[3].endpoints = vec![frozen, first, second];
+    let started_at = Instant::now();
+    cluster.start_node(3, None);
+    assert!(closed_at.join().unwrap() < started_at + REPLY_TIMEOUT);
+}
+
+#[tokio::test]
+async fn a_start_without_a_quorum_of_answers_waits_for_the_proof_that_retires_its_key() {
+    let mut cluster = Cluster::start(4).await;
+    cluster.stop_node(3);
+    let key = commit_key_rotation(&cluster, 3).await;
+    cluster.replace_key(3, key);
+    commit_key_rotation(&cluster, 3).await;
+    let proofs = cluster.configurations.get_chain().get_proofs().clone();
+    // Two addresses of one validator count once.
+    let answers = [(0, 1, 0), (0, 1, 0), (1, 2, 500)];
+    let endpoints = answers.map(|(index, proof_count, delay_ms)| {
+        let delay = Duration::from_millis(delay_ms);
+        start_proof_endpoint(&cluster, index, Some(&proofs[..proof_count]), delay).0
+    });
+    cluster.configs[3].endpoints = endpoints.into();
+    let error = Node::start(&cluster.configs[3], NodeOptions::default()).err().unwrap();
+    assert!(matches!(error, NodeError::KeyReplaced { number: 2, .. }), "{error}");
+}
+
+#[tokio::test]
+async fn a_validator_knows_its_lag_although_only_later_validators_are_running() {
+    let mut cluster = Cluster::start(4).await;
+    cluster.stop_node(3);
+    cluster.add_standbys(&cluster.create_client(), 4..5).await;
+    (0..3).for_each(|index| cluster.stop_node(index));
+    let proven_height = cluster.configurations.get_chain().get_proofs()[0].block.header.height;
+
+    // Without blocks it stays in the genesis configuration, which lacks validator 4.
+    let (sender, mut witnessed_height) = tokio::sync::watch::channel(Height(0));
+    let wrap_validator = drop_events(move |validator, event| {
+        sender.send_replace(validator.get_progress(false).witnessed_height);
+        matches!(event, Event::Message { message: PeerMessage::Consensus(Message::Block(_)), .. })
+    });
+    cluster.configs[3].endpoints = cluster.list_running_endpoints();
+    cluster.start_node(3, Some(wrap_validator));
+    await_with_timeout(witnessed_height.wait_for(|&height| height >= proven_height)).await.unwrap();
 }
