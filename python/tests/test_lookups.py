@@ -9,6 +9,7 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from pathlib import Path
 from unittest.mock import ANY, Mock, patch
+from urllib.parse import urlencode
 
 import pytest
 
@@ -24,13 +25,14 @@ from dalton_ledger import (
     TransactionError,
     UnavailableError,
     Undetermined,
+    state,
 )
 from dalton_ledger.auction_lookup import AuctionLookup
 from dalton_ledger.history import select_stream_node
-from dalton_ledger.operations import Transfer
+from dalton_ledger.operations import CreateAuction, Transfer
 
 from .chain import AUDIT_GENESIS
-from .cluster import DAY_MS, Cluster, start_cluster
+from .cluster import DAY_MS, Cluster, create_terms, start_cluster
 from .proxy import Behaviour, Reply, Request, create_frozen_node, start_proxy
 from .test_byzantine import wait_for_reply
 from .test_exactly_once import NOT_RETAINED
@@ -278,3 +280,26 @@ def test_new_client_counts_unsigned_answers_with_current_stakes(tmp_path: Path) 
         with Client(cluster.genesis, endpoints) as new_client:
             expected = Undetermined(unsent, ANY, "unknown_sender")
             assert new_client.submit_transactions([unsent]) == [expected]
+
+
+def test_bid_finds_an_auction_that_the_first_answers_lack(cluster: Cluster, client: Client) -> None:
+    # The first auction of a cluster can take longer than validators retain a past state.
+    cluster.create_auction(client, DAY_MS)
+    terms = create_terms(client.get_time_ms() + DAY_MS)
+    (creation,) = client.sign_transactions(cluster.operator, [CreateAuction(terms)])
+    auction_id = creation.id[-32:]
+    query = state.select_auction(auction_id)
+    path = f"/v1/{query.path}?{urlencode({**query.parameters, 'height': client.get_height()})}"
+    old_replies = {e: wait_for_reply(Request(e, path, None)) for e in cluster.endpoints}
+    client.execute_transaction(creation)
+
+    def answer_from_old_state(request: Request) -> Reply:
+        if request.path.startswith("/v1/stream"):
+            return relay_stream(request)
+        is_latest = auction_id.hex() in request.path and "height=" not in request.path
+        return old_replies[request.upstream] if is_latest else request.forward()
+
+    with connect_through_proxies(cluster, answer_from_old_state) as bidder:
+        assert bidder.place_bid(cluster.alice, auction_id, BID_LADDER[0]).result == "bid_in_time"
+        with pytest.raises(NotFoundError, match="00" * 32):
+            bidder.prepare_auction(bytes(32))

@@ -356,7 +356,11 @@ class Client:
         auction = self._bids.find_auction(state.KEY.encode(auction_id)) or self.get_auction(
             auction_id
         )
-        if auction is None:
+        if auction:
+            return auction
+        # The validators that answered may lack a block that another client has seen certified.
+        self._runner.run(self._create_auction_lookup(auction_id).wait_for_current_block())
+        if (auction := self.get_auction(auction_id)) is None:
             raise NotFoundError(f"the ledger holds no sealed auction {auction_id.hex()}")
         return auction
 
