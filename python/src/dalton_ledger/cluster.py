@@ -20,6 +20,7 @@ from .dispatcher import REQUEST_TIMEOUT_S, Dispatcher, create_timeout_error, log
 from .errors import DaltonError, FormatError
 from .files import Endpoint
 from .replies import ConfigurationsReply, SignedReply, StatusReply
+from .request_coalescer import RequestCoalescer
 from .transport import NodeError, Transport
 from .verifier import Verifier, require
 
@@ -82,6 +83,7 @@ class Cluster:
     ) -> None:
         self.dispatcher = Dispatcher(verifier, endpoints, transport, round_trips_s)
         self.verifier, self.transport = verifier, transport
+        self.coalescer = RequestCoalescer(transport)
         # The greatest height in a verified answer. State is never read below it.
         self.known_height = 0
         self.archives = [endpoint for endpoint in endpoints if endpoint.validator is None]
@@ -145,6 +147,10 @@ class Cluster:
             n for n in range(len(endpoints)) if self.includes_honest(measured & {*endpoints[:n]})
         )
         return next(counts, len(endpoints))
+
+    def _start_probe(self, endpoint: Endpoint) -> None:
+        if endpoint.validator is not None:
+            self.dispatcher.start_probe(endpoint.validator)
 
     def _get_key(self, endpoint: Endpoint) -> bytes | None:
         return entry.public_key if (entry := self._get_entry(endpoint)) else None
@@ -216,8 +222,15 @@ class Cluster:
             await asyncio.sleep(compute_backoff_s(attempt_counts[endpoint]))
             attempt_counts[endpoint] += 1
             reasons.setdefault(endpoint, "no answer")
-            async with asyncio.timeout(REQUEST_TIMEOUT_S):
-                return await request(endpoint)
+            # A status query beside a late request detects stale connections.
+            timer = asyncio.get_running_loop().call_later(
+                LOOKUP_HEDGE_DELAY_S, self._start_probe, endpoint
+            )
+            try:
+                async with asyncio.timeout(REQUEST_TIMEOUT_S):
+                    return await request(endpoint)
+            finally:
+                timer.cancel()
 
         start_count = fanout
         try:
@@ -260,7 +273,6 @@ class Cluster:
         finally:
             for task, endpoint in running.items():
                 task.cancel()
-                if endpoint.validator is not None:
-                    self.dispatcher.start_probe(endpoint.validator)
+                self._start_probe(endpoint)
             await asyncio.gather(*running, return_exceptions=True)
         raise create_timeout_error(reasons)

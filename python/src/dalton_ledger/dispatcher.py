@@ -6,8 +6,9 @@ import secrets
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, TypeVar
 
 from . import _native
 from .codec import from_json
@@ -15,9 +16,10 @@ from .errors import DaltonError, UnavailableError
 from .files import Endpoint
 from .hedge_limiter import MAX_UNLIMITED_REQUEST_BYTES, HedgeLimiter
 from .replies import StatusReply
-from .transport import NodeError, Transport
+from .transport import NodeError, StaleConnectionError, Transport
 from .verifier import Verifier
 
+T = TypeVar("T")
 logger = logging.getLogger("dalton_ledger")
 
 REQUEST_TIMEOUT_S = 25.0
@@ -25,6 +27,10 @@ REQUEST_TIMEOUT_S = 25.0
 KEEPALIVE_INTERVAL_S = 10.0
 KEEPALIVES_PER_SURVEY = 60
 RECONNECT_DELAY_S, IDLE_RECONNECT_DELAY_S = 0.25, 5.0
+# A status query is overdue after this delay plus twice the duration of the previous one.
+STALE_CHECK_DELAY_S, MAX_STALE_CHECK_DELAY_S = 0.25, 1.5
+# The least time between two checks of one validator's connections, and after a check that failed.
+STALE_CHECK_INTERVAL_S, STALE_CHECK_RETRY_DELAY_S = 5.0, 1.0
 # Cancelling a request closes its connection, so the other copies of a decided one get this long.
 LINGER_S = 1.0
 BID_FANOUT = 3
@@ -54,6 +60,12 @@ def create_timeout_error(reasons: Mapping[Endpoint, str]) -> UnavailableError:
     return UnavailableError(f"no conclusive answer before the timeout ({details})")
 
 
+async def retry_if_stale(send_request: Callable[[], Awaitable[T]]) -> T:
+    while True:
+        with suppress(StaleConnectionError):
+            return await send_request()
+
+
 class Dispatcher:
     """All methods must be called on the client's event loop."""
 
@@ -75,6 +87,8 @@ class Dispatcher:
         self._tasks: set[asyncio.Task[None]] = set()
         self._probes: dict[tuple[int, bool], asyncio.Task[None]] = {}
         self._disconnected: set[int] = set()
+        self._probe_durations_s = dict(round_trips_s)
+        self._next_stale_check_at: defaultdict[int, float] = defaultdict(float)
         self._timer: asyncio.TimerHandle | None = None
         # By `is_bid`, so that a bid never waits for transfers.
         self._hedge_limiters = {False: HedgeLimiter(), True: HedgeLimiter()}
@@ -220,7 +234,7 @@ class Dispatcher:
         timeout_s = REQUEST_TIMEOUT_S + submission.get_size_bytes() / MIN_REQUEST_BYTES_PER_S
         try:
             async with asyncio.timeout(timeout_s):
-                is_decided = await submission.send_request(endpoint)
+                is_decided = await retry_if_stale(lambda: submission.send_request(endpoint))
         except (DaltonError, TimeoutError) as error:
             submission.reasons[endpoint] = str(error) or "no answer"
             logger.info("demoting %s: %s", endpoint.address, submission.reasons[endpoint])
@@ -251,11 +265,19 @@ class Dispatcher:
         self._perform_actions()
 
     async def _probe_validator(self, validator: int, reports_progress: bool = False) -> None:
-        started_at = time.monotonic()
+        async def measure_status() -> tuple[object, float]:
+            started_at = time.monotonic()
+            stale_check = self.start_task(self._check_connections(validator))
+            try:
+                value = await self._transport.fetch_json(self._endpoints[validator], "status")
+            finally:
+                stale_check.cancel()
+            return value, time.monotonic() - started_at
+
         try:
             async with asyncio.timeout(KEEPALIVE_INTERVAL_S):
-                value = await self._transport.fetch_json(self._endpoints[validator], "status")
-            round_trip_s = time.monotonic() - started_at
+                value, round_trip_s = await retry_if_stale(measure_status)
+            self._probe_durations_s[validator] = round_trip_s
             status = from_json(StatusReply, value)
         except (DaltonError, TimeoutError) as error:
             self._handle_failure(validator, 0, error)
@@ -269,6 +291,22 @@ class Dispatcher:
             age_ms = max(0, status.cluster_time_ms - status.committed_time_ms)
             self.submitter.handle_status(validator, age_ms if status.is_available else None)
             self._perform_actions()
+
+    async def _check_connections(self, validator: int) -> None:
+        """Runs during a status query. A firewall can drop connections without a reset."""
+        previous_s = self._probe_durations_s.get(validator, MAX_STALE_CHECK_DELAY_S)
+        await asyncio.sleep(min(STALE_CHECK_DELAY_S + 2 * previous_s, MAX_STALE_CHECK_DELAY_S))
+        while True:
+            if (delay_s := self._next_stale_check_at[validator] - time.monotonic()) > 0:
+                await asyncio.sleep(min(delay_s, STALE_CHECK_RETRY_DELAY_S))
+                continue
+            self._next_stale_check_at[validator] = time.monotonic() + STALE_CHECK_INTERVAL_S
+            try:
+                await self._transport.replace_stale_connections(self._endpoints[validator])
+            except DaltonError as error:
+                if isinstance(error, NodeError) and error.code == "connection":
+                    retry_at = time.monotonic() + STALE_CHECK_RETRY_DELAY_S
+                    self._next_stale_check_at[validator] = retry_at
 
     async def _reconnect_validator(self, validator: int) -> None:
         probed_at = time.monotonic()

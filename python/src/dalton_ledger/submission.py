@@ -10,7 +10,6 @@ from .bids import SEALED_PAYLOAD_BYTES
 from .certificates import TransactionCertificate
 from .clock import ClusterClock
 from .cluster import Cluster, compute_backoff_s
-from .codec import from_json
 from .copy_lookup import BidCopyLookup
 from .errors import FormatError, NotFoundError, UnavailableError
 from .files import Endpoint
@@ -25,16 +24,16 @@ from .replies import (
     PendingReply,
     SubmissionsReply,
 )
+from .request_coalescer import WAIT_MS, parse_submissions_reply, post_submissions
 from .transactions import Transaction
 from .transport import NodeError
-from .verifier import get_expiry_ms, hash_value, require, verify_inclusion
+from .verifier import get_expiry_ms, hash_value, verify_inclusion
 
 # It keeps the body below the 1 MiB that aiohttp sends in one piece.
 MAX_BATCH_BYTES = 400_000
 MIN_BATCH_BYTES = 25_000
 TARGET_BATCH_DURATION_S = 2.0
 MAX_CONCURRENT_BATCH_COUNT = 8
-WAIT_MS = 5_000
 # The most by which two clients' estimates of the cluster's time differ.
 MAX_CLIENT_SKEW_MS = 5_000
 # The failed bids of a submission share this many lookups by id. Blocks decide the other copies.
@@ -63,7 +62,9 @@ class Batch:
     ) -> None:
         self._cluster, self._clock, self._outcomes = cluster, clock, outcomes
         self._undecided = {transaction.id: transaction for transaction in transactions}
+        self._has_bid = contains_bid(transactions)
         self._request_count = 0
+        self._is_resending = False
         self._refusal_counts: defaultdict[bytes, int] = defaultdict(int)
         self._refusers: defaultdict[tuple[bytes, str], set[Endpoint]] = defaultdict(set)
         # These appear to be past their expiry, so they are looked up instead of resent.
@@ -71,8 +72,7 @@ class Batch:
 
     async def run(self, deadline: float, fanout: int | None) -> None:
         """Gives each transaction an outcome, except those that appear to be past their expiry."""
-        has_bid = contains_bid(self._undecided.values())
-        cluster, get_size_bytes = self._cluster, self._compute_size_bytes
+        cluster, has_bid, get_size_bytes = self._cluster, self._has_bid, self._compute_size_bytes
         try:
             if time.monotonic() >= deadline:
                 raise UnavailableError("the timeout passed before its next send")
@@ -103,14 +103,10 @@ class Batch:
         ids = [transaction.id for transaction in transactions]
         encodings = [transaction.encoding.hex() for transaction in transactions]
         self._request_count += 1
-        body = {"transactions": encodings, "wait_ms": WAIT_MS}
         sent_at = time.monotonic()
-        value = await self._cluster.transport.fetch_json(endpoint, "submissions", body)
-        if not self._undecided:
+        reply = await self._post_submissions(endpoint, encodings)
+        if reply is None or not self._undecided:
             return True
-        reply = from_json(SubmissionsReply, value)
-        count = len(reply.outcomes)
-        require(count == len(ids), f"it gave {count} outcomes for {len(ids)} transactions")
         numbers = self._verify_blocks(reply)
         refusals: list[tuple[bytes, str]] = []
         # This time is not trusted: it only starts the lookup earlier or later.
@@ -119,7 +115,6 @@ class Batch:
         for transaction_id, outcome in zip(ids, reply.outcomes, strict=True):
             match outcome:
                 case IncludedReply(index, inclusion):
-                    require(index < len(reply.blocks), f"block_index {index} is out of range")
                     block = reply.blocks[index]
                     verify_inclusion(block.header, inclusion, transaction_id)
                     proofs = reply.configurations[: numbers[index]]
@@ -154,10 +149,21 @@ class Batch:
             raise NodeError(Failure(code, "it returned no certificate"))
         return None
 
+    async def _post_submissions(
+        self, endpoint: Endpoint, encodings: list[str]
+    ) -> SubmissionsReply | None:
+        """May return `None`, to save the parsing, if another reply has decided the batch."""
+        if self._has_bid and self._is_resending:
+            return await self._cluster.coalescer.post_submissions(endpoint, encodings)
+        try:
+            value = await post_submissions(self._cluster.transport, endpoint, encodings)
+        finally:
+            self._is_resending = True
+        return parse_submissions_reply(value, len(encodings)) if self._undecided else None
+
     def _verify_blocks(self, reply: SubmissionsReply) -> list[int]:
         """Returns the configuration number of each block."""
         cluster = self._cluster
-        require(len(reply.blocks) <= len(reply.outcomes), "it gave more blocks than outcomes")
         cluster.verifier.add_proofs(reply.configurations)
         hashes = [hash_value(proof.configuration) for proof in reply.configurations]
         numbers = []
