@@ -39,6 +39,8 @@ pub(crate) enum ConnectionError {
     Moved,
     #[error("the connection is idle")]
     Idle,
+    #[error("the connection is silent, although a new one is answered")]
+    Stale,
     #[error("no response within {0:.1?}")]
     TimedOut(Duration),
     /// The reason is untrusted text, so it is printed escaped.

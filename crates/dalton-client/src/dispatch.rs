@@ -15,6 +15,7 @@ use crate::connection::{
 use crate::link::{Link, PROBE_REQUEST_ID};
 use crate::protocol::submitter::{DisconnectCause, get_commit_age};
 use crate::protocol::{Hello, Reply, Response};
+use crate::stale_connection::ConnectionMonitor;
 use crate::tracker::Tracker;
 use crate::validators::compute_backoff;
 use crate::verifier::VerifyError;
@@ -45,21 +46,23 @@ pub(crate) async fn run_links(tracker: Arc<Tracker>) {
 async fn run_link(tracker: Arc<Tracker>, validator: ValidatorIndex) {
     let link = tracker.validators.get_link(validator);
     let (mut failure_count, mut address_probes) = (0, JoinSet::new());
+    let mut next_stale_check_at = Instant::now();
     link.demand.notified().await;
     loop {
         let (started_at, mut cause) = (Instant::now(), DisconnectCause::Unreachable);
         let endpoint = tracker.validators.find_endpoint(link);
-        let Err(error) = run_connection(&tracker, link, &mut cause).await;
+        let Err(error) = run_connection(&tracker, link, &mut cause, &mut next_stale_check_at).await;
         tracing::debug!(%validator, %error, "connection ended");
-        let has_moved = matches!(error, ConnectionError::Moved);
+        let is_replaced = matches!(error, ConnectionError::Moved | ConnectionError::Stale);
         match error {
             ConnectionError::Idle => cause = DisconnectCause::Idle,
+            ConnectionError::Stale => cause = DisconnectCause::Stale,
             ConnectionError::Invalid(_) => tracker.validators.demote_validator(validator, error),
             _ => link.record_failure(error),
         }
         // Under the tracker's lock, so that no submission is queued between the two steps.
         tracker.update_submitter(|submitter, now| {
-            link.handle_disconnect(has_moved);
+            link.handle_disconnect(is_replaced);
             submitter.handle_disconnect(now, validator, cause);
         });
         if started_at.elapsed() > MAX_RECONNECT_DELAY {
@@ -69,7 +72,7 @@ async fn run_link(tracker: Arc<Tracker>, validator: ValidatorIndex) {
             link.demand.notified().await;
             continue;
         }
-        if has_moved {
+        if is_replaced {
             continue;
         }
         if let Ok(endpoint) = endpoint {
@@ -91,12 +94,16 @@ async fn run_connection(
     tracker: &Tracker,
     link: &Link,
     cause: &mut DisconnectCause,
+    next_stale_check_at: &mut Instant,
 ) -> Result<Infallible, ConnectionError> {
     let hello = Hello::new(tracker.validators.genesis_context.chain_id, link.validator);
     let (endpoint, started_at) = (tracker.validators.find_endpoint(link)?, Instant::now());
     let connect = Connection::send_hello(&hello, &endpoint.address, &link.transport);
     let mut connection = run_unless_moved(tracker, &endpoint, connect).await?;
     *cause = DisconnectCause::Failed;
+    let monitor = ConnectionMonitor::default();
+    // The handshake has its own timeout.
+    monitor.set_receiving(true);
     let read_frames = async {
         run_unless_moved(tracker, &endpoint, read_hello(&mut connection.reader, &hello)).await?;
         let round_trip_count = if link.transport.tls.is_some() { 3 } else { 2 };
@@ -104,11 +111,21 @@ async fn run_connection(
         link.clear_failure();
         // Its reply names the configuration, which a refusal or an unsigned answer does not.
         link.queue_probe(false);
-        read_responses(tracker, link, &mut connection.reader).await
+        read_responses(tracker, link, &mut connection.reader, &monitor).await
     };
+    let exchange_frames = async {
+        tokio::select! {
+            result = read_frames => result,
+            result = write_requests(link, &mut connection.writer, &monitor) => result,
+        }
+    };
+    // If this process was stalled, responses that have arrived must be read first.
     tokio::select! {
-        result = read_frames => result,
-        result = write_requests(link, &mut connection.writer) => result,
+        biased;
+        result = exchange_frames => result,
+        () = monitor.wait_until_stale(tracker, &endpoint, next_stale_check_at) => {
+            Err(ConnectionError::Stale)
+        }
     }
 }
 
@@ -139,10 +156,17 @@ fn record_frame(tracker: &Tracker, link: &Link, round_trip: Option<Duration>) {
 }
 
 /// All frames that are queued during one write share the next.
-async fn write_requests(link: &Link, writer: &mut Writer) -> Result<Infallible, ConnectionError> {
+async fn write_requests(
+    link: &Link,
+    writer: &mut Writer,
+    monitor: &ConnectionMonitor,
+) -> Result<Infallible, ConnectionError> {
     let mut frames = Vec::new();
     loop {
         link.take_frames(&mut frames);
+        if !frames.is_empty() {
+            monitor.record_write();
+        }
         write_frames(writer, &frames).await?;
         link.demand.notified().await;
     }
@@ -152,13 +176,14 @@ async fn read_responses(
     tracker: &Tracker,
     link: &Link,
     reader: &mut Reader,
+    monitor: &ConnectionMonitor,
 ) -> Result<Infallible, ConnectionError> {
     let (validator, mut latest_block) = (link.validator, None);
     let mut last_use = (link.get_request_count(), Instant::now());
     loop {
         let response = match reader.take_buffered_frame()? {
             Some(response) => response,
-            None => wait_for_response(tracker, link, reader, &mut last_use).await?,
+            None => wait_for_response(tracker, link, reader, monitor, &mut last_use).await?,
         };
         tracker.validators.follow_response(link, &response).await?;
         match response {
@@ -209,10 +234,15 @@ async fn wait_for_response(
     tracker: &Tracker,
     link: &Link,
     reader: &mut Reader,
+    monitor: &ConnectionMonitor,
     last_use: &mut (u64, Instant),
 ) -> Result<Response, ConnectionError> {
-    let mut response =
-        read_until_silence(reader, KEEPALIVE_INTERVAL, || link.record_frame_growth()).await?;
+    monitor.set_receiving(reader.get_buffered_bytes() > 0);
+    let record_growth = || {
+        link.record_frame_growth();
+        monitor.set_receiving(true);
+    };
+    let mut response = read_until_silence(reader, KEEPALIVE_INTERVAL, record_growth).await?;
     if response.is_none() {
         if last_use.0 != link.get_request_count() {
             *last_use = (link.get_request_count(), Instant::now());
@@ -223,10 +253,10 @@ async fn wait_for_response(
             }
         }
         link.queue_probe(false);
-        response =
-            read_until_silence(reader, KEEPALIVE_INTERVAL, || link.record_frame_growth()).await?;
+        response = read_until_silence(reader, KEEPALIVE_INTERVAL, record_growth).await?;
     }
     let response = response.ok_or(ConnectionError::TimedOut(2 * KEEPALIVE_INTERVAL))?;
+    monitor.set_receiving(true);
     record_frame(tracker, link, None);
     Ok(response)
 }

@@ -22,6 +22,7 @@ mod lookup;
 mod outcome;
 pub mod prepared;
 mod probe;
+mod stale_connection;
 mod stream;
 pub mod tls;
 mod tracker;

@@ -49,7 +49,7 @@ struct LinkState {
     queries: HashMap<RequestId, oneshot::Sender<Reply>>,
     /// The submissions and queries so far, without probes.
     request_count: u64,
-    /// The connection attempts so far that a new address has ended.
+    /// The connection attempts so far that a new address has ended, and the stale connections.
     move_count: u64,
     probe: Option<Probe>,
     last_failure: Option<String>,

@@ -74,7 +74,11 @@ impl Tracker {
     }
 
     pub fn has_submissions(&self) -> bool {
-        !lock_mutex(&self.table).entries.is_empty()
+        self.count_submissions() > 0
+    }
+
+    pub fn count_submissions(&self) -> usize {
+        lock_mutex(&self.table).entries.len()
     }
 
     pub fn start_submission(&self, transaction: Transaction, fanout: Fanout, waiter: Waiter) {

@@ -96,6 +96,8 @@ pub enum DisconnectCause {
     Failed,
     /// The client closed it, and opens it again on demand.
     Idle,
+    /// It lost every byte, and the validator answers on a new one, which the client opens at once.
+    Stale,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -124,7 +126,7 @@ pub fn get_commit_age(status: &ValidatorStatus) -> Option<Duration> {
 pub struct Submitter {
     pub selector: Selector,
     overload_timeout: Option<Duration>,
-    /// Never iterated, so that a seed determines every action.
+    /// Its order must not matter, so that a seed determines every action.
     submissions: HashMap<RequestId, Submission>,
     last_request_id: RequestId,
     /// By validator, its sends in order. One that is no longer awaited is dropped at the front.
@@ -320,7 +322,7 @@ impl Submitter {
         self.next_check_at = self.next_check_at.map(|check_at| check_at.min(now));
     }
 
-    /// Resends at once and outside the budget. Unless `cause` is [`DisconnectCause::Idle`], the
+    /// Resends at once and outside the budget. Unless the client closed the connection itself, the
     /// driver must reconnect, with a backoff: `validator` gets nothing until its next frame.
     pub fn handle_disconnect(
         &mut self,
@@ -329,10 +331,14 @@ impl Submitter {
         cause: DisconnectCause,
     ) {
         let state = match cause {
-            DisconnectCause::Idle => ConnectionState::Closed,
+            DisconnectCause::Idle | DisconnectCause::Stale => ConnectionState::Closed,
             _ => ConnectionState::Failed,
         };
         self.selector.set_connection_state(validator, state);
+        if cause == DisconnectCause::Stale {
+            // The untried validators' connections are probably stale too.
+            self.submissions.values_mut().for_each(|submission| submission.allow_retry(validator));
+        }
         for (_, request_id) in std::mem::take(&mut self.sends[validator.to_usize()]) {
             if let Some(submission) = self.submissions.get_mut(&request_id)
                 && submission.stop_awaiting(validator)

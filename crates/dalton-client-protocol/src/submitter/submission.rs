@@ -77,6 +77,11 @@ impl Submission {
         self.awaited_sends.extract_if(.., |send| send.0 == validator).count() > 0
     }
 
+    /// Makes `validator` a candidate again in the current pass.
+    pub fn allow_retry(&mut self, validator: ValidatorIndex) {
+        self.tried = (self.tried - validator.into()) | self.get_awaited();
+    }
+
     /// Call this when the first listed validator refuses the transaction as unavailable.
     pub fn handle_first_listed_refusal(&mut self, selector: &mut Selector, now: MonotonicTime) {
         if self.request.is_bid && self.request.fanout == Fanout::ByOperation {

@@ -155,6 +155,8 @@ pub struct Mock {
     pub index: ValidatorIndex,
     fault: Mutex<Fault>,
     connection_count: AtomicUsize,
+    /// Connections with a lower index discard every request.
+    dropped_connection_count: AtomicUsize,
     throttled_reply_count: AtomicUsize,
     submissions: Mutex<Vec<Vec<u8>>>,
 }
@@ -166,6 +168,11 @@ impl Mock {
 
     pub fn get_connection_count(&self) -> usize {
         self.connection_count.load(Ordering::Relaxed)
+    }
+
+    /// Makes the established connections lose every request, without a reset.
+    pub fn drop_connections(&self) {
+        self.dropped_connection_count.store(self.get_connection_count(), Ordering::Relaxed);
     }
 
     pub fn get_throttled_reply_count(&self) -> usize {
@@ -280,7 +287,11 @@ impl Mock {
         responses
     }
 
-    async fn serve_connection(self: Arc<Self>, socket: TcpStream) -> Result<(), ProtocolError> {
+    async fn serve_connection(
+        self: Arc<Self>,
+        socket: TcpStream,
+        connection_index: usize,
+    ) -> Result<(), ProtocolError> {
         socket.set_nodelay(true)?;
         let (reader, mut writer) = socket.into_split();
         let mut reader = FrameReader::new(reader, MAX_REQUEST_BYTES);
@@ -294,6 +305,9 @@ impl Mock {
                 request = reader.read_frame() => Some(request?),
                 _ = new_blocks.changed(), if stream.is_some() => None,
             };
+            if connection_index < self.dropped_connection_count.load(Ordering::Relaxed) {
+                continue;
+            }
             let fault = self.fault.lock().unwrap().clone();
             let (mut responses, mut submissions) = (Vec::new(), Vec::new());
             while let Some(current) = request {
@@ -382,14 +396,15 @@ impl Cluster {
                 index,
                 fault: Mutex::default(),
                 connection_count: AtomicUsize::new(0),
+                dropped_connection_count: AtomicUsize::new(0),
                 throttled_reply_count: AtomicUsize::new(0),
                 submissions: Mutex::default(),
             });
             mocks.push(mock.clone());
             tokio::spawn(async move {
                 while let Ok((socket, _)) = listener.accept().await {
-                    mock.connection_count.fetch_add(1, Ordering::Relaxed);
-                    tokio::spawn(mock.clone().serve_connection(socket));
+                    let connection_index = mock.connection_count.fetch_add(1, Ordering::Relaxed);
+                    tokio::spawn(mock.clone().serve_connection(socket, connection_index));
                 }
             });
         }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use dalton_client::Outcome;
 use dalton_client::protocol::Reply;
+use dalton_client::{Client, Outcome};
 use dalton_types::{AuctionId, ValidatorIndex};
+use tokio::time::timeout;
 
 use crate::mock::*;
 
@@ -62,4 +63,47 @@ async fn slow_statuses_count_although_a_stale_validator_answers_at_once() {
     cluster.config.emulated_delays =
         [2, 3].map(|index| (ValidatorIndex(index), Duration::from_millis(800))).into();
     cluster.create_client().get_auction(AuctionId::ZERO).await.unwrap();
+}
+
+/// Below the 10 s of silence after which the client redials in any case.
+const DROPPED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(8);
+
+async fn connect_and_drop_connections(cluster: &mut Cluster) -> Client {
+    cluster.config.round_trips.clear();
+    let client = cluster.create_client();
+    client.get_cluster_time().await.unwrap();
+    wait_until(|| client.get_round_trips().len() == cluster.mocks.len()).await;
+    cluster.mocks.iter().for_each(|mock| mock.drop_connections());
+    client
+}
+
+#[tokio::test]
+async fn submission_replaces_dropped_connections_before_the_keepalive_timeout() {
+    for validator_count in [1, 4, 64] {
+        let mut cluster = Cluster::start(&vec![1; validator_count]).await;
+        let client = connect_and_drop_connections(&mut cluster).await;
+        let submission = client.submit(cluster.sign_transfer(100_000));
+        let outcome = timeout(DROPPED_CONNECTION_TIMEOUT, submission).await;
+        assert!(matches!(outcome, Ok(Ok(Outcome::Committed(_)))), "{outcome:?}");
+    }
+}
+
+#[tokio::test]
+async fn lookup_replaces_dropped_connections_before_the_keepalive_timeout() {
+    let mut cluster = Cluster::start(&[1; 4]).await;
+    let client = connect_and_drop_connections(&mut cluster).await;
+    let result = timeout(DROPPED_CONNECTION_TIMEOUT, client.get_auction(AuctionId::ZERO)).await;
+    result.expect("the lookup waits on dropped connections").unwrap();
+}
+
+#[tokio::test]
+async fn silent_validator_keeps_its_connection_and_gets_one_more() {
+    let cluster = Cluster::start(&[1]).await;
+    let client = cluster.create_client();
+    client.get_cluster_time().await.unwrap();
+    cluster.set_all_faults(Fault::Silence);
+    let submission = client.submit(cluster.sign_transfer(100_000));
+    assert!(timeout(Duration::from_secs(4), submission).await.is_err());
+    assert!(cluster.mocks[0].get_connection_count() <= 2);
+    assert_eq!(cluster.count_submissions(), [1]);
 }
