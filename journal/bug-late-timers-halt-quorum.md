@@ -26,9 +26,9 @@ The first version also counted closes that had failed before or during an outage
 | Half of the stake runs 30 ms per about 300 ms | 2.7 s | 0.86 s |
 | One down, one runs 30 ms per about 450 ms | | 1.73 s |
 
-**Cost.** A block with a late honest vote lies in the range of the honest readings, but can be as far from their median as that timer was late.
+**Cost.** A block with a late honest vote lies in the range of the honest readings, but can be as far from their median as that timer was late, plus the closes that it missed.
 No rule that commits can avoid that. Let one of four validators be silent, two read at `t`, and one at `t + 200 ms`. If the silent one is Byzantine, the median honest reading is `t`.
-If it is honest, late and slow to be heard, and a punctual one is Byzantine, the median is `t + 200 ms`. The messages are the same.
+If it is honest, late and slow to be heard, and a punctual one is Byzantine, the median is `t + 200 ms`. The messages are the same. `late-votes-miss-median.toml` is expected to fail.
 
 **Tests.** `quorum-paused-at-every-close.toml`, `quorum-paused-at-alternate-closes.toml` and `quorum-paused-with-liars.toml`, whose gaps fall from 5 or 6 s to 0.35 s,
 and the unit tests in `time_voter.rs` and `collector/tests.rs`.
