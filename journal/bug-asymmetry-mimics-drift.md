@@ -38,7 +38,7 @@ The worst error in ms for a shift of 100 ms, over 4 seeds of 7 validators of whi
 A threshold of 3 ms instead of 4 raised the 106 ms to 151.
 
 Three tests required a tight spread at 200 or 250 ppm, where the measurements equal those of a shift. The two in the mesh now reach the same offsets at 50 ppm, with the same limits of 10 and 15 ms.
-At the old rates their spreads are 55 and 22 ms. In `drift-accelerated.toml` the spread rose from 6 to 68 ms, and its limit from 10 to 75 ms. `drift.toml` keeps 10 ms.
+At the old rates their spreads are 55 and 22 ms. In `drift-accelerated.toml` the spread rose from 6 to 68 ms. All three originals remain, as expected failures. `drift.toml` keeps 10 ms.
 
 **Tests.** `shifting_asymmetry_keeps_undisciplined_clocks_accurate` and `asymmetry_that_shifts_faster_than_drift_keeps_an_undisciplined_clock_accurate` were expected failures.
 Those in `dalton-clock/tests/mesh/delay_shifts.rs` were seen to fail before.

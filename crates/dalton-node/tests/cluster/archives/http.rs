@@ -7,9 +7,7 @@ use crate::http_client::{HttpClient, load_certificate};
 #[tokio::test]
 async fn archive_serves_history_over_http() {
     let mut fixture = Fixture::start(&["store"], 1000, false).await;
-    // The listener holds this port on 127.0.0.1, so no other test is given it.
-    let port = fixture.archives[0].listener.local_addr().unwrap().port();
-    let address = ([127, 0, 0, 2], port).into();
+    let address = fixture.get_spare_address(0);
     fixture.archives[0].config.http_listen_address = Some(address);
     fixture.start_archive(0);
     fixture.wait_for_archive(0, |status| status.stored_height >= fixture.get_old_height()).await;

@@ -201,9 +201,7 @@ async fn a_node_whose_store_has_disappeared_is_not_ready() {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     let mut fixture = Fixture::start(&["a"], 500, false).await;
-    // The listener holds this port on 127.0.0.1, so no other test is given it.
-    let address =
-        ([127, 0, 0, 2], fixture.archives[0].listener.local_addr().unwrap().port()).into();
+    let address = fixture.get_spare_address(0);
     fixture.archives[0].config.operator_listen_address = Some(address);
     fixture.start_archive(0);
     let fetch_readiness = async || {

@@ -186,6 +186,12 @@ impl Fixture {
         self.old_transfers.last().unwrap().1.block.header.height
     }
 
+    /// The archive's listener holds this port on 127.0.0.1, so no other test is given it. The host
+    /// is not 127.0.0.2, from which other programs connect on any port.
+    fn get_spare_address(&self, index: usize) -> std::net::SocketAddr {
+        ([127, 77, 0, 1], self.archives[index].listener.local_addr().unwrap().port()).into()
+    }
+
     fn start_archive(&mut self, index: usize) {
         let Archive { config, listener, node, .. } = &mut self.archives[index];
         *node = Some(ArchiveNode::start(config, Some(listener.try_clone().unwrap())).unwrap());
