@@ -10,6 +10,6 @@ An independent model tester found this. A bidder's established connections lost 
 
 **Cost.** A silent validator gets one more connection per client in 5 s, or one per second while it refuses them, and a late request is followed by a status query.
 
-**What remains.** A Rust connection that is dropped within a frame waits for the 10 s timeout, because a replacement on a lossy link would restart a large transfer. Block streams and requests to archives keep their own timeouts.
+**What remains.** A Rust connection that is dropped within a frame waits for the 10 s timeout, because a replacement on a lossy link would restart a large transfer (`known_issue_connection_dropped_within_a_frame_waits_for_the_keepalive_timeout`). A bid waits only if that holds for every validator. Block streams and requests to archives keep their own timeouts.
 
 **Tests.** `submission_replaces_dropped_connections_before_the_keepalive_timeout`, `lookup_replaces_dropped_connections_before_the_keepalive_timeout`, `test_bid_replaces_dropped_connections` and `test_lookup_replaces_dropped_connections` failed before the fix. `silent_validator_keeps_its_connection_and_gets_one_more` and `test_slow_validator_keeps_its_connections_and_gets_one_more` bound the connections.

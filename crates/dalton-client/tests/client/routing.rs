@@ -1,8 +1,10 @@
 //! How the client measures and uses distance. The policy itself is tested in virtual time.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use dalton_client::protocol::Reply;
+use dalton_client::protocol::{Reply, encode_frame};
 use dalton_client::{Client, Outcome};
 use dalton_types::{AuctionId, ValidatorIndex};
 use tokio::time::timeout;
@@ -106,4 +108,20 @@ async fn silent_validator_keeps_its_connection_and_gets_one_more() {
     assert!(timeout(Duration::from_secs(4), submission).await.is_err());
     assert!(cluster.mocks[0].get_connection_count() <= 2);
     assert_eq!(cluster.count_submissions(), [1]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the submission waits on a connection with an incomplete frame")]
+async fn known_issue_connection_dropped_within_a_frame_waits_for_the_keepalive_timeout() {
+    let cluster = Cluster::start(&[1]).await;
+    let remaining_bytes = AtomicUsize::new(2);
+    cluster.set_all_faults(Fault::Rewrite(Arc::new(move |mock, response| {
+        mock.drop_connections();
+        mock.set_fault(Fault::None);
+        encode_frame(&response)[..remaining_bytes.swap(0, Ordering::Relaxed)].to_vec()
+    })));
+    let client = cluster.create_client();
+    let submission = client.submit(cluster.sign_transfer(100_000));
+    let result = timeout(DROPPED_CONNECTION_TIMEOUT, submission).await;
+    result.expect("the submission waits on a connection with an incomplete frame").unwrap();
 }
