@@ -15,6 +15,7 @@ pub enum LinkFault {
     Partition { validators: ValidatorMask, direction: Direction },
     Delay { from: ValidatorMask, to: ValidatorMask, delay_ns: i64 },
     PacketLoss { validators: ValidatorMask, loss_ppm: u32 },
+    BandwidthLimit { validators: ValidatorMask, kbit_per_s: u32 },
 }
 
 /// A fault that only the simulator has.
@@ -137,7 +138,9 @@ impl FaultState {
                     _ => false,
                 }
             }
-            LinkFault::Delay { .. } | LinkFault::PacketLoss { .. } => false,
+            LinkFault::Delay { .. }
+            | LinkFault::PacketLoss { .. }
+            | LinkFault::BandwidthLimit { .. } => false,
         })
     }
 
@@ -166,6 +169,23 @@ impl FaultState {
         f64::from(self.link_faults.iter().map(get_loss_ppm).max().unwrap_or(0)) / 1e4
     }
 
+    /// Returns the lowest bandwidth that a fault gives either end of a link.
+    pub fn find_bandwidth_mbit_per_s(
+        &self,
+        sender: ValidatorIndex,
+        recipient: ValidatorIndex,
+    ) -> Option<f64> {
+        let find_limit = |fault: &LinkFault| match *fault {
+            LinkFault::BandwidthLimit { validators, kbit_per_s }
+                if validators.contains(sender) || validators.contains(recipient) =>
+            {
+                Some(f64::from(kbit_per_s) / 1e3)
+            }
+            _ => None,
+        };
+        self.link_faults.iter().filter_map(find_limit).reduce(f64::min)
+    }
+
     /// Returns the running members of `candidates` that hold a quorum and reach each other in
     /// both directions. No path leaves and re-enters a side of a partition, so no relay can help.
     pub fn find_connected_quorum(
@@ -179,7 +199,9 @@ impl FaultState {
                 connected & validators
             }
             LinkFault::Partition { validators, .. } => connected - validators,
-            LinkFault::Delay { .. } | LinkFault::PacketLoss { .. } => connected,
+            LinkFault::Delay { .. }
+            | LinkFault::PacketLoss { .. }
+            | LinkFault::BandwidthLimit { .. } => connected,
         });
         plan.is_quorum(connected).then_some(connected)
     }
@@ -329,6 +351,11 @@ impl FaultSchedule {
                 let (validators, loss_ppm) =
                     (select(validators), (loss_percent * 1e4).round() as u32);
                 FaultEvent::AddLinkFault(LinkFault::PacketLoss { validators, loss_ppm })
+            }
+            FaultKind::BandwidthLimit { validators, bandwidth_mbit_per_s } => {
+                let (validators, kbit_per_s) =
+                    (select(validators), (bandwidth_mbit_per_s * 1e3).round() as u32);
+                FaultEvent::AddLinkFault(LinkFault::BandwidthLimit { validators, kbit_per_s })
             }
             FaultKind::ClockStep { validators, step_ms } => FaultEvent::StepClock {
                 validators: select(validators),

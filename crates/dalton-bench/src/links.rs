@@ -26,11 +26,13 @@ impl Plan {
             true => (network.loss_percent, network.reorder_percent),
             false => (0.0, 0.0),
         };
+        let fault_limit = faults.find_bandwidth_mbit_per_s(sender, recipient);
+        let limits = fault_limit.into_iter().chain(network.bandwidth_mbit_per_s);
         LinkConditions {
             peer: recipient,
             delay_ms: delay_ms.min(MAX_DELAY_MS),
             jitter_ms: network.jitter_ms,
-            bandwidth_mbit_per_s: network.bandwidth_mbit_per_s,
+            bandwidth_mbit_per_s: limits.reduce(f64::min),
             loss_percent: loss_percent.max(faults.get_loss_percent(sender, recipient)),
             loss_burst_ms: network.loss_burst_ms,
             reorder_percent,

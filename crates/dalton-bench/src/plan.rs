@@ -293,6 +293,7 @@ impl Plan {
                 | FaultKind::RestoreDisk { validators }
                 | FaultKind::Partition { validators, .. }
                 | FaultKind::PacketLoss { validators, .. }
+                | FaultKind::BandwidthLimit { validators, .. }
                 | FaultKind::ClockStep { validators, .. } => vec![validators],
                 FaultKind::Delay { from, to, .. } => vec![from, to],
                 FaultKind::Heal {} | FaultKind::RollingRestart {} | FaultKind::Restake { .. } => {

@@ -110,7 +110,8 @@ impl FaultTimeline {
                     }
                     end
                 }
-                LinkFault::PacketLoss { validators, .. } => validators,
+                LinkFault::PacketLoss { validators, .. }
+                | LinkFault::BandwidthLimit { validators, .. } => validators,
                 LinkFault::Partition { .. } => ValidatorMask::EMPTY,
             };
         }

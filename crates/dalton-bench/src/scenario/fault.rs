@@ -44,7 +44,7 @@ pub enum FaultKind {
         #[serde(default)]
         direction: Direction,
     },
-    /// Ends every partition, extra delay and packet loss.
+    /// Ends every partition, extra delay, packet loss and bandwidth limit.
     Heal {},
     /// Adds one-way delay to every link from one of `from` to one of `to`.
     Delay {
@@ -57,6 +57,11 @@ pub enum FaultKind {
     PacketLoss {
         validators: Selector,
         loss_percent: f64,
+    },
+    /// Limits each link to or from `validators`.
+    BandwidthLimit {
+        validators: Selector,
+        bandwidth_mbit_per_s: f64,
     },
     ClockStep {
         validators: Selector,

@@ -207,6 +207,9 @@ impl Scenario {
                 FaultKind::PacketLoss { loss_percent, .. } => {
                     check_range("faults.loss_percent", loss_percent, 0.0, MAX_LOSS_PERCENT)?;
                 }
+                FaultKind::BandwidthLimit { bandwidth_mbit_per_s, .. } => {
+                    check_bandwidth("faults.bandwidth_mbit_per_s", Some(bandwidth_mbit_per_s))?;
+                }
                 FaultKind::ClockStep { step_ms, .. } => {
                     let limit_ms = MAX_CLOCK_ERROR_MS;
                     check_range("faults.step_ms", step_ms, -limit_ms, limit_ms)?;
