@@ -9,7 +9,7 @@
 **Fix.** Two other changes shorten it: closes without a quorum of readings are [abandoned](bug-late-readings-date-blocks.md), and the links' windows are [restored](bug-window-outlasts-slow-link.md) when the loss ends.
 The scenario's p99 fell from 3.1 s to 1.9 to 2.7 s with the second alone (8 seeds), and to 1.3 to 1.5 s with both (4 seeds).
 
-**Still open.** Nothing commits while half of the packets are lost. The hung disk, in which every close has a quorum of readings, was not measured again.
+**Still open.** The hung disk, in which every close has a quorum of readings, was not measured again.
 A deeper pipeline would exceed the 63 descendants that a commit proof may have.
 
-**Test.** `backlog-after-heavy-loss.toml` bounds `latency_p99_ms`, and expects `fair_capacity` to fail.
+**Test.** `backlog-after-heavy-loss.toml` bounds `latency_p99_ms`. Blocks now also [commit during the loss](bug-no-commits-under-severe-loss.md).

@@ -24,8 +24,12 @@
 | The rate from acknowledgements instead of from the span between losses, which gave 66 to 83 KB/s for 122 | 14 of 16 | 0 |
 | Slow start without the link's rate limit | 6 of 12 | 0 |
 
-**Cost.** In the 5 s before a cutoff, transfers far above a validator's recent rate wait for about a second, even on fast links. A link's rate limit lasts for up to 3 s after its cause.
+**Cost.** In the 5 s before a cutoff, transfers far above a validator's recent rate [wait for a few round trips](bug-burst-delays-transfers-before-cutoff.md). A link's rate limit lasts for up to 3 s after its cause.
 
-**What remains.** In 20 further seeds no timely bid is missed, but in three of them one validator is unconfirmed.
+**What remains.** In 20 further seeds no timely bid is missed, but in three of them one validator is unconfirmed. In a traced run commits lagged by a second, and more bids were uncommitted than
+the spare rate could repeat in the bid slots. Another rate for repetitions did not help: 0.6 of the estimate instead of 0.7 failed 6 seeds of 20 instead of 4, and in another build 0.85 failed 13 instead of 9.
 
-**Tests.** The scenario, `a_burst_into_a_slow_link_stops_losing_packets_after_the_first_loss_reports`, and unit tests in `send_window.rs`, `delivery/tests.rs` and `batch_builder/tests.rs`.
+If the bids alone exceed the links, no rule can include them all. Some bids that a validator accepts in the 0.6 s before it detects that are late: up to 27 of about 3,400 in `bids-exceed-links.toml`.
+There the three copies of each bid exceed the links; single copies would fit.
+
+**Tests.** `known_issue_saturated_links_leave_a_validator_unconfirmed_in_some_seeds` and `bids-exceed-links.toml` show what remains. The fix has the scenario, `a_burst_into_a_slow_link_stops_losing_packets_after_the_first_loss_reports`, and unit tests in `send_window.rs`, `delivery/tests.rs` and `batch_builder/tests.rs`.

@@ -9,12 +9,22 @@
 - The first requests timed out behind resent batches and were repeated, and batches above the gap were requested first. That wasted 2 s.
 - `Bulk` used about 88% of the links. Bursts of 32 KB looked like a queue, and a queue on the reverse path shrank the window repeatedly.
   Bursts now scale with the rate, and a queue shrinks the window no further than to the delivered rate.
+- `Bulk` packets averaged 850 of 1,472 bytes, because each write left a remainder. Writes are now whole packets, and a congested round leaves 12 ms of the queue.
+- Every block arrived twice. A request followed before the previous answer had ended, and the first one timed out behind resent batches.
 
 **Failed attempt.** That lower bound and the link's rate limit first raised the p99 of chunks on a shared uplink from 40 to 273 ms, because `Bulk` kept its share after an overflow. It now yields a quarter at once.
 
 **Cost.** Beside a catch-up on a shared uplink, the median chunk waits 18 ms instead of 9. While no commit waits, a silent source is replaced after at least 1.15 s.
 
-**Still open.** The pause is 1.3 s, and over 2 s in some other seeds. After packet headers, votes and blocks, the three links carry about 1,400 KB/s of batches, and the load is 1,050.
-The backlog of 6.6 MB therefore takes 19 of the scenario's 20 s even if no byte is wasted. The validator is still several blocks behind when the quorum needs it.
+**Still open.** The scenario passes with its own seed, but most other seeds pause for 1 to 2.5 s. The mean fell from 2.0 s (10 seeds) to 1.6 s (12 seeds); nearly equal builds gave 1.4 s.
+The three links carry at most 1,437 KB/s after packet headers, and the load is 1,050. The backlog of 6.6 MB therefore takes 17 of the scenario's 20 s even without votes and blocks.
+Clients add to the load, because they resend what a paced or lagging validator delays. Each megabyte that is left then costs a second on the two remaining links.
 
-**Tests.** The scenario expects `max_commit_gap_ms` to fail. `a_stopped_peer_counts_as_a_slow_link` and `a_peer_that_receives_no_batches_counts_as_backlogged_but_starts_no_backlog` cover the backpressure.
+| Further attempt | Mean pause, against 1.24 s without | Why it was dropped |
+| --- | --- | --- |
+| A validator over 8 blocks behind refuses clients | 0.64 s | The others cannot carry its clients, so transactions expired in 6 of 15 seeds |
+| Catch-up ends 2 blocks from the tip instead of 4 | 1.16 s | Within the noise |
+| Transfers wait as soon as the quorum needs a fetching peer | 1.24 s | No gain, and a long repair of history would stop transfers |
+| `Bulk` always leaves 12 ms of the queue | Included in the 1.24 s | The base round trip grew by 52 ms in 150 s. It now drains fully for 2 s of every 8 |
+
+**Tests.** The scenario, and `known_issue_a_catch_up_on_loaded_links_pauses_commits_in_some_seeds`. `a_stopped_peer_counts_as_a_slow_link` and `a_peer_that_receives_no_batches_counts_as_backlogged_but_starts_no_backlog` cover the backpressure.

@@ -9,8 +9,15 @@
 **Fix.** If heavy loss lasted at the smallest window, its end restores the windows. Otherwise growth doubles with each round trip without queue or loss, from the third on.
 The fetcher restores its windows once commits wait for it.
 
+A second model tester measured 2.8 to 3.2 s after that. The growth still took ten round trips, and sources that had timed out on the slow links got no urgent request.
+Now the windows are also restored when a link delivers 10% more than it did behind a queue, or when the standing queue of a link below the lowest rate disappears.
+Earlier timeouts no longer count against a source that is delivering.
+
+**Failed attempt.** Not repeating a request to a source that still owes the batch, and no timeouts while every source is busy, changed nothing measurable.
+Taking the highest single sample as the rate behind a queue left a link unrestored in one seed of ten (2.5 s). Two successive samples now count.
+
 **Cost.** A wrong restoration overflows the link for a round trip.
 
-**Still open.** After a link of 1 Mbit/s, which loses nothing at the smallest window, the next 2 MB take about ten round trips: 2.4 s at 100 ms one way.
+**What remains.** The missed data must still be fetched. With 8 MB at a round trip of 200 ms, the pause was 1.5 to 1.9 s in twelve seeds, and 3.1 to 3.6 s in five before.
 
-**Tests.** The two `bulk_recovers_promptly_after_*` tests, and `known_issue_bulk_needs_ten_round_trips_after_a_slow_link_is_repaired`.
+**Tests.** The three `bulk_recovers_*` tests that repair a link, and `quorum-needs-validator-after-slow-links.toml`.

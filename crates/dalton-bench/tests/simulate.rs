@@ -138,13 +138,52 @@ fn chaos_with_sealing_passes_its_first_seeds() {
     check_seeds("../../scenarios/chaos-sealing.toml", 16);
 }
 
-fn check_seeds(path: &str, seed_count: u64) {
-    let scenario = read_scenario(Path::new(path));
+#[test]
+#[should_panic(expected = "a close is partial")]
+fn known_issue_saturated_links_leave_a_validator_unconfirmed_in_some_seeds() {
+    let scenario = read_scenario(Path::new("tests/scenarios/saturated-links.toml"));
+    let reports = simulate_seeds(&scenario, 2..23);
+    assert!(reports.iter().all(|report| report.missed_bid_count == Some(0)));
+    assert!(
+        reports.iter().all(|report| report.unconfirmed_honest_count == 0),
+        "a close is partial"
+    );
+}
+
+#[test]
+#[should_panic(expected = "commits paused")]
+fn known_issue_a_catch_up_on_loaded_links_pauses_commits_in_some_seeds() {
+    check_commit_gaps("tests/scenarios/catch-up-spare-bandwidth-4-mbit.toml", 1000.0, 4000.0);
+}
+
+#[test]
+#[should_panic(expected = "commits paused")]
+fn known_issue_loss_of_half_the_packets_pauses_commits_in_some_seeds() {
+    check_commit_gaps("tests/scenarios/backlog-after-heavy-loss.toml", 2000.0, 6000.0);
+}
+
+/// `failure_bound_ms` holds even while a known issue breaks `max_gap_ms`.
+fn check_commit_gaps(path: &str, max_gap_ms: f64, failure_bound_ms: f64) {
+    let reports = simulate_seeds(&read_scenario(Path::new(path)), 2..14);
+    let gaps_ms: Vec<_> = reports.iter().map(|report| report.max_commit_gap_ms.unwrap()).collect();
+    assert!(gaps_ms.iter().all(|&gap_ms| gap_ms <= failure_bound_ms), "{gaps_ms:?}");
+    assert!(
+        gaps_ms.iter().all(|&gap_ms| gap_ms <= max_gap_ms),
+        "commits paused for {gaps_ms:?} ms"
+    );
+}
+
+fn simulate_seeds(scenario: &Scenario, seeds: Range<u64>) -> Vec<Report> {
     let run_seed = |seed| {
         let plan = Plan::new(Scenario { seed, ..scenario.clone() }).unwrap();
         simulate(Arc::new(plan), &mut |_, _, _| {})
     };
-    let reports: Vec<Report> = (0..seed_count).into_par_iter().map(run_seed).collect();
+    seeds.into_par_iter().map(run_seed).collect()
+}
+
+fn check_seeds(path: &str, seed_count: u64) {
+    let scenario = read_scenario(Path::new(path));
+    let reports = simulate_seeds(&scenario, 0..seed_count);
     check_failures(&reports, &scenario.expected_failures).unwrap_or_else(|error| panic!("{error}"));
     // The known issue must not hide a wrong time of any other block.
     for report in &reports {

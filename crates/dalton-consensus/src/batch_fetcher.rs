@@ -277,6 +277,11 @@ impl BatchFetcher {
         let get_transfer_time = |source: ValidatorIndex, size_bytes| {
             windows[source.to_usize()].get_transfer_time(get_round_trip(peers, source), size_bytes)
         };
+        // The window of a source that is delivering measures it better than its earlier failures.
+        let count_failures = |source: ValidatorIndex| match windows[source.to_usize()].answered_at {
+            Some(answered_at) if now <= answered_at + get_fetch_timeout(peers, source) => 0,
+            _ => peers.get_fetch_failure_count(source),
+        };
         let mut messages: BTreeMap<_, Vec<BatchId>> = BTreeMap::new();
         'blocks: for (block_index, block) in blocks.enumerate() {
             // An owner that did not send its batch may withhold others too, so it is asked last.
@@ -334,7 +339,7 @@ impl BatchFetcher {
                 ranked_sources.sort_by_cached_key(|&source| {
                     let delay = get_round_trip(peers, source)
                         + get_transfer_time(source, source_bytes[source.to_usize()] + size_bytes)
-                        + penalty * peers.get_fetch_failure_count(source);
+                        + penalty * count_failures(source);
                     (is_withholding(source), delay)
                 });
                 let (mut sources, holder_count) =

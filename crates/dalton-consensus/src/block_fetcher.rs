@@ -31,6 +31,8 @@ const MAX_SERVED_BLOCK_COUNT: u64 = MAX_PIPELINE_DEPTH;
 const NORMAL_LAG_BLOCKS: u64 = 4;
 /// Each source of a long request sends up to a window of blocks. More are asked only while none answers.
 const CATCH_UP_SOURCE_COUNT: usize = 3;
+/// The blocks of one answer usually arrive within this of each other.
+const MAX_ANSWER_GAP: Duration = Duration::from_millis(20);
 
 #[derive(Debug)]
 struct Request {
@@ -59,6 +61,7 @@ pub struct BlockFetcher {
     /// The timeouts since the last block arrived.
     silent_count: u32,
     decayed_at: MonotonicTime,
+    last_block_at: MonotonicTime,
 }
 
 /// A block from a peer whose header a certificate vouches for.
@@ -101,10 +104,8 @@ impl BlockFetcher {
             !is_background && chain.witnessed_height <= proven_height.add_blocks(NORMAL_LAG_BLOCKS)
         });
         if let Some(request) = &self.request {
-            // While earlier blocks wait for batches, the answer queues behind those.
-            let may_be_queued = env.overload.is_overloaded()
-                || (is_background
-                    && proven_height > committed_height.add_blocks(NORMAL_LAG_BLOCKS));
+            // In a catch-up the answer queues behind resent and fetched batches.
+            let may_be_queued = env.overload.is_overloaded() || is_background;
             // A request on a new link precedes the measurement of its round trip.
             let has_timed_out = |&source: &_| {
                 now >= request.timeout_origin
@@ -114,6 +115,10 @@ impl BlockFetcher {
             let has_all_blocks = proven_height >= request.last_height
                 || self.is_epoch_proven
                 || !self.window.has_space(committed_height, proven_height.add_blocks(1));
+            // The answer continues to the source's current height, which a new request would repeat.
+            if has_all_blocks && is_background && now < self.last_block_at + MAX_ANSWER_GAP {
+                return;
+            }
             if has_all_blocks && (request.tip.is_none() || request.tip != tip) {
                 self.failure_count = 0;
             } else if request.sources.iter().all(has_timed_out) {
@@ -240,7 +245,7 @@ impl BlockFetcher {
         }
         self.silent_count = 0;
         if proof.is_some() {
-            self.proven_height = height;
+            (self.proven_height, self.last_block_at) = (height, env.now.monotonic);
             self.window.record_block(height, size_bytes);
             self.is_epoch_proven = header.ends_epoch;
             // An answer that arrives at three times the chain's own rate never times out. A fast

@@ -34,7 +34,7 @@ const SIZE_DIAL_DELAY: Duration = Duration::from_millis(200);
 const ACK_DELAY: Duration = Duration::from_millis(20);
 const MAX_UNACKED_BYTES: usize = 32 << 10;
 /// The space that a `Datagram` frame of the advertised size leaves for an acknowledgement.
-const ACK_SPACE_BYTES: usize = 16;
+pub(crate) const ACK_SPACE_BYTES: usize = 16;
 /// Exceeds the usual size of the headers and the acknowledgement in one packet.
 const PACKET_OVERHEAD_BYTES: usize = 64;
 const MIN_PACING_PACKETS_PER_S: f64 = 20.0;
@@ -327,6 +327,7 @@ impl Link {
                 + controller.get_queue_delay(),
             bulk_queue_delay,
             queued_bytes: queue_sizes.iter().sum(),
+            burst_bytes_per_s: controller.burst_rate.get_bytes_per_s(now),
         })
     }
 

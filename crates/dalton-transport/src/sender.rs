@@ -8,6 +8,7 @@ use dalton_types::Priority::{self, Bulk, Control, UrgentDatagram};
 use quinn_proto::{Connection, Dir, StreamId};
 
 use crate::congestion::CongestionController;
+use crate::link::ACK_SPACE_BYTES;
 use crate::mirror::MirrorSender;
 use crate::session::EndReason;
 use crate::wire::{
@@ -22,6 +23,8 @@ const MAX_BURST_DELAY: Duration = Duration::from_millis(20);
 /// While it waits, `Bulk` may send one byte for this many bytes of the other priorities.
 const LIVE_TO_BULK_RATIO: usize = 4;
 const MAX_BULK_CREDIT_BYTES: usize = 32 << 10;
+/// A packet holds this much less of a stream than of a datagram, if it also has an acknowledgement.
+const STREAM_OVERHEAD_BYTES: usize = HEADER_BYTES + ACK_SPACE_BYTES;
 
 /// The frames of one priority.
 #[derive(Default)]
@@ -135,6 +138,7 @@ impl Sender {
         is_retransmitting: bool,
     ) -> usize {
         let is_copy_due = self.mirror.get_deadline().is_some_and(|deadline| deadline <= now);
+        self.mirror.update_repetitions(now, controller.has_severe_random_loss());
         if !is_copy_due && !self.queues.iter().any(SendQueue::is_ready) {
             return 0;
         }
@@ -160,7 +164,12 @@ impl Sender {
         let datagram_bytes = self.write_queue(now, connection, Priority::Datagram, space);
         written_bytes += datagram_bytes;
         if !is_retransmitting {
-            let space = get_space(Bulk, written_bytes);
+            let space = match get_space(Bulk, written_bytes) {
+                0 => 0,
+                space => round_to_full_packets(written_bytes + space, packet_bytes)
+                    .saturating_sub(written_bytes)
+                    .max(1),
+            };
             written_bytes += self.write_queue(now, connection, Bulk, space);
         }
         let live_bytes = urgent_bytes + datagram_bytes;
@@ -181,7 +190,9 @@ impl Sender {
         }
         if written_bytes > 0 || is_copy_due {
             let content_bytes = packet_bytes.saturating_sub(MIRROR_HEADER_BYTES);
-            let space = controller.get_window_space(Priority::Datagram);
+            let priority =
+                if controller.has_severe_random_loss() { Control } else { Priority::Datagram };
+            let space = controller.get_window_space(priority);
             while let Some(copy) =
                 self.mirror.poll_copy(now, content_bytes, space.saturating_sub(written_bytes))
             {
@@ -212,7 +223,12 @@ impl Sender {
                     continue;
                 };
                 // Little space is rounded up, so that packets are full.
-                let max_bytes = part.len().min(space_bytes.max(packet_bytes) - written_bytes);
+                let min_bytes = if priority == Bulk {
+                    round_to_full_packets(packet_bytes, packet_bytes)
+                } else {
+                    packet_bytes
+                };
+                let max_bytes = part.len().min(space_bytes.max(min_bytes) - written_bytes);
                 let chunks = &mut [part.slice(..max_bytes)];
                 let Ok(written) = connection.send_stream(stream).write_chunks(chunks) else {
                     queue.is_blocked = true;
@@ -235,6 +251,11 @@ impl Sender {
         }
         written_bytes
     }
+}
+
+/// Rounds down, because the remainder would take a packet of its own.
+fn round_to_full_packets(size_bytes: usize, datagram_capacity: usize) -> usize {
+    size_bytes - size_bytes % datagram_capacity.saturating_sub(STREAM_OVERHEAD_BYTES).max(1)
 }
 
 fn open_stream(connection: &mut Connection, priority: Priority) -> Option<StreamId> {

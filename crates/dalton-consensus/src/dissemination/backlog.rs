@@ -128,6 +128,7 @@ mod tests {
                 round_trip: Duration::ZERO,
                 queue_delay: Duration::from_millis(100) * u32::from(peer <= delayed_count),
                 bulk_queue_delay: Duration::ZERO,
+                burst_bytes_per_s: 0,
                 queued_bytes,
             };
             harness.set_time(now_ms);

@@ -19,6 +19,8 @@ const PACING_FRACTION: f64 = 0.92;
 const LIMIT_LIFETIME: Duration = Duration::from_secs(3);
 /// Applies per round in which the limit delays data and the path has no queue.
 const GROWTH_FACTOR: f64 = 1.02;
+/// A delivery rate this far above the highest one behind a queue shows that the bottleneck is gone.
+const REPAIRED_RATE_FACTOR: f64 = 1.1;
 
 #[derive(Clone, Copy)]
 struct DeliverySample {
@@ -41,6 +43,8 @@ pub(super) struct BottleneckEstimator {
     /// Newest first. The first is incomplete, and has no rate.
     samples: VecDeque<DeliverySample>,
     limit: Option<RateLimit>,
+    /// The highest delivery rate of a round with a queue, since the last heavy loss.
+    congested_bytes_per_s: Option<f64>,
 }
 
 impl BottleneckEstimator {
@@ -50,6 +54,27 @@ impl BottleneckEstimator {
 
     pub fn get_delivery_rate(&self) -> f64 {
         self.samples.iter().map(|sample| sample.bytes_per_s).fold(0.0, f64::max)
+    }
+
+    /// With `has_heavy_loss`, the bottleneck may have become slower than its earlier rates.
+    pub fn record_congestion(&mut self, has_heavy_loss: bool) {
+        let previous = self.congested_bytes_per_s.filter(|_| !has_heavy_loss).unwrap_or(0.0);
+        // One sample can be too high, if a queue on the reverse path has delayed acknowledgements.
+        let pairs = self.samples.iter().zip(self.samples.iter().skip(1));
+        let rates = pairs.map(|(later, earlier)| later.bytes_per_s.min(earlier.bytes_per_s));
+        self.congested_bytes_per_s =
+            Some(rates.fold(previous, f64::max)).filter(|&rate| rate > 0.0);
+    }
+
+    /// Returns whether the bottleneck was slower than the smallest windows send.
+    pub fn is_below_min_rate(&self) -> bool {
+        self.congested_bytes_per_s.is_some_and(|bytes_per_s| bytes_per_s < MIN_LOSSY_BYTES_PER_S)
+    }
+
+    pub fn exceeds_congested_rate(&self) -> bool {
+        self.congested_bytes_per_s.is_some_and(|bytes_per_s| {
+            self.get_delivery_rate() > REPAIRED_RATE_FACTOR * bytes_per_s
+        })
     }
 
     pub fn record_ack(&mut self, now: Instant, sent_at: Instant, size_bytes: u64) {
@@ -102,6 +127,7 @@ impl BottleneckEstimator {
             && lost_bytes as f64 > HEAVY_LOSS_FRACTION * sent_bytes
             && sent_bytes > MIN_OVERLOAD_FACTOR * bytes_per_s * send_duration.as_secs_f64();
         if is_overflow {
+            self.record_congestion(true);
             self.limit =
                 Some(RateLimit { bytes_per_s: PACING_FRACTION * bytes_per_s, set_at: now });
         }

@@ -9,6 +9,7 @@
 //! pings are never blocked. See `journal/quic-transport.md`.
 
 mod bottleneck;
+mod burst_rate;
 mod observer;
 mod window;
 
@@ -20,9 +21,12 @@ use parking_lot::Mutex;
 use quinn_proto::Connection;
 
 use self::bottleneck::BottleneckEstimator;
+use self::burst_rate::BurstRateEstimator;
 use self::observer::Observer;
 pub(crate) use self::observer::ObserverFactory;
-use self::window::{BULK_SETTINGS, MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, Window, create_windows};
+use self::window::{
+    BULK_SETTINGS, EMPTY_QUEUE_DELAY, MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, Window, create_windows,
+};
 use crate::black_hole::BlackHoleDetector;
 use crate::config::MIN_PACKET_BYTES;
 
@@ -38,6 +42,8 @@ const MIN_BYTES_PER_S: f64 = 250e3;
 const MIN_LOSSY_BYTES_PER_S: f64 = 50e3;
 /// What `Control` may send beyond the window of `Datagram`.
 const MAX_CONTROL_ALLOWANCE_BYTES: f64 = 16e3;
+/// The same under severe random loss, in which lost packets count as in flight for long.
+const LOSSY_CONTROL_ALLOWANCE_BYTES: f64 = 64e3;
 
 const LONG_QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// A smaller change of the round trip is noise.
@@ -48,8 +54,11 @@ const CONSTANT_DURATION: Duration = Duration::from_millis(1500);
 const LOSSY_CONSTANT_DURATION: Duration = Duration::from_secs(4);
 /// The base round trip is the minimum of the current and the previous such interval.
 const BASE_INTERVAL: Duration = Duration::from_secs(8);
+/// Windows drain the whole queue in this first part of each, so that none becomes part of the base.
+const FULL_DRAIN_PERIOD: Duration = Duration::from_secs(2);
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(100);
 
+const SEVERE_LOSS_FRACTION: f64 = 0.25;
 const HEAVY_LOSS_FRACTION: f64 = 0.15;
 /// Above this loss, no window stays above its floor.
 const LIGHT_LOSS_FRACTION: f64 = 0.02;
@@ -68,6 +77,8 @@ struct LossSample {
     acked_packet_count: u64,
     acked_bytes: u64,
     lost_bytes: u64,
+    /// The acknowledgements that showed no queue, less those that showed one.
+    prompt_ack_balance: i64,
 }
 
 pub(crate) struct CongestionController {
@@ -79,12 +90,15 @@ pub(crate) struct CongestionController {
     /// Packets sent earlier say nothing about the present windows and path.
     measured_from: Instant,
     base_round_trip: Duration,
+    /// Of this connection. Unlike the base, it never includes a standing queue.
+    min_base_round_trip: Duration,
     /// The minimum of the last completed round.
     round_trip: Duration,
     latest_round_trip: Duration,
     /// The least that the latest acknowledged packet can have taken, without smoothing.
     raw_round_trip: Duration,
     bottleneck: BottleneckEstimator,
+    pub burst_rate: BurstRateEstimator,
     round_started_at: Instant,
     round_min_round_trip: Duration,
     round_peak_bytes: u64,
@@ -101,6 +115,8 @@ pub(crate) struct CongestionController {
     loss_sample: LossSample,
     /// Of the last completed sample.
     loss_fraction: f64,
+    /// Whether severe loss persists although the path mostly has no queue.
+    is_loss_random: bool,
     last_loss_at: Option<Instant>,
     last_outage_at: Option<Instant>,
     /// Whether loss stayed heavy although the windows could shrink no further.
@@ -118,10 +134,12 @@ impl CongestionController {
             abandoned_bytes: 0,
             measured_from: now,
             base_round_trip: round_trip,
+            min_base_round_trip: round_trip,
             round_trip,
             latest_round_trip: round_trip,
             raw_round_trip: round_trip,
             bottleneck: BottleneckEstimator::default(),
+            burst_rate: BurstRateEstimator::default(),
             round_started_at: now,
             round_min_round_trip: Duration::MAX,
             round_peak_bytes: 0,
@@ -134,6 +152,7 @@ impl CongestionController {
             black_hole: BlackHoleDetector::default(),
             loss_sample: LossSample::default(),
             loss_fraction: 0.0,
+            is_loss_random: false,
             last_loss_at: None,
             last_outage_at: None,
             is_loss_unavoidable: false,
@@ -182,6 +201,11 @@ impl CongestionController {
     /// Returns whether this link has lately overflowed a queue on its path.
     pub fn is_saturated(&self) -> bool {
         self.bottleneck.get_rate_limit().is_some()
+    }
+
+    /// Returns whether the link loses so much, without a queue, that one copy of a vote is too few.
+    pub fn has_severe_random_loss(&self) -> bool {
+        self.is_loss_random && !self.is_saturated()
     }
 
     pub fn record_live_bytes(&mut self, byte_count: usize) {
@@ -245,6 +269,9 @@ impl CongestionController {
         match priority {
             Priority::Bulk => bulk_bytes,
             Priority::Datagram | Priority::UrgentDatagram => datagram_bytes,
+            Priority::Control if self.has_severe_random_loss() => {
+                datagram_bytes + LOSSY_CONTROL_ALLOWANCE_BYTES
+            }
             Priority::Control => {
                 datagram_bytes + MAX_CONTROL_ALLOWANCE_BYTES.min(datagram_bytes / 2.0)
             }
@@ -291,22 +318,36 @@ impl CongestionController {
         // This empties the queue, so that the base round trip is measured again.
         let drain_factor =
             0.9 * self.base_round_trip.div_duration_f64(mean_round_trip.max(self.round_trip));
-        let path_bytes = self.bottleneck.get_delivery_rate()
-            * (self.base_round_trip + MEAN_ACK_DELAY).as_secs_f64();
         let min_bytes = self.round_trip.as_secs_f64()
             * match self.has_loss_within(now, LOSS_MEMORY) {
                 true => MIN_LOSSY_BYTES_PER_S,
                 false => MIN_BYTES_PER_S,
             };
+        let has_queue = mean_queue_delay > EMPTY_QUEUE_DELAY;
+        let is_faster = !has_queue
+            && !self.has_loss_within(now, now - self.round_started_at)
+            && self.bottleneck.exceeds_congested_rate();
+        // Even the smallest windows kept that queue full, and it may have become part of the base.
+        let has_queue_ended = self.is_loss_unavoidable
+            && self.bottleneck.is_below_min_rate()
+            && self.raw_round_trip + MAX_ACK_DELAY + LONG_QUEUE_DELAY < previous_round_trip;
+        if has_heavy_loss || (is_limiting && has_queue) {
+            self.bottleneck.record_congestion(has_heavy_loss);
+        }
+        let has_loss_ended =
+            self.is_loss_unavoidable && !has_heavy_loss && self.has_loss_ended(now);
+        if has_loss_ended || (is_limiting && (is_faster || has_queue_ended)) {
+            // No window ended that loss or queue, so the path has changed.
+            (self.windows, self.bottleneck) = (create_windows(), BottleneckEstimator::default());
+            (self.loss_sample, self.loss_fraction, self.is_loss_unavoidable) = Default::default();
+            return self.set_base_round_trip(self.base_round_trip);
+        }
         if has_heavy_loss {
             self.is_loss_unavoidable =
                 self.windows[0].size_bytes <= 1.25 * min_bytes.max(MIN_WINDOW_BYTES);
-        } else if self.has_loss_ended(now) && std::mem::take(&mut self.is_loss_unavoidable) {
-            // No window ended that loss, so the path has changed.
-            (self.windows, self.bottleneck) = (create_windows(), BottleneckEstimator::default());
-            (self.loss_sample, self.loss_fraction) = Default::default();
-            return self.set_base_round_trip(self.base_round_trip);
         }
+        let may_retain_queue = !self.windows[1].is_limiting
+            && now >= self.base_interval_started_at + FULL_DRAIN_PERIOD;
         let previous_datagram_bytes = self.windows[1].size_bytes;
         for window in &mut self.windows {
             let is_queue_long =
@@ -317,6 +358,10 @@ impl CongestionController {
                 window.slow_round_count = window.settings.slow_round_count;
                 // A queue on the reverse path delays acknowledgements too, and no window drains it.
                 let used_bytes = window.size_bytes.min(self.round_peak_bytes as f64);
+                let delay = self.base_round_trip
+                    + MEAN_ACK_DELAY
+                    + window.settings.retained_queue_delay * may_retain_queue.into();
+                let path_bytes = self.bottleneck.get_delivery_rate() * delay.as_secs_f64();
                 let delivery_factor = (path_bytes / used_bytes).min(MAX_DRAIN_FACTOR);
                 if is_queue_full { 0.5 } else { drain_factor.max(delivery_factor).max(0.5) }
             } else if is_queue_growing {
@@ -383,7 +428,8 @@ impl CongestionController {
 
     /// Returns the loss fractions of the previous sample and this one, if this one is complete.
     fn finish_loss_sample(&mut self, now: Instant) -> Option<[f64; 2]> {
-        let LossSample { acked_packet_count, acked_bytes, lost_bytes } = self.loss_sample;
+        let LossSample { acked_packet_count, acked_bytes, lost_bytes, prompt_ack_balance } =
+            self.loss_sample;
         let packet_count = acked_packet_count + lost_bytes / u64::from(MIN_PACKET_BYTES);
         // A window that heavy loss has shrunk would take many rounds to fill a sample.
         let has_loss_ended = self.loss_fraction > HEAVY_LOSS_FRACTION && self.has_loss_ended(now);
@@ -393,6 +439,13 @@ impl CongestionController {
         self.loss_sample = LossSample::default();
         let fraction = lost_bytes as f64 / (acked_bytes + lost_bytes) as f64;
         let previous_fraction = std::mem::replace(&mut self.loss_fraction, fraction);
+        // One sample may be the overflow of a burst, unless the load is light.
+        let is_load_light = self.bottleneck.get_delivery_rate() < MIN_LOSSY_BYTES_PER_S;
+        let judged_fraction = match self.is_loss_random || is_load_light {
+            true => previous_fraction.max(fraction),
+            false => previous_fraction.min(fraction),
+        };
+        self.is_loss_random = judged_fraction > SEVERE_LOSS_FRACTION && prompt_ack_balance > 0;
         if previous_fraction.min(fraction) > LIGHT_LOSS_FRACTION {
             for Window { size_bytes, floor_bytes, .. } in &mut self.windows {
                 *size_bytes = size_bytes.min(floor_bytes.max(*size_bytes * LOSS_DECREASE_FACTOR));
@@ -403,6 +456,7 @@ impl CongestionController {
 
     fn set_base_round_trip(&mut self, round_trip: Duration) {
         self.base_round_trip = round_trip;
+        self.min_base_round_trip = self.min_base_round_trip.min(round_trip);
         for window in &mut self.windows {
             let floor_bytes = FLOOR_BYTES_PER_S * (round_trip + MAX_ACK_DELAY).as_secs_f64();
             let is_at_floor = window.size_bytes == window.floor_bytes;

@@ -9,18 +9,20 @@ use crate::config::MIN_PACKET_BYTES;
 /// priorities on all links that share its bottleneck.
 pub(super) const BULK_SETTINGS: WindowSettings = WindowSettings {
     max_queue_delay: Duration::from_millis(15),
+    retained_queue_delay: Duration::from_millis(12),
     slow_round_count: 20,
     is_restored_when_idle: false,
 };
 const DATAGRAM_SETTINGS: WindowSettings = WindowSettings {
     max_queue_delay: LONG_QUEUE_DELAY,
+    retained_queue_delay: Duration::ZERO,
     slow_round_count: 8,
     is_restored_when_idle: true,
 };
 const PACKET_BYTES: f64 = MIN_PACKET_BYTES as f64;
 pub(super) const MIN_WINDOW_BYTES: f64 = 2.0 * PACKET_BYTES;
 pub(super) const MAX_WINDOW_BYTES: f64 = 16e6;
-const EMPTY_QUEUE_DELAY: Duration = Duration::from_millis(5);
+pub(super) const EMPTY_QUEUE_DELAY: Duration = Duration::from_millis(5);
 const GROWTH_FACTOR: f64 = 1.05;
 /// More clear rounds in a row show that the bottleneck is gone. Below the floor, growth then doubles
 /// with each.
@@ -32,6 +34,8 @@ const FAST_GROWTH_FACTOR: f64 = 1.5;
 pub(super) struct WindowSettings {
     /// A round in which every packet queued for longer than this is congested.
     pub max_queue_delay: Duration,
+    /// A congested round leaves this much of the queue, so that the link stays busy.
+    pub retained_queue_delay: Duration,
     /// The rounds without a queue that must follow one with a queue before growth is fast.
     pub slow_round_count: u32,
     /// Whether growth is fast in any round in which the window holds nothing back and

@@ -1,5 +1,7 @@
 //! What the congestion controller carries, and when it backs off.
 
+use std::time::Duration;
+
 use dalton_emulation::LinkConditions;
 use dalton_types::Priority::{Bulk, Control, Datagram, UrgentDatagram};
 
@@ -228,15 +230,29 @@ fn assert_bulk_recovery(delay_ms: u64, mbit_per_s: Option<f64>, loss_percent: f6
     mesh.update_link(0, 1, |link| {
         (link.bandwidth_mbit_per_s, link.loss_percent) = (mbit_per_s, loss_percent)
     });
+    let duration = measure_bulk_recovery(mesh);
+    assert!(duration < from_ms(1500), "slow recovery: {duration:?} for delay_ms={delay_ms}");
+}
+
+/// Loads the link for 15 s and repairs it. Returns how long the next 2 MB take.
+fn measure_bulk_recovery(mut mesh: Mesh) -> Duration {
     mesh.run_steps(15_000, |mesh, _| refill_bulk_queue(mesh, 1));
+    mesh.nodes[0].uplink_mbit_per_s = None;
     mesh.update_links(|link| (link.bandwidth_mbit_per_s, link.loss_percent) = (None, 0.0));
     mesh.deliveries.clear();
     let start = mesh.now;
     while mesh.deliveries.len() < 20 {
         mesh.run_steps(10, |mesh, _| refill_bulk_queue(mesh, 1));
     }
-    let duration = mesh.now - start;
-    assert!(duration < from_ms(1500), "slow recovery: {duration:?} for delay_ms={delay_ms}");
+    mesh.now - start
+}
+
+#[test]
+fn bulk_recovers_once_the_queue_of_a_link_below_the_lowest_rate_ends() {
+    let mut mesh = Mesh::connect(2, 100);
+    mesh.nodes[0].uplink_mbit_per_s = Some(0.24);
+    let duration = measure_bulk_recovery(mesh);
+    assert!(duration < from_ms(900), "slow recovery: {duration:?}");
 }
 
 #[test]
@@ -248,13 +264,24 @@ fn bulk_recovers_promptly_after_heavy_loss() {
 
 #[test]
 fn bulk_recovers_promptly_after_a_slow_link_is_repaired() {
-    for delay_ms in [5, 40] {
+    for delay_ms in [5, 40, 100] {
         assert_bulk_recovery(delay_ms, Some(1.0), 0.0);
     }
 }
 
 #[test]
-#[should_panic(expected = "slow recovery")]
-fn known_issue_bulk_needs_ten_round_trips_after_a_slow_link_is_repaired() {
-    assert_bulk_recovery(100, Some(1.0), 0.0);
+fn the_queue_of_a_long_bulk_transfer_does_not_become_part_of_the_round_trip() {
+    let measure_error = |delay_ms| {
+        let mut mesh = Mesh::connect(2, delay_ms);
+        mesh.update_links(|link| link.bandwidth_mbit_per_s = Some(4.0));
+        let mut max_round_trip = from_ms(0);
+        mesh.run_steps(150_000, |mesh, _| {
+            refill_bulk_queue(mesh, 1);
+            max_round_trip = max_round_trip.max(mesh.get_status(0, 1).round_trip);
+        });
+        max_round_trip - from_ms(2 * delay_ms)
+    };
+    let errors = [5, 40, 100].map(measure_error);
+    println!("the round trip is too long by up to {errors:?}");
+    assert!(errors.iter().all(|&error| error < from_ms(30)));
 }
