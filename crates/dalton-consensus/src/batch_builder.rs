@@ -5,6 +5,7 @@
 //! uncommitted bid for it is flushed again in one of them. Those may overdraw the bucket, and a bid
 //! is admitted only while the overdraft covers all that are uncommitted.
 
+mod fair_queue;
 mod lost_bids;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ use dalton_types::{
     Refusal, SlotKind, Timestamp, Transaction, TransactionId,
 };
 
+use self::fair_queue::FairQueue;
 use self::lost_bids::LostBids;
 use crate::Identity;
 use crate::account_shares::{AccountShares, Headroom};
@@ -76,17 +78,12 @@ impl Queue {
         self.transactions.push_back(transaction);
     }
 
-    /// Moves transactions to `target` while it stays within `limit_bytes` and `try_take` accepts their
-    /// sizes. Returns whether all were moved.
-    fn move_transactions(
-        &mut self,
-        target: &mut Self,
-        limit_bytes: u64,
-        mut try_take: impl FnMut(u64) -> bool,
-    ) -> bool {
-        while let Some(next) = self.transactions.pop_front_if(|it| {
-            target.size_bytes + get_size_bytes(it) <= limit_bytes && try_take(get_size_bytes(it))
-        }) {
+    /// Moves transactions to `target` while it stays within `limit_bytes`. Returns whether all were moved.
+    fn move_transactions(&mut self, target: &mut Self, limit_bytes: u64) -> bool {
+        while let Some(next) = self
+            .transactions
+            .pop_front_if(|it| target.size_bytes + get_size_bytes(it) <= limit_bytes)
+        {
             self.size_bytes -= get_size_bytes(&next);
             target.size_bytes += get_size_bytes(&next);
             target.transactions.push_back(next);
@@ -140,8 +137,9 @@ fn is_due(cutoff_ms: Timestamp, now_ms: Timestamp) -> bool {
 
 pub struct BatchBuilder {
     identity: Identity,
-    /// By [`Lane`].
-    unflushed: [Queue; 3],
+    /// By [`Lane`], except for [`Lane::Ordinary`].
+    unflushed: [Queue; 2],
+    ordinary_queue: FairQueue,
     /// The start of the next regular batch, which is being streamed. It counts as unflushed.
     open_batch: Queue,
     flushed: BTreeMap<BatchId, Arc<[Transaction]>>,
@@ -174,6 +172,7 @@ impl BatchBuilder {
         Self {
             identity,
             unflushed: Default::default(),
+            ordinary_queue: FairQueue::default(),
             open_batch: Queue::default(),
             flushed: BTreeMap::new(),
             flushed_bytes: [0; 2],
@@ -236,7 +235,7 @@ impl BatchBuilder {
 
     /// Returns the size of the transfers that wait for the send window. Bids overtake them.
     pub fn get_waiting_transfer_bytes(&self) -> u64 {
-        self.unflushed[Lane::Ordinary as usize].size_bytes
+        self.ordinary_queue.get_size_bytes()
     }
 
     pub fn has_flushed(&self) -> bool {
@@ -247,6 +246,7 @@ impl BatchBuilder {
     pub fn iter_uncommitted(&self) -> impl Iterator<Item = (Option<Timestamp>, &Transaction)> {
         let queues = self.unflushed.iter().chain([&self.open_batch]);
         let unflushed = queues.flat_map(|queue| &queue.transactions);
+        let unflushed = unflushed.chain(self.ordinary_queue.iter_transactions());
         let flushed = self.flushed.iter().flat_map(|(id, transactions)| {
             transactions.iter().map(|transaction| (Some(id.flush_ms), transaction))
         });
@@ -350,7 +350,7 @@ impl BatchBuilder {
                 bid_limit.unwrap_or(Headroom::from_used_bytes(uncommitted_bytes, limit_bytes));
             return [Some(limit), None, None, None, None];
         }
-        let waiting_bytes = self.unflushed[Lane::Ordinary as usize].size_bytes;
+        let waiting_bytes = self.ordinary_queue.get_size_bytes();
         let free_bytes = bucket.get_credit_bytes().saturating_sub(unflushed_bytes);
         [
             bid_limit,
@@ -396,9 +396,8 @@ impl BatchBuilder {
             return;
         }
         let mut sent_ids: HashSet<_> = due_bids.iter().map(Transaction::get_id).collect();
-        for queue in &mut self.unflushed[Lane::Reserved as usize..] {
-            queue.retain_transactions(|id| !sent_ids.remove(id));
-        }
+        self.unflushed[Lane::Reserved as usize].retain_transactions(|id| !sent_ids.remove(id));
+        self.ordinary_queue.retain_transactions(|id| !sent_ids.remove(id));
         for bid in due_bids {
             if self.repetition_credit_bytes.is_some() && sent_ids.contains(&bid.get_id()) {
                 self.repetitions.push_transaction(bid);
@@ -508,18 +507,26 @@ impl BatchBuilder {
             BatchContents::AllButDueBids => &[Lane::Reserved, Lane::Ordinary],
             BatchContents::All => &[Lane::DueBids, Lane::Reserved, Lane::Ordinary],
         };
-        // Paced transfers would keep the links full while the bids need them.
-        let are_transfers_held = self.next_cutoff.is_near && self.send_window.is_limiting();
         for &lane in lanes {
-            let try_take = |size_bytes| {
-                !matches!(lane, Lane::Ordinary)
-                    || (!are_transfers_held && self.send_window.try_send(size_bytes))
-            };
-            if !self.unflushed[lane as usize].move_transactions(&mut batch, limit_bytes, try_take) {
+            if matches!(lane, Lane::Ordinary) {
+                self.move_transfers(&mut batch, limit_bytes);
+            } else if !self.unflushed[lane as usize].move_transactions(&mut batch, limit_bytes) {
                 break;
             }
         }
         batch
+    }
+
+    fn move_transfers(&mut self, batch: &mut Queue, limit_bytes: u64) {
+        // Paced transfers would keep the links full while the bids need them.
+        if self.next_cutoff.is_near && self.send_window.is_congested() {
+            return;
+        }
+        while let Some(transfer) = self.ordinary_queue.pop_transaction(|size_bytes| {
+            batch.size_bytes + size_bytes <= limit_bytes && self.send_window.try_send(size_bytes)
+        }) {
+            batch.push_transaction(transfer);
+        }
     }
 
     /// Returns `None` while `credit_bytes` does not cover the open batch. If the bucket has shrunk
@@ -534,8 +541,8 @@ impl BatchBuilder {
             return None;
         }
         let (mut start, mut rest) = (Queue::default(), std::mem::take(&mut self.open_batch));
-        rest.move_transactions(&mut start, limit_bytes, |_| true);
-        self.unflushed[Lane::Reserved as usize].move_transactions(&mut rest, u64::MAX, |_| true);
+        rest.move_transactions(&mut start, limit_bytes);
+        self.unflushed[Lane::Reserved as usize].move_transactions(&mut rest, u64::MAX);
         self.unflushed[Lane::Reserved as usize] = rest;
         Some(start)
     }
@@ -575,7 +582,10 @@ impl BatchBuilder {
         if let (Lane::DueBids, Some(credit_bytes)) = (lane, &mut self.repetition_credit_bytes) {
             *credit_bytes -= get_size_bytes(&transaction) as i64;
         }
-        self.unflushed[lane as usize].push_transaction(transaction);
+        match lane {
+            Lane::Ordinary => self.ordinary_queue.push_transaction(transaction),
+            _ => self.unflushed[lane as usize].push_transaction(transaction),
+        }
     }
 
     fn forget_transaction(&mut self, transaction: &Transaction, is_lost: bool) {
@@ -593,7 +603,8 @@ impl BatchBuilder {
     }
 
     pub fn sum_unflushed_bytes(&self) -> u64 {
-        self.unflushed.iter().chain([&self.open_batch]).map(|queue| queue.size_bytes).sum()
+        let queues = self.unflushed.iter().chain([&self.open_batch]);
+        queues.map(|queue| queue.size_bytes).sum::<u64>() + self.ordinary_queue.get_size_bytes()
     }
 
     /// A batch stays well below the bucket's size, which shrinks when other owners compete.

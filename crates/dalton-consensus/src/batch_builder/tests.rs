@@ -226,3 +226,26 @@ fn on_saturated_links_the_newest_bids_are_repeated_within_the_budget() {
     fixture.builder.release_repetitions(None);
     assert_eq!(fixture.flush_all(3700, SlotKind::Bid).1, sent[3..]);
 }
+
+#[test]
+fn a_burst_of_one_account_does_not_delay_another_in_slow_start() {
+    let mut fixture = Fixture::new();
+    fixture.builder.send_window.is_slow_start_enabled = true;
+    let [burst, other] = [(0, 100), (1, 5)].map(|(sender, transfer_count)| {
+        let admit_transfer = |index| {
+            let transfer = fixture.chain.sign_transfer(sender, CUTOFF_MS.add_ms(index));
+            let builder = &mut fixture.builder;
+            builder.admit_transaction(get_time(0), transfer.clone(), Ordinary, None, None).unwrap();
+            transfer
+        };
+        (0..transfer_count).map(admit_transfer).collect::<Vec<_>>()
+    });
+    let flush_interval = |index: u64| {
+        fixture.builder.send_window.start_interval(false);
+        fixture.flush_all(50 * index, SlotKind::Regular).1
+    };
+    let intervals: Vec<_> = (0..20).map(flush_interval).collect();
+    assert!(other.iter().all(|transfer| intervals[0].contains(transfer)));
+    let by_account = intervals.concat().into_iter().partition(|it| burst.contains(it));
+    assert_eq!((burst, other), by_account);
+}

@@ -1,5 +1,6 @@
 //! Which links carry less than this validator sends.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -87,6 +88,16 @@ impl BacklogDetector {
         self.backlogged_peers |= bulk_peers;
         has_stake(self.backlogged_peers, validators.get_witness_stake())
     }
+}
+
+/// Returns a lower bound on the bandwidth of the links to a majority of the stake.
+/// That includes the own stake, so the Byzantine validators cannot lower it.
+pub fn find_majority_burst_rate(env: &Environment, links: &[LinkStatus]) -> u64 {
+    let validators = &env.identity.context.validators;
+    let rates = links.iter().map(|link| (link.peer, Reverse(link.burst_bytes_per_s)));
+    let own_stake = validators.get_stake(env.identity.index);
+    let threshold = Stake(validators.get_majority_stake().0.saturating_sub(own_stake.0).max(1));
+    validators.find_weighted_quantile(rates, threshold).map_or(0, |Reverse(rate)| rate)
 }
 
 /// Returns the peers that get this validator's new batches.
