@@ -12,7 +12,8 @@ those closes, and the next block was after the cutoff. The result said `missed`,
 - Pinned closes were first confirmed by the validators' lists, and abandoned only after a timeout. Liars claimed them and signed false times. The recovery in
   `chaos-seed-9401520.toml` went from 1.1 to 2.4 s. Now the proposal alone decides, and nobody waits.
 - The leader then built such blocks before every cutoff with bids. Other seeds of `chaos-successive-fetch-timeouts.toml` got ordinary blocks up to 450 ms before the
-  median reading, one of them directly before a cutoff block that takes the bids anyway.
+  median reading, one of them directly before a cutoff block that takes the bids anyway. Judging that by the time votes overlooked
+  a voter that had restarted, in chaos seed 126. The cutoff certificate now decides.
 
 **Cost.** If liars are among its voters, or lead, such a block can be older than the median honest reading, like a cutoff's block. Its time is still an honest reading, before which an
 honest validator held each of its batches.

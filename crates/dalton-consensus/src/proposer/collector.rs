@@ -107,7 +107,7 @@ pub struct Preferences<'a> {
     pub may_exceed_budget: bool,
     /// The close to select for if no close has a quorum of punctual votes.
     pub confirmed_close: Option<QuorumClose>,
-    /// The first cutoff close after the parent, if the votes before it are pinned.
+    /// The first cutoff close after the parent, if it is missed and the votes before it are pinned.
     pub pinned_until_ms: Option<Timestamp>,
     /// A pinned close needs over half of this, or most validators' readings for its block are later.
     pub reachable_stake: Stake,
@@ -211,15 +211,7 @@ impl TimeVoteCollector {
                     preferences.may_exceed_budget.then(|| self.list_with_late_votes(votes))?
                 })
             });
-        let is_missed = |close_ms: &Timestamp| {
-            let validators = &self.context.validators;
-            let votes = self.votes.iter().filter_map(|votes| votes.get(close_ms));
-            let punctual = votes.filter(|vote| is_punctual(&vote.get_vote().reading));
-            validators.sum_stake(punctual.map(CollectedVote::get_voter))
-                < validators.get_witness_stake()
-        };
-        // Otherwise the cutoff's own block takes the bids.
-        let Some(until_ms) = preferences.pinned_until_ms.filter(is_missed) else {
+        let Some(until_ms) = preferences.pinned_until_ms else {
             return selection;
         };
         if selection

@@ -21,6 +21,7 @@ use dalton_types::{
 use self::collector::TimeVoteCollector;
 use self::selection::Selection;
 use crate::batch_exchange::BatchExchange;
+use crate::block_rule::iter_cutoff_closes;
 use crate::chain_state::{ChainState, MAX_PIPELINE_BYTES, MAX_PIPELINE_DEPTH};
 use crate::close_exchange::{CloseExchange, QuorumClose};
 use crate::cutoff::CutoffCertifier;
@@ -41,8 +42,8 @@ struct Leadership {
     parent_hash: Digest,
     /// The close after that parent which a quorum says that it has voted for.
     confirmed_close: Option<QuorumClose>,
-    /// The time before which more than `f` stake has pinned its votes.
-    pinned_until_ms: Timestamp,
+    /// The next cutoff close, once it is missed and more than `f` stake has pinned its earlier votes.
+    pinned_until_ms: Option<Timestamp>,
     /// The first verified selection for the next block, and the latest replacement for it.
     selections: Vec<Selection>,
     /// The batches of those and of earlier replacements whose fetch has timed out.
@@ -58,7 +59,7 @@ impl Leadership {
             start_view,
             parent_hash: Digest::ZERO,
             confirmed_close: None,
-            pinned_until_ms: Timestamp(0),
+            pinned_until_ms: None,
             selections: Vec::new(),
             failed_batches: Vec::new(),
             prefetched_block: Default::default(),
@@ -197,7 +198,17 @@ impl Proposer {
         let leadership = self.leadership.as_mut()?;
         leadership.confirmed_close =
             close_exchange.find_confirmed_close(env, voter, parent.time_ms);
-        leadership.pinned_until_ms = close_exchange.find_pinned_until(env, voter);
+        // No block passes a cutoff close without its certificate, so this precedes that proposal.
+        let last_ms = close_exchange.find_pinned_until(env, voter);
+        if let Some(close_ms) =
+            iter_cutoff_closes(parent.time_ms, last_ms, chain.get_cutoff_lookup(&parent)).next()
+            && cutoffs
+                .get_certificate(close_ms)
+                .is_some_and(|it| it.is_missed(&env.identity.context))
+            && leadership.pinned_until_ms.replace(close_ms).is_none()
+        {
+            leadership.selections.clear();
+        }
         let Some(time_votes) =
             self.select_time_votes(env, chain, batches, &parent).and_then(|quorum| {
                 cutoffs::add_certificates(env, chain, batches, cutoffs, &parent, quorum)

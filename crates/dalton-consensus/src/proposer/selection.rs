@@ -14,7 +14,7 @@ use dalton_types::{
 use super::Proposer;
 use super::collector::Preferences;
 use crate::batch_exchange::BatchExchange;
-use crate::block_rule::{Derivation, iter_cutoff_closes};
+use crate::block_rule::Derivation;
 use crate::chain_state::ChainState;
 use crate::environment::Environment;
 use crate::timer::Timer;
@@ -112,13 +112,10 @@ impl Proposer {
             env.now.monotonic >= vote_deadline || !self.expects_more_votes(env, parent);
         let confirmed_close =
             self.leadership.as_ref()?.confirmed_close.filter(|_| may_exceed_budget);
-        let last_ms = self.leadership.as_ref()?.pinned_until_ms;
-        let pinned_until_ms =
-            iter_cutoff_closes(parent.time_ms, last_ms, chain.get_cutoff_lookup(parent)).next();
         let preferences = Preferences {
             may_exceed_budget,
             confirmed_close,
-            pinned_until_ms,
+            pinned_until_ms: self.leadership.as_ref()?.pinned_until_ms,
             reachable_stake: env.peers.get_reachable_stake(),
             ..Preferences::default()
         };
