@@ -11,6 +11,8 @@ they need no complete list: a status must be a known live one, and text that dif
 Refusing `MM` or `K` everywhere was rejected, because they also mean money market and initials. They count beside a currency or after a word
 such as "in". "500 million" in a title is one amount and is accepted.
 
+**Cost.** A descriptive column under an unusual heading must be renamed. Free text such as "client changed his mind" is still not understood.
+
 **Tests.** `a_scale_is_refused_wherever_it_is_stated`, `a_column_that_may_exclude_a_row_is_refused` and
 `descriptions_without_a_second_reading_are_accepted` in `crates/dalton/src/input/bid_sheet/tests.rs`.
 
@@ -19,18 +21,16 @@ such as "in". "500 million" in a title is one amount and is accepted.
 an empty status is no live one, and only "500 million" with nothing between counts as an amount.
 After that, 11 of the same 70 are accepted and 3 of the 37 refused. They are footers with unlisted labels, and scales in other languages or notations.
 
-**Third attempt** (`unread_text.rs`). Both earlier ones listed what to refuse, so each missing word placed a bid. Now all unread text is refused unless it is recognized: a column whose
-cells all have one form (numbers, names or one value), or a title, heading or comment of listed harmless words. A missing word costs a refusal, and `--ignore-text` accepts one
-column or the title. Refusing all unread text would close the case, but titles and descriptive columns are documented as accepted.
+**Third attempt, undone** (5818a20). It refused all unread text unless its form or its words were known to be harmless, with an option to override that.
+On the same tables, which its author knew, it accepted 2 of the 70 and refused 7 of the 37. Another tester then wrote new ones:
 
-| Of the same 107 tables | Second attempt | Third |
-| --- | --- | --- |
-| Ambiguous ones accepted, of 70 | 11 | 2: footers labelled `Max` and `Limit` |
-| Ordinary ones refused, of 37 | 3 | 7, each with the option that accepts it |
+| Accepted, of 40 each | 0.3.0 | Second attempt | Third |
+| --- | --- | --- | --- |
+| Ordinary tables | 34 | 31 | 18 |
+| Ambiguous tables | 21 | 2 | 1 |
 
-These tables were known when the rule was written, so new ones will be refused more often. Most free comments need the option.
+It refused titles such as `91-day Treasury bill auction`, and users who need the override for every second sheet would always add it.
+That tester also found flags written as `1.00` and `0.00` or as `-1` and `0`, which are now refused.
 
-**Tests.** `free_text_that_excludes_a_row_is_refused`, `a_scale_in_unknown_wording_is_refused` and `a_column_with_unknown_text_is_refused`.
-
-**Why a rest remains.** `Max` or `Gone Away` in a column of names can be a client's name, and `for bid 2` a harmless comment. The same bytes then have both readings, so no rule
-that accepts such a column can refuse only one. **Expected to fail:** `known_issue_an_exclusion_in_the_form_of_a_name_is_accepted`.
+**Why a rest remains.** `Comment` cells with "the client has changed her mind" and "the client has confirmed by phone" differ only in meaning. A rule without a
+language model refuses both or neither, and ordinary sheets have such comments. The command lists the columns that it does not read.

@@ -75,9 +75,6 @@ pub struct ChainArguments {
     /// A CSV file with the columns public_key, balance, and optionally roles
     #[arg(long, value_name = "FILE")]
     accounts_file: Option<PathBuf>,
-    /// State that the text of a column, or of the `title`, excludes no row and states no scale
-    #[arg(long, value_name = "HEADING")]
-    ignore_text: Vec<String>,
     /// The time between blocks, from 50 to 2000
     #[arg(long, value_name = "MS", default_value_t = Parameters::new(1).block_interval_ms)]
     pub block_interval_ms: u64,
@@ -87,7 +84,7 @@ impl ChainArguments {
     pub fn load_accounts(&self) -> Result<Vec<GenesisAccount>> {
         let mut accounts = self.account.clone();
         if let Some(path) = &self.accounts_file {
-            accounts.extend(load_records(path, ACCOUNT_COLUMNS, &self.ignore_text, parse_account)?);
+            accounts.extend(load_records(path, ACCOUNT_COLUMNS, parse_account)?);
         }
         Ok(accounts)
     }
@@ -107,8 +104,7 @@ impl Command {
 fn create_genesis(arguments: CreateArguments) -> Result<Report> {
     let (mut validators, accounts) = (arguments.validator, arguments.chain.load_accounts()?);
     if let Some(path) = &arguments.validators_file {
-        validators =
-            load_records(path, VALIDATOR_COLUMNS, &arguments.chain.ignore_text, parse_validator)?;
+        validators = load_records(path, VALIDATOR_COLUMNS, parse_validator)?;
     }
     for (index, validator) in validators.iter_mut().enumerate() {
         if validator.name.is_empty() {
@@ -163,11 +159,10 @@ pub fn describe_genesis(path: &Path, genesis: &Genesis) -> Result<Report> {
 fn load_records<T, const COUNT: usize>(
     path: &Path,
     columns: [Column; COUNT],
-    ignored_names: &[String],
     parse_record: fn([&str; COUNT]) -> Result<T>,
 ) -> Result<Vec<T>> {
-    let records = read_table_text(path)
-        .and_then(|text| parse_records(&text, columns, ignored_names, parse_record));
+    let records =
+        read_table_text(path).and_then(|text| parse_records(&text, columns, parse_record));
     records.with_context(|| format!("table file {}", path.display()))
 }
 

@@ -1,6 +1,7 @@
 //! The title and the columns that are not read. They may describe a row, but not change its meaning.
 //!
-//! These checks refuse known wording, with its remedy. [`super::unread_text`] refuses the unknown.
+//! No list has every way to exclude a row. So a column whose text differs between rows is accepted
+//! only under a heading that is known to be descriptive.
 
 use anyhow::{Result, bail, ensure};
 
@@ -8,7 +9,7 @@ use super::amount::split_currency;
 use super::scale::states_scale;
 use super::table::{Row, Table, has_listed_word, is_listed, normalize_name, split_words};
 
-pub const DESCRIPTIVE_HEADINGS: &str = "account* acct address* bank bemerkung* book* branch broker by \
+const DESCRIPTIVE_HEADINGS: &str = "account* acct address* bank bemerkung* book* branch broker by \
     client* code comment* company contact counterparty country cpty customer* date datum deal \
     dealer* department desc description desk email entity fund id isin kommentar kunde label lei \
     memo name* no note* notiz* nr number order organi* owner portfolio* purpose ref reference region \
@@ -18,15 +19,15 @@ pub const DESCRIPTIVE_HEADINGS: &str = "account* acct address* bank bemerkung* b
 const COMMENT_HEADINGS: &str = "comment* note* remark*";
 /// The headings of columns that select which rows to use.
 const SELECTOR_HEADINGS: &str = "active enabled includ* send submit valid";
-pub const STATUS_HEADINGS: &str = "stage status";
+const STATUS_HEADINGS: &str = "stage status";
 const LIVE_STATUSES: &str = "accepted active amend amended approved confirmed final firm live new ok \
     open ready updated valid";
 const EXCLUSION_WORDS: &str = "annul* anulad* cancel* cxl* delet* disabled disregard* declined \
     donotsend dont draft exclud* ignor* inactive nicht not obsolete omit* pulled reject* remov* \
     revok* skip* storn* superseded suspended void* withdr* zurückgezogen \
     awaiting duplicate hold indicative pending scratch*";
-const TRUE_VALUES: &str = "1 j ja oui true wahr x y yes ✓ ✔ ☑ ✅";
-const FALSE_VALUES: &str = "0 falsch false faux n nein no non ✗ ✘ ☐ ❌";
+const TRUE_VALUES: &str = "1 -1 1.0 1.00 1,0 1,00 j ja oui true wahr x y yes ✓ ✔ ☑ ✅";
+const FALSE_VALUES: &str = "0 0.0 0.00 0,0 0,00 falsch false faux n nein no non ✗ ✘ ☐ ❌";
 /// The headings of columns that multiply an amount or a rate.
 const SCALE_HEADINGS: &str = "amountunit* factor lotsize multiplier rateunit* scale unit units";
 
@@ -77,7 +78,9 @@ pub fn check_equal_values(
 fn check_column(table: &Table, index: usize) -> Result<()> {
     let heading = &table.header.cells[index];
     let get_value = |row: &Row| row.get_cell(index).to_lowercase().replace(['\'', '’'], "");
-    let is_descriptive = is_descriptive_heading(heading);
+    let is_descriptive = has_listed_word(heading, COMMENT_HEADINGS)
+        || (has_listed_word(heading, DESCRIPTIVE_HEADINGS)
+            && split_words(heading).all(|word| is_listed(&word, DESCRIPTIVE_HEADINGS)));
     let is_number = |row: &Row| {
         let number = split_currency(row.get_cell(index)).0;
         number.is_empty()
@@ -110,9 +113,19 @@ fn check_column(table: &Table, index: usize) -> Result<()> {
             || (is_selector && !value.is_empty())
             || (is_status && !is_listed(&value, LIVE_STATUSES));
         let cause = if (is_scale && !value.is_empty()) || states_scale(&value) {
-            "no value is scaled; write amounts and rates in full, and remove the column"
+            "no value is scaled; write amounts and rates in full, and remove the column".to_owned()
         } else if may_exclude {
-            "every row is used; remove the rows that must not be, and then the column"
+            "every row is used; remove the rows that must not be, and then the column".to_owned()
+        } else if !(is_descriptive
+            || is_status
+            || is_numeric
+            || have_equal_cells(&table.rows[0], row, index))
+        {
+            format!(
+                "line {} differs, and every row is used; if the column only describes the rows, \
+                 add \"note\" to its heading",
+                table.rows[0].line
+            )
         } else {
             continue;
         };
@@ -121,19 +134,13 @@ fn check_column(table: &Table, index: usize) -> Result<()> {
     Ok(())
 }
 
-pub fn is_descriptive_heading(heading: &str) -> bool {
-    has_listed_word(heading, COMMENT_HEADINGS)
-        || (has_listed_word(heading, DESCRIPTIVE_HEADINGS)
-            && split_words(heading).all(|word| is_listed(&word, DESCRIPTIVE_HEADINGS)))
-}
-
-pub fn have_equal_cells(first: &Row, second: &Row, index: usize) -> bool {
+fn have_equal_cells(first: &Row, second: &Row, index: usize) -> bool {
     let [first, second] =
         [first, second].map(|row| row.get_cell(index).to_lowercase().replace([' ', '-'], ""));
     first == second
 }
 
-pub fn describe_cell(table: &Table, row: &Row, index: usize) -> String {
+fn describe_cell(table: &Table, row: &Row, index: usize) -> String {
     format!(
         "line {}: column {:?} has {:?}",
         row.line,

@@ -11,7 +11,6 @@ mod table;
 pub mod text;
 pub mod time;
 pub mod topology;
-mod unread_text;
 
 use std::fs::File;
 use std::io::Read;

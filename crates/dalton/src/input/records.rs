@@ -6,7 +6,6 @@ use super::amount::{find_group_separator, remove_group_separator, split_currency
 use super::columns::{Column, ColumnKind};
 use super::descriptions::check_descriptions;
 use super::table::{Row, Table};
-use super::unread_text::check_unread_text;
 
 const MAX_REPORTED_ERROR_COUNT: usize = 100;
 /// The largest amount has six groups of digits and a fraction.
@@ -16,13 +15,9 @@ const MAX_NUMBER_PART_COUNT: usize = 7;
 pub fn parse_records<T, const COUNT: usize>(
     text: &str,
     columns: [Column; COUNT],
-    ignored_names: &[String],
     parse_record: impl Fn([&str; COUNT]) -> Result<T>,
 ) -> Result<Vec<T>> {
-    let records = Records::read(text, columns)?;
-    let values = records.parse_rows(parse_record)?;
-    records.check_unread_text(ignored_names)?;
-    Ok(values)
+    Records::read(text, columns)?.parse_rows(parse_record)
 }
 
 /// Fails with one line per error, if there is any.
@@ -116,13 +111,6 @@ impl<const COUNT: usize> Records<COUNT> {
             Some(format!("line {}: {error:#}", row.line))
         }))?;
         Ok(values)
-    }
-
-    /// Must be the last check, because the other errors have more exact remedies.
-    pub fn check_unread_text(&self, ignored_names: &[String]) -> Result<()> {
-        let is_read = |index| self.fields.iter().flatten().any(|field| field.index == index);
-        let has_values = |index| self.unread_indexes.binary_search(&index).is_ok();
-        check_unread_text(&self.table, is_read, has_values, ignored_names)
     }
 
     /// An unquoted comma in a number moves the later cells to the right. The row then still parses
@@ -243,7 +231,7 @@ mod tests {
             Column::new_optional(&["roles"], ColumnKind::Identifier, Substitutes::Any),
             Column::new_optional(&["bond"], ColumnKind::Amount, Substitutes::Any),
         ];
-        parse_records(text, columns, &[], |[key, balance, ..]| {
+        parse_records(text, columns, |[key, balance, ..]| {
             Ok((key.to_owned(), parse_amount(balance)?))
         })
     }
@@ -289,8 +277,6 @@ mod tests {
             ("Balances in millions\npublic_key,balance\na,1\n", "line 1: the title states a scale"),
             ("public_key,balance,note\na,1,deleted in May\n", "line 2: column \"note\""),
             ("public_key,Balance ($000)\na,1\n", "line 1: the header"),
-            ("Saldi i tkr\npublic_key,balance\na,1\n", "line 1: the title has"),
-            ("public_key,balance,note\na,1,left in May\n", "line 2: column \"note\""),
             ("a,1\n", "no header row"),
         ] {
             let message = format!("{:#}", parse_balances(text).unwrap_err());

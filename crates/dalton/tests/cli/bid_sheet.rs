@@ -39,7 +39,4 @@ fn edited_sheets_double_no_bid() {
     let command = prepare_command("bid_id,amount,rate\n1,100,4%\n2,100,5%\n3,200,5%\n", 4);
     workspace.assert_error(1, &command, "line 4: the row appears to be the total");
     workspace.run_json(0, &format!("{command} --no-total-row"));
-    let command = prepare_command("Gebote\nbid_id,amount,rate,Memo\n1,100,4%,per ALCO\n", 5);
-    workspace.assert_error(1, &format!("{command} --ignore-text title"), "line 3: column");
-    workspace.run_json(0, &format!("{command} --ignore-text title --ignore-text memo"));
 }

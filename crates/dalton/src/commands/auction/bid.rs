@@ -41,9 +41,6 @@ pub struct BidArguments {
     /// State that a row whose amount is the sum of the other rows is a bid
     #[arg(long, conflicts_with = "amount")]
     no_total_row: bool,
-    /// State that the text of a column, or of the `title`, excludes no row and states no scale
-    #[arg(long, value_name = "HEADING", conflicts_with = "amount")]
-    ignore_text: Vec<String>,
     /// Distinguishes the sender's bids in one auction
     #[arg(long, value_name = "NUMBER", default_value_t = 0)]
     bid_id: u32,
@@ -123,14 +120,7 @@ impl BidArguments {
         let Some(path) = &self.sheet else { return Ok(None) };
         read_table_text(path)
             .and_then(|text| {
-                parse_bid_sheet(
-                    &text,
-                    self.auction,
-                    self.bid_version,
-                    self.no_total_row,
-                    &self.ignore_text,
-                )
-                .map(Some)
+                parse_bid_sheet(&text, self.auction, self.bid_version, self.no_total_row).map(Some)
             })
             .with_context(|| format!("nothing was submitted: bid sheet {}", path.display()))
     }

@@ -29,22 +29,19 @@ pub struct Arguments {
     /// A CSV file with the columns public_key and limit
     #[arg(long, value_name = "FILE")]
     limits_file: Option<PathBuf>,
-    /// State that the text of a column, or of the `title`, excludes no row and states no scale
-    #[arg(long, value_name = "HEADING", conflicts_with = "limit")]
-    ignore_text: Vec<String>,
     #[command(flatten)]
     submission: SubmissionArguments,
 }
 
 impl Arguments {
     pub async fn run(self, output: Output) -> Result<Report> {
-        let Self { bidder_list, limit: mut limits, limits_file, ignore_text, submission } = self;
+        let Self { bidder_list, limit: mut limits, limits_file, submission } = self;
         if let Some(path) = limits_file {
             let parse_row = |[bidder, limit]: [&str; 2]| {
                 Ok(CreditLimit { bidder: bidder.parse()?, limit_cents: parse_amount(limit)? })
             };
             limits = read_table_text(&path)
-                .and_then(|text| parse_records(&text, COLUMNS, &ignore_text, parse_row))
+                .and_then(|text| parse_records(&text, COLUMNS, parse_row))
                 .with_context(|| format!("limits file {}", path.display()))?;
             ensure!(!limits.is_empty(), "limits file {} has no rows", path.display());
         }

@@ -66,7 +66,6 @@ pub fn parse_bid_sheet(
     auction_id: AuctionId,
     default_version: u32,
     has_no_total: bool,
-    ignored_names: &[String],
 ) -> Result<BidSheet> {
     let records = Records::read(text, COLUMNS)?;
     let (table, unread_indexes) = (&records.table, &records.unread_indexes);
@@ -98,7 +97,6 @@ pub fn parse_bid_sheet(
     }
     check_distinct_ids(&rows)?;
     totals::check_sums(&table.rows, &rows, has_no_total)?;
-    records.check_unread_text(ignored_names)?;
     let get_heading = |&index: &usize| table.header.cells[index].clone();
     Ok(BidSheet {
         rows,
