@@ -189,6 +189,10 @@ impl Archive {
         Ok(numbers)
     }
 
+    pub fn get_store(&self) -> &Store {
+        &self.store
+    }
+
     /// Records that a lookup has met damage in a window.
     pub fn report_suspect_window(&self, number: WindowNumber) {
         *self.suspect_window.lock() = Some(number);

@@ -1,5 +1,6 @@
 //! The requests that the archive makes to an object store.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -9,27 +10,36 @@ use futures_util::{Stream, TryStreamExt};
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
 use object_store::{GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 
-use crate::{ArchiveError, Result};
+use crate::{ArchiveError, Result, ignore_damage};
 
 /// The limit on concurrent requests for small objects, per operation.
 pub(crate) const REQUEST_CONCURRENCY: usize = 16;
 /// S3 allows 10,000 parts of at least 5 MiB.
 const PART_BYTES: usize = 10 << 20;
+const MAX_FAILED_READ_COUNT: usize = 64;
 
-/// A write is atomic, and durable when it returns. Clones share the read count.
+/// A write is atomic, and durable when it returns. Clones share the read count and the failed reads.
 #[derive(Clone, Debug)]
 pub struct Store {
     objects: Arc<dyn ObjectStore>,
     name: Arc<str>,
     read_count: Arc<AtomicU64>,
+    /// By object, the range whose read failed. `None` is the whole object.
+    failed_reads: Arc<Mutex<BTreeMap<Path, Option<Range<u64>>>>>,
 }
 
 impl Store {
     /// `name` identifies the store in error messages.
     pub fn new(objects: Arc<dyn ObjectStore>, name: String) -> Self {
-        Self { objects, name: name.into(), read_count: Arc::default() }
+        Self {
+            objects,
+            name: name.into(),
+            read_count: Arc::default(),
+            failed_reads: Arc::default(),
+        }
     }
 
     pub fn get_objects(&self) -> &Arc<dyn ObjectStore> {
@@ -51,7 +61,7 @@ impl Store {
 
     /// The result is shorter than `range` if the object ends inside it.
     pub(crate) async fn read_range(&self, path: &Path, range: Range<u64>) -> Result<Bytes> {
-        let result = self.read_bytes(path, Some(range.clone().into())).await;
+        let result = self.read_bytes(path, Some(range.clone())).await;
         // The library has no error variant for a range that starts after a truncated object's end.
         if let Err(ArchiveError::Store(_)) = result
             && let Ok(metadata) = self.objects.head(path).await
@@ -60,17 +70,39 @@ impl Store {
                 return Err(ArchiveError::from_damage(path, "it is truncated"));
             }
             // A repair can have replaced a truncated object between the two requests.
-            return self.read_bytes(path, Some(range.into())).await;
+            return self.read_bytes(path, Some(range)).await;
         }
         result
     }
 
-    async fn read_bytes(&self, path: &Path, range: Option<GetRange>) -> Result<Bytes> {
+    async fn read_bytes(&self, path: &Path, range: Option<Range<u64>>) -> Result<Bytes> {
         self.read_count.fetch_add(1, Ordering::Relaxed);
-        match self.objects.get_opts(path, GetOptions { range, ..GetOptions::default() }).await {
+        let options =
+            GetOptions { range: range.clone().map(GetRange::from), ..GetOptions::default() };
+        match async { self.objects.get_opts(path, options).await?.bytes().await }.await {
+            Ok(bytes) => Ok(bytes),
             Err(object_store::Error::NotFound { .. }) => Err(ArchiveError::Missing(path.clone())),
-            result => Ok(result?.bytes().await?),
+            Err(error) => {
+                let mut failed_reads = self.failed_reads.lock();
+                if failed_reads.len() < MAX_FAILED_READ_COUNT {
+                    failed_reads.entry(path.clone()).or_insert(range);
+                }
+                Err(error.into())
+            }
         }
+    }
+
+    /// Repeats the reads that have failed, and returns the first error that persists.
+    pub async fn retry_failed_reads(&self) -> Result<()> {
+        let failed_reads = self.failed_reads.lock().clone();
+        for (path, range) in failed_reads {
+            ignore_damage(match range {
+                Some(range) => self.read_range(&path, range).await,
+                None => self.read_object(&path).await,
+            })?;
+            self.failed_reads.lock().remove(&path);
+        }
+        Ok(())
     }
 
     pub(crate) async fn read_metadata(&self, path: &Path) -> Result<ObjectMeta> {

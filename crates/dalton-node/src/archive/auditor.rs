@@ -80,6 +80,16 @@ pub struct Auditor {
     next_salvage_window: WindowNumber,
 }
 
+/// Keeps a read error that any lookup has met among the failures, until the object is readable or
+/// deleted.
+pub async fn report_read_errors(context: &Context) -> Infallible {
+    loop {
+        let result = context.archive.get_store().retry_failed_reads().await;
+        context.record_result("read an object", result);
+        sleep(RETRY_DELAY).await;
+    }
+}
+
 impl Auditor {
     pub fn load(context: Arc<Context>) -> Self {
         let (path, archive) =

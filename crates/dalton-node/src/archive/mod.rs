@@ -128,6 +128,7 @@ impl ArchiveNode {
                     _ = snapshots::repair_snapshots(context) => {}
                     _ = confirmation::confirm_heights(context) => {}
                     _ = auditor.audit_store() => {}
+                    _ = auditor::report_read_errors(context) => {}
                 }
             });
             Ok(())

@@ -174,6 +174,34 @@ async fn a_truncated_height_pointer_is_repaired_without_a_lookup() {
 }
 
 #[tokio::test]
+async fn a_read_error_of_a_lookup_is_reported_until_it_ends() {
+    let mut fixture = Fixture::start(&["a"], 500, false).await;
+    fixture.start_archive(0);
+    fixture.wait_for_copies(1).await;
+    let archive = fixture.open_store(0).await;
+    let (path, backup_path) =
+        (&fixture.list_old_objects("a/segments")[0], fixture.get_path("backup"));
+    fs::copy(path, &backup_path).unwrap();
+    // A link to itself fails each read with ELOOP.
+    symlink(path, fixture.get_path("link")).unwrap();
+    fs::rename(fixture.get_path("link"), path).unwrap();
+
+    let height = fixture.get_first_old_height();
+    assert!(!archive.read_block(height).await.unwrap_err().is_damage());
+    archive.get_store().retry_failed_reads().await.unwrap_err();
+    let address = fixture.archives[0].listener.local_addr().unwrap();
+    let mut connection =
+        fixture.cluster.connect_to(address, dalton_client::protocol::ARCHIVE_INDEX).await;
+    connection.send_query(Query::Block { height: Some(height), include_entries: true }).await;
+    let is_reported = |status: &ArchiveStatus| status.failures.concat().contains("read an object");
+    fixture.wait_for_archive(0, is_reported).await;
+
+    fs::rename(backup_path, path).unwrap();
+    archive.get_store().retry_failed_reads().await.unwrap();
+    fixture.wait_for_archive(0, |status| !is_reported(status)).await;
+}
+
+#[tokio::test]
 async fn corruption_that_keeps_the_version_of_an_object_is_repaired_before_pruning() {
     use std::os::unix::fs::FileExt;
 
