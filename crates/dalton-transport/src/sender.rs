@@ -16,6 +16,8 @@ use crate::wire::{
     encode_stream_header, get_accounted_bytes,
 };
 
+/// The loss rate of a new session is unknown, and a recovery has no time for retransmissions.
+const INITIAL_MIRROR_PERIOD: Duration = Duration::from_secs(2);
 /// An unreliable frame that has waited this long is dropped.
 const MAX_DATAGRAM_AGE: Duration = Duration::from_millis(500);
 /// A frame that waits longer shows that the pacing rate is too low, not only a burst.
@@ -73,13 +75,21 @@ pub(crate) struct Sender {
     /// What `Bulk` may send ahead of `Datagram` frames.
     bulk_credit_bytes: usize,
     is_mirroring: bool,
+    started_at: Instant,
     pub mirror: MirrorSender,
 }
 
 impl Sender {
     pub fn new(now: Instant, generation: Generation) -> Self {
         let (queues, mirror) = (Default::default(), MirrorSender::new(now));
-        Self { generation, queues, bulk_credit_bytes: 0, is_mirroring: false, mirror }
+        Self {
+            generation,
+            queues,
+            bulk_credit_bytes: 0,
+            is_mirroring: false,
+            started_at: now,
+            mirror,
+        }
     }
 
     pub fn queue_frame(
@@ -142,7 +152,9 @@ impl Sender {
         if !is_copy_due && !self.queues.iter().any(SendQueue::is_ready) {
             return 0;
         }
-        self.is_mirroring = controller.has_recent_loss(now) && !controller.is_saturated();
+        let is_new = now < self.started_at + INITIAL_MIRROR_PERIOD;
+        self.is_mirroring =
+            (is_new || controller.has_recent_loss(now)) && !controller.is_saturated();
         for priority in [UrgentDatagram, Priority::Datagram] {
             self.queues[priority as usize].drop_stale_datagrams(now, priority);
         }
