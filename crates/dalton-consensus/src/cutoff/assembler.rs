@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 
 use dalton_types::{
     BatchId, ChainContext, Citations, CloseStatus, CutoffCertificate, CutoffReport,
-    CutoffReportContent, MissingContent, MissingStatement, MonotonicTime, RulesVersion, Timestamp,
-    ValidatorIndex,
+    CutoffReportContent, MissingContent, MissingStatement, MonotonicTime, RulesVersion, Stake,
+    Timestamp, ValidatorIndex,
 };
 
 use super::vote_store::VoteStore;
 use super::{CutoffContext, CutoffMessage};
 use crate::batch_fetcher::get_fetch_timeout;
+use crate::environment::Environment;
 use crate::timing::{FETCH_ALLOWANCE, MAX_AWAITED_ROUND_TRIP};
 
 /// Bounds the answers that a Byzantine reporter can make the leader verify per fetch timeout. An
@@ -36,6 +37,7 @@ pub struct Assembler {
     /// A holder sends only so many bytes per request, and a link can lose one, so they repeat.
     missing_retry_at: MonotonicTime,
     missing_statements: BTreeMap<ValidatorIndex, MissingStatement>,
+    has_fetch_failed: bool,
 }
 
 impl Assembler {
@@ -134,7 +136,7 @@ impl Assembler {
         if std::mem::take(&mut self.are_missing_requests_due) {
             let ids = self.unfetched_batches.clone();
             if let Some(statement) = context.sign_missing(close_ms, &ids) {
-                self.insert_statement(&context.get_chain(), statement);
+                self.insert_statement(context.env, statement);
             }
             let held_indexes = context.list_held_indexes(&ids);
             context
@@ -142,8 +144,8 @@ impl Assembler {
         }
     }
 
-    pub fn insert_statement(&mut self, chain: &ChainContext, statement: MissingStatement) {
-        let Some(certificate) = &mut self.certificate else { return };
+    pub fn insert_statement(&mut self, env: &Environment, statement: MissingStatement) {
+        let Some(certificate) = &self.certificate else { return };
         let (ids, signer) = (&self.unfetched_batches, statement.validator);
         if ids.is_empty()
             || self.missing_statements.contains_key(&signer)
@@ -152,13 +154,33 @@ impl Assembler {
             return;
         }
         let content = MissingContent::new(certificate.close_ms, ids, &statement.held_indexes);
-        if !chain.verify_message(signer, &content, statement.signature) {
+        if !env.identity.context.verify_message(signer, &content, statement.signature) {
             return;
         }
         self.missing_statements.insert(signer, statement);
-        let stake = chain.validators.sum_stake(self.missing_statements.keys().copied());
-        if stake >= chain.validators.get_quorum_stake() {
-            certificate.unfetched_batches = ids.clone();
+        self.attach_statements(env);
+    }
+
+    /// Returns whether it is the first failure.
+    pub fn record_fetch_failure(&mut self, env: &Environment) -> bool {
+        let is_first = !std::mem::replace(&mut self.has_fetch_failed, true);
+        if is_first {
+            self.attach_statements(env);
+        }
+        is_first
+    }
+
+    /// Until the fetch has failed, it waits for every reachable validator, which may be the only holder.
+    fn attach_statements(&mut self, env: &Environment) {
+        let Some(certificate) = &mut self.certificate else { return };
+        let validators = &env.identity.context.validators;
+        let stake = validators.sum_stake(self.missing_statements.keys().copied());
+        let awaited =
+            env.peers.iter_reachable().filter(|peer| !self.missing_statements.contains_key(peer));
+        if stake >= validators.get_quorum_stake()
+            && (self.has_fetch_failed || validators.sum_stake(awaited) == Stake(0))
+        {
+            certificate.unfetched_batches = self.unfetched_batches.clone();
             certificate.missing_statements = self.missing_statements.values().cloned().collect();
         }
     }

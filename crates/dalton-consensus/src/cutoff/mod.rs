@@ -256,7 +256,7 @@ impl CutoffCertifier {
                 return Some(CutoffOutput::RequestedBatches(held));
             }
             CutoffMessage::Missing(statement) => {
-                assembler.insert_statement(chain, statement);
+                assembler.insert_statement(context.env, statement);
             }
             CutoffMessage::Certificate(_) if announcer.replace(sender) == Some(sender) => {}
             CutoffMessage::Certificate(certificate) => {
@@ -314,6 +314,14 @@ impl CutoffCertifier {
         chain: &ChainState<impl Application>,
         batches: &mut BatchExchange,
     ) {
+        // The certificates of later closes would only compete with the first proposals for the links.
+        if let Some(close) = self.closes.values_mut().next()
+            && let Some(prefetch) = &mut close.prefetch
+            && let Some(ids) = prefetch.announce_after_reconnection(env, batches)
+            && close.assembler.schedule_missing_requests(env.now.monotonic, ids)
+        {
+            env.timers.schedule(Timer::Cutoff, env.now.monotonic);
+        }
         for close in self.closes.values_mut() {
             close.prefetch.take_if(|prefetch| !prefetch.request_batches(env, chain, batches));
         }
@@ -326,9 +334,9 @@ impl CutoffCertifier {
         close_ms: Timestamp,
         ids: Vec<BatchId>,
     ) {
-        if let Some(close) = self.closes.get_mut(&close_ms)
-            && close.assembler.schedule_missing_requests(env.now.monotonic, ids)
-        {
+        let Some(PendingClose { assembler, .. }) = self.closes.get_mut(&close_ms) else { return };
+        let is_first_failure = assembler.record_fetch_failure(env);
+        if assembler.schedule_missing_requests(env.now.monotonic, ids) || is_first_failure {
             env.timers.schedule(Timer::Cutoff, env.now.monotonic);
         }
     }

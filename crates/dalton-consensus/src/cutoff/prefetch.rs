@@ -4,8 +4,11 @@
 //! no leader can avoid it. If the followers fetched only after the proposal, the two transfers would
 //! exceed the view timeout, and each new leader would start again. So a leader that lacks many bytes
 //! shows its certificate to everyone. All then fetch at once, and continue across view changes.
+//!
+//! A recovery has no time for successive round trips, however small the batches are. So after a
+//! reconnection the leader always shows its certificate, and asks for missing statements during its fetch.
 
-use dalton_types::{Application, ChainContext, CutoffCertificate, MonotonicTime};
+use dalton_types::{Application, BatchId, ChainContext, CutoffCertificate, MonotonicTime};
 
 use super::CutoffMessage;
 use crate::Message;
@@ -44,6 +47,33 @@ impl Prefetch {
         })
     }
 
+    /// Returns the batches to request from everyone, at most once and only for an own certificate.
+    /// Every holder answers with them, so they must be small.
+    pub fn announce_after_reconnection(
+        &mut self,
+        env: &mut Environment,
+        batches: &BatchExchange,
+    ) -> Option<Vec<BatchId>> {
+        let is_recovering = env.recovery.has_recent_reconnection(env.now.monotonic)
+            || env.recovery.get_last_commit_time().is_none();
+        if self.is_announced || !is_recovering {
+            return None;
+        }
+        self.announce_certificate(env);
+        let mut ids = self.derivation.supported_batches.clone();
+        ids.retain(|id| batches.pool.is_missing(id));
+        let missing_bytes: u64 = ids.iter().map(|id| u64::from(id.size_bytes)).sum();
+        (!ids.is_empty() && missing_bytes < MIN_CUTOFF_FETCH_BYTES).then_some(ids)
+    }
+
+    fn announce_certificate(&mut self, env: &mut Environment) {
+        if !std::mem::replace(&mut self.is_announced, true) {
+            let content = Box::new(CutoffMessage::Certificate(self.certificate.clone()));
+            let close_ms = self.certificate.close_ms;
+            env.outbox.broadcast_message(Message::Cutoff { close_ms, content });
+        }
+    }
+
     /// Returns whether a supported batch is still missing.
     pub fn request_batches(
         &mut self,
@@ -68,10 +98,8 @@ impl Prefetch {
                 &ids,
                 MIN_CUTOFF_FETCH_BYTES,
             );
-        if self.is_large && !std::mem::replace(&mut self.is_announced, true) {
-            let content = Box::new(CutoffMessage::Certificate(self.certificate.clone()));
-            let close_ms = self.certificate.close_ms;
-            env.outbox.broadcast_message(Message::Cutoff { close_ms, content });
+        if self.is_large {
+            self.announce_certificate(env);
         }
         // No peer has committed the block, whose height is not known yet.
         let height = committed.height.add_blocks(MAX_EXECUTION_DEPTH);

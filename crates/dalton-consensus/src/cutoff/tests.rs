@@ -333,6 +333,32 @@ fn only_a_batch_that_no_honest_validator_holds_is_missing() {
 }
 
 #[test]
+fn statements_count_only_after_a_fetch_failure_or_an_answer_from_every_reachable_validator() {
+    for are_liars_reachable in [false, true] {
+        let mut cluster = Cluster::new();
+        let lost = cluster.give_batch([4], create_id(5, 0, 1));
+        cluster.cast_votes(0..5);
+        BYZANTINE.iter().for_each(|&voter| cluster.send_byzantine_vote(voter, 0, &[lost]));
+        cluster.run_exchange(250).unwrap();
+        cluster.nodes[4].batches.remove(&lost);
+
+        let Node { env, certifier, .. } = &mut cluster.nodes[0];
+        if !are_liars_reachable {
+            BYZANTINE.iter().for_each(|&peer| env.peers.record_disconnection(ValidatorIndex(peer)));
+        }
+        let assembler = &mut certifier.closes.get_mut(&CLOSE_MS).unwrap().assembler;
+        assembler.schedule_missing_requests(env.now.monotonic, vec![lost]);
+        let certificate = cluster.run_exchange(300).unwrap();
+        assert_eq!(certificate.missing_statements.is_empty(), are_liars_reachable);
+
+        let Node { env, certifier, .. } = &mut cluster.nodes[0];
+        certifier.request_missing(env, CLOSE_MS, vec![lost]);
+        let certificate = certifier.get_certificate(CLOSE_MS).unwrap();
+        assert_eq!(certificate.list_missing(&cluster.chain.context), [lost]);
+    }
+}
+
+#[test]
 fn a_leader_cannot_degrade_a_close_with_an_invented_id() {
     let mut cluster = Cluster::new();
     let (bid, invented) = (cluster.give_batch(0..5, create_id(1, 0, 1)), create_id(0, 0, 1));
