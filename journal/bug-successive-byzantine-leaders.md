@@ -1,16 +1,41 @@
-# Byzantine leaders and further faults delay a recovery (open)
+# Byzantine leaders delay a recovery (partly open)
 
 **Found by** the simulator's `recovery` check, once it [stopped excusing](bug-checker-excused-halts.md) them.
 
-| Expected failure | Where the time goes |
+**Cause.** A leader that stays reachable and proposes nothing costs a timeout and a view change. In `successive-byzantine-leaders.toml` the first costs 1.3 s with the reconnection,
+each other 0.75 s, and the honest one needs 0.45 s. The order is drawn with replacement, so three liars led five views.
+
+**Fix.** A validator that requests a view avoids two kinds of leader, if another is usable:
+
+- Those whose views have ended since the last timely commit or reconnection. The set is cleared once it exceeds `f` stake, because an honest leader has then failed too.
+- After a commit timeout, those with no known vote for the last committed block or a later one. They hold at most `f` stake.
+
+| Liars | Seeds | Median before | Median after | Longest before | Longest after |
+| --- | --- | --- | --- | --- | --- |
+| Vote until the split | 20 | 4.0 s | 2.5 s | 6.0 s | 3.3 s |
+| Stop voting 1 s before it | 10 | 4.0 s | 1.7 s | 6.0 s | 1.8 s |
+
+**Cost.** Validators with different sets request different views, which can add a message delay or a view change. A liar can cause that by sending its votes selectively.
+
+**Not built.**
+
+| Idea | Reason |
 | --- | --- |
-| `successive-byzantine-leaders.toml`, 4.7 s | Five silent leaders. The first costs 1.3 s with the reconnection, each other 0.75 s, and the honest one needs 0.5 s |
-| `chaos-seed-9200231.toml`, 3.2 s | A bare quorum spans round trips of over 300 ms. Restarts take 0.7 s, and a silent Byzantine leader then keeps its view for 1.9 s. A second recovery, with liars that hide batches at cutoffs, takes 2.4 to 2.7 s |
-| `chaos-seed-9000377.toml`, 2.2 s | 1.2 s into the recovery, the source clock of the new leader steps back and forth by 3.7 s. The quorum needs that validator, and it proposes nothing for 0.7 s |
+| No growth of the timeout until more than `f` stake has failed | With 64 validators, a timeout that is too short for every leader would first grow after 22 views, not 4 |
+| Prefer the leader that last committed | In the scenario that is the first liar |
+| Avoid validators that request no view change | It describes the simulator's liar, and any other evades it at no cost |
 
-**A bound.** A deterministic protocol that tolerates `t` faulty validators needs `t + 1` message delays for a decision in some execution, even in a synchronous network.
-That is the classic lower bound on rounds. For 21 liars it is 22 delays, which exceeds 2 s once a delay is over 91 ms, and the recovery promise covers 175 ms.
-A random leader order makes such an execution unlikely, not impossible: `k` Byzantine leaders in a row have a probability of about `3^-k`.
+## No protocol meets 2 s against 11 or more liars
 
-The bound does not cover the scenarios above, which have at most four liars. A protocol with concurrent leaders could pass them. In this one, two silent leaders and
-one commit take over 2 s. Skipping a leader that has already failed would save one of the five views. Neither was built.
+The promise covers one-way delays up to `d` = 175 ms. Let the network deliver everything sent in `[k * d, (k + 1) * d)` after the reconnection at `(k + 1) * d`.
+The validators then run in synchronous rounds, and 11 rounds end within 2 s.
+
+During the outage, let a client give each validator one of two transfers that spend the same funds. If commits resume in time, all honest validators know after 11 rounds
+which one is first, and if all held the same one, it is that one. That is binary consensus. A deterministic protocol that tolerates `t` crashes needs `t + 1` rounds for it in some execution,
+by the classic lower bound, so `t` is at most 10. A Byzantine validator can imitate a crash, and 64 validators must tolerate 21. Random choices do not help a promise that
+must hold in every execution: fixing them gives a deterministic protocol. They only make a miss unlikely, here about `3^-k` for `k` Byzantine leaders in a row.
+
+**What remains, and is not covered by that bound.** `successive-byzantine-leaders.toml` has four liars and takes 3.2 s. A protocol with concurrent leaders could pass it.
+One silent Byzantine leader can also suffice: with a bare quorum over round trips of 325 ms and an uncommitted cutoff, its timeout is 1.7 s, which an honest leader may need for a fetch.
+
+**Tests.** `successive-non-voting-leaders.toml` (4.7 s, now 1.8 s) and `successive_leaders_differ_until_more_than_f_stake_has_failed`. `successive-byzantine-leaders.toml` remains an expected failure, bounded at 3.5 s.

@@ -18,8 +18,8 @@ use std::time::Duration;
 use dalton_types::{MAX_VALIDATOR_COUNT, MonotonicTime, ValidatorMask};
 
 use crate::timing::{
-    DRAIN_ALLOWANCE, FETCH_ALLOWANCE, LEADER_TERM, MAX_QUEUE_DELAY, OVERLOAD_DRAIN_ALLOWANCE,
-    PROCESSING_ALLOWANCE, SLOW_SYNC_MARGIN, VOTING_ALLOWANCE,
+    DRAIN_ALLOWANCE, FETCH_ALLOWANCE, LEADER_TERM, LONG_ROUND_TRIP, MAX_QUEUE_DELAY,
+    OVERLOAD_DRAIN_ALLOWANCE, PROCESSING_ALLOWANCE, SLOW_SYNC_MARGIN, VOTING_ALLOWANCE,
 };
 
 /// A view's first commit takes five one-way delays.
@@ -51,6 +51,8 @@ pub struct Pacemaker {
     pub ready_voters: ValidatorMask,
     /// By validator, how many of `view_count` were entered while it was not in `ready_voters`.
     missed_view_counts: [u32; MAX_VALIDATOR_COUNT],
+    /// The leaders of the views that have ended since the timeout was last reset.
+    pub failed_leaders: ValidatorMask,
     slow_syncs: SlowSyncs,
     quorum_round_trip: Duration,
     queue_delay: Duration,
@@ -70,6 +72,7 @@ impl Pacemaker {
             view_count: 0,
             ready_voters: ValidatorMask::EMPTY,
             missed_view_counts: [0; MAX_VALIDATOR_COUNT],
+            failed_leaders: ValidatorMask::EMPTY,
             slow_syncs: SlowSyncs::default(),
             reports_due_at: now,
             is_cutoff_in_backlog: false,
@@ -160,6 +163,7 @@ impl Pacemaker {
     fn reset_timeout(&mut self) {
         self.view_count = 0;
         self.missed_view_counts.fill(0);
+        self.failed_leaders = ValidatorMask::EMPTY;
         self.slow_syncs = SlowSyncs::default();
     }
 
@@ -231,6 +235,11 @@ impl Pacemaker {
 
     pub fn has_term_ended(&self, now: MonotonicTime) -> bool {
         now >= self.term_started_at + LEADER_TERM
+    }
+
+    /// Returns the base timeout for new sessions, whose round trips may not be measured yet.
+    pub fn get_reconnection_timeout(&self) -> Duration {
+        PROCESSING_ALLOWANCE + ROUND_TRIP_COUNT * self.quorum_round_trip.min(LONG_ROUND_TRIP)
     }
 
     fn get_base_timeout(&self) -> Duration {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use dalton_types::{
     ChainContext, Epoch, Height, MAX_VALIDATOR_COUNT, MonotonicTime, Phase, Signature, Stake,
-    ValidatorIndex, ValidatorMask, View, Vote,
+    ValidatorIndex, ValidatorMask, View, Vote, VoteTarget,
 };
 
 use crate::timing::{
@@ -119,6 +119,11 @@ impl Peers {
         if latest.as_ref().is_none_or(|latest| latest.target < vote.target) {
             *latest = Some(*vote);
         }
+    }
+
+    pub fn get_latest_vote_target(&self, index: ValidatorIndex) -> Option<VoteTarget> {
+        let votes = &self.peers[index.to_usize()].latest_votes;
+        votes.latest_prepare.iter().chain(&votes.latest_commit).map(|vote| vote.target).max()
     }
 
     pub fn record_new_view(

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use dalton_types::{Application, MonotonicTime, ValidatorIndex, View};
+use dalton_types::{Application, MonotonicTime, ValidatorIndex, ValidatorMask, View};
 
 use super::connectivity::{hears_quorum, is_leader_connected};
 use super::{ViewChangeReason, ViewSynchronizer};
@@ -29,16 +29,19 @@ impl ViewSynchronizer {
         let next_close_at = self.find_next_close_time(env, chain);
         self.extend_timeout_for_cutoff(env, chain);
         // After an outage the timeout has passed already, so the others' suspicions are not awaited.
-        let is_stalled = chain.get_lag_blocks() == 0
-            && self.pacemaker.has_backlog(
-                env.now.monotonic,
-                next_close_at.max(env.recovery.get_last_commit_time().unwrap_or(next_close_at)),
-            );
+        let is_stalled = chain.get_lag_blocks() == 0 && self.is_stalled(env, chain);
         if is_stalled && self.suspicion == Some(Suspicion::Silent) {
             Some(ViewChangeReason::LeaderSilent)
         } else if (is_stalled || !hears_quorum(env, leader))
             && !is_leader_connected(env, leader)
-            && self.find_connected_view(env, chain, self.get_lowest_next_view(chain)).is_some()
+            && self
+                .find_connected_view(
+                    env,
+                    chain,
+                    self.get_lowest_next_view(chain),
+                    ValidatorMask::EMPTY,
+                )
+                .is_some()
         {
             Some(ViewChangeReason::LeaderDisconnected)
         } else if env.peers.is_reachable(leader) && !self.is_known_voter(env, chain, leader) {
@@ -71,6 +74,22 @@ impl ViewSynchronizer {
         }
     }
 
+    /// Returns whether the next block has been due for the base timeout, without any commit.
+    fn is_stalled(&self, env: &Environment, chain: &ChainState<impl Application>) -> bool {
+        let close_ms = chain.get_schedule().find_next_close(chain.tree.committed_header.time_ms);
+        match env.recovery.get_last_commit_time() {
+            Some(committed_at) => {
+                let due_at = committed_at.max(env.now.get_monotonic_time_at(close_ms));
+                self.pacemaker.has_backlog(env.now.monotonic, due_at)
+            }
+            // The close can precede the start of this process, which monotonic time cannot express.
+            None => {
+                let close_age_ms = env.now.to_timestamp().get_ms_since(close_ms);
+                Duration::from_millis(close_age_ms) > self.pacemaker.get_reconnection_timeout()
+            }
+        }
+    }
+
     pub(super) fn has_better_placed_leader(
         &self,
         env: &Environment,
@@ -85,7 +104,7 @@ impl ViewSynchronizer {
             && find_cutoff().is_none_or(|cutoff_ms| cutoff_ms > quiet_end_ms)
             && self.placement.can_hand_over(env.now.monotonic)
             && !self.pacemaker.has_backlog(env.now.monotonic, self.find_next_close_time(env, chain))
-            && self.find_preferred_view(env, chain).is_some()
+            && self.find_preferred_view(env, chain, ValidatorMask::EMPTY).is_some()
     }
 
     /// Returns the first view from `first_view` on with a usable leader, so that any number of
@@ -99,7 +118,7 @@ impl ViewSynchronizer {
         let is_usable = |leader| self.is_usable_leader(env, chain, leader);
         // The cause of this view change would probably end the same leader's next view too.
         let is_successor = |leader| Some(leader) != chain.leader && is_usable(leader);
-        self.find_connected_view(env, chain, first_view)
+        self.find_connected_view(env, chain, first_view, ValidatorMask::EMPTY)
             .or_else(|| self.find_view(env, first_view, is_successor))
             .or_else(|| self.find_view(env, first_view, is_usable))
             .unwrap_or(first_view)
@@ -112,6 +131,7 @@ impl ViewSynchronizer {
         env: &Environment,
         chain: &ChainState<impl Application>,
         first_view: View,
+        avoided: ValidatorMask,
     ) -> Option<View> {
         if env.recovery.are_statuses_outdated(env.now.monotonic) {
             return None;
@@ -120,6 +140,7 @@ impl ViewSynchronizer {
         self.find_view(env, first_view, |leader| {
             Some(leader) != chain.leader
                 && self.is_usable_leader(env, chain, leader)
+                && !avoided.contains(leader)
                 && *results.entry(leader).or_insert_with(|| is_leader_connected(env, leader))
         })
     }
@@ -197,16 +218,23 @@ impl ViewSynchronizer {
         &self,
         env: &Environment,
         chain: &ChainState<impl Application>,
+        reason: ViewChangeReason,
     ) -> View {
+        let mut avoided = self.pacemaker.failed_leaders;
+        if reason == ViewChangeReason::CommitOverdue {
+            avoided |= list_inactive_voters(env, chain);
+        }
         // Any view but an epoch's first costs two more message delays.
         let is_late_epoch_start = chain.leader.is_none()
             && self.pacemaker.has_backlog(env.now.monotonic, self.find_next_close_time(env, chain));
         let is_stable = self.pacemaker.is_view_healthy()
             && self.placement.is_settled(env.now.monotonic)
             && !is_late_epoch_start;
-        let preferred = is_stable.then(|| self.find_preferred_view(env, chain)).flatten();
+        let preferred = is_stable.then(|| self.find_preferred_view(env, chain, avoided)).flatten();
+        let first_view = self.get_lowest_next_view(chain);
         preferred
-            .unwrap_or_else(|| self.find_usable_view(env, chain, self.get_lowest_next_view(chain)))
+            .or_else(|| self.find_connected_view(env, chain, first_view, avoided))
+            .unwrap_or_else(|| self.find_usable_view(env, chain, first_view))
     }
 
     fn extend_timeout_for_cutoff(
@@ -272,10 +300,12 @@ impl ViewSynchronizer {
         &self,
         env: &Environment,
         chain: &ChainState<impl Application>,
+        avoided: ValidatorMask,
     ) -> Option<View> {
         let is_preferred = |leader| {
             Some(leader) != chain.leader
                 && self.is_preferred_leader(env, chain, leader)
+                && !avoided.contains(leader)
                 && !self.has_slow_disk(env, chain, leader)
                 && self.is_usable_leader(env, chain, leader)
                 && is_leader_connected(env, leader)
@@ -339,4 +369,19 @@ impl ViewSynchronizer {
             self.placement.record_preferred_leader(env.now.monotonic);
         }
     }
+}
+
+/// Returns the validators with no known vote for the last committed block or a later one. They
+/// hold at most `f` stake. A timeout after that commit, the votes of distant validators have arrived.
+fn list_inactive_voters(env: &Environment, chain: &ChainState<impl Application>) -> ValidatorMask {
+    let context = &env.identity.context;
+    let certificate = chain.last_commit_certificate.as_ref();
+    let Some(certificate) = certificate.filter(|votes| votes.target.epoch == context.epoch) else {
+        return ValidatorMask::EMPTY;
+    };
+    let signers = certificate.signers.iter().map(|signer| signer.validator).collect();
+    let inactive: ValidatorMask = (context.validators.iter_indexes())
+        .filter(|&index| env.peers.get_latest_vote_target(index) < Some(certificate.target))
+        .collect();
+    inactive - signers
 }

@@ -245,6 +245,9 @@ impl ViewSynchronizer {
     pub fn handle_clock_change(&mut self, env: &mut Environment) {
         self.pacemaker.restart_deadline(env.now.monotonic);
         env.recovery.handle_clock_change(env.now.monotonic);
+        // A suspended validator notices no loss of the quorum. It must request the same successor as
+        // the peers that did, which ignore placement.
+        self.placement.handle_disruption(env.now.monotonic);
     }
 
     /// Measures the reachable quorum, and returns whether it has appeared or disappeared.
@@ -317,7 +320,7 @@ impl ViewSynchronizer {
             {
                 self.placement.distrust_leader(env.now.monotonic, leader);
             }
-            self.raise_request(env, chain, self.find_next_view(env, chain));
+            self.raise_request(env, chain, self.find_next_view(env, chain, reason));
             tracing::info!(%view, requested_view = %self.requested_view, %reason, "requesting a view change");
         }
     }
@@ -373,6 +376,11 @@ impl ViewSynchronizer {
     /// Call this before the leader changes. A validator that only echoed the requests must also
     /// remember why, or it would soon prefer the same leader again.
     pub fn handle_view_left(&mut self, env: &Environment, chain: &ChainState<impl Application>) {
+        let failed = self.pacemaker.failed_leaders | chain.leader.into_iter().collect();
+        // With more than `f` stake an honest leader has failed, so the leaders are not the cause.
+        let has_common_cause = env.peers.has_witness_stake(failed.iter_indexes());
+        self.pacemaker.failed_leaders =
+            if has_common_cause { ValidatorMask::EMPTY } else { failed };
         match self.suspicion.take().zip(chain.leader) {
             Some((Suspicion::Misplaced, _)) => self.placement.record_handover(env.now.monotonic),
             Some((_, leader)) => self.placement.distrust_leader(env.now.monotonic, leader),

@@ -247,3 +247,65 @@ fn a_leader_keeps_its_timeout_if_no_other_could_commit() {
     report_cut_links(&mut fixture, |peer, other| peer != other);
     assert_eq!(fixture.find_reason(), None);
 }
+
+impl Fixture {
+    /// Ends the view for `reason`, enters the requested one and returns its leader.
+    fn replace_leader(&mut self, reason: ViewChangeReason) -> ValidatorIndex {
+        self.views.request_next_view(&mut self.harness.env, &self.harness.chain, reason);
+        self.views.handle_view_left(&self.harness.env, &self.harness.chain);
+        self.enter_view(self.views.requested_view);
+        self.harness.chain.leader.unwrap()
+    }
+}
+
+#[test]
+fn successive_leaders_differ_until_more_than_f_stake_has_failed() {
+    for view in (1..50).map(View) {
+        let mut fixture = Fixture::new(view);
+        fixture.harness.set_time(1000);
+        let mut leaders: ValidatorMask = fixture.harness.chain.leader.into_iter().collect();
+        for reason in [ViewChangeReason::CommitOverdue, ViewChangeReason::InvalidBlock] {
+            leaders |= fixture.replace_leader(reason).into();
+        }
+        assert_eq!(leaders.get_count(), 3, "view {view}");
+        fixture.replace_leader(ViewChangeReason::CommitOverdue);
+        assert!(fixture.views.pacemaker.failed_leaders.is_empty());
+    }
+}
+
+#[test]
+fn a_stall_from_before_the_process_start_replaces_a_silent_leader_without_other_suspicions() {
+    for (outage_ms, expected) in [(0, None), (2000, Some(ViewChangeReason::LeaderSilent))] {
+        let mut fixture = Fixture::new(find_view(false));
+        let Fixture { harness: Harness { env, chain, .. }, views } = &mut fixture;
+        // No clock probe has been answered yet.
+        (1..7).for_each(|peer| env.peers.set_round_trip(ValidatorIndex(peer), None));
+        env.now.corrected = crate::testing::read_clock(outage_ms).corrected;
+        views.update_reachability(env, chain);
+        views.suspicion = Some(Suspicion::Silent);
+        assert_eq!(fixture.find_reason(), expected);
+    }
+}
+
+#[test]
+fn a_resumed_validator_requests_the_same_successor_as_one_that_regained_its_quorum() {
+    for view in (1..20).map(View) {
+        let [resumed, reconnected] = [true, false].map(|was_suspended| {
+            let mut fixture = Fixture::new(view);
+            fixture.harness.set_time(10_000);
+            for peer in 1..7 {
+                fixture.harness.change_status(peer, |it| it.quorum_round_trip_ms = 50 * peer);
+            }
+            let Fixture { harness: Harness { env, chain, .. }, views } = &mut fixture;
+            views.update_placement(env, chain);
+            if was_suspended {
+                views.handle_clock_change(env);
+            } else {
+                env.is_quorum_reachable = false;
+                views.update_reachability(env, chain);
+            }
+            fixture.replace_leader(ViewChangeReason::LeaderDisconnected)
+        });
+        assert_eq!(resumed, reconnected, "view {view}");
+    }
+}
