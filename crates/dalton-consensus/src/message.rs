@@ -10,8 +10,8 @@ use crate::cutoff::CutoffMessage;
 use crate::dissemination::StreamMessage;
 use dalton_types::{
     Batch, BatchId, BlockHeader, BlockVotes, ChainContext, CommitProof, Digest, Domain, Epoch,
-    Height, Phase, Priority, Proposal, QuorumCertificate, Signable, Signature, SignedBatchId,
-    TimeVoteSet, Timestamp, ValidatorIndex, ValidatorMask, View, Vote, VoteTarget,
+    Height, MonotonicTime, Phase, Priority, Proposal, QuorumCertificate, Signable, Signature,
+    SignedBatchId, TimeVoteSet, Timestamp, ValidatorIndex, ValidatorMask, View, Vote, VoteTarget,
 };
 
 /// The control connection's congestion window is small. A larger batch would take several round trips
@@ -73,6 +73,10 @@ pub enum Message {
     Stream(StreamMessage),
     /// To everyone, when the sender lacks a time vote or commits have paused.
     RetainedCloses(RetainedCloses),
+    /// To everyone, at each close, with the sender's time. Its commit vote awaits a quorum of echoes.
+    ContactProbe(MonotonicTime),
+    /// The immediate answer to a probe, with that probe's time.
+    ContactEcho(MonotonicTime),
 }
 
 impl Message {
@@ -85,7 +89,9 @@ impl Message {
                 Priority::Control
             }
             Self::Batch { .. } | Self::FetchedBatch(_) | Self::Block(_) => Priority::Bulk,
-            Self::Keepalive => Priority::UrgentDatagram,
+            Self::Keepalive | Self::ContactProbe(_) | Self::ContactEcho(_) => {
+                Priority::UrgentDatagram
+            }
             Self::Stream(message) => message.get_priority(),
             _ => Priority::Control,
         }

@@ -21,6 +21,8 @@ struct Peer {
     status_received_at: MonotonicTime,
     /// `None` while the peer is unreachable.
     last_heard_at: Option<MonotonicTime>,
+    /// When the latest probe that the peer has echoed was sent.
+    echoed_probe_at: Option<MonotonicTime>,
     connected_at: MonotonicTime,
     /// Set from a connection until the first status.
     awaits_status: bool,
@@ -189,6 +191,19 @@ impl Peers {
             .filter(|(index, peer)| *index == self.own_index || peer.last_heard_at >= Some(since));
         let validators = &self.context.validators;
         validators.sum_stake(heard.map(|(index, _)| index)) >= validators.get_quorum_stake()
+    }
+
+    pub fn record_echo(&mut self, index: ValidatorIndex, sent_at: MonotonicTime) {
+        let echoed_probe_at = &mut self.peers[index.to_usize()].echoed_probe_at;
+        *echoed_probe_at = Some(sent_at).max(*echoed_probe_at);
+    }
+
+    /// Returns this validator and the peers that have echoed a probe sent at or after `since`.
+    pub fn list_echo_senders(&self, since: MonotonicTime) -> ValidatorMask {
+        self.iter_peers()
+            .filter(|(index, peer)| *index == self.own_index || peer.echoed_probe_at >= Some(since))
+            .map(|(index, _)| index)
+            .collect()
     }
 
     pub fn get_reachable_stake(&self) -> Stake {

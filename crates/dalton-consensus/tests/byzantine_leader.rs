@@ -263,3 +263,44 @@ fn a_start_with_a_wrong_clock_reserves_no_distant_slot() {
         assert_eq!(result, Ok(()), "refused after a start with error_ms={error_ms}");
     }
 }
+
+#[test]
+fn a_commit_vote_needs_echoes_of_a_probe_since_the_close_and_lost_probes_are_repeated() {
+    let mut fixture = Fixture::start_replica(4, GENESIS_TIME_MS, VotingState::default());
+    let set_time = |fixture: &mut Fixture, elapsed_ms| {
+        let corrected = CorrectedTime::from_timestamp(GENESIS_TIME_MS.add_ms(elapsed_ms));
+        let monotonic = MonotonicTime(elapsed_ms * 1_000_000);
+        fixture.replica.set_time(CorrectedReading { monotonic, corrected }, true);
+        monotonic
+    };
+    set_time(&mut fixture, 200);
+    let peers = [1, 2].map(ValidatorIndex);
+    for peer in peers {
+        let status = Status { is_voter: true, ..Status::default() };
+        fixture.deliver_message(peer, Message::Status(status));
+    }
+    let (view, leader) = fixture.iter_views().next().unwrap();
+    fixture.start_view(view, None);
+    let votes = fixture.chain.sign_time_votes(GENESIS_TIME_MS, GENESIS_TIME_MS.add_ms(150), &[]);
+    let proposal = Proposal {
+        height: Height(1),
+        parent_hash: fixture.chain.context.genesis_header.get_hash(),
+        time_votes: Arc::new(TimeVoteSet::pack(&votes).into()),
+    };
+    let message = Message::Proposal { epoch: Epoch(0), view, proposal };
+    let target = find_vote(fixture.deliver_message(leader, message)).unwrap();
+    for peer in peers {
+        let content = VoteContent { phase: Phase::Prepare, target, timestamp_ms: GENESIS_TIME_MS };
+        let key = &fixture.chain.validator_keys[peer.to_usize()];
+        let vote = Vote::sign(&fixture.chain.context, key, peer, content);
+        for message in [Message::ContactEcho(NOW), Message::Vote(vote)] {
+            assert_eq!(find_vote(fixture.deliver_message(peer, message)), None);
+        }
+    }
+
+    let sent_at = set_time(&mut fixture, 250);
+    let sent = fixture.deliver_message(leader, Message::Keepalive);
+    assert!(sent.contains(&Message::ContactProbe(sent_at)));
+    let deliver_echo = |peer| fixture.deliver_message(peer, Message::ContactEcho(sent_at));
+    assert_eq!(peers.map(deliver_echo).map(find_vote), [None, Some(target)]);
+}

@@ -32,6 +32,7 @@ impl<A: Application> Replica<A> {
             self.close_exchange.handle_own_change(&mut self.env, &self.time_voter, lacks_vote);
         }
         self.env.timers.schedule(Timer::Cutoff, self.env.now.monotonic);
+        self.broadcast_contact_probe();
         self.close_deadline = None;
         self.update_close_deadline();
         late_vote.into_iter().chain(vote).collect()

@@ -9,11 +9,13 @@ mod execution;
 mod handover;
 mod load;
 mod omitted_batches;
+mod quorum_contact;
 mod reconnection;
 mod restoration;
 mod view_change;
 mod voting;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -70,6 +72,8 @@ pub struct Replica<A: Application> {
     commit_vote_bound: Option<VoteTarget>,
     /// Whether a commit vote waits for messages from a quorum.
     is_commit_vote_deferred: bool,
+    /// The targets of the commit votes that wait for echoes from a quorum.
+    unconfirmed_commits: BTreeSet<VoteTarget>,
     /// Whether a prepare vote waits for the confirmation of its block's close.
     is_prepare_vote_deferred: bool,
 }
@@ -110,6 +114,7 @@ impl<A: Application> Replica<A> {
             recovered_prepare_target: None,
             commit_vote_bound: None,
             is_commit_vote_deferred: false,
+            unconfirmed_commits: BTreeSet::new(),
             is_prepare_vote_deferred: false,
             env,
         };
@@ -168,6 +173,8 @@ impl<A: Application> Replica<A> {
                 | Message::Vote(_)
                 | Message::Status(_)
                 | Message::Keepalive
+                | Message::ContactProbe(_)
+                | Message::ContactEcho(_)
                 | Message::Attestation(_)
         ) {
             self.accept_arrivals();
@@ -176,6 +183,10 @@ impl<A: Application> Replica<A> {
             Message::Hello(hello) => self.handle_hello(sender, &hello),
             Message::Status(status) => self.handle_status(sender, status),
             Message::Keepalive => {}
+            Message::ContactProbe(sent_at) => {
+                self.env.outbox.send_message(sender, Message::ContactEcho(sent_at))
+            }
+            Message::ContactEcho(sent_at) => self.handle_contact_echo(sender, sent_at),
             // The sender may be in a later epoch, in which case it resends what matters.
             Message::Batch { .. } if stake.is_none() => {}
             Message::TimeVotes(_) | Message::Vote(_) | Message::Attestation(_)
@@ -353,6 +364,7 @@ impl<A: Application> Replica<A> {
         self.views.update_placement(&self.env, &self.chain);
         self.handle_peer_change();
         self.send_keepalive();
+        self.repeat_contact_probes();
         self.review_closes();
         self.update_close_deadline();
         self.reserve_slots();
@@ -369,6 +381,7 @@ impl<A: Application> Replica<A> {
         self.reserve_slots();
         self.batches.schedule_flush(&mut self.env, &self.chain);
         self.views.send_new_view(&mut self.env, &self.chain);
+        self.broadcast_contact_probe();
         self.prepare_blocks();
         self.vote_to_commit_highest();
     }

@@ -131,6 +131,10 @@ impl<A: Application> Replica<A> {
                 self.is_commit_vote_deferred = true;
                 return;
             }
+            if !self.has_echo_quorum(target) {
+                self.unconfirmed_commits.insert(target);
+                return;
+            }
             self.commit_vote_bound = self.commit_vote_bound.max(Some(target));
             self.cast_vote(Phase::Commit, target, &[]);
         }
