@@ -5,7 +5,9 @@
 **Cause.** A crash took the quorum shortly before a cutoff. Validators learn of that from ICMP errors, at different times. Those that knew before the close cast no vote, so a minority
 dated the cutoff's block. In `chaos-seed-310000533.toml` that depended on under 10 ms.
 
-**Fix.** For 650 ms after the end of a session leaves no quorum, a validator still votes at cutoff closes. In a partition it already did, because it notices nothing for that long.
+**Fix.** For 650 ms after the end of a session leaves no quorum, a validator that reaches a majority still votes at cutoff closes. In a partition it already did, because it notices nothing for that long.
+
+**Failed attempt.** Without the majority, two of four validators dated the blocks in `sealed-backlog-after-restart.toml`.
 
 **Cost.** Such a cutoff can now be decided by the running validators' votes where it was `missed` before.
 

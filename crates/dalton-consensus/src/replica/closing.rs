@@ -148,11 +148,19 @@ impl<A: Application> Replica<A> {
     /// Returns the next cutoff close at which to vote although a disconnection has taken the quorum.
     ///
     /// Validators learn of a crash at different times. If the first stopped voting at once, the others
-    /// alone would date the cutoff's block, far from the median honest reading.
+    /// alone would date the cutoff's block, far from the median honest reading. So would the
+    /// running validators together if they are no majority.
     fn find_cutoff_close_without_quorum(&self) -> Option<Timestamp> {
         let env = &self.env;
         let is_recent = env.now.monotonic < self.quorum_disconnected_at? + SILENCE_TIMEOUT;
-        if !is_recent || !env.is_clock_synchronized || !env.is_member || env.is_halted {
+        let majority_stake = env.identity.context.validators.get_majority_stake();
+        let has_majority = env.peers.get_reachable_stake() >= majority_stake;
+        if !is_recent
+            || !has_majority
+            || !env.is_clock_synchronized
+            || !env.is_member
+            || env.is_halted
+        {
             return None;
         }
         let now_ms = env.now.to_timestamp();
