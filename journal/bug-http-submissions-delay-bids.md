@@ -21,5 +21,7 @@ A request beyond them waits, with its body in the kernel's buffer. A body of up 
 **Cost.** One address has at most 8 MiB of small submissions awaiting their commit at one validator, which is about 11,000 bids, and 16 MiB of
 large ones. Clients behind one proxy share that. The limits are per address, so many addresses together still take more memory.
 
+These limits [delayed an address's own bids](bug-own-transfers-delay-http-bids.md), which now have a separate one.
+
 **Tests.** `submissions_beyond_the_limit_of_their_address_wait_and_delay_no_others` and
 `a_body_beyond_the_limit_of_its_address_stays_unread_until_another_ends` in `dalton-http`. Only the tester's script covers the turns and the read size.

@@ -57,11 +57,15 @@ pub enum Resource {
     SmallBodyParser,
     LargeBodyParser,
     SmallResponseEncoder,
-    /// The announced bytes of HTTP bodies, from their first read until their response.
+    /// The announced bytes of HTTP bodies that are being read.
     AnnouncedBodyBytes,
+    /// The body bytes of HTTP submissions that are read and wait to be parsed.
+    QueuedSubmissionBytes,
     /// The body bytes of HTTP submissions that are parsed and not yet answered.
     SmallSubmissionBytes,
     LargeSubmissionBytes,
+    /// Replaces the previous three for a body with a bid or withdrawal.
+    BidSubmissionBytes,
     QueryRead,
     QueryStart,
     /// A query in the queue of the protocol thread.
@@ -75,10 +79,12 @@ pub enum Resource {
 /// The concurrent turns of one address at [`Resource::HttpBlock`].
 pub const HTTP_BLOCKS_PER_ADDRESS: usize = 8;
 /// The concurrent turns of one address. Every other resource has one.
-const TURN_COUNTS: [(Resource, usize); 5] = [
+const TURN_COUNTS: [(Resource, usize); 7] = [
     (Resource::AnnouncedBodyBytes, 32 << 20),
+    (Resource::QueuedSubmissionBytes, 64 << 20),
     (Resource::SmallSubmissionBytes, 8 << 20),
     (Resource::LargeSubmissionBytes, 16 << 20),
+    (Resource::BidSubmissionBytes, 32 << 20),
     // One round of the protocol thread.
     (Resource::Inspection, 16),
     (Resource::HttpBlock, HTTP_BLOCKS_PER_ADDRESS),
@@ -216,6 +222,15 @@ impl Origin {
     pub async fn acquire_turns(&self, resource: Resource, turn_count: u32) -> OwnedSemaphorePermit {
         let turns = self.0.source.turns[resource as usize].clone();
         turns.acquire_many_owned(turn_count).await.expect("the semaphore is never closed")
+    }
+
+    /// Returns `None` if fewer than `turn_count` turns are free.
+    pub fn try_acquire_turns(
+        &self,
+        resource: Resource,
+        turn_count: u32,
+    ) -> Option<OwnedSemaphorePermit> {
+        self.0.source.turns[resource as usize].clone().try_acquire_many_owned(turn_count).ok()
     }
 
     /// Lets the current thread's other tasks run. Of those that yield in this way, one per address

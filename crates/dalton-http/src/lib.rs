@@ -6,6 +6,7 @@
 //! The listener's thread serves sockets and small submissions, such as bids. Queries, streams and
 //! large bodies can take milliseconds of JSON work each, and go to a worker.
 
+mod bid_detection;
 mod endpoints;
 mod error;
 mod json;

@@ -23,6 +23,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Gateway;
+use crate::bid_detection::contains_bid;
 use crate::error::{ApiError, ErrorCode};
 use crate::json::encode_json;
 use crate::memory::RequestScope;
@@ -43,7 +44,7 @@ type PathParameters = Result<Path<Vec<(String, String)>>, PathRejection>;
 struct RequestBody {
     bytes: Vec<u8>,
     _reservation: Option<Reservation>,
-    _read_permit: Option<OwnedSemaphorePermit>,
+    has_bid: bool,
 }
 
 #[derive(Default)]
@@ -88,21 +89,19 @@ impl Routes {
     {
         self.description.add_post::<Input, Output>(operation);
         let handler = move |Extension(gateway): Extension<Arc<Gateway>>, RawQuery(query), body| async move {
-            let RequestBody { bytes, _reservation, _read_permit } = gateway.read_body(body).await?;
+            let RequestBody { bytes, _reservation, has_bid } = gateway.read_body(body).await?;
             let _request = gateway.origin.start_request();
             if query.is_some() {
                 let message = "a POST has no query parameters; its options are fields of the body";
                 return Err(ErrorCode::InvalidRequest.with_message(message));
             }
+            let _permit = gateway.admit_submission(bytes.len(), has_bid).await?;
             if bytes.len() <= MAX_SMALL_BODY_BYTES {
-                let _permit =
-                    gateway.admit_body(Resource::SmallSubmissionBytes, bytes.len()).await?;
                 gateway.origin.yield_thread(Resource::SmallBodyParser).await;
                 let output = handle(gateway.clone(), gateway.parse_or_penalize(bytes)?).await?;
                 gateway.origin.yield_thread(Resource::SmallResponseEncoder).await;
                 return gateway.encode_response(&output);
             }
-            let _permit = gateway.admit_body(Resource::LargeSubmissionBytes, bytes.len()).await?;
             gateway
                 .clone()
                 .answer_on_worker(async move {
@@ -184,7 +183,32 @@ impl Gateway {
     }
 
     /// Bounds the bodies, decoded transactions and proofs of one address, and so also the work
-    /// that one commit can release on its behalf.
+    /// that one commit can release on its behalf. A bid never waits. A full queue refuses
+    /// a body, because leaving the next ones unread would also delay the bids among them.
+    async fn admit_submission(
+        &self,
+        body_bytes: usize,
+        has_bid: bool,
+    ) -> Result<Option<OwnedSemaphorePermit>, ApiError> {
+        if body_bytes <= MAX_UNQUEUED_BODY_BYTES {
+            return Ok(None);
+        }
+        let queue =
+            if has_bid { Resource::BidSubmissionBytes } else { Resource::QueuedSubmissionBytes };
+        let queue_permit =
+            self.origin.try_acquire_turns(queue, body_bytes as u32).ok_or_else(|| {
+                ErrorCode::Overloaded.with_message(format!(
+                    "a body of {body_bytes} bytes exceeds this address's queue of submissions"
+                ))
+            })?;
+        let resource = match body_bytes {
+            _ if has_bid => return Ok(Some(queue_permit)),
+            ..=MAX_SMALL_BODY_BYTES => Resource::SmallSubmissionBytes,
+            _ => Resource::LargeSubmissionBytes,
+        };
+        self.admit_body(resource, body_bytes).await
+    }
+
     async fn admit_body(
         &self,
         resource: Resource,
@@ -242,14 +266,16 @@ impl Gateway {
             let _read_permit =
                 self.admit_body(Resource::AnnouncedBodyBytes, admitted_bytes as usize).await?;
             let (mut bytes, mut permit) = (Vec::new(), self.memory.reserve_bytes(0)?);
+            let mut has_bid = false;
             while let Some(chunk) = chunks.next().await {
                 let chunk = chunk.map_err(|error| ErrorCode::InvalidRequest.with_message(error))?;
                 check_size(bytes.len() + chunk.len())?;
                 drop(permit);
                 permit = self.memory.reserve_bytes(bytes.len() + chunk.len())?;
                 bytes.extend_from_slice(&chunk);
+                has_bid = has_bid || contains_bid(&bytes, bytes.len() - chunk.len());
             }
-            Ok(RequestBody { bytes, _reservation: permit, _read_permit })
+            Ok(RequestBody { bytes, _reservation: permit, has_bid })
         };
         let deadline = Instant::now() + BODY_TIMEOUT;
         let result = timeout_at(deadline, read_chunks).await.map_err(|_| {

@@ -6,8 +6,8 @@ use dalton_admission::Origins;
 use dalton_client::SharedConfigurations;
 use dalton_http::{GatewayConfig, GatewayRequests, GatewayServer};
 use dalton_types::testing::TestChain;
-use dalton_types::{Timestamp, ValidatorIndex};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use dalton_types::{AuctionId, Operation, Timestamp, ValidatorIndex};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 
@@ -17,7 +17,7 @@ fn start_gateway(chain: &TestChain, origins: &Origins) -> (SocketAddr, GatewayRe
         configurations: SharedConfigurations::new(chain.context.clone()),
         validator: ValidatorIndex(0),
         regions: Default::default(),
-        max_connections: 512,
+        max_connections: 1024,
         origins: origins.clone(),
         tls: None,
     });
@@ -101,4 +101,58 @@ async fn submissions_beyond_the_limit_of_their_address_wait_and_delay_no_others(
             request.await.unwrap().unwrap();
         }
     }
+}
+
+#[tokio::test]
+async fn bids_do_not_wait_for_the_commit_of_transfers_from_their_address() {
+    let chain = TestChain::new(&[1], 2);
+    let encode_body = |transaction: &dalton_types::Transaction, body_bytes: usize| {
+        let transaction = hex::encode(dalton_types::encode(transaction));
+        let json = serde_json::json!({ "transaction": transaction, "wait_ms": 60_000 }).to_string();
+        (" ".repeat(body_bytes - json.len()) + &json).into_bytes()
+    };
+    let bid =
+        Operation::Bid { auction_id: AuctionId::ZERO, bid_id: 0, version: 0, payload: vec![0] };
+    let bid = chain.sign_operation(0, Timestamp(1), bid);
+    for (body_bytes, parsed_count, transfer_count) in [(128 << 10, 64, 300), (2 << 20, 8, 16)] {
+        let origins = Origins::default();
+        let (address, mut requests) = start_gateway(&chain, &origins);
+        let transfer = encode_body(&chain.sign_transfer(1, Timestamp(1)), body_bytes);
+        let (mut streams, mut sessions) = (Vec::new(), Vec::new());
+        for _ in 0..transfer_count {
+            streams.push(post_submission(address, 1, &transfer).await);
+        }
+        for _ in 0..parsed_count {
+            sessions.push(requests.recv().await.unwrap());
+        }
+        // The gateway accepts connections in order, so every transfer has a lower connection id.
+        streams.push(wait_for_body_read(send_headers(address, 2, 1).await).await);
+        let boundary = origins.create_origin(address.ip(), std::time::Instant::now());
+        streams.push(post_submission(address, 1, &encode_body(&bid, body_bytes)).await);
+        let request = tokio::time::timeout(std::time::Duration::from_secs(50), requests.recv());
+        let (_, origin) = request.await.expect("the bid waits for transfers").unwrap();
+        assert!(origin.get_connection_id() > boundary.get_connection_id());
+    }
+}
+
+#[tokio::test]
+async fn a_submission_beyond_the_queue_of_its_address_is_refused() {
+    let chain = TestChain::new(&[1], 2);
+    let (address, _requests) = start_gateway(&chain, &Origins::default());
+    let transaction = hex::encode(dalton_types::encode(&chain.sign_transfer(1, Timestamp(1))));
+    let json = serde_json::json!({ "transaction": transaction, "wait_ms": 60_000 });
+    let mut body = json.to_string().into_bytes();
+    body.resize(8 << 20, b' ');
+    let mut responses = tokio::task::JoinSet::new();
+    // Two bodies are parsed, and eight are queued.
+    for _ in 0..11 {
+        let mut stream = tokio::io::BufReader::new(post_submission(address, 1, &body).await);
+        responses.spawn(async move {
+            let mut response = Vec::new();
+            stream.read_until(b'}', &mut response).await.unwrap();
+            String::from_utf8(response).unwrap()
+        });
+    }
+    let response = responses.join_next().await.unwrap().unwrap();
+    assert!(response.contains("overloaded") && response.contains("queue"), "{response}");
 }
