@@ -49,6 +49,17 @@ fn assert_changed_files_are_refused(workspace: &Workspace) {
     workspace.assert_error(1, send, "certificate file");
 }
 
+/// Writes `frozen.json`, in which three validators have the address of the returned listener.
+fn write_frozen_endpoints(workspace: &Workspace) -> std::net::TcpListener {
+    let mut endpoints = read_json(workspace, "testnet/endpoints.json");
+    let frozen = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    for index in 0..3 {
+        endpoints["endpoints"][index]["address"] = json!(frozen.local_addr().unwrap());
+    }
+    workspace.write_file("frozen.json", endpoints.to_string());
+    frozen
+}
+
 /// The command gets SIGHUP while it waits.
 fn send_under_nohup(workspace: &Workspace, lead_ms: u64) -> Value {
     let mut command = workspace.create_command("nohup");
@@ -101,12 +112,7 @@ fn prepared_bids_and_withdrawal_are_checked_and_sent_at_a_lead_or_without_a_look
 
     // The only reachable validator has too little stake for any lookup.
     workspace.run_json(0, &withdraw);
-    let mut endpoints = read_json(&workspace, "testnet/endpoints.json");
-    let frozen = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    for index in 0..3 {
-        endpoints["endpoints"][index]["address"] = json!(frozen.local_addr().unwrap());
-    }
-    workspace.write_file("frozen.json", endpoints.to_string());
+    let _frozen = write_frozen_endpoints(&workspace);
     let send = "auction send withdrawal.json --key alice.key --endpoints frozen.json";
     assert_eq!(workspace.run_json(0, send)["result"], "withdrawal_applied");
     assert_eq!(workspace.run_json(3, send)["result"], "stale_bid_version");
@@ -130,4 +136,21 @@ fn a_lead_counts_from_the_cluster_time_despite_a_wrong_stored_clock_offset() {
         let send = format!("auction send {name} --key alice.key --lead {lead_ms}ms");
         assert_eq!(workspace.run_json(0, &send)["result"], "bid_in_time");
     }
+}
+
+#[test]
+fn a_lead_does_not_wait_for_the_cluster_time_if_the_cutoff_appears_to_have_passed() {
+    let workspace = Workspace::new();
+    let _testnet = workspace.start_testnet(4);
+    // The first auction waits for the sealing key.
+    workspace.run_json(0, CREATE);
+    let id = get_text(&workspace.run_json(0, &CREATE.replace("+1h", "+29s"))["auction_id"]);
+    let bid = format!("auction bid --key alice.key --auction {id} --amount 10 --rate 4%");
+    workspace.run_json(0, &format!("{bid} --prepare bid.json"));
+    let mut file = read_json(&workspace, "bid.json");
+    file["clock_offset_ms"] = json!(40_000);
+    workspace.write_file("bid.json", file.to_string());
+    let _frozen = write_frozen_endpoints(&workspace);
+    let send = "auction send bid.json --key alice.key --endpoints frozen.json --lead 800ms";
+    assert_eq!(workspace.run_json(0, send)["result"], "bid_in_time");
 }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use dalton_client::Client;
 use dalton_client::prepared::PreparedFile;
 use dalton_types::{Operation, Timestamp};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::format::{format_path, format_time};
 use crate::input::time::parse_duration_ms;
@@ -88,20 +88,48 @@ impl SendArguments {
                 format!("nothing was submitted: prepared file {}", self.file.display())
             })?;
         let mut clock = SendClock::new(file.clock_offset_ms);
-        if let Some(lead_ms) = self.lead {
-            session.check_certificate_paths(operations.len())?;
-            let send_at_ms = file.cutoff_ms.subtract_ms(lead_ms);
-            output.print_notice(&format_field("Sending at", format_time(send_at_ms)));
+        let Some(lead_ms) = self.lead else {
+            return submit_operations(&mut session, &clock, operations).await;
+        };
+        session.check_certificate_paths(operations.len())?;
+        let send_at_ms = file.cutoff_ms.subtract_ms(lead_ms);
+        output.print_notice(&format_field("Sending at", format_time(send_at_ms)));
+        session.run_lookup(clock.wait_until(&client, send_at_ms, file.cutoff_ms)).await?;
+        let report = submit_operations(&mut session, &clock, operations.clone()).await?;
+        if !is_expiry_too_far(&report.json) {
+            return Ok(report);
+        }
+        output.print_notice("The expiry was too far ahead. Measuring the time to sign again.");
+        let resubmit = async {
+            session.run_lookup(clock.measure_offset(&client)).await?;
             session.run_lookup(clock.wait_until(&client, send_at_ms, file.cutoff_ms)).await?;
+            submit_operations(&mut session, &clock, operations).await
+        };
+        // An error would claim that nothing was submitted.
+        Ok(resubmit.await.unwrap_or(report))
+    }
+}
+
+async fn submit_operations(
+    session: &mut Session,
+    clock: &SendClock,
+    operations: Vec<Operation>,
+) -> Result<Report> {
+    session.assumed_time_ms = Some(clock.read_time());
+    match <[Operation; 1]>::try_from(operations) {
+        Ok([operation]) => session.submit_operation(operation).await,
+        Err(operations) => {
+            let add_label = |operation| (describe_operation(&operation), operation);
+            session.submit_group(operations.into_iter().map(add_label).collect()).await
         }
-        session.assumed_time_ms = Some(clock.read_time());
-        match <[Operation; 1]>::try_from(operations) {
-            Ok([operation]) => session.submit_operation(operation).await,
-            Err(operations) => {
-                let add_label = |operation| (describe_operation(&operation), operation);
-                session.submit_group(operations.into_iter().map(add_label).collect()).await
-            }
-        }
+    }
+}
+
+/// Returns whether every transaction in `report` has the refusal `expiry_too_far`.
+fn is_expiry_too_far(report: &Value) -> bool {
+    match report["transactions"].as_array() {
+        Some(reports) => reports.iter().all(is_expiry_too_far),
+        None => report["refusal"]["reason"] == "expiry_too_far",
     }
 }
 
@@ -117,13 +145,16 @@ impl SendClock {
         Self { offset_ms, started_at: Instant::now(), local_start_ms: read_local_time() }
     }
 
-    /// Returns the local time without its steps since the start, which would falsify `offset_ms`.
-    fn read_monotonic_time(&self) -> Timestamp {
-        self.local_start_ms.add_ms(self.started_at.elapsed().as_millis() as u64)
+    /// Returns the local time by the system clock or the monotonic clock, whichever is ahead. The
+    /// former can step back, and the latter stops while the machine is suspended.
+    fn read_latest_local_time(&self) -> Timestamp {
+        self.local_start_ms
+            .add_ms(self.started_at.elapsed().as_millis() as u64)
+            .max(read_local_time())
     }
 
     fn read_time(&self) -> Timestamp {
-        let local_ms = self.read_monotonic_time();
+        let local_ms = self.read_latest_local_time();
         // The measurement can be late, by a one-way delay or through a Byzantine validator. Of two
         // plausible clocks, the one that is ahead is safe.
         let is_local_plausible = self.offset_ms.unsigned_abs() <= CLOCK_TOLERANCE_MS;
@@ -144,9 +175,16 @@ impl SendClock {
             .max(get_offset_ms(local_period.end()));
     }
 
+    async fn measure_offset(&mut self, client: &Client) -> Result<()> {
+        let started_ms = self.read_latest_local_time();
+        let now_ms = client.measure_cluster_time().await?;
+        self.apply_measurement(now_ms, started_ms..=self.read_latest_local_time());
+        Ok(())
+    }
+
     /// Measures the offset meanwhile, which also opens the connections. An unreachable cluster
     /// leaves the last offset in use. Only the first measurement can delay the return, by at most a
-    /// quarter of the time until `cutoff_ms` if that appears to be in the future.
+    /// quarter of the time until `cutoff_ms`.
     async fn wait_until(
         &mut self,
         client: &Client,
@@ -155,17 +193,10 @@ impl SendClock {
     ) -> Result<()> {
         let get_remaining =
             |clock: &Self| Duration::from_millis(time_ms.get_ms_since(clock.read_time()));
-        let mut timeout = get_remaining(self).max(match cutoff_ms.get_ms_since(self.read_time()) {
-            0 => MAX_MEASUREMENT_DELAY,
-            margin_ms => Duration::from_millis(margin_ms / 4).min(MAX_MEASUREMENT_DELAY),
-        });
+        let margin = Duration::from_millis(cutoff_ms.get_ms_since(self.read_time()));
+        let mut timeout = get_remaining(self).max((margin / 4).min(MAX_MEASUREMENT_DELAY));
         while !timeout.is_zero() {
-            let started_ms = self.read_monotonic_time();
-            if let Ok(Ok(now_ms)) =
-                tokio::time::timeout(timeout, client.measure_cluster_time()).await
-            {
-                self.apply_measurement(now_ms, started_ms..=self.read_monotonic_time());
-            }
+            let _ = tokio::time::timeout(timeout, self.measure_offset(client)).await;
             tokio::time::sleep(get_remaining(self).min(MAX_SLEEP)).await;
             timeout = get_remaining(self);
         }
@@ -176,6 +207,15 @@ impl SendClock {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_clock_includes_a_suspension_and_ignores_a_backward_step() {
+        for step_ms in [60_000, -60_000] {
+            let (mut clock, now_ms) = (SendClock::new(0), read_local_time());
+            clock.local_start_ms = Timestamp(now_ms.0.saturating_add_signed(-step_ms));
+            assert!(clock.read_time() >= now_ms.max(clock.local_start_ms), "step_ms {step_ms}");
+        }
+    }
 
     #[test]
     fn only_a_fast_measurement_sets_the_clock_back() {
