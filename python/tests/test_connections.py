@@ -7,6 +7,7 @@ import time
 from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, asynccontextmanager, suppress
+from functools import partial
 from http.server import BaseHTTPRequestHandler
 
 import pytest
@@ -108,6 +109,20 @@ def test_lookup_replaces_dropped_connections() -> None:
             server.dropped_connections |= server.connections
             deadline = time.monotonic() + DROPPED_CONNECTION_TIMEOUT_S
             assert await server.view.poll_nodes(server.send_request, deadline)
+
+    asyncio.run(run_test())
+
+
+def test_lookups_that_occupy_all_dropped_connections_are_repeated() -> None:
+    async def run_test() -> None:
+        async with start_server(1) as server:
+            server.dropped_connections |= server.connections
+            deadline = time.monotonic() + DROPPED_CONNECTION_TIMEOUT_S
+            request = partial(server.transport.fetch_json, path="accounts")
+            lookups = [
+                server.view.poll_nodes(request, deadline) for _ in range(IDLE_CONNECTION_COUNT)
+            ]
+            assert all(await asyncio.gather(*lookups))
 
     asyncio.run(run_test())
 

@@ -152,6 +152,11 @@ class Cluster:
         if endpoint.validator is not None:
             self.dispatcher.start_probe(endpoint.validator)
 
+    async def _repeat_probes(self, endpoint: Endpoint) -> None:
+        while True:
+            await asyncio.sleep(LOOKUP_HEDGE_DELAY_S)
+            self._start_probe(endpoint)
+
     def _get_key(self, endpoint: Endpoint) -> bytes | None:
         return entry.public_key if (entry := self._get_entry(endpoint)) else None
 
@@ -223,14 +228,12 @@ class Cluster:
             attempt_counts[endpoint] += 1
             reasons.setdefault(endpoint, "no answer")
             # A status query beside a late request detects stale connections.
-            timer = asyncio.get_running_loop().call_later(
-                LOOKUP_HEDGE_DELAY_S, self._start_probe, endpoint
-            )
+            probes = self.dispatcher.start_task(self._repeat_probes(endpoint))
             try:
                 async with asyncio.timeout(REQUEST_TIMEOUT_S):
                     return await request(endpoint)
             finally:
-                timer.cancel()
+                probes.cancel()
 
         start_count = fanout
         try:
