@@ -303,3 +303,21 @@ def test_bid_finds_an_auction_that_the_first_answers_lack(cluster: Cluster, clie
         assert bidder.place_bid(cluster.alice, auction_id, BID_LADDER[0]).result == "bid_in_time"
         with pytest.raises(NotFoundError, match="00" * 32):
             bidder.prepare_auction(bytes(32))
+
+
+@pytest.mark.parametrize("method", ["prepare_auction", "seal_bids", "place_bid", "withdraw_bid"])
+def test_lookups_of_one_call_share_a_deadline(
+    cluster: Cluster, client: Client, method: str
+) -> None:
+    arguments: dict[str, list[object]] = {
+        "prepare_auction": [bytes(32)],
+        "seal_bids": [cluster.alice, bytes(32), BID_LADDER],
+        "place_bid": [cluster.alice, bytes(32), BID_LADDER[0]],
+        "withdraw_bid": [cluster.alice, bytes(32), 0],
+    }
+    lookup = state.StateLookup
+    with patch.object(lookup, "run", autospec=True, side_effect=lookup.run) as run:
+        for call_count in (1, 2):
+            with pytest.raises((NotFoundError, TransactionError)):
+                getattr(client, method)(*arguments[method])
+            assert len({call.args[1] for call in run.call_args_list}) == call_count

@@ -2,12 +2,13 @@
 
 import math
 import ssl
+import threading
 import time
 import weakref
 from collections.abc import Callable, Generator, Iterable, Mapping
-from functools import cache, partial
+from functools import cache, partial, wraps
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import Concatenate, ParamSpec, Self, TypeVar
 
 from . import state
 from .auction_lookup import AuctionLookup
@@ -42,11 +43,33 @@ from .submission import submit_transactions
 from .transactions import Transaction
 from .verifier import MAX_LIFETIME_MS, Verifier
 
+P = ParamSpec("P")
 T = TypeVar("T")
 DEFAULT_LIFETIME_MS = 30_000
 MIN_POLL_INTERVAL_S, MAX_POLL_INTERVAL_S = 0.1, 10.0
 # With a shorter `timeout_s`, such as 0, `wait_for_result` can still fetch a result that exists.
 MIN_RESULT_TIMEOUT_S = 2.0
+
+
+class CallState(threading.local):
+    deadline = math.inf
+
+
+def share_deadline(
+    method: Callable[Concatenate["Client", P], T],
+) -> Callable[Concatenate["Client", P], T]:
+    """Makes all lookups and submissions of one call end `timeout_s` after its start."""
+
+    @wraps(method)
+    def call_method(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        outer_deadline = client._call.deadline
+        try:
+            client._call.deadline = client._compute_deadline()
+            return method(client, *args, **kwargs)
+        finally:
+            client._call.deadline = outer_deadline
+
+    return call_method
 
 
 class Client:
@@ -73,6 +96,7 @@ class Client:
             raise FormatError(f"timeout_s is {timeout_s}, expected a positive number")
         self.verifier = Verifier(genesis)
         self._timeout_s = timeout_s
+        self._call = CallState()
         self._runner = Runner(tls_context)
         self._finalizer = weakref.finalize(self, self._runner.close)
         self._cluster = Cluster(
@@ -130,6 +154,7 @@ class Client:
         expiry_ms = self._estimate_time_ms() + lifetime_ms
         return [Transaction.sign(key, chain_id, operation, expiry_ms) for operation in operations]
 
+    @share_deadline
     def submit_transactions(
         self, transactions: Iterable[Transaction], *, fanout: int | None = None
     ) -> list[Outcome]:
@@ -168,6 +193,7 @@ class Client:
             raise
         return outcomes
 
+    @share_deadline
     def execute_transaction(self, transaction: Transaction) -> Committed:
         """Submits `transaction`, and raises `TransactionError` unless it succeeds."""
         transaction = self._bids.renew_bid(transaction, self._estimate_time_ms)
@@ -176,6 +202,7 @@ class Client:
             raise TransactionError(transaction, outcome)
         return outcome
 
+    @share_deadline
     def execute_operation(self, key: PrivateKey, operation: Operation) -> Committed:
         """Signs `operation`, and continues as `execute_transaction`."""
         return self.execute_transaction(*self.sign_transactions(key, [operation]))
@@ -185,6 +212,7 @@ class Client:
     ) -> Committed:
         return self.execute_operation(key, Transfer(recipient, amount_cents, memo))
 
+    @share_deadline
     def create_auction(self, key: PrivateKey, terms: AuctionTerms) -> bytes:
         """Returns the auction's id. It waits for a sealing key, which a new validator set lacks."""
         deadline = self._compute_deadline()
@@ -196,11 +224,13 @@ class Client:
                 if result != "sealing_key_unavailable" or time.monotonic() > deadline:
                     raise
 
+    @share_deadline
     def prepare_auction(self, auction_id: bytes) -> None:
         """Fetches all that a bid needs, so that `place_bid` and `seal_bids` make no lookup."""
         self._find_terms(auction_id)
         self._estimate_time_ms()
 
+    @share_deadline
     def seal_bids(
         self,
         key: PrivateKey,
@@ -225,11 +255,13 @@ class Client:
         self._bids.record_sealed(key, transactions)
         return transactions
 
+    @share_deadline
     def place_bid(self, key: PrivateKey, auction_id: bytes, bid: Bid) -> Committed:
         """Places or amends a sealed bid, and raises `TransactionError` unless it is in time."""
         with self._bids.track_placement(state.KEY.encode(auction_id), key.public_key, bid.bid_id):
             return self.execute_transaction(*self.seal_bids(key, auction_id, [bid]))
 
+    @share_deadline
     def withdraw_bid(self, key: PrivateKey, auction_id: bytes, bid_id: int) -> Committed:
         """Raises `NotFoundError`, and sends nothing, if the open auction has no such bid.
 
@@ -282,10 +314,11 @@ class Client:
 
     def get_auction(self, auction_id: bytes) -> SealedAuction | None:
         lookup = state.StateLookup(self._cluster, state.select_auction(auction_id))
+        deadline = self._compute_deadline()
 
         async def fetch_auction() -> tuple[SealedAuction, ...]:
             self._clock.start_refreshing()
-            return (await lookup.run(self._compute_deadline())).value
+            return (await lookup.run(deadline)).value
 
         auctions = self._runner.run(fetch_auction())
         self._bids.record_auctions(auctions)
@@ -388,12 +421,13 @@ class Client:
         return self._runner.run(self._clock.estimate_time_ms(deadline))
 
     def _compute_deadline(self) -> float:
-        return time.monotonic() + self._timeout_s
+        return min(self._call.deadline, time.monotonic() + self._timeout_s)
 
     def _read_state(self, query: state.Query[T]) -> state.State[T]:
         lookup = state.StateLookup(self._cluster, query)
         return self._runner.run(lookup.run(self._compute_deadline()))
 
+    @share_deadline
     def _read_pages(self, select: Callable[[T | None], state.Query[tuple[T, ...]]]) -> list[T]:
         items: list[T] = []
         while True:
