@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use dalton_types::{
-    ChainContext, Height, Phase, QuorumCertificate, Stake, ValidatorMask, View, Vote, VoteTarget,
+    ChainContext, Height, Phase, QuorumCertificate, Stake, ValidatorIndex, ValidatorMask, View,
+    Vote, VoteTarget,
 };
 
 /// Only each validator's most recent votes count, which bounds the memory that a Byzantine
@@ -107,6 +108,20 @@ impl VoteTallies {
         }
         self.evict_oldest_vote(&vote, slot);
         outcome
+    }
+
+    /// Returns whether an honest validator has prepared another block than `voter` at the height and
+    /// in the view of `target`.
+    pub fn has_conflicting_prepare(&self, target: VoteTarget, voter: ValidatorIndex) -> bool {
+        let tally = self.tallies.get(&(target.height, target.view, Phase::Prepare));
+        let votes = tally.iter().flat_map(|tally| &tally.votes);
+        let Some(own) = votes.clone().find(|vote| vote.signer.validator == voter) else {
+            return false;
+        };
+        let others = votes.filter(|vote| vote.target != own.target);
+        let validators = &self.context.validators;
+        validators.sum_stake(others.map(|vote| vote.signer.validator))
+            >= validators.get_witness_stake()
     }
 
     /// Returns whether more than `f` stake, and so an honest validator, has prepared `target`.

@@ -188,7 +188,17 @@ impl<A: Application> Replica<A> {
             return;
         }
         self.retry_deferred_prepare();
-        match self.tallies.add_vote(vote) {
+        let outcome = self.tallies.add_vote(vote);
+        let is_leader_conflict =
+            matches!(outcome, Some(TallyOutcome::Conflict(_))) && self.chain.leader == Some(sender);
+        if vote.target.view == self.chain.rules.get_view()
+            && (is_leader_conflict
+                || self.tallies.has_conflicting_prepare(vote.target, self.env.identity.index))
+        {
+            let reason = ViewChangeReason::LeaderEquivocated;
+            self.views.request_next_view(&mut self.env, &self.chain, reason);
+        }
+        match outcome {
             Some(TallyOutcome::Certified(certificate)) => {
                 self.accept_certificate(Arc::new(certificate))
             }
