@@ -88,7 +88,14 @@ impl SendWindow {
             Some(window) if self.backlogged_interval_count > 1 => window.size_bytes / 32 * 31,
             Some(window) if is_backlogged => window.size_bytes / 8 * 7,
             // A backlog shows only after several intervals, so faster growth would overshoot.
-            Some(window) if sent_bytes >= window.size_bytes => window.size_bytes / 32 * 33,
+            Some(window) if sent_bytes >= window.size_bytes => {
+                let grown_bytes = window.size_bytes / 32 * 33;
+                // Before a cutoff, growth into congestion would hold the accepted transfers.
+                let is_at_limit = self.is_slow_start_enabled
+                    && self.leaves_room_for_bids(window.size_bytes)
+                    && !self.leaves_room_for_bids(grown_bytes);
+                if is_at_limit { window.size_bytes } else { grown_bytes }
+            }
             Some(window) => window.size_bytes,
         };
         let unused = self.window.take().filter(|it| !is_backlogged && sent_bytes < it.size_bytes);
@@ -118,9 +125,12 @@ impl SendWindow {
     pub fn is_congested(&self) -> bool {
         self.window.as_ref().is_some_and(|window| {
             self.drained_interval_count < MIN_DRAINED_INTERVAL_COUNT
-                || self.link_bytes
-                    < MIN_SHARED_LINK_BYTES.max(2 * window.size_bytes + RESERVED_BYTES)
+                || !self.leaves_room_for_bids(window.size_bytes)
         })
+    }
+
+    fn leaves_room_for_bids(&self, window_bytes: u64) -> bool {
+        self.link_bytes >= MIN_SHARED_LINK_BYTES.max(2 * window_bytes + RESERVED_BYTES)
     }
 
     /// Returns whether a transaction may be sent now, and counts it if so. It may overshoot the window.
