@@ -17,6 +17,9 @@ each other 0.75 s, and the honest one needs 0.45 s. The order is drawn with repl
 
 **Cost.** Validators with different sets request different views, which can add a message delay or a view change. A liar can cause that by sending its votes selectively.
 
+**Equivocation.** In chaos seed 32, a leader's conflicting proposals cost a timeout, and the recovery took 2,028 ms. A validator that sees the conflict now requests a view
+at once, which gives 872 ms. A leader that shows it to at most `f` stake still gets its timeout. The test is `only_conflicting_prepares_of_more_than_f_stake_replace_the_leader`.
+
 **Not built.**
 
 | Idea | Reason |

@@ -77,6 +77,25 @@ impl Fixture {
         messages
     }
 
+    /// Returns the target of the prepare vote.
+    fn propose_first_block(&mut self, view: View, leader: ValidatorIndex) -> VoteTarget {
+        let votes = self.chain.sign_time_votes(GENESIS_TIME_MS, GENESIS_TIME_MS.add_ms(150), &[]);
+        let proposal = Proposal {
+            height: Height(1),
+            parent_hash: self.chain.context.genesis_header.get_hash(),
+            time_votes: Arc::new(TimeVoteSet::pack(&votes).into()),
+        };
+        let message = Message::Proposal { epoch: Epoch(0), view, proposal };
+        find_vote(self.deliver_message(leader, message)).unwrap()
+    }
+
+    fn sign_prepare(&self, peer: ValidatorIndex, target: VoteTarget) -> Message {
+        let content = VoteContent { phase: Phase::Prepare, target, timestamp_ms: GENESIS_TIME_MS };
+        let key = &self.chain.validator_keys[peer.to_usize()];
+        let vote = Vote::sign(&self.chain.context, key, peer, content);
+        Message::Vote(vote)
+    }
+
     fn start_view(&mut self, view: View, certificate: Option<QuorumCertificate>) -> Vec<Message> {
         let context = &self.chain.context;
         let content = NewViewContent { epoch: Epoch(0), view, highest_target: None };
@@ -281,19 +300,9 @@ fn a_commit_vote_needs_echoes_of_a_probe_since_the_close_and_lost_probes_are_rep
     }
     let (view, leader) = fixture.iter_views().next().unwrap();
     fixture.start_view(view, None);
-    let votes = fixture.chain.sign_time_votes(GENESIS_TIME_MS, GENESIS_TIME_MS.add_ms(150), &[]);
-    let proposal = Proposal {
-        height: Height(1),
-        parent_hash: fixture.chain.context.genesis_header.get_hash(),
-        time_votes: Arc::new(TimeVoteSet::pack(&votes).into()),
-    };
-    let message = Message::Proposal { epoch: Epoch(0), view, proposal };
-    let target = find_vote(fixture.deliver_message(leader, message)).unwrap();
+    let target = fixture.propose_first_block(view, leader);
     for peer in peers {
-        let content = VoteContent { phase: Phase::Prepare, target, timestamp_ms: GENESIS_TIME_MS };
-        let key = &fixture.chain.validator_keys[peer.to_usize()];
-        let vote = Vote::sign(&fixture.chain.context, key, peer, content);
-        for message in [Message::ContactEcho(NOW), Message::Vote(vote)] {
+        for message in [Message::ContactEcho(NOW), fixture.sign_prepare(peer, target)] {
             assert_eq!(find_vote(fixture.deliver_message(peer, message)), None);
         }
     }
@@ -303,4 +312,17 @@ fn a_commit_vote_needs_echoes_of_a_probe_since_the_close_and_lost_probes_are_rep
     assert!(sent.contains(&Message::ContactProbe(sent_at)));
     let deliver_echo = |peer| fixture.deliver_message(peer, Message::ContactEcho(sent_at));
     assert_eq!(peers.map(deliver_echo).map(find_vote), [None, Some(target)]);
+}
+
+#[test]
+fn only_conflicting_prepares_of_more_than_f_stake_replace_the_leader() {
+    let mut fixture = Fixture::new(4);
+    let (view, leader) = fixture.iter_views().next().unwrap();
+    fixture.start_view(view, None);
+    let target = fixture.propose_first_block(view, leader);
+    let target = VoteTarget { header_hash: Digest::ZERO, ..target };
+    for (peer, is_requested) in [(ValidatorIndex(1), false), (ValidatorIndex(2), true)] {
+        fixture.deliver_message(peer, fixture.sign_prepare(peer, target));
+        assert_eq!(fixture.replica.get_status().requested_view > view, is_requested);
+    }
 }
