@@ -256,8 +256,9 @@ mod tests {
     }
 
     /// Returns whether a leader that inherits a 10 s backlog keeps its view for 10 s.
-    fn is_leader_kept(commit_interval_ms: u64) -> bool {
+    fn is_leader_kept(commit_interval_ms: u64, is_overloaded: bool) -> bool {
         let mut pacemaker = Pacemaker::new(get_time(0));
+        pacemaker.set_overload(is_overloaded);
         pacemaker.handle_view_entered(get_time(10_000));
         (1..10_000 / commit_interval_ms).all(|block| {
             let (now, closed_at) =
@@ -270,9 +271,16 @@ mod tests {
 
     #[test]
     fn leader_must_shrink_a_backlog() {
-        assert!(is_leader_kept(100));
-        assert!(!is_leader_kept(150));
-        assert!(!is_leader_kept(390));
+        assert!(is_leader_kept(100, false));
+        assert!(!is_leader_kept(150, false));
+        assert!(!is_leader_kept(390, false));
+    }
+
+    #[test]
+    #[should_panic(expected = "the slow leader keeps its view")]
+    fn known_issue_an_overload_delays_the_replacement_of_a_slow_leader() {
+        assert!(!is_leader_kept(1000, false));
+        assert!(!is_leader_kept(1000, true), "the slow leader keeps its view");
     }
 
     #[test]

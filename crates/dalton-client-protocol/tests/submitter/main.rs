@@ -67,6 +67,21 @@ fn hedge_budget_limits_the_extra_copies_of_refused_bids() {
 }
 
 #[test]
+#[should_panic(expected = "a bid waited for the proof timeout")]
+fn known_issue_a_burst_of_bids_is_delayed_if_the_first_listed_validator_is_unavailable() {
+    let mut network = Network::new(0);
+    network.behaviours[0] = Behaviour::Refuse(Refusal::Unavailable);
+    network.behaviours[1..=5].fill(Behaviour::Discard);
+    (0..50).for_each(|_| network.submit_transaction(true));
+    network.wait_until_idle();
+    let latency_ms = get_max_latency(&network, 0);
+    assert!(
+        latency_ms <= NORMAL_LATENCY_MS + 100,
+        "a bid waited for the proof timeout: latency_ms is {latency_ms}"
+    );
+}
+
+#[test]
 fn late_acknowledgement_of_a_responsive_validator_causes_no_resend() {
     let mut network = create_warm_network();
     network.behaviours[0] = Behaviour::OmitAcknowledgements;

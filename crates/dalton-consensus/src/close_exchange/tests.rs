@@ -50,6 +50,25 @@ fn a_close_fails_only_if_more_than_f_stake_lacks_a_vote_or_is_unreachable() {
     assert_eq!(fixture.list_failed_closes(), [get_time(300)]);
 }
 
+/// Validators 0 to 3 are punctual, 4 missed the close at 300 ms, and 5 and 6 are Byzantine.
+#[test]
+#[should_panic(expected = "the Byzantine lists decide whether the close is abandoned")]
+fn known_issue_f_liars_and_one_late_validator_cause_an_abandoned_close() {
+    let list_failed_closes = |byzantine_closes_ms: &[u64]| {
+        let mut fixture = Fixture::new();
+        fixture.deliver_lists(&[1, 2, 3], &[150, 300, 450]);
+        fixture.deliver_lists(&[4], &[150, 450]);
+        fixture.deliver_lists(&[5, 6], byzantine_closes_ms);
+        fixture.list_failed_closes()
+    };
+    assert_eq!(list_failed_closes(&[150, 300, 450]), []);
+    assert_eq!(
+        list_failed_closes(&[150, 450]),
+        [],
+        "the Byzantine lists decide whether the close is abandoned"
+    );
+}
+
 #[test]
 fn no_close_fails_without_a_reachable_quorum() {
     let mut fixture = Fixture::new();

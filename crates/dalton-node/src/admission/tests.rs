@@ -194,6 +194,31 @@ fn a_bid_overtakes_the_transfers_of_its_own_connection_in_both_queues() {
     assert_eq!(round[0].transaction, bid);
 }
 
+/// Offers `bid_count` bids and a full group of transfers per verified group, for 2,000 groups.
+fn is_any_bid_evicted(bid_count: usize) -> bool {
+    let mut fixture = Fixture::new();
+    let origin = fixture.connect_from(1);
+    let bids = vec![fixture.sign_bid(); bid_count];
+    let transfers = vec![fixture.sign_transfers(1).remove(0); MAX_GROUP_COST];
+    let transactions = [bids, transfers].concat();
+    (0..2000).any(|_| {
+        let evicted = fixture.queue_transactions(&origin, &transactions);
+        assert!(fixture.take_group([0; 2]).len() >= MAX_GROUP_COST);
+        evicted.iter().any(|submission| submission.transaction.get_body().operation.is_bid())
+    })
+}
+
+#[test]
+fn transfers_displace_no_bid_within_three_quarters_of_the_verification_rate() {
+    assert!(!is_any_bid_evicted(MAX_GROUP_COST / 4 * 3));
+}
+
+#[test]
+#[should_panic(expected = "a bid is refused while transfers are verified")]
+fn known_issue_transfers_displace_bids_that_need_the_whole_verification_rate() {
+    assert!(!is_any_bid_evicted(MAX_GROUP_COST), "a bid is refused while transfers are verified");
+}
+
 #[test]
 fn groups_are_few_and_the_last_starts_just_before_the_flush() {
     let (flush_deadline, start) = (FlushDeadline::default(), Instant::now());

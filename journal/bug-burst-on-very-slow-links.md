@@ -1,0 +1,22 @@
+# A burst on very slow links stops commits
+
+**Found** in an intermediate build of [the fix for saturated links](bug-bids-on-saturated-links.md), and reproduced later in the simulator. It is open.
+
+Seven validators in six regions get 7,000 transfers per second for 1.5 s, with no cutoff near:
+
+| Bandwidth | Seeds | Longest commit gap |
+| --- | --- | --- |
+| 1 Mbit/s per link | 1 | 0.6 s; 1.4 s with 10,000 transfers of 1,000 bytes per second |
+| 8, 4 and 2 Mbit/s per validator, shared by its six links | 1 each | 0.5, 1.0 and 1.8 s |
+| 1 Mbit/s per validator | 8 | 7 to 46 s |
+| The same, and 20 transfers per second follow for a minute | 6 | 31 to 149 s. Four runs ended before the validators converged |
+| 1 Mbit/s per validator, 20 transfers per second and no burst | 1 | 0.2 s |
+
+0.3.0 did not converge in any of three seeds at 1 Mbit/s per validator.
+
+**Cause.** An owner paces its transfers only once the links report the overload, and has by then admitted far more than they carry. In one logged run with a burst of 2,000 per second,
+64% of all packets were dropped. Sessions ended as silent or for a supposedly smaller MTU, and validators lost their quorum about 150 times. Why the loss outlasts the burst for so long is not diagnosed.
+
+**No fix was tried.** The slow start that precedes a cutoff could apply always, but it [delays bursts on fast links too](bug-burst-delays-transfers-before-cutoff.md).
+
+**Test.** `known_issue_a_burst_on_very_slow_links_pauses_commits`.
