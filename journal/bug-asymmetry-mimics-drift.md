@@ -1,4 +1,4 @@
-# Asymmetry that mimics drift moves undisciplined clocks (narrowed)
+# Asymmetry that mimics drift moves undisciplined clocks (open)
 
 **Found** by reading the promise of 50 ms against the documented limits, and reproduced in the clock's virtual mesh.
 
@@ -6,49 +6,12 @@
 
 **Cause.** Such sources [widen their caps by calibrated intervals](clock-cap.md), which assume that a one-way delay does not fall unless the round trip does.
 
-## Fix for shifts that are faster than drift
-
-An independent model tester noted that the proof below covers only a shift at the rate of drift. Its script shifts 98 ms at 1,000 ppm, and a clock ended about 80 ms off.
-
-Each link now follows its measured offset at 111 ppm (`dalton-clock/src/delay_shift.rs`). A movement that gets 4 ms ahead of that is a shift, and lowers the minimum delays by its whole length.
-This replaces the detection of abrupt changes. The calibration stores every peer's last offset, so a shift during a restart counts too.
-
-Two simpler rules failed on paper. A bound from the calibration's age protects nothing after 20 minutes, and crediting the first 100 ppm of a faster shift still passes half of the symptom's 100 ms.
-My first version took the jitter of the round trip for a change of its minimum, and so missed 150 ppm.
-
-The worst error in ms for a shift of 100 ms, over 4 seeds of 7 validators of which 2 lie. Without the detection every cell is 97 to 102.
-
-| Rate in ppm | 100 | 115 | 125 | 150 | 200 | 500 | 1,000 |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| Sources within 1 ms | **101** | **101** | **54** | 38 | 32 | 28 | 27 |
-| Sources within 20 ms | **98** | **98** | 44 | 44 | 44 | 44 | 44 |
-| Within 1 ms, mean queueing of 15 ms | **101** | **101** | **102** | 41 | 33 | 29 | 26 |
-
-**Cost.** One write of the calibration per minute, and spread. The worst in ms over 20 seeds of an hour, with 7 undisciplined validators of which 2 are two-faced:
-
-| Drift | Without the detection | With it |
-| --- | --- | --- |
-| 50 ppm, sources start within 1 or 20 ms | 37, 80 | 37, 80 |
-| 50 ppm, mean queueing of 15 ms | 54 | 54 |
-| 50 ppm, every delay 20 ms longer for 2 of each 4 minutes | 92 | 106 |
-| The last two together, sources within 20 ms | 143 | 151 |
-| 100 ppm | 50 | 84 |
-| 250 ppm | 406 | 468 |
-
-A threshold of 3 ms instead of 4 raised the 106 ms to 151.
-
-Three tests required a tight spread at 200 or 250 ppm, where the measurements equal those of a shift. The two in the mesh now reach the same offsets at 50 ppm, with the same limits of 10 and 15 ms.
-At the old rates their spreads are 55 and 22 ms. In `drift-accelerated.toml` the spread rose from 6 to 68 ms. All three originals remain, as expected failures. `drift.toml` keeps 10 ms.
-
-**Tests.** `shifting_asymmetry_keeps_undisciplined_clocks_accurate` and `asymmetry_that_shifts_faster_than_drift_keeps_an_undisciplined_clock_accurate` were expected failures.
-Those in `dalton-clock/tests/mesh/delay_shifts.rs` were seen to fail before.
-
-## Attempts for a shift at any rate
+## Attempts
 
 The 50 ms is a promise, and drift needs only a spread under the block interval of 150 ms. So I gave up spread for accuracy. The last row widens the cap by hard intervals alone.
 The others lower each calibrated minimum delay by at least the given slack.
 
-These runs predate the fix. *Error* is that of the symptom. *Spread* is the worst in an hour of up to 50 ppm, on the reference topology, with `f` two-faced liars: 20 seeds of 7 validators and 6 seeds of 16.
+*Error* is that of the case above. *Spread* is the worst in an hour of up to 50 ppm, on the reference topology, with `f` two-faced liars: 20 seeds of 7 validators and 6 seeds of 16.
 
 | Slack | Error | Spread, sources start within 1 ms | Spread, within 20 ms |
 | --- | --- | --- | --- |
@@ -75,8 +38,39 @@ While `x` is at most 162 ms, A, C and D receive the same messages at the same re
 In execution 2 the honest sources are within 20 ms. A and B are a majority of a quorum, so B can make block time follow A's clock. The bound of 50 ms therefore lets A add at most 30 ms to its source.
 By symmetry, B subtracts at most 30 ms. So in execution 1 their clocks are at least `2x` − 60 ms apart. That exceeds 150 ms after 35 minutes, and is 264 ms after 54.
 
-A source that states a true error bound within 20 ms excludes execution 1, so disciplined sources keep both bounds. The error in the symptom's case is then 26 ms.
+A source that states a true error bound within 20 ms excludes execution 1, so disciplined sources keep both bounds. The error in the case above is then 26 ms.
 
-The proof needs a shift of over 105 ms at up to 100 ppm. For a smaller one, and for the margin up to 150 ppm, there are only the measurements above.
+## Shifts that are faster than drift
 
-**Expected to fail:** `known_issue_asymmetry_that_shifts_at_the_rate_of_drift_moves_undisciplined_clocks`.
+An independent model tester noted that this proof covers only a shift at the rate of drift, and so not the 200 ppm of the symptom. Its script shifts 98 ms at 1,000 ppm, and a clock ends about 80 ms off.
+
+**A rate test, built and undone.** Each link followed its measured offset at 111 ppm. A movement that got 4 ms ahead of that counted as a shift, and lowered both minimum delays by its whole length.
+For a shift of 100 ms at 150 to 1,000 ppm, the worst error fell from about 100 ms to 44 ms. The spread in `drift-accelerated.toml` rose from 6 to 68 ms.
+
+An independent model tester then broke it on four honest processes:
+
+| Trigger | Effect | Cause |
+| --- | --- | --- |
+| Drift of ±50 ppm, an outage of 40 minutes, then 120 ms of queueing for 5 s | Clocks stayed 194 ms apart | The first, wide sample used up the outage's drift allowance |
+| The same drift, and one-way delays that oscillate by ±10 ms | Clocks were 170 ms apart after 200 s, and stayed apart | A movement that undid the last one also lowered the minimums |
+| A shift at 200 ppm, while time daemons compensate oscillators of ±50 ppm | A clock was still 100 ms off | A source's slew was added to the tolerated rate |
+
+**A repair, built and not kept.** It tracked an interval of offsets, so that a wide sample kept the allowance, and lowered the minimums only by the largest net shift.
+It also always credited a source's slew, which was not tested. Spreads in the mesh, in ms:
+
+| Case | No rate test | Rate test | Repaired |
+| --- | --- | --- | --- |
+| Queueing after an outage | Under 50 | **193** | Under 50 |
+| Oscillation by ±10 ms | 12 | **212** | 12 |
+| Oscillation by ±40 ms | 32 | **227** | **160** |
+| 400 seeds of random faults: mean and worst of each hour's largest spread | 20, 131 | 70, **208** | 21, 104 |
+| Of those, seeds over 150 ms | 0 | 12 | 0 |
+| Seeds over 10 ms worse, and better, than with no rate test | | 310, 3 | 57, 49 |
+
+The random faults are outages, reboots, queueing, route changes and oscillation by up to 12 ms, under drift of up to 50 ppm. The repair equals the code without a rate test there.
+But a detected shift widens the calibrated interval, which then proves less of the real drift, so a larger oscillation exceeds the block interval. It also missed a gradual decrease of one delay
+20 minutes after an increase of the other, which the rate test had caught. Lowering only the minimum of the direction that became faster is untried.
+
+**Tests.** The three passing tests in `dalton-clock/tests/mesh/mixed_faults.rs` were seen to fail with the rate test. The sweep there runs the first 40 seeds.
+
+**Expected to fail:** `known_issue_shifting_asymmetry_moves_undisciplined_clocks` and `known_issue_asymmetry_that_shifts_faster_than_drift_moves_an_undisciplined_clock`.

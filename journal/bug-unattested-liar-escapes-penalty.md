@@ -1,45 +1,55 @@
-# A liar that attested nothing escaped the skew penalty
+# A liar that attests nothing escapes the skew penalty (open)
 
 **Found** by reading the promise to penalize skew against the documented limits.
 
-**Symptom.** One validator that attested no accuracy made the skew limit grow for everyone. After 2.5 hours it could stay 2 s off without a penalty.
+**Symptom.** One validator that attested no accuracy made the skew limit grow for everyone. After 2.5 hours it could be 2 s off without a penalty.
 
-**Cause.** Byzantine validators can [hide an honest validator's drift from it](skew-limit.md), so the limit covers all drift since *every* validator last attested.
+**Cause.** Byzantine validators can [hide an honest validator's drift from it](skew-limit.md), so the limit covered all drift since *every* validator last attested.
 
-## Failed attempts
+**Options.** The first three failed on paper.
 
-| Attempt | Result |
+| Option | Fails because |
 | --- | --- |
-| Change only the ledger, so that `f` stake cannot raise the limit above 1.7 s | An honest validator with 50 ppm of hidden drift was penalized within 12 hours in the mesh |
-| Cap the limit at 1.2 s, and sign only within 500 ms of the *sources* whose attestations are in the ledger | Undone. An independent model tester halted commits for 28 to 31 s, with 520 ms of delay or one wrong source, and made all clocks step |
+| Half the growth against a witness that attests | The escape only moves to 5 hours |
+| Convict on a quorum of witnesses, and let a validator step toward more than `f` stake of them | The witnesses can reach it in turns, so that it never sees that many |
+| Commit a warning, on which an honest validator stops signing, and convict one that continues | A liar ends the warning by pausing for one report, as an honest validator would |
+| Bound the limit while a quorum attests, with no change to the clock | Built: an honest validator with hidden drift of 50 ppm was penalized within 9 hours |
+| The same, and a validator signs only near an attested source | Built, and undone: see below |
+| Penalize only a sustained skew, and sign only near corrected clocks that claim accuracy | Built, and undone: see below |
 
-The second applied at any age of the chain, trusted a source across a restart or a step, and kept trusting it for 30 s after a halt. It needed that to protect single votes.
+**Signing near an attested source.** A quorum of attesters and any quorum of peers share an honest validator, whose source is accurate. Attesters mark their probes, and a marked source counts toward a validator's quorum only
+if it is proven within 500 ms of that validator's clock. A false mark gains a liar no more than silence would. So honest signing clocks are within 1.2 s of each other, and under rules version 3
+the limit is at most that. The ledger counts consecutive attestations in the streak of a report's own entry, which was always zero, so snapshots keep their encoding.
 
-## Fix
+500 ms is the least round figure above the longest round trip plus the range of accurate sources. At 1 s the limit would exceed 2 s.
 
-The ledger penalizes only a [sustained skew](../docs/time.md#sustained-skew) of over 1.7 s, while a quorum attests. A streak of reports lies in the past, which the attestations cover, so no validator
-promises anything about its future. A probe claims accuracy for the *corrected* clock as it is now, and not during a halt. The rules that keep an honest clock near those claims
-(`dalton-clock/src/clock/accurate_peers.rs`) apply only after 4 hours of possible drift.
+It penalized the liar, but an independent model tester broke it on four processes, of which three attested:
 
-The argument needs one validator set. So a change of the set shortens the streaks, and validators report no skew of a peer or a vote from an earlier epoch.
+| Trigger | Effect | Test, seen to fail with the attempt |
+| --- | --- | --- |
+| One attester stops, and the fourth validator has 520 ms of outbound delay | No commit for 31 s | `undisciplined_validator_signs_with_520_ms_of_outbound_delay` |
+| One attester stops, and another's source steps by 550 ms, or by 1 s during a restart | No commit for 28 to 29 s | `one_wrong_source_in_a_bare_quorum_pauses_no_clock` |
+| Two attesters restart across a leap second | All clocks step | `restart_of_half_of_the_validators_across_a_step_moves_no_other_clock` |
 
-**Cost.**
+Stricter marks might close the last two. The first is inherent: a validator that cannot prove its distance from an attested source must stop signing, or risk a false penalty.
+A halt is worse than a missed penalty, which gives a liar no influence on block time. So the attempt is undone. Its byte in the probe stays reserved, because the simulated scenarios depend on message sizes.
 
-- After a stall of 5 s, a validator attests nothing for 60 s, in which the skew limit grows by 13 ms.
-- After those 4 hours, an undisciplined validator with one-way delays of about 1.5 s signs only once the chain has halted for 5 s. The same holds if its quorum needs a peer that falsely claims accuracy from that far away.
-  With 1.6 s of delay in a bare quorum of processes, the longest commit gap was 8.4 s with these rules and 6.7 s without, in one run each.
+**Penalizing a sustained skew.** While a quorum attested, the ledger penalized a skew of over 1.7 s that lasted about a minute. Probes claimed accuracy until 5 s after the last block.
+After 4 hours of possible drift, a validator signed only within 1.5 s of more than `f` stake of claimants, or with a quorum that left out the distant ones.
 
-**Tests.** `validator_that_attests_nothing_is_penalized_for_2_s_of_skew` was an expected failure. `hidden_drift_ends_the_signing_before_it_is_punishable` was seen to fail with the ledger's part alone.
-The other tests in `dalton-clock/tests/mesh/accurate_peers.rs` repeat the tester's cases on a chain that is 5 hours old.
+It penalized the liar, but an independent model tester halted commits on a chain that was 5 hours old, with one of four validators down. Without the rule, each case had 333 commits in 50 s.
 
-## What no fix can close
+| Trigger | Commits in 50 s | Gaps |
+| --- | --- | --- |
+| An accurate, undisciplined validator has 1,550 ms of outbound delay | About 120 | 3.7 s, every 8 s |
+| One source is 3 s slow and claims accuracy, and two are accurate and undisciplined | 37 to 45 | 5.1 and 3.1 s in turn |
 
-Take validators A to D. A's source is undisciplined and has drifted 2 s ahead. A hears only B and D, and all hear A. D is Byzantine, shows A its own time, and accuses it together with B and C.
-A cannot tell this from an execution in which its clock is right, C is down, and B's clock is the wrong one. There the chain needs A.
+The validator paused until the claims lapsed, and the next block renewed them. Each stall of 5 s also ended all attestations for 60 s, so one stall per minute kept the skew limit growing.
 
-- **No quorum attests.** If B is undisciplined too, it is honest in the second execution, and only drifted. So A must always sign.
-- **The skew is brief.** If B claims accuracy, A can wait, but must sign once the chain halts. Those votes reach the others when it resumes.
+A repair paused a validator only while its ledger showed a quorum of attesters. In the mesh, that cut the first trigger's halts from 100 s to 5.3 s of 120 s. The remainder comes from the attestation of a stopped validator,
+which counts until it expires. The code without the rule does not halt, so the rule is undone. `outbound_delay_of_1550_ms_halts_no_commit` was seen to fail with the rule and with the repair.
 
-In each case a liar in A's place can send the same messages at the same times. A penalty for them would also hit the honest A.
+**What no fix can close.** Without a quorum of attesters the limit must grow. The `f` liars and `f + 1` honest validators that attest nothing are then a quorum without an accurate source.
+If the latter drift together and are cut off from the others, they must sign, and their timestamps equal those of liars. A penalty for such timestamps would be false.
 
-**Expected to fail:** `known_issue_liar_escapes_the_skew_penalty_while_no_quorum_attests`.
+**Expected to fail:** `known_issue_validator_that_attests_nothing_escapes_the_skew_penalty`.

@@ -46,7 +46,7 @@ with a largest error of 45.4 ms.
 ## Cost
 
 One validator that is down or attests nothing makes the limit grow for all, to 2 s in 2.5 hours. Two attestations exclude drift between those two clocks, so a
-liar that still attests is then penalized within 35 s in the mesh. One that attests nothing is penalized only [while a quorum attests](bug-unattested-liar-escapes-penalty.md). A penalty protects
+liar that still attests is then penalized within 35 s in the mesh. One that attests nothing is only suspected. That cannot be avoided without a quorum of witnesses, and a penalty protects
 no guarantee: block time stays in the honest range either way.
 
 The attestation is the report's own entry, which was always zero, so the operation's encoding is unchanged.

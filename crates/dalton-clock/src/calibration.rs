@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{ClockReading, Digest, ValidatorIndex};
 
-use crate::cap::{MAX_SOURCE_ERROR, proves_disagreement};
+use crate::cap::MAX_SOURCE_ERROR;
 use crate::interval::{Interval, Nanoseconds, saturate_to_i64};
 use crate::minimum_delays::MinimumDelays;
 use crate::source_record::{Baseline, SourceRecord};
@@ -27,19 +27,19 @@ pub(crate) struct SourceCheckpoint {
     pub uptime_ns: u64,
     /// This validator's source minus the uptime. A step of the source or a reboot changes it.
     boot_time: Nanoseconds,
-    /// Hard bounds on each measured source minus this validator's.
-    source_bounds: Vec<(ValidatorIndex, [i64; 2])>,
+    /// Hard bounds on each disagreeing source minus this validator's.
+    pub disagreements: Vec<(ValidatorIndex, [i64; 2])>,
 }
 
 impl SourceCheckpoint {
     pub fn new(
         now: ClockReading,
-        source_bounds: impl Iterator<Item = (ValidatorIndex, Interval)>,
+        disagreements: impl Iterator<Item = (ValidatorIndex, Interval)>,
     ) -> Self {
-        let source_bounds = source_bounds
+        let disagreements = disagreements
             .map(|(peer, bounds)| (peer, [bounds.lower, bounds.upper].map(saturate_to_i64)))
             .collect();
-        Self { uptime_ns: now.uptime_ns, boot_time: get_boot_time(now), source_bounds }
+        Self { uptime_ns: now.uptime_ns, boot_time: get_boot_time(now), disagreements }
     }
 
     /// Returns the distance by which the source has since moved against the uptime.
@@ -47,21 +47,8 @@ impl SourceCheckpoint {
         get_boot_time(now).saturating_sub(self.boot_time).saturating_abs()
     }
 
-    /// Returns the elapsed time on the source, which unlike the uptime spans a reboot.
-    pub fn measure_age(&self, now: ClockReading) -> Nanoseconds {
-        let taken_at = self.boot_time.saturating_add(self.uptime_ns.into());
-        saturate_to_i64(Nanoseconds::from(now.source.0).saturating_sub(taken_at)).max(0).into()
-    }
-
-    pub fn iter_source_bounds(&self) -> impl Iterator<Item = (ValidatorIndex, Interval)> {
-        (self.source_bounds.iter()).map(|&(peer, [lower, upper])| {
-            (peer, Interval { lower: lower.into(), upper: upper.into() })
-        })
-    }
-
-    /// Returns each measured peer, and whether its source disagrees.
-    pub fn iter_disagreement_flags(&self) -> impl Iterator<Item = (ValidatorIndex, bool)> {
-        self.iter_source_bounds().map(|(peer, bounds)| (peer, proves_disagreement(bounds)))
+    pub fn iter_disagreeing_peers(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.disagreements.iter().map(|&(peer, _)| peer)
     }
 }
 

@@ -7,7 +7,6 @@ mod calibration;
 mod cap;
 mod clock;
 mod correction;
-mod delay_shift;
 mod interval;
 mod link;
 mod minimum_delays;

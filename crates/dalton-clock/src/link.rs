@@ -8,9 +8,8 @@
 //!
 //! A Byzantine peer controls the measurement of itself and nothing else.
 
-use dalton_types::{Epoch, MonotonicTime};
+use dalton_types::MonotonicTime;
 
-use crate::delay_shift::{OffsetSample, ShiftDetector};
 use crate::interval::{Interval, MILLISECOND, Nanoseconds, SECOND, saturate_to_i64};
 use crate::probe::{Dispute, Echo, Probe};
 
@@ -67,13 +66,12 @@ pub(crate) struct Measurement {
     pub round_trip: Nanoseconds,
     pub round_trip_floor: Nanoseconds,
     pub is_synchronized: bool,
-    pub claims_accuracy: bool,
     pub dispute: Dispute,
     pub fault_dispute: Dispute,
     /// What this validator's source and the peer's state.
     pub error_bounds: [Nanoseconds; 2],
-    /// The result of [`Link::detect_delay_shift`], or zero.
-    pub delay_shift: Nanoseconds,
+    /// How far the estimate has just moved because a one-way delay fell below its earlier minimum.
+    pub estimate_jump: Nanoseconds,
 }
 
 #[cfg(test)]
@@ -94,11 +92,10 @@ impl Measurement {
             round_trip: bounds.get_width(),
             round_trip_floor: bounds.get_width(),
             is_synchronized: true,
-            claims_accuracy: false,
             dispute: Dispute::None,
             fault_dispute: Dispute::None,
             error_bounds: [error_bound_ms * MILLISECOND; 2],
-            delay_shift: 0,
+            estimate_jump: 0,
         }
     }
 }
@@ -109,7 +106,6 @@ pub(crate) struct Link {
     pub echo: Option<Echo>,
     /// Set from a connection until its first valid exchange.
     pub connected_at: Option<MonotonicTime>,
-    pub peer_epoch: Epoch,
     /// An upper bound on the end of the path's last outage.
     pub reachable_since: MonotonicTime,
     /// The arrival of the latest valid exchange of any session.
@@ -119,7 +115,6 @@ pub(crate) struct Link {
     peer_session: u64,
     peer_offsets: ClockOffsets,
     is_peer_synchronized: bool,
-    peer_claims_accuracy: bool,
     peer_dispute: Dispute,
     peer_fault_dispute: Dispute,
     /// Bounds on the monotonic offset, newest first.
@@ -131,8 +126,9 @@ pub(crate) struct Link {
     previous_bounds: Option<Interval>,
     /// The estimate minus the midpoint of the bounds.
     asymmetry: Nanoseconds,
-    /// Outlasts disconnections and sessions, during which a route can change.
-    shift_detector: Option<ShiftDetector>,
+    /// The filter has run without a reset since the round trip was last at its floor.
+    is_asymmetry_known: bool,
+    estimate_jump: Nanoseconds,
     /// The peer's source as an earlier process measured it. The first exchange replaces it.
     restored_source: Option<Sample>,
     /// The estimated length of a stop of this validator's monotonic clock, and when a probe showed it.
@@ -223,7 +219,6 @@ impl Link {
         }
         self.insert_sample(sample, received_at);
         self.is_peer_synchronized = probe.is_synchronized;
-        self.peer_claims_accuracy = probe.claims_accuracy;
         self.peer_dispute = probe.source_dispute;
         self.peer_fault_dispute = probe.fault_dispute;
         self.peer_offsets = ClockOffsets {
@@ -243,6 +238,7 @@ impl Link {
         if !is_consistent || !self.is_fresh(now) {
             self.buckets = Default::default();
             self.previous_bounds = None;
+            self.is_asymmetry_known = false;
         } else if self.sampled_at.map(get_second) < Some(get_second(now)) {
             self.buckets.rotate_right(1);
             self.buckets[0] = None;
@@ -276,37 +272,10 @@ impl Link {
             self.asymmetry += common_change - (bounds.get_midpoint() - previous.get_midpoint());
         }
         let limit = (bounds.get_width() - floor).max(0) / 2;
+        let jump = self.asymmetry.abs() - limit;
+        self.estimate_jump = if self.is_asymmetry_known && jump > DRIFT_MARGIN { jump } else { 0 };
+        self.is_asymmetry_known |= limit <= DRIFT_MARGIN;
         self.asymmetry = self.asymmetry.clamp(-limit, limit);
-    }
-
-    /// Returns how far a shift of delay between the two directions has moved the measured offsets.
-    pub fn detect_delay_shift(
-        &mut self,
-        own: ClockOffsets,
-        calibrated_round_trip: Option<Nanoseconds>,
-        now: MonotonicTime,
-    ) -> Nanoseconds {
-        let Some(bounds) = self.get_bounds() else { return 0 };
-        let (source_term, round_trip) = (self.peer_offsets.source - own.source, bounds.get_width());
-        let offset = bounds.get_midpoint() + source_term;
-        let sample = OffsetSample { offset, round_trip, source_term, taken_at: now.0.into() };
-        (self.shift_detector.get_or_insert(ShiftDetector::new(sample)))
-            .detect_shift(sample, calibrated_round_trip.unwrap_or(round_trip))
-    }
-
-    /// `bounds` is on the peer's source minus this validator's, `age` before `now`.
-    pub fn restore_shift_detector(
-        &mut self,
-        bounds: Interval,
-        age: Nanoseconds,
-        now: MonotonicTime,
-    ) {
-        self.shift_detector = Some(ShiftDetector::new(OffsetSample {
-            offset: bounds.get_midpoint(),
-            round_trip: bounds.get_width(),
-            source_term: 0,
-            taken_at: Nanoseconds::from(now.0) - age,
-        }));
     }
 
     /// Bounds the peer's source minus this validator's, unless the former has stepped since the last
@@ -339,11 +308,10 @@ impl Link {
             round_trip: bounds.get_width(),
             round_trip_floor: self.round_trip_floor.unwrap_or(bounds.get_width()),
             is_synchronized: self.is_peer_synchronized,
-            claims_accuracy: self.peer_claims_accuracy,
             dispute: self.peer_dispute,
             fault_dispute: self.peer_fault_dispute,
             error_bounds: [own.source_error_bound, self.peer_offsets.source_error_bound],
-            delay_shift: 0,
+            estimate_jump: self.estimate_jump,
         })
     }
 }

@@ -56,10 +56,6 @@ impl MinimumDelays {
         measured.filter(is_better).or(Some(previous))
     }
 
-    pub fn get_round_trip(self) -> Nanoseconds {
-        self.round_trip_ns.into()
-    }
-
     /// Returns the calibrated interval.
     pub fn narrow_bounds(self, hard_bounds: Interval) -> Interval {
         let lower = hard_bounds.lower + Nanoseconds::from(self.inbound_ns);
@@ -82,7 +78,7 @@ impl MinimumDelays {
     fn apply_decrease(self, measurement: &Measurement) -> Self {
         let round_trip = measurement.round_trip.min(self.round_trip_ns.into());
         let round_trip_decrease = Nanoseconds::from(self.round_trip_ns) - round_trip;
-        let decrease = round_trip_decrease.max(measurement.delay_shift + round_trip_decrease / 2);
+        let decrease = round_trip_decrease.max(measurement.estimate_jump + round_trip_decrease / 2);
         if decrease < MIN_CHANGE {
             return self;
         }

@@ -12,9 +12,8 @@ pub struct Probe {
     pub source: SourceTime,
     /// As in [`dalton_types::ClockReading`].
     pub source_error_bound_ns: u64,
-    /// By its source's error bound, `corrected` is within 45 ms of the reference, and the sender's
-    /// last block is within 5 s of it.
-    pub claims_accuracy: bool,
+    /// Sent as zero, and ignored.
+    pub reserved: u8,
     pub corrected: CorrectedTime,
     /// If false, `corrected` is provisional and the sender signs nothing.
     pub is_synchronized: bool,

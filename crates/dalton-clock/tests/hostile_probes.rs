@@ -99,7 +99,7 @@ proptest! {
                 sent_at: MonotonicTime(sent_at),
                 source: SourceTime(source.cast_signed()),
                 corrected: CorrectedTime(corrected.cast_signed()),
-                claims_accuracy: true,
+reserved: 0,
                 is_synchronized: true,
                 source_error_bound_ns: hold_ns,
                 source_dispute: Dispute::ByHardIntervals,

@@ -154,11 +154,6 @@ pub(crate) fn execute_block(
     let position = BlockPosition { height: input.height, time_ms: input.time_ms };
     let refund_events = std::mem::take(&mut epochs.refund_events);
     let next_context = epochs.end_block(&mut penalties, position);
-    if input.rules_version >= RulesVersion::V3
-        && next_context.as_ref().is_some_and(|next| next.validators != context.validators)
-    {
-        penalties.shorten_streaks();
-    }
     let next_epoch = next_context.as_ref().map(|next| (next.epoch, next.configuration_hash));
     let departure = next_context.as_ref().and_then(|next| Departure::new(context, next, input));
     let departure = Departure::merge_with_retained(departure, parent.departure, input);
@@ -260,13 +255,9 @@ impl BlockState<'_> {
     ) -> TransactionResult {
         let block = BlockPosition { height: input.height, time_ms: input.time_ms };
         match &transaction.get_body().operation {
-            Operation::ReportClock { report } => self.penalties.execute_report(
-                &context.validators,
-                sender,
-                report,
-                block,
-                input.rules_version,
-            ),
+            Operation::ReportClock { report } => {
+                self.penalties.execute_report(&context.validators, sender, report, block)
+            }
             Operation::SubmitEvidence { evidence: Evidence::ConflictingBatches(_) }
                 if input.rules_version == RulesVersion::V1 =>
             {

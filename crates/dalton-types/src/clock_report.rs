@@ -7,8 +7,6 @@ use crate::{Standing, Timestamp, ValidatorIndex};
 
 /// How often a validator submits a [`ClockReport`].
 pub const CLOCK_REPORT_INTERVAL_MS: u64 = 3000;
-/// While a quorum attests accuracy, a larger skew that persists is penalized under any skew limit.
-pub const MAX_SUSTAINED_SKEW_MS: u16 = 1700;
 
 /// One validator's view of its source clock and of every corrected clock.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -47,8 +45,8 @@ pub struct Skew {
 }
 
 impl Skew {
-    /// As a reporter's own entry: for the last 60 s its source was disciplined, its corrected
-    /// clock within 45 ms of the reference, and its last committed block under 5 s old.
+    /// As a reporter's own entry: for the last 60 s its source was disciplined and its corrected
+    /// clock within 45 ms of the reference, and its last committed block is under 5 s old.
     pub const ACCURACY_ATTESTATION: Self = Self { estimate_ms: 0, proven_ms: 1 };
 }
 

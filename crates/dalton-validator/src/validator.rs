@@ -275,7 +275,6 @@ impl Validator {
     ) {
         match message {
             PeerMessage::Heartbeat { probe, status, receipt } => {
-                self.clock.set_peer_epoch(sender, status.epoch);
                 if self.clock.handle_probe(sender, &probe, received_at) {
                     self.send_heartbeat(now, sender);
                 }
@@ -285,9 +284,7 @@ impl Validator {
                 self.replica.handle_message(sender, Message::Status(status), received_at.monotonic);
             }
             PeerMessage::Consensus(message) => {
-                if let Message::Vote(vote) = &message
-                    && vote.target.epoch >= self.get_ledger().get_context().epoch
-                {
+                if let Message::Vote(vote) = &message {
                     // A validator sends only its own votes, so the link authenticates the date.
                     self.clock.observe_timestamp(sender, vote.signer.timestamp_ms, received_at);
                 }

@@ -1,6 +1,5 @@
 //! The rules that steer the corrected clock.
 
-mod accurate_peers;
 mod alignment;
 mod persistence;
 mod reporting;
@@ -11,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_types::{
-    ChainContext, ClockReading, CommittedClockState, CorrectedReading, CorrectedTime, Epoch,
+    ChainContext, ClockReading, CommittedClockState, CorrectedReading, CorrectedTime,
     MonotonicTime, ValidatorIndex,
 };
 
@@ -21,7 +20,6 @@ use crate::cap::{BASE_CAP, Cap, has_recorded_witness, is_disciplined};
 use crate::correction::{Correction, SLEW_DURATION};
 use crate::interval::{Interval, MILLISECOND, Nanoseconds, saturate_to_i64};
 use crate::link::{ClockOffsets, Link, Measurement, has_delayed_echo};
-use crate::minimum_delays::MinimumDelays;
 use crate::probe::{Dispute, Probe};
 use crate::source_record::SourceRecord;
 use crate::source_slew::SourceSlew;
@@ -94,7 +92,6 @@ enum State {
 ///   stake is proven to have, unless two honest sources are proven to be over 40 ms apart. Then it
 ///   may move as much further as sources can have drifted, or any distance if one has a fault.
 /// - **Source steps.** A step of the source moves no clock while more than `f` stake contradicts it.
-/// - **Accurate peers.** A clock that may have drifted signs only near those that claim accuracy.
 /// - **Holdover.** Without a quorum it runs on the monotonic clock, and signs for at most 10 s
 ///   unless its source is known to be accurate.
 #[derive(Debug)]
@@ -120,7 +117,7 @@ pub struct Clock {
     /// As of that evaluation.
     is_ahead_of_quorum: bool,
     committed: CommittedClockState,
-    /// Every later probe has claimed accuracy. `None` until the first alignment.
+    /// Every later reading was within 45 ms of the reference. `None` until the first alignment.
     accurate_since: Option<CorrectedTime>,
     /// Per validator, the furthest that a timestamp was ahead of its arrival since the last report.
     timestamp_leads_ms: Vec<i16>,
@@ -240,7 +237,7 @@ impl Clock {
             sent_at: now.monotonic,
             source: now.source,
             source_error_bound_ns: now.source_error_bound_ns,
-            claims_accuracy: self.can_claim_accuracy(now),
+            reserved: 0,
             corrected: CorrectedTime(saturate_to_i64(corrected)),
             is_synchronized: self.is_synchronized(),
             source_dispute: cap.dispute,
@@ -277,12 +274,6 @@ impl Clock {
         if let Some(link) = self.links.get_mut(peer.to_usize()) {
             link.echo = None;
             link.connected_at = Some(self.last_update.monotonic);
-        }
-    }
-
-    pub fn set_peer_epoch(&mut self, peer: ValidatorIndex, epoch: Epoch) {
-        if let Some(link) = self.links.get_mut(peer.to_usize()) {
-            link.peer_epoch = epoch;
         }
     }
 
@@ -415,7 +406,6 @@ impl Clock {
         }
         self.last_quorum_at = now.monotonic;
         let allowed_moves = self.defer_move_to_cap(allowed_moves, now);
-        let allowed_moves = self.limit_moves_to_accurate_peers(allowed_moves, &measurements, now);
         let has_stepped = if self.state == State::Tracking {
             self.track_peers(survey, allowed_moves, now)
         } else {
@@ -423,7 +413,6 @@ impl Clock {
             self.align_clock(&survey, allowed_moves, now)
         };
         let step = self.get_own_offsets(now).corrected - own.corrected;
-        self.pause_unless_near_accurate_peers(&measurements, step, now);
         let confirming = (self.list_offsets(&measurements).into_iter())
             .filter(|it| it.validator == self.index || step - it.bounds.upper <= MAX_QUORUM_LEAD);
         self.is_ahead_of_quorum = context.validators.sum_stake(confirming.map(|it| it.validator))
@@ -458,11 +447,7 @@ impl Clock {
         let measure_peer = |peer: ValidatorIndex| {
             let link = &mut self.links[peer.to_usize()];
             link.track_asymmetry();
-            let measurement = link.measure_offsets(own, now.monotonic)?;
-            let minimum_delays = self.sources[peer.to_usize()].minimum_delays;
-            let round_trip = minimum_delays.map(MinimumDelays::get_round_trip);
-            let delay_shift = link.detect_delay_shift(own, round_trip, now.monotonic);
-            Some((peer, Measurement { delay_shift, ..measurement }))
+            Some((peer, link.measure_offsets(own, now.monotonic)?))
         };
         self.context.validators.iter_indexes().filter_map(measure_peer).collect()
     }
@@ -505,24 +490,20 @@ impl Clock {
             }
         }
         let validators = &self.context.validators;
+        let drift_duration_ms =
+            self.read(now).to_timestamp().get_ms_since(self.committed.drift_start_ms);
+        let drift_bound = Nanoseconds::from(drift_duration_ms) * MILLISECOND / DRIFT_BOUND_DIVISOR;
         let cap = Cap::compute_from(
             validators,
             &self.sources,
             measurements,
             is_disciplined(now),
-            self.compute_drift_bound(now),
+            drift_bound,
         );
         if self.cap.dispute == Dispute::None && cap.dispute != Dispute::None {
             tracing::warn!("more than a third of the stake disagrees with the source clock");
         }
         self.cap = cap;
-    }
-
-    /// Returns how far one source can have drifted since the drift start.
-    fn compute_drift_bound(&self, now: ClockReading) -> Nanoseconds {
-        let drift_duration_ms =
-            self.read(now).to_timestamp().get_ms_since(self.committed.drift_start_ms);
-        Nanoseconds::from(drift_duration_ms) * MILLISECOND / DRIFT_BOUND_DIVISOR
     }
 
     fn is_source_disputed(&self) -> bool {

@@ -8,14 +8,14 @@ use super::{Clock, State, get_source_offset};
 use crate::calibration::{Calibration, CalibrationState, SourceCheckpoint};
 use crate::cap::{MAX_SOURCE_ERROR, proves_disagreement};
 use crate::correction::Correction;
-use crate::interval::{MILLISECOND, Nanoseconds, saturate_to_i64};
+use crate::interval::{Interval, MILLISECOND, Nanoseconds, saturate_to_i64};
 
 /// A step of the source invalidates the stored correction, so the new one must be stored soon.
 pub(super) const MIN_CALIBRATION_INTERVAL: Duration = Duration::from_secs(1);
 /// A smaller change of the correction or of the source is not worth a write.
 const MIN_CALIBRATION_CHANGE: Nanoseconds = 5 * MILLISECOND;
-/// Stored measurements widen and expire with age, so they are rewritten at this interval.
-const MEASUREMENT_REFRESH_NS: u64 = 60_000_000_000;
+/// Stored disagreements widen and expire with age, so they are rewritten at this interval.
+const DISAGREEMENT_REFRESH_NS: u64 = 60_000_000_000;
 
 impl Clock {
     /// The correction and the disagreements are relative to the source, so they do not apply if it
@@ -32,11 +32,6 @@ impl Clock {
         self.sources = state.sources;
         let source_offset = get_source_offset(now);
         if let Some(checkpoint) = checkpoint {
-            for (peer, bounds) in checkpoint.iter_source_bounds() {
-                if let Some(link) = self.links.get_mut(peer.to_usize()) {
-                    link.restore_shift_detector(bounds, checkpoint.measure_age(now), now.monotonic);
-                }
-            }
             let change = checkpoint.measure_source_change(now);
             if change > MAX_SOURCE_ERROR {
                 tracing::info!(
@@ -47,10 +42,9 @@ impl Clock {
                 return;
             }
             let age_ns = now.uptime_ns.saturating_sub(checkpoint.uptime_ns);
-            for (peer, bounds) in checkpoint.iter_source_bounds() {
-                if proves_disagreement(bounds)
-                    && let Some(link) = self.links.get_mut(peer.to_usize())
-                {
+            for (peer, [lower, upper]) in checkpoint.disagreements {
+                let bounds = Interval { lower: lower.into(), upper: upper.into() };
+                if let Some(link) = self.links.get_mut(peer.to_usize()) {
                     let bounds = bounds.widen_by(change).shift_by(source_offset);
                     link.restore_source_sample(bounds, age_ns, now.monotonic);
                 }
@@ -69,15 +63,17 @@ impl Clock {
         self.next_calibration = now.monotonic + MIN_CALIBRATION_INTERVAL;
         let own = self.get_own_offsets(now);
         let correction = own.corrected - own.source;
-        let checkpoint = SourceCheckpoint::new(now, self.iter_source_bounds(now));
+        let disagreements =
+            self.iter_source_bounds(now).filter(|&(_, bounds)| proves_disagreement(bounds));
+        let checkpoint = SourceCheckpoint::new(now, disagreements);
         let is_stored = self.stored_calibration.as_ref().is_some_and(|(stored, previous)| {
             let change = correction - Nanoseconds::from(stored.correction_ns);
             let age_ns = now.uptime_ns.saturating_sub(previous.uptime_ns);
             stored.validators_hash == self.context.validators.get_hash()
                 && stored.sources == self.sources
                 && change.abs().max(previous.measure_source_change(now)) < MIN_CALIBRATION_CHANGE
-                && previous.iter_disagreement_flags().eq(checkpoint.iter_disagreement_flags())
-                && age_ns < MEASUREMENT_REFRESH_NS
+                && previous.iter_disagreeing_peers().eq(checkpoint.iter_disagreeing_peers())
+                && (checkpoint.disagreements.is_empty() || age_ns < DISAGREEMENT_REFRESH_NS)
         });
         if is_stored {
             return None;

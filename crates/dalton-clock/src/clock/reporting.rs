@@ -15,26 +15,17 @@ use crate::probe::Dispute;
 const MIN_DRIFT_DURATION: Nanoseconds = 10 * SECOND;
 /// The time that [`Skew::ACCURACY_ATTESTATION`] covers.
 const ATTESTED_DURATION_MS: u64 = 60_000;
-/// The most by which the last committed block differs from a clock that claims accuracy.
+/// The most by which the last committed block precedes an attestation.
 const MAX_ATTESTED_BLOCK_AGE_MS: u64 = 5000;
 
 impl Clock {
-    /// A claim can pause a peer, so it ends when the chain halts.
-    pub(super) fn can_claim_accuracy(&self, now: ClockReading) -> bool {
-        let (own, now_ms) = (self.get_own_offsets(now), self.read(now).to_timestamp());
-        let error_bound = own.source_error_bound + (own.corrected - own.source).abs();
-        self.state != State::Starting
-            && is_disciplined(now)
-            && error_bound <= MAX_SOURCE_ERROR + BASE_CAP
-            && now_ms.0.abs_diff(self.committed.time_ms.0) < MAX_ATTESTED_BLOCK_AGE_MS
-    }
-
     /// A clock that was ahead stays inaccurate until it passes the timestamps that it signed.
     pub(super) fn track_accuracy(&mut self, now: ClockReading) {
-        let corrected = self.read(now).corrected;
+        let (own, corrected) = (self.get_own_offsets(now), self.read(now).corrected);
+        let error_bound = own.source_error_bound + (own.corrected - own.source).abs();
         if self.state == State::Starting {
             self.accurate_since = None;
-        } else if !self.can_claim_accuracy(now) {
+        } else if !is_disciplined(now) || error_bound > MAX_SOURCE_ERROR + BASE_CAP {
             self.accurate_since = self.accurate_since.max(Some(corrected));
         } else {
             self.accurate_since.get_or_insert(corrected);
@@ -43,8 +34,10 @@ impl Clock {
 
     fn can_attest_accuracy(&self) -> bool {
         let now_ms = self.read(self.last_update).to_timestamp();
-        (self.accurate_since)
-            .is_some_and(|since| now_ms.get_ms_since(since.to_timestamp()) > ATTESTED_DURATION_MS)
+        now_ms.get_ms_since(self.committed.time_ms) < MAX_ATTESTED_BLOCK_AGE_MS
+            && (self.accurate_since).is_some_and(|since| {
+                now_ms.get_ms_since(since.to_timestamp()) > ATTESTED_DURATION_MS
+            })
     }
 
     /// Records a timestamp that `signer` is known to have signed before `received_at`.
@@ -80,9 +73,9 @@ impl Clock {
             if attested_index == Some(index) {
                 return Skew::ACCURACY_ATTESTATION;
             }
-            // A peer that is unsynchronized or in an earlier epoch signs no valid timestamp.
-            let measured = (link.measure_offsets(own, now.monotonic))
-                .filter(|peer| peer.is_synchronized && link.peer_epoch >= self.context.epoch);
+            // An unsynchronized peer signs nothing, so its clock cannot do harm.
+            let measured =
+                link.measure_offsets(own, now.monotonic).filter(|peer| peer.is_synchronized);
             let skew = measured.map_or(Skew::default(), |peer| Skew {
                 estimate_ms: truncate_to_ms(peer.corrected_estimate),
                 proven_ms: truncate_to_ms(peer.corrected_bounds.get_proven_offset()),

@@ -18,28 +18,15 @@ fn clocks_stay_within_10_ms_for_an_hour_of_50_ppm() {
 }
 
 #[test]
-fn clocks_of_64_validators_stay_within_10_ms_while_sources_drift_120_ms_apart() {
-    let mesh = Mesh::new(&[1; 64], 2).with_sources(1, 50);
-    let mut mesh =
-        mesh.with_byzantine_validators(BYZANTINE_VALIDATORS, Behavior::Equivocating).start_all();
-    mesh.run_for(1200 * SECOND).assert_within(10.0, 61.0);
-    assert_eq!(mesh.count_penalized_honest(), 0);
-    let drift_ppb = mesh.get_clock(0).get_peer_clock(to_validator(1)).unwrap().drift_ppb.unwrap();
-    let expected_ppb = 1000 * (mesh.machines[1].drift_ppm - mesh.machines[0].drift_ppm);
-    assert!((drift_ppb - expected_ppb).abs() < 4000, "{drift_ppb} against {expected_ppb}");
-}
-
-/// Such drift is taken for a shift of delay, so only hard intervals prove it.
-#[test]
-#[should_panic(expected = "exceeds spread 10 ms")]
-fn known_issue_drift_of_250_ppm_widens_the_spread() {
+fn clocks_of_64_validators_stay_within_10_ms_under_accelerated_drift() {
     let mesh = Mesh::new(&[1; 64], 2).with_sources(1, 250);
     let mut mesh =
         mesh.with_byzantine_validators(BYZANTINE_VALIDATORS, Behavior::Equivocating).start_all();
-    let extremes = mesh.run_for(240 * SECOND);
-    assert!(extremes.spread_ms <= 60.0 && extremes.error_ms <= 61.0, "{extremes:?}");
+    mesh.run_for(240 * SECOND).assert_within(10.0, 61.0);
     assert_eq!(mesh.count_penalized_honest(), 0);
-    extremes.assert_within(10.0, 61.0);
+    let drift_ppb = mesh.get_clock(0).get_peer_clock(to_validator(1)).unwrap().drift_ppb.unwrap();
+    let expected_ppb = 1000 * (mesh.machines[1].drift_ppm - mesh.machines[0].drift_ppm);
+    assert!((drift_ppb - expected_ppb).abs() < 20_000, "{drift_ppb} against {expected_ppb}");
 }
 
 #[test]
@@ -86,29 +73,19 @@ fn validator_that_drifted_in_isolation_steps_back_and_is_not_penalized() {
     assert_eq!(mesh.list_penalized(), [0; 0]);
 }
 
-#[test]
-fn clocks_stay_together_when_the_honest_sources_drift_in_two_groups() {
-    check_two_drifting_groups(50, 720);
-}
-
-#[test]
-#[should_panic(expected = "exceeds spread 15 ms")]
-fn known_issue_two_groups_that_drift_by_200_ppm_widen_the_spread() {
-    check_two_drifting_groups(200, 180);
-}
-
 /// Only 21 honest sources disagree with each of the 22 slow ones, which Byzantine validators alone
 /// could claim.
-fn check_two_drifting_groups(drift_ppm: i64, duration_s: i64) {
+#[test]
+fn clocks_stay_together_when_the_honest_sources_drift_in_two_groups() {
     for behavior in [Behavior::Equivocating, Behavior::SelectivelyEquivocating(5)] {
         let mut mesh =
             Mesh::new(&[1; 64], 5).with_byzantine_validators(BYZANTINE_VALIDATORS, behavior);
         for (index, machine) in mesh.machines.iter_mut().enumerate() {
-            machine.drift_ppm = if index < 22 { -drift_ppm } else { drift_ppm };
+            machine.drift_ppm = if index < 22 { -200 } else { 200 };
         }
         let mut mesh = mesh.start_all();
         // The two groups of sources end 72 ms apart.
-        mesh.run_for(duration_s * SECOND).assert_within(15.0, 40.0);
+        mesh.run_for(180 * SECOND).assert_within(15.0, 40.0);
         assert_eq!(mesh.count_penalized_honest(), 0);
     }
 }

@@ -1,16 +1,16 @@
 //! Clocks and a real ledger in a virtual network, without consensus.
 
-mod accurate_peers;
 mod alignment;
 mod attacks;
+mod bare_quorum;
 mod cap;
-mod delay_shifts;
 mod drift;
 mod faults;
 mod hidden_drift;
 mod holdover;
 mod machine;
 mod measurements;
+mod mixed_faults;
 mod network;
 mod simulation;
 mod source_changes;

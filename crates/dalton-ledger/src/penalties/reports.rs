@@ -5,9 +5,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    Anchor, CLOCK_REPORT_INTERVAL_MS, ClockReport, MAX_SUSTAINED_SKEW_MS,
-    NANOSECONDS_PER_MILLISECOND, Offence, RulesVersion, Skew, SkewWitness, Timestamp,
-    TransactionResult, ValidatorIndex, ValidatorSet,
+    Anchor, CLOCK_REPORT_INTERVAL_MS, ClockReport, NANOSECONDS_PER_MILLISECOND, Offence,
+    RulesVersion, Skew, SkewWitness, Timestamp, TransactionResult, ValidatorIndex, ValidatorSet,
 };
 
 use super::{BlockPosition, MAX_SKEW_MS, Penalties};
@@ -28,9 +27,6 @@ const MIN_STREAK: u8 = 3;
 /// Every unexpired attestation covers the time from 55 s to 15 s before the block. A streak of this
 /// length has a report whose measurements are all from that time.
 const MIN_ATTESTED_STREAK: u8 = 9;
-/// The same for a skew over [`MAX_SUSTAINED_SKEW_MS`], whose streak can start at [`MIN_STREAK`]. Five
-/// more reports cover the holdover in which the subject signs on earlier probes.
-const MIN_SUSTAINED_STREAK: u8 = MIN_STREAK + MIN_ATTESTED_STREAK + 5;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct StoredReport {
@@ -45,8 +41,7 @@ pub(super) struct StoredReport {
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 struct Entry {
     skew: Skew,
-    /// The number of consecutive reports, up to this one, that prove the skew over the limit. Under
-    /// rules version 3, a skew that drift can explain raises it only to [`MIN_STREAK`].
+    /// The number of consecutive reports, up to this one, that prove the skew over the limit.
     streak: u8,
 }
 
@@ -58,7 +53,6 @@ impl Penalties {
         reporter: ValidatorIndex,
         report: &ClockReport,
         block: BlockPosition,
-        rules_version: RulesVersion,
     ) -> TransactionResult {
         if report.skews.len() != validators.get_count() {
             return TransactionResult::InvalidReport;
@@ -72,10 +66,6 @@ impl Penalties {
             let last = previous.and_then(|last| last.entries.get(index));
             let is_proven = skew.proven_ms.unsigned_abs() > MAX_SKEW_MS && !is_suspended;
             let streak = last.map_or(0, |entry| entry.streak).saturating_add(1);
-            let may_be_drift = rules_version >= RulesVersion::V3
-                && skew.proven_ms.unsigned_abs() <= MAX_SUSTAINED_SKEW_MS
-                && !self.attests_accuracy(ValidatorIndex(index as u16), block.time_ms);
-            let streak = if may_be_drift { streak.min(MIN_STREAK) } else { streak };
             Entry { skew, streak: if is_proven { streak } else { 0 } }
         };
         let entries: Vec<Entry> = report.skews.iter().enumerate().map(create_entry).collect();
@@ -95,7 +85,7 @@ impl Penalties {
         });
         record.silence.record_report(block);
         for validator in accused {
-            self.check_witnesses(validators, validator, block, rules_version);
+            self.check_witnesses(validators, validator, block);
         }
         TransactionResult::Applied
     }
@@ -144,16 +134,6 @@ impl Penalties {
         }
     }
 
-    /// Must be called when the validator set changes under rules version 3, because a quorum of
-    /// attesters bounds only the clocks that use the same set.
-    pub fn shorten_streaks(&mut self) {
-        let reports =
-            self.records.iter_mut().filter_map(|record| Arc::make_mut(record).report.as_mut());
-        for entry in reports.flat_map(|report| &mut report.entries) {
-            entry.streak = entry.streak.min(MIN_STREAK);
-        }
-    }
-
     pub(super) fn is_suspected(
         &self,
         validators: &ValidatorSet,
@@ -174,29 +154,20 @@ impl Penalties {
     /// escape.
     ///
     /// Drift is no excuse between two clocks that attest accuracy, so the skew limit does not apply.
-    /// While a quorum attests, it excuses at most [`MAX_SUSTAINED_SKEW_MS`] against an attester.
     fn check_witnesses(
         &mut self,
         validators: &ValidatorSet,
         subject: ValidatorIndex,
         block: BlockPosition,
-        rules_version: RulesVersion,
     ) {
         let limit_ms = self.get_skew_limit_ms(block.time_ms);
-        let is_attester = |index| self.attests_accuracy(index, block.time_ms);
-        let is_drift_bounded = rules_version >= RulesVersion::V3
-            && self.sum_attesting_stake(validators, block.time_ms) >= validators.get_quorum_stake();
-        // A delayed vote from before the attestations stays in the future for up to `limit_ms`.
-        let min_sustained_streak = u8::try_from(limit_ms / CLOCK_REPORT_INTERVAL_MS)
-            .map_or(u8::MAX, |report_count| report_count.saturating_add(MIN_SUSTAINED_STREAK));
         let is_witness = |&(reporter, entry): &(ValidatorIndex, &Entry)| {
             let exceeds_limit = u64::from(entry.skew.proven_ms.unsigned_abs()) > limit_ms;
-            let are_attested = is_attester(subject) && is_attester(reporter);
-            let is_sustained = entry.skew.proven_ms.unsigned_abs() > MAX_SUSTAINED_SKEW_MS
-                && entry.streak >= min_sustained_streak;
+            let are_attested = [subject, reporter]
+                .iter()
+                .all(|&index| self.attests_accuracy(index, block.time_ms));
             (exceeds_limit && entry.streak >= MIN_STREAK)
                 || (are_attested && entry.streak >= MIN_ATTESTED_STREAK)
-                || (is_drift_bounded && is_attester(reporter) && is_sustained)
         };
         let witnesses: Vec<SkewWitness> = self
             .iter_entries(subject, block.time_ms)
