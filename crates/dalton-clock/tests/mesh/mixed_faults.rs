@@ -83,6 +83,17 @@ fn oscillating_delay_preserves_the_drift_correction() {
     mesh.run_for(60 * SECOND).assert_within(50.0, 142.0);
 }
 
+#[test]
+#[should_panic(expected = "the oscillation has left the clocks")]
+fn known_issue_delay_that_oscillates_by_80_ms_ends_the_drift_correction() {
+    let mut mesh = start_drifting_mesh();
+    mesh.run_for(2400 * SECOND);
+    run_oscillation(&mut mesh, 80 * MILLISECOND);
+    mesh.run_for(200 * SECOND);
+    let spread_ms = mesh.run_for(60 * SECOND).spread_ms;
+    assert!(spread_ms <= MAX_SPREAD_MS, "the oscillation has left the clocks {spread_ms} ms apart");
+}
+
 /// Returns the largest spread in an hour of random faults, except during [`run_outage`].
 fn run_random_faults(seed: u64) -> f64 {
     let mut rng = SmallRng::seed_from_u64(seed);
