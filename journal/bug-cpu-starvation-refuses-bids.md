@@ -16,4 +16,8 @@ So admission refuses transfers first. Bids have their own queues, and bypass the
 **What remains.** Bids that need more CPU than there is cannot all count. Transfers also keep a quarter of the signature verification, so bids that need more than
 three quarters of it wait, and are refused once 8 MiB of them do.
 
+**Failed attempt.** With strict priority for bids, the test below refused none. But under one address's flood of bids, none of 100 groups held another address's single transfer,
+and `a_full_queue_evicts_only_from_its_heaviest_connection` failed. The queue is chosen before any check of the auction, so such a flood could stop a validator's transfers at any time.
+Strict priority only just before a cutoff was not tried.
+
 **Test.** `known_issue_transfers_displace_bids_that_need_the_whole_verification_rate`. `transfers_displace_no_bid_within_three_quarters_of_the_verification_rate` covers the rest.
