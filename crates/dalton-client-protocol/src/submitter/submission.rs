@@ -50,6 +50,7 @@ pub(super) struct Submission {
     /// Whether it is a bid that the first listed validator, which the user trusts most, refused as
     /// unavailable. A standby refuses every bid so.
     is_refused_by_first_listed: bool,
+    has_used_witness_fanout: bool,
     delayed_resend_count: u32,
     /// The end of its backoff.
     pub resend_at: Option<MonotonicTime>,
@@ -96,6 +97,10 @@ impl Submission {
         self.is_refused_by_first_listed && self.timed_out_send.is_none()
     }
 
+    pub fn needs_first_witness_fanout(&self) -> bool {
+        self.needs_witness_fanout() && !self.has_used_witness_fanout
+    }
+
     /// Adds recipients until enough are awaited, and returns them.
     pub fn select_recipients(
         &mut self,
@@ -107,6 +112,7 @@ impl Submission {
         let min_count =
             if self.timed_out_send.is_some() && mode == SendMode::Redundant { 2 } else { 1 };
         let needs_witness_stake = mode == SendMode::Redundant && self.needs_witness_fanout();
+        self.has_used_witness_fanout |= needs_witness_stake;
         while (self.awaited_sends.len() < min_count
             || !self.has_enough_recipients(selector)
             || (needs_witness_stake && !selector.has_witness_stake(self.get_awaited())))

@@ -280,7 +280,13 @@ impl Submitter {
         priority: Priority,
         request_id: RequestId,
     ) -> bool {
-        if priority == Priority::Hedge {
+        if self.submissions[&request_id].needs_first_witness_fanout()
+            && !self.budget.is_congested(now)
+            && !self.selector.has_recent_overload(now)
+        {
+            // Like the first send, this occurs once per bid, so it needs no budget.
+            self.send_transaction(now, request_id, true);
+        } else if priority == Priority::Hedge {
             let is_congested = self.budget.is_congested(now);
             let (token_count, burst_count) =
                 self.hedge_budget.count_tokens(now, self.backlog_pacer.get_peak_rate());

@@ -56,19 +56,18 @@ fn bid_goes_to_witness_stake_if_the_first_listed_validator_is_unavailable() {
 }
 
 #[test]
-fn hedge_budget_limits_the_extra_copies_of_refused_bids() {
+fn each_refused_bid_goes_to_witness_stake_once() {
     let mut network = Network::new(0);
     network.behaviours[0] = Behaviour::Refuse(Refusal::Unavailable);
     let bid_count = 50;
     (0..bid_count).for_each(|_| network.submit_transaction(true));
     network.wait_until_idle();
-    // Each bid has 3 copies and 1 replacement. A third of the hedge burst of 125 is 42 copies.
-    assert_eq!(network.sends.len(), 4 * bid_count + 42);
+    // Each bid has 1 refused copy, and 6 copies for the witness stake.
+    assert_eq!(network.sends.len(), 7 * bid_count);
 }
 
 #[test]
-#[should_panic(expected = "a bid waited for the proof timeout")]
-fn known_issue_a_burst_of_bids_is_delayed_if_the_first_listed_validator_is_unavailable() {
+fn a_burst_of_bids_is_not_delayed_if_the_first_listed_validator_is_unavailable() {
     let mut network = Network::new(0);
     network.behaviours[0] = Behaviour::Refuse(Refusal::Unavailable);
     network.behaviours[1..=5].fill(Behaviour::Discard);
