@@ -129,7 +129,12 @@ impl Environment {
     /// Returns whether this validator may cast time votes. A standby casts them too, so that they
     /// are eligible from the first block in which it has stake.
     pub fn can_close(&self) -> bool {
-        self.is_quorum_reachable && self.is_clock_synchronized && self.is_member && !self.is_halted
+        self.is_quorum_reachable && self.can_use_bid_slots()
+    }
+
+    /// Bid slots need no quorum: one may return after the last flush that reaches the cutoff's close.
+    pub fn can_use_bid_slots(&self) -> bool {
+        self.is_clock_synchronized && self.is_member && !self.is_halted
     }
 
     /// Returns whether this validator may sign what its log must remember.

@@ -93,6 +93,10 @@ impl BatchExchange {
         self.builder.contains_transaction(id)
     }
 
+    pub fn has_due_bids(&self) -> bool {
+        self.builder.has_due_bids()
+    }
+
     pub fn get_admission_allowance_bytes(&self) -> Option<u64> {
         self.builder.rate_limiter.get_allowance_bytes()
     }
@@ -200,7 +204,11 @@ impl BatchExchange {
         kind: SlotKind,
     ) -> Option<Timestamp> {
         let slot = self.slots.find_free_slot(env, kind);
-        slot.filter(|&slot_ms| env.can_close() && chain.is_slot_open(slot_ms))
+        let can_flush = match kind {
+            SlotKind::Bid => env.can_use_bid_slots(),
+            SlotKind::Regular => env.can_close(),
+        };
+        slot.filter(|&slot_ms| can_flush && chain.is_slot_open(slot_ms))
     }
 
     fn flush_all_bids(&mut self, env: &mut Environment, chain: &ChainState<impl Application>) {

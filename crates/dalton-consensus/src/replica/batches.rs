@@ -59,7 +59,8 @@ impl<A: Application> Replica<A> {
 
     /// Keeps the slots of the next batches reserved in the log.
     pub(super) fn reserve_slots(&mut self) {
-        if !self.env.can_close() {
+        let needs_bid_slot = self.env.can_use_bid_slots() && self.batches.has_due_bids();
+        if !self.env.can_close() && !needs_bid_slot {
             return;
         }
         let reservation = &mut self.env.outbox.slot_reservation;
