@@ -214,15 +214,15 @@ impl TimeVoteCollector {
         let Some(until_ms) = preferences.pinned_until_ms else {
             return selection;
         };
-        if selection
-            .as_ref()
-            .is_some_and(|votes| votes.find_median_ms(&self.context) < Some(until_ms))
-        {
+        let is_before_cutoff =
+            |votes: &TimeVoteSet| votes.find_median_ms(&self.context) < Some(until_ms);
+        if selection.as_ref().is_some_and(is_before_cutoff) {
             return selection;
         }
         let list_pinned_votes =
             |votes| self.list_pinned_votes(votes, until_ms, preferences.reachable_stake);
         self.select_among(parent_time_ms, now_ms, preferences, &is_known, list_pinned_votes)
+            .filter(is_before_cutoff)
             .or(selection)
     }
 
@@ -324,7 +324,7 @@ impl TimeVoteCollector {
     }
 
     /// Returns the punctual votes for the earliest close that still has the median when votes from
-    /// `cutoff_close_ms` on complete its quorum. Those hold at most `f` stake, so any votes may be dropped.
+    /// `cutoff_close_ms` on complete its quorum. Those exceed `f` stake only if the quorum needs that.
     fn list_pinned_votes<'a>(
         &self,
         votes: Vec<&'a CollectedVote>,
@@ -342,13 +342,16 @@ impl TimeVoteCollector {
             let mut voters: ValidatorMask = punctual.iter().map(|vote| vote.get_voter()).collect();
             let mut stake = validators.sum_stake(voters.iter_indexes());
             let max_stake = stake + validators.get_max_faulty_stake();
-            if max_stake < validators.get_quorum_stake() || stake + stake <= reachable_stake {
+            let doubled_stake = stake + stake;
+            if doubled_stake <= reachable_stake.max(validators.get_quorum_stake()) {
                 return None;
             }
             let mut votes = punctual.to_vec();
             for &vote in &later {
                 let extended_stake = stake + validators.get_stake(vote.get_voter());
-                if !voters.contains(vote.get_voter()) && extended_stake <= max_stake {
+                let is_allowed = extended_stake < doubled_stake
+                    && (extended_stake <= max_stake || stake < validators.get_quorum_stake());
+                if is_allowed && !voters.contains(vote.get_voter()) {
                     (voters, stake) = (voters | vote.get_voter().into(), extended_stake);
                     votes.push(vote);
                 }
