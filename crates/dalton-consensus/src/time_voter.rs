@@ -39,6 +39,8 @@ pub struct TimeVoter {
     failed_close_ms: Option<Timestamp>,
     /// Since when this validator may vote. An earlier close failed because of an outage, not of a timer.
     active_since_ms: Option<Timestamp>,
+    /// The last close that was missed, also during an outage, until a later punctual vote is committed.
+    missed_close_ms: Option<Timestamp>,
     committed_time_ms: Timestamp,
     /// The last close that was voted at or skipped.
     handled_close_ms: Timestamp,
@@ -54,6 +56,7 @@ impl TimeVoter {
             late_vote: None,
             failed_close_ms: None,
             active_since_ms: None,
+            missed_close_ms: None,
             committed_time_ms,
             handled_close_ms: committed_time_ms,
         }
@@ -134,8 +137,17 @@ impl TimeVoter {
         list_batches: impl FnOnce() -> Vec<BatchId>,
     ) -> Option<&TimeVote> {
         self.handled_close_ms = close_ms;
-        let since_ms = self.active_since_ms.filter(|&since_ms| since_ms <= close_ms)?;
-        self.failed_close_ms.replace(close_ms).filter(|&failed_ms| since_ms <= failed_ms)?;
+        let since_ms = self.active_since_ms?;
+        let is_repeated = self.missed_close_ms.replace(close_ms).is_some();
+        // Repeated long pauses look like outages, and may leave no close with a punctual quorum.
+        let is_due = if close_ms < since_ms {
+            is_repeated
+        } else {
+            self.failed_close_ms.replace(close_ms).is_some_and(|failed_ms| since_ms <= failed_ms)
+        };
+        if !is_due {
+            return None;
+        }
         self.late_vote = Some(self.sign_vote(identity, close_ms, timestamp_ms, list_batches()));
         self.late_vote.as_ref()
     }
@@ -207,6 +219,7 @@ impl TimeVoter {
         self.late_vote.take_if(|vote| vote.reading.close_ms <= time_ms);
         while let Some(vote) = self.retained.pop_front_if(|vote| vote.reading.close_ms <= time_ms) {
             self.failed_close_ms.take_if(|close_ms| *close_ms < vote.reading.close_ms);
+            self.missed_close_ms.take_if(|close_ms| *close_ms < vote.reading.close_ms);
         }
     }
 
@@ -217,6 +230,7 @@ impl TimeVoter {
         self.pinned_until_ms = self.pinned_until_ms.min(now_ms);
         self.late_vote.take_if(|vote| vote.reading.timestamp_ms > now_ms);
         self.failed_close_ms.take_if(|close_ms| *close_ms > now_ms);
+        self.missed_close_ms.take_if(|close_ms| *close_ms > now_ms);
         self.handled_close_ms = self.handled_close_ms.min(now_ms).max(self.get_last_voted_close());
     }
 
@@ -295,6 +309,23 @@ mod tests {
         assert!(!miss_close(&mut voter, &identity, 900));
         assert!(!miss_close(&mut voter, &identity, 1050));
         assert!(miss_close(&mut voter, &identity, 1200));
+    }
+
+    #[test]
+    fn a_second_outage_gets_a_late_vote_unless_a_punctual_vote_has_committed() {
+        let (mut voter, identity) = create_voter();
+        let miss_close_in_outage = |voter: &mut TimeVoter, close_ms| {
+            voter.set_active(false, get_time(close_ms + 30));
+            voter.set_active(true, get_time(close_ms + 40));
+            miss_close(voter, &identity, close_ms)
+        };
+        assert!(!miss_close_in_outage(&mut voter, 750));
+        assert!(miss_close_in_outage(&mut voter, 1500));
+        voter.handle_commit(get_time(1500));
+        assert!(miss_close_in_outage(&mut voter, 2250));
+        cast_punctual_vote(&mut voter, &identity, 2400);
+        voter.handle_commit(get_time(2400));
+        assert!(!miss_close_in_outage(&mut voter, 3150));
     }
 
     #[test]
