@@ -16,9 +16,14 @@ those closes, and the next block was after the cutoff. The result said `missed`,
   a voter that had restarted, in chaos seed 126. The cutoff certificate now decides.
 
 **Cost.** If liars are among its voters, or lead, such a block can be older than the median honest reading, like a cutoff's block. Its time is still an honest reading, before which an
-honest validator held each of its batches.
+honest validator held each of its batches. Voters check neither the pin nor the missed cutoff, so after an outage `f` liars and one honest vote can build or skip such a block.
+Release 0.3.0 accepted every such quorum too, and one honest vote could not force its close there either.
 
 **What remains.** If half of the running stake or more was paused, the bid is still late and the close `missed`. The bid could count only in a block before the cutoff,
 and the median honest reading is then after it. The first attempt counted it on real processes, with such a block. `bid-after-majority-pause.toml` is expected to fail.
+
+The bid is also late if the leader was partitioned off with a minority. It takes the first quorum that arrives, in which at most `f` stake lists the bid.
+In ten simulated seeds of `bid-after-leader-partition.toml`, which is expected to fail, the seven with such a leader failed. The tester saw it in release 0.3.0 too.
+A wait for the other votes, which would lengthen recoveries by up to two round trips, was not tried.
 
 **Tests.** `bid-after-quorum-loss.toml`, and unit tests in `time_voter.rs` and `collector/tests.rs`.

@@ -27,8 +27,13 @@ The first version also counted closes that had failed before or during an outage
 | One down, one runs 30 ms per about 450 ms | | 1.73 s |
 
 **Cost.** A block with a late honest vote lies in the range of the honest readings, but can be as far from their median as that timer was late, plus the closes that it missed.
-No rule that commits can avoid that. Let one of four validators be silent, two read at `t`, and one at `t + 200 ms`. If the silent one is Byzantine, the median honest reading is `t`.
-If it is honest, late and slow to be heard, and a punctual one is Byzantine, the median is `t + 200 ms`. The messages are the same. `late-votes-miss-median.toml` is expected to fail.
+No rule that commits can avoid half of that lateness. Let one of four validators be silent, two read at `t`, and one at `t + 200 ms`. If the silent one is Byzantine, the median honest reading is `t`.
+If it is honest, late and slow to be heard, and a punctual one is Byzantine, the median is `t + 200 ms`. The messages are the same, so any time is 100 ms from one of the two.
+The median of the votes can be the whole 200 ms off. `late-votes-miss-median.toml` is expected to fail.
+
+A late vote has no age limit, so liars with one old honest late vote can date a block anywhere between it and the newest honest vote, also before a cutoff.
+Release 0.3.0 accepted any quorum of eligible votes, so it allowed the same earliest time. No late bid can count: a batch needs an honest vote that held it at a close
+at or before the block's time. This is from reading the rules.
 
 **Tests.** `quorum-paused-at-every-close.toml`, `quorum-paused-at-alternate-closes.toml` and `quorum-paused-with-liars.toml`, whose gaps fall from 5 or 6 s to 0.35 s,
 and the unit tests in `time_voter.rs` and `collector/tests.rs`.
