@@ -100,7 +100,7 @@ impl<A: Application> Replica<A> {
     fn send_time_votes(&mut self, votes: TimeVoteSet) {
         let message = Message::TimeVotes(Arc::new(votes));
         if let Some(next_leader) = self.next_leader {
-            self.env.outbox.send_message(next_leader, message.clone());
+            self.send_to_validator(next_leader, message.clone());
         }
         self.send_to_leader(message);
     }
@@ -189,12 +189,11 @@ impl<A: Application> Replica<A> {
 
     /// Sends `next_leader` the retained time votes, and from now on each new one.
     pub(super) fn set_next_leader(&mut self, next_leader: ValidatorIndex) {
-        if next_leader != self.env.identity.index
-            && Some(next_leader) != self.chain.leader
+        if Some(next_leader) != self.chain.leader
             && self.next_leader.replace(next_leader) != Some(next_leader)
         {
             for votes in self.time_voter.pack_retained_votes() {
-                self.env.outbox.send_message(next_leader, Message::TimeVotes(Arc::new(votes)));
+                self.send_to_validator(next_leader, Message::TimeVotes(Arc::new(votes)));
             }
         }
     }

@@ -395,12 +395,16 @@ impl<A: Application> Replica<A> {
     }
 
     fn send_to_leader(&mut self, message: Message) {
-        match self.chain.leader {
-            Some(leader) if leader == self.env.identity.index => {
-                self.handle_message(leader, message, self.env.now.monotonic);
-            }
-            Some(leader) => self.env.outbox.send_message(leader, message),
-            None => {}
+        if let Some(leader) = self.chain.leader {
+            self.send_to_validator(leader, message);
+        }
+    }
+
+    fn send_to_validator(&mut self, recipient: ValidatorIndex, message: Message) {
+        if recipient == self.env.identity.index {
+            self.handle_message(recipient, message, self.env.now.monotonic);
+        } else {
+            self.env.outbox.send_message(recipient, message);
         }
     }
 }
