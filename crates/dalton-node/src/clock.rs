@@ -127,6 +127,13 @@ struct CloseDeadlines {
 }
 
 impl CloseDeadlines {
+    /// No reading is used while voting pauses, so a past deadline is due again once it resumes.
+    fn set_deadline(&mut self, deadline: Option<MonotonicTime>) {
+        if std::mem::replace(&mut self.next_deadline, deadline).is_none() {
+            self.last_read_at = MonotonicTime(0);
+        }
+    }
+
     /// Returns the first deadline after the last reading. A deadline repeats at a divisor of the block
     /// interval, so that a protocol thread with a longer backlog than that still misses no regular close.
     fn find_deadline(&mut self) -> Option<MonotonicTime> {
@@ -176,7 +183,7 @@ impl CloseTimer {
     pub fn set_deadline(&mut self, deadline: Option<MonotonicTime>, interval_ms: u64) {
         if std::mem::replace(&mut self.armed_deadline, deadline) != deadline {
             self.mailbox.update_state(|deadlines| {
-                deadlines.next_deadline = deadline;
+                deadlines.set_deadline(deadline);
                 deadlines.interval =
                     Duration::from_millis(interval_ms) / count_retry_periods(interval_ms) as u32;
             });
@@ -197,6 +204,17 @@ mod tests {
         };
         for (read_ns, expected_ns) in [(999, 1000), (1000, 1150), (1151, 1300), (1600, 1750)] {
             deadlines.last_read_at = MonotonicTime(read_ns);
+            assert_eq!(deadlines.find_deadline(), Some(MonotonicTime(expected_ns)));
+        }
+    }
+
+    #[test]
+    fn a_past_close_deadline_is_due_once_when_voting_resumes() {
+        let interval = Duration::from_nanos(150);
+        let mut deadlines = CloseDeadlines { interval, ..Default::default() };
+        for expected_ns in [1000, 1750] {
+            deadlines.last_read_at = MonotonicTime(1630);
+            deadlines.set_deadline(Some(MonotonicTime(1000)));
             assert_eq!(deadlines.find_deadline(), Some(MonotonicTime(expected_ns)));
         }
     }
