@@ -10,9 +10,8 @@ use dalton_types::{
 
 use super::Replica;
 use crate::batch_pool::{BatchPool, VoteKind};
-use crate::block_rule::iter_cutoff_closes;
 use crate::timer::Timer;
-use crate::timing::{CLOSE_DEADLINE_SLACK, READING_WINDOW_MS, SILENCE_TIMEOUT};
+use crate::timing::{CLOSE_DEADLINE_SLACK, READING_WINDOW_MS};
 use crate::{Message, RetainedCloses};
 
 impl<A: Application> Replica<A> {
@@ -59,7 +58,7 @@ impl<A: Application> Replica<A> {
     }
 
     fn cast_time_vote(&mut self, reading: CorrectedReading) -> Option<TimeReading> {
-        if !self.env.can_close() && self.find_cutoff_close_without_quorum().is_none() {
+        if !self.env.can_close() {
             return None;
         }
         let timestamp_ms = reading.to_timestamp();
@@ -67,9 +66,7 @@ impl<A: Application> Replica<A> {
         let close_ms =
             self.chain.get_schedule().find_latest_close(handled_close_ms, timestamp_ms)?;
         let is_cutoff_close = self.chain.get_schedule().is_cutoff_close(close_ms);
-        if !is_cutoff_close
-            && (self.abstention.is_active(reading.monotonic) || !self.env.can_close())
-        {
+        if !is_cutoff_close && self.abstention.is_active(reading.monotonic) {
             self.time_voter.skip_close(close_ms);
             return None;
         }
@@ -145,41 +142,14 @@ impl<A: Application> Replica<A> {
         self.resume_work();
     }
 
-    /// Returns the next cutoff close at which to vote although a disconnection has taken the quorum.
-    ///
-    /// Validators learn of a crash at different times. If the first stopped voting at once, the others
-    /// alone would date the cutoff's block, far from the median honest reading. So would the
-    /// running validators together if they are no majority.
-    fn find_cutoff_close_without_quorum(&self) -> Option<Timestamp> {
-        let env = &self.env;
-        let is_recent = env.now.monotonic < self.quorum_disconnected_at? + SILENCE_TIMEOUT;
-        let majority_stake = env.identity.context.validators.get_majority_stake();
-        let has_majority = env.peers.get_reachable_stake() >= majority_stake;
-        if !is_recent
-            || !has_majority
-            || !env.is_clock_synchronized
-            || !env.is_member
-            || env.is_halted
-        {
-            return None;
-        }
-        let now_ms = env.now.to_timestamp();
-        let after_ms =
-            self.time_voter.get_handled_close().max(now_ms.subtract_ms(READING_WINDOW_MS));
-        let last_ms = now_ms.add_ms(SILENCE_TIMEOUT.as_millis() as u64);
-        iter_cutoff_closes(after_ms, last_ms, self.chain.get_schedule().find_next_cutoff).next()
-    }
-
     pub(super) fn update_close_deadline(&mut self) {
         self.time_voter.set_active(self.env.can_close(), self.env.now.to_timestamp());
-        let close_ms = if self.env.can_close() {
-            self.chain.get_schedule().find_next_close(self.time_voter.get_handled_close())
-        } else if let Some(close_ms) = self.find_cutoff_close_without_quorum() {
-            close_ms
-        } else {
+        if !self.env.can_close() {
             self.close_deadline = None;
             return;
-        };
+        }
+        let close_ms =
+            self.chain.get_schedule().find_next_close(self.time_voter.get_handled_close());
         let close_at = self.env.now.get_monotonic_time_at(close_ms);
         let tolerated = close_at..=close_at + 2 * CLOSE_DEADLINE_SLACK;
         if !self.close_deadline.is_some_and(|deadline| tolerated.contains(&deadline)) {

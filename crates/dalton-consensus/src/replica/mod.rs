@@ -59,8 +59,6 @@ pub struct Replica<A: Application> {
     abstention: Abstention,
     close_exchange: CloseExchange,
     close_deadline: Option<MonotonicTime>,
-    /// When the end of a session last left no quorum reachable.
-    quorum_disconnected_at: Option<MonotonicTime>,
     /// The leader of the requested view or of the next epoch. It receives every time vote in advance.
     next_leader: Option<ValidatorIndex>,
 
@@ -110,7 +108,6 @@ impl<A: Application> Replica<A> {
             close_exchange: CloseExchange::default(),
             abstention: Abstention::default(),
             close_deadline: None,
-            quorum_disconnected_at: None,
             next_leader: None,
             tallies: VoteTallies::new(Arc::clone(&context)),
             sent_votes: Vec::new(),

@@ -57,13 +57,8 @@ impl<A: Application> Replica<A> {
     }
 
     pub fn handle_peer_disconnected(&mut self, peer: ValidatorIndex) {
-        let had_quorum = self.env.is_quorum_reachable;
         self.env.peers.record_disconnection(peer);
         self.handle_peer_change();
-        if had_quorum && !self.env.is_quorum_reachable {
-            self.quorum_disconnected_at = Some(self.env.now.monotonic);
-            self.update_close_deadline();
-        }
     }
 
     pub(super) fn handle_hello(&mut self, sender: ValidatorIndex, hello: &Hello) {
