@@ -21,7 +21,10 @@ The last rule is the fix. Its four remaining runs have `o < d`. The rule with si
 probably because a probe waited in a send queue; we did not confirm that. It also cannot detect an overlap below the validators' clock error and scheduling delay, so it was dropped.
 
 **What the fix gives.** The prepare and commit quorums share an honest validator. It has executed the block, so a quorum has echoed its probes, sent at most 25 ms before the block's time by its clock.
-An echo that leaves at once passes only if the reverse direction is open `d` after the forward one was. So nothing new commits if `o` exceeds `d` plus the time for which an echo waits at its sender.
+An echo that leaves at once passes only if the reverse direction is open `d` after the forward one was. So between two fixed halves, nothing new commits if `o` exceeds `d` plus the time for which an echo waits at its sender.
+
+**What it misses.** The echoes may answer different probes. An independent model tester rotated four processes through their three pairings, 100 ms each, and blocks committed at the full rate,
+as they did before. `rotating-partitions.toml` is the expected failure. Requiring a quorum of echoes of one probe would make a bare quorum wait for a round without any loss. It was not built.
 
 **Cost.** Two small datagrams per link and block: 12 to 23% more packets in four scenarios. The median commit lag was unchanged without loss. It rose from 258 to 260 ms at 5% loss,
 and from 868 to 908 ms for a bare quorum with bursts of loss (three seeds each).

@@ -30,6 +30,9 @@ at once, which gives 872 ms. A leader that shows it to at most `f` stake still g
 
 ## No protocol meets 2 s against 11 or more liars
 
+This assumes that "commits resume" means that a pending transfer is ordered, and that every honest validator knows it by 2 s. It does not cover
+a reading in which an empty block, or a commit at one validator, suffices.
+
 The promise covers one-way delays up to `d` = 175 ms. Let the network deliver everything sent in `[k * d, (k + 1) * d)` after the reconnection at `(k + 1) * d`.
 The validators then run in synchronous rounds, and 11 rounds end within 2 s.
 
