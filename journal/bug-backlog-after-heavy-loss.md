@@ -12,4 +12,4 @@ The scenario's p99 fell from 3.1 s to 1.9 to 2.7 s with the second alone (8 seed
 **Still open.** The hung disk, in which every close has a quorum of readings, was not measured again.
 A deeper pipeline would exceed the 63 descendants that a commit proof may have.
 
-**Test.** `backlog-after-heavy-loss.toml` bounds `latency_p99_ms`. Blocks now also [commit during the loss](bug-no-commits-under-severe-loss.md).
+**Test.** `backlog-after-heavy-loss.toml` bounds `latency_p99_ms`, and expects `fair_capacity` to fail, because [commits pause during the loss](bug-no-commits-under-severe-loss.md).

@@ -24,7 +24,7 @@
 | The rate from acknowledgements instead of from the span between losses, which gave 66 to 83 KB/s for 122 | 14 of 16 | 0 |
 | Slow start without the link's rate limit | 6 of 12 | 0 |
 
-**Cost.** In the 5 s before a cutoff, transfers far above a validator's recent rate [wait for a few round trips](bug-burst-delays-transfers-before-cutoff.md). A link's rate limit lasts for up to 3 s after its cause.
+**Cost.** In the 5 s before a cutoff, transfers far above a validator's recent rate [wait for a second or more](bug-burst-delays-transfers-before-cutoff.md). A link's rate limit lasts for up to 3 s after its cause.
 
 **What remains.** In 20 further seeds no timely bid is missed, but in three of them one validator is unconfirmed. In a traced run commits lagged by a second, and more bids were uncommitted than
 the spare rate could repeat in the bid slots. Another rate for repetitions did not help: 0.6 of the estimate instead of 0.7 failed 6 seeds of 20 instead of 4, and in another build 0.85 failed 13 instead of 9.

@@ -1,4 +1,4 @@
-# Before a cutoff, one account's burst delayed others' transfers
+# Before a cutoff, one account's burst delayed others' transfers (partly open)
 
 **Found by** an independent model tester. The slow start that protects bids on saturated links introduced it.
 
@@ -7,11 +7,17 @@ validator took 1.5 s instead of 0.1 s, and so passed the cutoff. After a short c
 
 **Cause.** The send window started at 40 KB/s on any link, and all accounts shared one queue. Transfers were held for as long as the window existed.
 
-**Fix.** Waiting transfers are queued fairly by account. The transport measures a lower bound on each link's bandwidth from the acknowledgements of bursts.
-Slow start may use half of it, and the hold ends once it is over twice the window's rate. In the tester's script the burst now takes 289 ms and the other account's transfer 100 ms.
-After the congestion the longest latency is 593 ms.
+**Fix.** Waiting transfers are queued fairly by account, so another account's transfer does not wait behind the burst.
 
-**Failed attempts**, in seeds of `saturated-links.toml` that pass. 17 of 20 did before.
+**Still open.** The burst itself waits for slow start, and transfers are held after a congestion has ended.
+
+**Failed attempt, undone.** The transport estimated each link's bandwidth from the acknowledgements of bursts. Slow start could use half of it, and the hold ended once it was over twice the window's rate.
+The tester's burst took 289 ms, and the longest latency after the congestion was 593 ms. The window also had to stop growing at that limit, or it held the transfers again in 3 of 80 seeds.
+
+Behind a token bucket, the estimate measured the bucket and not the link. An independent model tester used links of 1 Mbit/s with a bucket of 64 KB and a queue of 1 s.
+A burst 800 ms before a cutoff made two to four of another account's seven accepted bids late, in three of three runs. Late bids are worse than delayed transfers, so the estimate was removed.
+
+**Other failed attempts**, in seeds of `saturated-links.toml` that pass. 17 of 20 did before.
 
 | Rule | Of 20 |
 | --- | --- |
@@ -21,8 +27,5 @@ After the congestion the longest latency is 593 ms.
 
 The tester also proposed a minimum rate of the fair share. That was not built: it is far above that scenario's links.
 
-**Cost.** A burst still waits for about three round trips. A shaper's burst allowance can feign a fast link, which slow start then overloads.
-Congestion still causes refusals for 3 s, as it did in 0.3.0. A load of a few kilobytes per 50 ms cannot show that its links are repaired, and is still held.
-
-**Tests.** `transfer-burst-before-cutoff.toml` (1,141 ms before, 276 after), `repaired-links-before-cutoff.toml` (1,363 and 686), and
-`a_burst_of_one_account_does_not_delay_another_in_slow_start`.
+**Tests.** `a_burst_of_one_account_does_not_delay_another_in_slow_start` covers the fix.
+`transfer-burst-before-cutoff.toml` (1,165 ms) and `repaired-links-before-cutoff.toml` (1,350 ms) expect the failures. No scenario covers the late bids, because the emulated links have no token bucket setting.

@@ -31,3 +31,7 @@ Clients add to the load, because they resend what a paced or lagging validator d
 
 **The mark is restored.** `catch-up-spare-bandwidth-4-mbit.toml` passed its own seed by chance. With contact probes and copies at the start of a session its gap is 2.2 s, which also violates `fair_capacity`.
 Its bound is now 3.1 s, and was 2 s. Of seeds 2 to 13, ten exceeded 1 s before those changes (median 2.2 s, longest 3.1 s), and eight do now (1.9 s and 3.4 s).
+
+**The mark is removed again.** After the [repetitions of votes](bug-no-commits-under-severe-loss.md) were undone, the scenario's own seed passes by chance (890 ms), and seed 9 pauses for 4.5 s.
+The distribution is about the same. Of seeds 14 to 61, 40 exceeded 1 s before and eight exceeded 4 s (longest 5.7 s). Now 42 and six do (6.5 s).
+Some seeds also end with uncertified transactions: six before, and five now.

@@ -19,5 +19,6 @@ Taking the highest single sample as the rate behind a queue left a link unrestor
 **Cost.** A wrong restoration overflows the link for a round trip.
 
 **What remains.** The missed data must still be fetched. With 8 MB at a round trip of 200 ms, the pause was 1.5 to 1.9 s in twelve seeds, and 3.1 to 3.6 s in five before.
+At 320 ms it still exceeds 2 s: an independent model tester measured 2.2 to 2.7 s on real processes. `quorum-needs-distant-validator-after-slow-links.toml` expects that failure (2.6 s). No further fix was tried.
 
 **Tests.** The three `bulk_recovers_*` tests that repair a link, and `quorum-needs-validator-after-slow-links.toml`.

@@ -143,6 +143,7 @@ fn chaos_with_sealing_passes_its_first_seeds() {
 fn known_issue_saturated_links_leave_a_validator_unconfirmed_in_some_seeds() {
     let scenario = read_scenario(Path::new("tests/scenarios/saturated-links.toml"));
     let reports = simulate_seeds(&scenario, 2..23);
+    assert_only_allowed_failures(&reports, &["unconfirmed_honest_count"]);
     assert!(reports.iter().all(|report| report.missed_bid_count == Some(0)));
     assert!(
         reports.iter().all(|report| report.unconfirmed_honest_count == 0),
@@ -157,20 +158,37 @@ fn known_issue_a_catch_up_on_loaded_links_pauses_commits_in_some_seeds() {
 }
 
 #[test]
-#[should_panic(expected = "commits paused")]
-fn known_issue_loss_of_half_the_packets_pauses_commits_in_some_seeds() {
-    check_commit_gaps("tests/scenarios/backlog-after-heavy-loss.toml", 2000.0, 6000.0);
+fn loss_of_half_the_packets_causes_only_its_expected_failures_in_other_seeds() {
+    let scenario = read_scenario(Path::new("tests/scenarios/backlog-after-heavy-loss.toml"));
+    let reports = simulate_seeds(&scenario, 2..14);
+    check_failures(&reports, &scenario.expected_failures).unwrap_or_else(|error| panic!("{error}"));
 }
 
 /// `failure_bound_ms` holds even while a known issue breaks `max_gap_ms`.
 fn check_commit_gaps(path: &str, max_gap_ms: f64, failure_bound_ms: f64) {
     let reports = simulate_seeds(&read_scenario(Path::new(path)), 2..14);
+    let liveness_checks = ["fair_capacity", "max_commit_gap_ms", "uncertified_count"];
+    assert_only_allowed_failures(&reports, &liveness_checks);
     let gaps_ms: Vec<_> = reports.iter().map(|report| report.max_commit_gap_ms.unwrap()).collect();
     assert!(gaps_ms.iter().all(|&gap_ms| gap_ms <= failure_bound_ms), "{gaps_ms:?}");
     assert!(
         gaps_ms.iter().all(|&gap_ms| gap_ms <= max_gap_ms),
         "commits paused for {gaps_ms:?} ms"
     );
+}
+
+/// The panic message omits the report, whose text could match a caller's `should_panic`.
+fn assert_only_allowed_failures(reports: &[Report], allowed_checks: &[&str]) {
+    let mut unexpected = Vec::new();
+    for report in reports {
+        let mut failed_checks = list_failed_checks(report);
+        failed_checks.retain(|name| !allowed_checks.contains(&name.as_str()));
+        if !failed_checks.is_empty() {
+            println!("{report}");
+            unexpected.push((report.seed, failed_checks));
+        }
+    }
+    assert!(unexpected.is_empty(), "unexpected failures by seed: {unexpected:?}");
 }
 
 fn simulate_seeds(scenario: &Scenario, seeds: Range<u64>) -> Vec<Report> {

@@ -519,7 +519,7 @@ impl BatchBuilder {
 
     fn move_transfers(&mut self, batch: &mut Queue, limit_bytes: u64) {
         // Paced transfers would keep the links full while the bids need them.
-        if self.next_cutoff.is_near && self.send_window.is_congested() {
+        if self.next_cutoff.is_near && self.send_window.is_limiting() {
             return;
         }
         while let Some(transfer) = self.ordinary_queue.pop_transaction(|size_bytes| {

@@ -5,25 +5,18 @@
 //! builder while the links are backlogged. See `journal/streaming-batches.md`.
 //!
 //! A backlog shows only after a round trip, and what is lost meanwhile takes seconds to repair. So
-//! before a cutoff, slow start limits the transfers to 1.5 times what the links have lately carried,
-//! or to half of the bandwidth that their bursts have shown.
+//! before a cutoff, slow start limits the transfers to 1.5 times what the links have lately carried.
 
-use dalton_types::{LINK_STATUS_INTERVAL, MAX_TRANSACTION_BYTES};
+use dalton_types::MAX_TRANSACTION_BYTES;
 
 use crate::account_shares::Headroom;
 
 const MIN_WINDOW_BYTES: u64 = 2048;
 /// The window ends after this many intervals in a row without a backlog in which it held nothing back.
 const RELEASE_INTERVAL_COUNT: u32 = 40;
-/// The links count as congested for at least this many intervals after a backlog.
-const MIN_DRAINED_INTERVAL_COUNT: u32 = 10;
 /// Transfers are refused while this many windows of them wait.
 const QUEUED_WINDOW_COUNT: u64 = 8;
 const SLOW_START_BURST_INTERVAL_COUNT: i64 = 3;
-/// Per interval, for votes and bids. On a slow link they take more than the half that transfers leave.
-const RESERVED_BYTES: u64 = 2500;
-/// Bids may need all of a congested link that carries less than this per interval.
-const MIN_SHARED_LINK_BYTES: u64 = 10_000;
 
 #[derive(Debug)]
 struct Window {
@@ -38,15 +31,11 @@ pub struct SendWindow {
     window: Option<Window>,
     /// In a row, up to the current interval.
     backlogged_interval_count: u32,
-    /// The intervals since the last backlog.
-    drained_interval_count: u32,
     sent_bytes: u64,
     /// An exponential average of `sent_bytes` over the intervals.
     average_sent_bytes: u64,
     /// A decaying maximum of `average_sent_bytes` since the last backlog.
     proven_bytes: u64,
-    /// A lower bound on what the links can carry per interval.
-    link_bytes: u64,
     /// What slow start still allows. A transaction may overdraw it.
     slow_start_credit_bytes: i64,
     /// Whether a cutoff is so near that the links could not recover from an overload before it.
@@ -54,28 +43,12 @@ pub struct SendWindow {
 }
 
 impl SendWindow {
-    /// `bytes_per_s` is a lower bound on the bandwidth. An increase allows a larger burst at once,
-    /// which measures the next bound.
-    pub fn set_link_rate(&mut self, bytes_per_s: u64) {
-        let previous_bytes = self.get_refill_bytes();
-        self.link_bytes = (bytes_per_s as f64 * LINK_STATUS_INTERVAL.as_secs_f64()) as u64;
-        let increase_bytes = (self.get_refill_bytes() - previous_bytes).max(0);
-        self.slow_start_credit_bytes += SLOW_START_BURST_INTERVAL_COUNT * increase_bytes;
-    }
-
-    fn get_refill_bytes(&self) -> i64 {
-        let link_share_bytes = (self.link_bytes / 2).saturating_sub(RESERVED_BYTES);
-        (self.proven_bytes / 2 * 3).max(link_share_bytes).max(MIN_WINDOW_BYTES) as i64
-    }
-
     /// `is_backlogged` is whether so many links are backlogged that nothing may be sent.
     pub fn start_interval(&mut self, is_backlogged: bool) {
         let sent_bytes = std::mem::take(&mut self.sent_bytes);
         self.average_sent_bytes = (3 * self.average_sent_bytes + sent_bytes) / 4;
         self.backlogged_interval_count =
             if is_backlogged { self.backlogged_interval_count.saturating_add(1) } else { 0 };
-        self.drained_interval_count =
-            if is_backlogged { 0 } else { self.drained_interval_count.saturating_add(1) };
         self.refill_slow_start_credit();
         let size_bytes = match &self.window {
             // One sample can result from a pause of the process, and a light load is not the cause.
@@ -88,14 +61,7 @@ impl SendWindow {
             Some(window) if self.backlogged_interval_count > 1 => window.size_bytes / 32 * 31,
             Some(window) if is_backlogged => window.size_bytes / 8 * 7,
             // A backlog shows only after several intervals, so faster growth would overshoot.
-            Some(window) if sent_bytes >= window.size_bytes => {
-                let grown_bytes = window.size_bytes / 32 * 33;
-                // Before a cutoff, growth into congestion would hold the accepted transfers.
-                let is_at_limit = self.is_slow_start_enabled
-                    && self.leaves_room_for_bids(window.size_bytes)
-                    && !self.leaves_room_for_bids(grown_bytes);
-                if is_at_limit { window.size_bytes } else { grown_bytes }
-            }
+            Some(window) if sent_bytes >= window.size_bytes => window.size_bytes / 32 * 33,
             Some(window) => window.size_bytes,
         };
         let unused = self.window.take().filter(|it| !is_backlogged && sent_bytes < it.size_bytes);
@@ -111,26 +77,13 @@ impl SendWindow {
             Some(_) => self.average_sent_bytes,
             None => self.average_sent_bytes.max(self.proven_bytes * 255 / 256),
         };
-        let refill_bytes = self.get_refill_bytes();
+        let refill_bytes = (self.proven_bytes / 2 * 3).max(MIN_WINDOW_BYTES) as i64;
         self.slow_start_credit_bytes = (self.slow_start_credit_bytes + refill_bytes)
             .min(SLOW_START_BURST_INTERVAL_COUNT * refill_bytes);
     }
 
     pub fn is_limiting(&self) -> bool {
         self.window.is_some()
-    }
-
-    /// Returns whether paced transfers may fill the links. That ends before the window does if the
-    /// links have drained, and have shown over twice its rate.
-    pub fn is_congested(&self) -> bool {
-        self.window.as_ref().is_some_and(|window| {
-            self.drained_interval_count < MIN_DRAINED_INTERVAL_COUNT
-                || !self.leaves_room_for_bids(window.size_bytes)
-        })
-    }
-
-    fn leaves_room_for_bids(&self, window_bytes: u64) -> bool {
-        self.link_bytes >= MIN_SHARED_LINK_BYTES.max(2 * window_bytes + RESERVED_BYTES)
     }
 
     /// Returns whether a transaction may be sent now, and counts it if so. It may overshoot the window.
@@ -185,19 +138,6 @@ mod tests {
         }
         assert_eq!(run_link(&mut window, 200_000).0, 100_000);
         assert!(window.get_headroom(0).is_none());
-    }
-
-    #[test]
-    fn congestion_ends_early_only_on_links_that_have_shown_a_higher_rate() {
-        for (bytes_per_s, is_congested) in [(500_000, true), (5_000_000, false)] {
-            let mut window = SendWindow::default();
-            run_link(&mut window, 20_000);
-            window.set_link_rate(bytes_per_s);
-            window.start_interval(true);
-            assert!(window.is_congested());
-            (0..MIN_DRAINED_INTERVAL_COUNT).for_each(|_| window.start_interval(false));
-            assert_eq!((window.is_limiting(), window.is_congested()), (true, is_congested));
-        }
     }
 
     #[test]

@@ -327,7 +327,6 @@ impl Link {
                 + controller.get_queue_delay(),
             bulk_queue_delay,
             queued_bytes: queue_sizes.iter().sum(),
-            burst_bytes_per_s: controller.burst_rate.get_bytes_per_s(now),
         })
     }
 

@@ -15,10 +15,6 @@ const MIN_COPY_DELAY: Duration = Duration::from_millis(2);
 /// At this age, a copy is sent even without other data.
 const MAX_COPY_DELAY: Duration = Duration::from_millis(10);
 const COPY_BYTES_PER_S: f64 = 256e3;
-/// Under severe loss a write is copied at every [`MAX_COPY_DELAY`] for this long.
-const REPETITION_PERIOD: Duration = Duration::from_millis(80);
-/// About the lowest rate of a lossy link, so that repetitions overload no path that it would not.
-const REPETITION_BYTES_PER_S: f64 = 50e3;
 /// Covers the longest outage that a session survives.
 const HISTORY_DURATION: Duration = Duration::from_secs(2);
 const MAX_HISTORY_BYTES: usize = 64 << 10;
@@ -34,23 +30,12 @@ pub(crate) struct MirrorSender {
     /// The bytes from here on have not been copied.
     copied_offset: u64,
     limiter: RateLimiter,
-    /// When the recent writes are copied again.
-    repeat_at: Option<Instant>,
-    repetition_limiter: RateLimiter,
 }
 
 impl MirrorSender {
     pub fn new(now: Instant) -> Self {
         let (history, writes) = Default::default();
-        Self {
-            history,
-            end_offset: 0,
-            writes,
-            copied_offset: 0,
-            limiter: RateLimiter::new(now),
-            repeat_at: None,
-            repetition_limiter: RateLimiter::new(now),
-        }
+        Self { history, end_offset: 0, writes, copied_offset: 0, limiter: RateLimiter::new(now) }
     }
 
     pub fn record_write(&mut self, now: Instant, bytes: &[u8], needs_copy: bool) {
@@ -75,28 +60,9 @@ impl MirrorSender {
         self.copied_offset = self.copied_offset.min(self.find_offset_at(start));
     }
 
-    /// Call this before each write, and at the deadline.
-    pub fn update_repetitions(&mut self, now: Instant, is_enabled: bool) {
-        if self.repeat_at.is_some_and(|repeat_at| now < repeat_at) {
-            return;
-        }
-        let is_due = self.repeat_at.take().is_some();
-        let Some(start) = now.checked_sub(REPETITION_PERIOD).filter(|_| is_enabled) else { return };
-        let byte_count = (self.end_offset - self.find_offset_at(start)) as usize;
-        self.repeat_at = (byte_count > 0).then(|| now + MAX_COPY_DELAY);
-        let limiter = &mut self.repetition_limiter;
-        if is_due
-            && byte_count
-                <= limiter.refill_balance(now, REPETITION_BYTES_PER_S, MAX_HISTORY_BYTES as f64)
-        {
-            limiter.spend_tokens(byte_count);
-            self.repeat_writes(start);
-        }
-    }
-
     pub fn get_deadline(&self) -> Option<Instant> {
         if self.copied_offset == self.end_offset {
-            return self.repeat_at;
+            return None;
         }
         let index = self.writes.partition_point(|write| write.1 <= self.copied_offset);
         Some(self.writes.get(index)?.0 + MAX_COPY_DELAY)

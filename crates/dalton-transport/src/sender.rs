@@ -148,7 +148,6 @@ impl Sender {
         is_retransmitting: bool,
     ) -> usize {
         let is_copy_due = self.mirror.get_deadline().is_some_and(|deadline| deadline <= now);
-        self.mirror.update_repetitions(now, controller.has_severe_random_loss());
         if !is_copy_due && !self.queues.iter().any(SendQueue::is_ready) {
             return 0;
         }
@@ -202,9 +201,7 @@ impl Sender {
         }
         if written_bytes > 0 || is_copy_due {
             let content_bytes = packet_bytes.saturating_sub(MIRROR_HEADER_BYTES);
-            let priority =
-                if controller.has_severe_random_loss() { Control } else { Priority::Datagram };
-            let space = controller.get_window_space(priority);
+            let space = controller.get_window_space(Priority::Datagram);
             while let Some(copy) =
                 self.mirror.poll_copy(now, content_bytes, space.saturating_sub(written_bytes))
             {

@@ -46,8 +46,6 @@ pub struct LinkStatus {
     pub bulk_queue_delay: Duration,
     /// The unsent messages of all priorities.
     pub queued_bytes: usize,
-    /// A lower bound on the bandwidth, from the bursts that the link has lately carried.
-    pub burst_bytes_per_s: u64,
 }
 
 impl LinkStatus {

@@ -42,7 +42,7 @@ impl BatchExchange {
         // Paced transfers keep the links full, which leaves no room for repeating the bids.
         if cutoff_ms.is_none()
             && class == AdmissionClass::Ordinary
-            && self.builder.send_window.is_congested()
+            && self.builder.send_window.is_limiting()
             && find_next_cutoff().is_some_and(|it| it <= now_ms.add_ms(CUTOFF_QUIET_PERIOD_MS))
         {
             return Err(Refusal::Overloaded);

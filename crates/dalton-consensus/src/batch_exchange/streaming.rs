@@ -6,7 +6,7 @@ use dalton_types::{Application, LinkStatus, MonotonicTime, ValidatorIndex};
 
 use super::{BatchArrival, BatchExchange};
 use crate::chain_state::{ChainState, MAX_EXECUTION_DEPTH};
-use crate::dissemination::{FlushedBatch, StreamEvent, StreamMessage, find_majority_burst_rate};
+use crate::dissemination::{FlushedBatch, StreamEvent, StreamMessage};
 use crate::environment::Environment;
 use crate::{Message, Priority};
 
@@ -50,7 +50,6 @@ impl BatchExchange {
         links.iter().for_each(|link| self.continue_resend(env, link.peer));
         let is_backlogged = self.dissemination.handle_link_statuses(env, links);
         let was_limiting = self.builder.send_window.is_limiting();
-        self.builder.send_window.set_link_rate(find_majority_burst_rate(env, links));
         self.builder.send_window.start_interval(is_backlogged);
         match (was_limiting, self.builder.send_window.is_limiting()) {
             (false, true) => {

@@ -1,6 +1,5 @@
 //! Which links carry less than this validator sends.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -90,16 +89,6 @@ impl BacklogDetector {
     }
 }
 
-/// Returns a lower bound on the bandwidth of the links to a majority of the stake.
-/// That includes the own stake, so the Byzantine validators cannot lower it.
-pub fn find_majority_burst_rate(env: &Environment, links: &[LinkStatus]) -> u64 {
-    let validators = &env.identity.context.validators;
-    let rates = links.iter().map(|link| (link.peer, Reverse(link.burst_bytes_per_s)));
-    let own_stake = validators.get_stake(env.identity.index);
-    let threshold = Stake(validators.get_majority_stake().0.saturating_sub(own_stake.0).max(1));
-    validators.find_weighted_quantile(rates, threshold).map_or(0, |Reverse(rate)| rate)
-}
-
 /// Returns the peers that get this validator's new batches.
 pub fn list_receivers(env: &Environment) -> ValidatorMask {
     let is_receiver =
@@ -139,7 +128,6 @@ mod tests {
                 round_trip: Duration::ZERO,
                 queue_delay: Duration::from_millis(100) * u32::from(peer <= delayed_count),
                 bulk_queue_delay: Duration::ZERO,
-                burst_bytes_per_s: 0,
                 queued_bytes,
             };
             harness.set_time(now_ms);

@@ -30,7 +30,7 @@ use dalton_types::{
 use serde::{Deserialize, Serialize};
 
 use self::backlog::BacklogDetector;
-pub(crate) use self::backlog::{find_majority_burst_rate, get_link_threshold, list_receivers};
+pub(crate) use self::backlog::{get_link_threshold, list_receivers};
 use self::burst::BurstSize;
 use self::egress_limit::EgressLimit;
 use self::limits::PeerLimits;

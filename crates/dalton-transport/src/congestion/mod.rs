@@ -9,7 +9,6 @@
 //! pings are never blocked. See `journal/quic-transport.md`.
 
 mod bottleneck;
-mod burst_rate;
 mod observer;
 mod window;
 
@@ -21,7 +20,6 @@ use parking_lot::Mutex;
 use quinn_proto::Connection;
 
 use self::bottleneck::BottleneckEstimator;
-use self::burst_rate::BurstRateEstimator;
 use self::observer::Observer;
 pub(crate) use self::observer::ObserverFactory;
 use self::window::{
@@ -42,8 +40,6 @@ const MIN_BYTES_PER_S: f64 = 250e3;
 const MIN_LOSSY_BYTES_PER_S: f64 = 50e3;
 /// What `Control` may send beyond the window of `Datagram`.
 const MAX_CONTROL_ALLOWANCE_BYTES: f64 = 16e3;
-/// The same under severe random loss, in which lost packets count as in flight for long.
-const LOSSY_CONTROL_ALLOWANCE_BYTES: f64 = 64e3;
 
 const LONG_QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// A smaller change of the round trip is noise.
@@ -58,7 +54,6 @@ const BASE_INTERVAL: Duration = Duration::from_secs(8);
 const FULL_DRAIN_PERIOD: Duration = Duration::from_secs(2);
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(100);
 
-const SEVERE_LOSS_FRACTION: f64 = 0.25;
 const HEAVY_LOSS_FRACTION: f64 = 0.15;
 /// Above this loss, no window stays above its floor.
 const LIGHT_LOSS_FRACTION: f64 = 0.02;
@@ -77,8 +72,6 @@ struct LossSample {
     acked_packet_count: u64,
     acked_bytes: u64,
     lost_bytes: u64,
-    /// The acknowledgements that showed no queue, less those that showed one.
-    prompt_ack_balance: i64,
 }
 
 pub(crate) struct CongestionController {
@@ -90,15 +83,12 @@ pub(crate) struct CongestionController {
     /// Packets sent earlier say nothing about the present windows and path.
     measured_from: Instant,
     base_round_trip: Duration,
-    /// Of this connection. Unlike the base, it never includes a standing queue.
-    min_base_round_trip: Duration,
     /// The minimum of the last completed round.
     round_trip: Duration,
     latest_round_trip: Duration,
     /// The least that the latest acknowledged packet can have taken, without smoothing.
     raw_round_trip: Duration,
     bottleneck: BottleneckEstimator,
-    pub burst_rate: BurstRateEstimator,
     round_started_at: Instant,
     round_min_round_trip: Duration,
     round_peak_bytes: u64,
@@ -115,8 +105,6 @@ pub(crate) struct CongestionController {
     loss_sample: LossSample,
     /// Of the last completed sample.
     loss_fraction: f64,
-    /// Whether severe loss persists although the path mostly has no queue.
-    is_loss_random: bool,
     last_loss_at: Option<Instant>,
     last_outage_at: Option<Instant>,
     /// Whether loss stayed heavy although the windows could shrink no further.
@@ -134,12 +122,10 @@ impl CongestionController {
             abandoned_bytes: 0,
             measured_from: now,
             base_round_trip: round_trip,
-            min_base_round_trip: round_trip,
             round_trip,
             latest_round_trip: round_trip,
             raw_round_trip: round_trip,
             bottleneck: BottleneckEstimator::default(),
-            burst_rate: BurstRateEstimator::default(),
             round_started_at: now,
             round_min_round_trip: Duration::MAX,
             round_peak_bytes: 0,
@@ -152,7 +138,6 @@ impl CongestionController {
             black_hole: BlackHoleDetector::default(),
             loss_sample: LossSample::default(),
             loss_fraction: 0.0,
-            is_loss_random: false,
             last_loss_at: None,
             last_outage_at: None,
             is_loss_unavoidable: false,
@@ -201,11 +186,6 @@ impl CongestionController {
     /// Returns whether this link has lately overflowed a queue on its path.
     pub fn is_saturated(&self) -> bool {
         self.bottleneck.get_rate_limit().is_some()
-    }
-
-    /// Returns whether the link loses so much, without a queue, that one copy of a vote is too few.
-    pub fn has_severe_random_loss(&self) -> bool {
-        self.is_loss_random && !self.is_saturated()
     }
 
     pub fn record_live_bytes(&mut self, byte_count: usize) {
@@ -269,9 +249,6 @@ impl CongestionController {
         match priority {
             Priority::Bulk => bulk_bytes,
             Priority::Datagram | Priority::UrgentDatagram => datagram_bytes,
-            Priority::Control if self.has_severe_random_loss() => {
-                datagram_bytes + LOSSY_CONTROL_ALLOWANCE_BYTES
-            }
             Priority::Control => {
                 datagram_bytes + MAX_CONTROL_ALLOWANCE_BYTES.min(datagram_bytes / 2.0)
             }
@@ -428,8 +405,7 @@ impl CongestionController {
 
     /// Returns the loss fractions of the previous sample and this one, if this one is complete.
     fn finish_loss_sample(&mut self, now: Instant) -> Option<[f64; 2]> {
-        let LossSample { acked_packet_count, acked_bytes, lost_bytes, prompt_ack_balance } =
-            self.loss_sample;
+        let LossSample { acked_packet_count, acked_bytes, lost_bytes } = self.loss_sample;
         let packet_count = acked_packet_count + lost_bytes / u64::from(MIN_PACKET_BYTES);
         // A window that heavy loss has shrunk would take many rounds to fill a sample.
         let has_loss_ended = self.loss_fraction > HEAVY_LOSS_FRACTION && self.has_loss_ended(now);
@@ -439,13 +415,6 @@ impl CongestionController {
         self.loss_sample = LossSample::default();
         let fraction = lost_bytes as f64 / (acked_bytes + lost_bytes) as f64;
         let previous_fraction = std::mem::replace(&mut self.loss_fraction, fraction);
-        // One sample may be the overflow of a burst, unless the load is light.
-        let is_load_light = self.bottleneck.get_delivery_rate() < MIN_LOSSY_BYTES_PER_S;
-        let judged_fraction = match self.is_loss_random || is_load_light {
-            true => previous_fraction.max(fraction),
-            false => previous_fraction.min(fraction),
-        };
-        self.is_loss_random = judged_fraction > SEVERE_LOSS_FRACTION && prompt_ack_balance > 0;
         if previous_fraction.min(fraction) > LIGHT_LOSS_FRACTION {
             for Window { size_bytes, floor_bytes, .. } in &mut self.windows {
                 *size_bytes = size_bytes.min(floor_bytes.max(*size_bytes * LOSS_DECREASE_FACTOR));
@@ -456,7 +425,6 @@ impl CongestionController {
 
     fn set_base_round_trip(&mut self, round_trip: Duration) {
         self.base_round_trip = round_trip;
-        self.min_base_round_trip = self.min_base_round_trip.min(round_trip);
         for window in &mut self.windows {
             let floor_bytes = FLOOR_BYTES_PER_S * (round_trip + MAX_ACK_DELAY).as_secs_f64();
             let is_at_floor = window.size_bytes == window.floor_bytes;

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 
-use super::{CongestionController, LONG_QUEUE_DELAY, MAX_ACK_DELAY};
+use super::{CongestionController, MAX_ACK_DELAY};
 
 pub(crate) struct ObserverFactory;
 
@@ -45,7 +45,6 @@ impl Controller for Observer {
             let ack_delay = (now - sent_at).saturating_sub(controller.base_round_trip);
             controller.black_hole.record_ack(sent_at, bytes as usize, ack_delay);
             controller.bottleneck.record_ack(now, sent_at, bytes);
-            controller.burst_rate.record_ack(now, sent_at, bytes, controller.base_round_trip);
             controller.raw_round_trip = (now - sent_at).saturating_sub(MAX_ACK_DELAY);
         }
         if sent_at < controller.measured_from {
@@ -65,9 +64,6 @@ impl Controller for Observer {
 
     fn on_end_acks(&mut self, _: Instant, in_flight_bytes: u64, _: bool, _: Option<u64>) {
         let controller = &mut *self.0.lock();
-        let is_prompt =
-            controller.raw_round_trip < controller.min_base_round_trip + LONG_QUEUE_DELAY;
-        controller.loss_sample.prompt_ack_balance += if is_prompt { 1 } else { -1 };
         controller.in_flight_bytes = in_flight_bytes;
         controller.abandoned_bytes = controller.abandoned_bytes.min(in_flight_bytes);
     }

@@ -69,6 +69,21 @@ fn a_fivefold_step_to_10_mb_per_s_is_not_delayed_by_loss_or_reordering() {
 }
 
 #[test]
+fn copies_of_a_light_control_load_fit_a_slow_link_under_heavy_loss() {
+    // A policer drops without queueing, so copies above its rate would sustain the loss.
+    let mut mesh = Mesh::connect(2, 20);
+    mesh.update_link(0, 1, |link| link.loss_percent = 40.0);
+    let initial_bytes = mesh.nodes[0].sent_bytes;
+    for _ in 0..400 {
+        mesh.send_frame(0, 1, Control, 200);
+        mesh.run_for(from_ms(50));
+    }
+    let bytes_per_s = (mesh.nodes[0].sent_bytes - initial_bytes) / 20;
+    println!("4000 bytes/s of Control frames take {bytes_per_s} bytes/s");
+    assert!(mesh.deliveries.len() > 350 && bytes_per_s < 30_000);
+}
+
+#[test]
 fn a_longer_route_is_not_taken_for_congestion() {
     let mut mesh = Mesh::connect(2, 20);
     mesh.update_links(|link| link.delay_ms = 120.0);
