@@ -35,3 +35,6 @@ Its bound is now 3.1 s, and was 2 s. Of seeds 2 to 13, ten exceeded 1 s before t
 **The mark is removed again.** After the [repetitions of votes](bug-no-commits-under-severe-loss.md) were undone, the scenario's own seed passes by chance (890 ms), and seed 9 pauses for 4.5 s.
 The distribution is about the same. Of seeds 14 to 61, 40 exceeded 1 s before and eight exceeded 4 s (longest 5.7 s). Now 42 and six do (6.5 s).
 Some seeds also end with uncertified transactions: six before, and five now.
+
+**A second bound was raised.** After the vote repetitions were undone, seed 9 paused for 4,530 ms. The bound for seeds 2 to 13 went from 4 s to 6.5 s.
+Seeds 14 to 61 reached 5.7 s before that commit and 6.5 s with it.

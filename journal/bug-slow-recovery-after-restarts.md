@@ -26,6 +26,7 @@ for the request, because it waits for the next close's votes.
 one fetch timeout earlier, which makes the close `degraded`. Statements count only once every reachable validator has answered or the fetch has failed.
 
 **Open.** Six of the other seeds of 9200231 take up to 3.8 s. The three slow ones that we traced, on earlier builds, had a [silent Byzantine leader](bug-successive-byzantine-leaders.md).
+Seed 310000533 takes 1,996 ms, and took 2,002 ms on an intermediate build: a view change, an epoch change and a clock step at the new leader followed each other. Its margin depends on packet timing.
 
 **Tests.** Both seeds' files, `a_stall_from_before_the_process_start_replaces_a_silent_leader_without_other_suspicions`,
 `a_resumed_validator_requests_the_same_successor_as_one_that_regained_its_quorum` and `statements_count_only_after_a_fetch_failure_or_an_answer_from_every_reachable_validator`.

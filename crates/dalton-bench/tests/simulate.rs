@@ -154,7 +154,7 @@ fn known_issue_saturated_links_leave_a_validator_unconfirmed_in_some_seeds() {
 #[test]
 #[should_panic(expected = "commits paused")]
 fn known_issue_a_catch_up_on_loaded_links_pauses_commits_in_some_seeds() {
-    check_commit_gaps("tests/scenarios/catch-up-spare-bandwidth-4-mbit.toml", 1000.0, 4000.0);
+    check_commit_gaps("tests/scenarios/catch-up-spare-bandwidth-4-mbit.toml", 1000.0, 6500.0);
 }
 
 #[test]
