@@ -17,3 +17,7 @@ includes it during the wait, the bid is in force and the second copy reports `st
 **Tests.** `a_lead_does_not_wait_for_the_cluster_time_if_the_cutoff_appears_to_have_passed` failed before the fix.
 `the_clock_includes_a_suspension_and_ignores_a_backward_step` shifts the clock's start, and suspends no machine.
 `a_lead_counts_from_the_cluster_time_despite_a_wrong_stored_clock_offset` covers the second signature.
+
+**Second check.** The next tester stepped the clock forward, let the command measure, and stepped it back. The offset then applied to the other clock, and the bid was late.
+Each measurement now restarts the monotonic reading (`a_measurement_during_a_forward_step_outlasts_that_step`).
+If the clock is over 90 s ahead and no quorum answers, the command still places no bid and exits with 5. Prepared bids assume that the local clock stays near.

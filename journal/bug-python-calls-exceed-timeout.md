@@ -9,3 +9,6 @@
 **Cost.** Slow lookups leave less time for the submission, which then ends as `Undetermined` sooner. A long list can need a larger `timeout_s`.
 
 **Test.** `test_lookups_of_one_call_share_a_deadline` failed before the fix.
+
+**Regression.** An independent model tester found that `create_auction` then ended as `Undetermined` instead of `sealing_key_unavailable`, because the deadline cut off its last attempt.
+Each attempt has its own timeout again (`test_each_attempt_to_create_an_auction_has_the_whole_timeout`).

@@ -321,3 +321,21 @@ def test_lookups_of_one_call_share_a_deadline(
             with pytest.raises((NotFoundError, TransactionError)):
                 getattr(client, method)(*arguments[method])
             assert len({call.args[1] for call in run.call_args_list}) == call_count
+
+
+def test_each_attempt_to_create_an_auction_has_the_whole_timeout(
+    cluster: Cluster, client: Client
+) -> None:
+    deadlines: list[float] = []
+
+    def execute_operation(*_: object) -> Committed:
+        deadlines.append(client._compute_deadline())
+        result = "sealing_key_unavailable" if len(deadlines) == 1 else "limit_exceeded"
+        raise TransactionError(Mock(), Mock(spec=Committed, result=result))
+
+    with (
+        patch.object(client, "execute_operation", execute_operation),
+        pytest.raises(TransactionError),
+    ):
+        client.create_auction(cluster.alice, Mock())
+    assert deadlines[0] < deadlines[1]

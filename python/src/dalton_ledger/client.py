@@ -212,7 +212,6 @@ class Client:
     ) -> Committed:
         return self.execute_operation(key, Transfer(recipient, amount_cents, memo))
 
-    @share_deadline
     def create_auction(self, key: PrivateKey, terms: AuctionTerms) -> bytes:
         """Returns the auction's id. It waits for a sealing key, which a new validator set lacks."""
         deadline = self._compute_deadline()

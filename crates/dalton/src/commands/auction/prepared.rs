@@ -173,6 +173,8 @@ impl SendClock {
             .offset_ms
             .min(get_offset_ms(local_period.start()))
             .max(get_offset_ms(local_period.end()));
+        // The offset is relative to this reading, even if the system clock steps back.
+        (self.local_start_ms, self.started_at) = (*local_period.end(), Instant::now());
     }
 
     async fn measure_offset(&mut self, client: &Client) -> Result<()> {
@@ -215,6 +217,13 @@ mod tests {
             clock.local_start_ms = Timestamp(now_ms.0.saturating_add_signed(-step_ms));
             assert!(clock.read_time() >= now_ms.max(clock.local_start_ms), "step_ms {step_ms}");
         }
+    }
+
+    #[test]
+    fn a_measurement_during_a_forward_step_outlasts_that_step() {
+        let (mut clock, now_ms) = (SendClock::new(0), read_local_time());
+        clock.apply_measurement(now_ms, now_ms.add_ms(60_000)..=now_ms.add_ms(60_000));
+        assert!(clock.read_time() >= now_ms);
     }
 
     #[test]
