@@ -22,13 +22,27 @@ These were rejected on paper.
 ## Fix
 
 Under rules version 3 a block starts on no further book after 16,384 bidders (`market/deferred_books.rs`). For the bidders of a deferred book the ledger withholds what the
-auction could hold, postpones their payments, and logs later changes to their funds and credit, which the visit undoes. In the tester's case the longest gap
-was then 556 ms on a loaded host, and no auction was voided.
+auction could hold, postpones their payments, and logs later changes to their funds and credit, which the visit undoes.
+
+One run of the tester's case then passed, but the budget alone was not enough. Another model tester's four runs all failed, with gaps of 775 to 1,293 ms and 1 or 2 voided auctions.
+A profile of one of four validators on four cores showed why: the protocol thread was busy for 4.4 of the 5.5 s after the cutoff, and visits took 3.2 s of that.
+Half of a visit removed the bidders from the index of books by account. Each removal copies a path of a tree with a million entries, and the copies cause page faults.
+
+An entry now stays until its bidder is settled or its auction is voided. Settlement has an eighth of the budget, and no block's result changes. Visits then took 0.9 s of the same period.
+In three runs no auction was voided, and the longest gaps were 290, 581 and 673 ms. Of the 24 unrelated closes, two were `degraded` and one was `partial`.
+
+## What remains
+
+Execution verifies each opening key that the validator has not yet recovered itself, without a budget. That took about 0.3 s for the 264 auctions, so more auctions with one cutoff or fewer cores
+may still make another close `missed`. No test counts this work.
+
+One attempt made all first submitters recover keys in order of closing, so that execution would find them in its cache. In one profile that spread the verifications over 1.25 s instead of 0.75 s,
+and their total stayed the same. It was left out, because it gives up recovering different keys in parallel.
 
 ## Cost
 
 - Until its book is visited, a lender cannot spend money that arrives meanwhile, up to what it could lend there.
-- An index of 36 bytes per bidder and open auction.
+- An index of 36 bytes per bidder and unfinished auction. Voiding a queued auction removes all of its entries in one block.
 
 At first the budget counted whole books, at about 1 µs per bidder. A block now visits at most 16,384 bidders of one book, and the rest stays deferred. Opening waits until the book is whole,
 because its segments and their cache are sized once.
@@ -40,3 +54,4 @@ Some cheaper work of one block still grows with the book: copying the visited pa
 
 `each_block_visits_one_large_book_and_another_auctioneer_does_not_wait` fails without the budget. Three more tests in `market/deferred_books.rs` and
 `transactions_after_the_cutoffs_change_no_award` fail without the logs. `one_book_cannot_exceed_the_closing_budget` failed while books were visited whole.
+`closing_a_book_copies_no_node_of_book_ids` fails if the visit removes the index entries.

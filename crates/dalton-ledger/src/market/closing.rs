@@ -193,9 +193,10 @@ impl MarketExecution<'_> {
         let cutoff_ms = self.market.auctions[&closed.id].summary.cutoff_ms;
         self.credit_account(closed.auctioneer.index, closed.escrow_cents, cutoff_ms, balances);
         for participant in closed.book.participants.iter() {
-            self.market.usage.release_bidder(participant.account_index, &participant.bidder);
+            let account = participant.account_index;
+            self.market.usage.release_bidder(closed.id, account, &participant.bidder);
             if let Some(claim) = participant.funds {
-                self.market.holds.release_claim(participant.account_index, claim, 0, balances);
+                self.market.holds.release_claim(account, claim, 0, balances);
             }
         }
         self.market.key_sources.remove(&closed.id);

@@ -56,8 +56,9 @@ impl MarketExecution<'_> {
         let added = bidders.map(|(&account, bidder)| {
             self.create_participant(&visit, account, bidder, pending, balances)
         });
-        let participants = earlier.iter().cloned().chain(added).collect();
-        Arc::make_mut(&mut self.market.queue)[queue_index].book.participants = participants;
+        let mut participants = Vec::with_capacity(earlier.len() + book.bidders.len());
+        participants.extend(earlier.iter().cloned().chain(added));
+        Arc::make_mut(&mut self.market.queue)[queue_index].book.participants = participants.into();
         self.pending_index.add_auction(&self.market, &self.market.queue[queue_index], self.time_ms);
     }
 

@@ -128,7 +128,7 @@ impl MarketExecution<'_> {
             && let Some(next) =
                 closed.book.participants.get(settlement.settled_bidder_count as usize)
         {
-            self.market.usage.release_bidder(next.account_index, &next.bidder);
+            self.market.usage.release_bidder(closed.id, next.account_index, &next.bidder);
             let (bid_count, awarded_cents) =
                 self.settle_next_bidder(&closed, &mut settlement, &terms);
             budget.charge_bidder(bid_count);

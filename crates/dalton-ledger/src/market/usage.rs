@@ -66,7 +66,9 @@ pub(super) struct Usage {
     bidder_bids: Counter<u32>,
     /// The withdrawals in open auctions that no bid has preceded or followed, by account index.
     early_withdrawals: Counter<u32>,
-    /// By account index, the open and deferred books in which it has a bid or withdrawal.
+    /// By account index, the open and deferred books in which it has a bid or withdrawal, and the
+    /// auctions in which it is an unsettled participant. Each removal copies a path of the tree, which
+    /// fits the budget of settlement but not the larger one of closing.
     book_ids: OrdSet<(u32, AuctionId)>,
     /// Each auctioneer's retained auctions, by the height at which they finished.
     finished_auctions: OrdMap<PublicKey, OrdSet<(Height, AuctionId)>>,
@@ -113,18 +115,18 @@ impl Usage {
     }
 
     /// Releases what the bidders of a book hold when it stops being open. If it `is_queued`, those
-    /// with a bid in force keep their bids until [`Self::release_bidder`].
+    /// with a bid in force keep their bids and `book_ids` entries until [`Self::release_bidder`].
     pub fn release_book(&mut self, id: AuctionId, book: &OpenBook, is_queued: bool) {
         for (&account, bidder) in book.bidders.iter() {
-            self.book_ids.remove(&(account, id));
             self.add_early_withdrawals(account, -i64::from(bidder.count_early_withdrawals()));
             if !is_queued || bidder.iter_bids().next().is_none() {
-                self.release_bidder(account, bidder);
+                self.release_bidder(id, account, bidder);
             }
         }
     }
 
-    pub fn release_bidder(&mut self, account: u32, bidder: &Bidder) {
+    pub fn release_bidder(&mut self, id: AuctionId, account: u32, bidder: &Bidder) {
+        self.book_ids.remove(&(account, id));
         self.bidder_bids.add_count(account, -i64::from(bidder.count_bids()));
     }
 
@@ -165,10 +167,12 @@ impl Market {
         for (key, book) in self.open_books.iter().chain(self.deferred.books.iter()) {
             usage.add_book(key.1, book);
         }
-        for participant in self.queue.iter().flat_map(|closed| closed.get_unsettled_participants())
-        {
-            let bid_count = participant.bidder.count_bids().into();
-            usage.bidder_bids.add_count(participant.account_index, bid_count);
+        for closed in self.queue.iter() {
+            for participant in closed.get_unsettled_participants() {
+                let bid_count = participant.bidder.count_bids().into();
+                usage.add_bidder(closed.id, participant.account_index);
+                usage.bidder_bids.add_count(participant.account_index, bid_count);
+            }
         }
         usage
     }
@@ -237,5 +241,27 @@ impl Market {
         if own.is_empty() {
             by_auctioneer.remove(&auction.summary.auctioneer);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::market::Party;
+    use crate::market::book::BidVersion;
+
+    #[test]
+    fn closing_a_book_copies_no_node_of_book_ids() {
+        let (id, key, payload) = (AuctionId::ZERO, PublicKey::ZERO, Some(Arc::default()));
+        let version = BidVersion { bid_id: 0, version: 0, position: 0, payload, history: None };
+        let bidder = Arc::new(Bidder { key, versions: vec![version] });
+        let auctioneer = Party { key, index: 0 };
+        let mut book = OpenBook { auctioneer, escrow_cents: 0, bidders: Default::default() };
+        book.bidders.extend((1..100_u32).map(|account| (account, Arc::clone(&bidder))));
+        let mut parent = Usage::default();
+        parent.add_book(id, &book);
+        let mut child = parent.clone();
+        child.release_book(id, &book, true);
+        assert!(child.book_ids.ptr_eq(&parent.book_ids), "release_book writes book_ids");
     }
 }

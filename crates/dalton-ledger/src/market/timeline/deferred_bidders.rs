@@ -117,7 +117,7 @@ impl DeferredBidders {
         exposures_cents.fold(0, u64::saturating_add)
     }
 
-    /// Skips the books in which the account has only withdrawals.
+    /// Skips the books in which the account has only withdrawals, or has been visited.
     fn iter_auctions(
         &self,
         market: &Market,
@@ -125,7 +125,8 @@ impl DeferredBidders {
     ) -> impl Iterator<Item = &DeferredAuction> {
         let auctions = market.usage.iter_book_ids(account).filter_map(|id| self.auctions.get(id));
         auctions.filter(move |auction| {
-            market.deferred.books[&auction.key].bidders[&account].iter_bids().next().is_some()
+            let bidder = market.deferred.books[&auction.key].bidders.get(&account);
+            bidder.is_some_and(|bidder| bidder.iter_bids().next().is_some())
         })
     }
 

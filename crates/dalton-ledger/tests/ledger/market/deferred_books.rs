@@ -161,6 +161,19 @@ fn one_book_cannot_exceed_the_closing_budget() {
 }
 
 #[test]
+fn deferred_rest_of_a_book_withholds_nothing_from_a_visited_bidder() {
+    let mut harness = Harness::with_snapshot_interval(1024);
+    let mut terms = harness.create_terms();
+    terms.clearing.offering_cents = 1000;
+    let [id] = create_large_books(&mut harness, terms);
+    harness.queue_bid(id, 1, 0, 1000, 0);
+    harness.commit_after(1);
+    harness.queue_operation(1, create_transfer(2, 999_001));
+    harness.queue_operation(1, create_transfer(2, 999_000));
+    assert_eq!(commit_cutoff(&mut harness, terms), [InsufficientFunds, Applied]);
+}
+
+#[test]
 fn book_that_spans_three_blocks_keeps_the_funds_of_the_cutoff_and_opens_whole() {
     let mut harness = Harness::new();
     let terms = harness.create_terms();
