@@ -29,7 +29,7 @@ A profile of one of four validators on four cores showed why: the protocol threa
 Half of a visit removed the bidders from the index of books by account. Each removal copies a path of a tree with a million entries, and the copies cause page faults.
 
 An entry now stays until its bidder is settled or its auction is voided. Settlement has an eighth of the budget, and no block's result changes. Visits then took 0.9 s of the same period.
-In three runs no auction was voided, and the longest gaps were 290, 581 and 673 ms. Of the 24 unrelated closes, two were `degraded` and one was `partial`.
+In four runs no auction was voided, and the longest gaps were 290 to 673 ms. Of the 32 unrelated closes, two were `degraded` and three were `partial`.
 
 ## What remains
 
