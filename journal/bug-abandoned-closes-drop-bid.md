@@ -27,3 +27,5 @@ In ten simulated seeds of `bid-after-leader-partition.toml`, which is expected t
 A wait for the other votes, which would lengthen recoveries by up to two round trips, was not tried.
 
 **Tests.** `bid-after-quorum-loss.toml`, and unit tests in `time_voter.rs` and `collector/tests.rs`.
+
+A later tester showed the same late bid when exactly half of the stake crashes, because restarted validators count as reachable. `bid-after-half-crashes.toml` is expected to fail.

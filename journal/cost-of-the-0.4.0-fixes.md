@@ -21,3 +21,12 @@ Neither commit had a violation. The lower latency is not counted as a gain.
 | Cores per validator | 0.84 to 0.91 | 0.83 to 0.90 |
 | Resident memory, MB | 533 to 555 | 505 to 549 |
 | Sync before a commit vote, ms | 7.9 to 10.0 | 9.9 to 12.8 |
+
+48fbb87 adds late votes and the probes before a commit vote. Neither commit had a violation. Its slowest run waited 240 s for CPUs, and the other five 2 to 76 s.
+
+| | 0.3.0 (95e30a0) | 48fbb87 |
+| --- | --- | --- |
+| Latency p99, ms | 555, 560, 560 | 565, 570, 995 |
+| Cores per validator | 0.58 to 0.65 | 0.61 to 0.73 |
+| Resident memory, MB | 503 to 514 | 518 to 530 |
+| Sync before a commit vote, ms | 1.1 to 1.6 | 1.8 to 6.3 |
