@@ -69,8 +69,20 @@ It also always credited a source's slew, which was not tested. Spreads in the me
 
 The random faults are outages, reboots, queueing, route changes and oscillation by up to 12 ms, under drift of up to 50 ppm. The repair equals the code without a rate test there.
 But a detected shift widens the calibrated interval, which then proves less of the real drift, so a larger oscillation exceeds the block interval. It also missed a gradual decrease of one delay
-20 minutes after an increase of the other, which the rate test had caught. Lowering only the minimum of the direction that became faster is untried.
+20 minutes after an increase of the other, which the rate test had caught.
 
-**Tests.** The three passing tests in `dalton-clock/tests/mesh/mixed_faults.rs` were seen to fail with the rate test. The sweep there runs the first 40 seeds.
+**Two more variants, built and not kept.** The first lowers only the minimum of the direction that became faster, by the largest net shift. The second moves both minimums
+with each shift, one down and one up, so the interval keeps its width. Both pass the two expected failures below. Neither had the repair for queueing after an outage. Spreads in ms:
+
+| Case | No rate test | Lower one minimum | Move both |
+| --- | --- | --- | --- |
+| Oscillation by ±10 ms for 350 s, after 40 minutes of drift | 12 | 12 | 12 |
+| The same by ±40 ms | 32 | **160** | 32 |
+| Oscillation by ±10 ms throughout 58 minutes of drift | 12 | **212** | **196** |
+
+The last row is a flaw of the rate test itself. A fast movement counts as a shift with its whole length, including the drift meanwhile, so constant movement hides all drift.
+Counting only the excess over 111 ppm would leave 55 ms of the symptom's 100 ms undetected, and was not built.
+
+**Tests.** Each passing test in `dalton-clock/tests/mesh/mixed_faults.rs` was seen to fail with the rate test or one of these variants. The sweep there runs the first 40 seeds.
 
 **Expected to fail:** `known_issue_shifting_asymmetry_moves_undisciplined_clocks` and `known_issue_asymmetry_that_shifts_faster_than_drift_moves_an_undisciplined_clock`.

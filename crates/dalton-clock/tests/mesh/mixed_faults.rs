@@ -84,6 +84,22 @@ fn oscillating_delay_preserves_the_drift_correction() {
 }
 
 #[test]
+fn delay_that_oscillates_by_40_ms_preserves_the_drift_correction() {
+    let mut mesh = start_drifting_mesh();
+    mesh.run_for(2400 * SECOND);
+    let spread_ms = run_oscillation(&mut mesh, 40 * MILLISECOND);
+    assert!(spread_ms <= 50.0, "spread_ms={spread_ms}");
+}
+
+#[test]
+fn drift_is_corrected_while_the_delay_oscillates() {
+    let mut mesh = start_drifting_mesh();
+    let spread_ms =
+        (0..10).map(|_| run_oscillation(&mut mesh, 10 * MILLISECOND)).fold(0.0, f64::max);
+    assert!(spread_ms <= 50.0, "spread_ms={spread_ms}");
+}
+
+#[test]
 #[should_panic(expected = "the oscillation has left the clocks")]
 fn known_issue_delay_that_oscillates_by_80_ms_ends_the_drift_correction() {
     let mut mesh = start_drifting_mesh();
