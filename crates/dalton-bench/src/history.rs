@@ -54,6 +54,13 @@ impl From<TransactionId> for TransactionKey {
     }
 }
 
+/// The key of the transaction that created the auction.
+impl From<AuctionId> for TransactionKey {
+    fn from(id: AuctionId) -> Self {
+        Self(*id.0.first_chunk().expect("an auction id has 32 bytes"))
+    }
+}
+
 impl std::fmt::Display for TransactionKey {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "{:032x}", u128::from_be_bytes(self.0))

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use dalton_types::{
-    CUTOFF_GUARD_MS, CloseStatus, Timestamp, TransactionResult, ValidatorIndex, ValidatorMask,
+    CUTOFF_GUARD_MS, CloseStatus, SealedAuction, Timestamp, TransactionResult, ValidatorIndex,
+    ValidatorMask,
 };
 use foldhash::HashMap;
 
@@ -42,20 +43,28 @@ impl Cutoff {
 
 struct Auction {
     cutoff: ReferenceTime,
-    /// From the submission of the creation to the client's outcome.
+    /// From the submission of the creation to the client's outcome, or the commit of an extension.
     creation: Option<Range<ReferenceTime>>,
     creation_result: Option<TransactionResult>,
+    /// The auction with the last cutoff that an extension set.
+    extended: Option<Box<Auction>>,
 }
 
 impl Auction {
     fn is_created(&self) -> bool {
         self.creation_result == Some(TransactionResult::Applied)
     }
+
+    fn get_last_cutoff(&self) -> ReferenceTime {
+        self.extended.as_ref().map_or(self.cutoff, |extended| extended.cutoff)
+    }
 }
 
 pub(super) struct AuctionChecker {
     auctions: BTreeMap<AuctionIndex, Auction>,
     cutoffs: BTreeMap<ReferenceTime, Cutoff>,
+    /// By the key of an auction's creation, its last extended cutoff and when that first committed.
+    extensions: HashMap<TransactionKey, (ReferenceTime, ReferenceTime)>,
     /// The honest validators that accepted each bid, and when.
     acceptances: HashMap<TransactionKey, Vec<(ValidatorIndex, ReferenceTime)>>,
     /// The close of the last committed block.
@@ -69,12 +78,13 @@ impl AuctionChecker {
     pub(super) fn new(context: &Context) -> Self {
         let auctions: BTreeMap<_, _> = iter_cutoffs(&context.plan, context.measured.start)
             .map(|(index, cutoff)| {
-                (index, Auction { cutoff, creation: None, creation_result: None })
+                (index, Auction { cutoff, creation: None, creation_result: None, extended: None })
             })
             .collect();
         Self {
             cutoffs: auctions.values().map(|auction| (auction.cutoff, Cutoff::default())).collect(),
             auctions,
+            extensions: HashMap::default(),
             acceptances: HashMap::default(),
             last_close: ReferenceTime::default(),
             update_times: Vec::new(),
@@ -93,6 +103,19 @@ impl AuctionChecker {
         key: TransactionKey,
     ) {
         self.acceptances.entry(key).or_default().push((validator, at));
+    }
+
+    /// Ignores an `auction` that has its first cutoff.
+    pub(super) fn add_extension(&mut self, at: ReferenceTime, auction: &SealedAuction) {
+        if auction.extension_count == 0 {
+            return;
+        }
+        let cutoff = ReferenceTime::from_timestamp(auction.summary.cutoff_ms);
+        self.cutoffs.entry(cutoff).or_default();
+        let last = self.extensions.entry(auction.summary.id.into()).or_insert((cutoff, at));
+        if cutoff > last.0 {
+            *last = (cutoff, at);
+        }
     }
 
     pub(super) fn add_close(&mut self, close_ms: Timestamp, time_ms: Timestamp) {
@@ -143,6 +166,10 @@ impl AuctionChecker {
             } else if let Some(auction) = self.auctions.get_mut(&index) {
                 auction.creation_result = transactions.find_result(record.key);
                 auction.creation = Some(record.sent_at..record.finished_at);
+                auction.extended = self.extensions.get(&record.key).map(|&(cutoff, at)| {
+                    let (creation, creation_result) = (Some(at..at), auction.creation_result);
+                    Box::new(Auction { cutoff, creation, creation_result, extended: None })
+                });
             }
         }
         self.count_auctions(context, clocks);
@@ -161,6 +188,7 @@ impl AuctionChecker {
             if auction.is_created() {
                 report.auction_count += 1;
                 report.missed_cutoff_close_count += u64::from(!cutoff.has_block);
+                let cutoff = &self.cutoffs[&auction.get_last_cutoff()];
                 match cutoff.status {
                     Some(CloseStatus::Missed) => report.flagged_auction_count += 1,
                     Some(CloseStatus::Degraded) => report.degraded_auction_count += 1,
@@ -219,20 +247,26 @@ impl AuctionChecker {
         let arrival = bid.sent_at.add_ms(context.plan.get_one_way_delay_ms(entry, entry));
         let acceptances = self.acceptances.get(&bid.key).into_iter().flatten().copied();
         let has_stake = context.timeline.get_plan_at(arrival).sum_stake(entry.into()).0 > 0;
+        // An arrival is judged at the first and the last cutoff, if it is by their safe lead.
+        let iter_cases = |(validator, at): (ValidatorIndex, ReferenceTime)| {
+            (auction.extended.as_deref().into_iter().chain([auction]))
+                .filter(move |auction| auction.cutoff.get_ms_since(at) >= self.safe_lead_ms)
+                .map(move |auction| (auction, validator, at))
+        };
         let mut arrivals = (acceptances.clone().chain(has_stake.then_some((entry, arrival))))
-            .filter(|&(_, at)| auction.cutoff.get_ms_since(at) >= self.safe_lead_ms)
+            .flat_map(iter_cases)
             .peekable();
         if arrivals.peek().is_none() {
             return;
         }
         // Whatever the faults, the result must not confirm a validator whose timely bid is missed.
-        let confirmed_acceptance = acceptances.into_iter().find(|&(validator, at)| {
-            auction.cutoff.get_ms_since(at) >= self.safe_lead_ms
-                && self.cutoffs[&auction.cutoff].confirms_validator(validator)
-                && clocks.are_sources_accurate_at(auction.cutoff)
-        });
+        let confirmed_acceptance =
+            acceptances.flat_map(iter_cases).find(|&(auction, validator, _)| {
+                self.cutoffs[&auction.cutoff].confirms_validator(validator)
+                    && clocks.are_sources_accurate_at(auction.cutoff)
+            });
         let timely_arrival = confirmed_acceptance.or_else(|| {
-            arrivals.find(|&(validator, at)| {
+            arrivals.find(|&(auction, validator, at)| {
                 self.find_timely_validators(context, clocks, auction, at).contains(validator)
             })
         });
@@ -241,7 +275,7 @@ impl AuctionChecker {
             context.report.cases.add_judged(Guarantee::ConfirmedInclusion);
         }
         let is_missed = !auction.is_created() || is_missed(bid.purpose, result);
-        if let Some((validator, at)) = timely_arrival.filter(|_| is_missed) {
+        if let Some((auction, validator, at)) = timely_arrival.filter(|_| is_missed) {
             let first_acceptance = self.acceptances.get(&bid.key).and_then(|all| all.first());
             let accepted_lead_ms = first_acceptance.map(|&(_, at)| auction.cutoff.get_ms_since(at));
             let detail = format_args!(

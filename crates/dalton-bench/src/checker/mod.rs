@@ -216,7 +216,10 @@ impl Checker {
                 };
                 self.stages.add_boundary(at, validator, height, boundary);
             }
-            Observation::SealedAuction(ref auction) => self.sealing.add_auction(at, auction),
+            Observation::SealedAuction(ref auction) => {
+                self.auctions.add_extension(at, auction);
+                self.sealing.add_auction(at, auction);
+            }
             Observation::ShareRelease(id) => self.sealing.add_release(context, id),
             Observation::SealingRound { duration_ms } => {
                 update_maximum(

@@ -1,11 +1,13 @@
 //! `timely_inclusion`, and the figures on bids.
 
-use dalton_types::CloseStatus;
+use dalton_types::{AuctionPhase, CloseStatus};
 
+use super::sealing::create_auction_state;
 use super::*;
 
 const VIOLATED: &[Guarantee] = &[Guarantee::TimelyInclusion];
 const WRONG_CLOSE: &[Guarantee] = &[Guarantee::ConfirmedInclusion];
+const EXTENDED_CUTOFF_MS: u64 = 10_525;
 
 /// Returns a history in which a probe bid with `lead_ms` is late.
 fn create_late_bid(lead_ms: i32) -> History {
@@ -208,6 +210,63 @@ fn late_links_excuse_an_accepted_bid_only_if_the_result_names_its_validator() {
         let status = CloseStatus::Partial;
         history.observe(4750, 0, Observation::AuctionClosed { cutoff_ms, status, unconfirmed });
         history.assert_violations(expected);
+    }
+}
+
+/// Returns a history in which a sealed auction's cutoff moves from 4,825 ms to 7,525 ms and then to
+/// [`EXTENDED_CUTOFF_MS`], and validator 0 accepts one bid.
+fn create_extended_auction(accepted_ms: u64, result: TransactionResult) -> History {
+    let mut history = History::new();
+    history.scenario += "\n[[sealed_auctions]]\ncutoff_s = 4.825";
+    history.certify(Purpose::SealedAuction { auction: 0 }, 2100, TransactionResult::Applied);
+    let mut auction = create_auction_state(1, AuctionPhase::Open);
+    auction.summary.id = history.stored_blocks.last().unwrap().1.last().unwrap().id.into();
+    auction.extension_count = 1;
+    // Validator 1 lags, and reports the first extension after the second.
+    for (at_ms, validator, cutoff_ms) in
+        [(5050, 0, 7525), (7750, 0, EXTENDED_CUTOFF_MS), (7800, 1, 7525)]
+    {
+        auction.summary.cutoff_ms = GENESIS_TIME_MS.add_ms(cutoff_ms);
+        history.observe(at_ms, validator, Observation::SealedAuction(Box::new(auction)));
+    }
+    history.commit_until(EXTENDED_CUTOFF_MS + INTERVAL_MS);
+    let purpose = Purpose::SealedBid { auction: 0, bid_id: 0, version: 1 };
+    // `sent_ms` sets the expiry, which must follow the block.
+    let bid = history.certify(purpose, EXTENDED_CUTOFF_MS, result);
+    let record = &mut history.transactions[bid];
+    (record.scheduled_at, record.sent_at) = (get_time(accepted_ms), get_time(accepted_ms));
+    history.observe(accepted_ms, 0, Observation::BidAccepted(history.transactions[bid].key));
+    history
+}
+
+#[test]
+fn bid_by_the_safe_lead_of_an_extended_cutoff_must_count() {
+    for (lead_ms, result, expected, judged_count) in [
+        (90, TransactionResult::BidInTime, &[][..], 1),
+        (90, TransactionResult::BidLate, VIOLATED, 1),
+        (80, TransactionResult::BidLate, &[], 0),
+    ] {
+        let history = create_extended_auction(EXTENDED_CUTOFF_MS - lead_ms, result);
+        let report = history.assert_violations(expected);
+        assert_eq!(get_cases(&report, Guarantee::TimelyInclusion), (judged_count, 0));
+    }
+}
+
+#[test]
+fn extended_close_must_not_confirm_a_validator_whose_earlier_bid_is_late() {
+    for accepted_ms in [4400, 6000] {
+        for (unconfirmed, expected) in [(0, &[][..]), (1, WRONG_CLOSE)] {
+            let mut history = create_extended_auction(accepted_ms, TransactionResult::BidLate);
+            let loss = LinkFault::PacketLoss { validators: create_mask(&[0]), loss_ppm: 500_000 };
+            history.inject(4300, FaultEvent::AddLinkFault(loss));
+            let closing = Observation::AuctionClosed {
+                cutoff_ms: GENESIS_TIME_MS.add_ms(EXTENDED_CUTOFF_MS),
+                status: CloseStatus::Partial,
+                unconfirmed: create_mask(&[unconfirmed]),
+            };
+            history.observe(EXTENDED_CUTOFF_MS + 225, 0, closing);
+            assert_eq!(history.assert_violations(expected).unconfirmed_honest_count, 1);
+        }
     }
 }
 

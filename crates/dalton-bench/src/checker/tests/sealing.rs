@@ -10,6 +10,10 @@ use super::*;
 const ID: AuctionId = AuctionId([1; 32]);
 
 fn create_auction(height: u64, phase: AuctionPhase) -> Observation {
+    Observation::SealedAuction(Box::new(create_auction_state(height, phase)))
+}
+
+pub(super) fn create_auction_state(height: u64, phase: AuctionPhase) -> SealedAuction {
     let cutoff_ms = GENESIS_TIME_MS.add_ms(1000);
     let summary = AuctionSummary {
         id: ID,
@@ -24,7 +28,7 @@ fn create_auction(height: u64, phase: AuctionPhase) -> Observation {
         close_status: Some(dalton_types::CloseStatus::Complete),
         closing: None,
     };
-    Observation::SealedAuction(Box::new(SealedAuction {
+    SealedAuction {
         summary,
         terms: create_auction_terms(cutoff_ms),
         sealing_key: SealingKey::ZERO,
@@ -33,7 +37,7 @@ fn create_auction(height: u64, phase: AuctionPhase) -> Observation {
         phase,
         extension_count: 0,
         last_activity_height: Height(height),
-    }))
+    }
 }
 
 #[test]
