@@ -154,7 +154,13 @@ fn known_issue_saturated_links_leave_a_validator_unconfirmed_in_some_seeds() {
 #[test]
 #[should_panic(expected = "commits paused")]
 fn known_issue_a_catch_up_on_loaded_links_pauses_commits_in_some_seeds() {
-    check_commit_gaps("tests/scenarios/catch-up-spare-bandwidth-4-mbit.toml", 1000.0, 6500.0);
+    let scenario = read_scenario(Path::new("tests/scenarios/catch-up-spare-bandwidth-4-mbit.toml"));
+    let reports = simulate_seeds(&scenario, 2..14);
+    let liveness_checks = ["fair_capacity", "max_commit_gap_ms", "uncertified_count"];
+    assert_only_allowed_failures(&reports, &liveness_checks);
+    // Without a catch-up, commits pause for longer than the 3 s in which validator 2 is down.
+    let gaps_ms = check_commit_gaps(&reports, 3000.0, 6500.0);
+    assert!(gaps_ms.iter().all(|&gap_ms| gap_ms <= 1000.0), "commits paused for {gaps_ms:?} ms");
 }
 
 #[test]
@@ -162,19 +168,23 @@ fn loss_of_half_the_packets_causes_only_its_expected_failures_in_other_seeds() {
     let scenario = read_scenario(Path::new("tests/scenarios/backlog-after-heavy-loss.toml"));
     let reports = simulate_seeds(&scenario, 2..14);
     check_failures(&reports, &scenario.expected_failures).unwrap_or_else(|error| panic!("{error}"));
+    // The expected failure must not hide a halt for the whole 35 s of the loss.
+    check_commit_gaps(&reports, 13_000.0, 22_000.0);
 }
 
-/// `failure_bound_ms` holds even while a known issue breaks `max_gap_ms`.
-fn check_commit_gaps(path: &str, max_gap_ms: f64, failure_bound_ms: f64) {
-    let reports = simulate_seeds(&read_scenario(Path::new(path)), 2..14);
-    let liveness_checks = ["fair_capacity", "max_commit_gap_ms", "uncertified_count"];
-    assert_only_allowed_failures(&reports, &liveness_checks);
-    let gaps_ms: Vec<_> = reports.iter().map(|report| report.max_commit_gap_ms.unwrap()).collect();
-    assert!(gaps_ms.iter().all(|&gap_ms| gap_ms <= failure_bound_ms), "{gaps_ms:?}");
+/// Returns each report's longest commit gap, in ascending order. Their median and their maximum
+/// must stay within these bounds even while a known issue pauses commits.
+fn check_commit_gaps(reports: &[Report], max_median_ms: f64, max_gap_ms: f64) -> Vec<f64> {
+    let mut gaps_ms: Vec<_> =
+        reports.iter().map(|report| report.max_commit_gap_ms.unwrap()).collect();
+    gaps_ms.sort_by(f64::total_cmp);
+    let median_ms = gaps_ms[(gaps_ms.len() - 1) / 2];
+    assert!(median_ms <= max_median_ms, "the median of {gaps_ms:?} exceeds {max_median_ms} ms");
     assert!(
         gaps_ms.iter().all(|&gap_ms| gap_ms <= max_gap_ms),
-        "commits paused for {gaps_ms:?} ms"
+        "the maximum of {gaps_ms:?} exceeds {max_gap_ms} ms"
     );
+    gaps_ms
 }
 
 /// The panic message omits the report, whose text could match a caller's `should_panic`.
