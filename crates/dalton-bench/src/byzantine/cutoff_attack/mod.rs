@@ -20,8 +20,8 @@ use dalton_consensus::cutoff::CutoffMessage;
 use dalton_consensus::{Message, Status, get_leader};
 use dalton_sealing::SEALED_BID_BYTES;
 use dalton_types::{
-    AuctionId, BatchId, CUTOFF_GUARD_MS, CommittedBlock, DEFAULT_EXPIRY_MS, LedgerEvent,
-    MonotonicTime, Operation, Timestamp, Transaction, ValidatorIndex,
+    AuctionId, Batch, BatchId, CUTOFF_GUARD_MS, CommittedBlock, DEFAULT_EXPIRY_MS, LedgerEvent,
+    MonotonicTime, Operation, SlotKind, Timestamp, Transaction, ValidatorIndex,
 };
 use dalton_validator::{Action, Event, PeerMessage};
 use serde::Deserialize;
@@ -256,7 +256,16 @@ fn publish_late_bid(
     let key = context.coalition.client_key.as_ref();
     let bid = context.sign_transaction(key, cutoff_ms.add_ms(DEFAULT_EXPIRY_MS), operation);
     context.record_attack(Attack::BackdatedBid { key: bid.get_id().into(), cutoff_ms });
-    context.publish_batch(cutoff_ms.subtract_ms(10 * CUTOFF_GUARD_MS), &[bid]).id
+    let latest_ms = cutoff_ms.subtract_ms(10 * CUTOFF_GUARD_MS);
+    let mut slot_ms = context.take_slot(latest_ms);
+    // Under load the validator uses every regular slot, and a vote that lists a batch without a slot
+    // is invalid. It discards bids, so its bid slots are unused.
+    if SlotKind::from_slot(slot_ms).is_none() {
+        let mut slots =
+            SlotKind::Bid.iter_slots(latest_ms.subtract_ms(10 * CUTOFF_GUARD_MS), latest_ms);
+        slot_ms = slots.rfind(|&slot_ms| context.reserve_slot(slot_ms)).unwrap_or(slot_ms);
+    }
+    context.broadcast_batch(Batch::new(context.get_index(), slot_ms, &[bid])).id
 }
 
 fn conceal_view_request(context: &Context<'_>, status: &mut Status) {

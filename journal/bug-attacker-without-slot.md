@@ -1,0 +1,20 @@
+# The simulated attacker made invalid proposals under load
+
+**Found by** the 64-validator suite. Four cutoff attacks at 40,000 tx/s attacked only some of their cutoffs, and one attacked none.
+Their expected failures blamed the loss of the view, without a cause.
+
+**Causes.**
+
+- The leader publishes its backdated bid in an unused regular slot. Under load its validator has used them all, so the batch had no valid slot.
+  Every validator rightly rejected the proposal whose votes list it. The next leader's validator then built an honest block for that cutoff.
+  Release 0.3.0 has the same defect. The small scenarios never showed it, because they run at 10 tx/s.
+- With 21 liars and a paused validator, the default `use_later_readings` dates the block by that validator's next reading.
+  [Honest validators no longer prepare that](bug-late-readings-date-blocks.md). Only the small scenarios had been adapted.
+
+**Wrong guess.** The detection of slow or misplaced leaders. The logs showed neither, and at 500 tx/s two of the four scenarios passed.
+
+**Fix.** Without a free regular slot the attacker takes a bid slot, which it never uses otherwise. The large scenarios with 21 liars and paused or lossy validators set
+`use_later_readings = false`; three small scenarios test that tactic. The four expected failures are removed, so the original expectations apply.
+The ignored suite now runs all nine shipped attacks instead of those four.
+
+**Test.** `cutoff-attack-loaded-leader.toml` attacks 3 of 3 cutoffs, and none without the fix.
