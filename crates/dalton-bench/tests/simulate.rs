@@ -24,6 +24,20 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// At the reference load, each simulated second takes about 25 CPU seconds.
 const LONG_SCENARIO_S: f64 = 15.0;
+/// These figures show that a fault hit the leader or the quorum. A fault names the same indexes or
+/// region in a resized cluster, so there they may be 0 or absent. Any other value must meet its bounds.
+const FAULT_EFFECT_FIELDS: [&str; 7] = [
+    "extension_count",
+    "flagged_auction_count",
+    "quorum_required_judged_count",
+    "recovery_judged_count",
+    "recovery_max_ms",
+    "recovery_net_max_ms",
+    "view_change_count",
+];
+/// The file, field and failure bound of each expectation that fails only with 64 validators.
+const RESIZED_EXPECTED_FAILURES: &[(&str, &str, f64)] =
+    &[("packet-loss.toml", "latency_p99_ms", 600.0)];
 
 fn read_scenario(path: &Path) -> Scenario {
     let text = fs::read_to_string(path).unwrap();
@@ -46,7 +60,7 @@ fn resize_cluster(mut scenario: Scenario, validator_count: u16) -> Scenario {
     let unused_count = count_tolerated(&scenario).saturating_sub(byzantine_count);
     scenario.validators.count = validator_count.into();
     let first = validator_count - (count_tolerated(&scenario) - unused_count) as u16;
-    if let Some(config) = scenario.byzantine.first_mut() {
+    for config in &mut scenario.byzantine {
         config.validators = Selector::Range([first, validator_count - 1]);
     }
     scenario
@@ -73,17 +87,33 @@ fn check_failure_bounds(scenario: &Scenario, report: &Report) -> Result<(), Stri
     Ok(())
 }
 
+/// Returns the checks that may fail in `report`, which is of the resized `original` from `path`.
+fn list_resized_failures(path: &Path, original: &Scenario, report: &Report) -> BTreeSet<String> {
+    let figures = serde_json::to_value(report).unwrap();
+    let get_figure = |name: &str| figures[name].as_f64();
+    let without_effect =
+        FAULT_EFFECT_FIELDS.into_iter().filter(|name| get_figure(name).is_none_or(|it| it == 0.0));
+    let bounded = RESIZED_EXPECTED_FAILURES.iter().filter_map(|&(file, name, max)| {
+        (path.ends_with(file) && get_figure(name)? <= max).then_some(name)
+    });
+    let names = without_effect.chain(bounded).map(str::to_owned);
+    names.chain(original.expected_failures.clone()).collect()
+}
+
 fn check_scenarios(paths: &[PathBuf], adjust_scenario: impl Fn(Scenario) -> Scenario + Sync) {
     assert!(!paths.is_empty());
     let run_scenario = |path: &PathBuf| {
         let original = read_scenario(path);
-        let plan = Plan::new(adjust_scenario(original.clone()));
-        let plan = plan.unwrap_or_else(|error| panic!("{}: {error}", path.display()));
+        let plan = match Plan::new(adjust_scenario(original.clone())) {
+            Ok(plan) => plan,
+            Err(error) => return Some(format!("{}: {error}\n", path.display())),
+        };
         let report = simulate(Arc::new(plan), &mut |_, _, _| {});
         let mut expected = original.expected_failures.clone();
         // A known issue need not show in a cluster of another size.
         if report.validator_count != original.validators.count {
-            expected = &expected & &list_failed_checks(&report);
+            expected =
+                &list_resized_failures(path, &original, &report) & &list_failed_checks(&report);
         } else if let Err(error) = check_failure_bounds(&original, &report) {
             return Some(format!("{}: {error}\n{report}\n", path.display()));
         }
@@ -104,13 +134,21 @@ fn short_shipped_scenarios_have_their_expected_failures() {
     check_shipped_failures(0.0..LONG_SCENARIO_S);
 }
 
+#[test]
+#[ignore = "takes about three CPU hours in a release build"]
+fn long_shipped_scenarios_have_their_expected_failures() {
+    check_shipped_failures(LONG_SCENARIO_S..f64::MAX);
+}
+
+/// Runs the shipped scenarios that have expected failures or must attack cutoffs.
 fn check_shipped_failures(durations_s: Range<f64>) {
     let mut paths = list_scenarios("../../scenarios");
     paths.retain(|path| {
         let scenario = read_scenario(path);
         durations_s.contains(&scenario.duration_s)
             && scenario.chaos.is_none()
-            && !scenario.expected_failures.is_empty()
+            && (!scenario.expected_failures.is_empty()
+                || scenario.expect.contains_key("attacked_cutoff_count"))
     });
     // In a shared pool, a thread that waits for a shard would start another whole scenario.
     std::thread::scope(|scope| {
@@ -122,9 +160,8 @@ fn check_shipped_failures(durations_s: Range<f64>) {
 }
 
 #[test]
-#[ignore = "takes about a CPU hour in a release build"]
+#[ignore = "takes over ten CPU hours in a release build"]
 fn every_scenario_passes_with_64_validators() {
-    check_shipped_failures(LONG_SCENARIO_S..f64::MAX);
     check_scenarios(&list_scenarios("tests/scenarios"), |scenario| resize_cluster(scenario, 64));
 }
 
