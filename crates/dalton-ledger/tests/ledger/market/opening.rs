@@ -77,6 +77,28 @@ fn workers_get_a_job_once_the_key_is_known_locally() {
     assert_eq!(harness.settle_auction(id).total_awarded_cents, 2000);
 }
 
+/// No worker has cached a key, as on a validator that recovers them more slowly than its peers. So
+/// execution verifies each key that it accepts, with two pairings on the protocol thread.
+#[test]
+#[should_panic(expected = "one block verifies more than MAX_VERIFIED_KEY_COUNT opening keys")]
+fn known_issue_one_block_verifies_any_number_of_opening_keys() {
+    // A verification takes at least 1 ms, so these fill a block interval.
+    const MAX_VERIFIED_KEY_COUNT: usize = INTERVAL_MS as usize;
+    let mut harness = Harness::with_snapshot_interval(1024);
+    let terms = harness.create_terms();
+    let ids: Vec<_> = (0..=MAX_VERIFIED_KEY_COUNT).map(|_| harness.create_auction(terms)).collect();
+    harness.close_auction(ids[0]);
+    assert_eq!(harness.fixture.ledger.list_auctions_awaiting_key().len(), ids.len());
+    ids.iter().for_each(|&id| harness.queue_opening_key(id));
+    harness.commit_after(INTERVAL_MS);
+    let verified_count = ids.len() - harness.fixture.ledger.list_auctions_awaiting_key().len();
+    assert_ne!(verified_count, 0);
+    assert!(
+        verified_count <= MAX_VERIFIED_KEY_COUNT,
+        "one block verifies more than MAX_VERIFIED_KEY_COUNT opening keys: {verified_count}"
+    );
+}
+
 /// Each alignment puts the snapshots at other blocks of the opening and the settlement.
 #[test]
 fn large_book_takes_a_fixed_number_of_blocks_on_every_validator() {
