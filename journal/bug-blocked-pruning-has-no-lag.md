@@ -10,4 +10,5 @@
 
 **Cost.** The normal lag includes up to about 30 s more of blocks.
 
-**Test.** The last wait of `a_validator_that_no_archive_reaches_keeps_blocks_that_no_check_covers`.
+**Test.** The last wait of `a_validator_that_no_archive_reaches_keeps_blocks_that_no_check_covers`. It first accepted a lag with any one kept block,
+and now requires the 21 that the validator must keep.

@@ -160,6 +160,7 @@ async fn a_new_store_passes_a_gap_in_the_history_of_all_validators() {
     let (_, child_height) = create_history_gap(&mut fixture).await;
     fixture.archives[0].config.store = "b".to_owned().into();
     fixture.start_archive(0);
-    fixture.wait_for_archive(0, |status| status.stored_height >= child_height).await;
+    let progress = fixture.wait_for_archive(0, |status| status.stored_height >= child_height);
+    tokio::time::timeout(LOSS_TIMEOUT, progress).await.expect("stored_height stays below the gap");
     assert_pruning_passes_gap(&mut fixture, child_height).await;
 }

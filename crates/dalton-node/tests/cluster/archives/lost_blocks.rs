@@ -130,12 +130,14 @@ async fn a_validator_that_no_archive_reaches_keeps_blocks_that_no_check_covers()
     assert!(last.history_start <= status.committed_height, "the last copy is pruned");
 
     // Once the confirmations have passed the loss, the lag must include the blocks that it keeps.
+    let min_kept_block_count = (later_height.0 - status.committed_height.0 + 1) as f64;
     wait_until(async || {
         let (_, text) = fetch_path(&fixture.cluster, 3, "/metrics").await;
         let [lag_blocks, committed_height, archived_height] =
             ["dalton_archive_lag_blocks", "dalton_committed_height", "dalton_archived_height"]
                 .map(|name| parse_metric(&text, name).unwrap());
-        archived_height > later_height.0 as f64 && lag_blocks > committed_height - archived_height
+        archived_height > later_height.0 as f64
+            && lag_blocks >= committed_height - archived_height + min_kept_block_count
     })
     .await;
 }
@@ -194,10 +196,12 @@ async fn an_archive_that_never_ran_does_not_block_pruning_after_a_lost_window() 
     (0..2).for_each(|index| fixture.start_archive(index));
     fixture.wait_for_pruning().await;
     remove_old_window(&fixture).await;
+    wait_until(async || fixture.get_archived_height(1).await < fixture.get_old_height()).await;
+    let recovery = tokio::time::timeout(LOSS_TIMEOUT, fixture.wait_for_copies(2)).await;
+    recovery.expect("the archived height stays below the lost window");
     for index in 0..2 {
         fixture.wait_for_loss_report(index).await;
     }
-    fixture.wait_for_copies(2).await;
 }
 
 #[tokio::test]

@@ -38,6 +38,8 @@ const RETAINED_HISTORY_SECONDS: u32 = 150;
 const OLD_TRANSFER_COUNT: usize = 300;
 /// At 50 ms per block, more than the interval at which a validator prunes.
 const PRUNING_INTERVAL_BLOCKS: u64 = 110;
+/// Three times the period for which the denials of a lost block must last.
+const LOSS_TIMEOUT: Duration = Duration::from_secs(30);
 
 struct Archive {
     config: ArchiveConfig,
