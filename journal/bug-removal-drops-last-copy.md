@@ -15,7 +15,7 @@ and the lookup of a certified transfer failed. A stopped validator with the only
 It now reports up to 1,024 gaps, and the command counts the holders of each height. A tester also removed the last readable copy while the remaining archive
 reported a read error, because only a loss disqualified it. Any failure does now, so a transient one makes the operator repeat the command.
 The next tester passed the check with a read error that only lookups had met. The node now remembers failed reads, and reports one until it succeeds or its object is deleted.
-A restart forgets them, until a lookup or the scrub meets the error again.
+A restart forgot them: see `bug-restart-forgets-read-error.md`.
 
 **Tests.** `blocks_before_a_gap_count_as_copies`, `an_archive_with_a_read_error_is_incomplete`, `a_read_error_of_a_lookup_is_reported_until_it_ends`,
 `removing_a_dead_archive_needs_force_while_the_other_reports_lost_blocks` and `an_incomplete_archive_permits_no_removal_of_a_stopped_validator_or_archive`.

@@ -49,7 +49,7 @@ pub use range_check::RangeCheck;
 pub use repair::WindowRepair;
 pub use scrub::{Scrub, ScrubEvent, ScrubSummary};
 pub use snapshots::ArchivedSnapshot;
-pub use store::Store;
+pub use store::{FailedReads, Store};
 pub use sweep::DeletionSweep;
 pub use verification::{Checks, VerifiedWindow};
 pub use window::WindowNumber;

@@ -11,6 +11,7 @@ use object_store::buffered::BufWriter;
 use object_store::path::Path;
 use object_store::{GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 
 use crate::{ArchiveError, Result, ignore_damage};
@@ -21,14 +22,33 @@ pub(crate) const REQUEST_CONCURRENCY: usize = 16;
 const PART_BYTES: usize = 10 << 20;
 const MAX_FAILED_READ_COUNT: usize = 64;
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "request", rename_all = "snake_case")]
+enum ReadRequest {
+    Object,
+    Range(Range<u64>),
+    Metadata,
+    Listing,
+    DirectoryListing,
+}
+
+/// By object or prefix, the first request that has failed and not been repeated successfully.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FailedReads(BTreeMap<String, ReadRequest>);
+
+impl FailedReads {
+    pub fn get_first_path(&self) -> Option<&str> {
+        self.0.keys().next().map(String::as_str)
+    }
+}
+
 /// A write is atomic, and durable when it returns. Clones share the read count and the failed reads.
 #[derive(Clone, Debug)]
 pub struct Store {
     objects: Arc<dyn ObjectStore>,
     name: Arc<str>,
     read_count: Arc<AtomicU64>,
-    /// By object, the range whose read failed. `None` is the whole object.
-    failed_reads: Arc<Mutex<BTreeMap<Path, Option<Range<u64>>>>>,
+    failed_reads: Arc<Mutex<FailedReads>>,
 }
 
 impl Store {
@@ -56,12 +76,13 @@ impl Store {
     }
 
     pub(crate) async fn read_object(&self, path: &Path) -> Result<Bytes> {
-        self.read_bytes(path, None).await
+        let result = self.read_bytes(path, None).await;
+        result.map_err(|error| self.record_error(path, ReadRequest::Object, error))
     }
 
     /// The result is shorter than `range` if the object ends inside it.
     pub(crate) async fn read_range(&self, path: &Path, range: Range<u64>) -> Result<Bytes> {
-        let result = self.read_bytes(path, Some(range.clone())).await;
+        let mut result = self.read_bytes(path, Some(range.clone())).await;
         // The library has no error variant for a range that starts after a truncated object's end.
         if let Err(ArchiveError::Store(_)) = result
             && let Ok(metadata) = self.objects.head(path).await
@@ -70,37 +91,56 @@ impl Store {
                 return Err(ArchiveError::from_damage(path, "it is truncated"));
             }
             // A repair can have replaced a truncated object between the two requests.
-            return self.read_bytes(path, Some(range)).await;
+            result = self.read_bytes(path, Some(range.clone())).await;
         }
-        result
+        result.map_err(|error| self.record_error(path, ReadRequest::Range(range), error))
     }
 
     async fn read_bytes(&self, path: &Path, range: Option<Range<u64>>) -> Result<Bytes> {
         self.read_count.fetch_add(1, Ordering::Relaxed);
-        let options =
-            GetOptions { range: range.clone().map(GetRange::from), ..GetOptions::default() };
+        let options = GetOptions { range: range.map(GetRange::from), ..GetOptions::default() };
         match async { self.objects.get_opts(path, options).await?.bytes().await }.await {
             Ok(bytes) => Ok(bytes),
             Err(object_store::Error::NotFound { .. }) => Err(ArchiveError::Missing(path.clone())),
-            Err(error) => {
-                let mut failed_reads = self.failed_reads.lock();
-                if failed_reads.len() < MAX_FAILED_READ_COUNT {
-                    failed_reads.entry(path.clone()).or_insert(range);
-                }
-                Err(error.into())
-            }
+            Err(error) => Err(error.into()),
         }
+    }
+
+    /// Adds `request` to the failed reads unless `error` is damage, and returns `error`.
+    fn record_error(
+        &self,
+        path: &Path,
+        request: ReadRequest,
+        error: impl Into<ArchiveError>,
+    ) -> ArchiveError {
+        let (error, failed_reads) = (error.into(), &mut self.failed_reads.lock().0);
+        if !error.is_damage() && failed_reads.len() < MAX_FAILED_READ_COUNT {
+            failed_reads.entry(path.to_string()).or_insert(request);
+        }
+        error
+    }
+
+    pub fn get_failed_reads(&self) -> FailedReads {
+        self.failed_reads.lock().clone()
+    }
+
+    /// Adds the failed reads of an earlier process.
+    pub fn add_failed_reads(&self, failed_reads: FailedReads) {
+        self.failed_reads.lock().0.extend(failed_reads.0);
     }
 
     /// Repeats the reads that have failed, and returns the first error that persists.
     pub async fn retry_failed_reads(&self) -> Result<()> {
-        let failed_reads = self.failed_reads.lock().clone();
-        for (path, range) in failed_reads {
-            ignore_damage(match range {
-                Some(range) => self.read_range(&path, range).await,
-                None => self.read_object(&path).await,
+        for (name, request) in self.get_failed_reads().0 {
+            let path = &Path::from(name.as_str());
+            ignore_damage(match request {
+                ReadRequest::Object => self.read_object(path).await.map(drop),
+                ReadRequest::Range(range) => self.read_range(path, range).await.map(drop),
+                ReadRequest::Metadata => self.read_metadata(path).await.map(drop),
+                ReadRequest::Listing => self.list_metadata(path).map_ok(drop).try_collect().await,
+                ReadRequest::DirectoryListing => self.list_directories(path).await.map(drop),
             })?;
-            self.failed_reads.lock().remove(&path);
+            self.failed_reads.lock().0.remove(&name);
         }
         Ok(())
     }
@@ -109,7 +149,7 @@ impl Store {
         self.read_count.fetch_add(1, Ordering::Relaxed);
         match self.objects.head(path).await {
             Err(object_store::Error::NotFound { .. }) => Err(ArchiveError::Missing(path.clone())),
-            result => Ok(result?),
+            result => result.map_err(|error| self.record_error(path, ReadRequest::Metadata, error)),
         }
     }
 
@@ -160,12 +200,16 @@ impl Store {
     ) -> Result<Vec<Path>> {
         self.read_count.fetch_add(1, Ordering::Relaxed);
         let objects = self.objects.list_with_offset(Some(prefix), offset);
-        Ok(objects.map_ok(|metadata| metadata.location).try_collect().await?)
+        let result = objects.map_ok(|metadata| metadata.location).try_collect().await;
+        result.map_err(|error| self.record_error(prefix, ReadRequest::Listing, error))
     }
 
     pub(crate) async fn list_directories(&self, prefix: &Path) -> Result<Vec<Path>> {
         self.read_count.fetch_add(1, Ordering::Relaxed);
-        Ok(self.objects.list_with_delimiter(Some(prefix)).await?.common_prefixes)
+        match self.objects.list_with_delimiter(Some(prefix)).await {
+            Ok(listing) => Ok(listing.common_prefixes),
+            Err(error) => Err(self.record_error(prefix, ReadRequest::DirectoryListing, error)),
+        }
     }
 
     pub(crate) fn list_metadata(
@@ -173,7 +217,9 @@ impl Store {
         prefix: &Path,
     ) -> impl Stream<Item = Result<ObjectMeta>> + use<> {
         self.read_count.fetch_add(1, Ordering::Relaxed);
-        self.objects.list(Some(prefix)).err_into()
+        let (store, prefix) = (self.clone(), prefix.clone());
+        let objects = self.objects.list(Some(&prefix));
+        objects.map_err(move |error| store.record_error(&prefix, ReadRequest::Listing, error))
     }
 }
 
@@ -192,4 +238,40 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
     compute: impl FnOnce() -> T + Send + 'static,
 ) -> T {
     join_task(tokio::task::spawn_blocking(compute)).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::StoreLocation;
+
+    #[tokio::test]
+    async fn each_kind_of_failed_read_is_repeated_by_the_next_process_until_it_succeeds() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_store = || StoreLocation::from(".".to_owned()).open_store(directory.path());
+        let (link, prefix, path) = (directory.path().join("a"), &"a".into(), &"a/b".into());
+        for request_index in 0..6 {
+            // A link to itself fails each request with ELOOP.
+            std::os::unix::fs::symlink(&link, &link).unwrap();
+            let store = open_store().unwrap();
+            let error = match request_index {
+                0 => store.read_object(path).await.unwrap_err(),
+                1 => store.read_range(path, 1..2).await.unwrap_err(),
+                2 => store.read_metadata(path).await.unwrap_err(),
+                3 => store.list_objects(prefix).try_collect::<Vec<_>>().await.unwrap_err(),
+                4 => store.list_objects_after(prefix, path).await.unwrap_err(),
+                _ => store.list_directories(prefix).await.unwrap_err(),
+            };
+            assert!(!error.is_damage(), "{error}");
+
+            let text = toml::to_string(&store.get_failed_reads()).unwrap();
+            let store = open_store().unwrap();
+            store.add_failed_reads(toml::from_str(&text).unwrap());
+            assert!(store.retry_failed_reads().await.is_err(), "request_index={request_index}");
+            assert!(store.get_failed_reads().get_first_path().is_some());
+            std::fs::remove_file(&link).unwrap();
+            store.retry_failed_reads().await.unwrap();
+            assert_eq!(store.get_failed_reads(), FailedReads::default());
+        }
+    }
 }

@@ -19,17 +19,18 @@ use dalton_archive::{
     ArchiveError, DeletionSweep, Inventory, VerifiedWindow, WindowNumber, ignore_damage,
 };
 use dalton_types::{Digest, Height, HeightRange};
+use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep};
 
-use super::Context;
 use super::confirmation::{CheckedHeight, RENEWAL_INTERVAL};
 use super::coverage::{Coverage, MIN_CHECKED_WINDOW_COUNT};
-use super::progress::{Progress, Run, replace_file};
+use super::progress::{Progress, ProgressFile, Run, replace_file};
 use super::repair::{RepairError, find_parent, repair_window};
 use super::salvage::{Salvage, salvage_window};
 use super::snapshots::scrub_snapshots;
 use super::source::{BlockSource, SILENT_ARCHIVE_DELAY};
+use super::{Context, READ_ACTIVITY};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -49,6 +50,7 @@ const SALVAGE_PAUSE_FACTOR: u32 = 10;
 /// A check covers the fragments of this many of the newest windows. The salvage covers all.
 const MAX_CHECKED_FRAGMENT_WINDOW_COUNT: usize = 64;
 const MAX_DESCRIBED_LOSSES: usize = 4;
+const SAVE_ACTIVITY: &str = "save the progress";
 
 #[derive(Debug, thiserror::Error)]
 #[error("window {number}: {damage}{cause}")]
@@ -61,9 +63,8 @@ struct ReadBackError {
 
 pub struct Auditor {
     context: Arc<Context>,
-    path: PathBuf,
     progress: Progress,
-    saved_progress: Option<Progress>,
+    progress_file: Arc<Mutex<ProgressFile>>,
     inventory_path: PathBuf,
     saved_inventory_digest: Digest,
     coverage: Coverage,
@@ -85,7 +86,7 @@ pub struct Auditor {
 pub async fn report_read_errors(context: &Context) -> Infallible {
     loop {
         let result = context.archive.get_store().retry_failed_reads().await;
-        context.record_result("read an object", result);
+        context.record_result(READ_ACTIVITY, result);
         sleep(RETRY_DELAY).await;
     }
 }
@@ -98,10 +99,10 @@ impl Auditor {
         let inventory = (std::fs::read(&inventory_path).ok())
             .and_then(|bytes| Inventory::from_bytes(archive.clone(), &bytes).ok())
             .unwrap_or_else(|| Inventory::new(archive.clone()));
+        let progress_file = ProgressFile::load(path, context.get_store_id(), archive.clone());
         Self {
-            progress: Progress::load(&path, context.get_store_id(), archive),
-            path,
-            saved_progress: None,
+            progress: progress_file.get_progress(),
+            progress_file: Arc::new(Mutex::new(progress_file)),
             inventory_path,
             saved_inventory_digest: Digest::ZERO,
             coverage: Coverage::new(archive.clone(), inventory),
@@ -116,7 +117,22 @@ impl Auditor {
         }
     }
 
-    pub async fn audit_store(mut self) -> Infallible {
+    pub async fn audit_store(self) -> Infallible {
+        let (context, progress_file) = (self.context.clone(), self.progress_file.clone());
+        // On a failing store, one iteration of the audit can take minutes.
+        let save_failed_reads = async {
+            loop {
+                context.record_result(SAVE_ACTIVITY, progress_file.lock().save_failed_reads());
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            never = self.run_audit_loop() => never,
+            never = save_failed_reads => never,
+        }
+    }
+
+    async fn run_audit_loop(mut self) -> Infallible {
         let context = self.context.clone();
         let [mut next_scrub_at, mut next_read_at, mut next_retry_at, mut next_salvage_at] =
             [Instant::now(); 4];
@@ -124,8 +140,13 @@ impl Auditor {
             self.publish_height().await;
             let mut has_advanced = false;
             if Instant::now() >= next_read_at {
+                let (started_at, had_loss) = (Instant::now(), !self.progress.lost_runs.is_empty());
                 let result;
                 (has_advanced, result) = self.advance_runs().await;
+                // Every source has just been asked for this window, so its loss is reported first.
+                if !had_loss && !self.progress.lost_runs.is_empty() {
+                    [next_retry_at, next_salvage_at] = [Instant::now() + started_at.elapsed(); 2];
+                }
                 if context.record_result("read back or repair", result).is_none() && !has_advanced {
                     next_read_at = Instant::now() + RETRY_DELAY;
                 }
@@ -157,7 +178,8 @@ impl Auditor {
                     Instant::now() + period.div_f64(window_count as f64).min(MAX_SCRUB_INTERVAL);
                 context.record_result("scrub", self.scrub_next_window().await);
             }
-            context.record_result("save the progress", self.save_progress());
+            let result = self.progress_file.lock().save_progress(self.progress.clone());
+            context.record_result(SAVE_ACTIVITY, result);
             if !has_advanced {
                 sleep(POLL_INTERVAL).await;
             }
@@ -490,14 +512,6 @@ impl Auditor {
             )),
         };
         self.context.record_result("serve all history", result);
-    }
-
-    fn save_progress(&mut self) -> Result<(), Box<dyn Error>> {
-        if self.saved_progress.as_ref() != Some(&self.progress) {
-            replace_file(&self.path, toml::to_string(&self.progress)?.as_bytes())?;
-            self.saved_progress = Some(self.progress.clone());
-        }
-        Ok(())
     }
 
     fn save_inventory(&mut self) -> std::io::Result<()> {

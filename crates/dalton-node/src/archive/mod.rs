@@ -40,6 +40,7 @@ use crate::threads::{ThreadGroup, ThreadPriority};
 
 /// They wait for sockets and the store. Hashing and compression run on other threads.
 const RUNTIME_THREAD_COUNT: usize = 2;
+const READ_ACTIVITY: &str = "read an object";
 
 /// What the node's activities share.
 struct Context {
@@ -167,6 +168,12 @@ impl Context {
 
     fn get_status(&self) -> ArchiveStatus {
         let state = self.state.lock();
+        let mut failures = state.failures.clone();
+        if let Some(path) = self.archive.get_store().get_failed_reads().get_first_path() {
+            let describe_read =
+                || format!("a request for {path} has failed, and is being repeated");
+            failures.entry(READ_ACTIVITY).or_insert_with(describe_read);
+        }
         let describe_failure = |(activity, cause)| format!("cannot {activity}: {cause}");
         ArchiveStatus {
             public_key: self.key.get_public_key(),
@@ -182,7 +189,7 @@ impl Context {
             confirmed_height: state.confirmed_height,
             followed_transaction_count: state.followed_transaction_count,
             repaired_window_count: state.repaired_window_count,
-            failures: state.failures.iter().map(describe_failure).collect(),
+            failures: failures.iter().map(describe_failure).collect(),
         }
     }
 

@@ -1,10 +1,11 @@
 //! Which windows are not known to be intact, as the progress file records it.
 
+use std::error::Error;
 use std::io::{self, Write};
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use dalton_archive::{Archive, WindowNumber};
+use dalton_archive::{Archive, FailedReads, WindowNumber};
 use dalton_types::{Height, StoreId};
 use serde::{Deserialize, Serialize};
 
@@ -39,11 +40,49 @@ pub struct Progress {
     /// No source could supply their blocks. They do not limit the confirmation.
     #[serde(default)]
     pub lost_runs: Vec<Run>,
+    /// They are in this file because its loss makes the node read everything again.
+    #[serde(default)]
+    failed_reads: FailedReads,
+}
+
+/// The auditor's last saved progress, with the store's failed reads.
+pub struct ProgressFile {
+    path: PathBuf,
+    archive: Archive,
+    progress: Progress,
+    is_saved: bool,
+}
+
+impl ProgressFile {
+    /// Also gives the store the failed reads of the previous process.
+    pub fn load(path: PathBuf, store_id: StoreId, archive: Archive) -> Self {
+        let progress = Progress::load(&path, store_id, &archive);
+        archive.get_store().add_failed_reads(progress.failed_reads.clone());
+        Self { path, archive, progress, is_saved: false }
+    }
+
+    pub fn get_progress(&self) -> Progress {
+        self.progress.clone()
+    }
+
+    pub fn save_progress(&mut self, mut progress: Progress) -> Result<(), Box<dyn Error>> {
+        progress.failed_reads = self.archive.get_store().get_failed_reads();
+        if !self.is_saved || progress != self.progress {
+            (self.progress, self.is_saved) = (progress, false);
+            replace_file(&self.path, toml::to_string(&self.progress)?.as_bytes())?;
+            self.is_saved = true;
+        }
+        Ok(())
+    }
+
+    pub fn save_failed_reads(&mut self) -> Result<(), Box<dyn Error>> {
+        self.save_progress(self.get_progress())
+    }
 }
 
 impl Progress {
     /// With an unusable file, everything is read back again.
-    pub fn load(path: &Path, store_id: StoreId, archive: &Archive) -> Self {
+    fn load(path: &Path, store_id: StoreId, archive: &Archive) -> Self {
         let saved_progress = read_toml(path).ok().filter(|saved: &Self| {
             (saved.version, saved.store_id) == (PROGRESS_VERSION, store_id)
                 && saved.runs.iter().any(|run| run.end_window == OPEN_END)
@@ -51,8 +90,15 @@ impl Progress {
         let mut progress = saved_progress.unwrap_or_else(|| {
             tracing::info!(path = %path.display(), "no progress is recorded for this store");
             let run = Run { first_window: 0, end_window: OPEN_END, parent_height: Height(0) };
-            let (runs, lost_runs) = (vec![run], Vec::new());
-            Self { version: PROGRESS_VERSION, store_id, scrub_window: 0, runs, lost_runs }
+            let (runs, lost_runs, failed_reads) = (vec![run], Vec::new(), FailedReads::default());
+            Self {
+                version: PROGRESS_VERSION,
+                store_id,
+                scrub_window: 0,
+                runs,
+                lost_runs,
+                failed_reads,
+            }
         });
         // The store may have been restored from an older copy.
         let (windows, end) = (archive.list_all_windows(), archive.get_end());

@@ -202,6 +202,47 @@ async fn a_read_error_of_a_lookup_is_reported_until_it_ends() {
 }
 
 #[tokio::test]
+async fn a_read_error_is_reported_across_a_restart() {
+    // With 200 ms, no check lists the windows before the step of the clocks.
+    let mut fixture = Fixture::start(&["a", "b"], 200, false).await;
+    let first_height = fixture.get_tip().await.add_blocks(40);
+    let status = fixture.cluster.wait_for_status(0, |last| last.committed_height >= first_height);
+    let status = status.await;
+    let height = status.committed_height;
+    fixture.cluster.wait_for_height(0, height.add_blocks(30)).await;
+    fixture.advance_clocks().await;
+    (0..2).for_each(|index| fixture.start_archive(index));
+    fixture.wait_for_pruning_of(0..VALIDATOR_COUNT, height.add_blocks(20)).await;
+    fixture.wait_for_copies(2).await;
+
+    // A socket is listed like a file, and fails each read with ENXIO.
+    let path = &fixture.list_window_objects("a/segments", status.committed_time_ms.0 / 200)[0];
+    fs::copy(path, fixture.get_path("backup")).unwrap();
+    std::os::unix::net::UnixListener::bind(fixture.get_path("socket")).unwrap();
+    fs::rename(fixture.get_path("socket"), path).unwrap();
+    let address = fixture.archives[0].listener.local_addr().unwrap();
+    let mut connection =
+        fixture.cluster.connect_to(address, dalton_client::protocol::ARCHIVE_INDEX).await;
+    connection.send_query(Query::Block { height: Some(height), include_entries: true }).await;
+    let is_reported = |status: &ArchiveStatus| status.failures.concat().contains("read an object");
+    fixture.wait_for_archive(0, is_reported).await;
+    // The node saves its progress before it confirms a later height.
+    fixture.wait_for_copies(2).await;
+
+    fixture.stop_archive(0);
+    fixture.start_archive(0);
+    let tip = fixture.get_tip().await;
+    fixture
+        .wait_for_archive(0, |status| {
+            assert!(is_reported(status), "the read error is forgotten: {status:?}");
+            status.confirmed_height >= tip
+        })
+        .await;
+    fs::rename(fixture.get_path("backup"), path).unwrap();
+    fixture.wait_for_archive(0, |status| !is_reported(status)).await;
+}
+
+#[tokio::test]
 async fn corruption_that_keeps_the_version_of_an_object_is_repaired_before_pruning() {
     use std::os::unix::fs::FileExt;
 
