@@ -3,7 +3,8 @@
 //! A bid must be in its cutoff's block even if the leader has left out every earlier batch of this
 //! validator, and its transfers have emptied its bucket. So when a cutoff's bid slots open, each
 //! uncommitted bid for it is flushed again in one of them. Those may overdraw the bucket, and a bid
-//! is admitted only while the overdraft covers all that are uncommitted.
+//! is admitted only while the overdraft covers all that are uncommitted. If an outage extends the
+//! auction, they are flushed again before its new cutoff.
 
 mod fair_queue;
 mod lost_bids;
@@ -101,7 +102,7 @@ fn get_size_bytes(transaction: &Transaction) -> u64 {
     transaction.get_size_bytes() as u64
 }
 
-/// The uncommitted bids, flushed or not, that are not due yet.
+/// Uncommitted bids, flushed or not, that may need a later bid slot.
 #[derive(Default)]
 struct EarlyBids {
     /// By cutoff, and then in order of admission.
@@ -125,9 +126,13 @@ impl EarlyBids {
         Some(bid)
     }
 
-    fn pop_due_bid(&mut self, now_ms: Timestamp) -> Option<Transaction> {
-        let (&(cutoff_ms, _), bid) = self.bids.first_key_value()?;
-        self.remove_bid(&is_due(cutoff_ms, now_ms).then(|| bid.get_id())?)
+    /// Removes and returns the first bid and its key, if `is_selected` accepts its cutoff.
+    fn pop_bid_if(
+        &mut self,
+        is_selected: impl Fn(Timestamp) -> bool,
+    ) -> Option<((Timestamp, u64), Transaction)> {
+        let (&key, bid) = self.bids.first_key_value()?;
+        Some((key, self.remove_bid(&is_selected(key.0).then(|| bid.get_id())?)?))
     }
 }
 
@@ -147,7 +152,10 @@ pub struct BatchBuilder {
     flushed_bytes: [u64; 2],
     /// Of the uncommitted transactions in `unflushed`, `open_batch` and `flushed`.
     ids: HashSet<TransactionId>,
+    /// The uncommitted bids that are not due yet.
     early_bids: EarlyBids,
+    /// The other uncommitted bids, until a committed block shows whether their auction is extended.
+    extensible_bids: EarlyBids,
     /// Due bids that were sent in regular slots, and wait for spare capacity on saturated links.
     repetitions: Queue,
     /// `None` unless the links are saturated.
@@ -178,6 +186,7 @@ impl BatchBuilder {
             flushed_bytes: [0; 2],
             ids: HashSet::new(),
             early_bids: EarlyBids::default(),
+            extensible_bids: EarlyBids::default(),
             repetitions: Queue::default(),
             repetition_credit_bytes: None,
             lost_bids: LostBids::default(),
@@ -290,9 +299,13 @@ impl BatchBuilder {
             Some(cutoff_ms) if is_due(cutoff_ms, now.to_timestamp()) => {
                 // An amendment must not overtake its bid.
                 self.queue_due_bids(now.to_timestamp());
+                self.extensible_bids.insert_bid(cutoff_ms, transaction.clone());
                 lane = Lane::DueBids;
             }
             Some(cutoff_ms) => self.early_bids.insert_bid(cutoff_ms, transaction.clone()),
+            None if transaction.get_body().operation.is_bid() => {
+                self.extensible_bids.insert_bid(Timestamp(0), transaction.clone());
+            }
             None => {}
         }
         self.queue_transaction(lane, transaction);
@@ -389,16 +402,43 @@ impl BatchBuilder {
         }
     }
 
+    /// Makes the uncommitted bids of extended auctions due again before their new cutoffs.
+    /// `committed_ms` is the time of the block after which `find_cutoff` answers.
+    pub fn reschedule_extended_bids(
+        &mut self,
+        now_ms: Timestamp,
+        committed_ms: Timestamp,
+        find_cutoff: impl Fn(&AuctionId) -> Option<Timestamp>,
+    ) {
+        let pop_bid = || self.extensible_bids.pop_bid_if(|cutoff_ms| cutoff_ms <= committed_ms);
+        let mut bids: Vec<_> = std::iter::from_fn(pop_bid).collect();
+        bids.sort_by_key(|&((_, admission_index), _)| admission_index);
+        // Admission does not charge the overdraft for a bid after its cutoff.
+        let limit_bytes = self.allowance.rate.get_guaranteed_overdraft_bytes(0);
+        for (_, bid) in bids {
+            let auction_id = bid.get_body().operation.get_bid_auction();
+            let cutoff_ms = auction_id.and_then(|id| find_cutoff(&id));
+            let Some(cutoff_ms) = cutoff_ms.filter(|&it| it > committed_ms) else { continue };
+            if cutoff_ms <= now_ms {
+                self.extensible_bids.insert_bid(cutoff_ms, bid);
+            } else if self.early_bids.size_bytes + get_size_bytes(&bid) <= limit_bytes {
+                self.early_bids.insert_bid(cutoff_ms, bid);
+            }
+        }
+    }
+
     /// Queues each uncommitted bid whose cutoff's bid slots have opened, even if it was flushed.
     pub fn queue_due_bids(&mut self, now_ms: Timestamp) {
-        let due_bids: Vec<_> = std::iter::from_fn(|| self.early_bids.pop_due_bid(now_ms)).collect();
+        let pop_bid = || self.early_bids.pop_bid_if(|cutoff_ms| is_due(cutoff_ms, now_ms));
+        let due_bids: Vec<_> = std::iter::from_fn(pop_bid).collect();
         if due_bids.is_empty() {
             return;
         }
-        let mut sent_ids: HashSet<_> = due_bids.iter().map(Transaction::get_id).collect();
+        let mut sent_ids: HashSet<_> = due_bids.iter().map(|(_, bid)| bid.get_id()).collect();
         self.unflushed[Lane::Reserved as usize].retain_transactions(|id| !sent_ids.remove(id));
         self.ordinary_queue.retain_transactions(|id| !sent_ids.remove(id));
-        for bid in due_bids {
+        for ((cutoff_ms, _), bid) in due_bids {
+            self.extensible_bids.insert_bid(cutoff_ms, bid.clone());
             if self.repetition_credit_bytes.is_some() && sent_ids.contains(&bid.get_id()) {
                 self.repetitions.push_transaction(bid);
             } else {
@@ -594,6 +634,7 @@ impl BatchBuilder {
         }
         if transaction.get_body().operation.is_bid() {
             self.early_bids.remove_bid(&transaction.get_id());
+            self.extensible_bids.remove_bid(&transaction.get_id());
         }
     }
 

@@ -44,7 +44,10 @@ impl BatchExchange {
             cutoff_ms.is_some_and(|it| it <= now_ms.add_ms(CUTOFF_SLOW_START_PERIOD_MS));
         let start_ms = env.is_clock_synchronized.then(|| self.slots.get_start_ms(env));
         self.builder.lost_bids.update_auctions(chain, start_ms);
-        self.builder.resolve_cutoffs(|id| chain.application.find_auction_cutoff(id));
+        let find_cutoff = |id: &_| chain.application.find_auction_cutoff(id);
+        let committed_ms = chain.tree.committed_header.time_ms;
+        self.builder.resolve_cutoffs(find_cutoff);
+        self.builder.reschedule_extended_bids(now_ms, committed_ms, find_cutoff);
         self.builder.queue_due_bids(now_ms);
         self.schedule_bid_flush(env, chain);
         for id in std::mem::take(&mut self.deferred_batches) {

@@ -116,6 +116,14 @@ impl Fixture {
         self.batches.update_allowances(env, chain);
     }
 
+    /// Commits a block without batches that moves the cutoff to `cutoff_ms`.
+    fn extend_auction(&mut self, cutoff_ms: u64) {
+        self.cutoff_ms = cutoff_ms;
+        self.harness.chain.application.cutoff_ms = Some(get_time(cutoff_ms));
+        self.sent_batches.clear();
+        self.commit_block();
+    }
+
     fn restart_process(&mut self, is_log_intact: bool) {
         if !is_log_intact {
             self.harness.env.outbox.slot_reservation = SlotReservation::default();
@@ -131,6 +139,7 @@ impl Fixture {
                 Operation::Bid { auction_id, bid_id: 0, version: 1, payload: vec![0; 800] };
             let bid = keys.sign_operation(0, get_time(self.now_ms + lifetime_ms), operation);
             let (id, cutoff_ms) = (bid.get_id(), Some(get_time(self.cutoff_ms)));
+            let cutoff_ms = cutoff_ms.filter(|_| self.now_ms < self.cutoff_ms);
             self.batches
                 .admit_transaction(env, chain, bid, AdmissionClass::Reserved, cutoff_ms)
                 .is_ok()
@@ -231,6 +240,59 @@ fn a_lost_bid_is_reported_at_an_extended_cutoff() {
         }
         assert_eq!(fixture.close_auction(), (false, 1));
     }
+}
+
+#[test]
+fn an_uncommitted_bid_is_repeated_before_each_extended_cutoff() {
+    // The bid is admitted before the first cutoff's bid slots, during them, or after that cutoff.
+    for admitted_ms in [1000, 3700, 4100] {
+        for cutoffs_ms in [&[7000][..], &[7000, 11_000]] {
+            let mut fixture = Fixture::new(4000);
+            fixture.flush_batches_until(admitted_ms);
+            assert_eq!(fixture.submit_bids(1, LONG_LIFETIME_MS), 1);
+            for &cutoff_ms in cutoffs_ms {
+                fixture.flush_batches_until(fixture.cutoff_ms + 500);
+                fixture.extend_auction(cutoff_ms);
+            }
+            assert_eq!(fixture.close_auction(), (true, 0), "{admitted_ms}, {cutoffs_ms:?}");
+        }
+    }
+}
+
+#[test]
+fn an_owner_is_unconfirmed_if_it_cannot_repeat_a_bid_before_an_extended_cutoff() {
+    // It has not committed the extension, or does so without time for a flush.
+    for is_extension_committed in [false, true] {
+        let mut fixture = Fixture::new(4000);
+        assert_eq!(fixture.submit_bids(1, LONG_LIFETIME_MS), 1);
+        fixture.cutoff_ms = 8000;
+        fixture.flush_batches_until(8000 - CUTOFF_GUARD_MS);
+        if is_extension_committed {
+            let Harness { env, chain, .. } = &mut fixture.harness;
+            chain.application.cutoff_ms = Some(get_time(8000));
+            chain.tree.committed_header.time_ms = get_time(6000);
+            fixture.batches.update_allowances(env, chain);
+        }
+        assert_eq!(fixture.close_auction(), (false, 1));
+    }
+}
+
+#[test]
+fn bids_after_a_missed_cutoff_do_not_displace_earlier_ones_at_its_extension() {
+    let mut fixture = Fixture::new(4000);
+    fixture.change_capacity(MIN_BYTES_PER_S);
+    fixture.harness.chain.application.owner_budgets = OwnerBudgets::default();
+    fixture.flush_batches_until(3700);
+    fixture.submit_bids(200, LONG_LIFETIME_MS);
+    let earlier_ids = fixture.uncounted_ids.clone();
+    for now_ms in (4000..12_000).step_by(100) {
+        fixture.flush_batches_until(now_ms);
+        fixture.submit_bids(10, LONG_LIFETIME_MS);
+    }
+    fixture.extend_auction(20_000);
+    let (is_confirmed, lost_count) = fixture.close_auction();
+    assert!(!is_confirmed && lost_count > 0, "lost_count={lost_count}");
+    assert!(!earlier_ids.is_empty() && earlier_ids.is_disjoint(&fixture.uncounted_ids));
 }
 
 #[test]
