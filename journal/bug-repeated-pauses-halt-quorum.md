@@ -14,11 +14,28 @@ When voting resumes, the node reads its clock at once for a past close, as the s
 
 **Cost.** After two outages with no commit between them, a block can hold a late vote, and so miss the median honest reading.
 
-**What remains.** The tester's script still fails: three runs on a busy host had gaps of 2.3, 3.8 and 5.2 s. The simulator does not reproduce those, so no test shows them.
-Two possible causes are unconfirmed. The node does not rearm its close timer if it loses and regains the quorum between two updates of it. And validators that request
-different views send their votes in advance to different leaders.
+**Second cause.** The tester's script still had later gaps of 2.3 to 5.2 s. A resumed process has a tick, a clock reading and its peers' messages waiting, and only one order gave a late vote:
 
-In the simulator the first gap lasts two periods, where release 0.3.0 needed one: 1.5 s here, and over 2 s if the period exceeds 1 s. The quorum runs for about 100 ms of it.
+| Handled first | What happened |
+| --- | --- |
+| The tick | It detected an outage, and the close got its late vote when the quorum returned |
+| The reading | The close counted as the first late timer since the last outage, which gets no vote. The tick then restarted that count, and dropped any late vote |
+| The messages | No outage was detected, and the close counted as such a first late timer too |
+
+**Second fix.** If voting pauses within 100 ms of a missed close's reading, that close is handled again when voting resumes. A close whose reading is 650 ms after the previous close counts as missed in an outage.
+A single pause still gets no late vote.
+
+The longest gap in 40 pauses, on real processes on an overloaded host:
+
+| Build | Runs |
+| --- | --- |
+| Without the second fix | 3.0, 4.4, 4.5, 5.4 and 6.8 s |
+| Its first part | 1.5, 1.5 and 1.6 s. Each run had five or six later gaps of two periods |
+| Both parts | 1.5, 1.6 and 2.3 s, each the first gap. Each run had one or two later gaps of two periods, 1.5 s |
+
+**Wrong guesses.** Two suspected causes needed no change: that the node does not rearm its close timer, and that validators send their votes in advance to different leaders.
+
+**What remains.** The first gap lasts two periods, or three in one of those runs, where release 0.3.0 needed one: 1.5 s here, and over 2 s if the period exceeds 1 s. The quorum runs for about 100 ms of it.
 A late vote after a single pause would let `f` liars move a block's time again. `quorum-paused-for-over-a-second.toml` is expected to fail.
 
-**Tests.** `quorum-paused-for-silence-timeout.toml`, `quorum-paused-beyond-silence-timeout.toml`, and unit tests in `time_voter.rs` and the node's `clock.rs`.
+**Tests.** `quorum-paused-for-silence-timeout.toml`, `quorum-paused-beyond-silence-timeout.toml`, `quorum-paused-without-detected-outage.toml`, and unit tests in `time_voter.rs` and the node's `clock.rs`.

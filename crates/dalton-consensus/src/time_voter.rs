@@ -17,12 +17,25 @@ use dalton_types::{BatchId, CUTOFF_GUARD_MS, TimeReading, TimeVote, TimeVoteSet,
 
 use crate::Identity;
 use crate::block_rule::is_in_reading_window;
+use crate::timing::SILENCE_TIMEOUT;
 
 /// With this many retained votes a validator votes only at cutoff closes, up to twice as many.
 pub const MAX_REGULAR_VOTE_COUNT: usize = 256;
 pub const MAX_RETAINED_VOTE_COUNT: usize = 2 * MAX_REGULAR_VOTE_COUNT;
 /// Votes are resent in sets of this size, which bounds each set's dictionary and bitmaps.
 pub const VOTES_PER_SET: usize = 32;
+/// A resumed process detects the loss of its quorum at its first tick, at most this long after its
+/// first clock reading.
+const OUTAGE_DETECTION_DELAY_MS: u64 = 100;
+
+/// A close that was missed while this validator could vote.
+#[derive(Debug)]
+struct TimerMiss {
+    close_ms: Timestamp,
+    timestamp_ms: Timestamp,
+    /// Whether `missed_close_ms` was already set.
+    is_repeated: bool,
+}
 
 #[derive(Debug)]
 pub struct TimeVoter {
@@ -41,6 +54,7 @@ pub struct TimeVoter {
     active_since_ms: Option<Timestamp>,
     /// The last close that was missed, also during an outage, until a later punctual vote is committed.
     missed_close_ms: Option<Timestamp>,
+    last_timer_miss: Option<TimerMiss>,
     committed_time_ms: Timestamp,
     /// The last close that was voted at or skipped.
     handled_close_ms: Timestamp,
@@ -57,6 +71,7 @@ impl TimeVoter {
             failed_close_ms: None,
             active_since_ms: None,
             missed_close_ms: None,
+            last_timer_miss: None,
             committed_time_ms,
             handled_close_ms: committed_time_ms,
         }
@@ -65,7 +80,23 @@ impl TimeVoter {
     pub fn set_active(&mut self, is_active: bool, now_ms: Timestamp) {
         self.active_since_ms =
             is_active.then(|| self.active_since_ms.unwrap_or(now_ms).min(now_ms));
-        self.late_vote.take_if(|_| !is_active);
+        if !is_active {
+            self.late_vote = None;
+            self.revert_timer_miss(now_ms);
+        }
+    }
+
+    /// After a pause, the close timer can fire before the tick that detects the outage. Its close is
+    /// then handled again when voting resumes, so that the order of the two does not matter.
+    fn revert_timer_miss(&mut self, now_ms: Timestamp) {
+        if let Some(miss) = self.last_timer_miss.take()
+            && now_ms <= miss.timestamp_ms.add_ms(OUTAGE_DETECTION_DELAY_MS)
+            && miss.close_ms == self.handled_close_ms
+            && miss.close_ms > self.committed_time_ms
+        {
+            self.handled_close_ms = miss.close_ms.subtract_ms(1);
+            self.missed_close_ms.take_if(|_| !miss.is_repeated);
+        }
     }
 
     pub fn get_handled_close(&self) -> Timestamp {
@@ -136,14 +167,19 @@ impl TimeVoter {
         timestamp_ms: Timestamp,
         list_batches: impl FnOnce() -> Vec<BatchId>,
     ) -> Option<&TimeVote> {
-        self.handled_close_ms = close_ms;
+        let previous_close_ms = std::mem::replace(&mut self.handled_close_ms, close_ms);
         let since_ms = self.active_since_ms?;
         let is_repeated = self.missed_close_ms.replace(close_ms).is_some();
         // Repeated long pauses look like outages, and may leave no close with a punctual quorum.
         let is_due = if close_ms < since_ms {
             is_repeated
         } else {
-            self.failed_close_ms.replace(close_ms).is_some_and(|failed_ms| since_ms <= failed_ms)
+            self.last_timer_miss = Some(TimerMiss { close_ms, timestamp_ms, is_repeated });
+            // A resumed process detects no outage if it handles its queued messages before its tick.
+            let is_outage = timestamp_ms.get_ms_since(previous_close_ms.max(since_ms))
+                >= SILENCE_TIMEOUT.as_millis() as u64;
+            let failed_close_ms = self.failed_close_ms.replace(close_ms);
+            failed_close_ms >= Some(since_ms) || (is_outage && is_repeated)
         };
         if !is_due {
             return None;
@@ -326,6 +362,32 @@ mod tests {
         cast_punctual_vote(&mut voter, &identity, 2400);
         voter.handle_commit(get_time(2400));
         assert!(!miss_close_in_outage(&mut voter, 3150));
+    }
+
+    #[test]
+    fn repeated_pauses_get_late_votes_if_the_close_timer_precedes_the_detection_of_each_outage() {
+        let (mut voter, identity) = create_voter();
+        for (close_ms, expected_count) in [(750, 0), (1500, 1), (2250, 1)] {
+            miss_close(&mut voter, &identity, close_ms);
+            voter.set_active(false, get_time(close_ms + 60));
+            voter.set_active(true, get_time(close_ms + 60));
+            if voter.get_handled_close() < get_time(close_ms) {
+                miss_close(&mut voter, &identity, close_ms);
+            }
+            assert_eq!(voter.pack_retained_votes().len(), expected_count, "close_ms={close_ms}");
+        }
+    }
+
+    #[test]
+    fn a_second_long_pause_gets_a_late_vote_even_if_no_outage_is_detected() {
+        let (mut voter, identity) = create_voter();
+        voter.set_active(false, get_time(780));
+        voter.set_active(true, get_time(790));
+        assert!(!miss_close(&mut voter, &identity, 750));
+        assert!(miss_close(&mut voter, &identity, 1500));
+        cast_punctual_vote(&mut voter, &identity, 1650);
+        voter.handle_commit(get_time(1650));
+        assert!(!miss_close(&mut voter, &identity, 2400));
     }
 
     #[test]
