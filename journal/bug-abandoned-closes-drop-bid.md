@@ -29,3 +29,16 @@ A wait for the other votes, which would lengthen recoveries by up to two round t
 **Tests.** `bid-after-quorum-loss.toml`, and unit tests in `time_voter.rs` and `collector/tests.rs`.
 
 A later tester showed the same late bid when exactly half of the stake crashes, because restarted validators count as reachable. `bid-after-half-crashes.toml` is expected to fail.
+
+**Another failed attempt.** The leader built a pinned close's block without requiring most of the reachable stake:
+
+| Scenario | Late bids | Blocks that violate `median_accuracy` |
+| --- | --- | --- |
+| `bid-after-majority-pause.toml` | 0 | 4, by 5.0 to 5.4 s |
+| `bid-after-half-crashes.toml`, eight seeds | 1 each, as before | 0 |
+
+It was undone. Only the minority's readings are between the bid and the cutoff, so every block that counts the bid is before the median honest reading. The late bid
+breaks no guarantee, because the close is `missed` and the auction's outage rule applies.
+
+The second scenario has another cause than the tester's case. Its survivors learn of the crash from ICMP errors and stop voting before the next close, so no vote lists the bid.
+[Voting on without a quorum](bug-abstention-after-crash.md) has failed too.

@@ -27,5 +27,16 @@ A burst 800 ms before a cutoff made two to four of another account's seven accep
 
 The tester also proposed a minimum rate of the fair share. That was not built: it is far above that scenario's links.
 
+Faster growth was rejected after a model of the window's arithmetic, with a link status every 50 ms and no propagation delay. It was not built:
+
+| Multiple of the recent rate | Time to send 300 KB on a fast link | Longest queue at 1 Mbit/s, behind a token bucket of up to 128 KB |
+| --- | --- | --- |
+| 1.5, as shipped | 1,250 ms | 242 ms |
+| 2 | 750 ms | 348 ms |
+| 3 | 450 ms | 615 ms |
+| 4 | 350 ms | 800 ms |
+
+The two links look the same until the bucket is empty, and each faster rule then queues more than the safe lead. Avoiding both needs a limit on the bytes in flight that each acknowledgement renews.
+
 **Tests.** `a_burst_of_one_account_does_not_delay_another_in_slow_start` covers the fix.
 `transfer-burst-before-cutoff.toml` (1,165 ms) and `repaired-links-before-cutoff.toml` (1,350 ms) expect the failures. No scenario covers the late bids, because the emulated links have no token bucket setting.
