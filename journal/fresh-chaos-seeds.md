@@ -1,6 +1,6 @@
 # 10,000 chaos seeds that guided no fix
 
-`dalton-bench simulate scenarios/chaos.toml --seeds 730000000..730010000` on e5bc394, in runs of 500 seeds. 439 seeds failed, and none has been traced.
+`dalton-bench simulate scenarios/chaos.toml --seeds 730000000..730010000` on e5bc394, in runs of 500 seeds. 439 seeds failed. The `median_accuracy` failures of the first 1,000 are [traced](bug-minority-dates-blocks.md).
 
 | Check | Seeds | Median | Worst | Worst seed |
 | --- | --- | --- | --- | --- |

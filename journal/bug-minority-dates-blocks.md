@@ -1,0 +1,54 @@
+# A minority of the honest stake dates blocks around an outage (open)
+
+**Found by** `median_accuracy` in [new chaos seeds](fresh-chaos-seeds.md). The first 1,000 were run again on 23f15f6, and all votes of each failing block were traced. 31 seeds fail that check.
+
+| Cause | Seeds | Worst | Worst seed | Scenario |
+| --- | --- | --- | --- | --- |
+| At most half of the honest stake voted at a cutoff's close | 25 | 1.9 s | 730000965 | `majority-paused-at-cutoff.toml` |
+| Late votes complete an earlier close | 2 | 0.9 s | 730000060 | `late-votes-complete-old-close.toml` |
+| Late votes hold the median | 2 | 0.2 s | 730000733 | `late-votes-miss-median.toml` |
+| The checker uses the wrong readings | 2 | 6.1 s | 730000591 | |
+| Liars vote at a pinned close | 0 | | | `liars-complete-pinned-close.toml` |
+
+The two worst of all 10,000 seeds were traced too. 730002849 has the first cause, and 730001949 the last.
+
+Every traced block is *earlier* than the median, and an honest validator read its clock within 25 ms of the block's time. The error measures how much later the others read theirs,
+and not a wrong clock. None of these seeds fails `honest_time_range`, `time_accuracy` or `no_backdating`, so no late bid counted.
+
+## A cutoff's block
+
+**No rule meets both `median_accuracy` and the `timely_inclusion` check.** Take equal stakes. Let `V` validators vote at the close, with `S - 2f <= V < S / 2`, and let the others be silent for 1 s.
+
+1. All are honest, and the others are paused. The median reading is 1 s later, so `median_accuracy` forbids a block before the cutoff.
+2. `f` of the others are Byzantine, and imitate that pause. At most `f` are late, so `timely_inclusion` requires the block.
+
+The messages are the same. So the block is built, as [decided earlier](bug-late-readings-date-blocks.md).
+
+In 9 of the 25 seeds, the voters' stake exceeds `f` but is under `S - 2f`, so this proof does not apply. Such a close could be called `missed`. That was not tried: it changes the derivation,
+makes bids late that now count, and has no effect if `S = 3f + 1`, as with 64 equal stakes.
+
+## A pinned close
+
+No promise requires these blocks, because the cutoff's close is `missed`. They exist so that [accepted bids count](bug-abandoned-closes-drop-bid.md). The leader cannot avoid only the failing ones:
+with the two liars among the paused validators instead, the scenario counts the same bids and passes.
+
+## Late votes
+
+An honest leader takes the earliest close at which [late votes](bug-late-timers-halt-quorum.md) complete a quorum, however much later they are. Two changes of that selection were built and not kept.
+
+| Case | As shipped | A late vote counts only from its own close on | The same, unless no close then has a quorum |
+| --- | --- | --- | --- |
+| Failing seeds, of the 4 with late votes | 4 | 1 | 3 |
+| Error in `late-votes-complete-old-close.toml` | 940 ms | Under 1 ms | 940 ms |
+| Error in `late-votes-miss-median.toml` | 250 ms | 100 ms | 100 ms |
+| Commit gap in `quorum-paused-for-silence-timeout.toml` | 1.5 s | **2.3 s** | 1.5 s |
+| Accepted bids that are late, if the first scenario pauses four validators across a cutoff | 1 | **32** | 1 |
+
+The blocks that the first change removes are those that take the bids. The second ends neither cause. By the code it also skips those blocks when the later votes arrive in time, so it risks late bids for little gain.
+
+## The checker
+
+For a validator with several eligible votes, the checker takes one that the block uses, or else the newest. After a restart or an abandoned close, that can replace a vote for the block's own close.
+In 730000220, all honest stake had read its clock at the block's time, and in 730000591 three quarters of it.
+
+**Expected to fail:** the four scenarios of the other causes in the first table.
