@@ -100,26 +100,30 @@ fn list_resized_failures(path: &Path, original: &Scenario, report: &Report) -> B
     names.chain(original.expected_failures.clone()).collect()
 }
 
+fn find_scenario_error(
+    path: &Path,
+    adjust_scenario: impl Fn(Scenario) -> Scenario,
+) -> Option<String> {
+    let original = read_scenario(path);
+    let plan = match Plan::new(adjust_scenario(original.clone())) {
+        Ok(plan) => plan,
+        Err(error) => return Some(format!("{}: {error}\n", path.display())),
+    };
+    let report = simulate(Arc::new(plan), &mut |_, _, _| {});
+    let mut expected = original.expected_failures.clone();
+    // A known issue need not show in a cluster of another size.
+    if report.validator_count != original.validators.count {
+        expected = &list_resized_failures(path, &original, &report) & &list_failed_checks(&report);
+    } else if let Err(error) = check_failure_bounds(&original, &report) {
+        return Some(format!("{}: {error}\n{report}\n", path.display()));
+    }
+    let error = check_failures(&[report], &expected).err()?;
+    Some(format!("{}: {error}\n", path.display()))
+}
+
 fn check_scenarios(paths: &[PathBuf], adjust_scenario: impl Fn(Scenario) -> Scenario + Sync) {
     assert!(!paths.is_empty());
-    let run_scenario = |path: &PathBuf| {
-        let original = read_scenario(path);
-        let plan = match Plan::new(adjust_scenario(original.clone())) {
-            Ok(plan) => plan,
-            Err(error) => return Some(format!("{}: {error}\n", path.display())),
-        };
-        let report = simulate(Arc::new(plan), &mut |_, _, _| {});
-        let mut expected = original.expected_failures.clone();
-        // A known issue need not show in a cluster of another size.
-        if report.validator_count != original.validators.count {
-            expected =
-                &list_resized_failures(path, &original, &report) & &list_failed_checks(&report);
-        } else if let Err(error) = check_failure_bounds(&original, &report) {
-            return Some(format!("{}: {error}\n{report}\n", path.display()));
-        }
-        let error = check_failures(&[report], &expected).err()?;
-        Some(format!("{}: {error}\n", path.display()))
-    };
+    let run_scenario = |path: &PathBuf| find_scenario_error(path, &adjust_scenario);
     let failures: Vec<String> = paths.par_iter().filter_map(run_scenario).collect();
     assert!(failures.is_empty(), "\n{}", failures.join("\n"));
 }
@@ -151,12 +155,12 @@ fn check_shipped_failures(durations_s: Range<f64>) {
                 || scenario.expect.contains_key("attacked_cutoff_count"))
     });
     // In a shared pool, a thread that waits for a shard would start another whole scenario.
-    std::thread::scope(|scope| {
-        for path in paths.chunks(1) {
-            let pool = rayon::ThreadPoolBuilder::new().num_threads(6).build().unwrap();
-            scope.spawn(move || pool.install(|| check_scenarios(path, |scenario| scenario)));
-        }
-    });
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(6).build().unwrap();
+    // One at a time, because a long scenario at the reference load takes about 13 GB.
+    let run_scenario = |path: &PathBuf| pool.install(|| find_scenario_error(path, |it| it));
+    assert!(!paths.is_empty());
+    let failures: Vec<String> = paths.iter().filter_map(run_scenario).collect();
+    assert!(failures.is_empty(), "\n{}", failures.join("\n"));
 }
 
 #[test]
