@@ -14,7 +14,8 @@
 
 **Failed attempt.** That lower bound and the link's rate limit first raised the p99 of chunks on a shared uplink from 40 to 273 ms, because `Bulk` kept its share after an overflow. It now yields a quarter at once.
 
-**Cost.** Beside a catch-up on a shared uplink, the median chunk waits 18 ms instead of 9. While no commit waits, a silent source is replaced after at least 1.15 s.
+**Cost.** Beside a catch-up on a shared uplink, the median chunk waits 18 ms instead of 9. While no commit waits, a silent source is replaced after at least 1.15 s,
+except for [a new proposal's batches](bug-silent-source-delays-followers.md).
 
 **Still open.** The scenario passes with its own seed, but most other seeds pause for 1 to 2.5 s. The mean fell from 2.0 s (10 seeds) to 1.6 s (12 seeds); nearly equal builds gave 1.4 s.
 The three links carry at most 1,437 KB/s after packet headers, and the load is 1,050. The backlog of 6.6 MB therefore takes 17 of the scenario's 20 s even without votes and blocks.

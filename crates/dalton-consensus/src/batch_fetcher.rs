@@ -97,6 +97,8 @@ struct Request {
     deadline: MonotonicTime,
     /// Replaces `deadline` while no commit waits for the batch.
     background_timeout: Duration,
+    /// Whether the first request for the batch was at or above `first_live_height`.
+    is_live: bool,
     failure_count: u32,
 }
 
@@ -135,6 +137,9 @@ pub struct BatchFetcher {
     prefetched_at: MonotonicTime,
     /// Whether no commit waits for this fetch.
     is_background: bool,
+    /// The lowest height that is not known to be committed anywhere, or `None` during a catch-up.
+    /// Requests from this height on wait behind no backlog, and get no `MIN_BACKGROUND_ALLOWANCE`.
+    pub first_live_height: Option<Height>,
 }
 
 impl BatchFetcher {
@@ -384,9 +389,13 @@ impl BatchFetcher {
                 let deadline = now
                     + retry_timeout.unwrap_or_default()
                     + get_transfer_allowance(transfer_time, failure_count, false);
+                let is_live = match previous {
+                    Some(request) => request.is_live,
+                    None => self.first_live_height.is_some_and(|height| block.height >= height),
+                };
+                let min_allowance = if is_live { Duration::ZERO } else { MIN_BACKGROUND_ALLOWANCE };
                 let background_timeout = retry_timeout.unwrap_or_default()
-                    + get_transfer_allowance(transfer_time, failure_count, true)
-                        .max(MIN_BACKGROUND_ALLOWANCE);
+                    + get_transfer_allowance(transfer_time, failure_count, true).max(min_allowance);
                 self.requests.insert(
                     *id,
                     Request {
@@ -396,6 +405,7 @@ impl BatchFetcher {
                         queued_bytes,
                         deadline,
                         background_timeout,
+                        is_live,
                         failure_count,
                     },
                 );

@@ -194,6 +194,8 @@ impl BatchExchange {
                     < env.now.get_monotonic_time_at(id.flush_ms) + OVERLOAD_FETCH_DELAY
         };
         self.fetcher.set_background(chain.are_peers_committing && chain.get_lag_blocks() > 0);
+        self.fetcher.first_live_height = (!chain.is_catching_up)
+            .then(|| chain.get_committed_height().add_blocks(chain.get_lag_blocks() + 1));
         let is_prefetching =
             !chain.are_peers_committing && self.fetcher.begin_prefetch(env.now.monotonic);
         let mut missing = self.predict_missing_batches(chain, is_prefetching);

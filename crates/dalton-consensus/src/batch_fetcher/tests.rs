@@ -359,6 +359,22 @@ fn a_source_has_longer_only_while_no_commit_waits_for_the_batch() {
     }
 }
 
+#[test]
+fn a_request_for_a_new_proposal_keeps_its_timeout_when_the_peers_commit_the_block() {
+    for (first_live_height, expected_ms) in
+        [(Some(1), [170, 340]), (Some(2), [1170, 2340]), (None, [1170, 2340])]
+    {
+        let (mut fixture, ids) = (Fixture::new(), [create_batch_id(0, 100)]);
+        fixture.fetcher.first_live_height = first_live_height.map(Height);
+        fixture.request_batches(0, &ids);
+        fixture.fetcher.first_live_height = Some(Height(2));
+        fixture.fetcher.set_background(true);
+        let retries_ms =
+            (1..3000).filter(|&now_ms| !fixture.request_batches(now_ms, &ids).is_empty());
+        assert_eq!(retries_ms.take(2).collect::<Vec<_>>(), expected_ms, "{first_live_height:?}");
+    }
+}
+
 /// Returns how long 24 blocks of one batch take over two links of `bytes_per_ms`, as a multiple of
 /// their transfer time. The batches alternate between `sizes_bytes`.
 fn measure_fetch_overhead(bytes_per_ms: u64, sizes_bytes: [u32; 2]) -> f64 {
