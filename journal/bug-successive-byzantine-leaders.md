@@ -28,6 +28,21 @@ at once, which gives 872 ms. A leader that shows it to at most `f` stake still g
 | Prefer the leader that last committed | In the scenario that is the first liar |
 | Avoid validators that request no view change | It describes the simulator's liar, and any other evades it at no cost |
 
+## Chaos seeds
+
+Of eight traced seeds from 730000000 on that fail `recovery`, seven have this cause. The other is [a slow backlog](bug-hidden-batches-slow-backlog.md).
+In each, the first honest leader's view committed a new block within 0.9 s.
+
+| Seed | Byzantine leaders in the recovery | Recovery |
+| --- | --- | --- |
+| 730000011 | 1 | 2.02 s |
+| 730000578 | 1 | 2.26 s |
+| 730001053 | 1 | 2.28 s |
+| 730000112 | 1 | 2.58 s |
+| 730000868 | 2 | 3.02 s |
+| 730000274 | 2 | 3.29 s |
+| 730001881 | 3, each with a timeout of 0.9 s and a view change of 0.5 s | 4.65 s |
+
 ## No protocol meets 2 s against 11 or more liars
 
 This assumes that "commits resume" means that a pending transfer is ordered, and that every honest validator knows it by 2 s. It does not cover

@@ -1,0 +1,19 @@
+# Hidden batches slow the drain of a backlog (open)
+
+**Found by** chaos seed 730000461 (`recovery`), in the simulator.
+
+**Symptom.** An honest leader inherited a backlog of 3 s and proposed one block per 200 ms. After another short outage, old blocks kept committing, but the first new one took 2.5 s.
+
+**Cause.** The leader prefetches the batches of 16 blocks, from the votes that it has at that time. When a block's turn came, its selection needed a few other hidden batches, which cost a round trip each time.
+The Byzantine validators sign their votes again with other batches, and distant honest votes arrive later. By the code, a prefetch request that times out is also repeated only when its block's turn comes.
+
+**Failed attempts.** Each repairs the seed and not the mechanism, so neither was kept. "Before" includes the [fix for silent sources](bug-silent-source-delays-followers.md).
+
+| Attempt | The seed's recovery, before 1.99 s | The same attack with withheld votes |
+| --- | --- | --- |
+| Restart the prefetch once per 16 blocks if a block needs a batch that was never requested | 0.74 s | A backlog of 4 s drains in 1.66 s instead of 1.32 s (means of 8 seeds) |
+| Keep the prefetched votes, and propose them if they are complete and for the same close | 0.55 s | Seeds 1 to 4 of the test recover in 2.8, 1.7, 3.5 and 1.7 s instead of 2.7, 1.8, 4.1 and 1.7 s |
+
+The second attempt together with retries of the prefetch requests was not tried.
+
+**Test.** `hidden-batches-in-backlog.toml` is expected to fail, with 4.1 s.
