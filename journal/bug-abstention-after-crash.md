@@ -12,4 +12,4 @@ An independent model tester then killed three of seven validators 600 ms before 
 The close was no longer `missed`, so the auction was not extended, and accepted bids were late in six of seven runs. That is worse than the bug, so the change was undone.
 
 **Test.** `majority-paused-at-cutoff.toml` is the expected failure for a cutoff block that a minority dates.
-`chaos-seed-310002115.toml` passed before contact probes and copies changed its packet timing. It is now one too, with one block 3.3 s from the median reading.
+`chaos-seed-310002115.toml` passed before contact probes and copies changed its packet timing. It then was one too, with one block 3.3 s from the median reading, until [earlier batch retries](bug-silent-source-delays-followers.md) changed its timing again.

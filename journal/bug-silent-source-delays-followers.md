@@ -2,7 +2,7 @@
 
 **Found by** chaos seed 730001531 (`timely_inclusion`), in the simulator. It also contributed to seed 730000461 (`recovery`).
 
-**Symptom.** Four of 14 validators sent each batch to one honest validator and served none. Honest followers committed up to 1.1 s after the quorum.
+**Symptom.** Four of 14 validators sent each batch to one honest validator and served none. Honest followers committed over a second after the quorum.
 Their clients demoted them and moved to Byzantine entry validators, and two auctions' creations then missed the least notice.
 
 **Cause.** A follower requested a new proposal's batch from a Byzantine lister. The others committed the block before that request timed out, so the fetch became a background one.
@@ -23,3 +23,5 @@ In seven other runs of `selective_batches` with 7 or 13 validators, the resends 
 **Cost.** If a link has just become slow, such a request is repeated up to 1 s earlier, which can add a duplicate.
 
 **Tests.** `chaos-seed-730001531.toml`, and `a_request_for_a_new_proposal_keeps_its_timeout_when_the_peers_commit_the_block`.
+
+`chaos-seed-310002115.toml` now passes `median_accuracy`, so its mark is removed. This fix does not address that bug, which `majority-paused-at-cutoff.toml` still shows.
