@@ -30,7 +30,7 @@ or the auction's blocks. Bytes of 0.3.0 have no computable copies, so their oper
 each has megabytes, where a bid that is ten minutes old needs seven lookups.
 
 **Its cost.** From about 8 s after the cutoff, an old bid's failure can need every block of the auction, at about 15 ms each on loopback with a small load.
-If those are pruned and the endpoints list no archive, it stays `Undetermined`. So does a failed 184-byte bid that names no known sealed auction.
+If those are pruned and the endpoints list no archive, it stays `Undetermined`. So does a failed sealed bid that names no known sealed auction.
 
 **What remains.** A lookup by id outside the sealing client answers `Expired` for the stored id, which did expire, while a copy counts. No answer is right in all cases.
 Bytes that another process can send now expire within 120 s, and the sealing client may send a copy at any later time. Take two executions that are equal until a lookup

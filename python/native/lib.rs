@@ -50,6 +50,11 @@ mod _native {
         PublicKey(public_key).check_usable().err().map(|error| error.to_string())
     }
 
+    #[pyfunction]
+    fn is_sealed_payload(payload: &[u8]) -> bool {
+        dalton_sealing::is_sealed_payload(payload)
+    }
+
     #[pyclass(frozen)]
     struct BidSealer {
         sealer: dalton_sealing::BidSealer,

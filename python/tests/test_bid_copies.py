@@ -19,7 +19,7 @@ from dalton_ledger import (
 from dalton_ledger.auction_lookup import AuctionLookup
 from dalton_ledger.history import Block
 from dalton_ledger.lookup import Status, TransactionLookup
-from dalton_ledger.operations import SubmitBid
+from dalton_ledger.operations import AnnounceAuction, SubmitBid
 from dalton_ledger.renewal import derive_copy, list_valid_indexes, sign_renewable_bid
 from dalton_ledger.state import StateLookup, select_open_bids
 from dalton_ledger.submission import MAX_COPY_LOOKUP_COUNT
@@ -169,3 +169,15 @@ def test_valid_indexes_follow_the_transaction_lifetime() -> None:
                 i for i, expiry_ms in enumerate(expiries_ms) if 0 < expiry_ms - time_ms <= 120_000
             ]
             assert [i for i in list_valid_indexes(body, time_ms) if i >= 0] == expected
+
+
+def test_failed_unsealed_bid_of_the_sealed_length_is_decided(
+    cluster: Cluster, client: Client
+) -> None:
+    now_ms = client.get_time_ms()
+    announcement = AnnounceAuction(now_ms + DAY_MS, now_ms + 2 * DAY_MS)
+    auction_id = client.execute_operation(cluster.operator, announcement).id[-32:]
+    bids = client.sign_transactions(cluster.alice, [SubmitBid(auction_id, 0, 1, bytes(184))])
+    (outcome,) = client.submit_transactions(bids)
+    assert isinstance(outcome, Committed)
+    assert outcome.result == "bid_before_open"

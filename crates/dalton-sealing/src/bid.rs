@@ -111,6 +111,12 @@ impl<'a> SealedBid<'a> {
     }
 }
 
+/// Returns whether `payload` has the length of a sealed bid and a well-formed timelocked key.
+pub fn is_sealed_payload(payload: &[u8]) -> bool {
+    payload.len() == SEALED_BID_BYTES
+        && decode_value::<tle::Ciphertext<MinPk>>(&payload[..TIMELOCKED_KEY_BYTES]).is_some()
+}
+
 /// Returns the length of the result of [`unlock_bid_keys`], which takes at most a pairing each.
 pub fn count_pairings(bids: &[SealedBid<'_>]) -> usize {
     list_timelocked_keys(bids).len()

@@ -11,7 +11,6 @@ from .errors import FormatError
 from .operations import SubmitBid
 
 PLAINTEXT_BYTES = 32
-SEALED_PAYLOAD_BYTES = 184
 # A withdrawal needs a greater version than its bid.
 MAX_BID_VERSION = 2**32 - 2
 

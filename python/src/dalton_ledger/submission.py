@@ -6,7 +6,7 @@ from collections import defaultdict, deque
 from collections.abc import Iterable, Sequence
 from functools import cache, partial
 
-from .bids import SEALED_PAYLOAD_BYTES
+from ._native import is_sealed_payload
 from .certificates import TransactionCertificate
 from .clock import ClusterClock
 from .cluster import Cluster, compute_backoff_s
@@ -273,7 +273,7 @@ async def submit_transactions(
         undecided = {signed.id: signed for signed in overdue if signed.id not in outcomes}
 
     failed_bids = {
-        bid.id: bid for bid in transactions if is_sealed_bid(bid) and is_failure(outcomes[bid.id])
+        bid.id: bid for bid in transactions if is_failure(outcomes[bid.id]) and is_sealed_bid(bid)
     }
     get_lookup = cache(partial(BidCopyLookup, cluster, clock, deadline=deadline))
 
@@ -292,7 +292,7 @@ async def submit_transactions(
 
 def is_sealed_bid(transaction: Transaction) -> bool:
     operation = transaction.body.operation
-    return isinstance(operation, SubmitBid) and len(operation.payload) == SEALED_PAYLOAD_BYTES
+    return isinstance(operation, SubmitBid) and is_sealed_payload(bytes(operation.payload))
 
 
 async def find_other_copy(
