@@ -26,6 +26,10 @@ const EXCLUSION_WORDS: &str = "annul* anulad* cancel* cxl* delet* disabled disre
     donotsend dont draft exclud* ignor* inactive nicht not obsolete omit* pulled reject* remov* \
     revok* skip* storn* superseded suspended void* withdr* zurückgezogen \
     awaiting duplicate hold indicative pending scratch*";
+/// A title has ordinary sentences, so fewer words exclude a whole table than a row.
+const TITLE_EXCLUSION_WORDS: &str = "annulé* anulad* canceled cancelled draft obsolete storniert \
+    superseded void voided withdrawn zurückgezogen";
+const TITLE_EXCLUSION_PHRASES: &str = "donotsend donotsubmit donotuse dontsend dontsubmit dontuse";
 const TRUE_VALUES: &str = "1 -1 1.0 1.00 1,0 1,00 j ja oui true wahr x y yes ✓ ✔ ☑ ✅";
 const FALSE_VALUES: &str = "0 0.0 0.00 0,0 0,00 falsch false faux n nein no non ✗ ✘ ☐ ❌";
 /// The headings of columns that multiply an amount or a rate.
@@ -34,7 +38,16 @@ const SCALE_HEADINGS: &str = "amountunit* factor lotsize multiplier rateunit* sc
 pub fn check_descriptions(table: &Table, unread_indexes: &[usize]) -> Result<()> {
     let remedy = "states a scale, but no value is scaled; write amounts in full";
     for row in &table.title_rows {
-        ensure!(!states_scale(&row.cells.join(" ")), "line {}: the title {remedy}", row.line);
+        let title = row.cells.join(" ");
+        ensure!(!states_scale(&title), "line {}: the title {remedy}", row.line);
+        let joined_words = normalize_name(&title);
+        ensure!(
+            !has_listed_word(&title, TITLE_EXCLUSION_WORDS)
+                && !TITLE_EXCLUSION_PHRASES.split(' ').any(|phrase| joined_words.contains(phrase)),
+            "line {}: the title may exclude the table, but every row is used; remove that line if \
+             they must be",
+            row.line
+        );
     }
     for heading in &table.header.cells {
         ensure!(

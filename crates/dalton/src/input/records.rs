@@ -2,7 +2,7 @@
 
 use anyhow::{Result, anyhow, bail, ensure};
 
-use super::amount::{find_group_separator, remove_group_separator, split_currency};
+use super::amount::{find_group_separator, parse_amount, remove_group_separator, split_currency};
 use super::columns::{Column, ColumnKind};
 use super::descriptions::check_descriptions;
 use super::table::{Row, Table};
@@ -101,9 +101,7 @@ impl<const COUNT: usize> Records<COUNT> {
             parse_record(cells.each_ref().map(String::as_str))
         };
         let is_record = |row: &Row| parse_row(row).is_ok();
-        if let Some(row) = self.table.title_rows.iter().find(|row| is_record(row)) {
-            bail!("line {}: the row is above the header; move it below", row.line);
-        }
+        ensure_no_record_in_title(self.table.title_rows.iter().find(|row| is_record(row)))?;
         let mut values = Vec::new();
         ensure_no_errors(self.table.rows.iter().filter_map(|row| {
             let value = self.check_split_numbers(row, is_record).and_then(|()| parse_row(row));
@@ -197,11 +195,39 @@ fn find_field(table: &Table, column: &Column) -> Result<Option<Field>> {
     let mut group_separator = None;
     if column.kind == ColumnKind::Amount {
         check_currencies(table, index)?;
+        ensure_no_record_in_title(find_amount_in_title(table, column, index))?;
         let mut separators =
             table.rows.iter().filter_map(|row| find_group_separator(row.get_cell(index)));
         group_separator = separators.next().filter(|&first| separators.all(|other| other == first));
     }
     Ok(Some(Field { index, kind: column.kind, rate_unit, group_separator }))
+}
+
+fn ensure_no_record_in_title(record: Option<&Row>) -> Result<()> {
+    let Some(Row { line, .. }) = record else { return Ok(()) };
+    bail!("line {line}: the row is above the header; move it below, or remove it")
+}
+
+/// Finds a title row that is a mistyped record or belongs to another section. It has an amount
+/// below a heading of `column`, or at `index` with a further number in the row.
+fn find_amount_in_title<'a>(table: &'a Table, column: &Column, index: usize) -> Option<&'a Row> {
+    let is_amount = |cell: &str| {
+        [',', '.'].iter().any(|&mark| parse_amount(&remove_group_separator(cell, mark)).is_ok())
+    };
+    let is_number = |cell: &&String| {
+        is_amount(cell)
+            || cell.trim_end_matches(['%', ' ']).replace(',', ".").parse::<f64>().is_ok()
+    };
+    let has_number_pair = |row: &&Row| {
+        is_amount(row.get_cell(index)) && row.cells.iter().filter(is_number).count() > 1
+    };
+    let find_section_row = |[headings, row]: &'a [Row; 2]| {
+        (headings.cells.iter().zip(&row.cells))
+            .any(|(heading, cell)| column.match_heading(heading).is_some() && is_amount(cell))
+            .then_some(row)
+    };
+    let rows = &table.title_rows;
+    rows.iter().find(has_number_pair).or_else(|| rows.array_windows().find_map(find_section_row))
 }
 
 fn check_currencies(table: &Table, index: usize) -> Result<()> {
@@ -221,7 +247,6 @@ fn check_currencies(table: &Table, index: usize) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::input::amount::parse_amount;
     use crate::input::columns::Substitutes;
 
     fn parse_balances(text: &str) -> Result<Vec<(String, u64)>> {

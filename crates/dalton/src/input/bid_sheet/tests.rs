@@ -120,6 +120,40 @@ fn known_issue_free_text_that_excludes_a_row_is_not_understood() {
 }
 
 #[test]
+fn a_mistyped_bid_or_a_section_above_the_header_is_refused() {
+    for (rows, line) in [
+        ("1,\"500,000\",4.1%", 1),
+        ("Bids\n1,500000,4.1", 2),
+        ("Noncompetitive\nbid_id,amount\n1,5000000", 3),
+        ("Noncompetitive\nAmount\n5000000", 3),
+    ] {
+        let text = format!("{rows}\nbid_id,amount,rate\n2,100,4%\n");
+        assert_refusal(&text, &format!("line {line}: the row is above the header"));
+    }
+}
+
+#[test]
+fn a_title_that_excludes_the_sheet_is_refused() {
+    for title in ["CANCELLED", "Bids (draft)", "Status,Superseded", "DO NOT SEND", "Don’t use"] {
+        assert_refusal(&format!("{title}\namount,rate\n100,4%\n"), "line 1: the title may exclude");
+    }
+}
+
+#[test]
+fn titles_with_labelled_values_are_accepted() {
+    for title in [
+        "Offering,500000000",
+        "Amount,500000000\nMinimum,1000000",
+        "Auction 42,2030-01-08",
+        "Auction 42,08.01.2030",
+        "Overdraft desk,Rates do not include fees",
+    ] {
+        let text = format!("{title}\nbid_id,amount,rate\n2,100,4%\n");
+        assert_eq!(parse_contents(&text), [(100, 40_000)]);
+    }
+}
+
+#[test]
 fn a_scale_is_refused_wherever_it_is_stated() {
     for scale in [
         "Amounts in US$ millions",

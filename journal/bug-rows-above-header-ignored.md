@@ -1,0 +1,15 @@
+# Rows above a sheet's header were ignored
+
+**Found by** an independent model tester. Release 0.3.0 has it too. `auction bid --sheet` exited with 0 and left out a mistyped bid or a first section above the header.
+It also sent a sheet with the title `CANCELLED - DO NOT SEND`.
+
+**Cause.** A title row was refused only if it was a fully valid record, or stated a scale.
+
+**Fix.** In every table, a title row is also refused if it has an amount in the amount's column beside another number, or below a heading of that column.
+A few words and phrases in a title refuse the table.
+
+**Rejected.** Refusing every number in the amount's column would refuse `Offering,500000000`. The word list for rows has `not` and `pending`, which ordinary titles use.
+
+**Cost.** A title such as "late bids are void" must be removed.
+
+**Tests.** `a_mistyped_bid_or_a_section_above_the_header_is_refused` and `a_title_that_excludes_the_sheet_is_refused` failed before the fix. `titles_with_labelled_values_are_accepted` guards ordinary titles.
