@@ -30,7 +30,7 @@ use super::repair::{RepairError, find_parent, repair_window};
 use super::salvage::{Salvage, salvage_window};
 use super::snapshots::scrub_snapshots;
 use super::source::{BlockSource, SILENT_ARCHIVE_DELAY};
-use super::{Context, READ_ACTIVITY};
+use super::{CHECK_ACTIVITY, Context, READ_ACTIVITY};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -442,7 +442,7 @@ impl Auditor {
                 self.check_paused_until = Instant::now() + RETRY_DELAY;
             }
             let (height, ranges) =
-                self.context.record_result("check the store", result).unwrap_or_default();
+                self.context.record_result(CHECK_ACTIVITY, result).unwrap_or_default();
             let checked = CheckedHeight { height, ranges, checked_at };
             self.context.checked_height.send_replace(Some(checked));
             let result = self.save_inventory();

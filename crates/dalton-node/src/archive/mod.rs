@@ -29,8 +29,10 @@ use dalton_client_protocol::ArchiveStatus;
 use dalton_types::{BlockHeader, Height, PrivateKey, Signer, StoreId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 pub use self::config::{ArchiveConfig, DEFAULT_ARCHIVE_PORT};
+use self::confirmation::CONFIRMATION_LIFETIME;
 pub use self::restore::{RestoredRange, restore_validator};
 use crate::NodeError;
 use crate::error::describe_system_error;
@@ -40,6 +42,7 @@ use crate::threads::{ThreadGroup, ThreadPriority};
 
 /// They wait for sockets and the store. Hashing and compression run on other threads.
 const RUNTIME_THREAD_COUNT: usize = 2;
+const CHECK_ACTIVITY: &str = "check the store";
 const READ_ACTIVITY: &str = "read an object";
 
 /// What the node's activities share.
@@ -50,6 +53,7 @@ struct Context {
     archive: Archive,
     /// What the ledger should hold as confirmed. `None` until the first check of the store.
     checked_height: watch::Sender<Option<confirmation::CheckedHeight>>,
+    started_at: Instant,
     state: Mutex<State>,
 }
 
@@ -159,7 +163,8 @@ impl Context {
             other_archives: None,
             failures: BTreeMap::new(),
         });
-        Self { config, key, client, archive, checked_height: watch::Sender::default(), state }
+        let (checked_height, started_at) = (watch::Sender::default(), Instant::now());
+        Self { config, key, client, archive, checked_height, started_at, state }
     }
 
     fn get_store_id(&self) -> StoreId {
@@ -173,6 +178,13 @@ impl Context {
             let describe_read =
                 || format!("a request for {path} has failed, and is being repeated");
             failures.entry(READ_ACTIVITY).or_insert_with(describe_read);
+        }
+        // A request to a directory has no timeout, so a hung store fails no activity.
+        let checked_at = self.checked_height.borrow().as_ref().map(|last| last.checked_at);
+        let age = checked_at.unwrap_or(self.started_at).elapsed();
+        if age > CONFIRMATION_LIFETIME {
+            let describe_age = || format!("no check has finished for {} s", age.as_secs());
+            failures.entry(CHECK_ACTIVITY).or_insert_with(describe_age);
         }
         let describe_failure = |(activity, cause)| format!("cannot {activity}: {cause}");
         ArchiveStatus {

@@ -202,6 +202,34 @@ async fn a_read_error_of_a_lookup_is_reported_until_it_ends() {
 }
 
 #[tokio::test]
+async fn a_store_that_blocks_requests_is_reported() {
+    let mut fixture = Fixture::start(&["a"], 200, false).await;
+    fixture.start_archive(0);
+    fixture.wait_for_copies(1).await;
+    // Opening a FIFO blocks until it has a writer.
+    let [fifo, link, root] = ["fifo", "link", "a/root"].map(|name| fixture.get_path(name));
+    assert!(std::process::Command::new("mkfifo").arg(&fifo).status().unwrap().success());
+    let address = fixture.get_address(0);
+    let wait_for_report = async {
+        loop {
+            // A write in progress can replace the link.
+            symlink(&fifo, &link).unwrap();
+            fs::rename(&link, &root).unwrap();
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            let status = fixture.client.get_archive_status(&address).await;
+            if status.is_ok_and(|status| status.failures.concat().contains("no check has")) {
+                break;
+            }
+        }
+    };
+    let result = tokio::time::timeout(Duration::from_secs(150), wait_for_report).await;
+    fs::remove_file(&root).unwrap();
+    let _writer = fs::File::options().read(true).write(true).open(&fifo).unwrap();
+    result.expect("the status has no failure");
+    fixture.wait_for_archive(0, |status| status.failures.is_empty()).await;
+}
+
+#[tokio::test]
 async fn a_read_error_is_reported_across_a_restart() {
     // With 200 ms, no check lists the windows before the step of the clocks.
     let mut fixture = Fixture::start(&["a", "b"], 200, false).await;
