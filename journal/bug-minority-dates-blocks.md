@@ -7,7 +7,7 @@
 | At most half of the honest stake voted at a cutoff's close | 25 | 1.9 s | 730000965 | `majority-paused-at-cutoff.toml` |
 | Late votes complete an earlier close | 2 | 0.9 s | 730000060 | `late-votes-complete-old-close.toml` |
 | Late votes hold the median | 2 | 0.2 s | 730000733 | `late-votes-miss-median.toml` |
-| The checker uses the wrong readings | 2 | 6.1 s | 730000591 | |
+| The checker used the wrong readings (fixed) | 2 | 6.1 s | 730000591 | `restart-after-cutoff-vote.toml` |
 | Liars vote at a pinned close | 0 | | | `liars-complete-pinned-close.toml` |
 
 The two worst of all 10,000 seeds were traced too. 730002849 has the first cause, and 730001949 the last.
@@ -48,7 +48,16 @@ The blocks that the first change removes are those that take the bids. The secon
 
 ## The checker
 
-For a validator with several eligible votes, the checker takes one that the block uses, or else the newest. After a restart or an abandoned close, that can replace a vote for the block's own close.
+For a validator with several eligible votes, the checker took one that the block uses, or else the newest. After a restart or an abandoned close, that can replace a vote for the block's own close.
 In 730000220, all honest stake had read its clock at the block's time, and in 730000591 three quarters of it.
+
+`median_accuracy` now counts a validator's punctual vote for the block's own close instead of a later one. It never replaces an earlier vote, and the limit and the judged blocks are the same.
+A block that half of the honest stake or less dates still fails, as do the other 29 seeds.
+The scenario and `block_for_an_abandoned_close_meets_median_accuracy_only_if_most_honest_stake_voted_at_it` were seen to fail before.
+
+**Review.** An independent model reviewer accepted this change. The old check was wrong: it failed a block whose time most honest stake had read and signed for that block,
+because those validators read their clocks again before it committed. The promise says nothing of that second reading.
+A substituted vote is within 25 ms of the block's time and counts at the reference time of its reading, so a wrong clock still fails.
+The other checks of block time, and `no_backdating`, use the same votes as before. The five scenarios that expect `median_accuracy` to fail still do, as do 5 of the first 150 chaos seeds.
 
 **Expected to fail:** the four scenarios of the other causes in the first table.

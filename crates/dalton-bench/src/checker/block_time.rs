@@ -133,7 +133,17 @@ impl BlockTimeChecker {
         };
         let plan = &Arc::clone(&context.plan);
         let get_close = |vote: &ObservedVote| vote.reading.close_ms;
-        let median_read_at = find_median(plan, votes.iter(), |vote| vote.read_at)?;
+        // After a restart or an abandoned close, a later vote replaces one for the block's own close.
+        let is_for_block = |vote: &&ObservedVote| {
+            let window_ms = vote.reading.close_ms..vote.reading.close_ms.add_ms(CUTOFF_GUARD_MS);
+            window_ms.contains(&time_ms)
+                && window_ms.contains(&vote.reading.timestamp_ms)
+                && (vote.reading.is_eligible(parent_time_ms) || is_for_cutoff(vote))
+        };
+        let median_read_at = find_median(plan, votes.iter(), |vote| {
+            let replaced = self.votes[vote.reading.validator.to_usize()].iter().rfind(is_for_block);
+            replaced.filter(|_| vote.reading.close_ms > time_ms).unwrap_or(vote).read_at
+        })?;
         if find_median(plan, votes.iter(), get_close)? > time_ms && votes.iter().any(is_for_cutoff)
         {
             votes.retain(is_for_cutoff);

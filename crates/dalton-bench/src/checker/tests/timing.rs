@@ -39,6 +39,45 @@ fn late_time_vote_violates_bounded_influence_unless_a_fault_caused_it() {
     assert_eq!(report.close_spread_p99_ms, Some(80.0));
 }
 
+/// Returns a history in which `voters` read their clocks at 3,150 ms, and all honest validators at
+/// 3,300 ms. Its last block has the time 3,150 ms, the first vote of validator 0, and the others' last.
+fn create_block_for_abandoned_close(voters: &[u16]) -> History {
+    let mut history = History::new();
+    let mut commit = history.get_last_commit().clone();
+    let previous_close_ms = commit.time_ms;
+    let mut cast_vote = |validator, at_ms| {
+        let close_ms = GENESIS_TIME_MS.add_ms(at_ms);
+        let reading = TimeReading {
+            validator: ValidatorIndex(validator),
+            previous_close_ms,
+            close_ms,
+            timestamp_ms: close_ms,
+        };
+        let read_at = get_time(at_ms);
+        history.observe(at_ms, validator, Observation::TimeVote { reading, read_at });
+        reading
+    };
+    let first: Vec<_> = voters.iter().map(|&validator| cast_vote(validator, 3150)).collect();
+    let last = [0, 1, 2].map(|validator| cast_vote(validator, 3300));
+    commit.height = commit.height.add_blocks(1);
+    commit.time_ms = first[0].timestamp_ms;
+    commit.readings = vec![first[0], last[1], last[2]];
+    commit.batches.clear();
+    (0..3).for_each(|validator| {
+        history.observe(3400, validator, Observation::Commit(commit.clone()))
+    });
+    history
+}
+
+#[test]
+fn block_for_an_abandoned_close_meets_median_accuracy_only_if_most_honest_stake_voted_at_it() {
+    let report = create_block_for_abandoned_close(&[0, 1]).assert_violations(&[]);
+    assert_eq!(report.time_error_max_ms, Some(0.0));
+    let report =
+        create_block_for_abandoned_close(&[0]).assert_violations(&[Guarantee::MedianAccuracy]);
+    assert_eq!(report.time_error_max_ms, Some(150.0));
+}
+
 #[test]
 fn cutoff_figures_cover_only_cutoff_blocks_and_votes_before_the_cutoff() {
     let mut history = History::new();
