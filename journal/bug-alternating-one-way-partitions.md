@@ -42,6 +42,7 @@ C drops no packet. Every validator receives the same packets at the same reading
 
 **What that does not prove.** It covers the promise, not each schedule. `overlapping-one-way-partitions.toml` (`d` = 100 ms, `o` = 10 ms) drops packets, so it differs from A.
 It does equal a network whose switch at the eastern end works in both directions for 90 ms of every 200. A protocol may refuse both, and then stops on such a link too.
+Nor does the proof cover `rotating-partitions.toml`, for which the rule with echoes of one probe is untried.
 
 **Tests.** `alternating-one-way-partitions.toml` (10 forbidden commits, now none) and `a_commit_vote_needs_echoes_of_a_probe_since_the_close_and_lost_probes_are_repeated`.
 `overlapping-one-way-partitions.toml` remains an expected failure. Its blocks have a quorum's signatures, so agreement and durability hold.

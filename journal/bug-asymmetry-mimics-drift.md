@@ -25,7 +25,7 @@ The others lower each calibrated minimum delay by at least the given slack.
 No setting lowers the error before the spread exceeds 150 ms. With hard intervals only, 64 validators of which 21 lie spread by 173 to 184 ms in three seeds of half an hour at 100 ppm,
 and by 75 ms in one without liars. That is the customer's own drift case, whereas the error needs an unusual change of many paths. So I undid the change.
 
-## No protocol keeps both bounds
+## No clock correction keeps both bounds
 
 Take four validators with undisciplined sources. A and B are in one region, C and D in another, and the one-way delay is 162 ms.
 
@@ -35,8 +35,11 @@ Take four validators with undisciplined sources. A and B are in one region, C an
 
 While `x` is at most 162 ms, A, C and D receive the same messages at the same readings of their own clocks in both executions, so they compute the same corrections.
 
-In execution 2 the honest sources are within 20 ms. A and B are a majority of a quorum, so B can make block time follow A's clock. The bound of 50 ms therefore lets A add at most 30 ms to its source.
+In execution 2 the honest sources are within 20 ms. A bound of 50 ms on each corrected clock therefore lets A add at most 30 ms to its source.
 By symmetry, B subtracts at most 30 ms. So in execution 1 their clocks are at least `2x` − 60 ms apart. That exceeds 150 ms after 35 minutes, and is 264 ms after 54.
+
+**What that does not prove.** It bounds corrected clocks, not block time. Its first version claimed that A and B, as a majority of a quorum, make block time follow A's clock.
+An independent model reviewer rejected that step: the block also needs a vote of C or D, which hold the median honest reading. Whether block time can keep its bound with such a spread is open.
 
 A source that states a true error bound within 20 ms excludes execution 1, so disciplined sources keep both bounds. The error in the case above is then 26 ms.
 

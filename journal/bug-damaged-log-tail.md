@@ -17,6 +17,8 @@ were synced before it.
 
 **What remains.** Damage to both the frame and its copy, after a power loss, gives the same bytes as a power loss during their
 write. With any number of copies, losing all of them looks like a write that never happened, so no local check can tell.
+That holds for damage that restores the old bytes. The expected failure below flips one bit in each copy, which is indistinguishable only if a torn write can leave arbitrary bytes.
+An error-correcting code would repair it, and was not tried.
 A damaged data log can still lose a prepared block's batches. That changes no vote, and the block's other voters hold them.
 In one trial each, three of four validators crashed after their commit votes, with the fourth down. With the batch damaged at one or
 two of them, commits resumed. With all three copies damaged, they had not resumed after 12 s. They must not: the

@@ -23,6 +23,7 @@ and not a wrong clock. None of these seeds fails `honest_time_range`, `time_accu
 2. `f` of the others are Byzantine, and imitate that pause. At most `f` are late, so `timely_inclusion` requires the block.
 
 The messages are the same. So the block is built, as [decided earlier](bug-late-readings-date-blocks.md).
+This proves that two checks conflict, not two promises: the guarantee, unlike its check, permits a late bid if the close is `missed`. Counting the bids is a choice.
 
 In 9 of the 25 seeds, the voters' stake exceeds `f` but is under `S - 2f`, so this proof does not apply. Such a close could be called `missed`. That was not tried: it changes the derivation,
 makes bids late that now count, and has no effect if `S = 3f + 1`, as with 64 equal stakes.
@@ -58,6 +59,6 @@ The scenario and `block_for_an_abandoned_close_meets_median_accuracy_only_if_mos
 **Review.** An independent model reviewer accepted this change. The old check was wrong: it failed a block whose time most honest stake had read and signed for that block,
 because those validators read their clocks again before it committed. The promise says nothing of that second reading.
 A substituted vote is within 25 ms of the block's time and counts at the reference time of its reading, so a wrong clock still fails.
-The other checks of block time, and `no_backdating`, use the same votes as before. The five scenarios that expect `median_accuracy` to fail still do, as do 5 of the first 150 chaos seeds.
+The other checks of block time, and `no_backdating`, use the same votes as before. The scenarios that expect `median_accuracy` to fail still do, as do 5 of the first 150 chaos seeds.
 
 **Expected to fail:** the four scenarios of the other causes in the first table.

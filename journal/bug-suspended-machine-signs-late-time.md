@@ -14,9 +14,12 @@ correct clocks for source jumps, and stepped back by 30 s. An estimate that agre
 
 **Cost.** One comparison per probe.
 
-**What no fix can close.** Until those probes arrive, which takes one probe interval of 200 ms on open connections, the machine's readings and messages equal those of an execution without the pause, in which
-it must sign. A check before each signature does not help, because the pause can begin between the check and the reading. Probes from at most `f` stake cannot count, or Byzantine validators could stop everyone.
+**What remains.** Until those probes arrive, which takes one probe interval of 200 ms on open connections, the machine's readings and messages equal those of an execution without the pause, in which
+it signs at once. A check before each signature does not help, because the pause can begin between the check and the reading. Probes from at most `f` stake cannot count, or Byzantine validators could stop everyone.
 In that interval the validator's source is itself over 20 ms off. A validator with over half of the stake can still move the others to its late time, as with any error of its source.
+
+That is no proof that no fix exists, as an independent model reviewer noted. A validator could read its clock first, and sign only after a quorum has echoed a later probe.
+This would add a round trip to every time vote and cutoff vote, and was not built.
 
 **Failed attempt.** I let a validator sign only within a lease after the last probe. The lease runs on the stopped clock too, so the validator signs late after a pause exactly
 if it could sign when the pause began. Of 200 instants across one probe interval, with 7 validators:

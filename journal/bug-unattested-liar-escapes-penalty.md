@@ -51,5 +51,6 @@ which counts until it expires. The code without the rule does not halt, so the r
 
 **What no fix can close.** Without a quorum of attesters the limit must grow. The `f` liars and `f + 1` honest validators that attest nothing are then a quorum without an accurate source.
 If the latter drift together and are cut off from the others, they must sign, and their timestamps equal those of liars. A penalty for such timestamps would be false.
+This does not cover the symptom, in which a quorum attests. For that case there are only the failed attempts above.
 
 **Expected to fail:** `known_issue_validator_that_attests_nothing_escapes_the_skew_penalty`.

@@ -15,11 +15,15 @@ The scenario now gets 103 shares that tolerate `f`. The table has the part of ra
 
 So the search fails as a general fix, and runs only for up to 16 validators.
 
-**No allocation is a general fix.** Let faulty validators hold up to `b` of `n` shares, with threshold `k`. Opening needs `k <= n - b`. A dealer must publish without `b` acknowledgements, and cannot
+An independent model reviewer ran the shipped search on 500 such sets per size. None of 4 to 9 validators tolerated less than `f`, but 2 sets of 10 did, 55 of 11, 285 of 12 and 444 of 13.
+One has the stakes 693, 41, 241, 205, 643, 641, 721, 620, 747 and 190, and tolerates 1,577 instead of 1,580.
+
+**No allocation of 128 shares is a general fix.** Let faulty validators hold up to `b` of `n` shares, with threshold `k`. Opening needs `k <= n - b`. A dealer must publish without `b` acknowledgements, and cannot
 tell silent liars from honest players behind a partition, so it can reveal about `b` honest shares, and secrecy needs `k > 2b`. The library therefore fixes `n > 3b`.
 Take 100 validators of stake 1 and 15 of stake 2, so `f` is 43. Without any one validator of stake 1, the others split into three coalitions of stake 43, which hold at most `3b < n` shares.
 So each validator of stake 1 holds a share, `b >= 43`, and `n >= 130`. The limit is 128, which keeps a dealer log within one transaction, and a round's work grows with `n^3`.
 A general fix needs a key generation that reveals nothing, such as publicly verifiable secret sharing. That allows a threshold of one half, which leaves room for rounding.
+This example needs 115 validators. For up to 64, the table shows only that this search fails, not that no allocation exists.
 
 **Slow rounds.** An independent model tester measured `sealing_key_unavailable` for 143 s after an update, with stakes 160, 160, 160 and 1 and eight keys. Those stakes now get 4 shares instead of 121.
 Sets that still need over 100 shares remain that slow. Running the new key's round first was rejected by reasoning: it delays the reshares that protect open auctions.
