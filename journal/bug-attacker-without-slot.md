@@ -18,3 +18,7 @@ Their expected failures blamed the loss of the view, without a cause.
 The ignored suite now runs all nine shipped attacks instead of those four.
 
 **Test.** `cutoff-attack-loaded-leader.toml` attacks 3 of 3 cutoffs, and none without the fix.
+
+**Review.** An independent model reviewer found `use_later_readings = false` less strict: that tactic is how `cutoff-attack-paused.toml` first showed a wrong block time.
+`scenarios/cutoff-attack-paused-later-readings.toml` keeps the original attack at the reference load. In one run it attacked 1 of 7 cutoffs, violated no guarantee, and had a time error of at most 4.1 ms.
+The other three large scenarios no longer run with the tactic.
