@@ -64,6 +64,11 @@ impl CollectedVote {
     fn get_voter(&self) -> ValidatorIndex {
         self.get_vote().reading.validator
     }
+
+    fn is_authentic(&self, context: &ChainContext) -> bool {
+        let vote = self.get_vote();
+        context.verify_message(self.get_voter(), &self.set.get_content(vote), vote.signature)
+    }
 }
 
 /// Sets of voters, each with the number of distinct ids that exactly those voters list.
@@ -118,18 +123,25 @@ pub struct TimeVoteCollector {
     context: Arc<ChainContext>,
     /// By validator and close.
     votes: Vec<BTreeMap<Timestamp, CollectedVote>>,
+    /// The validators whose key has changed since their last invalid signature. Votes of the retired
+    /// key can arrive after the change, so an honest one can have votes of both keys here.
+    rotated_voters: ValidatorMask,
 }
 
 impl TimeVoteCollector {
     pub fn new(context: Arc<ChainContext>) -> Self {
         Self {
             votes: context.validators.iter_indexes().map(|_| BTreeMap::new()).collect(),
+            rotated_voters: ValidatorMask::EMPTY,
             context,
         }
     }
 
     pub fn set_context(&mut self, context: Arc<ChainContext>) {
         self.votes.resize_with(context.validators.get_count(), BTreeMap::new);
+        let (previous, next) = (&self.context.validators, &context.validators);
+        let is_rotated = |&index: &_| previous.get_public_key(index) != next.get_public_key(index);
+        self.rotated_voters |= previous.iter_indexes().filter(is_rotated).collect();
         self.context = context;
     }
 
@@ -371,6 +383,7 @@ impl TimeVoteCollector {
     }
 
     /// Returns whether every signature of a selection is valid, and drops all votes of a forger.
+    /// Once per change of its key, a validator loses only the votes that are invalid.
     pub fn verify_selection(&mut self, selection: &TimeVoteSet) -> bool {
         if selection.verify_quorum(&self.context).is_ok() {
             return true;
@@ -386,7 +399,15 @@ impl TimeVoteCollector {
             selection.votes.iter().filter(is_forged).map(|vote| vote.reading.validator).collect();
         assert!(!forgers.is_empty(), "a quorum of authentic, well-formed votes verifies");
         for forger in forgers {
-            tracing::warn!(%forger, "dropping the time votes of a validator with an invalid signature");
+            if self.rotated_voters.contains(forger) {
+                self.rotated_voters = self.rotated_voters - forger.into();
+                self.votes[forger.to_usize()].retain(|_, vote| vote.is_authentic(&self.context));
+                continue;
+            }
+            tracing::warn!(
+                voter = %forger,
+                "dropping a validator's time votes: one is not signed with its current key"
+            );
             self.votes[forger.to_usize()].clear();
         }
         false

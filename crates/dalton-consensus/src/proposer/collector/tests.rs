@@ -1,5 +1,5 @@
-use dalton_types::testing::TestChain;
-use dalton_types::{Digest, MAX_LISTED_BATCHES_PER_OWNER, TimeVote};
+use dalton_types::testing::{TestChain, derive_key};
+use dalton_types::{Digest, MAX_LISTED_BATCHES_PER_OWNER, Signer, TimeVote};
 
 use super::*;
 use crate::batch_pool::get_listing_limit;
@@ -242,4 +242,40 @@ fn a_pinned_close_precedes_a_later_quorum_only_if_it_has_the_median() {
     let preferences = Preferences { reachable_stake: Stake(6), ..preferences };
     let votes = collector.select_votes(Timestamp(0), Timestamp(900), preferences, |_| true);
     assert_eq!(votes.unwrap().find_median_ms(&chain.context), Some(Timestamp(900)));
+}
+
+#[test]
+fn a_vote_of_a_retired_key_does_not_drop_the_votes_of_the_new_key() {
+    let mut chain = TestChain::new(&[1; 4], 1);
+    let mut collector = TimeVoteCollector::new(Arc::clone(&chain.context));
+    // Validator 3 is down, so the quorum needs validator 0.
+    let insert_votes = |collector: &mut TimeVoteCollector, votes: &[TimeVote]| {
+        for vote in &votes[..3] {
+            let set = Arc::new(TimeVoteSet::pack([vote]));
+            collector.insert_votes(vote.reading.validator, &set, |_| true);
+        }
+    };
+    let next_close_ms = CLOSE_MS.add_ms(900);
+    let find_block_time = |collector: &mut TimeVoteCollector| loop {
+        let selection =
+            collector
+                .select_votes(Timestamp(0), next_close_ms, Preferences::default(), |_| true)?;
+        if collector.verify_selection(&selection) {
+            return selection.find_median_ms(&collector.context);
+        }
+    };
+    let earlier_votes = chain.sign_time_votes(Timestamp(0), CLOSE_MS, &[]);
+
+    chain.validator_keys[0] = derive_key("rotated", 0);
+    chain.genesis.validators[0].public_key = chain.validator_keys[0].get_public_key();
+    let mut context = chain.genesis.create_context().unwrap();
+    context.chain_id = chain.context.chain_id;
+    collector.set_context(Arc::new(context));
+    insert_votes(&mut collector, &earlier_votes);
+    insert_votes(&mut collector, &chain.sign_time_votes(Timestamp(0), next_close_ms, &[]));
+    assert_eq!(find_block_time(&mut collector), Some(next_close_ms));
+
+    // A validator cannot make the leader verify all of its votes a second time.
+    insert_votes(&mut collector, &earlier_votes);
+    assert_eq!(find_block_time(&mut collector), None);
 }
