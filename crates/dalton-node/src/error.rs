@@ -23,10 +23,17 @@ pub enum NodeError {
     Tls(#[from] TlsError),
     #[error(
         "the key in {key_file} has public key {public_key}, which is not a validator in \
-         configuration {number}, the latest that this node could learn; if it has been added \
-         since, list a running validator in the config key `endpoints`"
+         configuration {number}, the latest that this node could learn ({answer_count} of \
+         {endpoint_count} endpoints answered); if a later update added or rotated to this key, \
+         start again once a validator in the config key `endpoints` is running"
     )]
-    NotValidator { key_file: PathBuf, public_key: PublicKey, number: u64 },
+    NotValidator {
+        key_file: PathBuf,
+        public_key: PublicKey,
+        number: u64,
+        answer_count: usize,
+        endpoint_count: usize,
+    },
     #[error(
         "in configuration {number}, validator {index} has another key, {public_key}; if this is a \
          key rotation, set key_file to that key and start again on the same data directory"

@@ -111,13 +111,21 @@ impl Membership {
             tracing::warn!(%error, "ignoring a stored configuration proof");
         }
         let stored_number = configurations.get_latest().configuration_number;
-        let resolve_links = || {
+        let endpoints = list_endpoints(config, &configurations.get_latest());
+        let (endpoint_count, mut answer_count) = (endpoints.len(), 0);
+        let resolve_links = |answer_count| {
             let (chain, key_file) = (configurations.get_chain(), config.key_file.clone());
             let number = chain.get_latest().configuration_number;
             let Some(index) = chain.get_latest().validators.find_index(&public_key) else {
                 return Err(match find_last_index(&chain, &public_key) {
                     Some(index) => describe_retirement(chain.get_latest(), index),
-                    None => NodeError::NotValidator { key_file, public_key, number },
+                    None => NodeError::NotValidator {
+                        key_file,
+                        public_key,
+                        number,
+                        answer_count,
+                        endpoint_count,
+                    },
                 });
             };
             config.check_peer_keys(&chain)?;
@@ -128,16 +136,15 @@ impl Membership {
         let is_sufficient = |answered: &BTreeSet<ValidatorIndex>| {
             exchange.is_some()
                 && !needs_latest
-                && resolve_links().is_ok_and(|(own_index, context, _)| {
+                && resolve_links(answered.len()).is_ok_and(|(own_index, context, _)| {
                     let validators = &context.validators;
                     let has_answered = |index: &_| *index == own_index || answered.contains(index);
                     validators.sum_stake(validators.iter_indexes().filter(has_answered))
                         >= validators.get_quorum_stake()
                 })
         };
-        let stored_links = resolve_links().ok().filter(|_| !needs_latest);
+        let stored_links = resolve_links(0).ok().filter(|_| !needs_latest);
         let links = stored_links.map(Ok).unwrap_or_else(|| {
-            let endpoints = list_endpoints(config, &configurations.get_latest());
             // On a thread of its own, because the caller may be inside another runtime.
             let fetch_proofs = || {
                 create_runtime().map(|runtime| {
@@ -145,10 +152,12 @@ impl Membership {
                 })
             };
             let failures = std::thread::scope(|scope| scope.spawn(fetch_proofs).join());
-            for failure in failures.map_err(|_| NodeError::Panicked("configurations"))?? {
+            let failures = failures.map_err(|_| NodeError::Panicked("configurations"))??;
+            answer_count = endpoint_count - failures.len();
+            for failure in failures {
                 tracing::warn!("cannot fetch configuration proofs from {failure}");
             }
-            resolve_links()
+            resolve_links(answer_count)
         });
         let (index, linked_context, peer_addresses) = links.or_else(|error| {
             let chain = configurations.get_chain();
@@ -168,7 +177,7 @@ impl Membership {
             if let Err(error) = result {
                 tracing::warn!(%error, "cannot exchange configuration proofs with the peers");
             }
-            resolve_links()
+            resolve_links(answer_count)
         })?;
         Ok(Self {
             configurations,

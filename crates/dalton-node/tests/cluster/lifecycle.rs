@@ -64,6 +64,19 @@ fn a_bad_config_file_is_rejected_with_the_key() {
 }
 
 #[test]
+fn the_error_for_an_unknown_key_counts_the_endpoints_that_answered() {
+    let mut cluster = Cluster::create(2, |_| {});
+    cluster.start_node(1, None);
+    let mut config = cluster.configs[0].clone();
+    config.key_file.set_file_name("unknown.key");
+    files::save_private_key(&config.key_file, &PrivateKey::generate()).unwrap();
+    config.endpoints = cluster.list_running_endpoints();
+    assert_start_fails(&config, "(1 of 1 endpoints answered)");
+    cluster.stop_node(1);
+    assert_start_fails(&config, "(0 of 1 endpoints answered)");
+}
+
+#[test]
 fn a_node_refuses_to_start_from_inconsistent_files() {
     let mut cluster = Cluster::create(2, |_| {});
     let config = cluster.configs[0].clone();
