@@ -18,6 +18,10 @@ Their expected failures blamed the loss of the view, without a cause.
 The ignored suite now runs all nine shipped attacks instead of those four.
 
 **Test.** `cutoff-attack-loaded-leader.toml` attacks 3 of 3 cutoffs, and none without the fix.
+At the reference load the four scenarios now attack every cutoff and meet their expectations, as do `cutoff-attack`, `cutoff-attack-paused` and `cutoff-attack-delayed`.
+`cutoff-attack-untimely` and `cutoff-attack-packet-loss-early-creation` were not rerun.
+
+**Not traced.** With ten paused, delayed or lossy validators the slowest transaction takes 27 to 30 s, which no expectation bounds. With the lossy ones, 66 of 1.2 million stay uncertified.
 
 **Review.** An independent model reviewer found `use_later_readings = false` less strict: that tactic is how `cutoff-attack-paused.toml` first showed a wrong block time.
 `scenarios/cutoff-attack-paused-later-readings.toml` keeps the original attack at the reference load. In one run it attacked 1 of 7 cutoffs, violated no guarantee, and had a time error of at most 4.1 ms.

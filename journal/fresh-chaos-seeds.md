@@ -18,3 +18,4 @@ On 0.3.0, 5 of 4,000 seeds failed. Its checker had no `median_accuracy` and allo
 
 `every_scenario_passes_with_64_validators` fails on the same commit, without a violation. The attacker attacks fewer cutoffs than the failure bounds require:
 none instead of 5 in `cutoff-attack-untimely-unsealed.toml`, and 2 instead of 3 in `cutoff-attack-packet-loss.toml`. The test stops there, so its resized scenarios did not run.
+Both halves were traced later: [the attacker](bug-attacker-without-slot.md), and [the resized scenarios](bug-resized-scenarios-fail.md).
