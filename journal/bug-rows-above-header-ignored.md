@@ -6,9 +6,11 @@ It also sent a sheet with the title `CANCELLED - DO NOT SEND`.
 **Cause.** A title row was refused only if it was a fully valid record, or stated a scale.
 
 **Fix.** In every table, a title row is also refused if it has an amount in the amount's column beside another number, or below a heading of that column.
-A few words and phrases in a title refuse the table.
+So is one that becomes a record when one cell that is no label is corrected. A few words and phrases in a title refuse the table.
 
 **Rejected.** Refusing every number in the amount's column would refuse `Offering,500000000`. The word list for rows has `not` and `pending`, which ordinary titles use.
+
+**First version.** Any second number in the row counted, so a second tester's `Ref,2027001,Rev,0` was refused. It also missed an unreadable amount, as in `1,5m,4.1%`.
 
 **Cost.** A title such as "late bids are void" must be removed.
 

@@ -10,6 +10,8 @@ use super::table::{Row, Table};
 const MAX_REPORTED_ERROR_COUNT: usize = 100;
 /// The largest amount has six groups of digits and a fraction.
 const MAX_NUMBER_PART_COUNT: usize = 7;
+/// No word starts with this many hexadecimal digits.
+const MIN_KEY_DIGIT_COUNT: usize = 10;
 
 /// Parses each row from its cells in the order of `columns`. An absent column gives empty cells.
 pub fn parse_records<T, const COUNT: usize>(
@@ -101,7 +103,9 @@ impl<const COUNT: usize> Records<COUNT> {
             parse_record(cells.each_ref().map(String::as_str))
         };
         let is_record = |row: &Row| parse_row(row).is_ok();
-        ensure_no_record_in_title(self.table.title_rows.iter().find(|row| is_record(row)))?;
+        let is_misplaced =
+            |row: &&Row| is_record(row) || self.has_one_mistyped_cell(row, is_record);
+        ensure_no_record_in_title(self.table.title_rows.iter().find(is_misplaced))?;
         let mut values = Vec::new();
         ensure_no_errors(self.table.rows.iter().filter_map(|row| {
             let value = self.check_split_numbers(row, is_record).and_then(|()| parse_row(row));
@@ -109,6 +113,23 @@ impl<const COUNT: usize> Records<COUNT> {
             Some(format!("line {}: {error:#}", row.line))
         }))?;
         Ok(values)
+    }
+
+    /// Returns whether `row` becomes a record if one cell that is no label gets the first row's value.
+    fn has_one_mistyped_cell(&self, row: &Row, is_record: impl Fn(&Row) -> bool) -> bool {
+        let Some(first_row) = self.table.rows.first() else { return false };
+        let indexes = || self.fields.iter().flatten().map(|field| field.index);
+        let has_other_value = |&index: &usize| {
+            indexes().any(|other| other != index && !row.get_cell(other).is_empty())
+        };
+        indexes().filter(has_other_value).any(|index| {
+            let cell = split_currency(row.get_cell(index)).0;
+            let is_label = cell.starts_with(char::is_alphabetic)
+                && cell.chars().take_while(char::is_ascii_hexdigit).count() < MIN_KEY_DIGIT_COUNT;
+            let get_cell = |other| if other == index { first_row } else { row }.get_cell(other);
+            let cells = (0..row.cells.len().max(index + 1)).map(|other| get_cell(other).to_owned());
+            !is_label && is_record(&Row { cells: cells.collect(), ..*row })
+        })
     }
 
     /// An unquoted comma in a number moves the later cells to the right. The row then still parses
@@ -209,17 +230,18 @@ fn ensure_no_record_in_title(record: Option<&Row>) -> Result<()> {
 }
 
 /// Finds a title row that is a mistyped record or belongs to another section. It has an amount
-/// below a heading of `column`, or at `index` with a further number in the row.
+/// below a heading of `column`, or at `index` next to another number.
 fn find_amount_in_title<'a>(table: &'a Table, column: &Column, index: usize) -> Option<&'a Row> {
     let is_amount = |cell: &str| {
         [',', '.'].iter().any(|&mark| parse_amount(&remove_group_separator(cell, mark)).is_ok())
     };
-    let is_number = |cell: &&String| {
+    let is_number = |cell: &str| {
         is_amount(cell)
             || cell.trim_end_matches(['%', ' ']).replace(',', ".").parse::<f64>().is_ok()
     };
     let has_number_pair = |row: &&Row| {
-        is_amount(row.get_cell(index)) && row.cells.iter().filter(is_number).count() > 1
+        let mut neighbours = index.checked_sub(1).into_iter().chain([index + 1]);
+        is_amount(row.get_cell(index)) && neighbours.any(|other| is_number(row.get_cell(other)))
     };
     let find_section_row = |[headings, row]: &'a [Row; 2]| {
         (headings.cells.iter().zip(&row.cells))

@@ -124,6 +124,8 @@ fn a_mistyped_bid_or_a_section_above_the_header_is_refused() {
     for (rows, line) in [
         ("1,\"500,000\",4.1%", 1),
         ("Bids\n1,500000,4.1", 2),
+        ("1,5m,4.1%", 1),
+        ("1,,NC", 1),
         ("Noncompetitive\nbid_id,amount\n1,5000000", 3),
         ("Noncompetitive\nAmount\n5000000", 3),
     ] {
@@ -143,6 +145,10 @@ fn a_title_that_excludes_the_sheet_is_refused() {
 fn titles_with_labelled_values_are_accepted() {
     for title in [
         "Offering,500000000",
+        "Ref,2027001,Rev,0",
+        "Minimum bid,\"100,000.00\",Rate tick,0.001%",
+        "2030-01-08,11:30",
+        "13-week bills",
         "Amount,500000000\nMinimum,1000000",
         "Auction 42,2030-01-08",
         "Auction 42,08.01.2030",
