@@ -63,7 +63,7 @@ pub struct Archive {
     pub(crate) window_ms: u64,
     extent: Arc<RwLock<Option<Extent>>>,
     configurations: Arc<RwLock<Arc<ConfigurationChain>>>,
-    suspect_window: Arc<Mutex<Option<WindowNumber>>>,
+    suspect_windows: Arc<Mutex<BTreeSet<WindowNumber>>>,
 }
 
 impl Archive {
@@ -106,9 +106,9 @@ impl Archive {
         check_window_length(window_ms)?;
         let configurations = Arc::new(RwLock::new(ConfigurationChain::new(genesis.clone()).into()));
         let extent = Arc::new(RwLock::new(extent));
-        let suspect_window = Arc::default();
+        let suspect_windows = Arc::default();
         let archive =
-            Self { store, genesis, store_id, window_ms, extent, configurations, suspect_window };
+            Self { store, genesis, store_id, window_ms, extent, configurations, suspect_windows };
         archive.refresh_end().await?;
         Ok(archive)
     }
@@ -195,11 +195,11 @@ impl Archive {
 
     /// Records that a lookup has met damage in a window.
     pub fn report_suspect_window(&self, number: WindowNumber) {
-        *self.suspect_window.lock() = Some(number);
+        self.suspect_windows.lock().insert(number);
     }
 
     pub fn take_suspect_window(&self) -> Option<WindowNumber> {
-        self.suspect_window.lock().take()
+        self.suspect_windows.lock().pop_first()
     }
 
     pub fn get_end(&self) -> ArchiveEnd {

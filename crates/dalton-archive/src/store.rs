@@ -14,7 +14,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 
-use crate::{ArchiveError, Result, ignore_damage};
+use crate::layout::parse_window_number;
+use crate::{ArchiveError, Result, WindowNumber, ignore_damage};
 
 /// The limit on concurrent requests for small objects, per operation.
 pub(crate) const REQUEST_CONCURRENCY: usize = 16;
@@ -130,16 +131,20 @@ impl Store {
     }
 
     /// Repeats the reads that have failed, and returns the first error that persists.
-    pub async fn retry_failed_reads(&self) -> Result<()> {
+    /// `report_damage` gets the window of each object that is now missing or truncated.
+    pub async fn retry_failed_reads(&self, report_damage: impl Fn(WindowNumber)) -> Result<()> {
         for (name, request) in self.get_failed_reads().0 {
             let path = &Path::from(name.as_str());
-            ignore_damage(match request {
+            let result = ignore_damage(match request {
                 ReadRequest::Object => self.read_object(path).await.map(drop),
                 ReadRequest::Range(range) => self.read_range(path, range).await.map(drop),
                 ReadRequest::Metadata => self.read_metadata(path).await.map(drop),
                 ReadRequest::Listing => self.list_metadata(path).map_ok(drop).try_collect().await,
                 ReadRequest::DirectoryListing => self.list_directories(path).await.map(drop),
             })?;
+            if let (None, Some(number)) = (result, parse_window_number(path)) {
+                report_damage(number);
+            }
             self.failed_reads.lock().0.remove(&name);
         }
         Ok(())
@@ -267,10 +272,10 @@ mod tests {
             let text = toml::to_string(&store.get_failed_reads()).unwrap();
             let store = open_store().unwrap();
             store.add_failed_reads(toml::from_str(&text).unwrap());
-            assert!(store.retry_failed_reads().await.is_err(), "request_index={request_index}");
+            assert!(store.retry_failed_reads(drop).await.is_err(), "request_index={request_index}");
             assert!(store.get_failed_reads().get_first_path().is_some());
             std::fs::remove_file(&link).unwrap();
-            store.retry_failed_reads().await.unwrap();
+            store.retry_failed_reads(drop).await.unwrap();
             assert_eq!(store.get_failed_reads(), FailedReads::default());
         }
     }

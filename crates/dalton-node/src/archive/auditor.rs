@@ -85,7 +85,8 @@ pub struct Auditor {
 /// deleted.
 pub async fn report_read_errors(context: &Context) -> Infallible {
     loop {
-        let result = context.archive.get_store().retry_failed_reads().await;
+        let report_damage = |number| context.archive.report_suspect_window(number);
+        let result = context.archive.get_store().retry_failed_reads(report_damage).await;
         context.record_result(READ_ACTIVITY, result);
         sleep(RETRY_DELAY).await;
     }

@@ -188,7 +188,7 @@ async fn a_read_error_of_a_lookup_is_reported_until_it_ends() {
 
     let height = fixture.get_first_old_height();
     assert!(!archive.read_block(height).await.unwrap_err().is_damage());
-    archive.get_store().retry_failed_reads().await.unwrap_err();
+    archive.get_store().retry_failed_reads(drop).await.unwrap_err();
     let address = fixture.archives[0].listener.local_addr().unwrap();
     let mut connection =
         fixture.cluster.connect_to(address, dalton_client::protocol::ARCHIVE_INDEX).await;
@@ -197,7 +197,7 @@ async fn a_read_error_of_a_lookup_is_reported_until_it_ends() {
     fixture.wait_for_archive(0, is_reported).await;
 
     fs::rename(backup_path, path).unwrap();
-    archive.get_store().retry_failed_reads().await.unwrap();
+    archive.get_store().retry_failed_reads(drop).await.unwrap();
     fixture.wait_for_archive(0, |status| !is_reported(status)).await;
 }
 
@@ -245,7 +245,6 @@ async fn a_read_error_is_reported_across_a_restart() {
 
     // A socket is listed like a file, and fails each read with ENXIO.
     let path = &fixture.list_window_objects("a/segments", status.committed_time_ms.0 / 200)[0];
-    fs::copy(path, fixture.get_path("backup")).unwrap();
     std::os::unix::net::UnixListener::bind(fixture.get_path("socket")).unwrap();
     fs::rename(fixture.get_path("socket"), path).unwrap();
     let address = fixture.archives[0].listener.local_addr().unwrap();
@@ -266,8 +265,9 @@ async fn a_read_error_is_reported_across_a_restart() {
             status.confirmed_height >= tip
         })
         .await;
-    fs::rename(fixture.get_path("backup"), path).unwrap();
+    fs::remove_file(path).unwrap();
     fixture.wait_for_archive(0, |status| !is_reported(status)).await;
+    fixture.wait_for_archive(0, |status| status.repaired_window_count > 0).await;
 }
 
 #[tokio::test]
