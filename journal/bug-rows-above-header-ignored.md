@@ -6,7 +6,7 @@ It also sent a sheet with the title `CANCELLED - DO NOT SEND`.
 **Cause.** A title row was refused only if it was a fully valid record, or stated a scale.
 
 **Fix.** In every table, a title row is also refused if it has an amount in the amount's column beside another number, or below a heading of that column.
-So is one that becomes a record when one cell that is no label is corrected. A few words and phrases in a title refuse the table.
+So is one that becomes a record when one cell that is no label is corrected. A few words and phrases in a title refuse the table, as does another auction's id in a sheet's.
 
 **Rejected.** Refusing every number in the amount's column would refuse `Offering,500000000`. The word list for rows has `not` and `pending`, which ordinary titles use.
 

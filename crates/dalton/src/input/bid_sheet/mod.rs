@@ -14,7 +14,7 @@ use super::columns::{Column, Substitutes};
 use super::descriptions::check_equal_values;
 use super::rate::parse_rate;
 use super::records::{Records, ensure_no_errors};
-use super::table::normalize_name;
+use super::table::{normalize_name, split_words};
 
 const COLUMNS: [Column; 6] = [
     Column::new_required(&["amount", "bid_amount"], Amount),
@@ -74,6 +74,18 @@ pub fn parse_bid_sheet(
     totals::check_labels(&table.rows, has_no_total)?;
     let reason = "a sheet holds one bidder's bids in one auction";
     check_equal_values(table, unread_indexes, SHARED_PROPERTIES, reason)?;
+    for row in &table.title_rows {
+        let title = row.cells.join(" ");
+        let words = Vec::from_iter(split_words(&title).filter(|word| word != "id"));
+        let is_other_auction = |[label, id]: &[String; 2]| {
+            label == "auction" && id.parse().is_ok_and(|id: AuctionId| id != auction_id)
+        };
+        ensure!(
+            !words.array_windows().any(is_other_auction),
+            "line {}: the title names another auction than --auction",
+            row.line
+        );
+    }
 
     let [_, _, has_bid_ids, has_versions, has_auctions, _] = records.list_present_columns();
     let values = records.parse_rows(|[amount, rate, bid_id, version, auction, action]| {

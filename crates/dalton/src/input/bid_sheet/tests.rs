@@ -142,6 +142,14 @@ fn a_title_that_excludes_the_sheet_is_refused() {
 }
 
 #[test]
+fn a_title_that_names_another_auction_is_refused() {
+    let create_sheet = |label, id: AuctionId| format!("{label},{id}\namount,rate\n100,4%\n");
+    assert_refusal(&create_sheet("Auction ID:", AuctionId([1; 32])), "line 1: the title names");
+    assert_eq!(parse_contents(&create_sheet("Auction", AUCTION_ID)).len(), 1);
+    assert_eq!(parse_contents(&create_sheet("Bidder", AuctionId([1; 32]))).len(), 1);
+}
+
+#[test]
 fn titles_with_labelled_values_are_accepted() {
     for title in [
         "Offering,500000000",
