@@ -14,7 +14,8 @@ When voting resumes, the node reads its clock at once for a past close, as the s
 
 **Cost.** After two outages with no commit between them, a block can hold a late vote, and so miss the median honest reading.
 An independent model tester paused two of four validators for 700 ms in every 800. With a late vote in every order of events, the longest commit gap fell from 2.4 to 1.7 s,
-but 24 of 156 blocks were over 50 ms from their median (by up to 1.5 s), instead of 2 of 99 (0.7 s).
+but 24 of 156 blocks were over 50 ms from the lower median of their votes, instead of 2 of 99. Both builds reached 1.4 s.
+In one run with three validators paused in turn, the longest gap rose from 1.8 to 2.5 s. The fix stays, because every such time is still an honest reading, and the gaps that it ends were up to 6.8 s.
 
 **Second cause.** The tester's script still had later gaps of 2.3 to 5.2 s. A resumed process has a tick, a clock reading and its peers' messages waiting, and only one order gave a late vote:
 

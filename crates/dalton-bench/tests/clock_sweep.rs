@@ -134,7 +134,7 @@ fn block_time_is_within_50_ms_on_the_first_seeds() {
 }
 
 #[test]
-#[ignore = "takes about 30 CPU minutes in a release build"]
+#[ignore = "takes several CPU hours"]
 fn block_time_is_within_50_ms_on_2000_seeds() {
     check_seeds((1_000_000..1_001_000).chain(2_000_000..2_001_000), &[]);
 }
