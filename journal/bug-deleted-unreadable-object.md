@@ -7,6 +7,9 @@
 
 **Fix.** The retry reports the window to the auditor, which lowers the confirmation and repairs it. Reported windows are now a set, because one report replaced another.
 
-**Cost.** None measured. Between the report and the auditor's next iteration, normally 100 ms, the status shows no failure, and a stop forgets the report.
+**First version.** The auditor took the lowest window of the set. A second tester showed that 50 lookups per second of lost windows then starved later repairs.
+It now takes them in cyclic order (`repeated_reports_starve_no_window`).
+
+**What remains.** Until the auditor reaches a window, about 100 ms per reported one, the status shows no failure, and a stop forgets the report.
 
 **Test.** `a_read_error_is_reported_across_a_restart` now deletes the object and waits for its repair.

@@ -18,6 +18,7 @@ use crate::layout::{
     get_index_path, get_numbered_path, get_root_path, parse_object_number, parse_window_number,
 };
 use crate::segment_scan::SegmentScan;
+use crate::suspect_windows::SuspectWindows;
 use crate::window::{Window, WindowTable};
 use crate::{ArchiveError, Result, Store, WindowNumber};
 
@@ -63,7 +64,7 @@ pub struct Archive {
     pub(crate) window_ms: u64,
     extent: Arc<RwLock<Option<Extent>>>,
     configurations: Arc<RwLock<Arc<ConfigurationChain>>>,
-    suspect_windows: Arc<Mutex<BTreeSet<WindowNumber>>>,
+    suspect_windows: Arc<Mutex<SuspectWindows>>,
 }
 
 impl Archive {
@@ -195,11 +196,11 @@ impl Archive {
 
     /// Records that a lookup has met damage in a window.
     pub fn report_suspect_window(&self, number: WindowNumber) {
-        self.suspect_windows.lock().insert(number);
+        self.suspect_windows.lock().add_window(number);
     }
 
     pub fn take_suspect_window(&self) -> Option<WindowNumber> {
-        self.suspect_windows.lock().pop_first()
+        self.suspect_windows.lock().take_window()
     }
 
     pub fn get_end(&self) -> ArchiveEnd {

@@ -30,6 +30,7 @@ mod segment;
 mod segment_scan;
 mod snapshots;
 mod store;
+mod suspect_windows;
 mod sweep;
 #[cfg(feature = "testing")]
 pub mod testing;
