@@ -18,5 +18,6 @@ In the last, one client sends the cluster's whole sustained capacity to one rest
 The probable cause is that validator's smaller share; the client's resends were not traced. `bids-exceed-entry-share.toml` shows it with 16 validators, and is expected to fail.
 
 **Review.** The first version let seven figures be 0 in any resized scenario. An independent model reviewer found that weaker, so each exception now names its file.
+A second reviewer noted that any `timely_inclusion` violation is excused in `bid-overload-after-restart`, and that resized runs skip `[failure_bounds]`.
 
 **Not run,** for lack of CPU, so they may still fail: `bids-exceed-entry-share`, `catch-up-spare-bandwidth`, `catch-up-under-flood`, `delay-added`, `delay-from-start`, `drift`, `drift-with-asymmetry`, `halt-1h`, `hidden-drift`, `holdover`, `liars-ramping`, `network-bandwidth-limit`, `no-commits-1h`, `no-commits-2min`, `no-quorum-1h`, `no-quorum-2min`, `quorum-needs-lagging-validator`, `quorum-needs-lagging-validator-with-load`, `restart-after-cutoff-vote`, `sealed-backlog-after-restart`, `silent-source-after-pause`, `slow-disk-withheld-votes`, `suspension`.

@@ -12,6 +12,6 @@ So is one that becomes a record when one cell that is no label is corrected. A f
 
 **First version.** Any second number in the row counted, so a second tester's `Ref,2027001,Rev,0` was refused. It also missed an unreadable amount, as in `1,5m,4.1%`.
 
-**Cost.** A title such as "late bids are void" must be removed.
+**Cost.** A title such as "late bids are void" must be removed, as must `Previous auction,ID`. A mistyped row that starts with a label, such as `A1,500000,NC`, still passes as a title.
 
 **Tests.** `a_mistyped_bid_or_a_section_above_the_header_is_refused` and `a_title_that_excludes_the_sheet_is_refused` failed before the fix. `titles_with_labelled_values_are_accepted` guards ordinary titles.

@@ -30,3 +30,13 @@ Neither commit had a violation. The lower latency is not counted as a gain.
 | Cores per validator | 0.58 to 0.65 | 0.61 to 0.73 |
 | Resident memory, MB | 503 to 514 | 518 to 530 |
 | Sync before a commit vote, ms | 1.1 to 1.6 | 1.8 to 6.3 |
+
+02a7eda has every change to the validator in this release. The host was idle, and neither commit had a violation.
+
+| | 0.3.0 (95e30a0) | 02a7eda |
+| --- | --- | --- |
+| Latency p99, ms | 562, 562, 562 | 554, 554, 563 |
+| Cores per validator | 0.57 to 0.59 | 0.58 |
+| Resident memory, MB | 521 to 531 | 497 to 516 |
+| Sync before a prepare vote, ms | 5.8 | 5.9 to 6.3 |
+| Sync before a commit vote, ms | 1.14 to 1.19 | 1.54 to 1.57 |
