@@ -14,6 +14,10 @@ In the last two, the auction's creation got `invalid_auction_times`. No other ch
 
 On 0.3.0, 5 of 4,000 seeds failed. Its checker had no `median_accuracy` and allowed 20 s for many recoveries, so the rates are not comparable.
 
+On 02a7eda, 418 of the same seeds fail: 365 `median_accuracy`, 49 `recovery`, 3 `fair_capacity` and 1 `timely_inclusion`. Part of the difference is a corrected checker.
+Eleven seeds of the last three checks were traced, to [Byzantine leaders](bug-successive-byzantine-leaders.md), [hidden batches](bug-hidden-batches-slow-backlog.md),
+[a single holder](bug-single-holder-pauses-commits.md), [a late creation](bug-late-auction-creation.md), and [a silent source](bug-silent-source-delays-followers.md), which is fixed.
+
 ## The 64-validator suite
 
 `every_scenario_passes_with_64_validators` fails on the same commit, without a violation. The attacker attacks fewer cutoffs than the failure bounds require:
