@@ -215,7 +215,7 @@ impl Derivation {
                 RulesVersion::V1 => {
                     select_within_quota(&context.parameters, elapsed_ms, candidates)
                 }
-                RulesVersion::V2 | RulesVersion::V3 => {
+                RulesVersion::V2 | RulesVersion::V3 | RulesVersion::V4 => {
                     let rate = &rates[owner.to_usize()];
                     select_within_bucket(
                         parent_budgets.get_bucket(owner, rate, elapsed_ms),

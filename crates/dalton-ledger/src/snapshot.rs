@@ -10,6 +10,7 @@
 //! state after a block of rules version 2, and appends the [`Sections`] and the [`Version3Sections`].
 //! Version 4 is the state after a block of rules version 3, and also appends the [`Version4Sections`].
 //! It ends with [`OPTIONAL_SECTIONS_TAG`] and the [`OptionalSections`], unless those are empty.
+//! Version 5 is the state after a block of rules version 4.
 
 use std::collections::VecDeque;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
@@ -29,6 +30,7 @@ const VERSION_WITHOUT_SECTIONS: u8 = 1;
 const VERSION_WITH_SECTIONS: u8 = 2;
 const VERSION_OF_RULES_2: u8 = 3;
 const VERSION_OF_RULES_3: u8 = 4;
+const VERSION_OF_RULES_4: u8 = 5;
 const OPTIONAL_SECTIONS_TAG: u8 = 1;
 
 #[derive(Debug, thiserror::Error)]
@@ -37,7 +39,7 @@ pub enum SnapshotError {
     Unreadable(#[from] io::Error),
     #[error("the input is not a ledger snapshot")]
     WrongMagic,
-    #[error("snapshot version is {0}, but this release reads versions 1 to 4")]
+    #[error("snapshot version is {0}, but this release reads versions 1 to 5")]
     UnsupportedVersion(u8),
     #[error("the snapshot is of chain {found}, but this chain's id is {expected}")]
     WrongChain { found: ChainId, expected: ChainId },
@@ -104,6 +106,7 @@ impl Content {
             RulesVersion::V1 => VERSION_WITH_SECTIONS,
             RulesVersion::V2 => VERSION_OF_RULES_2,
             RulesVersion::V3 => VERSION_OF_RULES_3,
+            RulesVersion::V4 => VERSION_OF_RULES_4,
         };
         (MAGIC, version, self.chain_id, earlier_ids, &self.state).serialize(&mut buffered)?;
         if version >= VERSION_WITH_SECTIONS {
@@ -241,7 +244,7 @@ pub(crate) fn read_snapshot(
         return Err(SnapshotError::WrongMagic);
     }
     let version = u8::deserialize_reader(&mut hashing)?;
-    if !(VERSION_WITHOUT_SECTIONS..=VERSION_OF_RULES_3).contains(&version) {
+    if !(VERSION_WITHOUT_SECTIONS..=VERSION_OF_RULES_4).contains(&version) {
         return Err(SnapshotError::UnsupportedVersion(version));
     }
     let found = ChainId::deserialize_reader(&mut hashing)?;
@@ -271,6 +274,9 @@ pub(crate) fn read_snapshot(
                 ));
             }
         }
+    }
+    if version >= VERSION_OF_RULES_4 {
+        image.head.rules_version = RulesVersion::V4;
     }
     if hashing.read(&mut [0])? > 0 {
         return Err(SnapshotError::TrailingBytes);

@@ -10,7 +10,7 @@ use dalton_types::{ChainId, PublicKey, ValidatorIndex};
 
 /// A version covers this crate's wire format, the messages that the frames carry, and the rules of
 /// execution. Two releases connect if their ranges overlap; `docs/network.md` says when they may.
-const PROTOCOL_VERSIONS: RangeInclusive<u8> = 4..=4;
+const PROTOCOL_VERSIONS: RangeInclusive<u8> = 5..=5;
 const MAGIC: &[u8; 8] = b"DALTONPR";
 pub const PROBE_BYTES: usize = 77;
 

@@ -28,11 +28,13 @@ pub enum RulesVersion {
     V1 = 1,
     /// Release 0.3.0.
     V2 = 2,
+    /// Release 0.4.0.
     V3 = 3,
+    V4 = 4,
 }
 
 impl RulesVersion {
-    pub const CURRENT: Self = Self::V3;
+    pub const CURRENT: Self = Self::V4;
 }
 
 impl Default for RulesVersion {
@@ -131,7 +133,7 @@ impl BorshSerialize for BlockVotes {
         let Self { rules_version, quorum, cutoff_certificates } = self;
         match rules_version {
             RulesVersion::V1 => BorshSerialize::serialize(quorum, writer),
-            RulesVersion::V2 | RulesVersion::V3 => BorshSerialize::serialize(
+            RulesVersion::V2 | RulesVersion::V3 | RulesVersion::V4 => BorshSerialize::serialize(
                 &(VERSION_TAG, rules_version, quorum, cutoff_certificates),
                 writer,
             ),

@@ -62,7 +62,10 @@ impl Fixture {
         self.cluster.wait_for_status(index, |status| status.history_start == Height(1)).await;
         self.stop_validators();
         for index in [0, index] {
-            assert_eq!(self.replay_blocks(index).rules_versions, [first_version, RulesVersion::V3]);
+            assert_eq!(
+                self.replay_blocks(index).rules_versions,
+                [first_version, RulesVersion::CURRENT]
+            );
         }
     }
 }
