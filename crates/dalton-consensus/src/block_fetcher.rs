@@ -8,6 +8,9 @@ mod window;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dalton_availability::get_fan_out;
+use dalton_bft::{ChainState, ProposalId};
+use dalton_types::replica::{ChainView, MAX_PIPELINE_DEPTH, log_invalid_message};
 use dalton_types::{
     Application, Digest, Height, MonotonicTime, Proposal, QuorumCertificate, ValidatorIndex,
     ValidatorMask, get_encoded_size,
@@ -15,15 +18,10 @@ use dalton_types::{
 
 use self::window::BlockWindow;
 pub use self::window::MAX_WINDOW_BLOCK_COUNT;
-use crate::batch_fetcher::{get_fan_out, get_fetch_timeout};
-use crate::block_tree::ProposalId;
-use crate::chain_state::{ChainState, MAX_EXECUTION_DEPTH, MAX_PIPELINE_DEPTH};
-use crate::environment::{Environment, log_invalid_message};
-use crate::timer::Timer;
 use crate::timing::{
     FAILURE_DECAY_INTERVAL, MAX_AWAITED_ROUND_TRIP, NORMAL_COMMIT_PAUSE, OVERLOAD_FETCH_DELAY,
 };
-use crate::{Action, Message, StoredBlock};
+use crate::{Action, Environment, Message, StoredBlock};
 
 /// The most committed blocks in the answer to one request.
 const MAX_SERVED_BLOCK_COUNT: u64 = MAX_PIPELINE_DEPTH;
@@ -109,7 +107,7 @@ impl BlockFetcher {
             // A request on a new link precedes the measurement of its round trip.
             let has_timed_out = |&source: &_| {
                 now >= request.timeout_origin
-                    + get_fetch_timeout(&env.peers, source)
+                    + env.peers.get_fetch_timeout(source)
                     + OVERLOAD_FETCH_DELAY * may_be_queued.into()
             };
             let has_all_blocks = proven_height >= request.last_height
@@ -267,85 +265,30 @@ impl BlockFetcher {
     }
 }
 
-impl<A: Application> ChainState<A> {
-    fn restore_required_blocks(&mut self, env: &mut Environment) {
-        let unknown: Vec<_> = self
-            .iter_required_blocks()
-            .filter_map(|block| self.find_unknown_ancestor(block))
-            .collect();
-        for block in unknown {
-            if self.tree.restore_blocks(self.application.get_context(), block) {
-                env.timers.schedule(Timer::Execute, env.now.monotonic);
-            }
-        }
-    }
-
-    /// Returns the certified blocks that this validator must hold in order to make progress.
-    fn iter_required_blocks(&self) -> impl Iterator<Item = (Height, Digest)> {
-        let committed = self.commit_certificates.values().next().map(|votes| votes.target);
-        // Until a view starts, the highest certified block is its most likely start block.
-        let prepared = self.rules.get_highest_target().filter(|target| {
-            target.view == self.rules.get_view() || self.rules.get_start_block().is_none()
+pub fn handle_block_request(
+    env: &mut Environment,
+    chain: &ChainState<impl Application>,
+    sender: ValidatorIndex,
+    first_height: Height,
+    tip: Option<(Height, Digest)>,
+) {
+    let first_height = first_height.max(Height(1));
+    let stored_count = (chain.get_committed_height().0 + 1).saturating_sub(first_height.0);
+    if stored_count > 0 {
+        let block_count = stored_count.min(MAX_SERVED_BLOCK_COUNT) as u32;
+        env.outbox.push_action(Action::ServeBlocks {
+            recipient: sender,
+            first_height,
+            block_count,
         });
-        let certified =
-            committed.into_iter().chain(prepared).map(|target| (target.height, target.header_hash));
-        let window = self.get_committed_height().add_blocks(1)
-            ..=self.get_committed_height().add_blocks(MAX_EXECUTION_DEPTH);
-        self.rules
-            .get_start_block()
-            .into_iter()
-            .chain(certified)
-            .filter(move |(height, _)| window.contains(height))
     }
-
-    /// Returns the first block on the way down from `block` that is not known by its hash.
-    fn find_unknown_ancestor(&self, block: (Height, Digest)) -> Option<(Height, Digest)> {
-        let (mut height, mut hash) = block;
-        while height > self.get_committed_height()
-            && self.tree.find_executed_id(height, hash).is_none()
-        {
-            let Some(pending) =
-                self.tree.iter_pending_at(height).find(|block| block.certified_hash == Some(hash))
-            else {
-                return Some((height, hash));
-            };
-            (height, hash) = (height.subtract_blocks(1), pending.proposal.parent_hash);
-        }
-        None
-    }
-
-    /// A pending proposal at the same height is probably the block, unless commits have paused.
-    fn find_missing_block(&self, is_paused: bool) -> Option<(Height, Digest)> {
-        let mut unknown =
-            self.iter_required_blocks().filter_map(|block| self.find_unknown_ancestor(block));
-        unknown.find(|&(height, _)| is_paused || self.tree.iter_pending_at(height).next().is_none())
-    }
-
-    pub fn handle_block_request(
-        &mut self,
-        env: &mut Environment,
-        sender: ValidatorIndex,
-        first_height: Height,
-        tip: Option<(Height, Digest)>,
-    ) {
-        let first_height = first_height.max(Height(1));
-        let stored_count = (self.get_committed_height().0 + 1).saturating_sub(first_height.0);
-        if stored_count > 0 {
-            let block_count = stored_count.min(MAX_SERVED_BLOCK_COUNT) as u32;
-            env.outbox.push_action(Action::ServeBlocks {
-                recipient: sender,
-                first_height,
-                block_count,
-            });
-        }
-        // Newest first, so that each block's parent hash authenticates the next.
-        let chain =
-            tip.into_iter().flat_map(|(height, hash)| self.tree.iter_ancestry(height, hash));
-        for (header, proposal) in chain.take_while(|(header, _)| header.height >= first_height) {
-            let time_votes = Arc::clone(&proposal.time_votes);
-            let block = StoredBlock { header: header.clone(), time_votes, proof: None };
-            env.outbox.send_message(sender, Message::Block(Box::new(block)));
-        }
+    // Newest first, so that each block's parent hash authenticates the next.
+    let ancestry =
+        tip.into_iter().flat_map(|(height, hash)| chain.tree.iter_ancestry(height, hash));
+    for (header, proposal) in ancestry.take_while(|(header, _)| header.height >= first_height) {
+        let time_votes = Arc::clone(&proposal.time_votes);
+        let block = StoredBlock { header: header.clone(), time_votes, proof: None };
+        env.outbox.send_message(sender, Message::Block(Box::new(block)));
     }
 }
 

@@ -1,5 +1,6 @@
 use super::*;
-use crate::testing::Harness;
+
+type Harness = dalton_bft::testing::Harness<Message>;
 
 /// Six peers have committed block 1, and this validator has had no commit for 2 s.
 fn create_lagging_harness() -> Harness {

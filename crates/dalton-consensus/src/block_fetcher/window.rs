@@ -6,9 +6,9 @@
 use std::collections::VecDeque;
 
 use dalton_types::Height;
+use dalton_types::replica::MAX_EXECUTION_DEPTH;
 
 use super::MAX_SERVED_BLOCK_COUNT;
-use crate::chain_state::MAX_EXECUTION_DEPTH;
 
 /// Exceeds the 1,152 blocks that can follow the snapshot on offer at the default interval.
 pub const MAX_WINDOW_BLOCK_COUNT: u64 = 2048;

@@ -2,16 +2,15 @@
 
 use std::sync::Arc;
 
+use dalton_availability::dissemination::DisseminationConfig;
+use dalton_availability::{AdmissionClass, BatchArrival};
+use dalton_types::replica::Timer;
 use dalton_types::{
     Application, Batch, BatchId, CheckedBatch, LinkStatus, MonotonicTime, Refusal, Timestamp,
     Transaction, TransactionId, ValidatorIndex,
 };
 
 use super::Replica;
-use crate::AdmissionClass;
-use crate::batch_exchange::BatchArrival;
-use crate::dissemination::DisseminationConfig;
-use crate::timer::Timer;
 
 impl<A: Application> Replica<A> {
     /// Queues a transaction whose format and signature are valid. It is flushed again as often as

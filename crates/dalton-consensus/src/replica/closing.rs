@@ -3,16 +3,17 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use dalton_availability::{BatchPool, VoteKind};
+use dalton_closes::RetainedCloses;
+use dalton_types::replica::{ChainView, Timer};
 use dalton_types::{
     Application, CorrectedReading, MonotonicTime, TimeReading, TimeVoteSet, Timestamp,
     ValidatorIndex,
 };
 
 use super::Replica;
-use crate::batch_pool::{BatchPool, VoteKind};
-use crate::timer::Timer;
+use crate::Message;
 use crate::timing::{CLOSE_DEADLINE_SLACK, READING_WINDOW_MS};
-use crate::{Message, RetainedCloses};
 
 impl<A: Application> Replica<A> {
     /// Returns when to read the clock for [`Self::handle_close`]; `None` while voting is paused.

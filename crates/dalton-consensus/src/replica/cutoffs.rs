@@ -1,12 +1,11 @@
 //! Connecting the cutoff certifier to the other components.
 
+use dalton_availability::MAX_REQUESTED_BATCH_COUNT;
+use dalton_closes::cutoff::{CutoffCertifier, CutoffContext, CutoffMessage, CutoffOutput};
+use dalton_types::replica::{ChainView, Timer, log_invalid_message};
 use dalton_types::{Application, BatchId, Timestamp, ValidatorIndex};
 
 use super::Replica;
-use crate::batch_fetcher::MAX_REQUESTED_BATCH_COUNT;
-use crate::cutoff::{CutoffCertifier, CutoffContext, CutoffMessage, CutoffOutput};
-use crate::environment::log_invalid_message;
-use crate::timer::Timer;
 
 /// Every holder answers each repetition of a missing request, while the leader also fetches the
 /// batches. Without this limit the copies would fill its links.

@@ -5,17 +5,16 @@
 
 use std::sync::Arc;
 
+use dalton_bft::safety::VotingRules;
+use dalton_bft::{BlockTree, ProposalId, VoteTallies, get_leader};
+use dalton_types::replica::{ChainView, Participation};
 use dalton_types::{
     Application, BlockHeader, BlockRecord, CommittedBlock, ConfigurationProof, Height, LogEntry,
     Operation, Proposal, VotingState,
 };
 
 use super::Replica;
-use crate::block_tree::{BlockTree, ProposalId};
-use crate::participation::Participation;
-use crate::safety::VotingRules;
-use crate::tally::VoteTallies;
-use crate::{Message, get_leader};
+use crate::Message;
 
 impl<A: Application> Replica<A> {
     /// Returns whether this validator votes only once a `Rejoin` of its own has ended the epoch.
@@ -75,7 +74,7 @@ impl<A: Application> Replica<A> {
 
     /// Returns the voting state that the log must hold.
     pub(super) fn get_logged_state(&self) -> VotingState {
-        self.env.participation.get_logged_state(&self.chain.rules)
+        self.env.participation.get_logged_state(self.chain.rules.get_state())
     }
 
     pub(super) fn record_rejoins(&mut self, block: &CommittedBlock) {

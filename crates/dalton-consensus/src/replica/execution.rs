@@ -3,6 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use dalton_bft::{
+    ExecutedBlock, MAX_PROPOSAL_WINDOW_BYTES, ProposalId, ViewChangeReason, get_leader,
+};
+use dalton_closes::block_rule::can_follow_parent;
+use dalton_types::replica::{ChainView, MAX_EXECUTION_DEPTH, Timer, log_invalid_message};
 use dalton_types::{
     Application, BlockBody, BlockHeader, BlockInput, BlockRecord, CommitProof, CommittedBlock,
     Digest, HEADER_VERSION, Proposal, QuorumCertificate, RulesVersion, ValidatorIndex, View,
@@ -10,13 +15,7 @@ use dalton_types::{
 };
 
 use super::Replica;
-use crate::block_rule::can_follow_parent;
-use crate::block_tree::{ExecutedBlock, ProposalId};
-use crate::chain_state::{MAX_EXECUTION_DEPTH, MAX_PROPOSAL_WINDOW_BYTES};
-use crate::environment::log_invalid_message;
-use crate::timer::Timer;
-use crate::view_synchronizer::ViewChangeReason;
-use crate::{Action, StoredBlock, get_leader};
+use crate::{Action, StoredBlock};
 
 impl<A: Application> Replica<A> {
     pub(super) fn handle_proposal(
@@ -164,8 +163,22 @@ impl<A: Application> Replica<A> {
                 .and_modify(|block| block.batch_ids = Some(batch_ids));
         }
         let mut batch_ids = self.chain.tree.pending[id].batch_ids.iter().flatten();
-        batch_ids.all(|batch_id| self.batches.pool.get_batch(batch_id).is_some())
-            && self.batches.resolve_signatures(&mut self.env, &mut self.chain, id)
+        if !batch_ids.all(|batch_id| self.batches.pool.get_batch(batch_id).is_some()) {
+            return false;
+        }
+        let deadline = self.batches.resolve_signatures(
+            &mut self.env,
+            &self.chain,
+            &self.chain.tree.pending[id],
+        );
+        if deadline.is_some() {
+            self.chain
+                .tree
+                .pending
+                .entry(*id)
+                .and_modify(|block| block.attestation_deadline = deadline);
+        }
+        deadline.is_none()
     }
 
     fn execute_block(&mut self, id: ProposalId) {

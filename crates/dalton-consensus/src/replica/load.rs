@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
+use dalton_availability::BatchReceipt;
 use dalton_types::{Application, MonotonicTime, ValidatorIndex};
 
 use super::Replica;
-use crate::BatchReceipt;
 
 #[derive(Debug, Default)]
 pub(super) struct Backlog {

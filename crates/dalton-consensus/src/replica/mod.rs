@@ -19,28 +19,22 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dalton_availability::{BatchExchange, ReceivedBatch};
+use dalton_bft::{ChainState, StartView, ViewSynchronizer, VoteTallies};
+use dalton_closes::cutoff::CutoffCertifier;
+use dalton_closes::{Abstention, CloseExchange, Proposer, TimeVoter};
+use dalton_types::replica::{
+    ChainView, Identity, MAX_LAG_BLOCKS, Participation, SlotReservation, Status, Timer,
+};
 use dalton_types::{
     Application, BlockHeader, CorrectedReading, Evidence, MonotonicTime, RecoveredState, Stake,
     ValidatorIndex, Vote, VoteTarget,
 };
 
 use self::load::Backlog;
-use crate::abstention::Abstention;
-use crate::batch_exchange::{BatchExchange, ReceivedBatch};
-use crate::block_fetcher::BlockFetcher;
-use crate::chain_state::{ChainState, MAX_LAG_BLOCKS};
-use crate::close_exchange::CloseExchange;
-use crate::cutoff::CutoffCertifier;
-use crate::environment::Environment;
-use crate::participation::Participation;
-use crate::proposer::Proposer;
-use crate::slot_reservation::SlotReservation;
-use crate::tally::VoteTallies;
-use crate::time_voter::TimeVoter;
-use crate::timer::Timer;
+use crate::block_fetcher::{BlockFetcher, handle_block_request};
 use crate::timing::TICK_INTERVAL;
-use crate::view_synchronizer::ViewSynchronizer;
-use crate::{Action, Identity, Message, Status};
+use crate::{Action, Environment, Message};
 
 /// The consensus state machine of one validator.
 ///
@@ -50,6 +44,8 @@ pub struct Replica<A: Application> {
     chain: ChainState<A>,
     batches: BatchExchange,
     proposer: Proposer,
+    /// The start of the last view that this validator has led.
+    own_start_view: Option<Arc<StartView>>,
     cutoffs: CutoffCertifier,
     views: ViewSynchronizer,
     block_fetcher: BlockFetcher,
@@ -97,6 +93,7 @@ impl<A: Application> Replica<A> {
         let mut replica = Self {
             chain: ChainState::new(application, &recovered.recent_blocks),
             batches: BatchExchange::new(&env),
+            own_start_view: None,
             proposer: Proposer::new(Arc::clone(&context)),
             views: ViewSynchronizer::new(now.monotonic),
             block_fetcher: BlockFetcher::default(),
@@ -227,7 +224,7 @@ impl<A: Application> Replica<A> {
             Message::NewView(new_view) => self.handle_new_view(sender, *new_view),
             Message::StartView(start_view) => self.handle_start_view(sender, &start_view),
             Message::BlockRequest { first_height, tip } => {
-                self.chain.handle_block_request(&mut self.env, sender, first_height, tip)
+                handle_block_request(&mut self.env, &self.chain, sender, first_height, tip)
             }
             Message::Block(block) => self.handle_block(sender, *block),
             Message::BatchRequest { height, ids } => {

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use dalton_types::replica::{Hello, Identity, Participation};
 use dalton_types::{Application, Phase, Signable, Signature, ValidatorIndex, Vote};
 
 use super::Replica;
-use crate::participation::Participation;
-use crate::{Hello, Identity, Message};
+use crate::Message;
 
 impl<A: Application> Replica<A> {
     /// Resends everything current, because messages sent to `peer` before now may be lost.
@@ -47,7 +47,10 @@ impl<A: Application> Replica<A> {
 
     /// Sends `peer` the start and the uncommitted proposals of the view, if this validator leads it.
     pub(super) fn resend_proposals(&mut self, peer: ValidatorIndex) {
-        let Some(start_view) = self.proposer.get_start_view() else { return };
+        let Some(start_view) = self.own_start_view.as_ref().filter(|_| self.proposer.is_leading())
+        else {
+            return;
+        };
         self.env.outbox.send_message(peer, Message::StartView(Arc::clone(start_view)));
         let (epoch, view) = (self.env.identity.context.epoch, self.chain.rules.get_view());
         let ids = self.chain.view_proposals.values();

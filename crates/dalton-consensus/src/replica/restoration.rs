@@ -4,11 +4,11 @@
 
 use std::sync::Arc;
 
+use dalton_types::replica::{ChainView, Timer};
 use dalton_types::{Application, BlockRecord, Height, ValidatorIndex};
 
 use super::Replica;
 use crate::block_fetcher::BlockFetcher;
-use crate::timer::Timer;
 
 impl<A: Application> Replica<A> {
     /// `application` must be at the last of `recent_blocks`, which are as in

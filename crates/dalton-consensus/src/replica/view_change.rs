@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
+use dalton_bft::{NewView, ProposalId, StartView, get_leader};
+use dalton_types::replica::{Status, Timer};
 use dalton_types::{Application, ValidatorIndex, View};
 
 use super::Replica;
-use crate::block_tree::ProposalId;
-use crate::timer::Timer;
-use crate::{Message, NewView, StartView, Status, get_leader};
+use crate::Message;
 
 impl<A: Application> Replica<A> {
     pub(super) fn handle_status(&mut self, sender: ValidatorIndex, status: Status) {
@@ -110,7 +110,8 @@ impl<A: Application> Replica<A> {
             self.views.handle_new_view(&mut self.env, &self.chain, sender, new_view, is_leading)
         {
             self.views.broadcast_start_view(&mut self.env, &self.chain, &start_view);
-            self.proposer.start_leading(Arc::clone(&start_view));
+            self.proposer.start_leading();
+            self.own_start_view = Some(Arc::clone(&start_view));
             self.accept_start_view(&start_view);
             self.propose_block();
         }

@@ -2,6 +2,12 @@
 
 use std::sync::Arc;
 
+use dalton_bft::{ProposalId, TallyOutcome, ViewChangeReason};
+use dalton_closes::block_rule::{
+    has_common_close, has_common_close_before_cutoff, is_in_reading_window,
+};
+use dalton_types::replica::schedule::iter_cutoff_closes;
+use dalton_types::replica::{ChainView, Timer, log_invalid_message};
 use dalton_types::{
     Application, Evidence, LogEntry, Phase, Proposal, QuorumCertificate, Timestamp, ValidatorIndex,
     Vote, VoteContent, VoteTarget,
@@ -10,15 +16,7 @@ use dalton_types::{
 use super::Replica;
 use crate::Message;
 use crate::block_fetcher::MAX_WINDOW_BLOCK_COUNT;
-use crate::block_rule::{
-    has_common_close, has_common_close_before_cutoff, is_in_reading_window, iter_cutoff_closes,
-};
-use crate::block_tree::ProposalId;
-use crate::environment::log_invalid_message;
-use crate::tally::TallyOutcome;
-use crate::timer::Timer;
 use crate::timing::FUTURE_BLOCK_TOLERANCE_MS;
-use crate::view_synchronizer::ViewChangeReason;
 
 /// A validator that is catching up keeps the lowest commit certificates and the newest.
 const MAX_COMMIT_CERTIFICATE_COUNT: usize = MAX_WINDOW_BLOCK_COUNT as usize + 256;

@@ -1,0 +1,258 @@
+//! When own batches are flushed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dalton_types::replica::{ChainView, Timer, get_listing_limit};
+use dalton_types::{
+    Application, BID_SLOT_WINDOW_MS, BatchId, CUTOFF_GUARD_MS, MonotonicTime, Refusal,
+    SignedBatchId, SlotKind, Stake, TimeVoteSet, Timestamp, Transaction, TransactionId,
+};
+
+use super::BatchExchange;
+use crate::batch_builder::BatchContents;
+use crate::dissemination::{FlushedBatch, StreamKind};
+use crate::timing::{
+    BID_WINDOW_MARGIN, CLOCK_SPREAD_MARGIN, FLUSH_MARGINS, MAX_SLOT_LEAD_MS, MAX_SLOT_WAIT_MS,
+    MAX_TIMELY_COMMIT_LAG_MS, MIN_BID_RESERVATION_MS,
+};
+use crate::{Action, AdmissionClass, Environment};
+
+impl BatchExchange {
+    /// Queues a transaction that the builder does not hold, and schedules its flush.
+    pub fn admit_transaction(
+        &mut self,
+        env: &mut Environment,
+        chain: &impl ChainView,
+        transaction: Transaction,
+        class: AdmissionClass,
+        cutoff_ms: Option<Timestamp>,
+    ) -> Result<(), Refusal> {
+        let is_bid = transaction.get_body().operation.is_bid();
+        if !self.can_sign_in_time(env, chain, is_bid, cutoff_ms) {
+            return Err(Refusal::Unavailable);
+        }
+        let is_first = !self.builder.has_unflushed();
+        self.admit_within_link_limit(env, chain, transaction, class, cutoff_ms)?;
+        if is_first {
+            self.schedule_flush(env, chain);
+        }
+        let now_ms = env.now.to_timestamp();
+        // An early flush takes no slot ahead of the clock, which leaves those for the deadlines.
+        let has_spare_slot = || {
+            self.slots
+                .find_free_slot(env, SlotKind::Regular)
+                .is_some_and(|slot_ms| slot_ms <= now_ms)
+        };
+        if self.builder.is_batch_full() && self.builder.can_flush_early(now_ms) && has_spare_slot()
+        {
+            self.flush_bids(env, chain);
+            self.flush_batch(env, chain, SlotKind::Regular);
+        }
+        self.stream_transactions(env);
+        if is_bid {
+            self.schedule_bid_flush(env, chain);
+        }
+        Ok(())
+    }
+
+    /// Returns whether a slot will be usable soon, which for a bid is before its cutoff.
+    fn can_sign_in_time(
+        &self,
+        env: &Environment,
+        chain: &impl ChainView,
+        is_bid: bool,
+        cutoff_ms: Option<Timestamp>,
+    ) -> bool {
+        let (now_ms, reservation) = (env.now.to_timestamp(), &env.outbox.get_slot_reservation());
+        let is_reserved = |kind, until_ms| {
+            self.slots.get_used_lead_ms(env, kind) <= MAX_SLOT_LEAD_MS
+                && reservation.get_durable_ms(kind) >= until_ms
+        };
+        let has_slot = if is_bid {
+            let flush_ms = now_ms.add_ms(MIN_BID_RESERVATION_MS);
+            self.slots
+                .find_slot_at(env, SlotKind::Regular, flush_ms)
+                .is_some_and(|slot_ms| is_reserved(SlotKind::Regular, slot_ms))
+                || cutoff_ms
+                    .or_else(|| chain.get_application().find_next_cutoff(now_ms))
+                    .is_some_and(|cutoff_ms| {
+                        is_reserved(SlotKind::Bid, cutoff_ms)
+                            && self.slots.has_extended_slots_at(now_ms)
+                    })
+        } else {
+            self.slots.get_used_lead_ms(env, SlotKind::Regular) <= MAX_SLOT_WAIT_MS
+        };
+        has_slot && !self.is_owner_excluded(env, chain, env.identity.index)
+    }
+
+    pub fn holds_transaction(&self, id: &TransactionId) -> bool {
+        self.builder.contains_transaction(id)
+    }
+
+    pub fn has_due_bids(&self) -> bool {
+        self.builder.has_due_bids()
+    }
+
+    pub fn get_admission_allowance_bytes(&self) -> Option<u64> {
+        self.builder.rate_limiter.get_allowance_bytes()
+    }
+
+    /// Flushes often while the delay to some validator decides whether a bid makes the cutoff's
+    /// close. No one-way delay exceeds its round trip, and a Byzantine validator's round trip can
+    /// only widen the window.
+    pub(super) fn schedule_bid_flush(&mut self, env: &mut Environment, chain: &impl ChainView) {
+        if !self.builder.has_due_bids() {
+            return;
+        }
+        // Without a free bid slot, the bids take a regular one.
+        self.schedule_flush(env, chain);
+        let last_lead_ms = CUTOFF_GUARD_MS + self.flush_leads[1].as_millis() as u64 / 2;
+        let next_cutoff =
+            chain.get_application().find_next_cutoff(env.now.to_timestamp().add_ms(last_lead_ms));
+        let Some(cutoff_ms) = next_cutoff else { return };
+        let round_trips = env.peers.iter_reachable().map(|index| env.peers.get_round_trip(index));
+        let round_trip = round_trips.max().unwrap_or_default() + BID_WINDOW_MARGIN;
+        let lead = round_trip.max(round_trip / 2 + CLOCK_SPREAD_MARGIN);
+        let window_ms = (CUTOFF_GUARD_MS + lead.as_millis() as u64).min(BID_SLOT_WINDOW_MS);
+        let window_start = env.now.get_monotonic_time_at(cutoff_ms.subtract_ms(window_ms));
+        let flush_count = get_listing_limit(&env.identity.context) as u64 / 2;
+        let spacing_ms = self.slots.get_spacing_ms(env, SlotKind::Bid);
+        let delay = Duration::from_millis(BID_SLOT_WINDOW_MS.div_ceil(flush_count).max(spacing_ms));
+        env.timers.schedule(Timer::FlushBids, window_start.max(env.now.monotonic + delay));
+    }
+
+    pub fn find_flush_deadline(
+        &self,
+        env: &Environment,
+        chain: &impl ChainView,
+    ) -> Option<MonotonicTime> {
+        let now_ms = env.now.to_timestamp();
+        let interval_ms = env.identity.context.parameters.block_interval_ms;
+        let max_count = self.dissemination.get_config().batch_end_count.into();
+        // On congested links and in a backlog the extra ends gain nothing, and lengthen every vote.
+        let lag_ms = now_ms.get_ms_since(chain.get_committed_header().time_ms);
+        let lead_count = match lag_ms <= interval_ms + MAX_TIMELY_COMMIT_LAG_MS
+            && self.builder.can_flush_early(now_ms)
+            && !self.builder.send_window.is_limiting()
+        {
+            true => SlotKind::Regular.count_slots_in(interval_ms).min(max_count).max(1),
+            false => 1,
+        };
+        // The other ends are skipped if they would leave no slot for the safe one.
+        let used_lead_ms = self.slots.get_used_lead_ms(env, SlotKind::Regular);
+        let spare_slot_ms = now_ms.add_ms(used_lead_ms.saturating_sub(MAX_SLOT_LEAD_MS / 2));
+        let find_deadline = |(index, lead): (usize, &Duration)| {
+            let lead_ms = lead.as_millis() as u64;
+            let after_ms = if index == 0 { now_ms } else { spare_slot_ms };
+            chain.get_schedule().find_next_close(after_ms.add_ms(lead_ms)).subtract_ms(lead_ms)
+        };
+        let deadline_ms =
+            self.flush_leads.iter().take(lead_count).enumerate().map(find_deadline).min()?;
+        env.can_close().then(|| env.now.get_monotonic_time_at(deadline_ms))
+    }
+
+    pub fn schedule_flush(&mut self, env: &mut Environment, chain: &impl ChainView) {
+        if self.builder.has_unflushed()
+            && let Some(deadline) = self.find_flush_deadline(env, chain)
+        {
+            env.timers.schedule(Timer::Flush, deadline);
+        }
+    }
+
+    pub fn flush_batches(&mut self, env: &mut Environment, chain: &impl ChainView) {
+        self.flush_bids(env, chain);
+        while self.flush_batch(env, chain, SlotKind::Regular).is_some() {}
+        self.stream_transactions(env);
+        if self.builder.has_unflushed() && env.can_close() {
+            let delay = Duration::from_millis(SlotKind::Bid.get_spacing_ms());
+            env.timers.schedule(Timer::Flush, env.now.monotonic + delay);
+        }
+    }
+
+    pub fn handle_bid_timer(&mut self, env: &mut Environment, chain: &impl ChainView) {
+        self.flush_all_bids(env, chain);
+        if self.builder.has_due_bids() {
+            self.flush_batches(env, chain);
+        }
+    }
+
+    /// Only the bid timer starts at a slot ahead of the clock. More frequent flushes would use up the
+    /// slots before the cutoff.
+    fn flush_bids(&mut self, env: &mut Environment, chain: &impl ChainView) {
+        let slot = self.find_open_slot(env, chain, SlotKind::Bid);
+        if slot.is_some_and(|slot_ms| slot_ms <= env.now.to_timestamp()) {
+            self.flush_all_bids(env, chain);
+        }
+    }
+
+    fn find_open_slot(
+        &self,
+        env: &Environment,
+        chain: &impl ChainView,
+        kind: SlotKind,
+    ) -> Option<Timestamp> {
+        let slot = self.slots.find_free_slot(env, kind);
+        let can_flush = match kind {
+            SlotKind::Bid => env.can_use_bid_slots(),
+            SlotKind::Regular => env.can_close(),
+        };
+        slot.filter(|&slot_ms| can_flush && chain.is_slot_open(slot_ms))
+    }
+
+    fn flush_all_bids(&mut self, env: &mut Environment, chain: &impl ChainView) {
+        while self.builder.has_due_bids() && self.flush_batch(env, chain, SlotKind::Bid).is_some() {
+        }
+    }
+
+    /// Signs and sends one batch, if a transaction waits and a slot of `kind` is free.
+    fn flush_batch(
+        &mut self,
+        env: &mut Environment,
+        chain: &impl ChainView,
+        kind: SlotKind,
+    ) -> Option<BatchId> {
+        let slot_ms = self.find_open_slot(env, chain, kind)?;
+        let has_bid_slot = self.find_open_slot(env, chain, SlotKind::Bid).is_some();
+        let has_due_bids = self.builder.has_due_bids() && (kind == SlotKind::Bid || !has_bid_slot);
+        // Bids in a regular slot share it with the open batch, unless that depends on a relay.
+        let (contents, stream_kind) = if !has_due_bids {
+            (BatchContents::AllButDueBids, StreamKind::Regular)
+        } else if kind == SlotKind::Bid || self.dissemination.is_open_batch_relayed() {
+            (BatchContents::DueBids, StreamKind::Bids)
+        } else {
+            (BatchContents::All, StreamKind::Regular)
+        };
+        let (batch, checked) = self.builder.flush_batch(env.now.monotonic, slot_ms, contents)?;
+        let id = batch.id;
+        self.slots.record_slot(kind, slot_ms);
+        let transactions = checked.transactions.iter().flat_map(|all| all.iter());
+        let bids = transactions.filter(|it| it.get_body().operation.is_bid());
+        let bid_bytes = bids.map(|bid| bid.get_size_bytes() as u64).sum();
+        self.delivery.record_flush(env.now.monotonic, &id, bid_bytes);
+        let signature = env.identity.context.sign_message(env.identity.signer.as_ref(), &id);
+        self.record_signed_id(env, SignedBatchId { id, signature });
+        let verifiers = self.select_verifiers(env);
+        let flushed =
+            FlushedBatch { batch: &batch, signature, verifiers, kind: stream_kind, has_due_bids };
+        self.send_batch(env, flushed);
+        env.outbox.push_action(Action::StoreBatch(Arc::clone(&batch)));
+        self.pool.insert_batch(batch, verifiers, env.now.monotonic).set_checked(checked);
+        Some(id)
+    }
+
+    /// Estimates the delay until more than `f` stake among the next block's voters holds a batch,
+    /// from the voters of the last block. The safe leads have slack for a change among them.
+    pub(super) fn update_flush_lead(&mut self, env: &Environment, time_votes: &TimeVoteSet) {
+        let validators = &env.identity.context.validators;
+        let voters = time_votes.iter_readings().map(|reading| reading.validator);
+        for (lead, (margin, has_slack)) in self.flush_leads.iter_mut().zip(FLUSH_MARGINS) {
+            let slack = Stake(if has_slack { validators.get_total_stake().0 / 32 } else { 0 });
+            if let Some(round_trip) =
+                env.peers.find_round_trip(voters.clone(), validators.get_witness_stake() + slack)
+            {
+                *lead = round_trip / 2 + margin;
+            }
+        }
+    }
+}

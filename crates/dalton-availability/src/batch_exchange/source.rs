@@ -1,0 +1,76 @@
+//! The interface to the proposer.
+
+use dalton_types::replica::{BatchLookup, BatchSource, ChainView, OwnedEnvironment};
+use dalton_types::{
+    BatchId, BlockHeader, Derivation, Height, MonotonicTime, TimeVoteSet, ValidatorIndex,
+};
+
+use super::BatchExchange;
+use crate::Message;
+
+impl BatchLookup for BatchExchange {
+    fn is_batch_missing(&self, id: &BatchId) -> bool {
+        self.pool.is_missing(id)
+    }
+
+    fn is_batch_held(&self, id: &BatchId) -> bool {
+        self.pool.get_batch(id).is_some()
+    }
+
+    fn is_known_batch(&self, id: &BatchId) -> bool {
+        self.is_known_batch(id)
+    }
+
+    fn list_prefetchable(&self, supported: &[BatchId]) -> Vec<BatchId> {
+        self.pool.list_prefetchable(supported)
+    }
+
+    fn has_fetch_failed(&self, id: &BatchId) -> bool {
+        self.has_fetch_failed(id)
+    }
+
+    fn has_spare_fetch_capacity(&self) -> bool {
+        self.fetcher.has_spare_capacity()
+    }
+}
+
+impl<M: From<Message> + 'static> BatchSource<M> for BatchExchange {
+    fn select_batches(
+        &self,
+        env: &OwnedEnvironment<M>,
+        chain: &impl ChainView,
+        derivation: &Derivation,
+        parent: &BlockHeader,
+    ) -> Vec<BatchId> {
+        self.select_batches(env, chain, derivation, parent)
+    }
+
+    fn fetch_batches(
+        &mut self,
+        env: &mut OwnedEnvironment<M>,
+        height: Height,
+        time_votes: &TimeVoteSet,
+        ids: Vec<BatchId>,
+    ) {
+        self.fetch_batches(env, height, time_votes, ids);
+    }
+
+    fn enable_work_stealing(
+        &mut self,
+        now: MonotonicTime,
+        ids: &[BatchId],
+        min_bytes: u64,
+    ) -> bool {
+        self.fetcher.enable_work_stealing(now, ids, min_bytes)
+    }
+
+    fn request_signatures(
+        &self,
+        env: &mut OwnedEnvironment<M>,
+        chain: &impl ChainView,
+        voter: ValidatorIndex,
+        ids: &[BatchId],
+    ) {
+        self.request_signatures(env, chain, voter, ids);
+    }
+}

@@ -1,0 +1,379 @@
+//! The uncommitted batches that this validator holds.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, OnceLock};
+
+use dalton_types::replica::get_listing_limit;
+use dalton_types::{
+    Batch, BatchId, BlockRecord, CUTOFF_GUARD_MS, ChainContext, ChainId, CheckedBatch, Height,
+    MAX_LISTED_BATCHES_PER_OWNER, MonotonicTime, Timestamp, ValidatorIndex, ValidatorMask,
+    is_bid_slot_of_cutoff,
+};
+
+use crate::allowance::{Allowance, LocalBucket};
+use crate::attestations::EarlyAttestations;
+use crate::delivery::MAX_ARRIVAL_COUNT;
+
+/// Determines which batches of an owner a vote lists, if not all fit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VoteKind {
+    /// The oldest, up to [`get_listing_limit`]. The others wait for a later block.
+    Time,
+    /// The newest [`MAX_LISTED_BATCHES_PER_OWNER`]. Every uncommitted bid for the cutoff is flushed
+    /// after its bid slots open, and an owner has fewer slots than that from then on. The vote also
+    /// lists the committed batches in those bid slots, for an owner that has not seen that commit.
+    Cutoff,
+}
+
+/// A peer accepts this multiple of an owner's committed bucket and backlog, because
+/// batches arrive in bursts and its own commits may lag. The rate has no such slack.
+const RECEIVE_SLACK_FACTOR: u64 = 2;
+/// The uncommitted batches that one owner may push. An honest owner stays below half.
+pub const MAX_UNCOMMITTED_BATCH_COUNT: usize = 2048;
+
+/// The progress of the local verification of a batch's client signatures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SignatureState {
+    Unverified,
+    /// The batch waits for others to form a group.
+    Queued,
+    Verifying {
+        started_at: MonotonicTime,
+    },
+    /// The batch has been verified, or is void by its format.
+    Known,
+}
+
+#[derive(Debug)]
+pub struct PooledBatch {
+    pub batch: Arc<Batch>,
+    decoded: OnceLock<CheckedBatch>,
+    pub state: SignatureState,
+    /// The validators that the owner named.
+    pub verifiers: ValidatorMask,
+    /// The validators that have called the signatures valid during the current epoch.
+    pub attesters: ValidatorMask,
+    pub arrived_at: MonotonicTime,
+}
+
+impl PooledBatch {
+    /// Decodes the batch unless a worker has. The result assumes valid signatures until `state` is
+    /// [`SignatureState::Known`].
+    pub fn load_decoded(&self, chain_id: ChainId) -> &CheckedBatch {
+        self.decoded.get_or_init(|| self.batch.decode(chain_id))
+    }
+
+    pub fn set_checked(&mut self, checked: CheckedBatch) {
+        (self.decoded, self.state) = (checked.into(), SignatureState::Known);
+    }
+}
+
+#[derive(Debug)]
+pub struct BatchPool {
+    context: Arc<ChainContext>,
+    /// By owner.
+    uncommitted: Vec<BTreeMap<BatchId, PooledBatch>>,
+    /// By owner. The bucket pays for the batches that arrive without a request.
+    receive_limits: Vec<(Allowance, LocalBucket)>,
+    /// Committed batches until they expire, because time votes may still list them.
+    committed: foldhash::HashMap<BatchId, Height>,
+    committed_time_ms: Timestamp,
+    early_attestations: EarlyAttestations,
+    /// By owner, the slots of the batches that no receipt has named yet, and when they arrived.
+    last_arrivals: BTreeMap<ValidatorIndex, VecDeque<(Timestamp, MonotonicTime)>>,
+}
+
+impl BatchPool {
+    pub fn new(context: Arc<ChainContext>) -> Self {
+        Self {
+            uncommitted: context.validators.iter_indexes().map(|_| BTreeMap::new()).collect(),
+            receive_limits: Vec::new(),
+            committed: foldhash::HashMap::default(),
+            early_attestations: EarlyAttestations::default(),
+            last_arrivals: BTreeMap::new(),
+            committed_time_ms: context.genesis_header.time_ms,
+            context,
+        }
+    }
+
+    /// Discards the attestations if the validators change: an index may now have another holder.
+    pub fn set_context(&mut self, context: Arc<ChainContext>) {
+        if context.validators.get_hash() != self.context.validators.get_hash() {
+            self.early_attestations = EarlyAttestations::default();
+            for pooled in self.uncommitted.iter_mut().flat_map(BTreeMap::values_mut) {
+                pooled.attesters = ValidatorMask::EMPTY;
+            }
+        }
+        self.uncommitted.resize_with(context.validators.get_count(), BTreeMap::new);
+        self.context = context;
+    }
+
+    pub fn get_batch(&self, id: &BatchId) -> Option<&PooledBatch> {
+        self.uncommitted.get(id.owner.to_usize())?.get(id)
+    }
+
+    pub fn get_batch_mut(&mut self, id: &BatchId) -> Option<&mut PooledBatch> {
+        self.uncommitted.get_mut(id.owner.to_usize())?.get_mut(id)
+    }
+
+    pub fn iter_owned_batches(&self, owner: ValidatorIndex) -> impl Iterator<Item = &PooledBatch> {
+        self.uncommitted.get(owner.to_usize()).into_iter().flat_map(BTreeMap::values)
+    }
+
+    pub fn take_arrivals(&mut self, owner: ValidatorIndex) -> VecDeque<(Timestamp, MonotonicTime)> {
+        self.last_arrivals.remove(&owner).unwrap_or_default()
+    }
+
+    pub fn get_committed_height(&self, id: &BatchId) -> Option<Height> {
+        self.committed.get(id).copied()
+    }
+
+    /// Returns whether a future block could hold the batch and the pool does not.
+    pub fn is_missing(&self, id: &BatchId) -> bool {
+        self.uncommitted.get(id.owner.to_usize()).is_some_and(|owned| !owned.contains_key(id))
+            && !self.committed.contains_key(id)
+            && !id.is_expired_at(self.committed_time_ms, &self.context.parameters)
+    }
+
+    pub fn set_allowances(&mut self, now: MonotonicTime, allowances: Vec<Allowance>) {
+        self.receive_limits.resize_with(allowances.len(), Default::default);
+        for ((current, bucket), allowance) in self.receive_limits.iter_mut().zip(allowances) {
+            let rate = allowance.rate;
+            bucket.set_rate(now, rate.bytes_per_s, RECEIVE_SLACK_FACTOR * rate.bucket_bytes);
+            *current = allowance;
+        }
+    }
+
+    pub fn get_allowance(&self, owner: ValidatorIndex) -> Option<&Allowance> {
+        self.receive_limits.get(owner.to_usize()).map(|(allowance, _)| allowance)
+    }
+
+    /// Returns whether the batch is missing and fits its owner's limits, and counts it toward the rate.
+    pub fn reserve_capacity(&mut self, now: MonotonicTime, id: &BatchId) -> bool {
+        if !self.is_missing(id)
+            || self.uncommitted[id.owner.to_usize()].len() >= MAX_UNCOMMITTED_BATCH_COUNT
+        {
+            return false;
+        }
+        // Each kind of slot has its own backlog, so that transfers cannot displace bids.
+        let owned = self.uncommitted[id.owner.to_usize()].keys().chain([id]);
+        let backlog_bytes =
+            sum_bytes(owned.filter(|it| it.is_in_bid_slot() == id.is_in_bid_slot()));
+        self.receive_limits.get_mut(id.owner.to_usize()).is_some_and(|(allowance, bucket)| {
+            // The overdraft depends only on stake, so it needs little slack.
+            let overdraft_bytes = allowance.rate.get_granted_overdraft_bytes() / 4 * 5;
+            (backlog_bytes <= RECEIVE_SLACK_FACTOR * allowance.get_max_backlog_bytes()
+                || (id.is_in_bid_slot() && backlog_bytes <= overdraft_bytes))
+                && bucket.refill(now).try_charge_batch(id, overdraft_bytes)
+        })
+    }
+
+    /// Returns whether the blocks up to the present could hold the batch and its owner's earlier ones.
+    pub fn is_committable(&self, id: &BatchId) -> bool {
+        let owner = id.owner.to_usize();
+        self.receive_limits.get(owner).is_some_and(|(allowance, _)| {
+            sum_bytes(self.uncommitted[owner].range(..=id).map(|(id, _)| id))
+                <= allowance.committable_bytes + allowance.rate.get_granted_overdraft_bytes()
+        })
+    }
+
+    /// Returns those of a block's `supported` batches that are worth fetching before its parent is
+    /// known: the missing ones, up to each owner's allowance. An owner that gives each batch to
+    /// another honest validator can get support for many times that.
+    pub fn list_prefetchable(&self, supported: &[BatchId]) -> Vec<BatchId> {
+        let get_limit = |(allowance, _): &(Allowance, _)| {
+            allowance.committable_bytes + allowance.rate.get_granted_overdraft_bytes()
+        };
+        let mut free_bytes: Vec<_> = self.receive_limits.iter().map(get_limit).collect();
+        let try_charge = |id: &BatchId| {
+            let free = free_bytes.get_mut(id.owner.to_usize())?;
+            *free = free.checked_sub(id.size_bytes.into())?;
+            Some(*id)
+        };
+        supported.iter().filter(|id| self.is_missing(id)).filter_map(try_charge).collect()
+    }
+
+    /// Adds an authentic batch.
+    pub fn insert_batch(
+        &mut self,
+        batch: Arc<Batch>,
+        verifiers: ValidatorMask,
+        arrived_at: MonotonicTime,
+    ) -> &mut PooledBatch {
+        let id = batch.id;
+        let arrivals = self.last_arrivals.entry(id.owner).or_default();
+        arrivals.push_front((id.flush_ms, arrived_at));
+        arrivals.truncate(MAX_ARRIVAL_COUNT);
+        let attesters = self.early_attestations.take_attesters(&id) | (verifiers & id.owner.into());
+        let (decoded, state) = (OnceLock::new(), SignatureState::Unverified);
+        let pooled = PooledBatch { batch, decoded, state, verifiers, attesters, arrived_at };
+        self.uncommitted[id.owner.to_usize()].entry(id).or_insert(pooled)
+    }
+
+    pub fn record_attestation(&mut self, attester: ValidatorIndex, id: &BatchId) {
+        if let Some(pooled) = self.get_batch_mut(id) {
+            pooled.attesters |= attester.into();
+        } else if self.is_missing(id) {
+            self.early_attestations.insert_attestation(attester, *id);
+        }
+    }
+
+    /// Returns when the oldest verification that is still in progress was requested.
+    pub fn find_oldest_verification_start(&self) -> Option<MonotonicTime> {
+        let pooled = self.uncommitted.iter().flat_map(BTreeMap::values);
+        let get_start = |pooled: &PooledBatch| match pooled.state {
+            SignatureState::Verifying { started_at } => Some(started_at),
+            _ => None,
+        };
+        pooled.filter_map(get_start).min()
+    }
+
+    /// Returns what a vote for `close_ms`, the instant `closed_at`, lists.
+    ///
+    /// A vote supports batches only in a block at or after its close, so leaving out those that
+    /// are expired at the close changes no block, and it bounds the list during a stall.
+    pub fn list_batches(
+        &self,
+        kind: VoteKind,
+        close_ms: Timestamp,
+        closed_at: MonotonicTime,
+        is_listable: impl Fn(&BatchId) -> bool,
+    ) -> Vec<BatchId> {
+        let limit = get_listing_limit(&self.context);
+        let (mut listed, mut committed_bids) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        if kind == VoteKind::Cutoff {
+            let cutoff_ms = close_ms.add_ms(CUTOFF_GUARD_MS);
+            for id in self.committed.keys() {
+                if is_bid_slot_of_cutoff(id.flush_ms, cutoff_ms) && is_listable(id) {
+                    committed_bids.entry(id.owner.to_usize()).or_default().push(*id);
+                }
+            }
+        }
+        for (owner, owned) in self.uncommitted.iter().enumerate() {
+            // In a stall nearly all batches are expired, so the search starts at the newest.
+            let unexpired = owned
+                .iter()
+                .rev()
+                .take_while(|(id, _)| !id.is_expired_at(close_ms, &self.context.parameters));
+            let start = listed.len();
+            listed.extend(
+                unexpired
+                    .filter(|(id, pooled)| pooled.arrived_at < closed_at && is_listable(id))
+                    .map(|(id, _)| *id),
+            );
+            if kind == VoteKind::Cutoff {
+                listed.extend(committed_bids.remove(&owner).unwrap_or_default());
+                listed[start..].sort_unstable_by(|left, right| right.cmp(left));
+                listed.truncate(start + MAX_LISTED_BATCHES_PER_OWNER);
+            }
+            listed[start..].reverse();
+            if kind == VoteKind::Time {
+                listed.truncate(start + limit);
+            }
+        }
+        listed
+    }
+
+    /// Removes the block's batches, and all that its time expires.
+    pub fn handle_commit(&mut self, record: &BlockRecord) {
+        let (time_ms, parameters) = (record.header.time_ms, &self.context.parameters);
+        self.committed_time_ms = time_ms;
+        self.committed.retain(|id, _| !id.is_expired_at(time_ms, parameters));
+        for listed in &record.batches {
+            self.uncommitted[listed.id.owner.to_usize()].remove(&listed.id);
+            self.committed.insert(listed.id, record.header.height);
+        }
+        for owned in &mut self.uncommitted {
+            while let Some(oldest) = owned.first_entry()
+                && oldest.key().is_expired_at(time_ms, parameters)
+            {
+                oldest.remove();
+            }
+        }
+    }
+}
+
+fn sum_bytes<'a>(ids: impl Iterator<Item = &'a BatchId>) -> u64 {
+    ids.map(|id| u64::from(id.size_bytes)).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
+    use dalton_types::{Digest, SlotKind};
+
+    use super::*;
+
+    /// Each owner's bucket has 500 KB, and its overdraft 1,200 KB.
+    fn create_pool() -> BatchPool {
+        let context = TestChain::new(&[1; 25], 1).context;
+        let mut pool = BatchPool::new(Arc::clone(&context));
+        pool.set_allowances(
+            MonotonicTime(0),
+            Allowance::list_all(&context, &Default::default(), 0),
+        );
+        pool
+    }
+
+    fn iter_empty_batches(owner: u16) -> impl Iterator<Item = Batch> {
+        let slots = SlotKind::Regular.iter_slots(GENESIS_TIME_MS, Timestamp(u64::MAX));
+        slots.map(move |slot_ms| Batch::new(ValidatorIndex(owner), slot_ms, &[]))
+    }
+
+    #[test]
+    fn an_owner_is_limited_in_the_count_and_the_size_of_its_batches() {
+        let (mut pool, now) = (create_pool(), MonotonicTime(0));
+        for (index, batch) in
+            iter_empty_batches(0).take(MAX_UNCOMMITTED_BATCH_COUNT + 1).enumerate()
+        {
+            assert!(!pool.reserve_capacity(now, &BatchId { size_bytes: u32::MAX, ..batch.id }));
+            assert_eq!(pool.reserve_capacity(now, &batch.id), index < MAX_UNCOMMITTED_BATCH_COUNT);
+            pool.insert_batch(Arc::new(batch), ValidatorMask::EMPTY, now);
+        }
+    }
+
+    #[test]
+    fn bid_batches_are_accepted_up_to_a_retained_overdraft() {
+        let (mut pool, now) = (create_pool(), MonotonicTime(0));
+        let mut budgets = dalton_types::OwnerBudgets::IDLE;
+        budgets.retain_overdrafts(&TestChain::new(&[1], 1).context, &pool.context);
+        pool.set_allowances(now, Allowance::list_all(&pool.context, &budgets, 0));
+        for slot_ms in SlotKind::Bid.iter_slots(GENESIS_TIME_MS, GENESIS_TIME_MS.add_ms(300)) {
+            let mut batch = Batch::new(ValidatorIndex(0), slot_ms, &[]);
+            batch.id.size_bytes = 1_000_000;
+            let id = batch.id;
+            assert!(pool.reserve_capacity(now, &id));
+            pool.insert_batch(Arc::new(batch), ValidatorMask::EMPTY, now);
+            assert!(pool.is_committable(&id));
+        }
+    }
+
+    #[test]
+    fn supported_batches_are_prefetched_only_up_to_each_allowance() {
+        let list_ids = |owner| {
+            let ids =
+                iter_empty_batches(owner).map(|batch| BatchId { size_bytes: 100_000, ..batch.id });
+            ids.take(50).collect::<Vec<_>>()
+        };
+        let supported = [0, 1].map(list_ids);
+        let expected = [&supported[0][..17], &supported[1][..17]].concat();
+        assert_eq!(create_pool().list_prefetchable(&supported.concat()), expected);
+    }
+
+    #[test]
+    fn an_owner_is_limited_to_its_rate_even_if_the_pool_stays_empty() {
+        // Each owner's share is 1 MB/s, and the batches have 10 KB.
+        let mut pool = create_pool();
+        let mut count_accepted = |owner, now_ms: u64, kind: SlotKind| {
+            let (owner, now) = (ValidatorIndex(owner), MonotonicTime(now_ms * 1_000_000));
+            let flush_ms = kind.iter_slots(GENESIS_TIME_MS, Timestamp(u64::MAX)).next().unwrap();
+            let id = BatchId { owner, flush_ms, size_bytes: 10_000, digest: Digest::ZERO };
+            (0..10_000).filter(|_| pool.reserve_capacity(now, &id)).count()
+        };
+        assert_eq!(count_accepted(0, 0, SlotKind::Regular), 100);
+        assert_eq!(count_accepted(0, 150, SlotKind::Regular), 15);
+        assert_eq!(count_accepted(0, 150, SlotKind::Bid), 150);
+        assert_eq!(count_accepted(0, 1650, SlotKind::Regular), 0);
+        assert_eq!(count_accepted(1, 2550, SlotKind::Regular), 100);
+    }
+}

@@ -1,0 +1,75 @@
+//! What this validator's cutoff vote says about the bids that it accepted by the safe lead.
+//!
+//! The vote names the last bid slot that those bids need. The certificate then shows whether all of
+//! this validator's bid slots up to that one are supported, and otherwise the auction's result names
+//! this validator: see [`dalton_types::CutoffCertificate::list_unconfirmed_validators`].
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use dalton_types::{
+    BID_SLOT_WINDOW_MS, Timestamp, TransactionId, ValidatorIndex, is_bid_slot_of_cutoff,
+};
+
+use crate::Environment;
+use crate::timing::{MAX_OBSERVED_SLOT_LEAD_MS, TIMELY_BID_MARGIN_MS};
+
+#[derive(Debug, Default)]
+pub struct TimelyBids {
+    /// The bids admitted in the last [`BID_SLOT_WINDOW_MS`]. Every earlier one counts as timely.
+    recent_bids: VecDeque<(Timestamp, TransactionId)>,
+    /// The shortest ever measured, so that congestion cannot lengthen the lead.
+    min_round_trips: BTreeMap<ValidatorIndex, Duration>,
+}
+
+impl TimelyBids {
+    pub fn record_admission(&mut self, now_ms: Timestamp, id: TransactionId) {
+        let first_ms = now_ms.subtract_ms(BID_SLOT_WINDOW_MS);
+        while self.recent_bids.pop_front_if(|(admitted_ms, _)| *admitted_ms < first_ms).is_some() {}
+        self.recent_bids.push_back((now_ms, id));
+    }
+
+    pub fn record_round_trip(&mut self, peer: ValidatorIndex, round_trip: Duration) {
+        let shortest = self.min_round_trips.entry(peer).or_insert(round_trip);
+        *shortest = round_trip.min(*shortest);
+    }
+
+    /// Returns a lower bound of the safe lead. Honest validators are a quorum, so no false round trip
+    /// makes the delay to a quorum exceed the longest real one.
+    fn get_lead_ms(&self, env: &Environment) -> u64 {
+        let validators = &env.identity.context.validators;
+        let round_trips =
+            validators.iter_indexes().map(|index| (index, self.min_round_trips.get(&index)));
+        let round_trip =
+            validators.find_weighted_quantile(round_trips, validators.get_quorum_stake());
+        TIMELY_BID_MARGIN_MS + round_trip.flatten().map_or(0, |it| it.as_millis() as u64 / 2)
+    }
+
+    /// Returns the last slot that the timely bids for `cutoff_ms` need, zero if they need none, or
+    /// `None` if one of them is in no bid slot, or if its block may drop it for its expiry. `bids`
+    /// yields each copy of an uncommitted bid for that cutoff, with its slot if it is flushed.
+    pub fn find_last_slot(
+        &self,
+        env: &Environment,
+        cutoff_ms: Timestamp,
+        bids: impl Iterator<Item = (Option<Timestamp>, TransactionId)>,
+    ) -> Option<Timestamp> {
+        let deadline_ms = cutoff_ms.subtract_ms(self.get_lead_ms(env));
+        let untimely =
+            self.recent_bids.iter().filter(|(admitted_ms, _)| *admitted_ms > deadline_ms);
+        let untimely: foldhash::HashSet<_> = untimely.map(|(_, id)| id).collect();
+        let mut first_slots = foldhash::HashMap::<_, Option<Timestamp>>::default();
+        for (slot_ms, id) in bids.filter(|(_, id)| !untimely.contains(id)) {
+            let slot_ms = slot_ms.filter(|&slot_ms| {
+                is_bid_slot_of_cutoff(slot_ms, cutoff_ms)
+                    && id.get_expiry_ms() >= cutoff_ms
+                    && !id.expires_too_far_after(slot_ms.subtract_ms(MAX_OBSERVED_SLOT_LEAD_MS))
+            });
+            let first_ms = first_slots.entry(id).or_default();
+            *first_ms = first_ms.iter().copied().chain(slot_ms).min();
+        }
+        first_slots
+            .into_values()
+            .try_fold(Timestamp(0), |last_ms, slot_ms| Some(last_ms.max(slot_ms?)))
+    }
+}

@@ -1,0 +1,312 @@
+use std::sync::Arc;
+
+use dalton_types::replica::NewViewContent;
+use dalton_types::*;
+
+use super::*;
+use crate::safety::VotingRules;
+use crate::testing::Harness;
+use crate::{NewView, get_leader};
+
+struct Fixture {
+    harness: Harness,
+    views: ViewSynchronizer,
+}
+
+impl Fixture {
+    /// Starts in `view`, with seven validators.
+    fn new(view: View) -> Self {
+        let harness = Harness::new(7);
+        let mut fixture = Self { views: ViewSynchronizer::new(harness.env.now.monotonic), harness };
+        fixture.enter_view(view);
+        fixture
+    }
+
+    fn enter_view(&mut self, view: View) {
+        let Harness { env, chain, .. } = &mut self.harness;
+        chain.rules.enter_view(view);
+        chain.leader = get_leader(&env.identity.context, view);
+        self.views.handle_view_entered(env, chain);
+    }
+
+    /// Ends the epoch without a configuration change, and enters the view that follows from it.
+    fn commit_rejoin(&mut self) {
+        let Harness { keys, env, chain } = &mut self.harness;
+        let mut record = keys.commit_block(&keys.context.genesis_header, Vec::new()).record;
+        record.header.ends_epoch = true;
+        env.set_context(Arc::new(ChainContext { epoch: Epoch(1), ..(*keys.context).clone() }));
+        self.views.update_first_view(chain, &record);
+        chain.rules = VotingRules::new(VotingState { epoch: Epoch(1), ..VotingState::default() });
+        chain.leader = None;
+        self.views.resume_from_log(env, chain);
+        let view = self.views.echo_requests(env, chain).unwrap();
+        self.enter_view(view);
+    }
+
+    fn find_reason(&mut self) -> Option<ViewChangeReason> {
+        self.views.find_reason_to_leave(&self.harness.env, &self.harness.chain)
+    }
+}
+
+/// Returns the first view after view 1 that validator 0 leads, or that it does not.
+fn find_view(is_own: bool) -> View {
+    let context = <Harness>::new(7).keys.context;
+    (2..)
+        .map(View)
+        .find(|&view| (get_leader(&context, view) == Some(ValidatorIndex(0))) == is_own)
+        .unwrap()
+}
+
+#[test]
+fn more_than_f_requests_are_echoed_and_a_quorum_enters_the_view() {
+    let Fixture { mut harness, mut views } = Fixture::new(View(1));
+    for (peer, requested_view, entered_view) in
+        [(1, 1, None), (2, 1, None), (3, 9, None), (4, 9, Some(View(9)))]
+    {
+        harness.change_status(peer, |status| status.requested_view = View(9));
+        assert_eq!(views.echo_requests(&mut harness.env, &harness.chain), entered_view);
+        assert_eq!(views.requested_view, View(requested_view));
+    }
+}
+
+#[test]
+fn the_status_of_the_leader_and_the_commit_deadline_give_the_reason_to_leave() {
+    let find_reason = |elapsed_ms, change_status: fn(&mut Status)| {
+        let mut fixture = Fixture::new(find_view(false));
+        fixture.harness.set_time(elapsed_ms);
+        fixture.harness.change_status(fixture.harness.chain.leader.unwrap().0, change_status);
+        fixture.find_reason()
+    };
+    use ViewChangeReason::*;
+    assert_eq!(find_reason(400, |_| {}), None);
+    assert_eq!(find_reason(401, |_| {}), Some(CommitOverdue));
+    assert_eq!(find_reason(0, |status| status.is_voter = false), Some(LeaderNotVoting));
+    assert_eq!(find_reason(0, |status| status.is_stopping = true), Some(LeaderStopping));
+    assert_eq!(find_reason(0, |status| status.requested_view = View(99)), Some(LeaderRequest));
+}
+
+#[test]
+fn a_view_starts_on_a_quorum_of_new_views_that_includes_the_leader() {
+    let view = find_view(true);
+    let Fixture { harness: Harness { keys, mut env, chain }, mut views } = Fixture::new(view);
+    let content = NewViewContent { epoch: Epoch(0), view, highest_target: None };
+    for sender in [1, 2, 3, 4, 5, 0].map(ValidatorIndex) {
+        let signature =
+            keys.context.sign_message(&keys.validator_keys[sender.to_usize()], &content);
+        let new_view = NewView { view, highest_certificate: None, signature };
+        let start_view = views.handle_new_view(&mut env, &chain, sender, new_view, false);
+        assert_eq!(
+            start_view.map(|start| start.is_justified(&keys.context)),
+            (sender.0 == 0).then_some(true)
+        );
+    }
+}
+
+#[test]
+fn a_rejoin_keeps_the_leader_and_a_request_to_replace_it() {
+    for view in (1..20).map(View) {
+        let mut fixture = Fixture::new(view);
+        fixture.views.request_next_view(
+            &mut fixture.harness.env,
+            &fixture.harness.chain,
+            ViewChangeReason::CommitOverdue,
+        );
+        let expected = (fixture.harness.chain.leader, fixture.views.requested_view);
+        fixture.commit_rejoin();
+        assert_eq!((fixture.harness.chain.leader, fixture.views.requested_view), expected);
+    }
+}
+
+#[test]
+fn a_rejoin_does_not_extend_the_term() {
+    let mut fixture = Fixture::new(find_view(false));
+    fixture.harness.set_time(599_999);
+    fixture.commit_rejoin();
+    assert_eq!(fixture.find_reason(), None);
+    fixture.harness.set_time(600_000);
+    assert_eq!(fixture.find_reason(), Some(ViewChangeReason::TermEnded));
+}
+
+#[test]
+fn the_leader_of_a_failed_view_is_not_requested_for_the_next_one() {
+    for view in (1..50).map(View) {
+        let Fixture { harness: Harness { keys, mut env, chain }, mut views } = Fixture::new(view);
+        views.request_next_view(&mut env, &chain, ViewChangeReason::CommitOverdue);
+        assert_ne!(get_leader(&keys.context, views.requested_view), chain.leader, "view {view}");
+    }
+}
+
+/// Runs the ticks in `times_ms`, and returns the first at which the leader is suspected.
+fn find_suspicion_time(fixture: &mut Fixture, times_ms: std::ops::Range<u64>) -> Option<u64> {
+    let Fixture { harness, views } = fixture;
+    times_ms.step_by(50).find(|&now_ms| {
+        harness.set_time(now_ms);
+        views.update_suspicion(&mut harness.env, &harness.chain);
+        views.suspicion == Some(Suspicion::Silent)
+    })
+}
+
+#[test]
+fn a_suspicion_ends_with_the_next_message_and_doubles_the_silence_timeout() {
+    let mut fixture = Fixture::new(find_view(false));
+    let leader = fixture.harness.chain.leader.unwrap().0;
+    assert_eq!(find_suspicion_time(&mut fixture, 0..101), None);
+    fixture.harness.change_status(leader, |_| {});
+    assert_eq!(find_suspicion_time(&mut fixture, 100..1000), Some(250));
+    fixture.harness.change_status(leader, |_| {});
+    assert_eq!(find_suspicion_time(&mut fixture, 250..1000), Some(550));
+}
+
+#[test]
+fn a_local_stall_does_not_count_as_silence() {
+    let mut fixture = Fixture::new(find_view(false));
+    assert_eq!(find_suspicion_time(&mut fixture, 0..101), None);
+    fixture.harness.change_status(fixture.harness.chain.leader.unwrap().0, |_| {});
+    assert_eq!(find_suspicion_time(&mut fixture, 500..1000), Some(600));
+}
+
+#[test]
+fn only_enough_unexpired_suspicions_of_the_current_view_replace_the_leader() {
+    use ViewChangeReason::*;
+    let view = find_view(false);
+    for (suspicion, peer_count, suspected_view, age_ms, expected) in [
+        (Suspicion::Silent, 5, view, 299, Some(LeaderSilent)),
+        (Suspicion::Silent, 5, view, 300, None),
+        (Suspicion::Silent, 5, View(1), 0, None),
+        (Suspicion::Silent, 4, view, 0, None),
+        (Suspicion::Slow, 4, view, 0, Some(LeaderSlow)),
+        (Suspicion::Slow, 3, view, 0, None),
+        (Suspicion::Misplaced, 4, view, 0, Some(BetterPlacement)),
+    ] {
+        let mut fixture = Fixture::new(view);
+        for peer in 1..=peer_count {
+            fixture.harness.change_status(peer, |status| {
+                (status.view, status.suspicion) = (suspected_view, Some(suspicion))
+            });
+        }
+        fixture.harness.set_time(age_ms);
+        assert_eq!(fixture.find_reason(), expected, "{peer_count} times {suspicion:?}");
+        let Fixture { harness, views } = &mut fixture;
+        assert_eq!(views.echo_requests(&mut harness.env, &harness.chain), None);
+        assert_eq!((views.requested_view, views.suspicion), (view, None));
+    }
+}
+
+/// Validator 0 hears everyone. Each peer reports the validators for which `is_cut(peer, other)` holds.
+fn report_cut_links(fixture: &mut Fixture, is_cut: impl Fn(u16, u16) -> bool) {
+    for peer in 1..7 {
+        let silent_peers =
+            (1..7).filter(|&other| is_cut(peer, other)).map(ValidatorIndex).collect();
+        fixture.harness.change_status(peer, |status| status.silent_peers = silent_peers);
+    }
+}
+
+/// Returns a view of validator 1 that has lasted 1.5 s, after 12 failed views.
+fn create_stalled_fixture(view_index: usize) -> Fixture {
+    let context = <Harness>::new(7).keys.context;
+    let is_selected = |view: &View| get_leader(&context, *view) == Some(ValidatorIndex(1));
+    let last_view = (20..).map(View).filter(is_selected).nth(view_index).unwrap();
+    let mut fixture = Fixture::new(View(1));
+    (last_view.0 - 11..=last_view.0).for_each(|view| fixture.enter_view(View(view)));
+    fixture.harness.set_time(1500);
+    fixture
+}
+
+#[test]
+fn leaders_outside_the_connected_quorum_are_replaced_without_a_timeout() {
+    // Validators 1 and 2 each hear a quorum, but only the other five are fully connected.
+    let cut_links = [(1, 3), (1, 4), (2, 5), (2, 6)];
+    for view_index in 0..20 {
+        let mut fixture = create_stalled_fixture(view_index);
+        report_cut_links(&mut fixture, |peer, other| {
+            cut_links.contains(&(peer.min(other), peer.max(other)))
+        });
+        let Fixture { harness: Harness { keys, env, chain }, views } = &mut fixture;
+        views.update_request(env, chain);
+        let next_leader = get_leader(&keys.context, views.requested_view).unwrap();
+        assert!(![1, 2].contains(&next_leader.0), "next_leader={next_leader}");
+    }
+}
+
+#[test]
+fn a_leader_that_receives_nothing_is_replaced_without_a_timeout() {
+    let mut fixture = create_stalled_fixture(0);
+    report_cut_links(&mut fixture, |peer, other| peer == 1 && other != 1);
+    assert!(fixture.find_reason().is_some());
+}
+
+#[test]
+fn claims_of_cut_links_from_f_stake_replace_no_leader() {
+    let mut fixture = create_stalled_fixture(0);
+    report_cut_links(&mut fixture, |peer, _| peer >= 5);
+    assert_eq!(fixture.find_reason(), None);
+}
+
+#[test]
+fn a_leader_keeps_its_timeout_if_no_other_could_commit() {
+    let mut fixture = create_stalled_fixture(0);
+    report_cut_links(&mut fixture, |peer, other| peer != other);
+    assert_eq!(fixture.find_reason(), None);
+}
+
+impl Fixture {
+    /// Ends the view for `reason`, enters the requested one and returns its leader.
+    fn replace_leader(&mut self, reason: ViewChangeReason) -> ValidatorIndex {
+        self.views.request_next_view(&mut self.harness.env, &self.harness.chain, reason);
+        self.views.handle_view_left(&self.harness.env, &self.harness.chain);
+        self.enter_view(self.views.requested_view);
+        self.harness.chain.leader.unwrap()
+    }
+}
+
+#[test]
+fn successive_leaders_differ_until_more_than_f_stake_has_failed() {
+    for view in (1..50).map(View) {
+        let mut fixture = Fixture::new(view);
+        fixture.harness.set_time(1000);
+        let mut leaders: ValidatorMask = fixture.harness.chain.leader.into_iter().collect();
+        for reason in [ViewChangeReason::CommitOverdue, ViewChangeReason::InvalidBlock] {
+            leaders |= fixture.replace_leader(reason).into();
+        }
+        assert_eq!(leaders.get_count(), 3, "view {view}");
+        fixture.replace_leader(ViewChangeReason::CommitOverdue);
+        assert!(fixture.views.pacemaker.failed_leaders.is_empty());
+    }
+}
+
+#[test]
+fn a_stall_from_before_the_process_start_replaces_a_silent_leader_without_other_suspicions() {
+    for (outage_ms, expected) in [(0, None), (2000, Some(ViewChangeReason::LeaderSilent))] {
+        let mut fixture = Fixture::new(find_view(false));
+        let Fixture { harness: Harness { env, chain, .. }, views } = &mut fixture;
+        // No clock probe has been answered yet.
+        (1..7).for_each(|peer| env.peers.set_round_trip(ValidatorIndex(peer), None));
+        env.now.corrected = crate::testing::read_clock(outage_ms).corrected;
+        views.update_reachability(env, chain);
+        views.suspicion = Some(Suspicion::Silent);
+        assert_eq!(fixture.find_reason(), expected);
+    }
+}
+
+#[test]
+fn a_resumed_validator_requests_the_same_successor_as_one_that_regained_its_quorum() {
+    for view in (1..20).map(View) {
+        let [resumed, reconnected] = [true, false].map(|was_suspended| {
+            let mut fixture = Fixture::new(view);
+            fixture.harness.set_time(10_000);
+            for peer in 1..7 {
+                fixture.harness.change_status(peer, |it| it.quorum_round_trip_ms = 50 * peer);
+            }
+            let Fixture { harness: Harness { env, chain, .. }, views } = &mut fixture;
+            views.update_placement(env, chain);
+            if was_suspended {
+                views.handle_clock_change(env);
+            } else {
+                env.is_quorum_reachable = false;
+                views.update_reachability(env, chain);
+            }
+            fixture.replace_leader(ViewChangeReason::LeaderDisconnected)
+        });
+        assert_eq!(resumed, reconnected, "view {view}");
+    }
+}

@@ -1,0 +1,33 @@
+//! Which time votes make the next block, and so its time and its batches.
+//!
+//! At each close of the [schedule](dalton_types::replica::schedule), [`TimeVoter`] signs a clock
+//! reading and the batches that this validator holds. The leader's [`Proposer`] selects a quorum of
+//! those votes, and [`block_rule`] says which selections are valid. A cutoff's close has the extra
+//! round of [`cutoff`].
+//!
+//! The guarantees about block times and the inclusion of bids rest on this crate. Agreement does not.
+
+mod abstention;
+pub mod block_rule;
+mod close_exchange;
+pub mod cutoff;
+mod message;
+mod proposer;
+mod time_voter;
+mod timing;
+
+use dalton_types::replica::Output;
+
+pub use self::abstention::Abstention;
+pub use self::close_exchange::{CloseExchange, RetainedCloses};
+pub use self::message::Message;
+pub use self::proposer::Proposer;
+pub use self::time_voter::TimeVoter;
+
+/// The shared state, with an output for this crate's messages.
+pub type Environment = dalton_types::replica::Environment<dyn Output<Message>>;
+
+#[cfg(test)]
+mod testing {
+    pub type Harness = dalton_bft::testing::Harness<crate::Message>;
+}

@@ -1,0 +1,219 @@
+//! The leader's work: collecting time votes and proposing quorums of them.
+//!
+//! Proposals are neither signed nor synced before they are sent. A leader that restarts never
+//! proposes again in the view in its log, so it cannot contradict itself.
+
+mod collector;
+mod cutoffs;
+mod selection;
+mod withholding;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dalton_types::replica::schedule::iter_cutoff_closes;
+use dalton_types::replica::{
+    BatchLookup, BatchSource, ChainView, OwnedEnvironment, Timer, log_invalid_message,
+};
+use dalton_types::{
+    BatchId, ChainContext, Digest, Height, MonotonicTime, Proposal, TimeVoteSet, Timestamp,
+    ValidatorIndex,
+};
+
+use self::collector::TimeVoteCollector;
+use self::selection::Selection;
+use crate::close_exchange::{CloseExchange, QuorumClose};
+use crate::cutoff::CutoffCertifier;
+use crate::time_voter::{TimeVoter, VOTES_PER_SET};
+use crate::{Environment, Message};
+
+/// Every vote, report and fetched batch prompts an attempt to propose. With more listings than this,
+/// a failed attempt is followed by a pause of about its own duration.
+const MAX_UNPACED_LISTING_COUNT: u64 = 60_000;
+const PAUSE_NS_PER_LISTING: u64 = 100;
+
+#[derive(Debug)]
+struct Leadership {
+    /// The parent of the block that the fields below are for.
+    parent_hash: Digest,
+    /// The close after that parent which a quorum says that it has voted for.
+    confirmed_close: Option<QuorumClose>,
+    /// The next cutoff close, once it is missed and more than `f` stake has pinned its earlier votes.
+    pinned_until_ms: Option<Timestamp>,
+    /// The first verified selection for the next block, and the latest replacement for it.
+    selections: Vec<Selection>,
+    /// The batches of those and of earlier replacements whose fetch has timed out.
+    failed_batches: Vec<BatchId>,
+    /// The height and time of the last future block whose batches the leader has requested.
+    prefetched_block: (Height, Timestamp),
+    next_attempt_at: MonotonicTime,
+}
+
+impl Leadership {
+    fn new() -> Self {
+        Self {
+            parent_hash: Digest::ZERO,
+            confirmed_close: None,
+            pinned_until_ms: None,
+            selections: Vec::new(),
+            failed_batches: Vec::new(),
+            prefetched_block: Default::default(),
+            next_attempt_at: MonotonicTime::default(),
+        }
+    }
+
+    fn set_parent(&mut self, parent_hash: Digest) {
+        if self.parent_hash != parent_hash {
+            *self = Self { parent_hash, prefetched_block: self.prefetched_block, ..Self::new() };
+        }
+    }
+}
+
+pub struct Proposer {
+    collector: TimeVoteCollector,
+    withholding: withholding::WithholdingDetector,
+    leadership: Option<Leadership>,
+}
+
+impl Proposer {
+    pub fn new(context: Arc<ChainContext>) -> Self {
+        Self {
+            collector: TimeVoteCollector::new(context),
+            withholding: Default::default(),
+            leadership: None,
+        }
+    }
+
+    pub fn set_context(&mut self, context: Arc<ChainContext>) {
+        self.collector.set_context(context);
+    }
+
+    pub fn start_leading(&mut self) {
+        self.leadership = Some(Leadership::new());
+    }
+
+    pub fn stop_leading(&mut self) {
+        self.leadership = None;
+    }
+
+    /// Notes that `requester` lacks these batches. After a reconnection, many lack honest ones.
+    pub fn record_batch_request(
+        &mut self,
+        env: &Environment,
+        batches: &impl BatchLookup,
+        requester: ValidatorIndex,
+        ids: &[BatchId],
+    ) {
+        let (now, validators) = (env.now.monotonic, &env.identity.context.validators);
+        let is_unexplained =
+            |id: &&BatchId| batches.is_batch_held(id) && !env.recovery.has_recent_reconnection(now);
+        for id in ids.iter().filter(is_unexplained) {
+            self.withholding.record_request(now, validators, requester, id.owner);
+        }
+    }
+
+    pub fn is_leading(&self) -> bool {
+        self.leadership.is_some()
+    }
+
+    pub fn is_awaiting_certificates(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| !leadership.selections.is_empty())
+    }
+
+    pub fn handle_commit(&mut self, time_ms: Timestamp) {
+        self.collector.handle_commit(time_ms);
+    }
+
+    /// Keeps the votes even if this validator is not the leader yet: it may be about to be.
+    pub fn handle_time_votes<M: From<Message> + 'static>(
+        &mut self,
+        env: &mut OwnedEnvironment<M>,
+        chain: &impl ChainView,
+        batches: &impl BatchSource<M>,
+        sender: ValidatorIndex,
+        votes: &Arc<TimeVoteSet>,
+    ) {
+        if votes.votes.len() > VOTES_PER_SET {
+            return log_invalid_message(sender, "a set of too many time votes");
+        }
+        if votes.iter_readings().any(|reading| reading.validator != sender) {
+            return log_invalid_message(sender, "a time vote of another validator");
+        }
+        let context = &env.identity.context;
+        if let Err(error) =
+            votes.check_structure(context).and_then(|()| votes.check_slots(&context.parameters))
+        {
+            return log_invalid_message(sender, error);
+        }
+        self.collector.insert_votes(sender, votes, |id| batches.is_known_batch(id));
+        if self.is_leading() {
+            batches.request_signatures(env, chain, sender, &votes.dictionary);
+        }
+        // An attempt costs milliseconds with long lists, so votes that are queued together share one.
+        env.timers.schedule(Timer::Propose, env.now.monotonic);
+    }
+
+    /// Broadcasts and returns the next proposal, if this validator leads and can make it now.
+    pub fn propose_block<M: From<Message> + 'static>(
+        &mut self,
+        env: &mut OwnedEnvironment<M>,
+        chain: &impl ChainView,
+        batches: &mut impl BatchSource<M>,
+        cutoffs: &mut CutoffCertifier,
+        close_exchange: &CloseExchange,
+        voter: &TimeVoter,
+    ) -> Option<Proposal> {
+        self.leadership.as_ref()?;
+        let parent = chain.find_leader_tip()?;
+        if !env.is_clock_synchronized {
+            self.prefetch_next_batches(env, batches, parent);
+            return None;
+        }
+        if !chain.can_extend_block(parent) || !env.can_vote() {
+            return None;
+        }
+        self.leadership.as_mut()?.set_parent(parent.get_hash());
+        let next_attempt_at = self.leadership.as_ref()?.next_attempt_at;
+        if env.now.monotonic < next_attempt_at {
+            env.timers.schedule(Timer::Propose, next_attempt_at);
+            return None;
+        }
+        let leadership = self.leadership.as_mut()?;
+        leadership.confirmed_close =
+            close_exchange.find_confirmed_close(env, voter, parent.time_ms);
+        // No block passes a cutoff close without its certificate, so this precedes that proposal.
+        let last_ms = close_exchange.find_pinned_until(env, voter);
+        if let Some(close_ms) =
+            iter_cutoff_closes(parent.time_ms, last_ms, chain.get_cutoff_lookup(parent)).next()
+            && cutoffs
+                .get_certificate(close_ms)
+                .is_some_and(|it| it.is_missed(&env.identity.context))
+            && leadership.pinned_until_ms.replace(close_ms).is_none()
+        {
+            leadership.selections.clear();
+        }
+        let Some(time_votes) =
+            self.select_time_votes(env, chain, batches, parent).and_then(|quorum| {
+                cutoffs::add_certificates(env, chain, batches, cutoffs, parent, quorum)
+            })
+        else {
+            self.collector.find_quorum_close(parent.time_ms)?;
+            let listing_count = self.collector.count_listings(parent.time_ms);
+            if listing_count > MAX_UNPACED_LISTING_COUNT {
+                let pause = Duration::from_nanos(PAUSE_NS_PER_LISTING * listing_count);
+                self.leadership.as_mut()?.next_attempt_at = env.now.monotonic + pause;
+            }
+            return None;
+        };
+        let proposal = Proposal {
+            height: parent.height.add_blocks(1),
+            parent_hash: parent.get_hash(),
+            time_votes: Arc::new(time_votes),
+        };
+        let (epoch, view) = (env.identity.context.epoch, chain.get_view());
+        tracing::debug!(%view, height = %proposal.height, "proposing a block");
+        let message = Message::Proposal { epoch, view, proposal: proposal.clone() };
+        env.outbox.broadcast_message(message.into());
+        Some(proposal)
+    }
+}

@@ -1,0 +1,151 @@
+//! The block rule against a leader and Byzantine validators who choose every field after seeing the
+//! honest votes.
+
+use dalton_closes::block_rule::{Derivation, are_all_eligible};
+use dalton_types::testing::TestChain;
+use dalton_types::{
+    BatchId, BlockVotes, Digest, Height, OwnerBudgets, RulesVersion, Signature, TimeReading,
+    TimeVote, TimeVoteSet, Timestamp, ValidatorIndex,
+};
+use proptest::prelude::*;
+
+const PARENT_MS: u64 = 150_000;
+const CLOSE_MS: u64 = PARENT_MS + 150;
+const BATCH_COUNT: usize = 6;
+
+fn create_batch_id(owner: u16, flush_ms: u64, size_bytes: u32) -> BatchId {
+    BatchId {
+        owner: ValidatorIndex(owner),
+        flush_ms: Timestamp(flush_ms),
+        size_bytes,
+        digest: Digest::ZERO,
+    }
+}
+
+fn create_vote(
+    validator: usize,
+    close_ms: u64,
+    timestamp_ms: u64,
+    batches: Vec<BatchId>,
+) -> TimeVote {
+    let reading = TimeReading {
+        validator: ValidatorIndex(validator as u16),
+        previous_close_ms: Timestamp(PARENT_MS),
+        close_ms: Timestamp(close_ms),
+        timestamp_ms: Timestamp(timestamp_ms),
+    };
+    TimeVote { reading, batches, signature: Signature::ZERO }
+}
+
+#[derive(Clone, Debug)]
+struct Voter {
+    stake: u64,
+    /// An honest voter that missed closes votes for a later one.
+    missed_close_count: u64,
+    lateness_ms: u64,
+    arrivals_ms: [u64; BATCH_COUNT],
+}
+
+fn generate_voter() -> impl Strategy<Value = Voter> {
+    let missed_close_count = prop_oneof![9 => Just(0), 1 => 1_u64..3];
+    let arrivals_ms = prop::array::uniform(CLOSE_MS - 100..CLOSE_MS + 30);
+    (1_u64..6, missed_close_count, 0_u64..5, arrivals_ms).prop_map(
+        |(stake, missed_close_count, lateness_ms, arrivals_ms)| Voter {
+            stake,
+            missed_close_count,
+            lateness_ms,
+            arrivals_ms,
+        },
+    )
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn byzantine_validators_cannot_leave_the_honest_range_backdate_or_omit(
+        voters in prop::collection::vec(generate_voter(), 1..12),
+        byzantine_close_ms in prop::sample::select(vec![PARENT_MS + 1, CLOSE_MS, CLOSE_MS + 2000]),
+        byzantine_lead_ms in prop::sample::select(vec![0, 30, 2000, u64::MAX]),
+        do_byzantine_validators_list: bool,
+    ) {
+        let chain = TestChain::new(&voters.iter().map(|voter| voter.stake).collect::<Vec<_>>(), 1);
+        let validators = &chain.context.validators;
+        let ids: Vec<_> = (0..=BATCH_COUNT as u64).map(|index| create_batch_id(0, PARENT_MS + index, 1)).collect();
+        let (mut votes, mut honest, mut stake) = (Vec::new(), Vec::new(), 0);
+        for (index, voter) in voters.iter().enumerate() {
+            if stake >= validators.get_quorum_stake().0 {
+                break;
+            }
+            stake += voter.stake;
+            if stake <= validators.get_max_faulty_stake().0 {
+                let listed = if do_byzantine_validators_list { ids.clone() } else { Vec::new() };
+                votes.push(create_vote(index, byzantine_close_ms, byzantine_close_ms.saturating_add(byzantine_lead_ms), listed));
+            } else {
+                let close_ms = CLOSE_MS + 150 * voter.missed_close_count;
+                let held = (0..BATCH_COUNT).filter(|&batch| voter.arrivals_ms[batch] < close_ms);
+                votes.push(create_vote(index, close_ms, close_ms + voter.lateness_ms, held.map(|batch| ids[batch]).collect()));
+                honest.push((voter, close_ms + voter.lateness_ms));
+            }
+        }
+        let set = TimeVoteSet::pack(&votes);
+        prop_assert!(are_all_eligible(&set, Timestamp(PARENT_MS)));
+        let Derivation { time_ms, supported_batches, .. } = Derivation::new(&chain.context, &set);
+
+        prop_assert!(honest.iter().any(|(_, timestamp_ms)| *timestamp_ms <= time_ms.0));
+        prop_assert!(honest.iter().any(|(_, timestamp_ms)| *timestamp_ms >= time_ms.0));
+        prop_assert!(!supported_batches.contains(&ids[BATCH_COUNT]), "no honest validator held it");
+        let is_timely = honest.iter().all(|(voter, _)| voter.missed_close_count == 0);
+        for (batch, id) in ids[..BATCH_COUNT].iter().enumerate() {
+            let mut arrivals_ms = honest.iter().map(|(voter, _)| voter.arrivals_ms[batch]);
+            if supported_batches.contains(id) {
+                prop_assert!(arrivals_ms.any(|arrival_ms| arrival_ms < time_ms.0), "backdated");
+            } else if is_timely {
+                prop_assert!(arrivals_ms.any(|arrival_ms| arrival_ms >= CLOSE_MS), "omitted");
+            }
+        }
+    }
+}
+
+#[test]
+fn votes_that_skip_a_close_or_predate_it_are_ineligible() {
+    let is_eligible = |close_ms, timestamp_ms, parent_ms| {
+        are_all_eligible(
+            &TimeVoteSet::pack(&[create_vote(0, close_ms, timestamp_ms, Vec::new())]),
+            Timestamp(parent_ms),
+        )
+    };
+    assert!(is_eligible(CLOSE_MS, CLOSE_MS, PARENT_MS));
+    assert!(!is_eligible(CLOSE_MS, CLOSE_MS, PARENT_MS - 1));
+    assert!(!is_eligible(CLOSE_MS, CLOSE_MS, CLOSE_MS));
+    assert!(!is_eligible(CLOSE_MS, CLOSE_MS - 1, PARENT_MS));
+}
+
+#[test]
+fn version_1_limits_each_owner_to_its_quota_and_owners_rotate() {
+    let chain = TestChain::new(&[1; 3], 1);
+    let quota_bytes = chain.context.parameters.batch_quota_bytes;
+    let expired = create_batch_id(0, CLOSE_MS - 2000, 1);
+    let in_ancestor = create_batch_id(0, PARENT_MS - 1, quota_bytes);
+    let flood: Vec<_> =
+        (0..8).map(|index| create_batch_id(0, PARENT_MS + index, quota_bytes)).collect();
+    let (other, future) =
+        (create_batch_id(2, PARENT_MS, 1), create_batch_id(2, CLOSE_MS + 1001, 1));
+    let listed = [&[expired, in_ancestor], &flood[..], &[other, future]].concat();
+    let votes: Vec<_> =
+        (0..3).map(|index| create_vote(index, CLOSE_MS, CLOSE_MS, listed.clone())).collect();
+    let votes = BlockVotes { rules_version: RulesVersion::V1, ..TimeVoteSet::pack(&votes).into() };
+    let derivation = Derivation::from_block_votes(&chain.context, &votes);
+
+    let select = |height| {
+        derivation.select_batches(
+            &chain.context,
+            Height(height),
+            Timestamp(PARENT_MS),
+            &OwnerBudgets::IDLE,
+            |id| *id == in_ancestor,
+        )
+    };
+    assert_eq!(select(3), [&flood[..5], &[other]].concat());
+    assert_eq!(select(4), [&[other], &flood[..5]].concat());
+}

@@ -1,0 +1,97 @@
+//! The block rule with committed budgets: 64 equal stakes, 150 ms blocks and the default capacity.
+
+use dalton_closes::block_rule::Derivation;
+use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
+use dalton_types::*;
+
+const INTERVAL_MS: u64 = 150;
+const STAKE_SHARE_BYTES_PER_S: u64 = 25_000_000 / 64;
+const UNLIMITED_BYTES_PER_S: u64 = 40_000_000;
+const BATCH_BYTES: u32 = 7500;
+
+struct Chain {
+    context: std::sync::Arc<ChainContext>,
+    budgets: OwnerBudgets,
+}
+
+fn create_batches(owner: u16, kind: SlotKind, size_bytes: u64) -> impl Iterator<Item = BatchId> {
+    let (owner, digest) = (ValidatorIndex(owner), Digest::ZERO);
+    let slots = kind.iter_slots(GENESIS_TIME_MS, Timestamp(u64::MAX));
+    let count = (size_bytes / u64::from(BATCH_BYTES)) as usize;
+    slots.take(count).map(move |flush_ms| BatchId {
+        owner,
+        flush_ms,
+        size_bytes: BATCH_BYTES,
+        digest,
+    })
+}
+
+impl Chain {
+    fn new() -> Self {
+        Self { context: TestChain::new(&[1; 64], 1).context, budgets: OwnerBudgets::IDLE }
+    }
+
+    fn commit_block(&mut self, mut supported_batches: Vec<BatchId>) -> Vec<BatchId> {
+        supported_batches.sort();
+        let (rules_version, time_ms) = (RulesVersion::V2, GENESIS_TIME_MS.add_ms(INTERVAL_MS));
+        let batches = Derivation { rules_version, time_ms, supported_batches }.select_batches(
+            &self.context,
+            Height(1),
+            GENESIS_TIME_MS,
+            &self.budgets,
+            |_| false,
+        );
+        self.budgets = self.budgets.apply_block(&self.context, INTERVAL_MS, &batches);
+        batches
+    }
+
+    /// Returns each owner's committed rate over `block_count` blocks.
+    fn measure_rates(&mut self, block_count: u64, get_demand: impl Fn(u16) -> u64) -> Vec<u64> {
+        let offer = |owner| {
+            create_batches(owner, SlotKind::Regular, get_demand(owner) * INTERVAL_MS / 1000)
+        };
+        let (offered, mut sizes_bytes): (Vec<_>, _) = ((0..64).flat_map(offer).collect(), [0; 64]);
+        for id in (0..block_count).flat_map(|_| self.commit_block(offered.clone())) {
+            sizes_bytes[id.owner.to_usize()] += u64::from(id.size_bytes);
+        }
+        sizes_bytes.map(|size_bytes| size_bytes * 1000 / (block_count * INTERVAL_MS)).into()
+    }
+}
+
+#[test]
+fn one_owner_gets_the_sustained_capacity_until_others_compete() {
+    let mut chain = Chain::new();
+    for (owner_count, expected) in [(1, 20_000_000), (4, 5_000_000), (64, STAKE_SHARE_BYTES_PER_S)]
+    {
+        let get_demand = |owner| UNLIMITED_BYTES_PER_S * u64::from(owner < owner_count);
+        chain.measure_rates(20, get_demand);
+        for rate in chain.measure_rates(20, get_demand).into_iter().take(owner_count.into()) {
+            assert!(rate.abs_diff(expected) < expected / 100, "{owner_count} owners: {rate}");
+        }
+    }
+}
+
+#[test]
+fn flooders_that_start_together_stay_near_their_stake_share_and_take_nothing_from_others() {
+    let mut chain = Chain::new();
+    chain.measure_rates(20, |owner| if owner < 21 { 0 } else { 250_000 });
+    let get_demand = |owner| if owner < 21 { UNLIMITED_BYTES_PER_S } else { 250_000 };
+    let first_block = chain.measure_rates(1, get_demand);
+    assert!(first_block[0] * INTERVAL_MS <= STAKE_SHARE_BYTES_PER_S * 500);
+    let rates = chain.measure_rates(40, get_demand);
+    assert!(rates[..21].iter().all(|&rate| rate <= STAKE_SHARE_BYTES_PER_S * 101 / 100));
+    assert_eq!(rates[21..], [250_000; 43]);
+}
+
+#[test]
+fn bids_up_to_the_overdraft_enter_a_block_behind_any_backlog_of_transfers() {
+    let mut chain = Chain::new();
+    chain.measure_rates(5, |_| UNLIMITED_BYTES_PER_S);
+    let overdraft_bytes = chain.budgets.list_rates(&chain.context)[0].bid_overdraft_bytes;
+    let bids: Vec<_> = create_batches(0, SlotKind::Bid, 2 * overdraft_bytes).collect();
+    let transfers = create_batches(0, SlotKind::Regular, 10_000_000);
+    let mut committed = chain.commit_block(transfers.chain(bids.clone()).collect());
+    committed.retain(BatchId::is_in_bid_slot);
+    let covered_count = (overdraft_bytes / u64::from(BATCH_BYTES)) as usize;
+    assert!(committed.starts_with(&bids[..covered_count]) && committed.len() <= covered_count + 1);
+}
