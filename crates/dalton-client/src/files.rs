@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 use std::fs::{File, Permissions};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -53,7 +53,11 @@ pub enum FileErrorCause {
     Json(#[from] serde_json::Error),
     #[error("version is {found}, but this release reads version {expected}")]
     UnsupportedVersion { found: u64, expected: u8 },
-    #[error("mode {mode:04o} gives other users access; run `chmod 600 {}`", path.display())]
+    #[error(
+        "mode {mode:04o} gives other users access; run `chmod 600 {}`, or mount it with owner root \
+         and mode 0440",
+        path.display()
+    )]
     InsecureMode { mode: u32, path: PathBuf },
     #[error("private_key must be 64 hexadecimal digits")]
     MalformedPrivateKey,
@@ -180,19 +184,26 @@ pub fn save_private_key(path: &Path, key: &PrivateKey) -> Result<(), FileError> 
 }
 
 /// Refuses a file to which the group or other users have any access. `kind` names it in errors.
+///
+/// Root may let the group read a file that it provides to a service, as Kubernetes, systemd
+/// credentials and `ssl-cert` do. If the service is root too, such a file must be read-only.
 pub fn read_private_file(kind: &'static str, path: &Path) -> Result<Zeroizing<Vec<u8>>, FileError> {
     name_file(kind, path, || {
         let file = File::open(path)?;
-        let mode = file.metadata()?.permissions().mode() & 0o7777;
+        let metadata = file.metadata()?;
+        let mode = metadata.mode() & 0o7777;
+        let is_provided_by_root =
+            metadata.uid() == 0 && (mode & 0o200 == 0 || !rustix::process::geteuid().is_root());
+        let forbidden_bits = if is_provided_by_root { 0o037 } else { 0o077 };
         let bytes = Zeroizing::new(read_bytes(file)?);
-        if mode & 0o077 != 0 {
+        if mode & forbidden_bits != 0 {
             return Err(FileErrorCause::InsecureMode { mode, path: path.to_owned() });
         }
         Ok(bytes)
     })
 }
 
-/// Refuses a key file to which the group or other users have any access.
+/// Checks the permissions as [`read_private_file`] does.
 pub fn load_private_key(path: &Path) -> Result<PrivateKey, FileError> {
     let bytes = read_private_file("key", path)?;
     name_file("key", path, || {

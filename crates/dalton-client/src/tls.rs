@@ -3,10 +3,15 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::aws_lc_rs::default_provider;
+pub use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{PrivateKeyDer, ServerName, UnixTime};
+pub use rustls::{CertificateError, Error as VerificationError};
 use rustls::{
     ClientConfig, ConfigBuilder, ConfigSide, RootCertStore, ServerConfig, WantsVerifier,
     WantsVersions,
@@ -31,7 +36,10 @@ pub enum TlsError {
 /// The certificate authorities that a client trusts. A certificate must name the host of the
 /// address that the client dials.
 #[derive(Clone, Debug)]
-pub struct ClientTls(Arc<ClientConfig>);
+pub struct ClientTls {
+    config: Arc<ClientConfig>,
+    verifier: Arc<WebPkiServerVerifier>,
+}
 
 impl ClientTls {
     pub fn load_system_roots() -> Result<Self, TlsError> {
@@ -50,9 +58,12 @@ impl ClientTls {
     }
 
     fn new(roots: RootCertStore) -> Self {
-        let builder =
-            select_versions(ClientConfig::builder_with_provider(default_provider().into()));
-        Self(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()))
+        let provider = Arc::new(default_provider());
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone());
+        let verifier = verifier.build().expect("there is a root, and no revocation list");
+        let builder = select_versions(ClientConfig::builder_with_provider(provider));
+        let config = Arc::new(builder.with_webpki_verifier(verifier.clone()).with_no_client_auth());
+        Self { config, verifier }
     }
 
     /// `address` is the `HOST:PORT` to which `socket` is connected.
@@ -61,10 +72,29 @@ impl ClientTls {
         address: &str,
         socket: TcpStream,
     ) -> io::Result<TlsStream<TcpStream>> {
-        let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
-        let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned());
-        TlsConnector::from(self.0.clone()).connect(name.map_err(io::Error::other)?, socket).await
+        let name = parse_server_name(address).map_err(io::Error::other)?;
+        TlsConnector::from(self.config.clone()).connect(name, socket).await
     }
+
+    /// Verifies a server's certificate and its intermediates as a session with `address` at `time` would.
+    pub fn verify_certificates(
+        &self,
+        certificates: &[CertificateDer],
+        address: &str,
+        time: SystemTime,
+    ) -> Result<(), VerificationError> {
+        let (certificate, intermediates) =
+            certificates.split_first().ok_or(VerificationError::NoCertificatesPresented)?;
+        let since_epoch = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let (name, time) = (parse_server_name(address)?, UnixTime::since_unix_epoch(since_epoch));
+        self.verifier.verify_server_cert(certificate, intermediates, &name, &[], time).map(drop)
+    }
+}
+
+fn parse_server_name(address: &str) -> Result<ServerName<'static>, VerificationError> {
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+    ServerName::try_from(host.trim_matches(['[', ']']).to_owned())
+        .map_err(|error| VerificationError::General(format!("{error}: {host:?}")))
 }
 
 /// Both files are PEM. `certificate_file` holds the server's certificate, then any intermediates.
@@ -86,7 +116,8 @@ fn select_versions<S: ConfigSide>(
     builder.with_protocol_versions(&[&rustls::version::TLS13]).expect("the provider has TLS 1.3")
 }
 
-fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
+/// Returns at least one certificate.
+pub fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
     let certificates =
         CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
     let certificates = certificates.map_err(describe_file_error(path))?;

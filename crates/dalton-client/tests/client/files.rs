@@ -40,6 +40,27 @@ fn key_file_is_private_checked_and_never_replaced() {
 }
 
 #[test]
+fn only_a_key_file_of_root_may_be_readable_by_its_group() {
+    use std::os::unix::fs::{MetadataExt, chown};
+
+    let directory = tempfile::tempdir().unwrap();
+    let path = &directory.path().join("key.json");
+    save_private_key(path, &dalton_types::PrivateKey::generate()).unwrap();
+    let load_with_mode = |mode| {
+        fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
+        load_private_key(path)
+    };
+    if fs::metadata(path).unwrap().uid() == 0 {
+        load_with_mode(0o440).unwrap();
+        for mode in [0o444, 0o460, 0o450] {
+            assert_error(load_with_mode(mode), path, "gives other users access");
+        }
+        chown(path, Some(1), None).unwrap();
+    }
+    assert_error(load_with_mode(0o440), path, "chmod 600");
+}
+
+#[test]
 fn genesis_file_keeps_its_chain_id_and_names_each_fault() {
     let directory = tempfile::tempdir().unwrap();
     let (path, chain) = (&directory.path().join("genesis.json"), TestChain::new(&[1; 4], 2));
