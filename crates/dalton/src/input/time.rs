@@ -23,13 +23,15 @@ impl TimeArgument {
     }
 }
 
-/// Accepts `+DURATION`, or an ISO 8601 date and time with a UTC offset.
+/// Accepts `+DURATION`, or an ISO 8601 date and time with a UTC offset. A time zone in
+/// brackets may follow, and must have that offset at that time.
 pub fn parse_time(text: &str) -> Result<TimeArgument> {
     let text = text.trim();
     if let Some(duration) = text.strip_prefix('+') {
         return Ok(TimeArgument::Relative { duration_ms: parse_duration_ms(duration)? });
     }
-    let mut normalized = text.to_uppercase().replace("GMT", "UTC");
+    let (date_time, annotations) = text.split_at(text.find('[').unwrap_or(text.len()));
+    let mut normalized = date_time.trim_end().to_uppercase().replace("GMT", "UTC");
     for (spelling, standard) in
         [("UTC+", "+"), ("UTC-", "-"), ("UTC", "Z"), (" Z", "Z"), (" +", "+"), (" -", "-")]
     {
@@ -41,6 +43,11 @@ pub fn parse_time(text: &str) -> Result<TimeArgument> {
         }
         bail!("{text:?} is not a time; write it like 2030-01-31T11:30:00-05:00 or +10s");
     };
+    if !annotations.is_empty()
+        && let Err(error) = format!("{normalized}{annotations}").parse::<jiff::Zoned>()
+    {
+        bail!("{text:?} does not agree with its time zone: {error}");
+    }
     ensure!(time.subsec_nanosecond() % 1_000_000 == 0, "{text:?} is finer than a millisecond");
     let time_ms = u64::try_from(time.as_millisecond()).ok();
     Ok(TimeArgument::Absolute(Timestamp(
@@ -97,6 +104,9 @@ mod tests {
             "2030-01-31T11:30:00-05:00",
             "2030-01-31 11:30 -0500",
             "2030-01-31 17:30 GMT+01:00",
+            "2030-01-31T17:30:00+01:00[Europe/Berlin]",
+            "2030-01-31T16:30:00Z[Asia/Tokyo]",
+            "2030-01-31 16:30 +00:00 [UTC]",
         ] {
             let expected = TimeArgument::Absolute(Timestamp(1_896_107_400_000));
             assert_eq!(parse_time(text).unwrap(), expected, "{text}");
@@ -128,6 +138,12 @@ mod tests {
             ("2030-01-31 11:30 CST", "not a time"),
             ("01/02/2030 11:30 UTC", "not a time"),
             ("2030-01-31T11:30:00.0005Z", "finer than a millisecond"),
+            ("2030-07-01T12:00:00+01:00[Europe/Berlin]", "does not agree with its time zone"),
+            ("2030-01-31T12:00:00+02:00[Europe/Berlin]", "does not agree with its time zone"),
+            ("2030-03-31T02:30:00+01:00[Europe/Berlin]", "does not agree with its time zone"),
+            ("2030-01-31T12:00:00+02:00[+01:00]", "does not agree with its time zone"),
+            ("2030-01-31T12:00:00+01:00[Europe/Berln]", "failed to find time zone"),
+            ("2030-01-31T12:00:00[Europe/Berlin]", "no UTC offset"),
             ("+3M", "months or minutes"),
             ("+1d 3 M", "months or minutes"),
             ("+1,500ms", "thousands or decimals"),
