@@ -12,7 +12,7 @@ use serde_json::json;
 use super::genesis::{ChainArguments, describe_genesis};
 use crate::format::{format_amount, format_path, format_roles, format_time};
 use crate::input::amount::{parse_amount, parse_whole_number};
-use crate::output::{Report, format_field};
+use crate::output::{Output, Report, format_field};
 
 /// A chain commits nothing before its genesis time, which is that of its latest contribution.
 const MAX_CLOCK_LEAD_MS: u64 = 60_000;
@@ -55,12 +55,12 @@ pub struct CeremonyArguments {
 }
 
 impl ContributeArguments {
-    pub fn run(self) -> Result<Report> {
+    pub fn run(self, output: Output) -> Result<Report> {
         let key = files::load_private_key(&self.key)?;
         let public_key = key.get_public_key();
         let (stake, bond_cents) = (Stake(self.stake), self.bond);
         let contribution = Contribution {
-            accounts: self.chain.load_accounts()?,
+            accounts: self.chain.load_accounts(output)?,
             chain_name: self.chain.chain_name,
             block_interval_ms: self.chain.block_interval_ms,
             created_ms: read_system_time_ms(),

@@ -15,7 +15,7 @@ use crate::input::columns::{Column, ColumnKind, Substitutes};
 use crate::input::records::parse_records;
 use crate::input::text::read_table_text;
 use crate::input::{parse_roles, parse_usable_key};
-use crate::output::Report;
+use crate::output::{Output, Report};
 
 const ACCOUNT_COLUMNS: [Column; 3] = [
     Column::new_required(&["public_key"], ColumnKind::Identifier),
@@ -81,30 +81,30 @@ pub struct ChainArguments {
 }
 
 impl ChainArguments {
-    pub fn load_accounts(&self) -> Result<Vec<GenesisAccount>> {
+    pub fn load_accounts(&self, output: Output) -> Result<Vec<GenesisAccount>> {
         let mut accounts = self.account.clone();
         if let Some(path) = &self.accounts_file {
-            accounts.extend(load_records(path, ACCOUNT_COLUMNS, parse_account)?);
+            accounts.extend(load_records(output, path, ACCOUNT_COLUMNS, parse_account)?);
         }
         Ok(accounts)
     }
 }
 
 impl Command {
-    pub fn run(self) -> Result<Report> {
+    pub fn run(self, output: Output) -> Result<Report> {
         match self {
-            Self::Create(arguments) => create_genesis(arguments),
-            Self::Contribute(arguments) => arguments.run(),
+            Self::Create(arguments) => create_genesis(arguments, output),
+            Self::Contribute(arguments) => arguments.run(output),
             Self::Assemble(arguments) => arguments.assemble_files(),
             Self::Verify(arguments) => arguments.verify_files(),
         }
     }
 }
 
-fn create_genesis(arguments: CreateArguments) -> Result<Report> {
-    let (mut validators, accounts) = (arguments.validator, arguments.chain.load_accounts()?);
+fn create_genesis(arguments: CreateArguments, output: Output) -> Result<Report> {
+    let (mut validators, accounts) = (arguments.validator, arguments.chain.load_accounts(output)?);
     if let Some(path) = &arguments.validators_file {
-        validators = load_records(path, VALIDATOR_COLUMNS, parse_validator)?;
+        validators = load_records(output, path, VALIDATOR_COLUMNS, parse_validator)?;
     }
     for (index, validator) in validators.iter_mut().enumerate() {
         if validator.name.is_empty() {
@@ -157,12 +157,13 @@ pub fn describe_genesis(path: &Path, genesis: &Genesis) -> Result<Report> {
 }
 
 fn load_records<T, const COUNT: usize>(
+    output: Output,
     path: &Path,
     columns: [Column; COUNT],
     parse_record: fn([&str; COUNT]) -> Result<T>,
 ) -> Result<Vec<T>> {
     let records =
-        read_table_text(path).and_then(|text| parse_records(&text, columns, parse_record));
+        read_table_text(path).and_then(|text| parse_records(output, &text, columns, parse_record));
     records.with_context(|| format!("table file {}", path.display()))
 }
 

@@ -78,7 +78,7 @@ impl Command {
             Self::Demo => block_on_interruptible(demo::run(output)),
             Self::Testnet(command) => block_on_interruptible(command.run(output)),
             Self::Key(command) => command.run(),
-            Self::Genesis(command) => command.run(),
+            Self::Genesis(command) => command.run(output),
             Self::Node(command) => command.run(output),
             Self::Transfer(arguments) => block_on(arguments.run(output)),
             Self::Account(command) => block_on(command.run(output)),

@@ -1,7 +1,10 @@
 //! The title and the columns that are not read. They may describe a row, but not change its meaning.
 //!
-//! No list has every way to exclude a row. So a column whose text differs between rows is accepted
-//! only under a heading that is known to be descriptive.
+//! No word list is complete. So a table is refused for its structure, such as a column of flags or
+//! of text that differs under an unknown heading, and for only a few unambiguous words. The command
+//! quotes whatever else it does not read.
+
+use std::collections::HashSet;
 
 use anyhow::{Result, bail, ensure};
 
@@ -22,28 +25,61 @@ const SELECTOR_HEADINGS: &str = "active enabled includ* send submit valid";
 const STATUS_HEADINGS: &str = "stage status";
 const LIVE_STATUSES: &str = "accepted active amend amended approved confirmed final firm live new ok \
     open ready updated valid";
-const EXCLUSION_WORDS: &str = "annul* anulad* cancel* cxl* delet* disabled disregard* declined \
-    donotsend dont draft exclud* ignor* inactive nicht not obsolete omit* pulled reject* remov* \
-    revok* skip* storn* superseded suspended void* withdr* zurückgezogen \
-    awaiting duplicate hold indicative pending scratch*";
-/// A title has ordinary sentences, so fewer words exclude a whole table than a row.
-const TITLE_EXCLUSION_WORDS: &str = "annulé* anulad* canceled cancelled draft obsolete storniert \
-    superseded void voided withdrawn zurückgezogen";
-const TITLE_EXCLUSION_PHRASES: &str = "donotsend donotsubmit donotuse dontsend dontsubmit dontuse";
+const EXCLUSION_WORDS: &str = "annulé* anulad* cancel canceled cancelled cxl* delete deleted \
+    disregard draft exclude excluded ignore obsolete storniert superseded void voided withdraw \
+    withdrawn zurückgezogen";
+const EXCLUSION_PHRASES: &str = "donotsend donotsubmit donotuse dontsend dontsubmit dontuse";
 const TRUE_VALUES: &str = "1 -1 1.0 1.00 1,0 1,00 j ja oui true wahr x y yes ✓ ✔ ☑ ✅";
 const FALSE_VALUES: &str = "0 0.0 0.00 0,0 0,00 falsch false faux n nein no non ✗ ✘ ☐ ❌";
 /// The headings of columns that multiply an amount or a rate.
 const SCALE_HEADINGS: &str = "amountunit* factor lotsize multiplier rateunit* scale unit units";
+const MAX_QUOTED_ITEM_COUNT: usize = 50;
+const MAX_QUOTED_CELL_COUNT: usize = 5;
+const MAX_QUOTED_CHARACTER_COUNT: usize = 200;
+
+/// Quotes each title row, and each column at `indexes` with its first distinct cells.
+pub fn quote_descriptions(table: &Table, indexes: impl Iterator<Item = usize>) -> String {
+    let quote_title = |row: &Row| format!("the title {}", quote_text(row.cells.join(" ").trim()));
+    let quote_column = |index: usize| {
+        let mut seen_cells = HashSet::from([""]);
+        let cells = table.rows.iter().map(|row| row.get_cell(index));
+        let cells = cells.filter(|&cell| seen_cells.insert(cell)).map(quote_text);
+        match (table.header.get_cell(index), join_items(cells, MAX_QUOTED_CELL_COUNT).as_str()) {
+            ("", "") => None,
+            (heading, "") => Some(format!("the heading {}", quote_text(heading))),
+            (heading, cells) => Some(format!("the column {} ({cells})", quote_text(heading))),
+        }
+    };
+    let items = table.title_rows.iter().map(quote_title).chain(indexes.filter_map(quote_column));
+    join_items(items, MAX_QUOTED_ITEM_COUNT)
+}
+
+fn quote_text(text: &str) -> String {
+    match text.char_indices().nth(MAX_QUOTED_CHARACTER_COUNT) {
+        Some((end, _)) => format!("{:?}...", &text[..end]),
+        None => format!("{text:?}"),
+    }
+}
+
+fn join_items(mut items: impl Iterator<Item = String>, max_count: usize) -> String {
+    let mut first_items: Vec<_> = items.by_ref().take(max_count).collect();
+    first_items.extend(items.next().map(|_| "and more".to_owned()));
+    first_items.join(", ")
+}
+
+fn states_exclusion(text: &str) -> bool {
+    let joined_words = normalize_name(text);
+    has_listed_word(text, EXCLUSION_WORDS)
+        || EXCLUSION_PHRASES.split(' ').any(|phrase| joined_words.contains(phrase))
+}
 
 pub fn check_descriptions(table: &Table, unread_indexes: &[usize]) -> Result<()> {
     let remedy = "states a scale, but no value is scaled; write amounts in full";
     for row in &table.title_rows {
         let title = row.cells.join(" ");
         ensure!(!states_scale(&title), "line {}: the title {remedy}", row.line);
-        let joined_words = normalize_name(&title);
         ensure!(
-            !has_listed_word(&title, TITLE_EXCLUSION_WORDS)
-                && !TITLE_EXCLUSION_PHRASES.split(' ').any(|phrase| joined_words.contains(phrase)),
+            !states_exclusion(&title),
             "line {}: the title may exclude the table, but every row is used; remove that line if \
              they must be",
             row.line
@@ -90,7 +126,7 @@ pub fn check_equal_values(
 
 fn check_column(table: &Table, index: usize) -> Result<()> {
     let heading = &table.header.cells[index];
-    let get_value = |row: &Row| row.get_cell(index).to_lowercase().replace(['\'', '’'], "");
+    let get_value = |row: &Row| row.get_cell(index).to_lowercase();
     let is_descriptive = has_listed_word(heading, COMMENT_HEADINGS)
         || (has_listed_word(heading, DESCRIPTIVE_HEADINGS)
             && split_words(heading).all(|word| is_listed(&word, DESCRIPTIVE_HEADINGS)));
@@ -100,6 +136,8 @@ fn check_column(table: &Table, index: usize) -> Result<()> {
             || (number.contains(char::is_numeric) && !number.contains(char::is_alphabetic))
     };
     let is_numeric = table.rows.iter().all(is_number);
+    // Under any heading, different durations make the rows different instruments.
+    let has_tenors = table.rows.iter().all(|row| is_empty_or_duration(row.get_cell(index)));
     let is_flag = |value: String| {
         value.is_empty() || is_listed(&value, TRUE_VALUES) || is_listed(&value, FALSE_VALUES)
     };
@@ -113,22 +151,24 @@ fn check_column(table: &Table, index: usize) -> Result<()> {
     let is_scale = is_listed(&normalize_name(heading), SCALE_HEADINGS);
     let is_selector = (has_listed_word(heading, SELECTOR_HEADINGS)
         && !has_listed_word(heading, "until"))
-        || has_listed_word(heading, EXCLUSION_WORDS);
+        || states_exclusion(heading);
     let is_status = has_listed_word(heading, STATUS_HEADINGS);
     // An error is clearer about a cell with a value.
     let (empty_rows, filled_rows): (Vec<_>, Vec<_>) =
         table.rows.iter().partition(|row| row.get_cell(index).is_empty());
-    for row in filled_rows.into_iter().chain(empty_rows) {
+    for row in filled_rows.iter().copied().chain(empty_rows) {
         let value = get_value(row);
         let may_exclude = (has_flags && !is_selector && !is_listed(&value, TRUE_VALUES))
-            || has_listed_word(&value, EXCLUSION_WORDS)
+            || states_exclusion(&value)
             || (has_yes && is_listed(&value, FALSE_VALUES))
             || (is_selector && !value.is_empty())
             || (is_status && !is_listed(&value, LIVE_STATUSES));
-        let cause = if (is_scale && !value.is_empty()) || states_scale(&value) {
+        let cause = if (is_scale && !value.is_empty()) || states_scale(row.get_cell(index)) {
             "no value is scaled; write amounts and rates in full, and remove the column".to_owned()
         } else if may_exclude {
             "every row is used; remove the rows that must not be, and then the column".to_owned()
+        } else if has_tenors && !value.is_empty() && !have_equal_cells(filled_rows[0], row, index) {
+            format!("line {} differs; all rows must have the same tenor", filled_rows[0].line)
         } else if !(is_descriptive
             || is_status
             || is_numeric
@@ -145,6 +185,12 @@ fn check_column(table: &Table, index: usize) -> Result<()> {
         bail!("{}, but {cause}", describe_cell(table, row, index));
     }
     Ok(())
+}
+
+fn is_empty_or_duration(cell: &str) -> bool {
+    cell.is_empty()
+        || (cell.ends_with(char::is_alphabetic)
+            && cell.to_lowercase().replace('-', " ").parse::<jiff::Span>().is_ok())
 }
 
 fn have_equal_cells(first: &Row, second: &Row, index: usize) -> bool {

@@ -3,6 +3,7 @@
 pub mod amount;
 pub mod bid_sheet;
 pub mod columns;
+mod currencies;
 mod descriptions;
 pub mod rate;
 pub mod records;

@@ -4,8 +4,11 @@ use anyhow::{Result, anyhow, bail, ensure};
 
 use super::amount::{find_group_separator, parse_amount, remove_group_separator, split_currency};
 use super::columns::{Column, ColumnKind};
-use super::descriptions::check_descriptions;
+use super::currencies::check_currencies;
+use super::descriptions::{check_descriptions, quote_descriptions};
 use super::table::{Row, Table};
+use crate::format::format_amount;
+use crate::output::Output;
 
 const MAX_REPORTED_ERROR_COUNT: usize = 100;
 /// The largest amount has six groups of digits and a fraction.
@@ -14,12 +17,19 @@ const MAX_NUMBER_PART_COUNT: usize = 7;
 const MIN_KEY_DIGIT_COUNT: usize = 10;
 
 /// Parses each row from its cells in the order of `columns`. An absent column gives empty cells.
+/// Warns of the text that is not read.
 pub fn parse_records<T, const COUNT: usize>(
+    output: Output,
     text: &str,
     columns: [Column; COUNT],
     parse_record: impl Fn([&str; COUNT]) -> Result<T>,
 ) -> Result<Vec<T>> {
-    Records::read(text, columns)?.parse_rows(parse_record)
+    let records = Records::read(text, columns)?;
+    let values = records.parse_rows(parse_record)?;
+    if let Some(warning) = records.format_warning() {
+        output.print_notice(&warning);
+    }
+    Ok(values)
 }
 
 /// Fails with one line per error, if there is any.
@@ -89,6 +99,24 @@ impl<const COUNT: usize> Records<COUNT> {
 
     pub fn list_present_columns(&self) -> [bool; COUNT] {
         self.fields.map(|field| field.is_some())
+    }
+
+    /// Quotes the title and the columns that are not read, beside the row count and the total of
+    /// the first amount column. That exposes a scale or an exclusion in any language.
+    pub fn format_warning(&self) -> Option<String> {
+        let (table, fields) = (&self.table, || self.fields.iter().flatten());
+        let is_unread = |&index: &usize| fields().all(|field| field.index != index);
+        let quotes = quote_descriptions(table, (0..table.header.cells.len()).filter(is_unread));
+        if quotes.is_empty() {
+            return None;
+        }
+        let total = fields().find(|field| field.kind == ColumnKind::Amount).map(|field| {
+            let amounts = table.rows.iter().flat_map(|row| parse_amount(&field.read_cell(row)));
+            format!(" with a total of {}", format_amount(amounts.map(u128::from).sum::<u128>()))
+        });
+        let (row_count, total) = (table.rows.len(), total.unwrap_or_default());
+        let noun = if row_count == 1 { "row" } else { "rows" };
+        Some(format!("warning: using {row_count} {noun}{total}, and ignoring {quotes}"))
     }
 
     /// Returns one value per row of the table. The error names every bad row.
@@ -252,20 +280,6 @@ fn find_amount_in_title<'a>(table: &'a Table, column: &Column, index: usize) -> 
     rows.iter().find(has_number_pair).or_else(|| rows.array_windows().find_map(find_section_row))
 }
 
-fn check_currencies(table: &Table, index: usize) -> Result<()> {
-    let find_currency = |row: &Row| Some((row.line, split_currency(row.get_cell(index)).1?));
-    let mut currencies = table.rows.iter().filter_map(find_currency);
-    if let Some((first_line, first)) = currencies.next()
-        && let Some((line, other)) = currencies.find(|&(_, currency)| currency != first)
-    {
-        bail!(
-            "line {line}: the amount is in {other}, but that of line {first_line} is in {first}; \
-             the ledger has one currency"
-        );
-    }
-    Ok(())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -278,9 +292,8 @@ mod tests {
             Column::new_optional(&["roles"], ColumnKind::Identifier, Substitutes::Any),
             Column::new_optional(&["bond"], ColumnKind::Amount, Substitutes::Any),
         ];
-        parse_records(text, columns, |[key, balance, ..]| {
-            Ok((key.to_owned(), parse_amount(balance)?))
-        })
+        Records::read(text, columns)?
+            .parse_rows(|[key, balance, ..]| Ok((key.to_owned(), parse_amount(balance)?)))
     }
 
     #[test]

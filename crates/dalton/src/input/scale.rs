@@ -10,8 +10,9 @@ const SHORT_SCALE_WORDS: &str = "000 1000 cent k lot m mil mill mm mn th thou";
 const WORDS_BEFORE_UNIT: &str = "amount* balance* figure* in limit* unit* value* x";
 
 pub fn states_scale(text: &str) -> bool {
+    let original_words = split_unit_words(text);
+    let words: Vec<_> = original_words.iter().map(|word| word.to_lowercase()).collect();
     let text = text.to_lowercase();
-    let words = split_unit_words(&text);
     let is_currency = |word: &str| matches!(split_currency(word), ("", Some(_)));
     words.iter().enumerate().any(|(index, word)| {
         let get_word = |index: usize| words.get(index).map_or("", String::as_str);
@@ -36,8 +37,14 @@ pub fn states_scale(text: &str) -> bool {
             || (word != "1000" && (is_currency(previous) || is_currency(next)))
             || text.contains(&format!("({word})"))
             || text.contains(&format!("[{word}]"));
+        // "Thousand Oaks" is a name.
+        let is_name = !word.ends_with('s')
+            && text.contains(&format!("{word} {next}"))
+            && original_words
+                .get(index..index + 2)
+                .is_some_and(|pair| pair.iter().all(|word| word.starts_with(char::is_uppercase)));
         let (affix, currency) = split_currency(word);
-        is_listed(affix, SCALE_WORDS)
+        (is_listed(affix, SCALE_WORDS) && (is_unit_expected || currency.is_some() || !is_name))
             || word == "x1000"
             || (currency.is_some() && affix == "t")
             || (is_listed(affix.trim_end_matches('s'), SHORT_SCALE_WORDS)
@@ -46,7 +53,7 @@ pub fn states_scale(text: &str) -> bool {
 }
 
 /// A currency sign counts as a word.
-fn split_unit_words(text: &str) -> Vec<String> {
+pub fn split_unit_words(text: &str) -> Vec<String> {
     let mut spaced = String::new();
     for character in text.chars() {
         if character.is_alphanumeric() {

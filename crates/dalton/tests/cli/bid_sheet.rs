@@ -31,12 +31,16 @@ fn edited_sheets_double_no_bid() {
     workspace.run_json(0, &prepare_command("amount;rate\n300;4,25%\n900;4,1%\n500;4,2%\n", 2));
     let sheet = "Bid ID;Desk;Amount;Rate (bp)\n2;A;1.000,00 €;421,5\n3;A;500 €;420\n";
     let text = workspace.run_text(0, &prepare_command(sheet, 3));
-    for expected in
-        ["1,000.00 at 4.215%", "[\"Desk\"] are not read", "bids [1] are not in the sheet"]
-    {
+    for expected in [
+        "1,000.00 at 4.215%",
+        "2 rows with a total of 1,500.00, and ignoring the column \"Desk\" (\"A\")",
+        "bids [1] are not in the sheet",
+    ] {
         assert!(text.contains(expected), "{text}");
     }
     let command = prepare_command("bid_id,amount,rate\n1,100,4%\n2,100,5%\n3,200,5%\n", 4);
     workspace.assert_error(1, &command, "line 4: the row appears to be the total");
-    workspace.run_json(0, &format!("{command} --no-total-row"));
+    let cause = "its total is 400.00, but --expect-total is 400,000.00";
+    workspace.assert_error(1, &format!("{command} --no-total-row --expect-total 400000"), cause);
+    workspace.run_json(0, &format!("{command} --no-total-row --expect-total 400"));
 }

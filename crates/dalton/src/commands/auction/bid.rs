@@ -41,6 +41,9 @@ pub struct BidArguments {
     /// State that a row whose amount is the sum of the other rows is a bid
     #[arg(long, conflicts_with = "amount")]
     no_total_row: bool,
+    /// Send nothing unless the sheet's amounts add up to this
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_amount, conflicts_with = "amount")]
+    expect_total: Option<u64>,
     /// Distinguishes the sender's bids in one auction
     #[arg(long, value_name = "NUMBER", default_value_t = 0)]
     bid_id: u32,
@@ -120,7 +123,12 @@ impl BidArguments {
         let Some(path) = &self.sheet else { return Ok(None) };
         read_table_text(path)
             .and_then(|text| {
-                parse_bid_sheet(&text, self.auction, self.bid_version, self.no_total_row).map(Some)
+                let sheet =
+                    parse_bid_sheet(&text, self.auction, self.bid_version, self.no_total_row)?;
+                if let Some(expected_cents) = self.expect_total {
+                    sheet.check_total(expected_cents)?;
+                }
+                Ok(Some(sheet))
             })
             .with_context(|| format!("nothing was submitted: bid sheet {}", path.display()))
     }
@@ -142,8 +150,8 @@ impl BidArguments {
 }
 
 fn print_sheet_notices(output: Output, sheet: &BidSheet, placed_bids: &[OpenBid]) {
-    if !sheet.ignored_columns.is_empty() {
-        output.print_notice(&format!("The columns {:?} are not read", sheet.ignored_columns));
+    if let Some(warning) = &sheet.warning {
+        output.print_notice(warning);
     }
     let remaining_ids = list_remaining_ids(sheet, placed_bids);
     if !remaining_ids.is_empty() {

@@ -41,7 +41,7 @@ impl Arguments {
                 Ok(CreditLimit { bidder: bidder.parse()?, limit_cents: parse_amount(limit)? })
             };
             limits = read_table_text(&path)
-                .and_then(|text| parse_records(&text, COLUMNS, parse_row))
+                .and_then(|text| parse_records(output, &text, COLUMNS, parse_row))
                 .with_context(|| format!("limits file {}", path.display()))?;
             ensure!(!limits.is_empty(), "limits file {} has no rows", path.display());
         }

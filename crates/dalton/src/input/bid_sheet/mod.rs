@@ -15,6 +15,7 @@ use super::descriptions::check_equal_values;
 use super::rate::parse_rate;
 use super::records::{Records, ensure_no_errors};
 use super::table::{normalize_name, split_words};
+use crate::format::format_amount;
 
 const COLUMNS: [Column; 6] = [
     Column::new_required(&["amount", "bid_amount"], Amount),
@@ -41,8 +42,21 @@ pub struct BidSheet {
     pub rows: Vec<SheetBid>,
     /// Without a `bid_id` column the rows are numbered from 1, so an id depends on the rows above.
     pub has_bid_ids: bool,
-    /// The headings of the columns that have values and are not read.
-    pub ignored_columns: Vec<String>,
+    /// Quotes the title and the columns that are not read.
+    pub warning: Option<String>,
+}
+
+impl BidSheet {
+    pub fn check_total(&self, expected_cents: u64) -> Result<()> {
+        let total_cents = totals::sum_amounts(&self.rows).unsigned_abs();
+        ensure!(
+            total_cents == u128::from(expected_cents),
+            "its total is {}, but --expect-total is {}",
+            format_amount(total_cents),
+            format_amount(expected_cents)
+        );
+        Ok(())
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -109,12 +123,7 @@ pub fn parse_bid_sheet(
     }
     check_distinct_ids(&rows)?;
     totals::check_sums(&table.rows, &rows, has_no_total)?;
-    let get_heading = |&index: &usize| table.header.cells[index].clone();
-    Ok(BidSheet {
-        rows,
-        has_bid_ids,
-        ignored_columns: unread_indexes.iter().map(get_heading).collect(),
-    })
+    Ok(BidSheet { rows, has_bid_ids, warning: records.format_warning() })
 }
 
 fn check_distinct_ids(rows: &[SheetBid]) -> Result<()> {

@@ -113,10 +113,38 @@ fn an_unlabelled_subtotal_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the comment excludes the row")]
-fn known_issue_free_text_that_excludes_a_row_is_not_understood() {
-    let text = "amount,rate,comment\n100,4%\n300,5%,the client has changed her mind\n";
-    assert!(parse_bid_sheet(text, AUCTION_ID, 1, false).is_err(), "the comment excludes the row");
+fn unread_text_is_quoted_beside_the_count_and_the_total() {
+    let get_warning = |text: &str| parse_bid_sheet(text, AUCTION_ID, 1, false).unwrap().warning;
+    assert_eq!(get_warning("amount,,rate\n100,,4%\n300,,5%\n"), None);
+    for (text, expected_quote) in [
+        ("Importi in migliaia\namount,rate\n100,4%\n300,5%", r#"the title "Importi in migliaia""#),
+        ("amount,rate,単位：百万円\n100,4%\n300,5%", r#"the heading "単位：百万円""#),
+        (
+            "Acme\namount,rate,note\n100,4%\n300,5%,she changed her mind\x1b[2K",
+            r#"the title "Acme", the column "note" ("she changed her mind\u{1b}[2K")"#,
+        ),
+    ] {
+        let expected =
+            format!("warning: using 2 rows with a total of 400.00, and ignoring {expected_quote}");
+        assert_eq!(get_warning(text), Some(expected));
+    }
+    let long_title = format!("{}\n", "title ".repeat(100)).repeat(1000);
+    assert!(get_warning(&format!("{long_title}amount,rate\n100,4%")).unwrap().len() < 12_000);
+}
+
+#[test]
+fn two_currencies_are_refused_wherever_they_are_stated() {
+    for text in [
+        "Amount (EUR),rate\n$100,4%",
+        "amount,rate,Currency\n$100,4%,€",
+        "Amount ($),rate\n100 CHF,4%",
+        "Amount (CAD),rate\nUS$100,4%",
+        "Bids in EUR\nAmount (USD),rate\n100,4%",
+        "Amount (EUR),rate,Code\n100,4%,USD",
+    ] {
+        assert!(assert_refusal(text, "line 2: ").ends_with("the ledger has one currency"));
+    }
+    assert_eq!(parse_contents("USD bids\nAmount (US$),rate,Ccy\n$100,4%,USD"), [(100, 40_000)]);
 }
 
 #[test]
@@ -222,7 +250,9 @@ fn a_column_that_may_exclude_a_row_is_refused() {
         ("End date", "2030-02-05", "2030-04-09"),
         ("Borrow/Lend", "borrow", "lend"),
         ("Client side", "borrow", "lend"),
-        ("Currency", "$", "€"),
+        ("Currency", "dollar", "euro"),
+        ("Tranche", "4-week", "13-week"),
+        ("Label", "1W", "3M"),
     ] {
         let message = assert_refusal(
             &format!("amount;rate;{heading}\n100;4%;{first}\n300;5%;{second}\n"),
@@ -243,6 +273,9 @@ fn descriptions_without_a_second_reading_are_accepted() {
         ("sep=;", "Client", "Mu\u{308}ller AG", "Bank of Oslo"),
         ("Acme Bank bids, 8 Jan 2030", "Remarks", "checked", "confirmed by phone"),
         ("", "Country", "NO", "NO"),
+        ("Thousand Oaks Pension", "Client", "Million Air Ltd", "Acme"),
+        ("", "Comment", "hold to maturity", "do not go above 5.25"),
+        ("", "Tranche", "4-week", "4 Week"),
         ("", "State", "NY", "NY"),
         ("", "Valid until", "11:00", "11:00"),
         ("", "Tenor", "28-day", "28 Day"),
@@ -260,7 +293,8 @@ fn descriptions_without_a_second_reading_are_accepted() {
 #[test]
 fn sum_at_any_rate_needs_has_no_total() {
     for text in [
-        "amount,rate\n100,4.1%\n100,4.2%\n200,4.3%\n",
+        "amount,rate\n100,4.125%\n100,4.2%\n200,8.33%\n",
+        "amount,rate\n100,4.2%\n100,NC\n200,2.1%\n",
         "amount,rate\n100,4.1%\n300,4.2%\n400,0%\n",
         "amount,rate\n100,4.1%\n300,4.2%\n400,NC\n",
         "bid_id,amount,rate\n1,100,4.1%\n2,100,4.3%\n3,200,4.2%\n",
@@ -279,6 +313,8 @@ fn sum_at_any_rate_needs_has_no_total() {
 fn bids_that_resemble_a_total_are_accepted() {
     for text in [
         "amount,rate\n100,4.1%\n100,4.2%\n100,4.3%\n",
+        "amount,rate\n100,4.1%\n100,4.2%\n200,4.3%\n",
+        "amount,rate\n300,4.2%\n200,4.25%\n100,4.3%\n",
         "amount,rate\n100,4.1%\n100,4.2%\n\n300,4.15%\n",
         "amount,rate,note\n100,4.1%\n200,4.2%\n400,4.3%,total return fund\n",
     ] {

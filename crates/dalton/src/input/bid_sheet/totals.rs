@@ -11,6 +11,8 @@ use crate::input::table::{Row, has_listed_word, is_listed, split_words};
 const SUMMARY_WORDS: &str = "aggregate average avg durchschnitt* gesamt* insgesamt mean moyenne overall \
     somme subtotal* sum suma summary summe tot totaal total totale totales totals totaux ttl wavg zwischensumme σ";
 const QUALIFIER_WORDS: &str = "amount and bids grand rate sub weighted";
+/// A spreadsheet saves a sum as it shows it, which can be a percentage with one decimal.
+const MAX_RATE_ROUNDING_PPM: u64 = 500;
 
 /// Refuses each row with a word such as "total". With `has_no_total`, a cell must consist of such words.
 pub fn check_labels(rows: &[Row], has_no_total: bool) -> Result<()> {
@@ -30,9 +32,9 @@ pub fn check_labels(rows: &[Row], has_no_total: bool) -> Result<()> {
     }))
 }
 
-/// Refuses each row whose amount is the sum of all rows above it or below it, whatever its rate, or
-/// of a group of rows whose average rate it may have. With `has_no_total`, or for the sum of one
-/// row, the row must also have a word such as "total".
+/// Refuses each row whose amount is the sum of all rows above it or below it, unless its rate
+/// continues a ladder, or of a group of rows whose average rate it may have. With `has_no_total`,
+/// or for the sum of one row, the row must also have a word such as "total".
 pub fn check_sums(rows: &[Row], bids: &[SheetBid], has_no_total: bool) -> Result<()> {
     ensure_no_errors(rows.iter().zip(bids).enumerate().filter_map(|(index, (row, own))| {
         let is_sum = |others: &Vec<&SheetBid>| sum_amounts(others.iter().copied()) == sum_amounts([own]);
@@ -43,7 +45,8 @@ pub fn check_sums(rows: &[Row], bids: &[SheetBid], has_no_total: bool) -> Result
         };
         let sides = [0..index, index + 1..bids.len()];
         let groups = sides.iter().flat_map(|side| list_groups(&rows[side.clone()], &bids[side.clone()], own));
-        let whole_sides = sides.iter().map(|side| bids[side.clone()].iter().collect());
+        let whole_sides = sides.iter().map(|side| bids[side.clone()].iter().collect::<Vec<_>>());
+        let whole_sides = whole_sides.filter(|others| !continues_ladder(own, others));
         let others = whole_sides.chain(groups.filter(has_average_rate)).find(is_sum)?;
         let (first_line, last_line) = (others.first()?.line, others.last()?.line);
         let remedy = if row.cells.iter().any(|cell| has_summary_word(cell)) {
@@ -61,6 +64,19 @@ pub fn check_sums(rows: &[Row], bids: &[SheetBid], has_no_total: bool) -> Result
             row.line
         ))
     }))
+}
+
+/// Returns whether the rate of `bid` is no average, minimum, maximum or sum of the rates of
+/// `others`, and is not the 0 that a formula gives for an empty cell.
+fn continues_ladder(bid: &SheetBid, others: &[&SheetBid]) -> bool {
+    let get_rate_ppm = |row: &SheetBid| row.bid.content.rate_ppm.map(i64::from);
+    // A noncompetitive bid counts as 0 in a weighted average.
+    let rates_ppm = || others.iter().map(|other| get_rate_ppm(other).unwrap_or(0));
+    get_rate_ppm(bid).is_some_and(|rate_ppm| {
+        (rates_ppm().all(|other| other < rate_ppm) || rates_ppm().all(|other| other > rate_ppm))
+            && rate_ppm != 0
+            && rate_ppm.abs_diff(rates_ppm().sum()) > MAX_RATE_ROUNDING_PPM
+    })
 }
 
 /// Returns the groups that `total` may sum: consecutive bids, consecutive competitive ones, and
@@ -91,6 +107,6 @@ fn has_summary_word(cell: &str) -> bool {
     has_listed_word(&cell.to_lowercase().replace("total return", ""), SUMMARY_WORDS)
 }
 
-fn sum_amounts<'a>(rows: impl IntoIterator<Item = &'a SheetBid>) -> i128 {
+pub fn sum_amounts<'a>(rows: impl IntoIterator<Item = &'a SheetBid>) -> i128 {
     rows.into_iter().map(|row| i128::from(row.bid.content.amount_cents)).sum()
 }
