@@ -1,11 +1,15 @@
 """The web page in Chromium, served by a running testnet."""
 
 import json
+import os
 import re
 import shutil
+import signal
 import subprocess
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +19,7 @@ from playwright.sync_api import Browser, Page, Route, expect, sync_playwright
 TARGET_DIRECTORY = Path(__file__).resolve().parents[3] / "target"
 SCREENSHOT_DIRECTORY = TARGET_DIRECTORY / "page-test" / "screenshots"
 TIMEOUT_S = 120
+STALE_CLASS = re.compile("stale")
 TOPOLOGY = "region,london,<b>tokyo</b>\nlondon,1,20\n<b>tokyo</b>,20,1\n"
 MEMO = '<img src=x onerror="document.title=1"><script>alert(1)</script> Zürich &amp; 東京'
 BID_SHEETS = {
@@ -210,8 +215,9 @@ def test_auction_shows_its_cutoff_and_then_its_demand(page: Page, cluster: Clust
     assert sum(int(loan["principal_cents"]) for loan in loans) == 500_000
 
     loan_id, principal_cents = loans[0]["id"], int(loans[0]["principal_cents"])
-    cluster.run_command(f"loan repay {loan_id} --key testnet/operator.key --amount 100")
     look_up_transaction(page, loan_id)
+    expect(page.locator("#lookup h2")).to_have_text("Loan")
+    cluster.run_command(f"loan repay {loan_id} --key testnet/operator.key --amount 100")
     expect(page.locator("#lookup dt:text-is('Owed') + dd")).to_have_text(
         f"{principal_cents // 100 - 100:,}.00"
     )
@@ -235,7 +241,7 @@ def hold_requests(page: Page, pattern: str) -> None:
     page.route(pattern, lambda route: None)
 
 
-def test_lookup_is_dated_and_never_shows_another_result(page: Page, cluster: Cluster) -> None:
+def test_lookup_never_shows_another_result(page: Page, cluster: Cluster) -> None:
     command = "transfer --key testnet/alice.key --to testnet/bob.key --amount 1"
     path = f"/v1/transactions/{cluster.run_command(command)['transaction_id']}"
     while (answer := page.request.get(cluster.url + path).json()).get("status") != "committed":
@@ -244,23 +250,22 @@ def test_lookup_is_dated_and_never_shows_another_result(page: Page, cluster: Clu
     page.route(f"**{path}", lambda route: route.fulfill(json=answer))
     look_up_transaction(page, path[-80:])
     expect(page.locator("#lookup")).to_contain_text("PrincipalAll")
-    expect(page.locator("#lookup")).to_contain_text(re.compile(r"As of \d{4}-"))
     hold_requests(page, "**/v1/transactions/*")
     look_up_transaction(page, "f" * 80)
     expect(page.get_by_label("Looking up")).to_be_visible()
     expect(page.locator("#lookup")).to_have_text("")
 
 
-def test_selected_auction_stays_when_it_leaves_a_full_list(page: Page, cluster: Cluster) -> None:
+def test_selected_auction_stays_when_it_leaves_the_list(page: Page, cluster: Cluster) -> None:
     auction_id = cluster.create_auction("+3h --open +2h")
     page.locator("#auction-list button", has_text="Not open yet").click()
     expect(page.locator("#auction")).to_contain_text("Bids, withdrawn ones included")
     answer = page.request.get(f"{cluster.url}/v1/auctions").json()
     auctions = answer["statement"]["state"]["answer"]["sealed_auctions"]
     summary = auctions[0]["summary"]
-    auctions[:] = [auctions[0] | {"summary": summary | {"id": f"{i:064x}"}} for i in range(64)]
+    auctions[:] = [auctions[0] | {"summary": summary | {"id": f"{i:064x}"}} for i in range(63)]
     page.route("**/v1/auctions", lambda route: route.fulfill(json=answer))
-    expect(page.locator("#auction-list")).to_contain_text("Only the 64 auctions")
+    expect(page.locator("#auction-list button")).to_have_count(63)
     expect(page.locator("#auction code")).to_have_text(auction_id)
 
 
@@ -306,3 +311,62 @@ def test_validator_without_a_clock_reply_is_unreachable(page: Page, cluster: Clu
     answer["validators"][1]["clock"] = None
     page.route("**/v1/validators", lambda route: route.fulfill(json=answer))
     expect(page.locator("#validators")).to_contain_text("Unreachable")
+
+
+def test_lookup_updates_and_survives_a_reload(page: Page, cluster: Cluster) -> None:
+    pending_answer = page.request.get(f"{cluster.url}/v1/transactions/{'f' * 80}").json()
+    page.route("**/v1/transactions/*", lambda route: route.fulfill(json=pending_answer))
+    command = "transfer --key testnet/alice.key --to testnet/bob.key --amount 1"
+    transaction_id = cluster.run_command(command)["transaction_id"]
+    look_up_transaction(page, transaction_id)
+    expect(page.locator("#lookup h2")).to_have_text("Not found yet")
+    page.unroute_all(behavior="wait")
+    expect(page.locator("#lookup h2")).to_have_text("Committed")
+    page.reload()
+    expect(page.locator("#lookup h2")).to_have_text("Committed")
+    expect(page.get_by_label("Transaction id")).to_have_value(transaction_id)
+
+
+def test_auction_is_stale_while_the_node_is_frozen(page: Page, cluster: Cluster) -> None:
+    auction_id = cluster.create_auction("+10s")
+    page.reload()
+    expect(page.locator("#auction code")).to_have_text(auction_id)
+    expect(page.locator("#auctions")).not_to_have_class(STALE_CLASS)
+    process_id = int(next(cluster.directory.glob("testnet/validator-0/*pid")).read_text())
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        for section in ["#auctions", "#summary", "#clocks", "#recent-blocks"]:
+            expect(page.locator(section)).to_have_class(STALE_CLASS)
+        # The mark precedes the request's timeout, which removes the auction.
+        assert page.locator("#auction code").count() == 1
+        page.screenshot(path=SCREENSHOT_DIRECTORY / "frozen_node.png", full_page=True)
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+    expect(page.locator("#auction")).to_contain_text("Cutoff close")
+    expect(page.locator(".stale")).to_have_count(0)
+
+
+@pytest.mark.parametrize("is_held", [False, True])
+def test_failed_stream_is_not_live(page: Page, is_held: bool) -> None:
+    page.route("**/v1/stream*", lambda route: None if is_held else route.abort())
+    page.reload()
+    expect(page.locator("#recent-blocks")).to_have_class(STALE_CLASS)
+    expect(page.locator("#connection")).to_have_text("No block stream")
+    page.unroute_all(behavior="ignoreErrors")
+    expect(page.locator("#connection")).to_have_text("Live")
+
+
+def test_every_auction_is_reachable_and_the_next_comes_first(page: Page, cluster: Cluster) -> None:
+    with ThreadPoolExecutor(8) as executor:
+        open_ids = list(executor.map(cluster.create_auction, [f"+{20 + i}min" for i in range(70)]))
+        cutoff = (datetime.now(UTC) + timedelta(seconds=30)).isoformat(timespec="seconds")
+        past_ids = list(executor.map(cluster.create_auction, [cutoff] * 70))
+    cluster.run_command(f"auction show {past_ids[0]} --wait")
+    page.reload()
+    expect(page.locator("#auction code")).to_have_text(open_ids[0])
+    page.get_by_role("button", name="Show older auctions").click()
+    auction_count = len(cluster.run_command("auction list")["auctions"])
+    assert auction_count >= 140
+    expect(page.locator("#auction-list button")).to_have_count(auction_count)
+    page.locator("#auction-list button").nth(1).click()
+    expect(page.locator("#auction code")).to_have_text(open_ids[1])

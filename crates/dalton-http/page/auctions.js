@@ -1,4 +1,4 @@
-// The sealed auctions with the latest cutoffs, and the details of the selected one.
+// The sealed auctions, starting with those that close next, and the details of the selected one.
 
 import { createDemandChart } from "./demand.js";
 import {
@@ -11,6 +11,9 @@ const CLOSE_CLASSES = { complete: "good", partial: "warning", observed: "accent"
 const PAGE_LENGTH = 64;
 
 let auctions = [];
+/** The least number of auctions with a past cutoff that are requested. */
+let pastAuctionCount = 1;
+let hasOlderAuctions = false;
 let selected = null;
 let clusterTimeMs = 0;
 /** The JSON of what is shown. Unchanged elements stay, and keep their focus and selection. */
@@ -20,6 +23,8 @@ let shownDetails = null;
 const isSelected = ({ summary }) => summary.id === selected?.summary.id;
 const getPhaseName = ({ phase, terms }) =>
   (phase.kind === "open" && clusterTimeMs < Number(terms.clearing.open_ms) ? "not_open_yet" : phase.kind);
+const isOpen = ({ phase }) => phase.kind === "open";
+const countPastAuctions = (listed) => listed.filter((auction) => !isOpen(auction)).length;
 const getAction = ({ direction }) => (direction === "lowest_rate_first" ? "Borrow" : "Lend");
 
 function createListItem(auction) {
@@ -31,6 +36,15 @@ function createListItem(auction) {
   button.addEventListener("click", () => {
     selected = auctions.find((listed) => listed.summary.id === summary.id) ?? auction;
     showAuctions().catch(showAuctionError);
+  });
+  return button;
+}
+
+function createOlderButton() {
+  const button = createElement("button", {}, "Show older auctions");
+  button.addEventListener("click", () => {
+    pastAuctionCount = countPastAuctions(auctions) + 1;
+    button.textContent = "Loading";
   });
   return button;
 }
@@ -69,14 +83,12 @@ async function createDemand(auction) {
 }
 
 async function showAuctions() {
-  const list = JSON.stringify(auctions.map((auction) =>
-    [auction.summary.id, auction.summary.cutoff_ms, getPhaseName(auction), isSelected(auction)]));
+  const list = JSON.stringify([hasOlderAuctions, auctions.map((auction) =>
+    [auction.summary.id, auction.summary.cutoff_ms, getPhaseName(auction), isSelected(auction)])]);
   if (list !== shownList) {
     shownList = list;
     const items = auctions.length ? auctions.map(createListItem) : [createNote("The ledger holds no sealed auction.")];
-    if (auctions.length === PAGE_LENGTH) {
-      items.unshift(createNote(`Only the ${PAGE_LENGTH} auctions with the latest cutoffs are listed. Others may close sooner.`));
-    }
+    if (hasOlderAuctions) items.push(createOlderButton());
     getElement("auction-list").replaceChildren(...items);
   }
   const details = JSON.stringify(selected);
@@ -96,12 +108,27 @@ async function showAuctions() {
 
 const fetchAuctions = async (path) => (await fetchJson(path)).statement.state.answer.sealed_auctions;
 
+/** The API lists the latest cutoffs first, so every open auction precedes the first past one. */
+async function listAuctions() {
+  const listed = new Map();
+  for (let query = ""; ;) {
+    const page = await fetchAuctions(`auctions${query}`);
+    for (const auction of page) listed.set(auction.summary.id, auction);
+    const all = [...listed.values()];
+    if (page.length < PAGE_LENGTH || countPastAuctions(all) >= pastAuctionCount) {
+      return [[...all.filter(isOpen).reverse(), ...all.filter((auction) => !isOpen(auction))], page.length === PAGE_LENGTH];
+    }
+    const { cutoff_ms, id } = page.at(-1).summary;
+    query = `?after_cutoff_ms=${cutoff_ms}&after_auction_id=${id}`;
+  }
+}
+
 export async function refreshAuctions() {
-  const [listed, time] = await Promise.all([fetchAuctions("auctions"), fetchJson("time")]);
+  const [[listed, hasMore], time] = await Promise.all([listAuctions(), fetchJson("time")]);
   const previous = selected;
   const current = previous ? listed.find(isSelected) ?? (await fetchAuctions(`auctions/${previous.summary.id}`))[0] : listed[0];
   if (selected === previous) selected = current ?? previous;
-  [auctions, clusterTimeMs] = [listed, Number(time.cluster_time_ms)];
+  [auctions, hasOlderAuctions, clusterTimeMs] = [listed, hasMore, Number(time.cluster_time_ms)];
   await showAuctions();
   const seconds = Math.max(0, Math.ceil((Number(selected?.summary.cutoff_ms) - clusterTimeMs) / 1000));
   const parts = [Math.floor(seconds / 3600), Math.floor(seconds / 60) % 60, seconds % 60];

@@ -2,7 +2,7 @@
 
 import {
   computeAxisPosition, createElement, createOffsetAxis, createOffsetPlot, createSvg, formatCount, formatOffset,
-  formatTimeOfDay, getElement,
+  formatTimeOfDay, getElement, STALE_AFTER_MS, trackFreshness,
 } from "./support.js";
 import { describeValidator } from "./validators.js";
 
@@ -12,6 +12,10 @@ const DOT_RANGE_PX = 18;
 
 let stream = null;
 let headers = [];
+/** When the stream last opened or delivered a block. */
+let streamActivityMs = 0;
+let hasStreamDelivered = false;
+const confirmBlocks = trackFreshness("recent-blocks");
 const pauseButton = getElement("pause");
 const isPaused = () => pauseButton.ariaPressed === "true";
 
@@ -25,8 +29,10 @@ document.addEventListener("visibilitychange", () => document.hidden && closeStre
 
 function closeStream() {
   stream?.close();
-  stream = null;
+  [stream, hasStreamDelivered] = [null, false];
 }
+
+export const isStreamLive = () => hasStreamDelivered;
 
 function createRow({ block: { header }, time_votes: { votes } }) {
   const createDot = ({ reading }, index) => {
@@ -46,6 +52,7 @@ function createRow({ block: { header }, time_votes: { votes } }) {
 function handleBlock(event) {
   const answer = JSON.parse(event.data);
   headers = [...headers.slice(1 - ROW_COUNT), answer.block.header];
+  [streamActivityMs, hasStreamDelivered] = [Date.now(), true];
   if (isPaused()) return;
   const rows = getElement("blocks");
   rows.prepend(createRow(answer));
@@ -54,7 +61,13 @@ function handleBlock(event) {
 
 /** Opens the stream unless it is open. After an outage it starts at the tip, not at the backlog. */
 export function followBlocks(status) {
-  if (stream || !status.is_current) return;
+  // A proxy can hold a stream open and deliver nothing.
+  const isBehind = Number(headers.at(-1)?.height ?? 0) + 1 < Number(status.committed_height);
+  if (isBehind && Date.now() - streamActivityMs > STALE_AFTER_MS) closeStream();
+  if (!status.is_current) return;
+  if (isStreamLive()) confirmBlocks();
+  if (stream) return;
+  streamActivityMs = Date.now();
   const firstHeight = Math.max(1, Number(status.committed_height) - ROW_COUNT + 1, Number(headers.at(-1)?.height ?? 0) + 1);
   stream = new EventSource(`v1/stream?first_height=${firstHeight}`);
   stream.addEventListener("block", handleBlock);

@@ -2,12 +2,16 @@
 
 import {
   createBadge, createElement, createFields, createNote, fetchJson, formatCents, formatCount, formatName, formatTime,
-  formatRate, getElement,
+  formatRate, getElement, trackFreshness,
 } from "./support.js";
 
 const SUCCESSFUL_RESULTS = ["applied", "bid_in_time", "withdrawal_applied"];
 const LOAN_CLASSES = { active: "accent", repaid: "good", defaulted: "bad" };
 const MAX_VALUE_LENGTH = 400;
+
+const confirmLookup = trackFreshness("lookup");
+/** The id that is shown, and whether its result can no longer change. */
+let lookup = null;
 
 const createCode = (text) =>
   createElement("code", {}, text.length > MAX_VALUE_LENGTH ? `${text.slice(0, MAX_VALUE_LENGTH)}…` : text);
@@ -70,18 +74,27 @@ async function describeLoan(id) {
   return ["Loan", [createElement("dl", { class: "fields" }, ...createFields(fields))]];
 }
 
-async function showLookup() {
-  const id = location.hash.slice(1);
-  const section = getElement("lookup");
-  section.hidden ||= !id;
-  if (!id) return;
-  const progress = createElement("progress", { "aria-label": "Looking up" });
-  section.replaceChildren(progress);
-  section.hidden = false;
-  const note = createNote(`As of ${formatTime(Date.now())} by this device's clock. Look it up again for the current state.`);
+export async function refreshLookup() {
+  const current = lookup;
+  if (!current || current.isFinal) return confirmLookup();
+  const { id } = current;
   const [status, details] = await (/^[0-9a-f]{64}-\d+$/i.test(id) ? describeLoan(id) : describeTransaction(id))
     .catch((error) => ["Lookup failed", [createNote(formatName(error.message))]]);
-  if (progress.isConnected) section.replaceChildren(createElement("h2", {}, status), createCode(id), ...details, note);
+  if (lookup !== current || current.isFinal) return;
+  current.isFinal = status === "Committed";
+  confirmLookup();
+  // Unchanged elements stay, and keep their selection.
+  const [section, content] = [getElement("lookup"), createElement("div", {}, createCode(id), ...details)];
+  if (!content.isEqualNode(section.lastChild)) section.replaceChildren(createElement("h2", {}, status), content);
+}
+
+function showLookup() {
+  const id = location.hash.slice(1);
+  lookup = id ? { id, isFinal: false } : null;
+  getElement("lookup-id").value = id;
+  getElement("lookup").hidden = !id;
+  getElement("lookup").replaceChildren(createElement("progress", { "aria-label": "Looking up" }));
+  refreshLookup();
 }
 
 export function enableLookup() {

@@ -1,11 +1,14 @@
 import { refreshAuctions, showAuctionError } from "./auctions.js";
-import { followBlocks, getTransactionRate } from "./blocks.js";
-import { enableLookup } from "./lookup.js";
-import { createFields, fetchJson, formatCount, formatTimeOfDay, getElement, pollRepeatedly } from "./support.js";
+import { followBlocks, getTransactionRate, isStreamLive } from "./blocks.js";
+import { enableLookup, refreshLookup } from "./lookup.js";
+import { createFields, fetchJson, formatCount, formatTimeOfDay, getElement, pollRepeatedly, trackFreshness } from "./support.js";
 import { describeValidator, getTotalStake, refreshValidators, showValidatorError } from "./validators.js";
 
 const ARCHIVE_INDEX = 65535;
 const STALE_STATUS_MS = 2000;
+
+const [confirmSummary, confirmClocks, confirmAuctions] = ["summary", "clocks", "auctions"].map(trackFreshness);
+let isNodeCurrent = false;
 
 function showConnection(text, colorClass) {
   Object.assign(getElement("connection"), { textContent: text, className: `badge ${colorClass}` });
@@ -13,10 +16,14 @@ function showConnection(text, colorClass) {
 
 async function refreshStatus() {
   const timer = setTimeout(() => showConnection("Node not answering", "warning"), STALE_STATUS_MS);
-  const [status] = await Promise.all([fetchJson("status"), refreshValidators().catch(showValidatorError)])
+  const [status] = await Promise.all([fetchJson("status"), refreshValidators().then(confirmClocks, showValidatorError)])
     .finally(() => clearTimeout(timer));
+  followBlocks(status);
   if (status.validator === ARCHIVE_INDEX) showConnection("Archive: lookups only", "accent");
-  else showConnection(...(status.is_current ? ["Live", "good"] : ["No recent commit", "warning"]));
+  else if (!status.is_current) showConnection("No recent commit", "warning");
+  else showConnection(...(isStreamLive() ? ["Live", "good"] : ["No block stream", "warning"]));
+  isNodeCurrent = status.is_current;
+  confirmSummary();
   getElement("chain-name").textContent = status.chain_name;
   const totalStake = getTotalStake();
   getElement("summary").replaceChildren(...createFields({
@@ -27,9 +34,15 @@ async function refreshStatus() {
     "Leader": status.leader === null ? "–" : describeValidator(status.leader).name,
     "This node": status.validator === ARCHIVE_INDEX ? "archive" : describeValidator(status.validator).name,
   }));
-  followBlocks(status);
+}
+
+/** A node that is cut off still answers, from its last block. */
+async function refreshCurrentAuctions() {
+  await refreshAuctions();
+  if (isNodeCurrent) confirmAuctions();
 }
 
 enableLookup();
-pollRepeatedly(1000, refreshStatus, () => showConnection("Node unreachable", "bad"));
-pollRepeatedly(1000, refreshAuctions, showAuctionError);
+pollRepeatedly(refreshLookup);
+pollRepeatedly(refreshStatus, () => showConnection("Node unreachable", "bad"));
+pollRepeatedly(refreshCurrentAuctions, showAuctionError);

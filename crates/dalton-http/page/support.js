@@ -3,6 +3,9 @@
 
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 const REQUEST_TIMEOUT_MS = 25_000;
+const POLL_INTERVAL_MS = 1000;
+/** Data that has not been confirmed for this long is marked as stale. */
+export const STALE_AFTER_MS = 3000;
 const AXIS_TICKS_MS = [-1000, -100, -10, 0, 10, 100, 1000];
 
 export const getElement = (id) => document.getElementById(id);
@@ -81,10 +84,27 @@ export async function fetchJson(path) {
   return body;
 }
 
-/** Calls `refresh` now and `intervalMs` after each call ends, while the page is visible. */
-export async function pollRepeatedly(intervalMs, refresh, handleError) {
+/**
+ * Returns a function to call whenever the element `id` is known to be current. Without a recent
+ * call, the element has the class `stale`.
+ */
+export function trackFreshness(id) {
+  let confirmedAtMs = Date.now();
+  const updateClass = () =>
+    getElement(id).classList.toggle("stale", Math.abs(Date.now() - confirmedAtMs) > STALE_AFTER_MS);
+  // Timers stop while the device sleeps or the page is hidden, so this compares wall times.
+  setInterval(updateClass, POLL_INTERVAL_MS / 4);
+  document.addEventListener("visibilitychange", updateClass);
+  return () => {
+    confirmedAtMs = Date.now();
+    updateClass();
+  };
+}
+
+/** Calls `refresh` now and a second after each call ends, while the page is visible. */
+export async function pollRepeatedly(refresh, handleError) {
   for (;;) {
     if (!document.hidden) await refresh().catch(handleError);
-    await new Promise((resolve) => setTimeout(resolve, intervalMs));
+    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }
 }
