@@ -295,9 +295,9 @@ impl FaultSchedule {
         match &fault.kind {
             FaultKind::Kill { validators } => FaultEvent::Kill(select(validators)),
             FaultKind::RollingRestart {} => {
-                let index = self.rolling_restart_count % self.plan.validators.len();
+                let index = self.rolling_restart_count % self.plan.count_groups();
                 self.rolling_restart_count += 1;
-                let validators = ValidatorMask::from(ValidatorIndex(index as u16));
+                let validators = self.plan.list_group_members(ValidatorIndex(index as u16).into());
                 FaultEvent::Stop {
                     validators: validators - self.state.down - self.state.paused,
                     duration_ns: fault

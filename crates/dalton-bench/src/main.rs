@@ -63,8 +63,11 @@ enum Command {
         scenario: ScenarioArguments,
         /// Run the seeds FIRST to END - 1 in parallel, and list those that fail.
         #[arg(long, value_name = "FIRST..END", value_parser = sweep::parse_seeds)]
-        #[arg(conflicts_with_all = ["seed", "log", "json"])]
+        #[arg(conflicts_with_all = ["seed", "log", "json", "validator_count"])]
         seeds: Option<std::ops::Range<u64>>,
+        /// Enlarge the cluster to this many validators, with faults of the same share.
+        #[arg(long, value_name = "COUNT")]
+        validator_count: Option<usize>,
         /// Log the faults and the validators' messages down to this level, with their virtual times.
         #[arg(long, value_name = "LEVEL", default_value = "off")]
         log: LevelFilter,
@@ -135,10 +138,14 @@ fn run_command(command: Command) -> Result<Option<Report>> {
         Command::Run { scenario, data_directory, keep_logs } => {
             runner::run_scenario(&scenario.read_source()?, &data_directory, keep_logs).map(Some)
         }
-        Command::Simulate { scenario, .. } => Ok(Some(dalton_bench::simulator::simulate(
-            scenario.read_source()?.create_plan()?,
-            &mut |_, _, _| {},
-        ))),
+        Command::Simulate { scenario, validator_count, .. } => {
+            let source = scenario.read_source()?;
+            let plan = match validator_count {
+                Some(validator_count) => source.create_resized_plan(validator_count)?,
+                None => source.create_plan()?,
+            };
+            Ok(Some(dalton_bench::simulator::simulate(plan, &mut |_, _, _| {})))
+        }
         Command::Prepare { scenario, hosts, archive_hosts, first_port, output_directory } => {
             runner::prepare_hosts(
                 &scenario.read_source()?,

@@ -29,6 +29,8 @@ pub struct ClockPlan {
 
 #[derive(Clone, Debug)]
 pub struct ValidatorPlan {
+    /// The index by which the scenario names it. Only in a resized scenario do validators share one.
+    pub group: ValidatorIndex,
     pub stake: Stake,
     /// An index into [`Plan::regions`].
     pub region: usize,
@@ -50,6 +52,8 @@ pub struct Plan {
     pub regions: Vec<String>,
     pub validators: Vec<ValidatorPlan>,
     pub byzantine: ValidatorMask,
+    /// The validators that `validators.first_leader` selects.
+    pub first_leaders: ValidatorMask,
     /// The entry validator of each client, which also determines the client's region.
     pub client_entries: Vec<ValidatorIndex>,
     /// In order of cutoff.
@@ -67,6 +71,7 @@ impl Plan {
             regions: scenario.network.topology.get_regions().to_vec(),
             validators: Vec::new(),
             byzantine: ValidatorMask::EMPTY,
+            first_leaders: ValidatorMask::EMPTY,
             client_entries: Vec::new(),
             auctions: list_auctions(&scenario),
             scenario,
@@ -79,6 +84,10 @@ impl Plan {
         plan.assign_behaviours(&mut rng)?;
         plan.assign_clocks(&mut rng)?;
         plan.check_fault_selectors(&mut rng)?;
+        plan.first_leaders =
+            plan.select_validators(&plan.scenario.validators.first_leader, None, &mut rng)?;
+        let share = plan.get_stake_share(plan.first_leaders);
+        check_range("the stake share of validators.first_leader", share, 0.001, 1.0)?;
         // Honest validators come first, so that each region's first client has an honest entry.
         let entries = plan.get_honest().iter_indexes().chain(plan.byzantine.iter_indexes());
         let client_count = plan.scenario.load.connection_count.unwrap_or(plan.validators.len());
@@ -95,7 +104,9 @@ impl Plan {
         let weights = &self.scenario.load.entry_weights;
         let mut client_counts = vec![0.0; self.validators.len()];
         self.client_entries.iter().for_each(|entry| client_counts[entry.to_usize()] += 1.0);
-        let get_weight = |index: usize| weights[index % weights.len()] / client_counts[index];
+        let get_weight = |index: usize| {
+            weights[self.validators[index].group.to_usize() % weights.len()] / client_counts[index]
+        };
         let entries = self.client_entries.iter().map(|entry| entry.to_usize());
         (!weights.is_empty()).then(|| entries.map(get_weight).collect())
     }
@@ -139,6 +150,20 @@ impl Plan {
         validators.iter_indexes().map(|index| self.validators[index.to_usize()].stake).sum()
     }
 
+    fn get_stake_share(&self, validators: ValidatorMask) -> f64 {
+        self.sum_stake(validators).0 as f64 / self.sum_stake(self.get_all()).0 as f64
+    }
+
+    /// Returns the number of validators in the scenario's file.
+    pub fn count_groups(&self) -> usize {
+        self.validators.iter().map(|it| it.group).collect::<ValidatorMask>().get_count()
+    }
+
+    pub fn list_group_members(&self, groups: ValidatorMask) -> ValidatorMask {
+        let indexes = self.get_all().iter_indexes();
+        indexes.filter(|index| groups.contains(self.validators[index.to_usize()].group)).collect()
+    }
+
     /// Returns whether `validators` hold at least a quorum of the stake.
     pub fn is_quorum(&self, validators: ValidatorMask) -> bool {
         3 * self.sum_stake(validators).0 > 2 * self.sum_stake(self.get_all()).0
@@ -176,26 +201,29 @@ impl Plan {
         leader: Option<ValidatorIndex>,
         rng: &mut SeededRng,
     ) -> Result<ValidatorMask, ScenarioError> {
-        let (all, count) = (self.get_all(), self.validators.len());
+        let (all, count) = (self.get_all(), self.count_groups());
+        let groups = ValidatorMask::from_count(count);
         let indexes: Vec<u16> = match selector {
             Selector::All => return Ok(all),
             Selector::Honest => return Ok(self.get_honest()),
             Selector::Byzantine => return Ok(self.byzantine),
             Selector::Leader => {
                 let message = "only a fault can select validators = \"leader\"";
-                return leader.map(Into::into).ok_or(ScenarioError::Invalid(message.to_owned()));
+                let leader = leader.ok_or(ScenarioError::Invalid(message.to_owned()))?;
+                vec![self.validators[leader.to_usize()].group.0]
             }
             Selector::Region(name) => {
                 let region = self.find_region(name)?;
                 return Ok(all.iter_indexes().filter(|&i| self.get_region(i) == region).collect());
             }
             &Selector::Random(sample_count) if sample_count <= count => {
-                return Ok(all.iter_indexes().sample(rng, sample_count).into_iter().collect());
+                let sample = groups.iter_indexes().sample(rng, sample_count);
+                return Ok(self.list_group_members(sample.into_iter().collect()));
             }
             &Selector::LeaderAndRandom(sample_count) if sample_count < count => {
                 let leader = self.select_validators(&Selector::Leader, leader, rng)?;
-                let others = (all - leader).iter_indexes().sample(rng, sample_count);
-                return Ok(leader | others.into_iter().collect());
+                let others = (groups - leader).iter_indexes().sample(rng, sample_count);
+                return Ok(leader | self.list_group_members(others.into_iter().collect()));
             }
             Selector::Random(_) | Selector::LeaderAndRandom(_) => Vec::new(),
             &Selector::Range([first, last]) => (first..=last).collect(),
@@ -207,7 +235,7 @@ impl Plan {
                 count - 1
             )));
         }
-        Ok(indexes.into_iter().map(ValidatorIndex).collect())
+        Ok(self.list_group_members(indexes.into_iter().map(ValidatorIndex).collect()))
     }
 
     pub fn find_region(&self, name: &str) -> Result<usize, ScenarioError> {
@@ -221,11 +249,15 @@ impl Plan {
         let names = if config.regions.is_empty() { &self.regions } else { &config.regions };
         let regions: Vec<_> =
             names.iter().map(|name| self.find_region(name)).collect::<Result<_, _>>()?;
-        let create_validator = |index: usize| ValidatorPlan {
-            stake: Stake(config.stakes[index % config.stakes.len()]),
-            region: regions[index % regions.len()],
-            clock: ClockPlan::default(),
-            behaviours: Vec::new(),
+        let create_validator = |index: usize| {
+            let group = config.groups.get(index).copied().unwrap_or(ValidatorIndex(index as u16));
+            ValidatorPlan {
+                group,
+                stake: Stake(config.stakes[group.to_usize() % config.stakes.len()]),
+                region: regions[group.to_usize() % regions.len()],
+                clock: ClockPlan::default(),
+                behaviours: Vec::new(),
+            }
         };
         self.validators = (0..config.count).map(create_validator).collect();
         Ok(())
@@ -247,8 +279,7 @@ impl Plan {
                 self.sum_stake(self.get_all())
             )));
         }
-        let share =
-            self.sum_stake(self.byzantine).0 as f64 / self.sum_stake(self.get_all()).0 as f64;
+        let share = self.get_stake_share(self.byzantine);
         let max_count = (MAX_CHAIN_NAME_COUNT.ln() / -share.ln()).floor();
         let count = self.scenario.validators.byzantine_leader_count.into();
         check_range("validators.byzantine_leader_count", count, 0.0, max_count)

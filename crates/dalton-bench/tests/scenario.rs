@@ -53,6 +53,47 @@ fn every_shipped_scenario_is_valid_and_expects_its_subject() {
     }
 }
 
+/// Later readings end the attacker's view, so one run cannot both use them and attack every cutoff.
+#[test]
+fn every_cutoff_attack_without_later_readings_has_a_variant_with_them() {
+    let entries = ["../../scenarios", "tests/scenarios"].map(|it| std::fs::read_dir(it).unwrap());
+    let paths = entries.into_iter().flatten().map(|entry| entry.unwrap().path());
+    for path in paths.filter(|path| path.is_file()) {
+        let text = std::fs::read_to_string(&path).unwrap();
+        if !text.contains("use_later_readings = false") {
+            continue;
+        }
+        let variant_path = format!("{}-later-readings.toml", path.with_extension("").display());
+        let variant_text = std::fs::read_to_string(&variant_path).expect(&variant_path);
+        let variant = Scenario::parse(&variant_text).unwrap();
+        let original = Scenario::parse(&text.replace("use_later_readings = false", "")).unwrap();
+        assert!(original.expect["attacked_cutoff_count"].min > Some(1.0), "{}", path.display());
+        assert!(variant.expect["attacked_cutoff_count"].min > Some(0.0), "{variant_path}");
+        for (name, bounds) in &original.expect {
+            let [max, variant_max] =
+                [bounds, &variant.expect[name]].map(|it| it.max.unwrap_or(f64::MAX));
+            assert!(variant_max <= max, "{variant_path} has a higher maximum of {name}");
+        }
+        let remove_expectations = |scenario| Scenario {
+            expect: Default::default(),
+            expected_failures: Default::default(),
+            failure_bounds: Default::default(),
+            resized: Default::default(),
+            ..scenario
+        };
+        assert_eq!(remove_expectations(variant), remove_expectations(original), "{variant_path}");
+    }
+}
+
+#[test]
+fn every_test_scenario_is_valid_with_64_validators() {
+    for path in std::fs::read_dir("tests/scenarios").unwrap().map(|entry| entry.unwrap().path()) {
+        let scenario = Scenario::parse_resized(&std::fs::read_to_string(&path).unwrap(), 64);
+        let validator_count = scenario.and_then(Plan::new).map(|plan| plan.validators.len());
+        assert!(matches!(validator_count, Ok(64)), "{}: {validator_count:?}", path.display());
+    }
+}
+
 #[test]
 fn invalid_scenario_gets_an_error_that_names_the_cause() {
     for (text, expected) in [

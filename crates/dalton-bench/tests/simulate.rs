@@ -17,7 +17,7 @@ use dalton_bench::simulator::{ORIGIN, simulate};
 use rayon::prelude::*;
 
 use self::common::{check_failures, list_failed_checks};
-use self::scenario_support::{read_scenario, resize_cluster};
+use self::scenario_support::{read_resized_scenario, read_scenario};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -152,8 +152,8 @@ fn record_run(scenario: &Scenario, seed: u64, thread_count: usize) -> (Report, u
 fn seed_replays_exactly_with_any_thread_count() {
     // From 32 validators on, each region is a shard of its own.
     for validator_count in [7, 34] {
-        let scenario = read_scenario(Path::new("tests/scenarios/combined-attacks.toml"));
-        let mut scenario = resize_cluster(scenario, validator_count);
+        let path = Path::new("tests/scenarios/combined-attacks.toml");
+        let mut scenario = read_resized_scenario(path, validator_count);
         (scenario.network.loss_percent, scenario.network.reorder_percent) = (1.0, 1.0);
         scenario.network.uplink_mbit_per_s.insert("us-east".to_owned(), 100.0);
         let expected = record_run(&scenario, 1, 1);

@@ -8,14 +8,16 @@ use dalton_types::{ChainId, Digest, Genesis, View};
 
 use crate::plan::Plan;
 
-/// Returns a name for `genesis` under which `validators.byzantine_leader_count` holds.
+/// Returns a name for `genesis` under which `validators.byzantine_leader_count` and
+/// `validators.first_leader` hold.
 pub fn find_chain_name(plan: &Plan, mut genesis: Genesis) -> String {
     let mut context = genesis.create_context().expect("a valid plan gives a valid genesis");
     let (prefix, view_count) =
         (genesis.chain_name.clone(), plan.scenario.validators.byzantine_leader_count);
     let mut attempt_count = 0_u64;
-    while !(1..=view_count.into()).all(|view| {
-        get_leader(&context, View(view)).is_some_and(|leader| plan.byzantine.contains(leader))
+    let order = std::iter::repeat_n(plan.byzantine, view_count.into()).chain([plan.first_leaders]);
+    while !order.clone().zip(1..).all(|(expected, view)| {
+        get_leader(&context, View(view)).is_some_and(|leader| expected.contains(leader))
     }) {
         attempt_count += 1;
         genesis.chain_name = format!("{prefix}-{attempt_count}");

@@ -49,6 +49,14 @@ impl ScenarioSource {
         Ok(Arc::new(Plan::new(self.parse_scenario()?).with_context(|| self.describe_failure())?))
     }
 
+    /// See [`Scenario::parse_resized`].
+    pub fn create_resized_plan(&self, validator_count: usize) -> Result<Arc<Plan>> {
+        let plan = Scenario::parse_resized(&self.text, validator_count).and_then(|scenario| {
+            Plan::new(Scenario { seed: self.seed.unwrap_or(scenario.seed), ..scenario })
+        });
+        Ok(Arc::new(plan.with_context(|| self.describe_failure())?))
+    }
+
     fn describe_failure(&self) -> String {
         format!("scenario {} is invalid", self.path.display())
     }

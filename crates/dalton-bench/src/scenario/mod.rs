@@ -7,6 +7,7 @@ mod chaos;
 mod fault;
 mod load;
 mod network;
+mod resizing;
 mod sealed_auctions;
 mod selector;
 mod validation;
@@ -65,6 +66,8 @@ pub struct Scenario {
     pub expected_failures: BTreeSet<String>,
     /// The bounds that hold despite `expected_failures`, so that the issue cannot grow unnoticed.
     pub failure_bounds: BTreeMap<String, Bounds>,
+    /// The keys that [`Self::parse_resized`] replaces.
+    pub resized: toml::Table,
 }
 
 impl Default for Scenario {
@@ -91,6 +94,7 @@ impl Default for Scenario {
             expect: BTreeMap::new(),
             expected_failures: BTreeSet::new(),
             failure_bounds: BTreeMap::new(),
+            resized: toml::Table::new(),
         }
     }
 }
@@ -118,10 +122,15 @@ pub struct ValidatorsConfig {
     pub cpu_count: Option<usize>,
     /// This many views from the first have a Byzantine leader.
     pub byzantine_leader_count: u8,
+    /// One of these leads the first view after those of `byzantine_leader_count`.
+    pub first_leader: Selector,
     /// The node configuration key of that name.
     pub verify_all_signatures: bool,
     /// The node configuration key of that name, for `run`.
     pub reserved_memory_mib: u32,
+    /// By validator of a resized scenario, the one of the file that it copies. Otherwise empty.
+    #[serde(skip)]
+    pub groups: Vec<dalton_types::ValidatorIndex>,
 }
 
 impl Default for ValidatorsConfig {
@@ -134,8 +143,10 @@ impl Default for ValidatorsConfig {
             bandwidth_mbit_per_s: None,
             cpu_count: None,
             byzantine_leader_count: 0,
+            first_leader: Selector::All,
             verify_all_signatures: true,
             reserved_memory_mib: 0,
+            groups: Vec::new(),
         }
     }
 }
