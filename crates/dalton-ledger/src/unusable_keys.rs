@@ -33,12 +33,17 @@ impl UnusableKeys {
             false => thread::scope(|scope| {
                 let thread_count = thread::available_parallelism().map_or(1, usize::from);
                 let chunks = keys.chunks(keys.len().div_ceil(thread_count));
-                let threads =
-                    Vec::from_iter(chunks.map(|chunk| scope.spawn(|| list_unusable_keys(chunk))));
-                threads
-                    .into_iter()
-                    .flat_map(|thread| thread.join().expect("a key check does not panic"))
-                    .collect()
+                let start_thread = |chunk| {
+                    let list_keys = move || list_unusable_keys(chunk);
+                    thread::Builder::new().spawn_scoped(scope, list_keys).map_err(|_| chunk)
+                };
+                let threads = Vec::from_iter(chunks.map(start_thread));
+                let results = threads.into_iter().flat_map(|thread| match thread {
+                    Ok(thread) => thread.join().expect("a key check does not panic"),
+                    // A thread limit must not stop the execution of a block.
+                    Err(chunk) => list_unusable_keys(chunk),
+                });
+                results.collect()
             }),
         };
         for key in unusable_keys {

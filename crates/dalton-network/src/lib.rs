@@ -32,7 +32,7 @@ pub use probe::{ProbeError, probe_peer};
 pub use queues::NetworkSender;
 use queues::Request;
 pub use raw_instant::RawInstant;
-pub use socket::MAX_SOCKET_COUNT;
+pub use socket::{MAX_SOCKET_COUNT, bind_tcp_listener, bind_udp_socket};
 pub use traffic::TrafficCounters;
 
 #[derive(Debug)]

@@ -1,7 +1,7 @@
-//! The UDP sockets of the peer port.
+//! Socket creation, and the UDP sockets of the peer port.
 
 use std::io::{self, ErrorKind, IoSliceMut};
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::time::{Duration, SystemTime};
 
@@ -74,7 +74,7 @@ impl SocketGroup {
         options.set_reuse_port(socket_count > 1)?;
         let mut sockets = vec![first];
         for _ in 1..socket_count.min(MAX_SOCKET_COUNT) {
-            let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+            let socket = create_socket(address, Type::DGRAM)?;
             socket.set_reuse_port(true)?;
             socket.bind(&address.into())?;
             sockets.push(socket.into());
@@ -214,9 +214,35 @@ pub(crate) fn canonicalize_address(mut address: SocketAddr) -> SocketAddr {
     address
 }
 
+/// An IPv6 socket also serves IPv4, whatever `net.ipv6.bindv6only` says.
+fn create_socket(address: SocketAddr, socket_type: Type) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), socket_type, None)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    Ok(socket)
+}
+
+/// Acts as [`UdpSocket::bind`], but `[::]` always includes IPv4.
+pub fn bind_udp_socket(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = create_socket(address, Type::DGRAM)?;
+    socket.bind(&address.into())?;
+    Ok(socket.into())
+}
+
+/// Acts as [`TcpListener::bind`], but `[::]` always includes IPv4.
+pub fn bind_tcp_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = create_socket(address, Type::STREAM)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    // The kernel limits the backlog to `net.core.somaxconn`.
+    socket.listen(i32::MAX)?;
+    Ok(socket.into())
+}
+
 /// Returns a socket on an ephemeral port that exchanges packets with `address` only.
 pub(crate) fn connect_socket(address: SocketAddr) -> io::Result<UdpSocket> {
-    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    let socket = create_socket(address, Type::DGRAM)?;
     socket.connect(&address.into())?;
     Ok(socket.into())
 }

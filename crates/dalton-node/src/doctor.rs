@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::fmt::Display;
 use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use dalton_client::tls::ClientTls;
 use dalton_client::{Client, ClientConfig, files};
+use dalton_network::{bind_tcp_listener, bind_udp_socket};
 use dalton_storage::{StorageConfig, check_directory};
 use dalton_types::{ChainContext, MAX_SOURCE_ERROR, Signer, ValidatorIndex};
 use rustix::fs::OFlags;
@@ -74,8 +75,8 @@ pub async fn diagnose_node(
             }
             Ok(()) => Severity::Ok.create_finding("identity", identity),
         },
-        check_listener("peer_listen_address", config.peer_listen_address, UdpSocket::bind),
-        check_listener("client_listen_address", config.client_listen_address, TcpListener::bind),
+        check_listener("peer_listen_address", config.peer_listen_address, bind_udp_socket),
+        check_listener("client_listen_address", config.client_listen_address, bind_tcp_listener),
     ];
     findings.extend(check_peers(&membership));
     findings.push(check_clock_source());

@@ -32,6 +32,7 @@ mod recent_blocks;
 mod recovery;
 mod sealing;
 mod server;
+mod signals;
 mod state_writer;
 mod sync;
 mod threads;
@@ -50,3 +51,4 @@ pub use config::{
 pub use doctor::{Finding, Severity, check_clock_source, diagnose_node};
 pub use error::NodeError;
 pub use node::{HookContext, Node, NodeOptions, WrapValidator, init_node, run_node};
+pub use signals::{configure_daemon_signals, is_hangup_ignored};

@@ -26,7 +26,7 @@ use crate::error::describe_system_error;
 use crate::inbox::Inbox;
 use crate::peers::send_message;
 use crate::proof_exchange::ProofExchange;
-use crate::threads::{ThreadGroup, ThreadPriority};
+use crate::threads::{ThreadGroup, ThreadPriority, build_runtime};
 use crate::{ConfigError, NodeConfig, NodeError};
 
 /// Without a commit for this long, the validator asks for newer proofs.
@@ -426,6 +426,7 @@ pub fn list_endpoints(config: &NodeConfig, context: &ChainContext) -> Vec<Endpoi
 }
 
 fn create_runtime() -> Result<tokio::runtime::Runtime, NodeError> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let runtime =
+        build_runtime(tokio::runtime::Builder::new_current_thread().thread_name("resolver"));
     runtime.map_err(describe_system_error("start the runtime that fetches configuration proofs"))
 }

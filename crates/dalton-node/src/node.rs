@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use dalton_client::files;
 use dalton_client::tls::{TlsAcceptor, load_acceptor};
-use dalton_network::{LinkEmulator, Network, NetworkConfig, TrafficCounters};
+use dalton_network::{
+    LinkEmulator, Network, NetworkConfig, TrafficCounters, bind_tcp_listener, bind_udp_socket,
+};
 use dalton_storage::{Storage, StorageConfig, StorageError, StorageEvent};
 use dalton_types::{Application, ChainContext, Genesis, Nonce, PrivateKey, Signer};
 use dalton_validator::{Event, HANDOVER_TIMEOUT, Identity, StateMachine, Validator};
@@ -420,7 +422,7 @@ pub(crate) fn bind_listener(
     address: SocketAddr,
 ) -> Result<TcpListener, NodeError> {
     let describe_error = |cause| NodeError::Listen { name, address, cause };
-    let listener = bound.map_or_else(|| TcpListener::bind(address), Ok).map_err(describe_error)?;
+    let listener = bound.map_or_else(|| bind_tcp_listener(address), Ok).map_err(describe_error)?;
     tracing::info!("{name} is {}", listener.local_addr().map_err(describe_error)?);
     Ok(listener)
 }
@@ -428,7 +430,7 @@ pub(crate) fn bind_listener(
 fn bind_peer_socket(bound: Option<UdpSocket>, address: SocketAddr) -> Result<UdpSocket, NodeError> {
     let name = "peer_listen_address";
     let describe_error = |cause| NodeError::Listen { name, address, cause };
-    let socket = bound.map_or_else(|| UdpSocket::bind(address), Ok).map_err(describe_error)?;
+    let socket = bound.map_or_else(|| bind_udp_socket(address), Ok).map_err(describe_error)?;
     tracing::info!("{name} is {}", socket.local_addr().map_err(describe_error)?);
     Ok(socket)
 }

@@ -10,7 +10,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use dalton_client::SharedConfigurations;
-use dalton_network::{Network, NetworkConfig, NetworkEvent};
+use dalton_network::{Network, NetworkConfig, NetworkEvent, bind_udp_socket};
 use dalton_storage::read_validator_index;
 use dalton_sync::{MAX_CONFIGURATIONS_PER_MESSAGE, SyncMessage, SyncRequest};
 use dalton_types::{ChainContext, ConfigurationChain, PrivateKey, Signer};
@@ -109,7 +109,7 @@ impl ProofExchange<'_> {
     ) -> Result<(Network, impl Iterator<Item = NetworkEvent> + use<>), NodeError> {
         let socket = match self.peer_socket {
             Some(socket) => socket.try_clone(),
-            None => UdpSocket::bind(self.config.peer_listen_address),
+            None => bind_udp_socket(self.config.peer_listen_address),
         };
         let socket = socket.map_err(describe_system_error("listen on peer_listen_address"))?;
         let (sender, receiver) = mpsc::channel();

@@ -74,12 +74,15 @@ impl LedgerSource {
                 let (sender, receiver) = mpsc::sync_channel(1);
                 let heights = heights.clone().skip(reader_index).step_by(REPLAY_READER_COUNT);
                 let mut blocks = heights.map(|height| self.reader.read_block(Height(height)));
-                scope.spawn(move || blocks.try_for_each(|block| sender.send(block)).is_ok());
+                let read_blocks = move || blocks.try_for_each(|block| sender.send(block)).is_ok();
+                // At a thread limit the sender is dropped, and this thread reads those blocks.
+                drop(thread::Builder::new().spawn_scoped(scope, read_blocks));
                 receiver
             };
             let receivers: Vec<_> = (0..REPLAY_READER_COUNT).map(start_reader).collect();
-            for (_, receiver) in heights.clone().zip(receivers.iter().cycle()) {
-                let block = receiver.recv().expect("a reader sends one result per height")?;
+            for (height, receiver) in heights.clone().zip(receivers.iter().cycle()) {
+                let block =
+                    receiver.recv().unwrap_or_else(|_| self.reader.read_block(Height(height)))?;
                 let Some(block) = block else { break };
                 ledger.replay_block(&block)?;
             }

@@ -1,11 +1,14 @@
 //! Starting and stopping the node's threads. The first failure stops them all.
 
+use std::io;
 use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
@@ -108,6 +111,7 @@ impl ThreadGroup {
         let wait_for_signal = async {
             let mut interrupt = signal(SignalKind::interrupt())?;
             let mut terminate = signal(SignalKind::terminate())?;
+            crate::signals::record_node_start();
             tokio::select! {
                 _ = interrupt.recv() => tracing::info!("stopping on SIGINT"),
                 _ = terminate.recv() => tracing::info!("stopping on SIGTERM"),
@@ -115,7 +119,7 @@ impl ThreadGroup {
             }
             Ok(true)
         };
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build();
+        let runtime = Builder::new_current_thread().enable_io().build();
         runtime
             .and_then(|runtime| runtime.block_on(wait_for_signal))
             .map_err(describe_system_error("wait for signals"))
@@ -136,6 +140,14 @@ impl Drop for ThreadGroup {
             tracing::error!(%error, "the node failed");
         }
     }
+}
+
+/// Returns a runtime that survives a thread limit. If tokio cannot create a blocking thread, it
+/// queues the task for an existing one, and panics if there is none. So one exists from the start.
+pub fn build_runtime(builder: &mut Builder) -> io::Result<Runtime> {
+    let runtime = builder.enable_all().thread_keep_alive(Duration::MAX).build()?;
+    runtime.spawn_blocking(|| {});
+    Ok(runtime)
 }
 
 pub fn lower_thread_priority() {

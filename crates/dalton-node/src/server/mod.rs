@@ -35,7 +35,7 @@ use crate::admission::{Admission, AdmissionResult, ConnectionId, SubmissionConte
 use crate::error::describe_system_error;
 use crate::inbox::Inbox;
 use crate::recent_blocks::RecentBlocks;
-use crate::threads::{ThreadGroup, ThreadPriority, lower_thread_priority};
+use crate::threads::{ThreadGroup, ThreadPriority, build_runtime, lower_thread_priority};
 
 use crate::{Limits, NodeError};
 
@@ -98,12 +98,12 @@ pub fn start_server(
             Ok(())
         };
         // The runtime's other threads are those that read the disk.
-        let result = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder
             .max_blocking_threads(blocks::DISK_THREAD_COUNT)
             .thread_name("client-reads")
-            .on_thread_start(lower_thread_priority)
-            .build()
+            .on_thread_start(lower_thread_priority);
+        let result = build_runtime(&mut builder)
             .and_then(|runtime| LocalSet::new().block_on(&runtime, serve_clients));
         result.map_err(describe_system_error("start the client server"))
     })

@@ -252,13 +252,21 @@ fn report_findings(findings: &[Finding]) -> Report {
 /// Runs a long-running process. It exits even if its last output blocks.
 pub fn run_daemon(output: Output, run: impl FnOnce() -> Result<()>) -> Result<()> {
     const OUTPUT_TIMEOUT: Duration = Duration::from_secs(3);
+    dalton_node::configure_daemon_signals()?;
+    // It starts first, because the process may have reached its thread limit by the end.
+    let (status_sender, status_receiver) = std::sync::mpsc::channel();
+    let exit_after_timeout = move || {
+        if let Ok(status) = status_receiver.recv() {
+            std::thread::sleep(OUTPUT_TIMEOUT);
+            std::process::exit(status)
+        }
+    };
+    let builder = std::thread::Builder::new().name("exit".to_owned());
+    builder.spawn(exit_after_timeout).context("cannot start a thread")?;
     let _log = prepare_daemon(output)?;
     let result = run();
     let status = if result.is_ok() { ExitStatus::Success } else { ExitStatus::Failure };
-    std::thread::spawn(move || {
-        std::thread::sleep(OUTPUT_TIMEOUT);
-        std::process::exit(status as i32)
-    });
+    status_sender.send(status as i32)?;
     result
 }
 

@@ -7,10 +7,10 @@ use rustix::process::Signal;
 
 use crate::support::{PROGRAM, Process, Workspace, read_lines_until, wait_until};
 
-const START: &str = "node start --config node/config.toml";
+pub const START: &str = "node start --config node/config.toml";
 
 /// Sets up a chain with one validator on ports that the operating system chooses.
-fn init_validator() -> Workspace {
+pub fn init_validator() -> Workspace {
     let workspace = Workspace::new();
     let validator = workspace.generate_key("validator.key");
     let [alice, bob] = ["alice.key", "bob.key"].map(|name| workspace.generate_key(name));
@@ -123,4 +123,17 @@ fn init_needs_every_peer_and_defaults_to_loopback() {
     assert_eq!(report["peer_listen_address"], "127.0.0.1:7100");
     assert_eq!(report["client_listen_address"], "127.0.0.1:7200");
     assert!(workspace.read_file("a.toml").contains(&peer));
+}
+
+/// Without a handler, the first process of a container would not receive the signal at all.
+#[test]
+fn sigterm_stops_a_validator_that_is_still_starting() {
+    let workspace = init_validator();
+    std::fs::remove_file(workspace.get_path("genesis.json")).unwrap();
+    assert!(workspace.create_command("mkfifo").arg("genesis.json").status().unwrap().success());
+    let node = workspace.spawn_command(START);
+    // This returns once the validator reads the genesis file, which then blocks.
+    let _writer = std::fs::File::create(workspace.get_path("genesis.json")).unwrap();
+    node.send_signal(Signal::TERM);
+    node.wait_for_exit(0);
 }
