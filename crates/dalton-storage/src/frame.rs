@@ -145,8 +145,8 @@ impl FrameBuffer {
         &self.get_body()[value_start..]
     }
 
-    /// Returns the complete frame, and empties the body.
-    fn finish_frame(&mut self, salt: Salt, position: Position, synced_position: Position) -> &[u8] {
+    /// Completes the frame at the start of the memory, empties the body, and returns the frame's size.
+    fn finish_frame(&mut self, salt: Salt, position: Position, synced_position: Position) -> usize {
         let body_checksum = salt.compute_checksum(self.get_body());
         let body_bytes = std::mem::take(&mut self.body_bytes);
         let header =
@@ -154,14 +154,12 @@ impl FrameBuffer {
         let frame = &mut self.memory[..get_frame_bytes(body_bytes)];
         frame[..HEADER_BYTES].copy_from_slice(&salt.encode_checked(&header));
         frame[HEADER_BYTES + body_bytes..].fill(0);
-        frame
+        frame.len()
     }
-}
 
-impl io::Write for FrameBuffer {
+    /// Copies `bytes` to `start`, and keeps the memory before it.
     #[inline]
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let start = HEADER_BYTES + self.body_bytes;
+    fn copy_bytes(&mut self, start: usize, bytes: &[u8]) {
         let end = start + bytes.len();
         if end > self.memory.len() {
             let mut memory = allocate_pages(end.next_power_of_two());
@@ -169,6 +167,13 @@ impl io::Write for FrameBuffer {
             self.memory = memory;
         }
         self.memory[start..end].copy_from_slice(bytes);
+    }
+}
+
+impl io::Write for FrameBuffer {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.copy_bytes(HEADER_BYTES + self.body_bytes, bytes);
         self.body_bytes += bytes.len();
         Ok(bytes.len())
     }
@@ -199,10 +204,24 @@ impl FrameWriter {
 
     /// Writes the content of `buffer` as one frame, and empties `buffer`.
     pub fn write_frame(&mut self, buffer: &mut FrameBuffer) -> Result<()> {
-        let frame = buffer.finish_frame(self.salt, self.position, self.synced_position);
-        self.file.write_all_at(frame, self.position.offset).add_context("write", &self.path)?;
-        self.position = self.position.add_bytes(frame.len() as u64);
-        if frame.len() > RETAINED_BUFFER_BYTES {
+        self.write_frame_and_suffix(buffer, &[])
+    }
+
+    /// Like [`Self::write_frame`], followed by an *end marker*: a page that the next frame overwrites.
+    pub fn write_frame_and_end_marker(&mut self, buffer: &mut FrameBuffer) -> Result<()> {
+        let end_position = self.position.add_bytes(get_frame_bytes(buffer.body_bytes) as u64);
+        let mut page = self.salt.encode_checked(&end_position);
+        page.resize(PAGE_BYTES, 0);
+        self.write_frame_and_suffix(buffer, &page)
+    }
+
+    fn write_frame_and_suffix(&mut self, buffer: &mut FrameBuffer, suffix: &[u8]) -> Result<()> {
+        let frame_bytes = buffer.finish_frame(self.salt, self.position, self.synced_position);
+        buffer.copy_bytes(frame_bytes, suffix);
+        let bytes = &buffer.memory[..frame_bytes + suffix.len()];
+        self.file.write_all_at(bytes, self.position.offset).add_context("write", &self.path)?;
+        self.position = self.position.add_bytes(frame_bytes as u64);
+        if frame_bytes > RETAINED_BUFFER_BYTES {
             *buffer = FrameBuffer::default();
         }
         Ok(())
@@ -261,6 +280,12 @@ impl FrameReader {
         let is_valid = read_bytes_at(&self.file, &self.path, &mut frame.body, body_offset)?
             && self.salt.compute_checksum(&frame.body) == header.body_checksum;
         Ok(is_valid.then_some(frame))
+    }
+
+    pub fn has_end_marker(&self, position: Position) -> Result<bool> {
+        let mut page = [0; PAGE_BYTES];
+        let is_read = read_bytes_at(&self.file, &self.path, &mut page, position.offset)?;
+        Ok(is_read && page.starts_with(&self.salt.encode_checked(&position)))
     }
 
     /// Reads a frame that is known to have been synced.

@@ -1,10 +1,11 @@
 //! Copies of the write-ahead log's last two frames, each in a file of its own.
 //!
 //! After a power loss, an invalid last frame is either torn or was synced and damaged since, and
-//! the log alone cannot tell which. Its copy is synced at the same time. So if one of the two is
-//! valid the record is known, and otherwise it was never reported durable, unless both are damaged.
+//! the log alone cannot tell which. Its copy is written only after it is synced, so a power loss tears
+//! at most one of the two. If one is valid the record is known, and if both are invalid that is damage.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::decode;
@@ -14,7 +15,7 @@ use crate::error::{Result, StorageError};
 use crate::frame::{FrameBuffer, FrameReader, FrameWriter, Position, Salt};
 
 /// They are overwritten in turn, so a torn write leaves the copy of the last synced frame.
-const COPY_FILES: [&str; 2] = ["tail-0", "tail-1"];
+pub const COPY_FILES: [&str; 2] = ["tail-0", "tail-1"];
 /// The initial size of a file, within which a sync changes no file system metadata.
 const FILE_BYTES: usize = 512 << 10;
 
@@ -25,8 +26,8 @@ pub struct TailCopy<T> {
     pub record: T,
 }
 
-/// Returns the newest valid copy in the log directory `root`.
-pub fn read_last_copy<T: BorshDeserialize>(root: &Path, salt: Salt) -> Result<Option<TailCopy<T>>> {
+/// Returns the valid copies in the log directory `root`, the newest last.
+pub fn read_copies<T: BorshDeserialize>(root: &Path, salt: Salt) -> Result<Vec<TailCopy<T>>> {
     let mut copies = Vec::new();
     for (file_index, (path, salt)) in list_files(root, salt).into_iter().enumerate() {
         let file = match FrameReader::open(&path, salt) {
@@ -39,7 +40,8 @@ pub fn read_last_copy<T: BorshDeserialize>(root: &Path, salt: Salt) -> Result<Op
             copies.push(TailCopy { file_index, position, record });
         }
     }
-    Ok(copies.into_iter().max_by_key(|copy| copy.position))
+    copies.sort_by_key(|copy| copy.position);
+    Ok(copies)
 }
 
 pub struct TailCopyWriter {
@@ -62,19 +64,20 @@ impl TailCopyWriter {
         Ok(Self { writers: [first?, second?], last_file_index })
     }
 
-    /// Returns the writer that the caller must sync. `buffer` must be empty.
-    pub fn write_copy(
+    /// The log's frame at `position` must be synced, and `buffer` must be empty.
+    pub fn persist_copy(
         &mut self,
         buffer: &mut FrameBuffer,
         position: Position,
         record: &impl BorshSerialize,
-    ) -> Result<&mut FrameWriter> {
+        extra_sync_latency: Duration,
+    ) -> Result<()> {
         self.last_file_index = 1 - self.last_file_index;
         let writer = &mut self.writers[self.last_file_index];
         (writer.position, writer.synced_position) = Default::default();
         buffer.append_value(&(position, record));
         writer.write_frame(buffer)?;
-        Ok(writer)
+        writer.sync_frames(extra_sync_latency)
     }
 }
 

@@ -4,12 +4,12 @@
 //! changes no file system metadata. The first frame of a segment holds all live state, which makes
 //! the previous segment obsolete as soon as that frame is synced. Each frame is synced before the
 //! next is written, so a crash leaves at most one torn frame and no valid frame after it. A
-//! [copy](crate::tail_copy) of that frame is synced with it.
+//! [copy](crate::tail_copy) of each frame is synced after it.
 
+use std::fs;
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::{fs, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{Height, LogEntry, Proposal, Timestamp, VotingState, decode};
@@ -20,9 +20,9 @@ use crate::directory::{
     write_atomically,
 };
 use crate::error::{IoContext, Result, StorageError};
-use crate::frame::{FrameBuffer, FrameReader, FrameWriter, Position, Salt};
+use crate::frame::{FrameBuffer, FrameReader, FrameWriter, Position, Salt, get_frame_bytes};
 use crate::sync_marker::SyncMarker;
-use crate::tail_copy::{TailCopyWriter, read_last_copy};
+use crate::tail_copy::{COPY_FILES, TailCopyWriter, read_copies};
 
 /// A segment ends when the frames after its first one have this size.
 const SEGMENT_BYTES: u64 = 1 << 20;
@@ -30,11 +30,15 @@ const SEGMENT_BYTES: u64 = 1 << 20;
 const FILE_BYTES: usize = 3 << 19;
 /// Holds a log that was found damaged, until its replacement records a vote.
 const DAMAGED_DIRECTORY: &str = "wal.damaged";
+/// Of a new log's frame. One tail file is still unwritten then, and the next frame holds no vote.
+const FIRST_POSITION: Position = Position::from_segment(1);
 
 struct WalRecord {
     /// The data log was durable below this position, with all that the entry depends on.
     data_position: Position,
     entry: LogEntry,
+    /// It is false for a record of version 1, whose log has no tail files.
+    has_copy: bool,
 }
 
 /// Follows the entry and precedes the slot reservation. A record of version 1 ends with the entry.
@@ -51,13 +55,14 @@ impl BorshDeserialize for WalRecord {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (data_position, mut entry) = <(Position, LogEntry)>::deserialize_reader(reader)?;
         let mut version = [0];
-        if reader.read(&mut version)? > 0 {
+        let has_version = reader.read(&mut version)? > 0;
+        if has_version {
             if version != [RECORD_VERSION] {
                 return Err(io::Error::other(format!("unknown log record version {}", version[0])));
             }
             entry.voting_state.reserved_slot_ms = Timestamp::deserialize_reader(reader)?;
         }
-        Ok(Self { data_position, entry })
+        Ok(Self { data_position, entry, has_copy: has_version })
     }
 }
 
@@ -147,11 +152,13 @@ impl WalState {
 
         let file = get_file(state.segment);
         let mut position = Position::from_segment(state.segment);
+        let mut last_copied_position = None;
         while let Some(frame) = file.read_frame(position)? {
-            let record = decode(&frame.body).map_err(|error| {
+            let record: WalRecord = decode(&frame.body).map_err(|error| {
                 StorageError::from_unknown_format(&file.path, position.offset, error)
-            });
-            state.apply_record(record?);
+            })?;
+            last_copied_position = record.has_copy.then_some(position);
+            state.apply_record(record);
             position = frame.get_end_position();
         }
         if position < synced_position || position.offset == 0 {
@@ -159,7 +166,17 @@ impl WalState {
             return Err(get_file(position.segment).create_lost_frame_error(position));
         }
 
-        if let Some(copy) = read_last_copy(&root, salt)? {
+        // Once the last valid frame has its copy, only the copy of a later synced frame is written
+        // over the other file. An end marker shows that there is none, and that file is obsolete.
+        let mut copies = read_copies(&root, salt)?;
+        if let Some(last_position) = last_copied_position.filter(|&last| last != FIRST_POSITION)
+            && copies.len() < COPY_FILES.len()
+            && copies.last().is_none_or(|copy| copy.position >= last_position)
+            && !file.has_end_marker(position)?
+        {
+            return Err(file.create_lost_frame_error(position));
+        }
+        if let Some(copy) = copies.pop() {
             state.last_copy_index = copy.file_index;
             // The first frame of a segment holds all live state, and any other needs those before it.
             if copy.position > position && copy.position.offset > 0 {
@@ -230,7 +247,7 @@ impl Wal {
 
     /// Makes `entry` durable. `data` must cover the batches that it depends on.
     pub fn persist_entry(&mut self, entry: LogEntry, data: SyncPoint) -> Result<()> {
-        let record = WalRecord { data_position: data.position, entry };
+        let record = WalRecord { data_position: data.position, entry, has_copy: true };
         let is_segment_full = self.writer.position.offset >= self.segment_end_offset;
         if !is_segment_full {
             self.persist_record(&record)?;
@@ -254,25 +271,23 @@ impl Wal {
             FrameWriter::open(&path, get_salt(&self.directory), Position::from_segment(segment))?;
         // If this frame is torn, recovery must find nothing that claims the new segment.
         self.writer.synced_position = synced_position;
-        self.persist_record(&WalRecord { data_position, entry })?;
-        self.segment_end_offset = self.writer.position.offset + SEGMENT_BYTES;
-        Ok(())
+        self.persist_record(&WalRecord { data_position, entry, has_copy: true })
     }
 
     fn persist_record(&mut self, record: &WalRecord) -> Result<()> {
-        let copy_writer =
-            self.tail_copies.write_copy(&mut self.buffer, self.writer.position, record)?;
-        self.buffer.append_value(record);
-        let config = &self.directory.config;
-        // The two syncs overlap, so that a vote waits for about one.
-        thread::scope(|scope| {
-            let sync_copy = || copy_writer.sync_frames(config.extra_sync_latency);
-            let copy_thread = thread::Builder::new().spawn_scoped(scope, sync_copy);
-            let copy_thread = copy_thread.add_context("start a thread for", &config.directory)?;
-            self.writer.write_frame(&mut self.buffer)?;
-            self.writer.sync_frames(config.extra_sync_latency)?;
-            copy_thread.join().expect("a sync does not panic")
-        })?;
+        let (position, latency) = (self.writer.position, self.directory.config.extra_sync_latency);
+        let frame_bytes = get_frame_bytes(self.buffer.append_value(record).len());
+        let end_offset = position.offset + frame_bytes as u64;
+        if position.offset == 0 {
+            self.segment_end_offset = end_offset + SEGMENT_BYTES;
+        }
+        // The frame after a full segment is in the other file, and would leave an end marker intact.
+        match end_offset < self.segment_end_offset {
+            true => self.writer.write_frame_and_end_marker(&mut self.buffer)?,
+            false => self.writer.write_frame(&mut self.buffer)?,
+        }
+        self.writer.sync_frames(latency)?;
+        self.tail_copies.persist_copy(&mut self.buffer, position, record, latency)?;
         if !record.entry.voting_state.requires_rejoin && std::mem::take(&mut self.has_damaged_log) {
             remove_directory(&self.directory.get_path(DAMAGED_DIRECTORY))?;
         }

@@ -20,6 +20,20 @@ struct Interval {
     after: Image,
 }
 
+impl Interval {
+    /// Returns the sync of a write-ahead log entry's frame, or the following one of its copy.
+    fn select_wal_sync(&self, is_frame_synced: bool) -> Self {
+        let mut between = self.after.clone();
+        for path in ["wal/tail-0", "wal/tail-1", "wal/synced"].map(Path::new) {
+            between.insert(path.into(), self.before[path].clone());
+        }
+        match is_frame_synced {
+            false => Self { before: self.before.clone(), after: between },
+            true => Self { before: between, after: self.after.clone() },
+        }
+    }
+}
+
 /// Sectors of `after` persist independently of each other, and so does a file's new size.
 fn simulate_power_loss(interval: &Interval, is_kept: &[bool], size: Index) -> Image {
     let mut is_kept = is_kept.iter().cycle();
@@ -112,12 +126,15 @@ proptest! {
     #[test]
     fn power_loss_during_a_wal_write_recovers_the_old_or_new_entry(
         interval: Index,
+        is_frame_synced: bool,
         is_kept in generate_sector_choices(),
         size: Index,
     ) {
         let index = interval.index(WAL_INTERVALS.len());
-        let fixture = Fixture::from_image(&simulate_power_loss(&WAL_INTERVALS[index], &is_kept, size));
+        let interval = WAL_INTERVALS[index].select_wal_sync(is_frame_synced);
+        let fixture = Fixture::from_image(&simulate_power_loss(&interval, &is_kept, size));
         let session = fixture.open_session();
+        prop_assert!(!session.recovered.voting_state.requires_rejoin);
         let view = session.recovered.voting_state.view.0 as usize;
         prop_assert!(view == index + 4 || view == index + 5, "view {view} in interval {index}");
         prop_assert_eq!(&session.recovered.proposals, &[create_proposal(&BLOCKS[3])]);
@@ -150,24 +167,31 @@ fn damage_to_the_last_wal_frame_after_a_power_loss_forgets_no_entry() {
     }
 }
 
-/// The result equals a power loss during the write of both, so recovery takes it for one.
 #[test]
-#[should_panic(expected = "a synced entry is forgotten without a rejoin")]
-fn known_issue_damage_to_the_last_wal_frame_and_its_copy_forgets_an_entry() {
-    let Interval { before, after } = &WAL_INTERVALS[0];
-    let (mut image, marker_path) = (after.clone(), Path::new("wal/synced"));
-    image.insert(marker_path.into(), before[marker_path].clone());
-    let first_written_bytes = image.iter_mut().filter_map(|(path, bytes)| {
-        bytes.iter_mut().zip(&before[path]).find(|(new, old)| *new != *old)
-    });
-    let damaged_bytes: Vec<_> = first_written_bytes.collect();
-    assert_eq!(damaged_bytes.len(), 2);
-    damaged_bytes.into_iter().for_each(|(byte, _)| *byte ^= 1);
-    let state = Fixture::from_image(&image).open_session().recovered.voting_state;
-    assert!(
-        state.requires_rejoin || state.view.0 == 5,
-        "a synced entry is forgotten without a rejoin"
-    );
+fn damage_to_the_last_wal_frame_and_its_copy_requires_a_rejoin() {
+    type ApplyDamage = fn(bytes: &mut Vec<u8>, first_offset: usize);
+    let damages: [ApplyDamage; 3] = [
+        |bytes, offset| bytes[offset] ^= 1,
+        |bytes, offset| bytes[offset..].fill(0),
+        |bytes, offset| bytes.truncate(offset),
+    ];
+    let damage_pairs = damages.map(|first| damages.map(|second| [first, second])).concat();
+    for (index, Interval { before, after }) in WAL_INTERVALS.iter().enumerate() {
+        for damage_pair in &damage_pairs {
+            let (mut image, marker_path) = (after.clone(), Path::new("wal/synced"));
+            image.insert(marker_path.into(), before[marker_path].clone());
+            let written_files: Vec<_> =
+                image.iter_mut().filter(|(path, bytes)| before[*path] != **bytes).collect();
+            assert_eq!(written_files.len(), 2);
+            for ((path, bytes), damage) in written_files.into_iter().zip(damage_pair) {
+                let mut pages = bytes.chunks(PAGE_BYTES).zip(before[path].chunks(PAGE_BYTES));
+                let page_index = pages.position(|(new, old)| new != old).unwrap();
+                damage(bytes, page_index * PAGE_BYTES);
+            }
+            let state = Fixture::from_image(&image).open_session().recovered.voting_state;
+            assert!(state.requires_rejoin, "interval {index} recovers view {}", state.view);
+        }
+    }
 }
 
 #[test]
