@@ -10,10 +10,23 @@ use dalton_types::{
     Signable, Signature, StoreId, Timestamp, ValidatorIndex,
 };
 
-use super::CommittedTransaction;
+use super::{CommittedTransaction, QueryError};
 
 /// What every archive node names in its [`super::Hello`]. No validator has this index.
 pub const ARCHIVE_INDEX: ValidatorIndex = ValidatorIndex(u16::MAX);
+
+impl QueryError {
+    /// Returns the message for an error from an archive node. `Display` describes a validator.
+    pub fn describe_for_archive(&self) -> String {
+        let cause = match self {
+            Self::NotRetained => "does not hold the blocks or the state that the query needs",
+            Self::Overloaded => "is overloaded",
+            Self::Unavailable => "cannot read its store, or is repairing an object of it",
+            error => return error.to_string(),
+        };
+        format!("the archive node {cause}")
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum DataSelection {

@@ -2,9 +2,10 @@
 //! a request cancels its work in the host.
 
 use dalton_client_protocol::{
-    FrameReader, Hello, MAX_RESPONSE_BYTES, ProtocolError, Query, Reply, Response, encode_frame,
+    ARCHIVE_INDEX, FrameReader, Hello, MAX_RESPONSE_BYTES, ProtocolError, Query, QueryError, Reply,
+    Response, encode_frame,
 };
-use dalton_types::{Height, ValidatorStatus};
+use dalton_types::{Height, ValidatorIndex, ValidatorStatus};
 use tokio::io::{AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf};
 use tokio::sync::oneshot;
 
@@ -22,6 +23,7 @@ pub struct SessionReader {
     frames: FrameReader<ReadHalf<DuplexStream>>,
     /// Read with the first response, which saves a round trip between threads.
     expected_hello: Option<Hello>,
+    host: ValidatorIndex,
 }
 
 pub struct SessionWriter(WriteHalf<DuplexStream>);
@@ -36,7 +38,8 @@ impl Gateway {
         writer.write_frames(&encode_frame(&hello)).await?;
         self.send_request(GatewayRequest::Connection(host_stream)).await?;
         let frames = FrameReader::new(reader, MAX_RESPONSE_BYTES);
-        Ok(Session { reader: SessionReader { frames, expected_hello: Some(hello) }, writer })
+        let host = self.config.validator;
+        Ok(Session { reader: SessionReader { frames, expected_hello: Some(hello), host }, writer })
     }
 
     pub(crate) async fn send_query(&self, query: Query) -> Result<Reply, ApiError> {
@@ -51,7 +54,8 @@ impl Gateway {
         }
         let (reply_sender, reply_receiver) = oneshot::channel();
         self.send_request(GatewayRequest::Query { query, reply_sender }).await?;
-        Ok(reply_receiver.await.map_err(|_| ProtocolError::Closed)??)
+        let result = reply_receiver.await.map_err(|_| ProtocolError::Closed)?;
+        result.map_err(|error| describe_query_error(self.config.validator, error))
     }
 
     async fn send_request(&self, request: GatewayRequest) -> Result<(), ProtocolError> {
@@ -68,8 +72,11 @@ impl Gateway {
     /// Fails unless the host is current, because its height and clock could be stale.
     pub(crate) async fn get_current_status(&self) -> Result<ValidatorStatus, ApiError> {
         let status = self.get_status().await?;
-        let error = dalton_client_protocol::QueryError::Unavailable;
-        Ok(status.is_current.then_some(status).ok_or(error)?)
+        if status.validator == ARCHIVE_INDEX {
+            let message = "an archive node holds no current state or time; ask a validator";
+            return Err(ErrorCode::NotRetained.with_message(message));
+        }
+        Ok(status.is_current.then_some(status).ok_or(QueryError::Unavailable)?)
     }
 
     /// `None` is the last committed height.
@@ -102,11 +109,19 @@ impl SessionReader {
 
     pub async fn read_reply(&mut self) -> Result<Reply, ApiError> {
         match self.read_response().await? {
-            Response::Reply { reply: Reply::Failed(error), .. } => Err(error.into()),
+            Response::Reply { reply: Reply::Failed(error), .. } => {
+                Err(describe_query_error(self.host, error))
+            }
             Response::Reply { reply, .. } => Ok(reply),
             _ => Err(describe_unexpected_response()),
         }
     }
+}
+
+fn describe_query_error(host: ValidatorIndex, error: QueryError) -> ApiError {
+    let archive_message = (host == ARCHIVE_INDEX).then(|| error.describe_for_archive());
+    let error = ApiError::from(error);
+    ApiError { message: archive_message.unwrap_or(error.message), code: error.code }
 }
 
 pub fn describe_unexpected_response() -> ApiError {
@@ -119,7 +134,6 @@ mod tests {
 
     use dalton_admission::{HTTP_BLOCKS_PER_ADDRESS, Origins, SharedBudget};
     use dalton_client::SharedConfigurations;
-    use dalton_types::ValidatorIndex;
     use dalton_types::testing::TestChain;
     use futures_util::FutureExt;
     use tokio::sync::{Semaphore, mpsc};

@@ -40,5 +40,8 @@ async fn archive_serves_history_over_http() {
     let path = format!("/v1/accounts/{sender}/statement?start_ms={start_ms}&end_ms={}", u64::MAX);
     assert_eq!(client.get_answer(&path).await["next_start_ms"], start_ms.to_string());
     let answer = client.get_json(&format!("/v1/accounts/{sender}?height=1")).await;
-    assert_error(answer, (410, "not_retained"), "does not hold");
+    assert_error(answer, (410, "not_retained"), "archive node does not hold");
+    for path in [&format!("/v1/accounts/{sender}"), "/v1/auctions", "/v1/time"] {
+        assert_error(client.get_json(path).await, (410, "not_retained"), "ask a validator");
+    }
 }
