@@ -50,7 +50,8 @@ impl Archives {
     ) -> Option<(usize, ArchiveConfirmation)> {
         let body = transaction.get_body();
         let (Operation::ConfirmArchive { store_id, height }
-        | Operation::ConfirmArchiveRanges { store_id, height, .. }) = body.operation
+        | Operation::ConfirmArchiveRanges { store_id, height, .. }
+        | Operation::ConfirmArchiveIndexes { store_id, height, .. }) = body.operation
         else {
             return None;
         };

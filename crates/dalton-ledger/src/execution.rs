@@ -385,6 +385,7 @@ impl BlockState<'_> {
             | Operation::UpdateConfiguration { .. }
             | Operation::ConfirmArchive { .. }
             | Operation::ConfirmArchiveRanges { .. }
+            | Operation::ConfirmArchiveIndexes { .. }
             | Operation::Rejoin { .. }
             | Operation::GenerateKey { .. }
             | Operation::AnnounceAuction { .. }

@@ -10,6 +10,7 @@ use crate::{Height, PublicKey, Timestamp};
 
 pub const MAX_ARCHIVE_COUNT: usize = 16;
 pub const MAX_RANGES_PER_CONFIRMATION: usize = 256;
+pub const MAX_INDEX_ROOTS_PER_CONFIRMATION: usize = 128;
 
 define_byte_array! {
     /// Random bytes that are written to an object store once. Archives that share a store share

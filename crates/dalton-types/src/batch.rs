@@ -198,6 +198,7 @@ impl Operation {
     fn get_first_rules_version(&self) -> RulesVersion {
         let sets_capacity = |change: &_| matches!(change, ConfigurationChange::SetCapacity { .. });
         match self {
+            Self::ConfirmArchiveIndexes { .. } => RulesVersion::V4,
             Self::ConfirmArchiveRanges { .. } => RulesVersion::V3,
             Self::ReportBidKeys { .. }
             | Self::SubmitEvidence { evidence: Evidence::ConflictingBatches(_) } => {

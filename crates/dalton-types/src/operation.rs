@@ -159,6 +159,14 @@ pub enum Operation {
         height: crate::Height,
         ranges: Vec<crate::HeightRange>,
     },
+    /// As [`Self::ConfirmArchiveRanges`], and commits to indexes that the archive has built from
+    /// certified blocks. Its lookups accept no other. The roots are not part of the ledger's state.
+    ConfirmArchiveIndexes {
+        store_id: crate::StoreId,
+        height: crate::Height,
+        ranges: Vec<crate::HeightRange>,
+        index_roots: Vec<crate::Digest>,
+    },
 }
 
 impl Operation {
@@ -243,6 +251,11 @@ impl Operation {
                 check_length("bid_keys", "entries", bid_keys.len(), MAX_BID_KEYS_PER_REPORT)
             }
             Self::ConfirmArchiveRanges { ranges, .. } => {
+                check_length("ranges", "entries", ranges.len(), crate::MAX_RANGES_PER_CONFIRMATION)
+            }
+            Self::ConfirmArchiveIndexes { ranges, index_roots, .. } => {
+                let max_count = crate::MAX_INDEX_ROOTS_PER_CONFIRMATION;
+                check_length("index_roots", "entries", index_roots.len(), max_count)?;
                 check_length("ranges", "entries", ranges.len(), crate::MAX_RANGES_PER_CONFIRMATION)
             }
             Self::RegisterAccount { .. }

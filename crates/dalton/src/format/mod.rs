@@ -309,7 +309,8 @@ fn format_transaction(transaction: &Transaction) -> String {
         Operation::SubmitOpeningKey { auction_id, .. }
         | Operation::ReportBidKeys { auction_id, .. } => format_field("Opens", auction_id),
         Operation::ConfirmArchive { store_id, height }
-        | Operation::ConfirmArchiveRanges { store_id, height, .. } => format_field(
+        | Operation::ConfirmArchiveRanges { store_id, height, .. }
+        | Operation::ConfirmArchiveIndexes { store_id, height, .. } => format_field(
             "Operation",
             format!("a confirmation that store {store_id} holds heights 1 to {height}"),
         ),
