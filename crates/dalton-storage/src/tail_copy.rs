@@ -26,6 +26,12 @@ pub struct TailCopy<T> {
     pub record: T,
 }
 
+/// Releases through 0.3.0 wrote none.
+pub fn has_copy_files(root: &Path) -> Result<bool> {
+    let [first, second] = COPY_FILES.map(|name| read_file_size(&root.join(name)));
+    Ok(first?.or(second?).is_some())
+}
+
 /// Returns the valid copies in the log directory `root`, the newest last.
 pub fn read_copies<T: BorshDeserialize>(root: &Path, salt: Salt) -> Result<Vec<TailCopy<T>>> {
     let mut copies = Vec::new();

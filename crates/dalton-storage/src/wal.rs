@@ -22,7 +22,7 @@ use crate::directory::{
 use crate::error::{IoContext, Result, StorageError};
 use crate::frame::{FrameBuffer, FrameReader, FrameWriter, Position, Salt, get_frame_bytes};
 use crate::sync_marker::SyncMarker;
-use crate::tail_copy::{COPY_FILES, TailCopyWriter, read_copies};
+use crate::tail_copy::{COPY_FILES, TailCopyWriter, has_copy_files, read_copies};
 
 /// A segment ends when the frames after its first one have this size.
 const SEGMENT_BYTES: u64 = 1 << 20;
@@ -37,8 +37,6 @@ struct WalRecord {
     /// The data log was durable below this position, with all that the entry depends on.
     data_position: Position,
     entry: LogEntry,
-    /// It is false for a record of version 1, whose log has no tail files.
-    has_copy: bool,
 }
 
 /// Follows the entry and precedes the slot reservation. A record of version 1 ends with the entry.
@@ -55,14 +53,13 @@ impl BorshDeserialize for WalRecord {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (data_position, mut entry) = <(Position, LogEntry)>::deserialize_reader(reader)?;
         let mut version = [0];
-        let has_version = reader.read(&mut version)? > 0;
-        if has_version {
+        if reader.read(&mut version)? > 0 {
             if version != [RECORD_VERSION] {
                 return Err(io::Error::other(format!("unknown log record version {}", version[0])));
             }
             entry.voting_state.reserved_slot_ms = Timestamp::deserialize_reader(reader)?;
         }
-        Ok(Self { data_position, entry, has_copy: has_version })
+        Ok(Self { data_position, entry })
     }
 }
 
@@ -152,12 +149,12 @@ impl WalState {
 
         let file = get_file(state.segment);
         let mut position = Position::from_segment(state.segment);
-        let mut last_copied_position = None;
+        let mut last_position = position;
         while let Some(frame) = file.read_frame(position)? {
-            let record: WalRecord = decode(&frame.body).map_err(|error| {
+            let record = decode(&frame.body).map_err(|error| {
                 StorageError::from_unknown_format(&file.path, position.offset, error)
             })?;
-            last_copied_position = record.has_copy.then_some(position);
+            last_position = position;
             state.apply_record(record);
             position = frame.get_end_position();
         }
@@ -169,7 +166,8 @@ impl WalState {
         // Once the last valid frame has its copy, only the copy of a later synced frame is written
         // over the other file. An end marker shows that there is none, and that file is obsolete.
         let mut copies = read_copies(&root, salt)?;
-        if let Some(last_position) = last_copied_position.filter(|&last| last != FIRST_POSITION)
+        if last_position != FIRST_POSITION
+            && has_copy_files(&root)?
             && copies.len() < COPY_FILES.len()
             && copies.last().is_none_or(|copy| copy.position >= last_position)
             && !file.has_end_marker(position)?
@@ -197,7 +195,8 @@ pub struct Wal {
     writer: FrameWriter,
     buffer: FrameBuffer,
     marker: SyncMarker,
-    tail_copies: TailCopyWriter,
+    /// Opened after the first frame, so that no tail file is created before an end marker exists.
+    tail_copies: Option<TailCopyWriter>,
     /// Whether [`DAMAGED_DIRECTORY`] may exist.
     has_damaged_log: bool,
     /// The offset from which no frame of the current segment starts.
@@ -226,11 +225,7 @@ impl Wal {
         let mut wal = Self {
             writer: FrameWriter::open(&path, get_salt(&directory), Position::default())?,
             marker: SyncMarker::open(&directory, WAL_DIRECTORY)?,
-            tail_copies: TailCopyWriter::open(
-                &directory.get_path(WAL_DIRECTORY),
-                get_salt(&directory),
-                state.last_copy_index,
-            )?,
+            tail_copies: None,
             has_damaged_log: true,
             buffer: FrameBuffer::default(),
             segment_end_offset: 0,
@@ -247,7 +242,7 @@ impl Wal {
 
     /// Makes `entry` durable. `data` must cover the batches that it depends on.
     pub fn persist_entry(&mut self, entry: LogEntry, data: SyncPoint) -> Result<()> {
-        let record = WalRecord { data_position: data.position, entry, has_copy: true };
+        let record = WalRecord { data_position: data.position, entry };
         let is_segment_full = self.writer.position.offset >= self.segment_end_offset;
         if !is_segment_full {
             self.persist_record(&record)?;
@@ -271,7 +266,7 @@ impl Wal {
             FrameWriter::open(&path, get_salt(&self.directory), Position::from_segment(segment))?;
         // If this frame is torn, recovery must find nothing that claims the new segment.
         self.writer.synced_position = synced_position;
-        self.persist_record(&WalRecord { data_position, entry, has_copy: true })
+        self.persist_record(&WalRecord { data_position, entry })
     }
 
     fn persist_record(&mut self, record: &WalRecord) -> Result<()> {
@@ -287,7 +282,15 @@ impl Wal {
             false => self.writer.write_frame(&mut self.buffer)?,
         }
         self.writer.sync_frames(latency)?;
-        self.tail_copies.persist_copy(&mut self.buffer, position, record, latency)?;
+        let tail_copies = match &mut self.tail_copies {
+            Some(tail_copies) => tail_copies,
+            unopened => unopened.insert(TailCopyWriter::open(
+                &self.directory.get_path(WAL_DIRECTORY),
+                get_salt(&self.directory),
+                self.state.last_copy_index,
+            )?),
+        };
+        tail_copies.persist_copy(&mut self.buffer, position, record, latency)?;
         if !record.entry.voting_state.requires_rejoin && std::mem::take(&mut self.has_damaged_log) {
             remove_directory(&self.directory.get_path(DAMAGED_DIRECTORY))?;
         }

@@ -31,7 +31,7 @@ use crate::simulator::world::World;
 
 /// The ranges of the delays that the node was measured to have, in milliseconds.
 const CLOSE_LATENESS_MS: std::ops::Range<f64> = 0.1..0.25;
-const SYNC_DURATION_MS: std::ops::Range<f64> = 0.3..2.6;
+const LOG_ENTRY_DURATION_MS: std::ops::Range<f64> = 0.3..2.6;
 const KEY_GENERATION_JOB_MS: std::ops::Range<f64> = 5.0..150.0;
 const KEY_RECOVERY_JOB_MS: std::ops::Range<f64> = 1.0..10.0;
 /// The frame is synced, and then its copy.
@@ -362,10 +362,10 @@ impl Process {
             Action::StoreBatch(batch) => disk.store_batch(batch),
             Action::Persist { sequence, entry, .. } => {
                 disk.append_entry(sequence, entry, early_count);
-                let sync_ms = rng.random_range(SYNC_DURATION_MS)
-                    + world.plan.scenario.validators.fsync_latency_ms
+                let extra_sync_ms = world.plan.scenario.validators.fsync_latency_ms
                     + hardware.extra_sync_ns as f64 / 1e6;
-                let duration_ms = SYNCS_PER_LOG_ENTRY * sync_ms;
+                let duration_ms =
+                    rng.random_range(LOG_ENTRY_DURATION_MS) + SYNCS_PER_LOG_ENTRY * extra_sync_ms;
                 self.synced_until = self.synced_until.max(now.add_ms(duration_ms));
                 scheduled.push(self.create_local_input(
                     self.synced_until,
