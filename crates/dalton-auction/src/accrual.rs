@@ -38,6 +38,25 @@ impl Accrual {
         self.whole_cents = self.whole_cents.saturating_add(cents);
     }
 
+    /// Returns the shortest further period after which the rounded interest cancels `principal_cents`.
+    /// Returns `None` unless `rate_ppm` is negative and that period fits in 64 bits.
+    pub fn find_zero_delay_ms(
+        &self,
+        basis: DayCountBasis,
+        principal_cents: u64,
+        rate_ppm: i32,
+    ) -> Option<u64> {
+        let (divisor, principal_cents) = (get_divisor(basis), i128::from(principal_cents));
+        let decrease_per_ms =
+            u128::try_from(principal_cents * -i128::from(rate_ppm)).ok().filter(|&it| it > 0)?;
+        let owed_cents = self.whole_cents.saturating_add(principal_cents).max(-1);
+        // Half a cent is the largest amount that rounds to 0.
+        let excess = owed_cents
+            .checked_mul(divisor)?
+            .checked_add(i128::from(self.remainder) - divisor / 2)?;
+        excess.max(0).cast_unsigned().div_ceil(decrease_per_ms).try_into().ok()
+    }
+
     /// Rounds half away from zero.
     pub fn round_to_cents(&self, basis: DayCountBasis) -> i128 {
         let (doubled, divisor) = (2 * i128::from(self.remainder), get_divisor(basis));

@@ -127,6 +127,7 @@ impl State {
             head.unusable_keys.check_accounts(&context, accounts.iter_keys());
         }
         head.market.restore_version_1_loans();
+        head.market.restore_zero_times();
         let bids = Bids::from_image(bids).ok_or_else(|| create_error("a bid is repeated"))?;
         let positions = Positions::from_image(positions)
             .ok_or_else(|| create_error("a transaction id is repeated"))?;

@@ -216,6 +216,12 @@ class AuctionModel:
     def list_due_auctions(self) -> list[Auction]:
         return [item for item in self.queue if item.terms.maturity_ms <= self.collection.time_ms]
 
+    def list_cutoffs(self) -> list[int]:
+        return [item.terms.cutoff_ms for item in self.queue]
+
+    def is_in_arrears(self, account: bytes, auction: Auction) -> bool:
+        return self.loans.owes_arrears(account, auction.terms.cutoff_ms)
+
     def list_undecided_times(self) -> list[int]:
         cutoffs_ms = [item.terms.cutoff_ms for item in self.queue if item.is_waiting]
         return cutoffs_ms + [item.terms.maturity_ms for item in self.list_due_auctions()]
@@ -242,7 +248,7 @@ class AuctionModel:
     def correct_credit(self, debt: Debt, principal_cents: int, time_ms: int) -> None:
         borrower = debt.loan.borrower
         for auction in self.list_correctable_auctions(borrower, time_ms):
-            auction.provisional_arrears[borrower] = bool(self.loans.list_arrears(borrower))
+            auction.provisional_arrears[borrower] = self.is_in_arrears(borrower, auction)
             if auction.get_credit_key(borrower) == debt.credit_key:
                 auction.add_to_limits(borrower, principal_cents)
 
@@ -321,7 +327,7 @@ class AuctionModel:
             or self.loans.has_unpaid_loan(account, cutoff_ms - 1)
         )
         if is_pending := may_change and collection.is_pending(account, cutoff_ms):
-            auction.provisional_arrears[account] = bool(self.loans.list_arrears(account))
+            auction.provisional_arrears[account] = self.is_in_arrears(account, auction)
             auction.is_waiting = True
         return is_pending
 
@@ -357,7 +363,7 @@ class AuctionModel:
             if auction.terms.is_auctioneer_lending:
                 key = auction.get_credit_key(bidder)
                 credit_cents = self.credit_limits[key] - self.loans.outstanding[key]
-                is_eligible = is_pending or not self.loans.list_arrears(bidder)
+                is_eligible = is_pending or not self.is_in_arrears(bidder, auction)
                 auction.limits[bidder] = (None, credit_cents if is_eligible else 0)
             else:
                 reserved_cents = self.collection.get_reserved_cents(
@@ -432,7 +438,7 @@ class AuctionModel:
             if (
                 is_borrowing
                 and not self.record_if_pending(auction, auction.auctioneer, True)
-                and self.loans.list_arrears(auction.auctioneer)
+                and self.is_in_arrears(auction.auctioneer, auction)
             ):
                 rule, reason = OutageRule.VOID, VoidReason.AUCTIONEER_IN_ARREARS
                 self.lifecycle_counts["auctioneer in arrears"] += 1

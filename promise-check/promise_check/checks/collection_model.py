@@ -4,6 +4,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
+from fractions import Fraction
 from typing import Protocol
 
 from ..formats.auctions import LoanId, LoanStatus
@@ -13,6 +14,7 @@ from .loan_model import Debt, LoanModel
 
 STEPS_PER_BLOCK = 4096
 STEPS_PER_PAYMENT = 8
+LOANS_PER_BLOCK = 512
 MAX_SUMMED_DEBTS = 16
 MAX_CENTS = 2**64 - 1
 
@@ -27,6 +29,7 @@ class ClosedAuctions(Protocol):
     def count_correction_steps(self, time_ms: int) -> int: ...
     def is_party(self, account: bytes, last_ms: int) -> bool: ...
     def may_pay_before(self, account: bytes, time_ms: int) -> bool: ...
+    def list_cutoffs(self) -> list[int]: ...
     def list_undecided_times(self) -> list[int]: ...
     def resize_hold(self, bidder: bytes) -> int: ...
     def get_later_hold_cents(self, bidder: bytes, time_ms: int) -> int: ...
@@ -88,8 +91,10 @@ class CollectionModel:
         )
 
     def has_event_before(self, account: bytes, time_ms: int) -> bool:
-        return self.has_round_before(account, time_ms) or self.auctions.may_pay_before(
-            account, time_ms
+        return (
+            self.has_round_before(account, time_ms)
+            or self.auctions.may_pay_before(account, time_ms)
+            or any(debt.has_reached_zero(time_ms - 1) for debt in self.loans.list_arrears(account))
         )
 
     def list_defaulters(self, lender: bytes) -> set[bytes]:
@@ -147,6 +152,33 @@ class CollectionModel:
                     receipts[time_ms], cents = max(0, cents), min(0, cents)
 
     def collect_debts(self) -> list[Event]:
+        return [*self.run_rounds(), *self.end_zero_arrears()]
+
+    def end_zero_arrears(self) -> Iterator[Event]:
+        active = self.loans.list_debts(LoanStatus.ACTIVE, self.time_ms)
+        last_ms = min(
+            [self.last_round_ms if self.round_accounts else self.time_ms]
+            + [cutoff_ms - 1 for cutoff_ms in self.auctions.list_cutoffs()]
+            + [debt.loan.maturity_ms for debt in active]
+            + [time_ms for receipts in self.receipts.values() for time_ms in receipts]
+        )
+        keys = [
+            (zero_ms, debt.loan.id)
+            for debt in self.loans.list_debts(LoanStatus.DEFAULTED, math.inf)
+            if (zero_ms := debt.find_zero_time_ms()) is not None and zero_ms <= last_ms
+        ]
+        visit_count = 0
+        for zero_ms, loan_id in sorted(keys):
+            if visit_count >= LOANS_PER_BLOCK:
+                return
+            visit_count += 1 + self.auctions.count_correction_steps(zero_ms)
+            debt = self.loans.debts[loan_id]
+            cents = debt.loan.principal_cents
+            loan = replace(debt.loan, interest_cents=-cents, accrued_until_ms=zero_ms)
+            yield self.loans.pay_loan(replace(debt, loan=loan, interest=Fraction(-cents)), 0)
+            self.auctions.correct_credit(debt, cents, zero_ms)
+
+    def run_rounds(self) -> list[Event]:
         step_count = 0
         self.events: list[Event] = []
         while step_count < STEPS_PER_BLOCK:
@@ -188,7 +220,9 @@ class Round:
     def load_debts(self, debts: list[Debt]) -> Iterator[int]:
         for loan_id in sorted(debt.loan.id for debt in debts):
             debt = self.loans.debts[loan_id].accrue_interest(self.time_ms)
-            if debt.loan.status != LoanStatus.REPAID:
+            if self.loans.debts[loan_id].has_reached_zero(self.time_ms):
+                yield 1
+            elif debt.loan.status != LoanStatus.REPAID:
                 borrower, lender = debt.loan.borrower, debt.loan.lender
                 self.network.claims[self.indexes[borrower]][self.indexes[lender]] += (
                     debt.get_due_cents()

@@ -41,6 +41,19 @@ class Debt:
     def get_due_cents(self) -> int:
         return max(0, self.loan.principal_cents + self.loan.interest_cents)
 
+    def find_zero_time_ms(self) -> int | None:
+        """Return when a negative rate leaves a defaulted loan with at most half a cent to pay."""
+        loan = self.loan
+        if loan.status != LoanStatus.DEFAULTED or loan.rate_ppm >= 0:
+            return None
+        decrease = -compute_interest(loan.principal_cents, loan.rate_ppm, 1, loan.is_basis_365)
+        excess = loan.principal_cents + self.interest - Fraction(1, 2)
+        return loan.accrued_until_ms + max(0, math.ceil(excess / decrease))
+
+    def has_reached_zero(self, time_ms: int) -> bool:
+        zero_ms = self.find_zero_time_ms()
+        return zero_ms is not None and zero_ms <= time_ms
+
 
 class LoanModel:
     def __init__(self, balances: dict[bytes, int]) -> None:
@@ -76,6 +89,9 @@ class LoanModel:
     def list_arrears(self, borrower: bytes) -> list[Debt]:
         debts = self.list_debts(LoanStatus.DEFAULTED, math.inf)
         return [debt for debt in debts if debt.loan.borrower == borrower]
+
+    def owes_arrears(self, borrower: bytes, time_ms: int) -> bool:
+        return any(not debt.has_reached_zero(time_ms) for debt in self.list_arrears(borrower))
 
     def pay_loan(self, debt: Debt, paid_cents: int) -> LoanPayment:
         loan, paid_interest_cents = debt.loan, 0
@@ -113,7 +129,7 @@ class LoanModel:
         loan, due_cents = debt.loan, debt.get_due_cents()
         if sender != loan.borrower:
             return Result.MISSING_ROLE
-        if loan.id in self.round_ids or must_be_collected:
+        if loan.id in self.round_ids or must_be_collected or debt.has_reached_zero(time_ms):
             return Result.LOAN_IN_COLLECTION
         if loan.status == LoanStatus.REPAID:
             return Result.LOAN_ALREADY_REPAID

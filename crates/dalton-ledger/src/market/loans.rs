@@ -11,6 +11,7 @@ use dalton_types::{
 
 use super::credit::ListId;
 use super::maturity::Pass;
+use super::zero_arrears::ZeroTimes;
 use super::{MarketExecution, Party};
 use crate::collections::PersistentMap;
 
@@ -28,6 +29,8 @@ pub(crate) struct Loans {
     /// When each settled auction's loans are next visited.
     pub(super) schedule: PersistentMap<(Timestamp, AuctionId), Pass>,
     count: u32,
+    #[borsh(skip)]
+    pub(super) zero_times: ZeroTimes,
 }
 
 /// What the loans of one auction have in common.
@@ -98,6 +101,22 @@ impl AccruedLoan {
     pub fn get_due_cents(&self) -> u64 {
         let interest_cents = self.record.accrual.round_to_cents(self.terms.basis);
         (i128::from(self.record.principal_cents) + interest_cents).clamp(0, u64::MAX.into()) as u64
+    }
+
+    /// Returns the first time at which a defaulted loan owes 0 without a payment.
+    pub fn find_zero_time(&self) -> Option<Timestamp> {
+        let LoanRecord { accrual, principal_cents, award, accrued_until_ms, .. } = self.record;
+        let delay_ms =
+            accrual.find_zero_delay_ms(self.terms.basis, principal_cents, award.rate_ppm)?;
+        accrued_until_ms.0.checked_add(delay_ms).map(Timestamp)
+    }
+
+    /// The interest then cancels the principal exactly, although a millisecond can accrue over a cent.
+    pub fn accrue_until_zero(mut self) -> Self {
+        self.record.accrued_until_ms = self.find_zero_time().expect("the loan has a zero time");
+        self.record.accrual = Accrual::default();
+        self.record.accrual.add_cents(-i128::from(self.record.principal_cents));
+        self
     }
 
     /// Returns what an active loan will be due at its maturity.
@@ -176,7 +195,15 @@ impl Loans {
     }
 
     pub fn get_loan(&self, id: LoanId, time_ms: Timestamp) -> Option<Loan> {
-        self.find_loan(id, time_ms).map(AccruedLoan::to_view)
+        self.find_loan(id, Timestamp(0)).map(|loan| self.create_view(loan, time_ms))
+    }
+
+    /// `loan` is as stored.
+    fn create_view(&self, loan: AccruedLoan, time_ms: Timestamp) -> Loan {
+        match self.zero_times.is_reached(loan.id, time_ms) {
+            true => loan.accrue_until_zero().to_view(),
+            false => loan.accrue_interest(time_ms).to_view(),
+        }
     }
 
     /// Returns the loans after `after` in which `account` lends or borrows, in id order.
@@ -195,7 +222,8 @@ impl Loans {
             let book = &self.books[&auction_id];
             let records = book.records.range::<_, u32>((start, Bound::Unbounded));
             records.take_while(move |(index, _)| **index <= last).map(move |(&index, record)| {
-                book.accrue_loan(LoanId { auction_id, index }, *record, time_ms).to_view()
+                let id = LoanId { auction_id, index };
+                self.create_view(AccruedLoan { id, terms: book.terms, record: *record }, time_ms)
             })
         })
     }
@@ -309,7 +337,10 @@ impl MarketExecution<'_> {
         if loan.get_parties().1.index != sender_index {
             return Err(TransactionResult::MissingRole);
         }
-        if self.market.collection.is_in_round(id) || self.must_be_collected(&loan) {
+        if self.market.collection.is_in_round(id)
+            || self.must_be_collected(&loan)
+            || self.has_reached_zero(id, self.time_ms)
+        {
             return Err(TransactionResult::LoanInCollection);
         }
         let (previous, payment) = (loan, loan.compute_payment(principal_cents)?);
@@ -331,6 +362,7 @@ impl MarketExecution<'_> {
         self.market.version_1_loans.remove_loan(loan);
         loan.record.status = LoanStatus::Defaulted;
         self.market.loans.store_loan(loan);
+        self.market.update_zero_time(loan);
         self.events.push(LedgerEvent::LoanDefaulted { loan: Box::new(loan.to_view()) });
     }
 
@@ -366,6 +398,7 @@ impl MarketExecution<'_> {
             );
         }
         self.market.loans.store_loan(loan);
+        self.market.update_zero_time(loan);
         let loan = Box::new(loan.to_view());
         self.events.push(LedgerEvent::LoanPayment { loan, principal_cents, paid_cents });
     }

@@ -54,6 +54,7 @@ impl MarketExecution<'_> {
         let mut visit_count = 0;
         self.visit_due_loans(RulesVersion::V1, &mut visit_count, balances);
         self.collect_debts(balances);
+        self.end_zero_arrears();
         self.visit_due_loans(RulesVersion::V2, &mut visit_count, balances);
     }
 

@@ -30,6 +30,7 @@ mod settlement;
 mod settlement_order;
 mod timeline;
 mod usage;
+mod zero_arrears;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

@@ -8,7 +8,8 @@ use dalton_types::{AuctionId, LoanId, LoanStatus, Timestamp};
 use crate::collections::{IndexSet, PersistentMap};
 use crate::market::loans::AccruedLoan;
 
-pub(super) const FIRST_LOAN_ID: LoanId = LoanId { auction_id: AuctionId::ZERO, index: 0 };
+pub(in crate::market) const FIRST_LOAN_ID: LoanId =
+    LoanId { auction_id: AuctionId::ZERO, index: 0 };
 
 /// Sums by account and maturity. No value is 0.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]

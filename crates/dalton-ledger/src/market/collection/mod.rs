@@ -25,7 +25,8 @@ mod version_1;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{AuctionId, LoanId, LoanStatus, Operation, RulesVersion, Timestamp};
 
-use self::debts::{Debts, FIRST_LOAN_ID};
+use self::debts::Debts;
+pub(super) use self::debts::FIRST_LOAN_ID;
 use self::round::Round;
 pub(super) use self::version_1::Version1Loans;
 use super::loans::{AccruedLoan, Loans};

@@ -217,7 +217,9 @@ impl MarketExecution<'_> {
     ) -> usize {
         let (market, debts) = (&self.market, &self.market.collection.debts);
         if let Some(id) = debts.iter_defaulted_ids(account, after).next() {
-            round.load_loan(market, id);
+            if !self.has_reached_zero(id, round.start_ms) {
+                round.load_loan(market, id);
+            }
             round.phase = Phase::LoadAccounts { arrears: Some((account, id)) };
             return 1;
         }

@@ -104,6 +104,7 @@ impl PendingAccounts {
         let market = &execution.market;
         let first_times_ms = [
             market.find_first_collection_time(),
+            execution.find_first_zero_time().map(|(zero_ms, _)| zero_ms),
             market.queue.front().map(|closed| market.auctions[&closed.id].summary.cutoff_ms),
         ];
         let has_event = first_times_ms.into_iter().flatten().any(|first_ms| first_ms < time_ms);
@@ -196,5 +197,6 @@ impl MarketExecution<'_> {
             || timeline.receipts.has_receipt_before(account, time_ms)
             || collection.is_in_round_before(account, time_ms)
             || version_1_loans.has_loan_until(account, last_ms)
+            || self.has_zero_time_before(account, time_ms)
     }
 }

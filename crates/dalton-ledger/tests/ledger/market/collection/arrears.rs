@@ -197,36 +197,3 @@ fn default_after_the_closing_cancels_no_bid_and_the_award_pays_the_arrears() {
         assert_eq!(scenario.list_balances(), [1400, 3000, 1000, 0, 0]);
     }
 }
-
-fn reduce_arrears_to_zero() -> Scenario {
-    let debt = Debt { rate_ppm: -100_000, ..create_debt(BORROWER, MEMBERS[1], 500_000) };
-    let mut funded = Scenario::new(&[debt], [500_000, 0, 0, 0, 0]);
-    funded.commit_maturity();
-    let mut scenario = Scenario::new(&[debt], [funded.list_balances()[1] - 1, 0, 0, 0, 0]);
-    scenario.commit_maturity();
-    assert_eq!(scenario.list_owed_cents(), [1]);
-    scenario.harness.commit_after(10 * DAY_MS);
-    assert_eq!(scenario.list_owed_cents(), [0]);
-    scenario
-}
-
-#[test]
-#[should_panic(expected = "a loan that owes nothing is in default")]
-fn known_issue_a_loan_that_a_negative_rate_reduces_to_zero_stays_defaulted() {
-    let statuses = reduce_arrears_to_zero().list_statuses();
-    assert_eq!(statuses, [Repaid], "a loan that owes nothing is in default");
-}
-
-#[test]
-fn arrears_that_a_negative_rate_reduces_to_zero_do_not_exclude_the_borrower() {
-    for direction in [LowestRateFirst, HighestRateFirst] {
-        let mut scenario = reduce_arrears_to_zero();
-        let cutoff_ms = scenario.maturity_ms.add_ms(11 * DAY_MS);
-        let id = scenario.create_financing(BORROWER, 1000, direction, cutoff_ms);
-        scenario.harness.close_auction(id);
-        assert_eq!(scenario.harness.get_auction(id).phase, AuctionPhase::Closed);
-        assert_eq!(scenario.harness.settle_auction(id).total_awarded_cents, 1000);
-        scenario.commit_blocks(1);
-        assert_eq!((scenario.list_statuses(), scenario.list_balances()[0]), (vec![Repaid], 1000));
-    }
-}

@@ -7,6 +7,7 @@ mod ordering;
 mod postponement;
 mod reference_model;
 mod version_1_order;
+mod zero_arrears;
 
 use dalton_types::TransactionResult::*;
 use dalton_types::*;
