@@ -50,6 +50,40 @@ impl Fixture {
         }
     }
 
+    /// Carol owes 12,000.00 and 16,000.00, and her receipt pays a quarter of each.
+    async fn assert_collection_of_arrears(&self, client: &Client) {
+        let (alice, recipient) = (self.load_key("alice"), self.load_key("carol").get_public_key());
+        let transfer = Operation::Transfer { recipient, amount_cents: 700_000, memo: Vec::new() };
+        assert!(commit_operation(client, &alice, transfer).await.is_success());
+        for (name, index, expected_cents) in
+            [("auction-first", 1, 900_000), ("auction-second", 0, 1_200_000)]
+        {
+            let id = LoanId { auction_id: self.get_auction_id(name), index };
+            wait_until(async || {
+                // The accrued interest shifts the shares.
+                client
+                    .get_loan(id)
+                    .await
+                    .unwrap()
+                    .value
+                    .unwrap()
+                    .principal_cents
+                    .abs_diff(expected_cents)
+                    <= 2
+            })
+            .await;
+        }
+    }
+
+    fn start_archive_node(&self) -> ArchiveNode {
+        let config = ArchiveConfig {
+            endpoints: self.cluster.list_running_endpoints(),
+            client_listen_address: "127.0.0.1:0".parse().unwrap(),
+            ..self.load_archive_config()
+        };
+        ArchiveNode::start(&config, None).unwrap()
+    }
+
     /// Starts a validator that has no data directory, waits until it votes and holds every block,
     /// and stops the cluster.
     async fn assert_catch_up_across_rules(&mut self, index: usize, first_version: RulesVersion) {
@@ -105,12 +139,7 @@ async fn a_chain_of_release_0_2_0_continues_with_its_auctions_loans_and_archive(
     let mut fixture = Fixture::unpack(RELEASE_0_2_0);
     fs::remove_dir_all(&fixture.cluster.configs[3].data_directory).unwrap();
     let client = fixture.restart_validators(3, 5000).await;
-    let archive_config = ArchiveConfig {
-        endpoints: fixture.cluster.list_running_endpoints(),
-        client_listen_address: "127.0.0.1:0".parse().unwrap(),
-        ..fixture.load_archive_config()
-    };
-    let archive_node = ArchiveNode::start(&archive_config, None).unwrap();
+    let archive_node = fixture.start_archive_node();
     fixture.assert_released_positions(&client).await;
 
     let context = fixture.cluster.chain.context.clone();
@@ -159,7 +188,7 @@ async fn a_chain_of_release_0_2_0_continues_with_its_auctions_loans_and_archive(
 
     // A running archive node would keep its sample of the cluster time from before the clock steps.
     drop(archive_node);
-    let archive_node = ArchiveNode::start(&archive_config, None).unwrap();
+    let archive_node = fixture.start_archive_node();
     let height = fixture.cluster.wait_for_status(0, |_| true).await.committed_height;
     wait_until(async || {
         client.list_archives().await.unwrap()[0].confirmation.unwrap().height >= height
@@ -177,29 +206,7 @@ async fn a_chain_of_release_0_3_0_continues_with_its_auction_and_arrears() {
     let client = fixture.restart_validators(3, 5000).await;
     fixture.assert_released_positions(&client).await;
 
-    // Carol owes 12,000.00 and 16,000.00, and her receipt pays a quarter of each.
-    let (alice, recipient) =
-        (fixture.load_key("alice"), fixture.load_key("carol").get_public_key());
-    let transfer = Operation::Transfer { recipient, amount_cents: 700_000, memo: Vec::new() };
-    assert!(commit_operation(&client, &alice, transfer).await.is_success());
-    for (name, index, expected_cents) in
-        [("auction-first", 1, 900_000), ("auction-second", 0, 1_200_000)]
-    {
-        let id = LoanId { auction_id: fixture.get_auction_id(name), index };
-        wait_until(async || {
-            // The accrued interest shifts the shares.
-            client
-                .get_loan(id)
-                .await
-                .unwrap()
-                .value
-                .unwrap()
-                .principal_cents
-                .abs_diff(expected_cents)
-                <= 2
-        })
-        .await;
-    }
+    fixture.assert_collection_of_arrears(&client).await;
 
     let client = fixture.restart_validators(3, 180_000).await;
     let open_id = fixture.get_auction_id("auction-open");
@@ -210,6 +217,59 @@ async fn a_chain_of_release_0_3_0_continues_with_its_auction_and_arrears() {
     let result = audit.auction.get_result().unwrap();
     assert_eq!((result.stop_out_rate_ppm, result.total_awarded_cents), (Some(44_000), 9_000_000));
     fixture.assert_catch_up_across_rules(3, RulesVersion::V2).await;
+}
+
+#[tokio::test]
+async fn a_chain_of_release_0_4_0_continues_with_its_sealed_bids_loans_and_archive() {
+    let mut fixture = Fixture::unpack(RELEASE_0_4_0);
+    fs::remove_dir_all(&fixture.cluster.configs[3].data_directory).unwrap();
+    let client = fixture.restart_validators(3, 5000).await;
+    fixture.assert_released_positions(&client).await;
+    fixture.assert_collection_of_arrears(&client).await;
+    let context = fixture.cluster.chain.context.clone();
+    let [open_id, lending_id, active_id] = ["auction-open", "auction-lending", "auction-active"]
+        .map(|name| fixture.get_auction_id(name));
+    let (bob, auction) = (fixture.load_key("bob"), client.get_sealed_auction(open_id).await);
+    let content = BidContent { amount_cents: 200_000, rate_ppm: Some(43_500) };
+    let bids = [Bid { bid_id: 3, version: 1, content }];
+    let bid = seal_bids(&bob, context.chain_id, &auction.unwrap().value.unwrap(), &bids);
+    let result = commit_operation(&client, &bob, bid.unwrap().remove(0)).await;
+    assert_eq!(result, TransactionResult::BidInTime);
+
+    // The bids of both releases count, except the replaced one and the withdrawn one.
+    let client = fixture.restart_validators(3, 180_000).await;
+    for (id, expected_rate_ppm, expected_cents) in
+        [(open_id, 44_000, &[3_000_000, 6_500_000, 200_000][..]), (lending_id, 56_000, &[800_000])]
+    {
+        await_with_timeout(client.wait_for_auction_result(id)).await.unwrap();
+        let blocks = client.get_auction_history(id).await.unwrap();
+        let audit_file = AuditFile::new(&client.get_known_configurations(), id, blocks).unwrap();
+        let audit = audit_file.verify(context.clone()).unwrap();
+        let awards = audit.book.iter().filter_map(|entry| entry.outcome.award);
+        assert_eq!(Vec::from_iter(awards.map(|award| award.amount_cents)), expected_cents);
+        assert_eq!(audit.auction.get_result().unwrap().stop_out_rate_ppm, Some(expected_rate_ppm));
+    }
+
+    let client = fixture.restart_validators(3, 300_000).await;
+    let id = LoanId { auction_id: active_id, index: 0 };
+    wait_until(async || {
+        client.get_loan(id).await.unwrap().value.unwrap().status == LoanStatus::Repaid
+    })
+    .await;
+    // Alice has received 44,000.00 and the loan of 7,000.00 back, has sent 14,001.00, and lends 65,000.00.
+    let interest_cents = client.get_loan(id).await.unwrap().value.unwrap().interest_cents;
+    let alice = client.get_account(fixture.load_key("alice").get_public_key()).await.unwrap();
+    assert_eq!((alice.value.unwrap().balance_cents, interest_cents), (46_499_900, 0));
+
+    let archive_node = fixture.start_archive_node();
+    let height = fixture.cluster.wait_for_status(0, |_| true).await.committed_height;
+    wait_until(async || {
+        client.list_archives().await.unwrap()[0].confirmation.unwrap().height >= height
+    })
+    .await;
+    fixture.assert_catch_up_across_rules(3, RulesVersion::V3).await;
+    drop(archive_node);
+    assert!(fixture.verify_archive().await.intact_height >= height);
 }
 
 #[tokio::test]

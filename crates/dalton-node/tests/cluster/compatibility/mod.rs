@@ -23,6 +23,7 @@ use crate::harness::Cluster;
 const RELEASE_0_1_0: &str = "0.1.0.tar.gz";
 const RELEASE_0_2_0: &str = "0.2.0.tar.xz";
 const RELEASE_0_3_0: &str = "0.3.0.tar.xz";
+const RELEASE_0_4_0: &str = "0.4.0.tar.xz";
 
 struct Fixture {
     cluster: Cluster,
@@ -140,7 +141,7 @@ impl Fixture {
 #[test]
 fn released_certificates_and_public_files_load_and_verify() {
     for (release, certificate_count) in
-        [(RELEASE_0_1_0, 10), (RELEASE_0_2_0, 26), (RELEASE_0_3_0, 23)]
+        [(RELEASE_0_1_0, 10), (RELEASE_0_2_0, 26), (RELEASE_0_3_0, 23), (RELEASE_0_4_0, 31)]
     {
         let fixture = Fixture::unpack(release);
         let (certificates, context) = (fixture.list_certificates(), &fixture.cluster.chain.context);
@@ -169,6 +170,7 @@ fn released_audit_files_verify() {
         (RELEASE_0_2_0, "settled", 6, 43_000),
         (RELEASE_0_3_0, "first", 2, 51_000),
         (RELEASE_0_3_0, "missed", 1, 55_000),
+        (RELEASE_0_4_0, "first", 2, 51_000),
     ] {
         let fixture = Fixture::unpack(release);
         let bytes = fs::read(fixture.get_path(&format!("audits/{name}.bin"))).unwrap();
@@ -185,6 +187,7 @@ fn released_blocks_replay_to_the_same_headers_from_genesis_and_from_each_snapsho
         (RELEASE_0_1_0, 1, RulesVersion::V1),
         (RELEASE_0_2_0, 4, RulesVersion::V1),
         (RELEASE_0_3_0, 4, RulesVersion::V2),
+        (RELEASE_0_4_0, 4, RulesVersion::V3),
     ] {
         let fixture = Fixture::unpack(release);
         for index in 0..directory_count {
@@ -201,7 +204,7 @@ fn released_blocks_replay_to_the_same_headers_from_genesis_and_from_each_snapsho
 
 #[tokio::test]
 async fn a_released_archive_verifies() {
-    for release in [RELEASE_0_2_0, RELEASE_0_3_0] {
+    for release in [RELEASE_0_2_0, RELEASE_0_3_0, RELEASE_0_4_0] {
         let summary = Fixture::unpack(release).verify_archive().await;
         assert!(summary.block_count >= 300 && summary.snapshot_count > 0, "{summary:?}");
     }
