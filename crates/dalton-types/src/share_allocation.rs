@@ -5,7 +5,9 @@
 
 use std::cmp::Reverse;
 
-use crate::{RulesVersion, Stake, ValidatorIndex, ValidatorMask, ValidatorSet};
+use crate::{
+    MAX_VALIDATOR_STAKE, RulesVersion, Stake, ValidatorIndex, ValidatorMask, ValidatorSet,
+};
 
 /// Keeps a dealer log within one transaction.
 pub const MAX_SHARE_COUNT: usize = 128;
@@ -22,7 +24,44 @@ pub struct ShareAllocation {
     pub tolerated_stake: Stake,
 }
 
+/// A validator set for which sealing tolerates less faulty stake than consensus does.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "with these stakes, sealed bids tolerate faulty stake {tolerated_stake}, but consensus tolerates \
+     {max_faulty_stake}; the nearest stakes that work are, by validator index, {nearest_stakes:?}"
+)]
+pub struct SealingToleranceError {
+    pub tolerated_stake: Stake,
+    pub max_faulty_stake: Stake,
+    pub nearest_stakes: Vec<u64>,
+}
+
 impl ShareAllocation {
+    pub fn tolerates_max_faulty_stake(validators: &ValidatorSet) -> bool {
+        Self::new(validators).tolerated_stake == validators.get_max_faulty_stake()
+    }
+
+    /// A set that already tolerates too little may change freely, because its repair can need several
+    /// updates.
+    pub fn permits_update(current: &ValidatorSet, next: &ValidatorSet) -> bool {
+        Self::tolerates_max_faulty_stake(next) || !Self::tolerates_max_faulty_stake(current)
+    }
+
+    /// The error suggests changes to at most `max_change_count` stakes, if it finds such a set.
+    pub fn check_tolerance(
+        validators: &ValidatorSet,
+        max_change_count: usize,
+    ) -> Result<(), SealingToleranceError> {
+        if Self::tolerates_max_faulty_stake(validators) {
+            return Ok(());
+        }
+        Err(SealingToleranceError {
+            tolerated_stake: Self::new(validators).tolerated_stake,
+            max_faulty_stake: validators.get_max_faulty_stake(),
+            nearest_stakes: find_nearest_stakes(&list_stakes(validators), max_change_count),
+        })
+    }
+
     pub fn new(validators: &ValidatorSet) -> Self {
         Self::with_rules(validators, RulesVersion::CURRENT)
     }
@@ -30,8 +69,7 @@ impl ShareAllocation {
     /// Returns the allocation that tolerates the most stake with the fewest shares, but with no
     /// fewer than there are validators with stake.
     pub fn with_rules(validators: &ValidatorSet, rules_version: RulesVersion) -> Self {
-        let stakes =
-            Vec::from_iter(validators.iter_indexes().map(|index| validators.get_stake(index).0));
+        let stakes = list_stakes(validators);
         let voter_count = stakes.iter().filter(|&&stake| stake > 0).count();
         let may_rebalance =
             rules_version >= RulesVersion::V3 && voter_count <= MAX_REBALANCED_VOTERS;
@@ -133,4 +171,41 @@ impl ShareAllocation {
         }
         coalitions[blocking_count]
     }
+}
+
+fn list_stakes(validators: &ValidatorSet) -> Vec<u64> {
+    validators.iter_indexes().map(|index| validators.get_stake(index).0).collect()
+}
+
+/// Searches the sets of at most [`MAX_SHARE_COUNT`] equal units, which map to shares exactly, for the
+/// least sum of changes. Each unit is a whole fraction of one stake or of the total.
+fn find_nearest_stakes(stakes: &[u64], max_change_count: usize) -> Vec<u64> {
+    let (total, max_unit_count) = (stakes.iter().sum::<u64>(), MAX_SHARE_COUNT as u64);
+    let units = (stakes.iter().chain([&total]))
+        .flat_map(|stake| (1..=max_unit_count).map(move |count| stake / count))
+        .filter(|&unit| unit > total / (2 * max_unit_count) && unit <= MAX_VALIDATOR_STAKE.0);
+    let measure_distance = |candidate: &Vec<u64>| {
+        let changes = stakes.iter().zip(candidate).map(|(old, &new)| old.abs_diff(new));
+        (
+            changes.clone().filter(|&change| change > 0).count() > max_change_count,
+            changes.sum::<u64>(),
+        )
+    };
+    let candidates = units.map(|unit| round_stakes(stakes, unit));
+    candidates.min_by_key(measure_distance).expect("the largest stake is a unit")
+}
+
+/// Returns multiples of `unit` that sum to at most [`MAX_SHARE_COUNT`] units. A positive stake stays positive.
+fn round_stakes(stakes: &[u64], unit: u64) -> Vec<u64> {
+    let max_count = MAX_VALIDATOR_STAKE.0 / unit;
+    let round_stake =
+        |&stake: &u64| ((stake + unit / 2) / unit).clamp(stake.min(1), max_count) * unit;
+    let mut rounded = Vec::from_iter(stakes.iter().map(round_stake));
+    for _ in MAX_SHARE_COUNT as u64..rounded.iter().sum::<u64>() / unit {
+        let reducible = rounded.iter_mut().zip(stakes).filter(|(new, _)| **new > unit);
+        let largest_excess =
+            reducible.max_by_key(|(new, old)| i128::from(**new) - i128::from(**old));
+        *largest_excess.expect("there are at most MAX_SHARE_COUNT validators").0 -= unit;
+    }
+    rounded
 }

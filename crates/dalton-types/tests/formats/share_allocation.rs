@@ -43,17 +43,36 @@ fn rules_version_3_rebalances_shares_that_rounding_gives_to_a_tolerated_coalitio
 
 /// No allocation of up to 128 shares exists for these stakes: see journal/bug-uneven-stake-tolerance.md.
 #[test]
-#[should_panic(expected = "sealing tolerates less than f")]
-fn known_issue_some_stakes_need_more_than_the_maximum_of_shares() {
+fn stakes_that_need_more_than_the_maximum_of_shares_are_refused() {
     let stakes = [&[1; 100][..], &[2; 15]].concat();
-    assert_eq!(
-        allocate_shares(&stakes).tolerated_stake,
-        Stake(43),
-        "sealing tolerates less than f"
-    );
+    assert_eq!(suggest_stakes(&stakes, 16), Some([&[1; 100][..], &[2; 13], &[1; 2]].concat()));
+}
+
+fn suggest_stakes(stakes: &[u64], max_change_count: usize) -> Option<Vec<u64>> {
+    let validators = &TestChain::new(stakes, 0).context.validators;
+    ShareAllocation::check_tolerance(validators, max_change_count)
+        .err()
+        .map(|error| error.nearest_stakes)
+}
+
+#[test]
+fn the_suggestion_for_a_few_uneven_stakes_leaves_the_others() {
+    let stakes = [&[1000; 60][..], &[1310, 1720, 2430, 2890, 1130, 1270, 1410, 1190]].concat();
+    let suggestion = suggest_stakes(&stakes, 8).unwrap();
+    assert_eq!(suggestion, [&[1000; 61][..], &[2000, 2000, 3000], &[1000; 4]].concat());
 }
 
 proptest! {
+    #[test]
+    fn suggested_stakes_are_accepted_and_keep_the_voters(
+        stakes in prop::collection::vec(prop_oneof![0..10_u64, 1..1000_u64, 1..=1_u64 << 45], 10..=128)
+    ) {
+        if let Some(suggestion) = suggest_stakes(&stakes, usize::MAX) {
+            prop_assert_eq!(suggest_stakes(&suggestion, usize::MAX), None);
+            prop_assert!(stakes.iter().zip(suggestion).all(|(&old, new)| (old == 0) == (new == 0)));
+        }
+    }
+
     #[test]
     fn tolerated_stake_matches_a_search_of_all_coalitions(
         stakes in prop::collection::vec(prop_oneof![1..10_u64, 1..1_u64 << 45], 1..10)

@@ -89,6 +89,7 @@ impl CeremonyArguments {
             "{} already exists; to assemble again, remove it and the genesis file",
             endpoints_file.display()
         );
+        super::genesis::check_sealing_tolerance(&genesis)?;
         files::save_genesis(&self.genesis, &genesis)?;
         let endpoints = list_addresses(&contributions, |addresses| &addresses.client);
         files::save_endpoints(&endpoints_file, &endpoints)?;

@@ -121,8 +121,14 @@ fn create_genesis(arguments: CreateArguments, output: Output) -> Result<Report> 
         accounts,
         account_table: None,
     };
+    check_sealing_tolerance(&genesis)?;
     files::save_genesis(&arguments.output, &genesis)?;
     describe_genesis(&arguments.output, &genesis)
+}
+
+/// Applies only to a new chain, so that an existing one keeps running.
+pub fn check_sealing_tolerance(genesis: &Genesis) -> Result<()> {
+    Ok(ShareAllocation::check_tolerance(&genesis.create_context()?.validators, usize::MAX)?)
 }
 
 pub fn describe_genesis(path: &Path, genesis: &Genesis) -> Result<Report> {

@@ -143,6 +143,9 @@ impl InitArguments {
         let create_directory = || {
             if self.new_chain {
                 crate::runtime::block_on(check_chain_is_new(&config, self.tls.load_roots()?))?;
+                super::genesis::check_sealing_tolerance(
+                    &files::load_genesis(&config.genesis_file)?.0,
+                )?;
                 dalton_node::init_node(&config)?;
             }
             anyhow::Ok(())

@@ -78,3 +78,28 @@ fn testnet_start_leaves_foreign_and_failed_directories_unchanged() {
     workspace.assert_error(1, "testnet start --clock-drift-ppm 0,1e9", "drift_ppm");
     assert_eq!(std::fs::read_dir(workspace.get_path("testnet")).unwrap().count(), 0);
 }
+
+#[test]
+fn a_new_chain_needs_stakes_whose_sealing_tolerates_f() {
+    let workspace = Workspace::new();
+    let keys = Vec::from_iter((0..10).map(|index| workspace.generate_key(&format!("{index}.key"))));
+    let format_command = |stakes: &[u64]| {
+        let options =
+            keys.iter().zip(stakes).map(|(key, stake)| format!(" --validator {key}:{stake}"));
+        format!("genesis create{}", String::from_iter(options))
+    };
+    let stakes = [693, 41, 241, 205, 643, 641, 721, 620, 747, 190];
+    let error = workspace.run_json(1, &format_command(&stakes)).to_string();
+    assert!(error.contains("faulty stake 1577") && !workspace.get_path("genesis.json").exists());
+    let suggestion = &error[error.find('[').unwrap()..=error.find(']').unwrap()];
+    workspace.run_json(0, &format_command(&serde_json::from_str::<Vec<u64>>(suggestion).unwrap()));
+
+    let mut genesis: Value = serde_json::from_str(&workspace.read_file("genesis.json")).unwrap();
+    (0..10).for_each(|index| genesis["validators"][index]["stake"] = stakes[index].into());
+    workspace.write_file("genesis.json", genesis.to_string());
+    let peers =
+        String::from_iter((1..10).map(|index| format!(" --peer {index}=127.0.0.1:710{index}")));
+    let init =
+        format!("node init --new-chain --config a.toml --genesis genesis.json --key 0.key{peers}");
+    workspace.assert_error(1, &init, suggestion);
+}
