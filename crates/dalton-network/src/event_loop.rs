@@ -285,6 +285,8 @@ impl EventLoop {
         }
         self.unreachable_peers = self.unreachable_peers & disconnected_peers;
         if now >= self.next_warning_at {
+            self.unreachable_peers =
+                self.unreachable_peers - self.transport.list_mismatched_peers(now);
             self.log_warnings();
             (self.next_warning_at, self.unreachable_peers) =
                 (now + WARNING_INTERVAL, disconnected_peers);

@@ -4,7 +4,8 @@
 //! there is no backoff, and one received packet causes at most one packet of the same size.
 //! When both ends dial, the one with the higher index gives up its own attempts.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
+use std::mem::{Discriminant, discriminant};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -17,7 +18,9 @@ use crate::config::MIN_PACKET_BYTES;
 use crate::connection_id::{DialId, ReplayFilter};
 use crate::link::Link;
 use crate::session::EndReason;
-use crate::{PeerConfig, Probe, Route, Transmit, TransportConfig, TransportEvent};
+use crate::{
+    IdentityMismatch, PeerConfig, Probe, Route, Transmit, TransportConfig, TransportEvent,
+};
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(100);
 /// A silent connection resumes by itself, and a restarted peer dials. These dials, each with a
@@ -113,7 +116,8 @@ pub(crate) struct Peer {
     earliest_dial_at: Instant,
     next_accept_at: Instant,
     next_probe_at: Instant,
-    next_warning_at: Instant,
+    /// By cause, so that none hides another. `None` is a failed handshake.
+    last_warnings: HashMap<Option<Discriminant<IdentityMismatch>>, Instant>,
 }
 
 impl Peer {
@@ -132,7 +136,7 @@ impl Peer {
             earliest_dial_at: now,
             next_accept_at: now,
             next_probe_at: now,
-            next_warning_at: now,
+            last_warnings: HashMap::new(),
         }
     }
 
@@ -285,9 +289,21 @@ impl Peer {
         self.drop_handshakes(shared, |_| true);
     }
 
-    pub fn log_failure(&mut self, now: Instant, reason: &dyn std::error::Error) {
-        if now >= self.next_warning_at {
-            self.next_warning_at = now + WARNING_INTERVAL;
+    /// Returns whether the log has lately said why this peer, which answers, does not connect.
+    pub fn has_logged_mismatch(&self, now: Instant) -> bool {
+        let mut warnings = self.last_warnings.iter();
+        warnings
+            .any(|(cause, &logged_at)| cause.is_some() && now < logged_at + 2 * WARNING_INTERVAL)
+    }
+
+    fn log_failure(&mut self, now: Instant, reason: &(dyn std::error::Error + 'static)) {
+        let cause = reason.downcast_ref().map(discriminant);
+        if self
+            .last_warnings
+            .get(&cause)
+            .is_none_or(|&logged_at| now >= logged_at + WARNING_INTERVAL)
+        {
+            self.last_warnings.insert(cause, now);
             tracing::warn!(peer = %self.index, %reason, "cannot connect to a peer");
         }
     }

@@ -268,6 +268,12 @@ impl Transport {
         self.peers.iter().flatten().filter_map(|peer| peer.link.as_ref()?.get_status(now)).collect()
     }
 
+    /// Returns the peers whose probes lately showed another release, chain, index or key.
+    pub fn list_mismatched_peers(&self, now: Instant) -> ValidatorMask {
+        let peers = self.peers.iter().flatten();
+        peers.filter(|peer| peer.has_logged_mismatch(now)).map(|peer| peer.index).collect()
+    }
+
     /// Returns the size of a send queue, or `None` if `peer` has no session.
     pub fn get_queued_bytes(&self, peer: ValidatorIndex, priority: Priority) -> Option<usize> {
         let session = self.get_peer(peer)?.link.as_ref()?.sessions.current.as_ref()?;

@@ -6,6 +6,7 @@ use std::sync::{Arc, LazyLock, Mutex};
 use std::time::{Duration, Instant};
 
 use dalton_network::{Network, NetworkConfig, probe_peer};
+use dalton_transport::Probe;
 use dalton_types::testing::{TestChain, derive_key};
 use dalton_types::{Signer, ValidatorIndex};
 
@@ -87,6 +88,20 @@ fn wrong_chain_is_logged_at_both_ends() {
     wait_for_log_line(&[&format!("is on chain {other_id}, expected {own_id}")]);
     wait_for_log_line(&[&format!("is on chain {own_id}, expected {other_id}")]);
     assert!(dialer.events.try_recv().is_err() && acceptor.events.try_recv().is_err());
+}
+
+#[test]
+fn one_cause_does_not_suppress_the_warning_about_another() {
+    let cluster = create_logged_cluster();
+    let _acceptor = cluster.start_endpoint(ACCEPTOR);
+    let key = cluster.chain.validator_keys[DIALER.to_usize()].get_public_key();
+    let probe = Probe::create_request(cluster.chain.context.chain_id, ValidatorIndex(77), key);
+    for probe in [probe.clone(), Probe { versions: 3..=3, ..probe }] {
+        let socket = &cluster.sockets[DIALER.to_usize()];
+        socket.send_to(&probe.encode(), cluster.get_address(ACCEPTOR)).unwrap();
+    }
+    wait_for_log_line(&["claims to be validator 77"]);
+    wait_for_log_line(&["protocol version 3", "upgrade the remote validator"]);
 }
 
 #[test]
