@@ -38,7 +38,7 @@ use crate::NodeError;
 use crate::error::describe_system_error;
 use crate::node::bind_listener;
 use crate::operator_port::start_operator_port;
-use crate::threads::{ThreadGroup, ThreadPriority};
+use crate::threads::{ThreadGroup, ThreadPriority, build_runtime};
 
 /// They wait for sockets and the store. Hashing and compression run on other threads.
 const RUNTIME_THREAD_COUNT: usize = 2;
@@ -104,10 +104,8 @@ impl ArchiveNode {
         };
         // On a thread of its own, because the caller may be inside another runtime.
         let create_runtime = || {
-            let runtime = tokio::runtime::Builder::new_multi_thread()
-                .worker_threads(RUNTIME_THREAD_COUNT)
-                .enable_all()
-                .build()
+            let mut builder = tokio::runtime::Builder::new_multi_thread();
+            let runtime = build_runtime(builder.worker_threads(RUNTIME_THREAD_COUNT))
                 .map_err(describe_system_error("start the archive's runtime"))?;
             let context = runtime.block_on(open_context)?;
             let address = config.client_listen_address;

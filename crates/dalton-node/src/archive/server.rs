@@ -39,7 +39,7 @@ use crate::server::{
     Connection, Connections, DataSender, Service, certify_header, create_committed_transaction,
     list_configurations,
 };
-use crate::threads::{ThreadGroup, ThreadPriority};
+use crate::threads::{ThreadGroup, ThreadPriority, build_runtime};
 
 /// For each of the two ports.
 const MAX_CONNECTIONS: usize = 2048;
@@ -104,7 +104,7 @@ pub fn start_server(
             stop_signal.wait_for_stop().await;
             Ok(())
         };
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let runtime = build_runtime(&mut tokio::runtime::Builder::new_current_thread());
         let result = runtime.and_then(|runtime| LocalSet::new().block_on(&runtime, serve_clients));
         result.map_err(describe_system_error("start the client server"))
     })
