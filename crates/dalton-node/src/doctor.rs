@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::fmt::Display;
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -11,13 +11,20 @@ use std::time::{Duration, Instant, SystemTime};
 
 use dalton_client::tls::ClientTls;
 use dalton_client::{Client, ClientConfig, files};
+use dalton_client_protocol::{
+    FrameReader, Hello, MAX_RESPONSE_BYTES, Query, Reply, Request, Response, encode_frame,
+};
 use dalton_network::{bind_tcp_listener, bind_udp_socket};
 use dalton_storage::{StorageConfig, check_directory};
-use dalton_types::{ChainContext, MAX_SOURCE_ERROR, Signer, ValidatorIndex};
+use dalton_types::{ChainContext, MAX_SOURCE_ERROR, ReplicationStatus, Signer, ValidatorIndex};
 use rustix::fs::OFlags;
 use serde::Serialize;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
+use crate::certificate_check::CertificateCheck;
 use crate::clock_error_bound::read_error_bound;
 use crate::membership::{Membership, list_endpoints};
 use crate::node::load_tls;
@@ -47,7 +54,7 @@ pub struct Finding {
 }
 
 impl Severity {
-    fn create_finding(self, check: impl Display, message: impl Display) -> Finding {
+    pub(crate) fn create_finding(self, check: impl Display, message: impl Display) -> Finding {
         Finding { check: check.to_string(), severity: self, message: message.to_string() }
     }
 
@@ -57,7 +64,7 @@ impl Severity {
 }
 
 /// Fails only if the genesis file, a key or the peer list would keep the node from starting.
-/// `tls` is for the other validators' client ports.
+/// `tls` has the roots that clients trust.
 pub async fn diagnose_node(
     config: &NodeConfig,
     tls: Option<ClientTls>,
@@ -81,6 +88,10 @@ pub async fn diagnose_node(
     findings.extend(check_peers(&membership));
     findings.push(check_clock_source());
     let mut endpoints = list_endpoints(config, &membership.linked_context);
+    let own_endpoints = endpoints.iter().filter(|endpoint| endpoint.validator == membership.index);
+    let mut public_addresses = Vec::from_iter(own_endpoints.map(|it| it.address.clone()));
+    public_addresses.dedup();
+    findings.extend(check_client_port(config, &membership, public_addresses, tls.clone()).await?);
     // A client takes one address per validator, and the ledger's come first.
     let mut listed = HashSet::from([membership.index]);
     endpoints.retain(|endpoint| listed.insert(endpoint.validator));
@@ -92,6 +103,63 @@ pub async fn diagnose_node(
         vec![Severity::Error.create_finding("disk", message)]
     }));
     Ok(findings)
+}
+
+async fn check_client_port(
+    config: &NodeConfig,
+    membership: &Membership,
+    public_addresses: Vec<String>,
+    roots: Option<ClientTls>,
+) -> Result<Vec<Finding>, NodeError> {
+    let mut local_address = config.client_listen_address;
+    if local_address.ip().is_unspecified() {
+        local_address.set_ip(Ipv4Addr::LOCALHOST.into());
+    }
+    let create_check =
+        |files| CertificateCheck::new(files, roots, public_addresses, local_address.to_string());
+    let (tls, mut findings) = (config.tls.as_ref().map(create_check).transpose()?, Vec::new());
+    if let Some((check, files)) = tls.as_ref().zip(config.tls.as_ref()) {
+        findings = check.check_file(files)?;
+        findings.extend(check.check_listener().await);
+    }
+    let hello = Hello::new(membership.linked_context.chain_id, membership.index);
+    let query = async {
+        match &tls {
+            Some(check) => fetch_status(check.connect_to_listener().await?.0, hello).await,
+            None => fetch_status(TcpStream::connect(local_address).await?, hello).await,
+        }
+    };
+    findings.push(
+        match timeout(STATUS_TIMEOUT, query).await.unwrap_or_else(|error| Err(error.into())) {
+            Ok(replication) => {
+                let state = replication.get_state();
+                let message = format!("{}: {}", state.get_name(), state.get_description());
+                Severity::Warning
+                    .unless(replication.status.is_ready())
+                    .create_finding("state", message)
+            }
+            Err(error) => {
+                Severity::Warning.create_finding("state", format!("unreachable: {error}"))
+            }
+        },
+    );
+    Ok(findings)
+}
+
+/// A [`Client`] would need the addresses of other validators too.
+async fn fetch_status(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    hello: Hello,
+) -> Result<ReplicationStatus, Box<dyn std::error::Error + Send + Sync>> {
+    let request = Request::Query { request_id: 0, query: Query::ReplicationStatus };
+    stream.write_all(&[encode_frame(&hello), encode_frame(&request)].concat()).await?;
+    stream.flush().await?;
+    let mut frames = FrameReader::new(stream, MAX_RESPONSE_BYTES);
+    frames.read_hello(&hello).await?;
+    match frames.read_frame().await? {
+        Response::Reply { reply: Reply::ReplicationStatus(status), .. } => Ok(status),
+        _ => Err("the reply is not a status".into()),
+    }
 }
 
 fn check_listener<T>(

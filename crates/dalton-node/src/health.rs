@@ -1,9 +1,11 @@
 //! The periodic check of free disk space and of the chain's progress.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use dalton_storage::BlockReader;
-use dalton_types::{Height, ReplicationStatus, ValidatorStatus, find_archived_height};
+use dalton_types::ValidatorState::Rejoining;
+use dalton_types::{Height, ReplicationStatus, Stake, ValidatorStatus, find_archived_height};
 use dalton_validator::Validator;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -122,6 +124,7 @@ fn is_history_complete(history_start: Height, pruned_height: Height) -> bool {
     history_start <= pruned_height.add_blocks(1)
 }
 
+/// The only source of the status that any interface shows.
 pub fn get_replication_status(
     validator: &Validator,
     mut status: ValidatorStatus,
@@ -140,22 +143,51 @@ pub fn get_replication_status(
         .subtract_blocks(1)
         .min(archived_height);
     let quorum_stake = validator.get_identity().context.validators.get_quorum_stake();
+    let lacks_shares = validator.count_keys_without_shares() > 0;
+    let has_pending_reshare =
+        validator.get_ledger().get_sealing_state().keys.iter().any(|key| key.reshare.is_some());
+    let pruned_height = reader.get_pruned_height().max(peer_pruned_height);
+    let lacks_history = !is_history_complete(status.history_start, pruned_height);
+    status.is_rejoining |= lacks_shares || has_pending_reshare || lacks_history;
     ReplicationStatus {
         status,
-        is_unable_to_vote: validator.is_log_stalled() || status.connected_stake < quorum_stake,
-        lacks_shares: validator.count_keys_without_shares() > 0,
-        has_pending_reshare: validator
-            .get_ledger()
-            .get_sealing_state()
-            .keys
-            .iter()
-            .any(|key| key.reshare.is_some()),
-        lacks_history: !is_history_complete(
-            status.history_start,
-            reader.get_pruned_height().max(peer_pruned_height),
-        ),
+        is_unable_to_vote: validator.is_awaiting_epoch()
+            || validator.is_log_stalled()
+            || status.connected_stake < quorum_stake,
+        lacks_shares,
+        has_pending_reshare,
+        lacks_history,
         history_gaps,
     }
+}
+
+/// Names the connected validators that cannot vote, if the others are no quorum.
+fn describe_missing_voters(validator: &Validator) -> Option<String> {
+    let (mut voters, mut by_cause) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for (index, status) in validator.list_statuses() {
+        let cause = if validator.get_identity().context.validators.get_stake(index) == Stake(0) {
+            continue;
+        } else if !status.is_voter {
+            "rejoining"
+        } else if Duration::from_millis(status.sync_delay_ms.into()) >= STALL_THRESHOLD {
+            "disk stalled"
+        } else if !status.is_ready {
+            "hearing no quorum or without the time"
+        } else {
+            voters.push(index);
+            continue;
+        };
+        by_cause.entry(cause).or_default().push(index.0);
+    }
+    let validators = &validator.get_identity().context.validators;
+    let (stake, required) = (validators.sum_stake(voters), validators.get_quorum_stake());
+    let causes: String =
+        by_cause.iter().map(|(cause, indexes)| format!("; {cause}: {indexes:?}")).collect();
+    (stake < required).then(|| {
+        format!(
+            "the validators that can vote hold stake {stake}; a quorum needs {required}{causes}"
+        )
+    })
 }
 
 /// Why a validator does not commit.
@@ -180,8 +212,10 @@ pub fn diagnose_stall(validator: &Validator, status: &ValidatorStatus) -> Diagno
         ("clock_behind", format!("the clock has not reached {time_ms}, the time of the last block"))
     } else if validator.get_progress(false).witnessed_height > status.committed_height {
         ("catching_up", "peers have later blocks, which the validator is fetching".into())
-    } else if status.is_rejoining {
-        ("rejoining", "the validator cannot vote until the others commit its Rejoin".into())
+    } else if let Some(message) = describe_missing_voters(validator) {
+        ("no_voting_quorum", message)
+    } else if validator.is_awaiting_epoch() {
+        (Rejoining.get_name(), Rejoining.get_description().into())
     } else if let Some(leader) = status.leader {
         let message =
             format!("a quorum is connected, but leader {leader} has not completed a block");

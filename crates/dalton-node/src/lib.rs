@@ -6,6 +6,7 @@ mod account_limits;
 mod admission;
 mod archive;
 mod catch_up;
+mod certificate_check;
 mod clock;
 mod clock_emulation;
 mod clock_error_bound;

@@ -76,11 +76,12 @@ pub fn create_registry(
         ("view", "The current view, within the epoch", status.view.0),
         ("leading", "1 if this validator leads", is_leader.into()),
         ("ready", "1 if /ready succeeds", status.is_ready().into()),
+        ("serving", "1 if /serving succeeds", status.is_serving().into()),
         ("voting", "1 if this validator has stake and may vote", status.is_voting.into()),
         (
             "rejoining",
             "1 while it lacks its log, its sealing shares or blocks, or a key is being reshared",
-            (!replication.is_complete()).into(),
+            status.is_rejoining.into(),
         ),
         (
             "disk_stalled",

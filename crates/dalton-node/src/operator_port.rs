@@ -39,6 +39,10 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 pub trait MonitoredNode: Send + Sync + 'static {
     fn check_liveness(&self) -> impl Future<Output = Result<(), String>> + Send;
     fn check_readiness(&self) -> impl Future<Output = Result<(), String>> + Send;
+    /// Whether a load balancer should send clients to the node.
+    fn check_serving(&self) -> impl Future<Output = Result<(), String>> + Send {
+        self.check_readiness()
+    }
     /// Returns OpenMetrics text.
     fn collect_metrics(&self) -> impl Future<Output = Result<String, String>> + Send;
 }
@@ -92,9 +96,10 @@ async fn answer_request(node: &impl MonitoredNode, path: &str) -> Response<Strin
     let result = match path {
         "/live" => node.check_liveness().await.map(|()| (PLAIN_TEXT, "live\n".to_owned())),
         "/ready" => node.check_readiness().await.map(|()| (PLAIN_TEXT, "ready\n".to_owned())),
+        "/serving" => node.check_serving().await.map(|()| (PLAIN_TEXT, "serving\n".to_owned())),
         "/metrics" => node.collect_metrics().await.map(|text| (OPEN_METRICS, text)),
         _ => {
-            let body = "the paths are /metrics, /live and /ready\n".to_owned();
+            let body = "the paths are /metrics, /live, /serving and /ready\n".to_owned();
             return create_response(StatusCode::NOT_FOUND, PLAIN_TEXT, body);
         }
     };
@@ -119,7 +124,19 @@ impl MonitoredNode for MonitoredValidator {
     }
 
     async fn check_readiness(&self) -> Result<(), String> {
-        self.inspect_validator(check_readiness).await.flatten()
+        let reader = self.reader.clone();
+        let result = self.inspect_validator(move |validator, status| {
+            check_serving(validator, status)?;
+            let replication = get_replication_status(validator, status, &reader);
+            let state = replication.get_state();
+            let describe_state = || format!("{}: {}", state.get_name(), state.get_description());
+            replication.status.is_ready().then_some(()).ok_or_else(describe_state)
+        });
+        result.await.flatten()
+    }
+
+    async fn check_serving(&self) -> Result<(), String> {
+        self.inspect_validator(check_serving).await.flatten()
     }
 
     async fn collect_metrics(&self) -> Result<String, String> {
@@ -145,8 +162,8 @@ impl MonitoredValidator {
     }
 }
 
-fn check_readiness(validator: &Validator, status: ValidatorStatus) -> Result<(), String> {
-    if status.is_ready() {
+fn check_serving(validator: &Validator, status: ValidatorStatus) -> Result<(), String> {
+    if status.is_serving() {
         Ok(())
     } else if validator.is_stopping() {
         Err("stopping: the validator is handing over".to_owned())

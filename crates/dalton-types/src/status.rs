@@ -19,7 +19,7 @@ pub struct ValidatorStatus {
     pub configuration_number: u64,
     /// False for a standby, and until the `Rejoin` of a validator without a log has committed.
     pub is_voting: bool,
-    /// Whether it waits for an epoch that starts after its `Rejoin`.
+    /// Whether it lacks its log, its sealing shares or blocks, or a key is being reshared.
     pub is_rejoining: bool,
     pub view: View,
     pub leader: Option<ValidatorIndex>,
@@ -42,7 +42,7 @@ pub struct ValidatorStatus {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReplicationStatus {
     pub status: ValidatorStatus,
-    /// Whether its log does not sync, or it hears no quorum.
+    /// Whether its log is lost or does not sync, or it hears no quorum.
     pub is_unable_to_vote: bool,
     /// Whether it lacks its shares of a sealing key.
     pub lacks_shares: bool,
@@ -55,19 +55,80 @@ pub struct ReplicationStatus {
     pub history_gaps: Vec<Range<u64>>,
 }
 
-impl ReplicationStatus {
-    /// Returns whether the validator holds its full part, so that another may lose its disk.
-    pub fn is_complete(&self) -> bool {
-        !(self.status.is_rejoining
-            || self.lacks_shares
-            || self.lacks_history
-            || self.has_pending_reshare)
-    }
+/// The first cause for which a validator is not [ready](ValidatorStatus::is_ready), or its role.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ValidatorState {
+    Rejoining,
+    Unavailable,
+    Stalled,
+    MissingHistory,
+    MissingShares,
+    Resharing,
+    Voting,
+    Standby,
 }
 
 impl ValidatorStatus {
     /// Returns whether a load balancer should send clients to this validator.
-    pub fn is_ready(&self) -> bool {
+    pub fn is_serving(&self) -> bool {
         self.is_available && self.is_current
+    }
+
+    /// Returns whether the validator does and holds its full part, so that the next one may go down.
+    pub fn is_ready(&self) -> bool {
+        self.is_serving() && !self.is_rejoining
+    }
+}
+
+impl ReplicationStatus {
+    /// The same as [`ValidatorStatus::is_ready`].
+    pub fn is_complete(&self) -> bool {
+        self.status.is_ready()
+    }
+
+    pub fn get_state(&self) -> ValidatorState {
+        let status = &self.status;
+        if status.is_ready() {
+            if status.is_voting { ValidatorState::Voting } else { ValidatorState::Standby }
+        } else if status.is_rejoining && !status.is_voting && self.is_unable_to_vote {
+            ValidatorState::Rejoining
+        } else if !status.is_available {
+            ValidatorState::Unavailable
+        } else if !status.is_current {
+            ValidatorState::Stalled
+        } else if self.lacks_history {
+            ValidatorState::MissingHistory
+        } else if self.lacks_shares {
+            ValidatorState::MissingShares
+        } else {
+            ValidatorState::Resharing
+        }
+    }
+}
+
+impl ValidatorState {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Rejoining => "rejoining",
+            Self::Unavailable => "unavailable",
+            Self::Stalled => "stalled",
+            Self::MissingHistory => "missing_history",
+            Self::MissingShares => "missing_shares",
+            Self::Resharing => "resharing",
+            Self::Voting => "voting",
+            Self::Standby => "standby",
+        }
+    }
+
+    pub fn get_description(self) -> &'static str {
+        match self {
+            Self::Rejoining => "the validator cannot vote until the others commit its Rejoin",
+            Self::Unavailable => "the validator refuses submissions",
+            Self::Stalled => "the validator has no recent commit",
+            Self::MissingHistory => "the validator lacks blocks that it may not prune",
+            Self::MissingShares => "the validator lacks its shares of a sealing key",
+            Self::Resharing => "the shares of a sealing key are still with their previous holders",
+            Self::Voting | Self::Standby => "the validator is ready",
+        }
     }
 }

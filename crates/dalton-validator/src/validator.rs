@@ -155,6 +155,19 @@ impl Validator {
         self.replica.list_unreachable_validators()
     }
 
+    /// Returns the latest consensus status of each reachable validator, this one included.
+    pub fn list_statuses(&self) -> Vec<(ValidatorIndex, dalton_types::replica::Status)> {
+        self.replica.list_statuses()
+    }
+
+    /// Returns whether this validator could vote only in a later epoch, whatever its stake.
+    pub fn is_awaiting_epoch(&self) -> bool {
+        let Identity { context, index, .. } = self.get_identity();
+        self.replica.needs_new_epoch()
+            || self.get_ledger().is_unstarted(*index)
+            || (context.validators.get_stake(*index).0 > 0 && !self.replica.get_status().is_voter)
+    }
+
     pub fn is_peer_connected(&self, peer: ValidatorIndex) -> bool {
         self.connected_peers.contains(&peer)
     }
@@ -177,7 +190,7 @@ impl Validator {
             epoch: status.epoch,
             configuration_number: identity.context.configuration_number,
             is_voting: status.is_voter,
-            is_rejoining: self.replica.needs_new_epoch(),
+            is_rejoining: self.is_awaiting_epoch(),
             view: status.view,
             leader: self.replica.get_leader(),
             committed_height: header.height,

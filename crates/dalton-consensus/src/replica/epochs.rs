@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use dalton_bft::safety::VotingRules;
 use dalton_bft::{BlockTree, ProposalId, VoteTallies, get_leader};
+use dalton_types::replica::Status;
 use dalton_types::replica::{ChainView, Participation};
 use dalton_types::{
     Application, BlockHeader, BlockRecord, CommittedBlock, ConfigurationProof, Height, LogEntry,
-    Operation, Proposal, VotingState,
+    Operation, Proposal, ValidatorIndex, VotingState,
 };
 
 use super::Replica;
@@ -20,6 +21,15 @@ impl<A: Application> Replica<A> {
     /// Returns whether this validator votes only once a `Rejoin` of its own has ended the epoch.
     pub fn needs_new_epoch(&self) -> bool {
         matches!(self.env.participation, Participation::Rejoining { .. })
+    }
+
+    /// Returns the latest status of each reachable validator, this one included.
+    pub fn list_statuses(&self) -> Vec<(ValidatorIndex, Status)> {
+        let get_status = |index| match index == self.env.identity.index {
+            true => (index, self.get_status()),
+            false => (index, self.env.peers.get_status(index)),
+        };
+        self.env.peers.iter_reachable().map(get_status).collect()
     }
 
     /// Sets the verified proofs from genesis to the latest known configuration.

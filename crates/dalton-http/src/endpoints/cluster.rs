@@ -19,21 +19,31 @@ use crate::session::describe_unexpected_response;
 pub struct StatusAnswer {
     chain_id: ChainId,
     chain_name: String,
+    /// Whether the validator does and holds its full part, so that the next one may go down. Null at an archive.
+    is_ready: Option<bool>,
     #[serde(flatten)]
     status: ValidatorStatus,
 }
 
 pub async fn get_status(gateway: Arc<Gateway>, _: NoParameters) -> Result<StatusAnswer, ApiError> {
+    let status = gateway.get_status().await?;
     Ok(StatusAnswer {
         chain_id: gateway.config.configurations.get_latest().chain_id,
         chain_name: gateway.config.genesis.chain_name.clone(),
-        status: gateway.get_status().await?,
+        is_ready: get_readiness(&status),
+        status,
     })
+}
+
+fn get_readiness(status: &ValidatorStatus) -> Option<bool> {
+    (status.validator != ARCHIVE_INDEX).then(|| status.is_ready())
 }
 
 #[derive(Serialize, JsonSchema)]
 pub struct HealthAnswer {
     committed_height: Height,
+    /// As in the status.
+    is_ready: Option<bool>,
 }
 
 pub async fn check_health(
@@ -43,8 +53,8 @@ pub async fn check_health(
     let status = gateway.get_status().await?;
     let committed_height = status.committed_height;
     // An archive is never current, and serves its history all the same.
-    Ok((status.is_ready() || status.validator == ARCHIVE_INDEX)
-        .then_some(HealthAnswer { committed_height })
+    Ok((status.is_serving() || status.validator == ARCHIVE_INDEX)
+        .then_some(HealthAnswer { committed_height, is_ready: get_readiness(&status) })
         .ok_or(QueryError::Unavailable)?)
 }
 

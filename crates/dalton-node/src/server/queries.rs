@@ -11,7 +11,8 @@ use dalton_client_protocol::{
 };
 use dalton_ledger::{HeightUnavailable, Ledger};
 use dalton_types::{
-    CommittedBlock, Height, TransactionCertificate, TransactionId, ValidatorStatus,
+    CommittedBlock, Height, ReplicationStatus, TransactionCertificate, TransactionId,
+    ValidatorStatus,
 };
 use dalton_validator::Validator;
 use tokio::time::timeout;
@@ -54,13 +55,11 @@ impl Server {
         query: Query,
     ) -> Result<Reply, QueryError> {
         match query {
-            Query::Status => Ok(Reply::Status(self.get_status(connection).await?)),
+            Query::Status => {
+                Ok(Reply::Status(self.get_replication_status(connection).await?.status))
+            }
             Query::ReplicationStatus => {
-                let reader = self.backend.reader.clone();
-                let status = self.inspect_validator(connection, move |validator, status| {
-                    get_replication_status(validator, status, &reader)
-                });
-                Ok(Reply::ReplicationStatus(status.await?))
+                Ok(Reply::ReplicationStatus(self.get_replication_status(connection).await?))
             }
             Query::ClockStatus => {
                 let _turn = connection.acquire_load_turn().await;
@@ -203,6 +202,17 @@ impl Server {
         let (context, signer) =
             (self.backend.configurations.get_latest(), &self.backend.identity.signer);
         Reply::Signed(SignedStatement::sign(&context, &**signer, statement).into())
+    }
+
+    async fn get_replication_status(
+        &self,
+        connection: &Connection,
+    ) -> Result<ReplicationStatus, QueryError> {
+        let reader = self.backend.reader.clone();
+        self.inspect_validator(connection, move |validator, status| {
+            get_replication_status(validator, status, &reader)
+        })
+        .await
     }
 
     async fn get_status(&self, connection: &Connection) -> Result<ValidatorStatus, QueryError> {

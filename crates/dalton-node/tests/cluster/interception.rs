@@ -61,3 +61,11 @@ where
         &self.validator
     }
 }
+
+/// Fails the start of a validator that needs a `Rejoin`.
+pub fn assert_log_is_kept() -> WrapValidator {
+    Box::new(|validator, _| {
+        assert!(!validator.is_awaiting_epoch());
+        Box::new(validator)
+    })
+}

@@ -18,4 +18,5 @@ mod recovery;
 mod rejoin;
 mod repair;
 mod sealing;
+mod tls_certificates;
 mod update_crashes;

@@ -15,7 +15,7 @@ use dalton_types::*;
 use dalton_validator::{Event, PeerMessage};
 
 use crate::harness::{Cluster, Load, await_with_timeout, commit_transaction, wait_until};
-use crate::interception::drop_events;
+use crate::interception::{assert_log_is_kept, drop_events};
 use crate::recovery::check_validator;
 
 pub fn create_restake(index: u16, stake: u64) -> ConfigurationChange {
@@ -134,8 +134,7 @@ async fn an_added_validator_gets_stake_and_the_set_survives_a_restart() {
     let (client, load) = (cluster.create_client(), Load::start(&cluster));
     cluster.add_standbys(&client, 3..4).await;
     cluster.stop_node(3);
-    cluster.start_node(3, None);
-    assert!(!cluster.wait_for_status(3, |_| true).await.is_rejoining);
+    cluster.start_node(3, Some(assert_log_is_kept()));
     let parameters =
         [SetBlockInterval { block_interval_ms: 70 }, SetBatchQuota { batch_quota_bytes: 1 << 16 }];
     cluster.commit_update(&client, [&[create_restake(3, 4)], &parameters[..]].concat()).await;

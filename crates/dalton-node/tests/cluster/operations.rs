@@ -11,6 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::harness::{Cluster, Load, await_with_timeout, wait_until};
+use crate::http_client::HttpClient;
 use crate::interception::drop_events;
 use crate::recovery::check_validator;
 use crate::repair::{commit_in_separate_blocks, damage_transaction};
@@ -20,6 +21,9 @@ const ALERT_RULES: &str = include_str!("../../../../packaging/alerts.yml");
 fn create_cluster() -> Cluster {
     let mut cluster = Cluster::create(4, |_| {});
     for config in &mut cluster.configs {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        config.http_listen_address = Some(listener.local_addr().unwrap());
+        cluster.http_listeners.push(listener);
         config.operator_listen_address = Some("127.0.0.1:0".parse().unwrap());
     }
     cluster
@@ -128,6 +132,57 @@ async fn wait_for_metric(cluster: &Cluster, name: &str, expected: f64) {
     wait_until(async || find_metric(cluster, name).await == Some(expected)).await;
 }
 
+/// Returns whether each interface of validator 0 lets the next validator go down.
+async fn list_readiness_answers(cluster: &Cluster) -> [(&'static str, bool); 8] {
+    let mut http = HttpClient::connect(cluster.get_http_address(0), None).await;
+    let replication = cluster.create_client().get_replication_status(ValidatorIndex(0)).await;
+    let findings = diagnose_node(&cluster.configs[0], None).await.unwrap();
+    let is_ok = |finding: &Finding| finding.check == "state" && finding.severity == Severity::Ok;
+    let status = http.get_answer("/v1/status").await;
+    [
+        ("/ready", fetch_path(cluster, 0, "/ready").await.0 == 200),
+        ("dalton_ready", find_metric(cluster, "dalton_ready").await == Some(1.0)),
+        ("status", cluster.wait_for_status(0, |_| true).await.is_ready()),
+        ("replication status", replication.unwrap().is_complete()),
+        ("is_rejoining", status["is_current"] == true && status["is_rejoining"] == false),
+        ("/v1/status", status["is_ready"] == true),
+        ("/v1/health", http.get_json("/v1/health").await.1["is_ready"] == true),
+        ("doctor", findings.iter().any(is_ok)),
+    ]
+}
+
+async fn assert_not_ready(cluster: &Cluster, expected_cause: &str) {
+    let answers = list_readiness_answers(cluster).await;
+    assert!(answers.iter().all(|(_, is_ready)| !is_ready), "{answers:?}");
+    wait_until(async || fetch_path(cluster, 0, "/ready").await.1.starts_with(expected_cause)).await;
+}
+
+async fn wait_until_ready(cluster: &Cluster) {
+    wait_until(async || list_readiness_answers(cluster).await.iter().all(|answer| answer.1)).await;
+}
+
+#[tokio::test]
+async fn a_halt_names_the_peers_that_cannot_vote() {
+    for has_lost_logs in [true, false] {
+        let mut cluster = create_cluster();
+        (0..2).for_each(|index| cluster.start_node(index, None));
+        for index in 2..4 {
+            if has_lost_logs {
+                std::fs::remove_dir_all(&cluster.configs[index].data_directory).unwrap();
+            }
+            let stall_log = drop_events(|_, event| matches!(event, Event::Persisted { .. }));
+            cluster.start_node(index, (!has_lost_logs).then_some(stall_log));
+        }
+        let cause = if has_lost_logs { "rejoining: [2, 3]" } else { "disk stalled: [2, 3]" };
+        wait_until(async || {
+            let (_, text) = fetch_path(&cluster, 0, "/ready").await;
+            text.starts_with("no_voting_quorum") && text.contains(cause)
+        })
+        .await;
+        assert_not_ready(&cluster, "no_voting_quorum").await;
+    }
+}
+
 #[tokio::test]
 async fn a_validator_on_a_new_disk_is_rejoining_until_it_has_new_shares() {
     let mut cluster = create_cluster();
@@ -148,7 +203,12 @@ async fn a_validator_on_a_new_disk_is_rejoining_until_it_has_new_shares() {
     assert_eq!(find_metric(&cluster, "dalton_rejoining").await, Some(1.0));
     let client = cluster.create_client();
     assert!(client.get_replication_status(ValidatorIndex(0)).await.unwrap().lacks_shares);
+    assert_not_ready(&cluster, "missing_shares").await;
+    // A reshare affects all validators at once, and a load balancer must keep them.
+    wait_until(async || fetch_path(&cluster, 0, "/serving").await.0 == 200).await;
+    cluster.connect_http(0, None).await;
     is_blocked.store(false, Ordering::Relaxed);
+    wait_until_ready(&cluster).await;
     wait_for_metric(&cluster, "dalton_rejoining", 0.0).await;
 }
 
@@ -164,9 +224,11 @@ async fn a_validator_is_rejoining_until_its_history_is_complete() {
     cluster.wait_for_status(0, |status| status.history_start > Height(1)).await;
     let reply = cluster.open_connection(0).await.send_query(Query::ReplicationStatus).await;
     let Reply::ReplicationStatus(replication) = reply else { panic!("{reply:?}") };
-    assert!(replication.lacks_history && !replication.status.is_rejoining);
+    assert!(replication.lacks_history && replication.status.is_rejoining);
+    assert!(replication.status.is_voting);
     assert_eq!(find_metric(&cluster, "dalton_rejoining").await, Some(1.0));
     cluster.start_nodes(1..4).await;
+    wait_until_ready(&cluster).await;
     wait_for_metric(&cluster, "dalton_rejoining", 0.0).await;
 }
 

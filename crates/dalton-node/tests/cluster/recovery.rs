@@ -153,8 +153,7 @@ async fn unreadable_or_damaged_sealing_secrets_keep_the_voting_state() {
     wait_until(async || path.exists()).await;
     cluster.stop_node(0);
     fs::write(&path, b"damaged").unwrap();
-    cluster.start_node(0, None);
-    assert!(!cluster.wait_for_status(0, |_| true).await.is_rejoining);
+    cluster.start_node(0, Some(crate::interception::assert_log_is_kept()));
     cluster.commit_transfers(1).await;
 
     // A symbolic link to itself fails with ELOOP, also for root.

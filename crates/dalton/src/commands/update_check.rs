@@ -53,9 +53,7 @@ pub async fn check_update(
     session.run_lookup(client.get_current_configurations()).await?;
     let statuses =
         session.run_lookup(async { anyhow::Ok(fetch_statuses(&client, context).await) }).await?;
-    let is_voter = |replication: &ReplicationStatus| {
-        !replication.status.is_rejoining && !replication.is_unable_to_vote
-    };
+    let is_voter = |replication: &ReplicationStatus| !replication.is_unable_to_vote;
     let list_validators = |expected| {
         let matching = statuses
             .iter()

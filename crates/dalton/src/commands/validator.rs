@@ -1,14 +1,15 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use dalton_client::Client;
 use dalton_client::files::{self, PROPOSAL_FILE_VERSION, ProposalFile};
 use dalton_types::{
     Approval, Capacity, ChainContext, ConfigurationChain, ConfigurationChange, ConfigurationUpdate,
     Operation, ReplicationStatus, ShareAllocation, Signer, Stake, ValidatorAddresses,
-    ValidatorEntry, ValidatorIndex,
+    ValidatorEntry, ValidatorIndex, ValidatorState,
 };
 use serde_json::json;
 
@@ -17,7 +18,7 @@ use crate::connection::ConnectionArguments;
 use crate::format::{format_capacity, format_changes, format_path, format_sealing};
 use crate::input::amount::parse_amount;
 use crate::input::{parse_public_key, parse_usable_key};
-use crate::output::{Output, Report, format_field};
+use crate::output::{ExitStatus, Output, Report, format_field};
 use crate::submission::SubmissionArguments;
 
 #[derive(clap::Subcommand)]
@@ -148,7 +149,7 @@ impl Command {
                 let mut session = submission.open_session(output)?;
                 let handle_risk = |error| match force {
                     true => Ok(()),
-                    false => Err(anyhow::anyhow!("{error}. To accept that risk, add --force")),
+                    false => Err(anyhow!("{error}. To accept that risk, add --force")),
                 };
                 check_update(&mut session, &context, &update, handle_risk).await?;
                 session.submit_operation(Operation::UpdateConfiguration { update, approvals }).await
@@ -275,11 +276,21 @@ fn describe_update(context: &ChainContext, update: &ConfigurationUpdate) -> Resu
 async fn list_validators(connection: &ConnectionArguments) -> Result<Report> {
     let (genesis, _) = files::load_genesis(&connection.genesis)?;
     let client = connection.create_client()?;
-    let context = client.get_current_configurations().await?.get_latest().clone();
-    let describe_status =
-        |(index, status)| (index, describe_state(status, context.validators.get_stake(index)));
+    let confirmation = tokio::select! {
+        result = client.get_current_configurations() => result.map(drop).map_err(anyhow::Error::from),
+        () = wait_for_halt(&client) => Err(anyhow!("a quorum needs validators that are rejoining")),
+    };
+    let context = client.get_known_configurations().get_latest().clone();
+    let statuses = fetch_statuses(&client, &context).await;
+    let failure = match confirmation {
+        Err(error) if statuses.values().all(Option::is_none) => return Err(error),
+        result => result.err(),
+    };
+    let get_state_name = |replication: &Option<ReplicationStatus>| {
+        replication.as_ref().map_or("unreachable", |replication| replication.get_state().get_name())
+    };
     let states: BTreeMap<_, _> =
-        fetch_statuses(&client, &context).await.into_iter().map(describe_status).collect();
+        statuses.iter().map(|(&index, replication)| (index, get_state_name(replication))).collect();
     // Only the genesis file has names, and an index can change hands.
     let format_state = |index| {
         let has_index = |key| context.validators.find_index(key) == Some(index);
@@ -288,7 +299,38 @@ async fn list_validators(connection: &ConnectionArguments) -> Result<Report> {
         format!(", {}{}", states[&index], name.unwrap_or_default())
     };
     let text = format_configuration(&context, format_state);
-    Ok(Report::new(text, json!({ "configuration": context.get_configuration(), "states": states })))
+    let fields = json!({ "configuration": context.get_configuration(), "states": states });
+    let mut report = Report::new(text, fields);
+    let is_ready = failure.is_none()
+        && statuses
+            .values()
+            .all(|replication| replication.as_ref().is_some_and(|it| it.status.is_ready()));
+    let answer = if is_ready { "yes" } else { "no; take no further validator down" };
+    report.add_field("All ready", answer, "is_ready", is_ready);
+    if let Some(error) = failure {
+        let message = format!("this may not be the latest configuration: {error:#}");
+        report.status = ExitStatus::Failure;
+        let fields = json!({ "kind": report.status, "message": message });
+        report.add_field("Error", &message, "error", fields);
+    }
+    Ok(report)
+}
+
+/// Returns once too few validators have their logs to commit the `Rejoin` of the others.
+async fn wait_for_halt(client: &Client) {
+    const POLL_INTERVAL: Duration = Duration::from_secs(1);
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let context = client.get_known_configurations().get_latest().clone();
+        let mut statuses = fetch_statuses(client, &context).await;
+        statuses.retain(|_, replication| {
+            replication.as_ref().is_none_or(|it| it.get_state() != ValidatorState::Rejoining)
+        });
+        let validators = &context.validators;
+        if validators.sum_stake(statuses.into_keys()) < validators.get_quorum_stake() {
+            return;
+        }
+    }
 }
 
 /// An unreachable validator has `None`.
@@ -303,32 +345,6 @@ pub(super) async fn fetch_statuses(
     let fetches: tokio::task::JoinSet<_> =
         context.validators.iter_entries().map(fetch_status).collect();
     fetches.join_all().await.into_iter().collect()
-}
-
-fn describe_state(replication: Option<ReplicationStatus>, stake: Stake) -> &'static str {
-    let Some(ReplicationStatus {
-        status, lacks_shares, lacks_history, has_pending_reshare, ..
-    }) = replication
-    else {
-        return "unreachable";
-    };
-    if !status.is_available {
-        "unavailable"
-    } else if !status.is_voting && (status.is_rejoining || stake > Stake(0)) {
-        "rejoining"
-    } else if !status.is_current {
-        "stalled"
-    } else if lacks_history {
-        "missing_history"
-    } else if lacks_shares {
-        "missing_shares"
-    } else if has_pending_reshare {
-        "resharing"
-    } else if status.is_voting {
-        "voting"
-    } else {
-        "standby"
-    }
 }
 
 fn format_quorum(context: &ChainContext) -> String {

@@ -192,3 +192,24 @@ fn a_validator_is_proposed_approved_added_and_staked() {
     drop(testnet);
     assert_eq!(workspace.run_json(0, "verify paid.json")["is_valid"], true);
 }
+
+#[test]
+fn the_list_shows_the_rejoining_validators_of_a_halted_chain_without_waiting_for_the_timeout() {
+    let workspace = Workspace::new();
+    let mut testnet = workspace.start_testnet(4);
+    let indexes = [2, 3].map(ValidatorIndex);
+    testnet.kill_validators(&indexes).unwrap();
+    for index in indexes {
+        std::fs::remove_dir_all(testnet.get_layout().get_data_directory(index)).unwrap();
+    }
+    testnet.start_all(&Launcher::new(PROGRAM, ["node", "start", "--config"])).unwrap();
+    // The others count as current for a few seconds after their last commit.
+    wait_until("the list reports the halt", || {
+        let mut process = workspace.spawn_command("validator list --timeout 10m");
+        wait_until("the command exits", || process.0.try_wait().unwrap().is_some());
+        !process.0.wait().unwrap().success()
+    });
+    let report = workspace.run_json(1, "validator list --timeout 10m");
+    assert_eq!([&report["states"]["2"], &report["states"]["3"]], ["rejoining"; 2]);
+    assert_eq!(report["is_ready"], false);
+}
