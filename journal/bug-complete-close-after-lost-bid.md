@@ -15,7 +15,7 @@ A crash over 31 s before the cutoff had the same result.
 Reading the code showed the same mistake in three more places, all fixed. A bid in a bid slot could expire before the cutoff's block. An extension that had not committed
 locally hid an auction's bids. The ledger named a validator that lost its stake or key only at cutoffs in the next 31 s; rules version 3 names it in every auction that it could take bids for.
 
-**Cost.** More closes are `partial`. A restart, even a clean one, makes its validator unconfirmed in every open auction. A marker of a clean stop in the log could avoid that, but a
+**Cost.** More closes are `partial`. A restart, at first even a [clean one](clean-stop.md), makes its validator unconfirmed in every open auction. A marker of a clean stop in the log could avoid that, but a
 restored copy of the disk would hold it too. A bidder can make a close `partial` with a bid that expires at once. No outage rule depends on that status.
 
 **Tests**, each seen to fail before the fix: `a_restarted_owner_is_unconfirmed_in_every_auction_that_was_open`, `an_owner_is_unconfirmed_if_an_accepted_bid_expires`,

@@ -9,6 +9,7 @@
 
 mod abstention;
 pub mod block_rule;
+mod clean_stop;
 mod close_exchange;
 pub mod cutoff;
 mod message;
@@ -19,6 +20,7 @@ mod timing;
 use dalton_types::replica::Output;
 
 pub use self::abstention::Abstention;
+pub use self::clean_stop::{CleanStop, ProcessMessage, ProcessRegistry};
 pub use self::close_exchange::{CloseExchange, RetainedCloses};
 pub use self::message::Message;
 pub use self::proposer::Proposer;

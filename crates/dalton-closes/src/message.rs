@@ -2,6 +2,7 @@
 
 use dalton_types::{Epoch, Proposal, Timestamp, View};
 
+use crate::clean_stop::ProcessMessage;
 use crate::close_exchange::RetainedCloses;
 use crate::cutoff::CutoffMessage;
 
@@ -11,4 +12,5 @@ pub enum Message {
     Proposal { epoch: Epoch, view: View, proposal: Proposal },
     Cutoff { close_ms: Timestamp, content: Box<CutoffMessage> },
     RetainedCloses(RetainedCloses),
+    Process(Box<ProcessMessage>),
 }

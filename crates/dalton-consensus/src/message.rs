@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_availability::dissemination::StreamMessage;
 use dalton_availability::{StoredBlock, get_batch_priority};
 use dalton_bft::{NewView, StartView};
-use dalton_closes::RetainedCloses;
 use dalton_closes::cutoff::CutoffMessage;
+use dalton_closes::{ProcessMessage, RetainedCloses};
 use dalton_types::replica::{Hello, Status};
 use dalton_types::{
     Batch, BatchId, Digest, Epoch, Height, MonotonicTime, Priority, Proposal, QuorumCertificate,
@@ -73,6 +73,8 @@ pub enum Message {
     ContactProbe(MonotonicTime),
     /// The immediate answer to a probe, with that probe's time.
     ContactEcho(MonotonicTime),
+    /// About the start or the clean stop of the sender's or the recipient's process.
+    Process(Box<ProcessMessage>),
 }
 
 impl Message {
@@ -108,6 +110,7 @@ impl From<dalton_closes::Message> for Message {
             Proposal { epoch, view, proposal } => Self::Proposal { epoch, view, proposal },
             Cutoff { close_ms, content } => Self::Cutoff { close_ms, content },
             RetainedCloses(closes) => Self::RetainedCloses(closes),
+            Process(message) => Self::Process(message),
         }
     }
 }

@@ -79,6 +79,15 @@ impl BatchExchange {
         self.delivery.update_limits(env, self.builder.get_due_bid_bytes(), waiting_transfer_bytes);
     }
 
+    /// Returns the last bid slot that may hold an unknown batch of an earlier process.
+    pub fn get_inherited_bid_slot(&self) -> Timestamp {
+        self.inherited_bid_slot_ms
+    }
+
+    pub fn set_inherited_bid_slot(&mut self, slot_ms: Timestamp) {
+        self.inherited_bid_slot_ms = slot_ms;
+    }
+
     /// Returns [`dalton_types::CutoffCertificate::last_bid_slots_ms`] for the own vote at `close_ms`.
     pub fn find_last_bid_slot(
         &self,

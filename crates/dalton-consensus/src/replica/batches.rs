@@ -29,6 +29,9 @@ impl<A: Application> Replica<A> {
         if !self.is_available() || !self.env.is_member || !self.env.peers.reaches_witness_stake() {
             return Err(Refusal::Unavailable);
         }
+        if transaction.get_body().operation.is_bid() && !self.processes.is_registered(&self.env) {
+            return Err(Refusal::Unavailable);
+        }
         if self.time_voter.is_backlog_full() && class == AdmissionClass::Ordinary {
             return Err(Refusal::Overloaded);
         }

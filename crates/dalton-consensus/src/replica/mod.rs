@@ -22,7 +22,7 @@ use std::time::Duration;
 use dalton_availability::{BatchExchange, ReceivedBatch};
 use dalton_bft::{ChainState, StartView, ViewSynchronizer, VoteTallies};
 use dalton_closes::cutoff::CutoffCertifier;
-use dalton_closes::{Abstention, CloseExchange, Proposer, TimeVoter};
+use dalton_closes::{Abstention, CloseExchange, ProcessRegistry, Proposer, TimeVoter};
 use dalton_types::replica::{
     ChainView, Identity, MAX_LAG_BLOCKS, Participation, SlotReservation, Status, Timer,
 };
@@ -50,6 +50,7 @@ pub struct Replica<A: Application> {
     views: ViewSynchronizer,
     block_fetcher: BlockFetcher,
     backlog: Backlog,
+    processes: ProcessRegistry,
 
     time_voter: TimeVoter,
     abstention: Abstention,
@@ -99,6 +100,7 @@ impl<A: Application> Replica<A> {
             block_fetcher: BlockFetcher::default(),
             cutoffs: CutoffCertifier::default(),
             backlog: Backlog::default(),
+            processes: ProcessRegistry::default(),
             time_voter: TimeVoter::new(
                 last_record.map_or(&context.genesis_header, |record| &record.header).time_ms,
             ),
@@ -180,6 +182,9 @@ impl<A: Application> Replica<A> {
             Message::Hello(hello) => self.handle_hello(sender, &hello),
             Message::Status(status) => self.handle_status(sender, status),
             Message::Keepalive => {}
+            Message::Process(message) => {
+                self.processes.handle_message(&mut self.env, sender, *message)
+            }
             Message::ContactProbe(sent_at) => {
                 self.env.outbox.send_message(sender, Message::ContactEcho(sent_at))
             }
@@ -363,6 +368,7 @@ impl<A: Application> Replica<A> {
         self.send_keepalive();
         self.repeat_contact_probes();
         self.review_closes();
+        self.update_clean_stops();
         self.update_close_deadline();
         self.reserve_slots();
         self.block_fetcher.request_blocks(&mut self.env, &mut self.chain);

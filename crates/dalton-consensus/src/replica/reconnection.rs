@@ -13,6 +13,7 @@ impl<A: Application> Replica<A> {
     pub fn handle_peer_connected(&mut self, peer: ValidatorIndex) {
         self.batches.handle_peer_connected(peer);
         self.env.peers.record_connection(peer, self.env.now.monotonic);
+        self.processes.handle_peer_connected(&mut self.env, peer);
         self.next_leader.take_if(|leader| *leader == peer);
         self.env
             .outbox
