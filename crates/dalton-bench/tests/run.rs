@@ -21,7 +21,7 @@ const TIMING_GUARANTEES: [&str; 5] =
 const MAX_COMMIT_GAP_MS: f64 = 15_000.0;
 
 fn create_command(directory: &Path, arguments: &[&str]) -> Command {
-    let mut command = Command::new(std::env::var_os("CARGO_BIN_EXE_dalton-bench").unwrap());
+    let mut command = Command::new(env!("CARGO_BIN_EXE_dalton-bench"));
     command.current_dir(directory).args(arguments);
     command
 }

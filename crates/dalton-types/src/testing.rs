@@ -1,10 +1,6 @@
 //! Deterministic keys, chains and certificates for tests.
 
-mod cluster_permit;
-
 use std::sync::Arc;
-
-pub use cluster_permit::acquire_cluster_permit;
 
 use crate::{
     Application, Approval, AuctionTerms, Batch, BatchId, BlockBody, BlockEvents, BlockHeader,

@@ -11,7 +11,7 @@ use dalton_client::protocol::{
 };
 use dalton_client::{Client, ClientConfig, Endpoint, Outcome, SharedConfigurations, files};
 use dalton_node::{Node, NodeConfig, NodeError, NodeOptions, PeerConfig, WrapValidator, init_node};
-use dalton_types::testing::{TestChain, acquire_cluster_permit};
+use dalton_types::testing::TestChain;
 use dalton_types::{
     CertifiedHeader, Genesis, Height, MAX_EXPIRY_MS, Refusal, Signer, Timestamp, Transaction,
     TransactionCertificate, ValidatorIndex, ValidatorStatus,
@@ -91,7 +91,6 @@ impl Cluster {
         mut configs: Vec<NodeConfig>,
         directory: TempDir,
     ) -> Self {
-        acquire_cluster_permit();
         let _ = tracing_subscriber::fmt().with_test_writer().try_init();
         let validator_count = configs.len();
         let bind_sockets = |_| {

@@ -20,7 +20,6 @@ pub struct Workspace(TempDir);
 
 impl Workspace {
     pub fn new() -> Self {
-        dalton_types::testing::acquire_cluster_permit();
         Self(tempfile::tempdir().unwrap())
     }
 
