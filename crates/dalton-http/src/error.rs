@@ -24,6 +24,7 @@ pub enum ErrorCode {
     AuctionNotFinished,
     NotRetained,
     BodyTooLarge,
+    Misdirected,
     Malformed,
     Oversized,
     UnsupportedVersion,
@@ -67,6 +68,7 @@ impl ErrorCode {
             Self::AuctionNotFinished => StatusCode::CONFLICT,
             Self::NotRetained => StatusCode::GONE,
             Self::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::Misdirected => StatusCode::MISDIRECTED_REQUEST,
             Self::Malformed
             | Self::Oversized
             | Self::UnsupportedVersion

@@ -104,7 +104,10 @@ pub enum Refusal {
     ExpiryTooFar { time_ms: Timestamp },
     #[error("the validator is overloaded; retry later or at another validator")]
     Overloaded,
-    #[error("the validator is starting, catching up or without a quorum; use another validator")]
+    #[error(
+        "the validator is starting, stopping, catching up, without a quorum or out of disk space, \
+         or has no stake for a bid; use another validator"
+    )]
     Unavailable,
     #[error("the sender exceeds this validator's limit of {per_second} transactions per second")]
     RateLimited { per_second: u32 },

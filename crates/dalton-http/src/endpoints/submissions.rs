@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_client_protocol::{Request, Response, append_frame, decode_submission};
+use dalton_client_protocol::{ARCHIVE_INDEX, Request, Response, append_frame, decode_submission};
 use dalton_types::{
-    CertifiedHeader, ConfigurationProof, HexBytes, InclusionProof, TransactionCertificate,
-    TransactionId,
+    CertifiedHeader, ConfigurationProof, HexBytes, InclusionProof, Refusal, Stake,
+    TransactionCertificate, TransactionId,
 };
 use foldhash::HashMap;
 use schemars::JsonSchema;
@@ -116,6 +116,8 @@ enum Outcome {
 #[derive(Default)]
 struct Progress {
     ids: Vec<TransactionId>,
+    /// Why this kind of node cannot accept each transaction. It still certifies a committed one.
+    misdirections: Vec<Option<&'static str>>,
     /// The node sends one proof per id, however often the request lists it.
     indexes: HashMap<TransactionId, Vec<usize>>,
     /// `None` until the node accepts or refuses the transaction.
@@ -128,9 +130,21 @@ struct Progress {
 impl Progress {
     /// Returns the frames that submit the transactions that decode.
     fn encode_requests(&mut self, gateway: &Gateway, transactions: Vec<HexBytes>) -> Vec<u8> {
-        let mut frames = Vec::new();
+        let (mut frames, host) = (Vec::new(), gateway.config.validator);
+        let context = gateway.config.configurations.get_latest();
+        let stake = context.validators.get_entry(host).map(|entry| entry.stake);
         for (index, HexBytes(bytes)) in transactions.into_iter().enumerate() {
-            let id = decode_submission(&bytes).map(|transaction| transaction.get_id());
+            let transaction = decode_submission(&bytes);
+            let is_bid = transaction.as_ref().is_ok_and(|it| it.get_body().operation.is_bid());
+            self.misdirections.push(match stake {
+                _ if host == ARCHIVE_INDEX => Some("an archive node accepts no transactions"),
+                None => Some("the validator has been removed from the validator set"),
+                Some(Stake(0)) if is_bid => {
+                    Some("a standby has no stake, and accepts no bids or withdrawals")
+                }
+                Some(_) => None,
+            });
+            let id = transaction.map(|transaction| transaction.get_id());
             if let Ok(id) = id {
                 let (request_id, transaction) = (index as u64, bytes.into());
                 append_frame(&mut frames, &Request::SubmitAcknowledged { request_id, transaction });
@@ -172,8 +186,12 @@ impl Progress {
                 self.set_outcome(request_id as usize, Outcome::Pending { id });
             }
             Response::Refused { request_id, refusal } => {
-                self.ids.get(request_id as usize)?;
-                self.set_outcome(request_id as usize, Outcome::Failed { error: refusal.into() });
+                let error = match (refusal, self.misdirections.get(request_id as usize)?) {
+                    (Refusal::Unavailable, Some(cause)) => ErrorCode::Misdirected
+                        .with_message(format!("{cause}; use a voting validator")),
+                    (refusal, _) => refusal.into(),
+                };
+                self.set_outcome(request_id as usize, Outcome::Failed { error });
             }
             _ => return None,
         }

@@ -361,3 +361,16 @@ async fn a_page_of_auctions_has_the_latest_cutoffs_in_descending_order() {
     assert!(listed[0].is_some() && listed.is_sorted(), "{listed:?}");
     assert!(omitted.iter().all(Option::is_none), "{omitted:?}");
 }
+
+#[tokio::test]
+async fn a_standby_refuses_a_bid_as_misdirected_and_accepts_a_transfer() {
+    let cluster = Cluster::start_with_http(4, |_| {}).await;
+    cluster.commit_update(&cluster.create_client(), vec![create_restake(3, 0)]).await;
+    cluster.wait_for_status(3, |status| status.configuration_number == 1).await;
+    let mut client = cluster.connect_http(3, None).await;
+    let operation = Operation::WithdrawBid { auction_id: AuctionId::ZERO, bid_id: 1, version: 1 };
+    let withdrawal = cluster.chain.sign_operation(1, get_unix_time_ms().add_ms(60_000), operation);
+    let answer = client.submit_transaction(&withdrawal, WAIT_MS).await;
+    assert_error(answer, (421, "misdirected"), "standby");
+    assert_eq!(client.submit_transaction(&cluster.sign_transfer(1), WAIT_MS).await.0, 200);
+}
