@@ -14,7 +14,9 @@ use crate::emulation::DelayQueues;
 use crate::queues::Request;
 use crate::routes::Routes;
 use crate::socket::{MAX_SOCKET_COUNT, Packet, SocketGroup};
-use crate::{Frame, NetworkConfig, NetworkEvent, NetworkSender, RawInstant, TrafficCounters};
+use crate::{
+    Frame, NetworkConfig, NetworkEvent, NetworkSender, RawInstant, ReceivedNotices, TrafficCounters,
+};
 
 /// After packets have arrived, the sockets are not polled for this long. A wake-up costs more CPU
 /// than a packet, so this lets several packets share one. Sending is not delayed.
@@ -45,6 +47,7 @@ pub(crate) struct EventLoop {
     /// The peers without a session since the last warning was due.
     unreachable_peers: ValidatorMask,
     last_send_error: Option<(SocketAddr, io::Error)>,
+    pub received_notices: ReceivedNotices,
 }
 
 impl EventLoop {
@@ -70,6 +73,7 @@ impl EventLoop {
             next_warning_at: now,
             unreachable_peers: ValidatorMask::EMPTY,
             last_send_error: None,
+            received_notices: ReceivedNotices::default(),
         })
     }
 
@@ -143,6 +147,7 @@ impl EventLoop {
                     transport.set_window_full(peer, priority, is_full);
                 }
                 Request::SetRoutes(routes) => self.set_routes(now, routes),
+                Request::SetRetirementNotices(notices) => transport.set_retirement_notices(notices),
                 Request::Stop => return false,
             }
         }
@@ -272,6 +277,7 @@ impl EventLoop {
     /// Also refreshes the addresses of the peers that have no session.
     fn report_statuses(&mut self, now: Instant) {
         self.next_status_at = now + LINK_STATUS_INTERVAL;
+        self.received_notices.lock().extend(self.transport.take_retirement_notices());
         let statuses = self.transport.list_link_statuses(now);
         let mut disconnected_peers = ValidatorMask::from_count(MAX_VALIDATOR_COUNT)
             - statuses.iter().map(|status| status.peer).collect();

@@ -15,7 +15,9 @@ mod routes;
 mod socket;
 mod traffic;
 
+use std::collections::BTreeMap;
 use std::net::UdpSocket;
+use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use dalton_transport::TransportConfig;
@@ -23,7 +25,9 @@ use dalton_types::{LinkStatus, Signer, ValidatorIndex, ValidatorSet};
 
 pub use config::NetworkConfig;
 pub use dalton_emulation::{EmulationConfig, EmulationError, LinkConditions};
-pub use dalton_transport::{DEFAULT_SILENCE_TIMEOUT, FrameLimits, FrameTooLarge};
+pub use dalton_transport::{
+    DEFAULT_SILENCE_TIMEOUT, FrameLimits, FrameTooLarge, RetirementNotice, RetirementNotices,
+};
 pub use dalton_types::Priority;
 pub use emulation::{LinkEmulator, UpstreamQueue};
 pub use error::StartError;
@@ -45,10 +49,13 @@ pub enum NetworkEvent {
     LinkStatuses(Vec<LinkStatus>),
 }
 
+type ReceivedNotices = Arc<parking_lot::Mutex<BTreeMap<ValidatorIndex, RetirementNotice>>>;
+
 /// Owns the I/O thread. Dropping it closes every socket and joins the thread.
 pub struct Network {
     route_builder: routes::RouteBuilder,
     sender: NetworkSender,
+    received_notices: ReceivedNotices,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -74,14 +81,15 @@ impl Network {
         let initialize_thread = config.initialize_thread;
         let event_loop =
             event_loop::EventLoop::new(config, transport_config, socket, Box::new(handle_event))?;
-        let sender = event_loop.get_sender();
+        let (sender, received_notices) =
+            (event_loop.get_sender(), event_loop.received_notices.clone());
         sender.push_request(Request::SetRoutes(routes));
         let builder = std::thread::Builder::new().name("network".to_owned());
         let thread = builder.spawn(move || {
             initialize_thread();
             event_loop.run_until_stopped()
         })?;
-        Ok(Self { route_builder, sender, thread: Some(thread) })
+        Ok(Self { route_builder, sender, received_notices, thread: Some(thread) })
     }
 
     /// Changes the peers. Only the sessions of removed and rekeyed validators end; a new address
@@ -94,6 +102,16 @@ impl Network {
         let routes = self.route_builder.build_routes(validators, addresses)?;
         self.sender.push_request(Request::SetRoutes(routes));
         Ok(())
+    }
+
+    /// Sets the answers to the probes of retired keys.
+    pub fn set_retirement_notices(&self, notices: RetirementNotices) {
+        self.sender.push_request(Request::SetRetirementNotices(notices));
+    }
+
+    /// Returns at most one unverified notice per peer.
+    pub fn take_retirement_notices(&self) -> Vec<RetirementNotice> {
+        std::mem::take(&mut *self.received_notices.lock()).into_values().collect()
     }
 
     pub fn get_sender(&self) -> NetworkSender {

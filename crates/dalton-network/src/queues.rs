@@ -19,6 +19,7 @@ pub(crate) enum Request {
     PauseReads(ValidatorIndex, Priority, Instant),
     CheckWindow(ValidatorIndex, Priority),
     SetRoutes(Routes),
+    SetRetirementNotices(crate::RetirementNotices),
     Stop,
 }
 

@@ -33,6 +33,8 @@ pub enum NodeError {
         number: u64,
         answer_count: usize,
         endpoint_count: usize,
+        /// Whether too little stake has answered, and more endpoints might.
+        may_be_outdated: bool,
     },
     #[error(
         "in configuration {number}, validator {index} has another key, {public_key}; if this is a \
@@ -41,6 +43,12 @@ pub enum NodeError {
     KeyReplaced { index: ValidatorIndex, number: u64, public_key: PublicKey },
     #[error("in configuration {number}, validator {index} has been removed from the validator set")]
     Removed { index: ValidatorIndex, number: u64 },
+    #[error(
+        "validators with a third of the stake report that by configuration {number}, the key of \
+         validator {index} has been rotated or removed; after a rotation, set key_file to the new key \
+         and start again on the same data directory"
+    )]
+    Retired { index: ValidatorIndex, number: u64 },
     #[error("cannot read account_table_file {path}: {cause}")]
     ReadAccountTable { path: PathBuf, cause: io::Error },
     #[error(transparent)]

@@ -201,7 +201,15 @@ pub struct Diagnosis {
 pub fn diagnose_stall(validator: &Validator, status: &ValidatorStatus) -> Diagnosis {
     let required = validator.get_identity().context.validators.get_quorum_stake();
     let (connected, time_ms) = (status.connected_stake, status.committed_time_ms);
-    let (code, message) = if connected < required {
+    // A validator that was added later is no member of the configurations that it replays.
+    let (code, message) = if !validator.get_identity().is_member()
+        && !validator.is_awaiting_epoch()
+        && connected < required
+    {
+        let message = "the validator's key is not in its last configuration; after a removal it \
+                       exits once the new validators have committed a block";
+        ("not_a_member", message.into())
+    } else if connected < required {
         let indexes = validator.list_unreachable_validators();
         let unreachable: Vec<_> = indexes.iter().map(|index| index.0).collect();
         let stakes = format!("hold stake {connected}; a quorum needs {required}");

@@ -31,6 +31,7 @@ mod proof_exchange;
 mod pruning;
 mod recent_blocks;
 mod recovery;
+mod retirement;
 mod sealing;
 mod server;
 mod signals;

@@ -25,7 +25,8 @@ use tokio::time::MissedTickBehavior;
 use crate::error::describe_system_error;
 use crate::inbox::Inbox;
 use crate::peers::send_message;
-use crate::proof_exchange::ProofExchange;
+use crate::proof_exchange::{ProofExchange, create_previous_chain, create_proof_offer};
+use crate::retirement::{Retirement, describe_retirement, is_removed_by_last_update};
 use crate::threads::{ThreadGroup, ThreadPriority, build_runtime};
 use crate::{ConfigError, NodeConfig, NodeError};
 
@@ -33,9 +34,6 @@ use crate::{ConfigError, NodeConfig, NodeError};
 const STALL_THRESHOLD: Duration = Duration::from_secs(2);
 const FETCH_INTERVAL: Duration = Duration::from_secs(1);
 const ENDPOINTS_PER_FETCH: usize = 3;
-/// How long a validator whose key has left the set keeps serving the epoch's last block and its
-/// proof to peers and clients.
-const RETIREMENT_DELAY: Duration = Duration::from_secs(2);
 /// How long the links of retired keys stay open, so that the last votes and the proof reach them.
 const LINK_DRAIN_DELAY: Duration = Duration::from_millis(400);
 /// How long frames from the previous configuration's links may still be queued.
@@ -61,7 +59,7 @@ pub struct Membership {
     last_commit_at: Instant,
     drained_at: Option<Instant>,
     relinked_at: Option<Instant>,
-    retires_at: Option<Instant>,
+    retirement: Retirement,
     needs_proofs: Arc<AtomicBool>,
 }
 
@@ -86,7 +84,7 @@ impl Membership {
     }
 
     /// Acts as [`Self::load`], but always asks the endpoints if there is no data directory yet, and
-    /// uses the peer links too before it refuses the key.
+    /// uses the peer links too before it refuses the key. An unknown key waits for the endpoints.
     pub fn load_with_peers(
         genesis_context: Arc<ChainContext>,
         exchange: &ProofExchange,
@@ -94,7 +92,25 @@ impl Membership {
         let public_key = exchange.private_key.get_public_key();
         // A start binds a new directory to the index, and a genesis key may have another one by now.
         let is_unbound = read_validator_index(&exchange.config.data_directory).is_none();
-        Self::load_proofs(exchange.config, genesis_context, public_key, Some(exchange), is_unbound)
+        loop {
+            let context = genesis_context.clone();
+            match Self::load_proofs(
+                exchange.config,
+                context,
+                public_key,
+                Some(exchange),
+                is_unbound,
+            ) {
+                Err(NodeError::NotValidator { may_be_outdated: true, number, .. }) => {
+                    tracing::warn!(
+                        "public key {public_key} is not a validator in configuration {number}; waiting \
+                     for the validators in endpoints, which may know a later one"
+                    )
+                }
+                result => return result,
+            }
+            std::thread::sleep(FETCH_INTERVAL);
+        }
     }
 
     fn load_proofs(
@@ -113,6 +129,7 @@ impl Membership {
         let stored_number = configurations.get_latest().configuration_number;
         let endpoints = list_endpoints(config, &configurations.get_latest());
         let (endpoint_count, mut answer_count) = (endpoints.len(), 0);
+        let has_witness_answers = AtomicBool::new(false);
         let resolve_links = |answer_count| {
             let (chain, key_file) = (configurations.get_chain(), config.key_file.clone());
             let number = chain.get_latest().configuration_number;
@@ -125,6 +142,8 @@ impl Membership {
                         number,
                         answer_count,
                         endpoint_count,
+                        may_be_outdated: answer_count < endpoint_count
+                            && !has_witness_answers.load(Ordering::Relaxed),
                     },
                 });
             };
@@ -134,6 +153,10 @@ impl Membership {
         // A start on a data directory may have to complete a quorum, so it does not wait for the
         // rest. If only those hold a proof that retires the key, the fetcher finds it.
         let is_sufficient = |answered: &BTreeSet<ValidatorIndex>| {
+            let validators = &configurations.get_latest().validators;
+            let stake = validators
+                .sum_stake(validators.iter_indexes().filter(|index| answered.contains(index)));
+            has_witness_answers.store(stake >= validators.get_witness_stake(), Ordering::Relaxed);
             exchange.is_some()
                 && !needs_latest
                 && resolve_links(answered.len()).is_ok_and(|(own_index, context, _)| {
@@ -161,6 +184,15 @@ impl Membership {
         });
         let (index, linked_context, peer_addresses) = links.or_else(|error| {
             let chain = configurations.get_chain();
+            if exchange.is_some()
+                && matches!(error, NodeError::KeyReplaced { .. } | NodeError::Removed { .. })
+                && let Some(index) = read_validator_index(&config.data_directory)
+                && is_removed_by_last_update(chain.get_contexts(), index, public_key)
+            {
+                let previous = create_previous_chain(&chain);
+                let addresses = config.list_peer_addresses(&previous, index)?;
+                return Ok((index, previous.get_latest().clone(), addresses));
+            }
             let result = match (&error, exchange) {
                 (
                     NodeError::NotValidator { .. } | NodeError::Config(ConfigError::UnknownPeer(_)),
@@ -192,7 +224,7 @@ impl Membership {
             last_commit_at: Instant::now(),
             drained_at: None,
             relinked_at: None,
-            retires_at: None,
+            retirement: Retirement::new(index, public_key),
             needs_proofs: Arc::default(),
         })
     }
@@ -291,7 +323,7 @@ impl Membership {
             && self.relinked_at.is_none_or(|relinked_at| relinked_at.elapsed() >= RELINK_DELAY)
     }
 
-    /// Stores new proofs and updates the links. Fails once this validator's key has left the set.
+    /// Stores new proofs and updates the links. Fails once a retired validator must exit.
     pub fn apply_changes(
         &mut self,
         validator: &Validator,
@@ -308,10 +340,12 @@ impl Membership {
             storage.store_configuration_proof(proof)?;
         }
         self.stored_number = number;
+        let notices = network.take_retirement_notices();
+        self.retirement.check_exit(chain.get_contexts(), notices, is_stalled, now)?;
+        self.retirement.publish_notices(&chain, validator, network);
         if latest.validators.find_index(&self.public_key) != Some(self.index) {
-            if now >= *self.retires_at.get_or_insert(now + RETIREMENT_DELAY) {
-                return Err(describe_retirement(latest, self.index));
-            }
+            // A peer that has the proof closes the link.
+            send_message(&network.get_sender(), None, &create_proof_offer(&chain));
         } else if number > self.linked_context.configuration_number
             && self.drain_retired_links(&chain, validator, network, now)
         {
@@ -407,14 +441,6 @@ pub fn replace_keys(
         configuration.validators.get_mut(index.to_usize())?.as_mut()?.public_key = public_key;
     }
     context.create_successor(context.epoch, configuration).ok()
-}
-
-fn describe_retirement(context: &ChainContext, index: ValidatorIndex) -> NodeError {
-    let number = context.configuration_number;
-    match context.validators.get_entry(index) {
-        Some(entry) => NodeError::KeyReplaced { index, number, public_key: entry.public_key },
-        None => NodeError::Removed { index, number },
-    }
 }
 
 /// Returns the configured client addresses and those on the ledger.

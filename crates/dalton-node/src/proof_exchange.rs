@@ -1,6 +1,6 @@
 //! Exchanging configuration proofs over the peer links, for a validator that cannot start yet.
 //!
-//! A retired key's directory can hold the only proof of its retirement. The block has committed,
+//! A rotated key's directory can hold the only proof of its rotation. The block has committed,
 //! but the others may have no quorum with which to commit it again, so the key hands the proof
 //! over. A new key's directory can lack the proof of the rotation, so the key asks for it. So does
 //! a validator whose `peers` has the key of an addition that it missed.
@@ -33,23 +33,17 @@ pub struct ProofExchange<'a> {
 impl ProofExchange<'_> {
     /// Sends the proofs to each peer that still accepts the key, if the last one retires it.
     pub fn send_proofs(&self, chain: &ConfigurationChain) -> Result<(), NodeError> {
-        let proofs = chain.get_proofs();
-        let Some((_, earlier_proofs)) = proofs.split_last() else { return Ok(()) };
-        let mut previous = ConfigurationChain::new(chain.get_contexts()[0].clone());
-        previous.append_proofs(earlier_proofs).expect("a prefix of verified proofs is valid");
+        let previous = create_previous_chain(chain);
         let context = previous.get_latest().clone();
         let Some(index) = context.validators.find_index(&self.private_key.get_public_key()) else {
             return Ok(());
         };
         tracing::info!("the key is retired; offering the proof to validators that lack it");
-        let last_proofs = &proofs[proofs.len().saturating_sub(MAX_CONFIGURATIONS_PER_MESSAGE)..];
-        let create_message = || SyncMessage::Configurations(last_proofs.to_vec());
         let addresses = self.config.list_peer_addresses(&previous, index)?;
         let (network, events) = self.start_network(context, addresses)?;
         for event in events {
             if let NetworkEvent::Connected(peer) = event {
-                let message = PeerMessage::Sync(create_message());
-                send_message(&network.get_sender(), Some(peer), &message);
+                send_message(&network.get_sender(), Some(peer), &create_proof_offer(chain));
             }
         }
         Ok(())
@@ -120,4 +114,19 @@ impl ProofExchange<'_> {
             move || receiver.recv_timeout(deadline.checked_duration_since(Instant::now())?).ok();
         Ok((network, std::iter::from_fn(receive_event)))
     }
+}
+
+/// Returns `chain` without its last proof.
+pub fn create_previous_chain(chain: &ConfigurationChain) -> ConfigurationChain {
+    let (mut previous, proofs) =
+        (ConfigurationChain::new(chain.get_contexts()[0].clone()), chain.get_proofs());
+    let earlier_proofs = &proofs[..proofs.len().saturating_sub(1)];
+    previous.append_proofs(earlier_proofs).expect("a prefix of verified proofs is valid");
+    previous
+}
+
+pub fn create_proof_offer(chain: &ConfigurationChain) -> PeerMessage {
+    let proofs = chain.get_proofs();
+    let last_proofs = &proofs[proofs.len().saturating_sub(MAX_CONFIGURATIONS_PER_MESSAGE)..];
+    PeerMessage::Sync(SyncMessage::Configurations(last_proofs.to_vec()))
 }

@@ -23,6 +23,7 @@ mod peer;
 mod probe;
 mod rate_limiter;
 mod receiver;
+mod retirement_notice;
 mod sender;
 mod session;
 #[cfg(feature = "testing")]
@@ -41,6 +42,7 @@ pub use config::{
 };
 pub use probe::{IdentityMismatch, PROBE_BYTES, Probe};
 pub use quinn_proto;
+pub use retirement_notice::{RetirementNotice, RetirementNotices};
 pub use tls::TlsIdentity;
 pub use transport::Transport;
 pub use wire::{FrameLimits, FrameTooLarge, check_frame_length, get_accounted_bytes};

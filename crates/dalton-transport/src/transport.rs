@@ -1,7 +1,7 @@
 //! One validator's end of all its links: packet routing, and the scheduling of peers.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
@@ -15,8 +15,8 @@ use crate::peer::{Peer, SharedEndpoint};
 use crate::rate_limiter::RateLimiter;
 use crate::session::EndReason;
 use crate::{
-    FrameTooLarge, MAX_PACKET_BYTES, PeerConfig, Probe, Route, Transmit, TransportConfig,
-    TransportEvent, check_frame_length,
+    FrameTooLarge, MAX_PACKET_BYTES, PeerConfig, Probe, RetirementNotice, RetirementNotices, Route,
+    Transmit, TransportConfig, TransportEvent, check_frame_length,
 };
 
 /// Twice what the largest validator set sends.
@@ -40,6 +40,9 @@ pub struct Transport {
     deadlines: Vec<Option<Instant>>,
     ordered_deadlines: BTreeSet<(Instant, ValidatorIndex)>,
     probe_limiter: RateLimiter,
+    own_notices: RetirementNotices,
+    /// The latest from each peer's address.
+    received_notices: BTreeMap<ValidatorIndex, RetirementNotice>,
 }
 
 impl Transport {
@@ -64,6 +67,8 @@ impl Transport {
             deadlines: vec![None; MAX_VALIDATOR_COUNT],
             ordered_deadlines: BTreeSet::new(),
             probe_limiter: RateLimiter::new(now),
+            own_notices: BTreeMap::new(),
+            received_notices: BTreeMap::new(),
         }
     }
 
@@ -93,6 +98,16 @@ impl Transport {
         if let Some((peer, _)) = self.update_peer(index) {
             peer.routes = routes;
         }
+    }
+
+    /// Sets the answers to the probes of retired keys.
+    pub fn set_retirement_notices(&mut self, notices: RetirementNotices) {
+        self.own_notices = notices;
+    }
+
+    /// Returns at most one unverified notice per peer.
+    pub fn take_retirement_notices(&mut self) -> BTreeMap<ValidatorIndex, RetirementNotice> {
+        std::mem::take(&mut self.received_notices)
     }
 
     /// Queues a frame. It is dropped if `peer` has no session.
@@ -156,6 +171,13 @@ impl Transport {
     ) {
         if let Some(probe) = Probe::decode(&packet) {
             return self.handle_probe(now, source, local_ip, &probe);
+        }
+        if let Some(notice) = RetirementNotice::decode(&packet) {
+            let peer = self.get_peer(notice.signer);
+            if peer.is_some_and(|peer| peer.routes.iter().any(|route| route.address == source)) {
+                self.received_notices.insert(notice.signer, notice);
+            }
+            return;
         }
         let Some(id) = get_destination_id(&packet) else { return };
         let dial_id = DialId::decode(id, |peer| Some(&self.get_peer(peer)?.config.crypto.dial_key));
@@ -345,8 +367,11 @@ impl Transport {
         if !probe.is_answer {
             let peer = peer.as_ref().map(|peer| peer.index);
             let transmit = Transmit { peer, destination: source, source_ip, segment_bytes: None };
-            let answer = Probe { is_answer: true, ..self.shared.create_probe() };
-            self.shared.packets.push_back((transmit, answer.encode()));
+            let answer = match self.own_notices.get(&(probe.index, probe.public_key)) {
+                Some(notice) => notice.encode(),
+                None => Probe { is_answer: true, ..self.shared.create_probe() }.encode(),
+            };
+            self.shared.packets.push_back((transmit, answer));
         }
         if let Some(peer) = peer {
             peer.handle_probe(now, self.shared.config.chain_id, probe);

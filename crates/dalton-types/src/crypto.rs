@@ -74,6 +74,7 @@ pub enum Domain {
     CutoffReport,
     MissingBatches,
     Chunk,
+    RetiredKey,
 }
 
 impl Domain {
@@ -95,6 +96,7 @@ impl Domain {
             Self::CutoffReport => b"dalton/1/cite",
             Self::MissingBatches => b"dalton/1/miss",
             Self::Chunk => b"dalton/1/chunk",
+            Self::RetiredKey => b"dalton/1/exit",
         }
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Height, Stake, Timestamp, ValidatorIndex, View};
+use crate::{Domain, Epoch, Height, PublicKey, Signable, Stake, Timestamp, ValidatorIndex, View};
 
 /// One validator's unproven account of its own state.
 #[derive(
@@ -53,6 +53,19 @@ pub struct ReplicationStatus {
     /// The first ranges of heights that it lacks or has pruned, in ascending order. If the last one
     /// ends before `status.history_start`, more gaps follow.
     pub history_gaps: Vec<Range<u64>>,
+}
+
+/// A validator's statement that it has committed a block of a configuration in which `public_key`
+/// does not hold `index`.
+#[derive(BorshSerialize)]
+pub struct RetiredKey {
+    pub index: ValidatorIndex,
+    pub public_key: PublicKey,
+    pub configuration_number: u64,
+}
+
+impl Signable for RetiredKey {
+    const DOMAIN: Domain = Domain::RetiredKey;
 }
 
 /// The first cause for which a validator is not [ready](ValidatorStatus::is_ready), or its role.

@@ -73,7 +73,8 @@ fn the_error_for_an_unknown_key_counts_the_endpoints_that_answered() {
     config.endpoints = cluster.list_running_endpoints();
     assert_start_fails(&config, "(1 of 1 endpoints answered)");
     cluster.stop_node(1);
-    assert_start_fails(&config, "(0 of 1 endpoints answered)");
+    let message = init_node(&config).unwrap_err().to_string();
+    assert!(message.contains("(0 of 1 endpoints answered)"), "{message}");
 }
 
 #[test]

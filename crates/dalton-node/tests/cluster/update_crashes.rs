@@ -14,7 +14,7 @@ use dalton_types::*;
 use dalton_validator::{Action, Event, StateMachine, Validator};
 use parking_lot::Mutex;
 
-use crate::harness::{Cluster, commit_transaction, wait_until};
+use crate::harness::{Cluster, await_with_timeout, commit_transaction, wait_until};
 use crate::interception::{drop_events, replace_actions};
 
 /// How long after the first crash the other validators have to reach their own crash points.
@@ -173,7 +173,7 @@ impl Scenario {
             }
             old_key_indexes.push(index);
             match try_start_node(&mut cluster, index) {
-                Ok(()) | Err(NodeError::KeyReplaced { .. } | NodeError::Removed { .. }) => {}
+                Ok(()) | Err(NodeError::KeyReplaced { .. }) => {}
                 Err(error) => panic!("{error}"),
             }
         }
@@ -246,12 +246,16 @@ fn get_proof_path(cluster: &Cluster, index: usize) -> std::path::PathBuf {
     cluster.configs[index].data_directory.join("configurations/000000000001")
 }
 
-fn try_start_node(cluster: &mut Cluster, index: usize) -> Result<(), NodeError> {
-    let options = NodeOptions {
+fn create_options(cluster: &Cluster, index: usize) -> NodeOptions {
+    NodeOptions {
         peer_socket: Some(cluster.peer_sockets[index].try_clone().unwrap()),
         client_listener: Some(cluster.client_listeners[index].try_clone().unwrap()),
         ..NodeOptions::default()
-    };
+    }
+}
+
+fn try_start_node(cluster: &mut Cluster, index: usize) -> Result<(), NodeError> {
+    let options = create_options(cluster, index);
     cluster.nodes[index] = Some(Node::start(&cluster.configs[index], options)?);
     Ok(())
 }
@@ -286,9 +290,7 @@ async fn a_rotation_of_half_the_stake_survives_a_crash_at_each_write() {
 
 #[tokio::test]
 async fn a_removal_with_one_validator_down_survives_a_crash_at_each_write() {
-    let bond_recipient = testing::derive_key("account", 2).get_public_key();
-    let removal = RemoveValidator { index: ValidatorIndex(0), bond_recipient };
-    Scenario::new(5, vec![removal]).check_all_crash_points().await;
+    Scenario::new(5, vec![create_removal(0)]).check_all_crash_points().await;
 }
 
 #[tokio::test]
@@ -373,32 +375,49 @@ async fn a_validator_that_misses_the_votes_for_its_retirement_exits() {
     assert!(matches!(error, NodeError::KeyReplaced { .. }), "{error}");
 }
 
-/// Its peers refuse the retired key, and without `endpoints` it has no other source of the proof.
+/// Its peers refuse the retired key, and without `endpoints` it has no source of the proof.
 #[tokio::test]
-#[should_panic(expected = "the validator still runs with its retired key")]
-async fn known_issue_a_validator_that_is_down_during_its_retirement_never_exits() {
-    const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
-    let mut cluster = Cluster::start(4).await;
-    cluster.stop_node(3);
+async fn a_validator_that_is_down_during_its_retirement_exits() {
     let public_key = PrivateKey::generate().get_public_key();
-    let rotation = RotateKey { index: ValidatorIndex(3), public_key };
-    cluster.commit_update(&cluster.create_client(), vec![rotation]).await;
-    // A restart ends the short period in which a peer keeps the retired key's link.
-    for index in 0..3 {
-        cluster.wait_for_status(index, |status| status.configuration_number == 1).await;
-        wait_until(async || get_proof_path(&cluster, index).exists()).await;
-    }
-    commit_transaction(&cluster.create_client(), cluster.sign_transfer(1)).await;
-    (0..3).for_each(|index| cluster.stop_node(index));
-    cluster.start_nodes(0..3).await;
+    for change in [RotateKey { index: ValidatorIndex(3), public_key }, create_removal(3)] {
+        let mut cluster = Cluster::start(4).await;
+        cluster.stop_node(3);
+        cluster.commit_update(&cluster.create_client(), vec![change]).await;
+        // A restart ends the short period in which a peer keeps the retired key's link.
+        for index in 0..3 {
+            cluster.wait_for_status(index, |status| status.configuration_number == 1).await;
+            wait_until(async || get_proof_path(&cluster, index).exists()).await;
+        }
+        commit_transaction(&cluster.create_client(), cluster.sign_transfer(1)).await;
+        (0..3).for_each(|index| cluster.stop_node(index));
+        cluster.start_nodes(0..3).await;
 
-    let mut result = try_start_node(&mut cluster, 3);
-    if let Some(node) = cluster.nodes[3].take() {
-        tokio::time::sleep(EXIT_TIMEOUT).await;
-        result = node.stop_node();
+        cluster.start_node(3, None);
+        let error = cluster.wait_for_failure(3).await.to_string();
+        assert!(error.contains("by configuration 1, the key of validator 3"), "{error}");
     }
-    let error = result.expect_err("the validator still runs with its retired key");
-    assert!(matches!(error, NodeError::KeyReplaced { .. }), "{error}");
+}
+
+#[tokio::test]
+async fn a_rotated_key_on_an_empty_directory_waits_for_its_endpoints() {
+    let mut cluster = Cluster::start(4).await;
+    let scenario = Scenario::from_rotations(4, 1);
+    cluster.stop_node(0);
+    cluster.commit_update(&cluster.create_client(), scenario.changes).await;
+    cluster.replace_key(0, scenario.new_keys[0].clone());
+    fs::remove_dir_all(&cluster.configs[0].data_directory).unwrap();
+    cluster.configs[0].endpoints = cluster.list_running_endpoints()[..1].to_vec();
+    cluster.stop_node(1);
+
+    let config = cluster.configs[0].clone();
+    let options = create_options(&cluster, 0);
+    let start = tokio::task::spawn_blocking(move || Node::start(&config, options));
+    let listener = cluster.client_listeners[1].try_clone().unwrap();
+    // This fails the first attempt.
+    drop(tokio::net::TcpListener::from_std(listener).unwrap().accept().await.unwrap());
+    cluster.start_node(1, None);
+    cluster.nodes[0] = Some(await_with_timeout(start).await.unwrap().unwrap());
+    cluster.wait_for_status(0, |status| status.is_voting).await;
 }
 
 #[tokio::test]
@@ -420,41 +439,55 @@ async fn a_validator_that_missed_an_addition_accepts_its_key_in_peers() {
 }
 
 /// Crashes before any write of the update's commit votes, which its parent's proof can hold too.
-fn crash_before_commit_votes(crash: Arc<Mutex<Crash>>) -> WrapValidator {
+/// The validator's own commit vote still leaves.
+fn crash_before_commit_votes() -> WrapValidator {
+    let mut has_crashed = false;
     replace_actions(move |validator: &mut Validator| {
-        let mut crash = crash.lock();
         std::iter::from_fn(|| validator.poll_action()).find(|action| {
             if let Action::Commit(block) = action {
                 let BlockRecord { header, proof, .. } = &block.record;
-                crash.is_forced |= proof.descendants.last().unwrap_or(header).ends_epoch;
+                has_crashed |= proof.descendants.last().unwrap_or(header).ends_epoch;
             }
-            !crash.is_forced
+            !has_crashed || matches!(action, Action::Send { .. } | Action::Broadcast(_))
         })
     })
 }
 
-/// Validators 1 to 3 are a quorum of the new set but not of the old one, and none stored the proof.
-/// Validator 0 stays down, so whether it stored the proof makes no difference.
-#[tokio::test]
-#[should_panic(expected = "the chain is halted without the removed validator")]
-async fn known_issue_a_removal_that_no_remaining_validator_stored_halts_the_chain() {
-    const RECOVERY_TIMEOUT: Duration = Duration::from_secs(5);
-    let (mut cluster, crash) = (Cluster::create(5, |_| {}), Arc::<Mutex<Crash>>::default());
-    for index in 0..4 {
-        cluster.start_node(index, Some(crash_before_commit_votes(crash.clone())));
-    }
-    cluster.commit_transfers(1).await;
+fn create_removal(index: u16) -> ConfigurationChange {
     let bond_recipient = testing::derive_key("account", 2).get_public_key();
-    let removal = RemoveValidator { index: ValidatorIndex(0), bond_recipient };
-    let client = cluster.create_client();
-    tokio::select! {
-        _ = cluster.commit_update(&client, vec![removal]) => {}
-        () = wait_until(async || crash.lock().is_forced) => {}
+    RemoveValidator { index: ValidatorIndex(index), bond_recipient }
+}
+
+/// Validators 1 to 3 are a quorum of the new set but not of the old one, and crash before they store
+/// the proof. They stay down for longer than any timeout of validator 0, which has committed its removal.
+async fn check_removed_validator_waits(is_restarted: bool) {
+    const OUTAGE_DURATION: Duration = Duration::from_secs(6);
+    let mut cluster = Cluster::create(5, |_| {});
+    cluster.start_node(0, None);
+    (1..4).for_each(|index| cluster.start_node(index, Some(crash_before_commit_votes())));
+    cluster.commit_transfers(1).await;
+    cluster.commit_update(&cluster.create_client(), vec![create_removal(0)]).await;
+    cluster.nodes[1..].fill_with(|| None);
+    // The removed validator's offer of the proof is lost in the crash too.
+    (1..4).for_each(|index| drop(fs::remove_file(get_proof_path(&cluster, index))));
+    if is_restarted {
+        cluster.stop_node(0);
+        cluster.start_node(0, None);
     }
-    cluster.nodes.fill_with(|| None);
+    tokio::time::sleep(OUTAGE_DURATION).await;
 
     (1..4).for_each(|index| cluster.start_node(index, None));
-    let recovery = cluster.wait_for_status(1, |status| status.configuration_number == 1);
-    let result = tokio::time::timeout(RECOVERY_TIMEOUT, recovery).await;
-    assert!(result.is_ok(), "the chain is halted without the removed validator");
+    let error = cluster.wait_for_failure(0).await;
+    assert!(matches!(error, NodeError::Removed { .. }), "{error}");
+    assert_eq!(cluster.commit_transfers(1).await[0].1.configurations.len(), 1);
+}
+
+#[tokio::test]
+async fn a_removed_validator_runs_until_the_new_epoch_has_committed() {
+    check_removed_validator_waits(false).await;
+}
+
+#[tokio::test]
+async fn a_restarted_removed_validator_runs_until_the_new_epoch_has_committed() {
+    check_removed_validator_waits(true).await;
 }

@@ -1,7 +1,7 @@
 //! Packets from senders that hold no validator's key.
 
-use dalton_transport::{PROBE_BYTES, PeerCrypto, Probe, Route};
-use dalton_types::{ChainId, Priority, PublicKey};
+use dalton_transport::{PROBE_BYTES, PeerCrypto, Probe, RetirementNotice, Route};
+use dalton_types::{ChainId, Priority, PublicKey, Signature, Signer};
 
 use crate::mesh::*;
 
@@ -66,6 +66,29 @@ fn probes_are_answered_at_their_size_and_a_limited_rate() {
     assert_eq!(count_response_bytes(&mut mesh, &answer), 0);
     let is_answered = |_: &u32| count_response_bytes(&mut mesh, &request.encode()) > 0;
     assert_eq!((0..1000).filter(is_answered).count(), 254);
+}
+
+#[test]
+fn a_retired_key_gets_a_notice_of_the_size_of_its_probe_and_accepts_it_only_from_the_signer() {
+    let mut mesh = Mesh::connect(2, 10);
+    let (index, key) = (get_index(0), get_key(0).get_public_key());
+    let notice = RetirementNotice {
+        signer: get_index(1),
+        configuration_number: 7,
+        signature: Signature([3; 64]),
+    };
+    mesh.call_transport(1, |transport, _| {
+        transport.set_retirement_notices([((index, key), notice)].into())
+    });
+    let request = Probe::create_request(CHAIN_ID, index, key).encode();
+    assert_eq!(count_response_bytes(&mut mesh, &request), PROBE_BYTES);
+    let answer = mesh.nodes[1].last_packet.clone();
+    for (sender, expected) in [(UNKNOWN_NODE, None), (1, Some(notice))] {
+        mesh.inject_packet(sender, 0, &answer);
+        mesh.call_transport(0, |transport, _| {
+            assert_eq!(transport.take_retirement_notices().into_values().next(), expected)
+        });
+    }
 }
 
 /// The dial key is correct in every case, so TLS alone decides.
