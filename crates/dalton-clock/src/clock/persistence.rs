@@ -16,6 +16,9 @@ pub(super) const MIN_CALIBRATION_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_CALIBRATION_CHANGE: Nanoseconds = 5 * MILLISECOND;
 /// Stored disagreements widen and expire with age, so they are rewritten at this interval.
 const DISAGREEMENT_REFRESH_NS: u64 = 60_000_000_000;
+/// The uptime is raw oscillator time, so a disciplined source moves against it by up to the elapsed
+/// time divided by this: 100 ppm.
+const OSCILLATOR_DRIFT_DIVISOR: u64 = 10_000;
 
 impl Clock {
     /// The correction and the disagreements are relative to the source, so they do not apply if it
@@ -33,7 +36,8 @@ impl Clock {
         let source_offset = get_source_offset(now);
         if let Some(checkpoint) = checkpoint {
             let change = checkpoint.measure_source_change(now);
-            if change > MAX_SOURCE_ERROR {
+            let age_ns = now.uptime_ns.saturating_sub(checkpoint.uptime_ns);
+            if change > MAX_SOURCE_ERROR + Nanoseconds::from(age_ns / OSCILLATOR_DRIFT_DIVISOR) {
                 tracing::info!(
                     source_change_ns = change,
                     "ignoring the stored clock correction after a reboot or a source clock step"
@@ -41,13 +45,17 @@ impl Clock {
                 self.unverified_correction = state.correction_ns.into();
                 return;
             }
-            let age_ns = now.uptime_ns.saturating_sub(checkpoint.uptime_ns);
             for (peer, [lower, upper]) in checkpoint.disagreements {
                 let bounds = Interval { lower: lower.into(), upper: upper.into() };
                 if let Some(link) = self.links.get_mut(peer.to_usize()) {
                     let bounds = bounds.widen_by(change).shift_by(source_offset);
                     link.restore_source_sample(bounds, age_ns, now.monotonic);
                 }
+            }
+            // A repair moves the source by the whole correction, which a long downtime of drift can too.
+            if change > MAX_SOURCE_ERROR.max(Nanoseconds::from(state.correction_ns).abs() / 2) {
+                self.unverified_correction = state.correction_ns.into();
+                return;
             }
         }
         self.correction =

@@ -168,3 +168,40 @@ fn clock_is_ahead_of_the_quorum_only_while_no_quorum_has_its_time() {
         assert!(mesh.get_clock(0).is_synchronized());
     }
 }
+
+/// The sources of validators 2 and 3 are 1 s behind, and disciplined against oscillators that drift.
+#[test]
+fn calibration_outlasts_a_downtime_in_which_the_oscillator_drifts() {
+    for drift_ppm in [-50, 20, 50] {
+        let mut mesh = restart_stepped_validators(drift_ppm, 1200 * SECOND, 0);
+        mesh.run_for(5 * SECOND).assert_within(50.0, 50.0);
+        assert!(mesh.are_honest_synchronized());
+    }
+}
+
+#[test]
+fn repair_that_a_long_downtime_of_drift_could_explain_discards_the_correction() {
+    let mesh = restart_stepped_validators(0, 12_000 * SECOND, SECOND);
+    assert!(mesh.machines[2].read_error_ns(mesh.now_ns).abs() <= 2 * MILLISECOND);
+}
+
+fn restart_stepped_validators(drift_ppm: i64, downtime_ns: i64, repair_ns: i64) -> Mesh {
+    let mut mesh = Mesh::new(&[1; 4], 12).with_sources(1, 0);
+    mesh.machines.iter_mut().for_each(|machine| machine.discipline_interval_ns = 4 * SECOND);
+    mesh.machines[2..].iter_mut().for_each(|machine| machine.drift_ppm = drift_ppm);
+    let mut mesh = mesh.start_all();
+    mesh.run_for(10 * SECOND);
+    mesh.machines[2..]
+        .iter_mut()
+        .for_each(|machine| machine.step_source(-SECOND, Some(MILLISECOND)));
+    mesh.run_for(4 * SECOND);
+    [0, 2, 3].into_iter().for_each(|index| mesh.machines[index].clock = None);
+    mesh.is_committing = false;
+    mesh.run_for(downtime_ns);
+    mesh.is_committing = true;
+    for index in 2..4 {
+        mesh.machines[index].step_source(repair_ns, Some(MILLISECOND));
+        mesh.start_process(index);
+    }
+    mesh
+}
