@@ -147,6 +147,11 @@ impl Cap {
         }
     }
 
+    /// Returns the largest distance between a corrected clock and its source that drift can explain.
+    pub fn get_max_drift_correction(&self) -> Nanoseconds {
+        get_fault_threshold(self.drift_bound) + BASE_CAP + self.drift_bound
+    }
+
     /// Returns the adjustments that keep the corrected clock within the cap. `source_offset` is
     /// source minus corrected time.
     ///
@@ -161,9 +166,8 @@ impl Cap {
             return moves;
         }
         let moves = moves.widen_by(self.drift_bound);
-        let max_correction = get_fault_threshold(self.drift_bound) + BASE_CAP + self.drift_bound;
         let Interval { lower, upper } = self.proven_clock_offsets;
-        match is_starting && source_offset.abs() <= max_correction {
+        match is_starting && source_offset.abs() <= self.get_max_drift_correction() {
             true => moves,
             false => Interval { lower: moves.lower.min(lower), upper: moves.upper.max(upper) },
         }

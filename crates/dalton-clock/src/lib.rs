@@ -7,6 +7,7 @@ mod calibration;
 mod cap;
 mod clock;
 mod correction;
+mod delay_shifts;
 mod interval;
 mod link;
 mod minimum_delays;

@@ -10,6 +10,8 @@
 
 use dalton_types::MonotonicTime;
 
+use crate::cap::MAX_SOURCE_ERROR;
+use crate::delay_shifts::DelayShifts;
 use crate::interval::{Interval, MILLISECOND, Nanoseconds, SECOND, saturate_to_i64};
 use crate::probe::{Dispute, Echo, Probe};
 
@@ -23,7 +25,7 @@ const MAX_ECHO_AGE_NS: u64 = 6_000_000_000;
 const DRIFT_MARGIN: Nanoseconds = 2 * MILLISECOND;
 
 /// Two monotonic clocks diverge by at most the elapsed time divided by this: 200 ppm.
-const MONOTONIC_DRIFT_DIVISOR: u64 = 5000;
+pub(crate) const MONOTONIC_DRIFT_DIVISOR: u64 = 5000;
 /// An unreachable peer's source may have been repaired, so its last measurement expires. The slew
 /// after a leap second takes 500 s.
 const MAX_SOURCE_MEASUREMENT_AGE_NS: u64 = 3_600_000_000_000;
@@ -63,6 +65,8 @@ pub(crate) struct Measurement {
     pub corrected_estimate: Nanoseconds,
     pub corrected_bounds: Interval,
     pub source_bounds: Interval,
+    /// The offset between the sources less that between the monotonic clocks. No delay changes it.
+    pub source_shift: Nanoseconds,
     pub round_trip: Nanoseconds,
     pub round_trip_floor: Nanoseconds,
     pub is_synchronized: bool,
@@ -74,8 +78,12 @@ pub(crate) struct Measurement {
     pub estimate_jump: Nanoseconds,
 }
 
-#[cfg(test)]
 impl Measurement {
+    pub fn are_sources_disciplined(&self) -> bool {
+        self.error_bounds.iter().all(|&bound| bound <= MAX_SOURCE_ERROR)
+    }
+
+    #[cfg(test)]
     pub fn from_delays(
         offset_ms: i128,
         [outbound_ms, inbound_ms]: [i128; 2],
@@ -89,6 +97,7 @@ impl Measurement {
             corrected_estimate: bounds.get_midpoint(),
             corrected_bounds: bounds,
             source_bounds: bounds,
+            source_shift: 0,
             round_trip: bounds.get_width(),
             round_trip_floor: bounds.get_width(),
             is_synchronized: true,
@@ -104,6 +113,7 @@ impl Measurement {
 pub(crate) struct Link {
     /// What the next probe to the peer echoes.
     pub echo: Option<Echo>,
+    pub delay_shifts: DelayShifts,
     /// Set from a connection until its first valid exchange.
     pub connected_at: Option<MonotonicTime>,
     /// An upper bound on the end of the path's last outage.
@@ -300,11 +310,13 @@ impl Link {
         let bounds = self.get_bounds().filter(|_| self.is_fresh(now))?;
         let hard_bounds = bounds.widen_by(DRIFT_MARGIN);
         let corrected_shift = self.peer_offsets.corrected - own.corrected;
+        let source_shift = self.peer_offsets.source - own.source;
         let estimate = hard_bounds.clamp_value(bounds.get_midpoint() + self.asymmetry);
         Some(Measurement {
             corrected_estimate: estimate + corrected_shift,
             corrected_bounds: hard_bounds.shift_by(corrected_shift),
-            source_bounds: hard_bounds.shift_by(self.peer_offsets.source - own.source),
+            source_bounds: hard_bounds.shift_by(source_shift),
+            source_shift,
             round_trip: bounds.get_width(),
             round_trip_floor: self.round_trip_floor.unwrap_or(bounds.get_width()),
             is_synchronized: self.is_peer_synchronized,

@@ -47,13 +47,16 @@ impl MinimumDelays {
         let is_better = |measured: &Self| {
             let uncertainty = Nanoseconds::from(measured.uncertainty_ns);
             // Two disciplined sources cannot be this far apart, so a delay has decreased.
-            let is_outdated =
-                measurement.error_bounds.iter().all(|&bound| bound <= MAX_SOURCE_ERROR)
-                    && previous.narrow_bounds(measurement.source_bounds).get_proven_offset().abs()
-                        > uncertainty;
-            is_outdated || uncertainty + MIN_CHANGE < previous.uncertainty_ns.into()
+            let is_outdated = measurement.are_sources_disciplined()
+                && previous.narrow_bounds(measurement.source_bounds).get_proven_offset().abs()
+                    > uncertainty;
+            is_outdated || measured.is_better_than(previous)
         };
         measured.filter(is_better).or(Some(previous))
+    }
+
+    pub fn is_better_than(self, other: Self) -> bool {
+        Nanoseconds::from(self.uncertainty_ns) + MIN_CHANGE < other.uncertainty_ns.into()
     }
 
     /// Returns the calibrated interval.
@@ -75,20 +78,29 @@ impl MinimumDelays {
     }
 
     /// Either direction may account for all of a decrease, so both minimums are lowered by it.
-    fn apply_decrease(self, measurement: &Measurement) -> Self {
+    pub fn apply_decrease(self, measurement: &Measurement) -> Self {
         let round_trip = measurement.round_trip.min(self.round_trip_ns.into());
         let round_trip_decrease = Nanoseconds::from(self.round_trip_ns) - round_trip;
         let decrease = round_trip_decrease.max(measurement.estimate_jump + round_trip_decrease / 2);
         if decrease < MIN_CHANGE {
             return self;
         }
-        let lower_delay = |ns: i64| saturate_to_i64((Nanoseconds::from(ns) - decrease).max(0));
         let added_uncertainty = saturate_to_i64(decrease - round_trip_decrease / 2);
+        Self {
+            round_trip_ns: saturate_to_i64(round_trip),
+            uncertainty_ns: self.uncertainty_ns.saturating_add(added_uncertainty),
+            ..self.apply_shift(decrease)
+        }
+    }
+
+    /// Allows for `shift` of delay that has moved from either direction to the other.
+    pub fn apply_shift(self, shift: Nanoseconds) -> Self {
+        let lower_delay = |ns: i64| saturate_to_i64((Nanoseconds::from(ns) - shift.abs()).max(0));
         Self {
             outbound_ns: lower_delay(self.outbound_ns),
             inbound_ns: lower_delay(self.inbound_ns),
-            round_trip_ns: saturate_to_i64(round_trip),
-            uncertainty_ns: self.uncertainty_ns.saturating_add(added_uncertainty),
+            uncertainty_ns: self.uncertainty_ns.saturating_add(saturate_to_i64(shift.abs())),
+            ..self
         }
     }
 }

@@ -34,7 +34,7 @@ impl Clock {
         cap_move: Nanoseconds,
         now: ClockReading,
     ) {
-        if !self.is_synchronized() {
+        if !self.is_aligned() {
             return;
         }
         let has_skew = (survey.offsets.iter()).any(|peer| {

@@ -116,6 +116,8 @@ pub struct Clock {
     last_quorum_at: MonotonicTime,
     /// As of that evaluation.
     is_ahead_of_quorum: bool,
+    /// Likewise. See [`Self::detect_ambiguous_step`].
+    has_ambiguous_step: bool,
     committed: CommittedClockState,
     /// Every later reading was within 45 ms of the reference. `None` until the first alignment.
     accurate_since: Option<CorrectedTime>,
@@ -156,6 +158,7 @@ impl Clock {
             has_stop_evidence: false,
             last_quorum_at: now.monotonic,
             is_ahead_of_quorum: false,
+            has_ambiguous_step: false,
             committed: CommittedClockState {
                 time_ms: genesis_ms,
                 anchor: None,
@@ -207,6 +210,10 @@ impl Clock {
 
     /// Returns whether the validator may sign timestamps.
     pub fn is_synchronized(&self) -> bool {
+        self.is_aligned() && !self.has_ambiguous_step
+    }
+
+    fn is_aligned(&self) -> bool {
         matches!(self.state, State::Holdover | State::Tracking)
     }
 
@@ -294,7 +301,7 @@ impl Clock {
         // instead would make the next vote late.
         let follows_cap = has_broken_cap
             && !has_stopped
-            && self.is_synchronized()
+            && self.is_aligned()
             && is_disciplined(now)
             && !self.cap.is_lifted;
         if follows_cap {
@@ -310,7 +317,7 @@ impl Clock {
             );
             let needs_redial = gap > MAX_UPDATE_GAP || source_jump > MAX_CONNECTED_STOP;
             self.start_session(if needs_redial { ALIGNMENT_TIMEOUT } else { PROBE_REPLY_TIMEOUT });
-            if has_paused || !self.is_synchronized() {
+            if has_paused || !self.is_aligned() {
                 self.record_pause(source_jump, own);
             }
         }
@@ -330,7 +337,7 @@ impl Clock {
     /// Pauses the clock if more than `f` stake shows that it has stopped, and returns whether it did.
     /// No local reading shows a suspension that stops the source too.
     fn handle_stop_evidence(&mut self, now: ClockReading) -> bool {
-        if !std::mem::take(&mut self.has_stop_evidence) || !self.is_synchronized() {
+        if !std::mem::take(&mut self.has_stop_evidence) || !self.is_aligned() {
             return false;
         }
         let validators = &self.context.validators;
@@ -412,6 +419,7 @@ impl Clock {
             self.discount_refuted_jumps(&mut survey);
             self.align_clock(&survey, allowed_moves, now)
         };
+        self.detect_ambiguous_step(&measurements, now);
         let step = self.get_own_offsets(now).corrected - own.corrected;
         let confirming = (self.list_offsets(&measurements).into_iter())
             .filter(|it| it.validator == self.index || step - it.bounds.upper <= MAX_QUORUM_LEAD);
@@ -476,7 +484,10 @@ impl Clock {
     ) {
         let was_disputed = self.is_source_disputed();
         for (peer, measurement) in measurements {
-            self.sources[peer.to_usize()].record_measurement(measurement, now.source);
+            let (record, link) =
+                (&mut self.sources[peer.to_usize()], &mut self.links[peer.to_usize()]);
+            record.record_measurement(measurement, now.source);
+            link.delay_shifts.correct_record(record, measurement, now.monotonic);
         }
         if self.state != State::Tracking && was_disputed && !self.is_source_disputed() {
             // A source was repaired during the outage. The peers' disputes may predate that.

@@ -62,7 +62,10 @@ impl Clock {
     /// Returns a report if one is due and the clock is aligned with a quorum.
     pub fn take_report(&mut self) -> Option<ClockReport> {
         let now = self.last_update;
-        if self.state != State::Tracking || now.monotonic < self.next_report {
+        if self.state != State::Tracking
+            || !self.is_synchronized()
+            || now.monotonic < self.next_report
+        {
             return None;
         }
         self.next_report = now.monotonic + Duration::from_millis(CLOCK_REPORT_INTERVAL_MS);

@@ -53,8 +53,27 @@ fn reboot_machine(mesh: &mut Mesh, index: usize) {
 
 /// Oscillates each one-way delay for 7 periods of 50 s at a constant round trip. Returns the largest spread.
 fn run_oscillation(mesh: &mut Mesh, amplitude_ns: i64) -> f64 {
-    let get_shift_ns =
-        |time_s: i32| (amplitude_ns as f64 * (f64::from(time_s) / 50.0 * TAU).sin()) as i64;
+    run_waveform(mesh, amplitude_ns, 50, 350, WAVEFORMS[0])
+}
+
+/// A sine, a square wave and two sawtooth waves. Each maps a phase from 0 to 1 to a shift that starts at 0.
+const WAVEFORMS: [fn(f64) -> f64; 4] = [
+    |phase| (phase * TAU).sin(),
+    |phase| if phase == 0.0 { 0.0 } else { (0.5 - phase).signum() },
+    |phase| 2.0 * (phase + 0.5).fract() - 1.0,
+    |phase| 1.0 - 2.0 * (phase + 0.5).fract(),
+];
+
+fn run_waveform(
+    mesh: &mut Mesh,
+    amplitude_ns: i64,
+    period_s: i32,
+    duration_s: i32,
+    waveform: fn(f64) -> f64,
+) -> f64 {
+    let get_shift_ns = |time_s: i32| {
+        (amplitude_ns as f64 * waveform(f64::from(time_s % period_s) / f64::from(period_s))) as i64
+    };
     let run_second = |time_s| {
         let change_ns = get_shift_ns(time_s + 1) - get_shift_ns(time_s);
         mesh.network.change_paths(|sender, recipient, path| {
@@ -62,7 +81,7 @@ fn run_oscillation(mesh: &mut Mesh, amplitude_ns: i64) -> f64 {
         });
         mesh.run_for(SECOND).spread_ms
     };
-    (0..350).map(run_second).fold(0.0, f64::max)
+    (0..duration_s).map(run_second).fold(0.0, f64::max)
 }
 
 #[test]
@@ -100,14 +119,34 @@ fn drift_is_corrected_while_the_delay_oscillates() {
 }
 
 #[test]
-#[should_panic(expected = "the oscillation has left the clocks")]
-fn known_issue_delay_that_oscillates_by_80_ms_ends_the_drift_correction() {
+fn delay_that_oscillates_by_80_ms_preserves_the_drift_correction() {
     let mut mesh = start_drifting_mesh();
     mesh.run_for(2400 * SECOND);
     run_oscillation(&mut mesh, 80 * MILLISECOND);
     mesh.run_for(200 * SECOND);
     let spread_ms = mesh.run_for(60 * SECOND).spread_ms;
     assert!(spread_ms <= MAX_SPREAD_MS, "the oscillation has left the clocks {spread_ms} ms apart");
+}
+
+#[test]
+fn no_waveform_of_the_delay_ends_the_drift_correction() {
+    let mut max_spread_ms = 0.0_f64;
+    for drift_duration_s in [0, 600, 1200, 2400] {
+        for (amplitude_ms, period_s) in [(60, 50), (80, 10), (80, 50), (110, 50), (80, 350)] {
+            let spreads_ms = WAVEFORMS.map(|waveform| {
+                let mut mesh = start_drifting_mesh();
+                mesh.run_for(drift_duration_s * SECOND);
+                let spread_ms =
+                    run_waveform(&mut mesh, amplitude_ms * MILLISECOND, period_s, 700, waveform);
+                [spread_ms, mesh.run_for(HOUR - mesh.now_ns).spread_ms]
+            });
+            println!(
+                "after {drift_duration_s} s, ±{amplitude_ms} ms, period {period_s} s: {spreads_ms:.0?}"
+            );
+            max_spread_ms = spreads_ms.into_iter().flatten().fold(max_spread_ms, f64::max);
+        }
+    }
+    assert!(max_spread_ms <= MAX_SPREAD_MS, "max_spread_ms={max_spread_ms}");
 }
 
 /// Returns the largest spread in an hour of random faults, except during [`run_outage`].
@@ -162,4 +201,23 @@ fn spread_stays_within_a_block_interval_under_random_faults() {
     let spreads_ms: Vec<f64> = (0..40).map(run_random_faults).collect();
     println!("spreads_ms={spreads_ms:.0?}");
     assert!(spreads_ms.iter().all(|&spread_ms| spread_ms <= MAX_SPREAD_MS));
+}
+
+#[test]
+fn clocks_with_accurate_undisciplined_sources_are_accurate_after_any_waveform() {
+    for (amplitude_ms, period_s) in [(60, 50), (80, 10), (80, 50), (110, 50), (80, 350)] {
+        let results_ms = WAVEFORMS.map(|waveform| {
+            let mut mesh = Mesh::new(&[1; 4], 1).with_sources(1, 0);
+            mesh.network.change_paths(|_, _, path| path.delay_ns = 120 * MILLISECOND);
+            let mut mesh = mesh.start_all();
+            mesh.run_for(2400 * SECOND);
+            let spread_ms =
+                run_waveform(&mut mesh, amplitude_ms * MILLISECOND, period_s, 700, waveform);
+            [spread_ms, mesh.run_for(600 * SECOND).error_ms]
+        });
+        println!(
+            "±{amplitude_ms} ms, period {period_s} s: spread and later error {results_ms:.0?}"
+        );
+        assert!(results_ms.iter().all(|&[_, error_ms]| error_ms <= 50.0));
+    }
 }

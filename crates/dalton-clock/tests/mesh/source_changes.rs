@@ -55,11 +55,50 @@ fn backward_step_that_a_byzantine_validator_confirms_moves_no_clock_with_one_val
     mesh.run_for(10 * SECOND).assert_within(50.0, 50.0);
 }
 
+/// Validator 3 cannot tell this from the previous test, so it signs neither time.
+#[test]
+fn ambiguous_backward_repair_pauses_the_clocks_until_another_source_decides_it() {
+    for deciding_index in [Some(0), Some(1), None] {
+        let mut mesh =
+            start_mesh(3 * SECOND, None, 1).with_byzantine_validators(1..2, Behavior::Shifted(0));
+        mesh.machines[0].clock = None;
+        mesh.run_for(3 * SECOND);
+        mesh.machines[2..].iter_mut().for_each(|machine| machine.step_source(-3 * SECOND, None));
+        mesh.run_for(3 * SECOND);
+        let error_ms = mesh.run_for(60 * SECOND).error_ms;
+        assert!(error_ms <= 50.0, "a clock with a repaired source is {error_ms:.1} ms off");
+
+        if let Some(index) = deciding_index {
+            mesh.machines[index].step_source(-3 * SECOND, None);
+            mesh.start_process(index);
+        } else {
+            // The last measurement of validator 0 expires.
+            mesh.run_for(3600 * SECOND);
+        }
+        mesh.run_for(5 * SECOND).assert_within(50.0, 50.0);
+        assert!(mesh.are_honest_synchronized());
+    }
+}
+
+#[test]
+fn clocks_keep_their_time_if_the_missing_validator_refutes_an_ambiguous_step() {
+    let mut mesh = start_mesh(0, None, 1);
+    mesh.machines[0].clock = None;
+    mesh.run_for(3 * SECOND);
+    mesh.machines[2..]
+        .iter_mut()
+        .for_each(|machine| machine.step_source(-3 * SECOND, Some(MILLISECOND)));
+    mesh.run_for(60 * SECOND).assert_within(50.0, 50.0);
+    mesh.start_process(0);
+    mesh.run_for(5 * SECOND).assert_within(50.0, 50.0);
+    assert!(mesh.are_honest_synchronized());
+}
+
 /// The measurements equal those of a leap second on half of the sources.
 #[test]
 #[should_panic(expected = "a clock with a repaired source is")]
-fn known_issue_backward_repair_is_slewed_with_one_validator_down_and_one_faulty() {
-    assert_clocks_follow_repair(3 * SECOND);
+fn known_issue_backward_repair_by_a_leap_second_is_slewed_with_one_validator_down_and_one_faulty() {
+    assert_clocks_follow_repair(SECOND);
 }
 
 /// A validator that signs the true time and then steps back is convicted of a future time vote.
