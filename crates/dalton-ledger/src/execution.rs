@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use dalton_types::{
     BlockEvents, BlockInput, ChainContext, Digest, Evidence, Operation, PublicKey, RulesVersion,
-    Timestamp, Transaction, TransactionResult, ValidatorIndex, encode, iter_transactions,
+    ShareAllocation, Timestamp, Transaction, TransactionResult, ValidatorIndex, encode,
+    iter_transactions,
 };
 
 use crate::accounts::{Handle, WorkingAccount, WorkingSet};
@@ -368,6 +369,11 @@ impl BlockState<'_> {
                     Ok(next) => next,
                     Err(failure) => return failure,
                 };
+                if self.rules_version >= RulesVersion::V4
+                    && !ShareAllocation::permits_update(&context.validators, &next.validators)
+                {
+                    return TransactionResult::InvalidConfiguration;
+                }
                 let has_new_disk = |index, time_ms| penalties.has_joined_after(index, time_ms);
                 if checks_tolerance
                     && sealing.loses_tolerance(

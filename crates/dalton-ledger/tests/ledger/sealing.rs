@@ -269,3 +269,25 @@ fn upgrade_reallocates_shares_that_the_current_rules_allocate_differently() {
         assert!(keys.iter().all(|shared| shared.round.players.len() == share_count));
     }
 }
+
+#[test]
+fn an_update_must_keep_a_sealing_tolerance_of_f_and_can_repair_a_smaller_one() {
+    // The last stake of 190 gives a tolerance of 1,577 instead of 1,580.
+    for (rules_version, last_stake, next_stake, expected) in [
+        (RulesVersion::V4, 1, 190, InvalidConfiguration),
+        (RulesVersion::V3, 1, 190, Applied),
+        (RulesVersion::V4, 190, 190, Applied),
+        (RulesVersion::V4, 190, 1, Applied),
+    ] {
+        let mut fixture =
+            Fixture::with_stakes(&[693, 41, 241, 205, 643, 641, 721, 620, 747, last_stake]);
+        fixture.rules_version = rules_version;
+        let update =
+            fixture.create_update(&[create_restake(9, next_stake)], &Vec::from_iter(0..10));
+        assert_eq!(
+            fixture.commit_operation(0, update).result,
+            expected,
+            "{last_stake} to {next_stake}"
+        );
+    }
+}
