@@ -42,6 +42,10 @@ impl Interval {
         Self { lower: self.lower - margin, upper: self.upper + margin }
     }
 
+    pub fn extend_to_zero(self) -> Self {
+        Self { lower: self.lower.min(0), upper: self.upper.max(0) }
+    }
+
     pub fn clamp_value(self, value: Nanoseconds) -> Nanoseconds {
         value.max(self.lower).min(self.upper)
     }

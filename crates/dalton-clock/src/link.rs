@@ -125,6 +125,7 @@ pub(crate) struct Link {
     peer_session: u64,
     peer_offsets: ClockOffsets,
     is_peer_synchronized: bool,
+    may_peer_be_attesting: bool,
     peer_dispute: Dispute,
     peer_fault_dispute: Dispute,
     /// Bounds on the monotonic offset, newest first.
@@ -161,6 +162,10 @@ pub(crate) fn has_delayed_echo(probe: &Probe, session: u64, received_at: Monoton
 impl Link {
     pub fn is_fresh(&self, now: MonotonicTime) -> bool {
         is_within_freshness(self.sampled_at, now)
+    }
+
+    pub fn is_peer_not_attesting(&self, now: MonotonicTime) -> bool {
+        self.is_fresh(now) && !self.may_peer_be_attesting
     }
 
     /// Forgets everything that was measured against this validator's previous session.
@@ -229,6 +234,7 @@ impl Link {
         }
         self.insert_sample(sample, received_at);
         self.is_peer_synchronized = probe.is_synchronized;
+        self.may_peer_be_attesting = probe.may_be_attesting;
         self.peer_dispute = probe.source_dispute;
         self.peer_fault_dispute = probe.fault_dispute;
         self.peer_offsets = ClockOffsets {

@@ -12,8 +12,8 @@ pub struct Probe {
     pub source: SourceTime,
     /// As in [`dalton_types::ClockReading`].
     pub source_error_bound_ns: u64,
-    /// Sent as zero, and ignored.
-    pub reserved: u8,
+    /// If false, no ledger counts the sender as attesting accuracy.
+    pub may_be_attesting: bool,
     pub corrected: CorrectedTime,
     /// If false, `corrected` is provisional and the sender signs nothing.
     pub is_synchronized: bool,

@@ -3,8 +3,8 @@
 use dalton_clock::{Calibration, Clock, Dispute, Echo, Probe};
 use dalton_types::testing::TestChain;
 use dalton_types::{
-    Anchor, ClockReading, CommittedClockState, CorrectedTime, MonotonicTime, SourceTime, Timestamp,
-    ValidatorIndex, decode, encode,
+    Accusation, Anchor, ClockReading, CommittedClockState, CorrectedTime, MonotonicTime,
+    SourceTime, Timestamp, ValidatorIndex, decode, encode,
 };
 use proptest::prelude::*;
 
@@ -88,7 +88,8 @@ proptest! {
         let mut clock = Clock::new(chain.context.clone(), OBSERVER, None, read_clocks(0));
         let anchor = Some(Anchor { offset_ns: 0, expiry_ms: Timestamp(u64::MAX) });
         let time_ms = Timestamp(0);
-        clock.set_committed_state(CommittedClockState { time_ms, anchor, drift_start_ms: time_ms });
+        let accusation = anchor.map(|anchor| Accusation { start_ms: time_ms, proven_ms: anchor.offset_ns as i16 });
+clock.set_committed_state(CommittedClockState { time_ms, anchor, accusation, drift_start_ms: time_ms });
         for (round, (selector, [sent_at, hold_ns, source, corrected, timestamp_ms])) in (1..).zip(forgeries) {
             let (now, peer) = (read_clocks(round * 200), ValidatorIndex(selector % 5));
             prop_assert!(!clock.update(now).has_stepped);
@@ -99,7 +100,7 @@ proptest! {
                 sent_at: MonotonicTime(sent_at),
                 source: SourceTime(source.cast_signed()),
                 corrected: CorrectedTime(corrected.cast_signed()),
-reserved: 0,
+            may_be_attesting: false,
                 is_synchronized: true,
                 source_error_bound_ns: hold_ns,
                 source_dispute: Dispute::ByHardIntervals,

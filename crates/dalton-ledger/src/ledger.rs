@@ -139,13 +139,14 @@ impl Ledger {
         head.penalties.find_anchor(validators, self.get_time_ms(), head.rules_version)
     }
 
-    pub fn get_clock_state(&self) -> CommittedClockState {
-        let drift_starts = self.state.head.penalties.drift_starts;
+    pub fn get_clock_state(&self, validator: ValidatorIndex) -> CommittedClockState {
+        let (penalties, validators) = (&self.state.head.penalties, &self.state.context.validators);
         let genesis_ms = self.state.context.genesis_header.time_ms;
         CommittedClockState {
             time_ms: self.get_time_ms(),
             anchor: self.find_anchor(),
-            drift_start_ms: drift_starts.map_or(genesis_ms, |starts| starts.latest_ms),
+            accusation: penalties.find_accusation(validators, validator, self.get_time_ms()),
+            drift_start_ms: penalties.drift_starts.map_or(genesis_ms, |starts| starts.latest_ms),
         }
     }
 

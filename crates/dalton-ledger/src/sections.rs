@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    AuctionId, Height, LoanId, OwnerBudgets, RulesVersion, SealingState, Timestamp,
+    AuctionId, Height, LoanId, OwnerBudgets, RulesVersion, SealingState, Timestamp, ValidatorIndex,
 };
 
 use crate::archives::Archives;
@@ -105,6 +105,23 @@ impl Version4Sections {
         head.market.extensions = self.extensions;
         head.market.opening_deadlines = self.opening_deadlines;
         head.market.restore_deferred_books(self.deferred);
+    }
+}
+
+/// The state that only rules version 4 has. The other encodings skip it.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Version5Sections {
+    accusation_starts: BTreeMap<ValidatorIndex, Timestamp>,
+}
+
+impl Version5Sections {
+    pub fn from_head(head: &Head) -> Self {
+        Self { accusation_starts: head.penalties.accusation_starts.clone() }
+    }
+
+    pub fn move_into_head(self, head: &mut Head) {
+        head.rules_version = RulesVersion::V4;
+        Arc::make_mut(&mut head.penalties).accusation_starts = self.accusation_starts;
     }
 }
 

@@ -10,7 +10,7 @@
 //! state after a block of rules version 2, and appends the [`Sections`] and the [`Version3Sections`].
 //! Version 4 is the state after a block of rules version 3, and also appends the [`Version4Sections`].
 //! It ends with [`OPTIONAL_SECTIONS_TAG`] and the [`OptionalSections`], unless those are empty.
-//! Version 5 is the state after a block of rules version 4.
+//! Version 5 is the state after a block of rules version 4, with the [`Version5Sections`] before that tag.
 
 use std::collections::VecDeque;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
@@ -22,7 +22,9 @@ use dalton_types::{
     SNAPSHOT_DISTANCE_BLOCKS, SnapshotId,
 };
 
-use crate::sections::{OptionalSections, Sections, Version3Sections, Version4Sections};
+use crate::sections::{
+    OptionalSections, Sections, Version3Sections, Version4Sections, Version5Sections,
+};
 use crate::state::{State, StateImage};
 
 const MAGIC: [u8; 8] = *b"DALTSNAP";
@@ -117,6 +119,9 @@ impl Content {
         }
         if version >= VERSION_OF_RULES_3 {
             Version4Sections::from_head(head).serialize(&mut buffered)?;
+        }
+        if version >= VERSION_OF_RULES_4 {
+            Version5Sections::from_head(head).serialize(&mut buffered)?;
         }
         if let Some(sections) = OptionalSections::from_head(head) {
             (OPTIONAL_SECTIONS_TAG, sections).serialize(&mut buffered)?;
@@ -265,6 +270,9 @@ pub(crate) fn read_snapshot(
     }
     if version >= VERSION_OF_RULES_3 {
         Version4Sections::deserialize_reader(&mut hashing)?.move_into_head(&mut image.head);
+        if version >= VERSION_OF_RULES_4 {
+            Version5Sections::deserialize_reader(&mut hashing)?.move_into_head(&mut image.head);
+        }
         if hashing.fill_buf()?.first() == Some(&OPTIONAL_SECTIONS_TAG) {
             hashing.consume(1);
             OptionalSections::deserialize_reader(&mut hashing)?.move_into_head(&mut image.head);
@@ -274,9 +282,6 @@ pub(crate) fn read_snapshot(
                 ));
             }
         }
-    }
-    if version >= VERSION_OF_RULES_4 {
-        image.head.rules_version = RulesVersion::V4;
     }
     if hashing.read(&mut [0])? > 0 {
         return Err(SnapshotError::TrailingBytes);

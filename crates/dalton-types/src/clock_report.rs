@@ -57,6 +57,24 @@ pub struct CommittedClockState {
     pub anchor: Option<Anchor>,
     /// The last block time at which every validator attested accuracy, or the chain's start.
     pub drift_start_ms: Timestamp,
+    /// Against the clock's validator.
+    pub accusation: Option<Accusation>,
+}
+
+/// While a quorum attests accuracy, a larger proven skew is an [`Accusation`].
+pub const MAX_SUSTAINED_SKEW_MS: u16 = 1000;
+/// No accusation begins sooner after the drift start. The skew limit reaches about 1 s by then.
+pub const MIN_ACCUSED_DRIFT_MS: u64 = 73 * 60_000;
+/// The time that a validator has to end an accusation, before it must stop signing.
+pub const ACCUSATION_RESPONSE_MS: u64 = 30_000;
+
+/// A committed proof of skew that becomes a penalty if it lasts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Accusation {
+    /// The time of the last block without it.
+    pub start_ms: Timestamp,
+    /// The skew that more than `f` attesting stake proves in one direction, or 0.
+    pub proven_ms: i16,
 }
 
 /// The committed weighted median of source minus corrected time.

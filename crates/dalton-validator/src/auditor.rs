@@ -57,7 +57,7 @@ impl Auditor {
 
     /// `ledger` must have committed the block of `record`.
     pub fn handle_commit(&mut self, record: &BlockRecord, ledger: &Ledger, clock: &mut Clock) {
-        clock.set_committed_state(ledger.get_clock_state());
+        clock.set_committed_state(ledger.get_clock_state(clock.get_index()));
         // Only the leader receives time votes, so the others first see them in a block.
         let now = clock.get_last_reading();
         for vote in record.time_votes.quorum.iter_readings() {

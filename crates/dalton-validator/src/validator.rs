@@ -65,7 +65,7 @@ impl Validator {
     ) -> Self {
         let mut clock =
             Clock::new(Arc::clone(ledger.get_context()), identity.index, calibration, now);
-        clock.set_committed_state(ledger.get_clock_state());
+        clock.set_committed_state(ledger.get_clock_state(clock.get_index()));
         let replica = Replica::new(identity, ledger, recovered, clock.read(now));
         assert_eq!(
             replica.get_application().get_height(),
@@ -245,7 +245,7 @@ impl Validator {
             tracing::info!(%previous_height, %height, "continuing from a restored ledger");
             let ledger = self.replica.get_application();
             self.clock.set_context(Arc::clone(ledger.get_context()));
-            self.clock.set_committed_state(ledger.get_clock_state());
+            self.clock.set_committed_state(ledger.get_clock_state(self.clock.get_index()));
             self.schedule_opening_jobs();
         }
     }

@@ -1,5 +1,6 @@
 //! The rules that steer the corrected clock.
 
+mod accusations;
 mod alignment;
 mod persistence;
 mod reporting;
@@ -119,6 +120,11 @@ pub struct Clock {
     /// Likewise. See [`Self::detect_ambiguous_step`].
     has_ambiguous_step: bool,
     committed: CommittedClockState,
+    /// The last attestation or step, or the start, because the previous process may have made one.
+    attested_at: MonotonicTime,
+    stepped_at: MonotonicTime,
+    /// An accusation has moved the clock out of its cap, and the source has not jumped since.
+    has_left_cap: bool,
     /// Every later reading was within 45 ms of the reference. `None` until the first alignment.
     accurate_since: Option<CorrectedTime>,
     /// Per validator, the furthest that a timestamp was ahead of its arrival since the last report.
@@ -162,8 +168,12 @@ impl Clock {
             committed: CommittedClockState {
                 time_ms: genesis_ms,
                 anchor: None,
+                accusation: None,
                 drift_start_ms: genesis_ms,
             },
+            attested_at: now.monotonic,
+            stepped_at: now.monotonic,
+            has_left_cap: false,
             accurate_since: None,
             timestamp_leads_ms: vec![0; validator_count],
             next_report: now.monotonic,
@@ -203,6 +213,10 @@ impl Clock {
         CorrectedReading { monotonic, corrected: CorrectedTime(saturate_to_i64(corrected)) }
     }
 
+    pub fn get_index(&self) -> ValidatorIndex {
+        self.index
+    }
+
     /// Returns the reading of the last [`Self::update`].
     pub fn get_last_reading(&self) -> ClockReading {
         self.last_update
@@ -210,7 +224,7 @@ impl Clock {
 
     /// Returns whether the validator may sign timestamps.
     pub fn is_synchronized(&self) -> bool {
-        self.is_aligned() && !self.has_ambiguous_step
+        self.is_aligned() && !self.has_ambiguous_step && !self.risks_conviction(self.last_update)
     }
 
     fn is_aligned(&self) -> bool {
@@ -244,7 +258,7 @@ impl Clock {
             sent_at: now.monotonic,
             source: now.source,
             source_error_bound_ns: now.source_error_bound_ns,
-            reserved: 0,
+            may_be_attesting: self.may_be_attesting(now),
             corrected: CorrectedTime(saturate_to_i64(corrected)),
             is_synchronized: self.is_synchronized(),
             source_dispute: cap.dispute,
@@ -292,6 +306,7 @@ impl Clock {
     pub fn update(&mut self, now: ClockReading) -> ClockUpdate {
         let previous = std::mem::replace(&mut self.last_update, now);
         let source_jump = self.source_slew.measure_jump(previous, now);
+        self.has_left_cap &= source_jump.abs() <= MAX_SAMPLED_SOURCE_JUMP;
         let gap = now.monotonic.get_duration_since(previous.monotonic);
         let own = self.get_own_offsets(now);
         let cap_excess = own.source - own.corrected - BASE_CAP - MAX_SLEW;
@@ -405,6 +420,7 @@ impl Clock {
             .cap
             .get_allowed_moves(own.source - own.corrected - shift, is_starting)
             .shift_by(shift);
+        let allowed_moves = self.keep_proven_correction(allowed_moves, now);
 
         if !survey.has_quorum() {
             self.max_alignment_deadline = None;
@@ -414,7 +430,8 @@ impl Clock {
         self.last_quorum_at = now.monotonic;
         let allowed_moves = self.defer_move_to_cap(allowed_moves, now);
         let has_stepped = if self.state == State::Tracking {
-            self.track_peers(survey, allowed_moves, now)
+            self.correct_proven_skew(allowed_moves, now)
+                || self.track_peers(survey, allowed_moves, now)
         } else {
             self.discount_refuted_jumps(&mut survey);
             self.align_clock(&survey, allowed_moves, now)
@@ -535,6 +552,7 @@ impl Clock {
 
     fn step_clock(&mut self, step: Nanoseconds, now: ClockReading) {
         tracing::info!(step_ns = step, "stepping the corrected clock");
+        self.stepped_at = now.monotonic;
         self.timestamp_leads_ms.fill(0);
         self.correction = Correction::from_offset(self.correction.get_offset(now.monotonic) + step);
     }

@@ -71,6 +71,9 @@ impl Clock {
         self.next_report = now.monotonic + Duration::from_millis(CLOCK_REPORT_INTERVAL_MS);
         let own = self.get_own_offsets(now);
         let attested_index = self.can_attest_accuracy().then_some(self.index.to_usize());
+        if attested_index.is_some() {
+            self.attested_at = now.monotonic;
+        }
         let links = self.links.iter().zip(&mut self.timestamp_leads_ms);
         let skews = links.enumerate().map(|(index, (link, lead_ms))| {
             if attested_index == Some(index) {

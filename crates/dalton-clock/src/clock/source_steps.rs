@@ -78,7 +78,7 @@ impl Clock {
         }
         // A peer that restarts has no measurement of the unreachable ones, and relies on this.
         self.cap.dispute = Dispute::ByHardIntervals;
-        Interval { lower: allowed_moves.lower.min(0), upper: allowed_moves.upper.max(0) }
+        allowed_moves.extend_to_zero()
     }
 
     /// A paused validator adds its source's jump to its time, because its monotonic clock may have

@@ -69,3 +69,47 @@ fn validator_that_is_2_s_ahead_is_penalized_on_an_old_chain() {
         assert_eq!(mesh.list_penalized(), [5, 6], "is_validator_down: {is_validator_down}");
     }
 }
+
+/// All but validator 0 attest accuracy.
+fn start_mesh_with_attesters(drift_ppm: i64) -> Mesh {
+    let mut mesh = start_partitioned_mesh(1, [drift_ppm, 0, 0], false);
+    mesh.machines[1..].iter_mut().for_each(|machine| machine.discipline_interval_ns = 16 * SECOND);
+    mesh
+}
+
+#[test]
+fn accused_validator_corrects_its_hidden_drift_and_keeps_signing() {
+    let mut mesh = start_mesh_with_attesters(50);
+    for _ in 0..13 * 3600 {
+        assert!(mesh.run_for(SECOND).error_ms < 1200.0);
+        assert!(mesh.are_honest_synchronized());
+    }
+    assert_eq!(mesh.list_penalized(), [5, 6]);
+}
+
+/// With a negative drift, the Byzantine validators accuse in the other direction, so no skew is proven.
+#[test]
+fn accusation_that_a_validator_cannot_see_or_correct_convicts_nobody() {
+    for (drift_ppm, receives_blocks) in [(50, false), (-50, false), (-50, true)] {
+        let mut mesh = start_mesh_with_attesters(drift_ppm);
+        mesh.run_for(5 * HOUR);
+        mesh.machines[0].receives_blocks = receives_blocks;
+        mesh.run_for(4 * HOUR);
+        assert_eq!(mesh.list_penalized(), [5, 6], "{drift_ppm} ppm, {receives_blocks}");
+    }
+}
+
+#[test]
+fn liar_that_attests_nothing_is_penalized_after_5_hours() {
+    for shift_ns in [-2 * SECOND, 2 * SECOND] {
+        let mut mesh = Mesh::new(&[1; 7], 2).with_sources(5, 50);
+        mesh.machines[..5]
+            .iter_mut()
+            .for_each(|machine| machine.discipline_interval_ns = 16 * SECOND);
+        let mut mesh = mesh.start_all();
+        mesh.run_for(5 * HOUR);
+        let mut mesh = mesh.with_byzantine_validators(5..7, Behavior::Shifted(shift_ns));
+        mesh.run_for(65 * SECOND);
+        assert_eq!(mesh.list_penalized(), [5, 6], "shift_ns={shift_ns}");
+    }
+}

@@ -50,6 +50,7 @@ pub struct Machine {
     pub origin_uptime_ns: i64,
     /// A paused process handles no event.
     pub is_paused: bool,
+    pub receives_blocks: bool,
     pub step_count: usize,
     /// The last reading since a step, to check that the clock never goes back.
     pub last_corrected: CorrectedTime,
@@ -130,6 +131,7 @@ impl Behavior {
                 probe.source_dispute =
                     if recipient == 1 { Dispute::ByHardIntervals } else { Dispute::None };
                 probe.fault_dispute = probe.source_dispute;
+                probe.may_be_attesting = false;
             }
             Self::Mirroring { .. } => probe.corrected.0 -= 2 * SECOND,
             Self::Extreme => {
@@ -153,7 +155,9 @@ impl Behavior {
         };
         report.is_source_disputed = false;
         let own_entry = report.skews[reporter];
-        report.skews.fill(Skew { estimate_ms: i16::MIN, proven_ms: i16::MIN });
+        // `i16::MIN` supports no accusation.
+        let skew_ms = if matches!(self, Self::Mirroring { .. }) { i16::MAX } else { i16::MIN };
+        report.skews.fill(Skew { estimate_ms: skew_ms, proven_ms: skew_ms });
         report.skews[reporter] = own_entry;
     }
 }

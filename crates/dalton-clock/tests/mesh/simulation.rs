@@ -58,6 +58,7 @@ impl Mesh {
             monotonic_origin_ns: rng.random_range(100 * HOUR..200 * HOUR),
             origin_uptime_ns: 0,
             is_paused: false,
+            receives_blocks: true,
             step_count: 0,
             last_corrected: CorrectedTime(0),
         };
@@ -279,11 +280,12 @@ impl Mesh {
             BlockInput::new(self.ledger.get_height().add_blocks(1), time_ms, &time_votes, batches);
         let (_, overlay) = self.ledger.execute_block(&[], &input);
         self.ledger.commit_block(overlay);
-        let committed = self.ledger.get_clock_state();
         for (index, machine) in self.machines.iter_mut().enumerate() {
             let mut paths = self.network.paths.iter().enumerate();
-            let is_reachable =
-                paths.any(|(sender, paths)| sender != index && paths[index].is_connected);
+            let mut committed = self.ledger.get_clock_state(to_validator(index));
+            committed.accusation.take_if(|_| machine.behavior != Behavior::Honest);
+            let is_reachable = machine.receives_blocks
+                && paths.any(|(sender, paths)| sender != index && paths[index].is_connected);
             if let Some(clock) = machine.get_running_clock().filter(|_| is_reachable) {
                 clock.set_committed_state(committed);
             }

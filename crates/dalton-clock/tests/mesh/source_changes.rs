@@ -1,7 +1,7 @@
 //! Repairs and steps of sources in a set of four validators that attest accuracy.
 
 use crate::machine::{Behavior, MILLISECOND, SECOND};
-use crate::simulation::Mesh;
+use crate::simulation::{Mesh, to_validator};
 
 fn start_mesh(source_error_ns: i64, undisciplined_index: Option<usize>, seed: u64) -> Mesh {
     let mut mesh = Mesh::new(&[1; 4], seed).with_sources(1, 0);
@@ -146,7 +146,7 @@ fn restart_of_half_of_the_validators_across_a_step_moves_no_other_clock() {
             mesh.machines[index].step_source(step_ns, Some(MILLISECOND));
             mesh.start_process(index);
             let clock = mesh.machines[index].get_running_clock().unwrap();
-            clock.set_committed_state(mesh.ledger.get_clock_state());
+            clock.set_committed_state(mesh.ledger.get_clock_state(to_validator(index)));
         }
         mesh.run_for(5 * SECOND);
         let error_ns = mesh.machines[0].read_error_ns(mesh.now_ns);

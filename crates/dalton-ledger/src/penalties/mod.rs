@@ -4,12 +4,13 @@
 //! voting or median weight: removing an honest validator with a broken clock would hand the median
 //! to the Byzantine validators.
 
+mod accusations;
 mod evidence;
 mod rejoins;
 mod reports;
 mod skew_limit;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -51,6 +52,9 @@ pub(crate) struct Penalties {
     /// `None` under rules version 1. In [`crate::sections::Version3Sections`].
     #[borsh(skip)]
     pub drift_starts: Option<DriftStarts>,
+    /// In [`crate::sections::Version5Sections`].
+    #[borsh(skip)]
+    pub accusation_starts: BTreeMap<ValidatorIndex, Timestamp>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -106,6 +110,7 @@ impl Penalties {
             suspension_end_ms: Timestamp(0),
             future_votes: VecDeque::new(),
             drift_starts: None,
+            accusation_starts: BTreeMap::new(),
         }
     }
 
@@ -133,6 +138,7 @@ impl Penalties {
                 ..Record::new(bond_cents.unwrap_or(0), time_ms)
             });
             self.forget_reports_about(index);
+            self.accusation_starts.remove(&index);
         }
         // Commit votes of the previous set cannot be verified any more.
         self.future_votes.clear();
@@ -199,6 +205,9 @@ impl Penalties {
         }
         if input.rules_version >= RulesVersion::V2 {
             self.advance_drift_starts(context, block);
+        }
+        if input.rules_version >= RulesVersion::V4 {
+            self.update_accusations(&context.validators, parent_time_ms, block);
         }
         self.record_future_votes(input.time_votes, block);
         for batch in input.batches.iter().filter(|batch| batch.transactions.is_none()) {

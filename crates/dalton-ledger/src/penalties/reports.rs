@@ -23,7 +23,7 @@ const ANCHOR_REACH_NS: i64 = 15 * NANOSECONDS_PER_MILLISECOND;
 const MAX_CENTERING_NS: i64 = 20 * NANOSECONDS_PER_MILLISECOND;
 const SUSPICION_THRESHOLD_MS: i16 = 25;
 /// The number of consecutive reports in which a reporter must prove a skew.
-const MIN_STREAK: u8 = 3;
+pub(super) const MIN_STREAK: u8 = 3;
 /// Every unexpired attestation covers the time from 55 s to 15 s before the block. A streak of this
 /// length has a report whose measurements are all from that time.
 const MIN_ATTESTED_STREAK: u8 = 9;
@@ -39,10 +39,10 @@ pub(super) struct StoredReport {
 }
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-struct Entry {
-    skew: Skew,
+pub(super) struct Entry {
+    pub skew: Skew,
     /// The number of consecutive reports, up to this one, that prove the skew over the limit.
-    streak: u8,
+    pub streak: u8,
 }
 
 impl Penalties {
@@ -201,7 +201,7 @@ impl Penalties {
     }
 
     /// Returns what each unexpired report says about `subject`.
-    fn iter_entries(
+    pub(super) fn iter_entries(
         &self,
         subject: ValidatorIndex,
         time_ms: Timestamp,

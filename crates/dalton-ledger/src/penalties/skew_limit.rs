@@ -13,7 +13,7 @@
 //! Both kinds of clock penalty prove a skew between the accused and an honest witness.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{ChainContext, Height, Timestamp};
+use dalton_types::{ChainContext, Height, Stake, Timestamp, ValidatorSet};
 
 use super::{BlockPosition, MAX_SKEW_MS, Penalties};
 
@@ -40,6 +40,16 @@ impl Penalties {
         (INITIAL_SKEW_MS + drift_duration_ms / SKEW_GROWTH_DIVISOR).max(MAX_SKEW_MS.into())
     }
 
+    pub(super) fn sum_attesting_stake(
+        &self,
+        validators: &ValidatorSet,
+        time_ms: Timestamp,
+    ) -> Stake {
+        validators.sum_stake(
+            validators.iter_indexes().filter(|&index| self.attests_accuracy(index, time_ms)),
+        )
+    }
+
     /// Must be called for each block of rules version 2. The clocks of an upgraded chain may have
     /// drifted since its genesis.
     pub(super) fn advance_drift_starts(&mut self, context: &ChainContext, block: BlockPosition) {
@@ -48,10 +58,8 @@ impl Penalties {
         let mut starts =
             self.drift_starts.unwrap_or(DriftStarts { previous_ms: first_ms, latest_ms: first_ms });
         let validators = &context.validators;
-        let attesters =
-            validators.iter_indexes().filter(|&index| self.attests_accuracy(index, block.time_ms));
         if block.time_ms >= starts.latest_ms.add_ms(MIN_ADVANCE_INTERVAL_MS)
-            && validators.sum_stake(attesters) == validators.get_total_stake()
+            && self.sum_attesting_stake(validators, block.time_ms) == validators.get_total_stake()
         {
             starts = DriftStarts { previous_ms: starts.latest_ms, latest_ms: block.time_ms };
         }

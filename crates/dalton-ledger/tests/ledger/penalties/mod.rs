@@ -148,7 +148,10 @@ fn snapshot_keeps_penalties_reports_and_streaks() {
     let restored = Ledger::from_snapshot(fixture.chain.context.clone(), &bytes[..]).unwrap();
     assert_eq!(restored.list_standings(), fixture.ledger.list_standings());
     assert!(restored.find_anchor().is_some());
-    assert_eq!(restored.get_clock_state(), fixture.ledger.get_clock_state());
+    assert_eq!(
+        restored.get_clock_state(ValidatorIndex(5)),
+        fixture.ledger.get_clock_state(ValidatorIndex(5))
+    );
 
     fixture.ledger = restored;
     assert_eq!(fixture.list_penalized(), [0]);

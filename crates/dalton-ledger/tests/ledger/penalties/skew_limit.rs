@@ -82,8 +82,7 @@ fn accurate_witnesses_do_not_convict_a_drifted_validator() {
 }
 
 #[test]
-#[should_panic(expected = "2 s of proven skew are not penalized")]
-fn known_issue_validator_that_attests_nothing_escapes_the_skew_penalty() {
+fn validator_that_attests_nothing_is_penalized_for_a_sustained_skew() {
     let is_penalized_after = |hour_count: u32| {
         let mut fixture = Fixture::with_stakes(&[1; 4]);
         // Only validator 3 attests no accuracy.
@@ -98,4 +97,39 @@ fn known_issue_validator_that_attests_nothing_escapes_the_skew_penalty() {
     };
     assert!(is_penalized_after(1));
     assert!(is_penalized_after(3), "2 s of proven skew are not penalized");
+}
+
+#[test]
+fn an_accusation_needs_an_attesting_quorum_and_1_s_of_skew_and_survives_a_restart() {
+    use RulesVersion::{V3, V4};
+    for (rules_version, attester_count, proven_ms, expected_count) in [
+        (V4, 3, 1001, Some(20)),
+        (V4, 3, -9000, Some(23)),
+        (V4, 3, 1000, None),
+        (V4, 2, 9000, None),
+        (V3, 3, 9000, None),
+    ] {
+        let mut fixture = Fixture::with_snapshot_interval(&[1; 4], 100);
+        fixture.rules_version = rules_version;
+        // Over 12 hours, which end 10 blocks before a snapshot.
+        (0..14_990).for_each(|_| fixture.commit_accusations(attester_count, 0));
+        let report_count = (1..=40).find(|_| {
+            fixture.commit_reports(0..3, |reporter, report| {
+                report.skews[3].proven_ms = proven_ms;
+                report.skews[reporter].proven_ms = (reporter < attester_count).into();
+            });
+            let height = fixture.ledger.get_height();
+            if let Some(snapshot) =
+                fixture.ledger.take_pending_snapshot().filter(|it| it.get_height() == height)
+            {
+                let mut bytes = Vec::new();
+                snapshot.write_to(&mut bytes).unwrap();
+                fixture.ledger =
+                    dalton_ledger::Ledger::from_snapshot(fixture.chain.context.clone(), &bytes[..])
+                        .unwrap();
+            }
+            fixture.list_penalized() == [3]
+        });
+        assert_eq!(report_count, expected_count, "{attester_count} attesters, {proven_ms} ms");
+    }
 }
