@@ -8,8 +8,8 @@ use dalton_client::Client;
 use dalton_client::files::{self, PROPOSAL_FILE_VERSION, ProposalFile};
 use dalton_types::{
     Approval, Capacity, ChainContext, ConfigurationChain, ConfigurationChange, ConfigurationUpdate,
-    Operation, ReplicationStatus, ShareAllocation, Signer, Stake, ValidatorAddresses,
-    ValidatorEntry, ValidatorIndex, ValidatorState,
+    MAX_CHANGES_PER_UPDATE, Operation, ReplicationStatus, ShareAllocation, Signer, Stake,
+    ValidatorAddresses, ValidatorEntry, ValidatorIndex, ValidatorState,
 };
 use serde_json::json;
 
@@ -259,6 +259,11 @@ fn load_approvals(
 
 fn describe_update(context: &ChainContext, update: &ConfigurationUpdate) -> Result<Report> {
     let next = context.apply_update(update).context("the changes are invalid")?;
+    if !ShareAllocation::permits_update(&context.validators, &next.validators) {
+        let spare_count = MAX_CHANGES_PER_UPDATE.saturating_sub(update.changes.len());
+        // A suggestion for a stake that the update sets needs no further change.
+        ShareAllocation::check_tolerance(&next.validators, spare_count.max(update.changes.len()))?;
+    }
     let text = [
         format_field("Chain", context.chain_id),
         format_field("Applies to", format!("configuration {} only", context.configuration_number)),
@@ -378,4 +383,24 @@ fn format_configuration(
         text += &format_field(&format!("Validator {index}"), details);
     }
     text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_proposal_that_lowers_the_sealing_tolerance_names_the_nearest_stakes() {
+        let context = dalton_types::testing::TestChain::new(
+            &[693, 41, 241, 205, 643, 641, 721, 620, 747, 1],
+            0,
+        )
+        .context;
+        let changes =
+            vec![ConfigurationChange::SetStake { index: ValidatorIndex(9), stake: Stake(190) }];
+        let update =
+            ConfigurationUpdate { configuration_hash: context.configuration_hash, changes };
+        let error = describe_update(&context, &update).err().unwrap().to_string();
+        assert!(error.contains("faulty stake 1577") && error.contains("nearest stakes"), "{error}");
+    }
 }

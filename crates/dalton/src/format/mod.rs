@@ -157,8 +157,8 @@ pub fn format_result(result: TransactionResult) -> String {
         InvalidConfirmation => "the height is not committed, or a later confirmation came first",
         InvalidApprovals => "the approvals are not valid signatures from a quorum of the stake",
         InvalidConfiguration => {
-            "the update breaks a limit, removes an unknown archive, or gives too much stake to a \
-             validator that never ran"
+            "the update breaks a limit, removes an unknown archive, gives too much stake to a \
+             validator that never ran, or has stakes whose sealing tolerates less than consensus"
         }
         StaleKeyGenerationStep => "the round of key generation is over or already has this step",
     };
