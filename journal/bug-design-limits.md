@@ -8,7 +8,7 @@
 | Every required store fails or lies | After pruning no other copy exists, and a confirmation is a claim | Proofs of storage, against lies only |
 | Over `f` stake loses its logs | Those validators may have voted for a committed block, so voting again could fork the chain. Below four validators `f` is 0 | A restart that the operators authorize |
 | Most clocks are behind the last block | Block time must both increase and be an honest reading | None without weakening one of the two |
-| A rolled-back disk votes | A consistent old disk equals that of a validator that was down. Only a peer that saw a later vote knows better | A monotonic counter outside the disk |
+| [A rolled-back disk votes](rolled-back-disks.md) | A consistent old disk equals that of a validator that was down. Only a peer that saw a later vote knows better | A monotonic counter outside the disk |
 | A leader and a bidder collude inside the safe lead | A batch that is withheld looks like one that is in transit | None; the safe lead is the network's delay |
 | A writer hides a transaction, or a store loses its end | No quorum signs indexes or a store's length, and a prefix of a valid chain is valid | Certified indexes, and a trusted latest height |
 | Old sealing shares still work | A reshare keeps the secret, so enough shares of one earlier sharing still give it | Hardware that erases keys |
