@@ -17,4 +17,4 @@ one packet no larger than the request. So it gets no proof, and exiting on an un
 
 **Test.** `a_validator_that_misses_the_votes_for_its_retirement_exits`.
 
-**Expected to fail**, for what remains: `known_issue_a_validator_that_is_down_during_its_retirement_never_exits`.
+**Later fixed** by [retirement notices](retirement-notices.md): a signed answer fits in that one packet.

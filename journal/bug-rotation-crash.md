@@ -38,6 +38,6 @@ Keeping the removed process alive until the others confirm was rejected: they dr
 **Tests.** `update_crashes.rs` in the node's cluster tests crashes all validators before each of the six writes of each
 kind of update, and with one validator ahead of the others. The three rotation tests and the removal test failed before the fix.
 
-**Expected to fail**, for what remains: `known_issue_a_removal_that_no_remaining_validator_stored_halts_the_chain`.
-Its first version recovered in 21 of 264 runs on two overloaded cores. The cause was not a stray proof file, as first guessed: the parent
+**Later fixed** by [retirement notices](retirement-notices.md), which let the removed process wait.
+The first test of that halt recovered in 21 of 264 runs on two overloaded cores. The cause was not a stray proof file, as first guessed: the parent
 block's proof can hold the update's commit votes. With the crash before that write too, all of 264 runs halted.
