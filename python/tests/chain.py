@@ -1,5 +1,6 @@
 """Builds certificates with the validator keys of the shared test vectors."""
 
+import hashlib
 import json
 from collections.abc import Iterable
 from dataclasses import replace
@@ -21,9 +22,8 @@ from dalton_ledger.chain import (
     VoteSignature,
     VoteTarget,
 )
-from dalton_ledger.codec import UINT64, String, encode, from_json
-from dalton_ledger.crypto import VOTE_DOMAIN, compute_hash
-from dalton_ledger.verifier import hash_value
+from dalton_ledger.codec import encode, from_json
+from dalton_ledger.crypto import VOTE_DOMAIN
 
 REPOSITORY = Path(__file__).parents[2]
 FORMAT_VECTORS = {
@@ -38,8 +38,18 @@ TIME_MS = AUDIT_GENESIS.time_ms + 1_000
 ENTRY = BlockEntry((TIME_MS + 30_000).to_bytes(8, "big") + bytes(32), "applied")
 
 
+def compute_hash(data: bytes) -> bytes:
+    return hashlib.sha256(data).digest()
+
+
+def hash_value(value: object) -> bytes:
+    return compute_hash(encode(value))
+
+
 def derive_key(role: str, index: int) -> PrivateKey:
-    return PrivateKey(compute_hash(String().encode(role) + UINT64.encode(index)))
+    return PrivateKey(
+        compute_hash(len(role).to_bytes(4, "little") + role.encode() + index.to_bytes(8, "little"))
+    )
 
 
 class ValidatorSet:
@@ -66,7 +76,7 @@ class ValidatorSet:
 
     def encode_vote(self, target: VoteTarget, is_commit: bool = True) -> bytes:
         chain_id = hash_value(self.genesis)
-        return chain_id + bytes([is_commit]) + encode(target) + UINT64.encode(TIME_MS)
+        return chain_id + bytes([is_commit]) + encode(target) + TIME_MS.to_bytes(8, "little")
 
     def certify_header(
         self,

@@ -2,16 +2,21 @@
 
 import json
 import subprocess
-from collections.abc import Iterator
-from contextlib import contextmanager
+import time
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
 from dataclasses import replace
+from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 from dalton_ledger import (
     AuctionTerms,
+    Bid,
     ClearingTerms,
     Client,
+    Endpoint,
     load_endpoints,
     load_genesis,
     load_key,
@@ -21,6 +26,23 @@ from .chain import REPOSITORY
 
 DALTON = str(REPOSITORY / "target/debug/dalton")
 DAY_MS = 86_400_000
+BID = Bid(amount_cents=10_000, rate_ppm=42_150)
+BID_LADDER = [Bid(amount_cents=10_000, rate_ppm=0, bid_id=bid_id) for bid_id in range(10)]
+
+
+def wait_until(condition: Callable[[], object], timeout_s: float = 180) -> None:
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+
+
+def fetch_json(endpoint: Endpoint, path: str) -> Any:
+    """Returns `None` unless the status is 200."""
+    with closing(HTTPConnection(urlsplit(endpoint.address).netloc)) as connection:
+        connection.request("GET", path)
+        response = connection.getresponse()
+        return json.load(response) if response.status == 200 else None
 
 
 def run_dalton(*arguments: object, directory: Path | None = None) -> Any:

@@ -1,3 +1,4 @@
+import os
 from collections.abc import Iterator
 
 import pytest
@@ -5,6 +6,10 @@ import pytest
 from dalton_ledger import Client
 
 from .cluster import Cluster, start_cluster
+
+# Every node of the tests is on loopback.
+os.environ["NO_PROXY"] = "127.0.0.1,localhost"
+os.environ.pop("no_proxy", None)
 
 
 @pytest.fixture(scope="session")

@@ -1,55 +1,104 @@
-"""A lying node: a loopback proxy that rewrites a real validator's answers."""
+"""A lying node: a loopback HTTP proxy that rewrites a real node's frames (docs/client.md)."""
 
-import json
 import socket
 import threading
-from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager, suppress
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
-from http.client import HTTPConnection
+from http.client import HTTPConnection, HTTPException
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from typing import Any
+from io import BufferedIOBase, BytesIO
 from urllib.parse import urlsplit
 
-from dalton_ledger import Endpoint
+from dalton_ledger import Client, Endpoint
+
+from .cluster import Cluster
 
 # With these a client keeps the order of its endpoints, although a proxy is slower than a validator.
 EQUAL_ROUND_TRIPS_S = dict.fromkeys(range(4), 0.4)
+QUERY_KINDS = {
+    0: "status",
+    1: "transaction",
+    2: "block",
+    3: "account",
+    6: "configurations",
+    7: "state",
+    8: "content",
+    9: "history",
+    10: "archives",
+    11: "block_at",
+}
+HISTORY_KINDS = ("transaction", "block", "content", "history", "block_at", "stream")
+HEADER_TAG, INCLUDED_TAG, REFUSED_TAG, REPLY_TAG, ACCEPTED_TAG = b"\0", b"\1", b"\2", b"\3", b"\5"
+# Encodings of `Reply` and of `Refusal`.
+SIGNED, FAILED, NOT_RETAINED, QUERY_UNAVAILABLE = b"\4", b"\5", b"\5\1", b"\5\3"
+INVALID_SIGNATURE, UNKNOWN_SENDER, EXPIRED, UNAVAILABLE = b"\4", b"\5", b"\6" + bytes(8), b"\x09"
+
+
+def encode_u64(value: int) -> bytes:
+    return value.to_bytes(8, "little")
+
+
+def encode_frames(*payloads: bytes) -> bytes:
+    return b"".join(len(payload).to_bytes(4, "little") + payload for payload in payloads)
+
+
+def read_frames(source: BufferedIOBase) -> Iterator[bytes]:
+    while length := source.read(4):
+        yield source.read(int.from_bytes(length, "little"))
 
 
 @dataclass
 class Request:
+    """One request frame. `content` follows its tag and its id."""
+
     upstream: Endpoint
-    path: str
-    body: bytes | None
+    hello: bytes
+    tag: bytes
+    request_id: bytes
+    content: bytes
 
-    def forward(self) -> "Reply":
-        with closing(HTTPConnection(urlsplit(self.upstream.address).netloc)) as connection:
-            connection.request("POST" if self.body else "GET", self.path, self.body)
-            response = connection.getresponse()
-            return Reply(json.load(response), response.status)
+    @property
+    def kind(self) -> str:
+        if self.tag == b"\1":
+            return QUERY_KINDS[self.content[0]]
+        return "stream" if self.tag == b"\2" else "submit"
 
-    def forward_stream(self) -> Iterator[Any]:
-        """Yields the blocks of a stream, up to its first failure."""
+    def iterate_responses(self) -> Iterator[bytes]:
+        index = 0xFFFF if self.upstream.validator is None else self.upstream.validator
+        hello = self.hello[:-2] + index.to_bytes(2, "little")
+        frames = encode_frames(hello, self.tag + self.request_id + self.content)
         with closing(HTTPConnection(urlsplit(self.upstream.address).netloc)) as connection:
-            connection.request("GET", self.path)
-            for line in connection.getresponse():
-                if line.startswith(b"event: failure"):
+            if self.kind == "submit":
+                connection.request("POST", "/v1/submissions/frames", frames)
+            else:
+                connection.request("GET", f"/v1/frames?requests={frames.hex()}")
+            responses = read_frames(connection.getresponse())
+            assert next(responses) == hello
+            for response in responses:
+                yield response
+                if response.startswith(REPLY_TAG + self.request_id + FAILED):
                     return
-                if line.startswith(b"data:"):
-                    yield json.loads(line.removeprefix(b"data:"))
+
+    def forward(self) -> Iterable[bytes]:
+        """Waits for all responses, unless the request is for a stream."""
+        responses = self.iterate_responses()
+        return responses if self.kind == "stream" else list(responses)
+
+    def fetch_reply(self) -> bytes:
+        (response,) = self.forward()
+        return response[9:]
+
+    def create_reply(self, reply: bytes) -> list[bytes]:
+        return [REPLY_TAG + self.request_id + reply]
+
+    def create_refusal(self, refusal: bytes) -> list[bytes]:
+        return [REFUSED_TAG + self.request_id + refusal]
 
 
-@dataclass
-class Reply:
-    """`body` is a JSON value, or an iterator of raw chunks."""
-
-    body: Any
-    status: int = 200
-    location: str | None = None
-
-
-Behaviour = Callable[[Request], Reply]
+# It returns the payloads of the response frames.
+Behaviour = Callable[[Request], Iterable[bytes]]
 
 
 class ProxyServer(ThreadingHTTPServer):
@@ -65,30 +114,17 @@ def create_frozen_node(validator: int | None) -> Iterator[Endpoint]:
 
 
 @contextmanager
-def start_proxy(upstream: Endpoint, prefix: str, behaviour: Behaviour) -> Iterator[Endpoint]:
-    """Applies `behaviour` to the paths that start with `prefix`, of which there must be one."""
-    matched_paths: list[str] = []
+def start_http_server(handle_request: Callable[[BaseHTTPRequestHandler], None]) -> Iterator[str]:
+    """Yields the server's URL."""
 
     class Handler(BaseHTTPRequestHandler):
-        def do_GET(self) -> None:
-            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            request = Request(upstream, self.path, body or None)
-            if self.path.startswith(prefix):
-                matched_paths.append(self.path)
-                reply = behaviour(request)
-            else:
-                reply = request.forward()
-            is_raw = isinstance(reply.body, Iterator)
-            with suppress(ConnectionError):
-                self.send_response(reply.status)
-                if reply.location:
-                    self.send_header("Location", reply.location)
-                self.end_headers()
-                for chunk in reply.body if is_raw else [json.dumps(reply.body).encode()]:
-                    self.wfile.write(chunk)
+        disable_nagle_algorithm = True
 
-        def do_POST(self) -> None:
-            self.do_GET()
+        def do_GET(self) -> None:
+            with suppress(ConnectionError, HTTPException):
+                handle_request(self)
+
+        do_POST = do_CONNECT = do_GET  # noqa: N815
 
         def log_message(self, *arguments: object) -> None:
             pass
@@ -96,7 +132,55 @@ def start_proxy(upstream: Endpoint, prefix: str, behaviour: Behaviour) -> Iterat
     with ProxyServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
         try:
-            yield Endpoint(upstream.validator, f"http://127.0.0.1:{server.server_port}")
+            yield f"http://127.0.0.1:{server.server_port}"
         finally:
             server.shutdown()
-    assert matched_paths, f"the client requested no path that starts with {prefix}"
+
+
+def relay_request(
+    handler: BaseHTTPRequestHandler, upstream: Endpoint, behaviour: Behaviour
+) -> None:
+    """Applies `behaviour` to all frames of one HTTP request concurrently."""
+    body = handler.rfile.read(int(handler.headers.get("Content-Length", 0)))
+    hello, *frames = read_frames(BytesIO(body or bytes.fromhex(handler.path.partition("=")[2])))
+    handler.send_response(200)
+    handler.end_headers()
+    handler.wfile.write(encode_frames(hello))
+    write_lock = threading.Lock()
+
+    def answer_frame(frame: bytes) -> None:
+        responses = behaviour(Request(upstream, hello, frame[:1], frame[1:9], frame[9:]))
+        # A proof must directly follow its header.
+        for group in [responses] if isinstance(responses, list) else zip(responses):
+            with write_lock:
+                handler.wfile.write(encode_frames(*group))
+
+    with ThreadPoolExecutor(128) as executor:
+        list(executor.map(answer_frame, frames))
+
+
+@contextmanager
+def start_proxy(upstream: Endpoint, kind: str | None, behaviour: Behaviour) -> Iterator[Endpoint]:
+    """Applies `behaviour` to the requests of `kind`, or to all. There must be at least one."""
+    is_used = threading.Event()
+
+    def filter_request(request: Request) -> Iterable[bytes]:
+        if kind not in (None, request.kind):
+            return request.forward()
+        is_used.set()
+        return behaviour(request)
+
+    with start_http_server(lambda handler: relay_request(handler, upstream, filter_request)) as url:
+        yield Endpoint(upstream.validator, url)
+    assert is_used.is_set(), f"the client sent no request of kind {kind}"
+
+
+@contextmanager
+def connect_through_proxies(
+    cluster: Cluster, behaviour: Behaviour, *archives: Endpoint, timeout_s: float = 60
+) -> Iterator[Client]:
+    with ExitStack() as stack:
+        proxies = [stack.enter_context(start_proxy(e, None, behaviour)) for e in cluster.endpoints]
+        yield stack.enter_context(
+            Client(cluster.genesis, [*proxies, *archives], timeout_s=timeout_s)
+        )

@@ -1,6 +1,7 @@
 """Bids of a client that shares its process with other threads."""
 
 import threading
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from unittest.mock import patch
@@ -9,9 +10,8 @@ import pytest
 
 from dalton_ledger import Bid, Client, Committed, FormatError, NotFoundError, TransactionError
 
-from .cluster import DAY_MS, Cluster
-from .proxy import Reply, Request
-from .test_lookups import BID_LADDER, connect_through_proxies, relay_stream
+from .cluster import BID_LADDER, DAY_MS, Cluster
+from .proxy import Request, connect_through_proxies
 
 
 def test_bid_that_waits_for_the_terms_is_withdrawn(cluster: Cluster, client: Client) -> None:
@@ -40,14 +40,14 @@ def test_bid_sent_during_the_withdrawal_lookups_is_withdrawn(
     (bid,) = client.seal_bids(key, auction_id, BID_LADDER[:1])
     is_looking_up, is_sent, is_withdrawn = (threading.Event() for _ in range(3))
 
-    def order_requests(request: Request) -> Reply:
-        if "/bids/" in request.path:
+    def order_requests(request: Request) -> Iterable[bytes]:
+        if request.kind == "state" and key.public_key in request.content:
             is_looking_up.set()
             is_sent.wait(60)
-        elif bid.encoding.hex().encode() in (request.body or b""):
+        elif bid.encoding in request.content:
             is_sent.set()
             is_withdrawn.wait()
-        return relay_stream(request) if "/stream" in request.path else request.forward()
+        return request.forward()
 
     with ExitStack() as stack:
         shared_client = stack.enter_context(connect_through_proxies(cluster, order_requests))
@@ -69,14 +69,14 @@ def test_bid_that_breaks_the_terms_is_not_withdrawn(cluster: Cluster, client: Cl
         client.withdraw_bid(key, auction_id, 0)
 
 
-def test_event_loop_call_count_is_independent_of_the_bid_count(
+def test_blocking_call_count_is_independent_of_the_bid_count(
     cluster: Cluster, client: Client
 ) -> None:
     auction_id = cluster.create_auction(client, DAY_MS, max_bids_per_bidder=len(BID_LADDER))
     sealed, call_counts = client.seal_bids(cluster.alice, auction_id, BID_LADDER), []
     for bids in sealed[:1], sealed[1:]:
-        with patch.object(client._runner, "run", wraps=client._runner.run) as run:
+        with patch.object(client, "_native", wraps=client._native) as native:
             outcomes = client.submit_transactions(bids)
         assert all(isinstance(outcome, Committed) and outcome.is_success for outcome in outcomes)
-        call_counts.append(run.call_count)
+        call_counts.append(native.run_lookup.call_count + native.submit_transactions.call_count)
     assert call_counts[0] == call_counts[1]

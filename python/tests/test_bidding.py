@@ -1,18 +1,17 @@
 """Withdrawals of unknown ids, and bids that are sealed long before they are sent."""
 
-import gc
+import pickle
 import threading
 import time
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from copy import deepcopy
-from typing import Any
 from unittest.mock import ANY, patch
 
 import pytest
 
 from dalton_ledger import (
-    Bid,
     Client,
     Committed,
     Expired,
@@ -22,12 +21,11 @@ from dalton_ledger import (
     TransactionError,
     Undetermined,
 )
-from dalton_ledger.transport import Transport
+from dalton_ledger.operations import AnnounceAuction, SubmitBid
 
-from .cluster import DAY_MS, Cluster
-from .proxy import EQUAL_ROUND_TRIPS_S, Reply, Request, start_proxy
-
-BID = Bid(amount_cents=10_000, rate_ppm=42_150)
+from .cluster import BID, DAY_MS, Cluster
+from .link import start_link
+from .proxy import EQUAL_ROUND_TRIPS_S, QUERY_UNAVAILABLE, Request, start_proxy
 
 
 def test_withdrawal_of_an_unplaced_id_is_refused(cluster: Cluster, client: Client) -> None:
@@ -57,28 +55,40 @@ def test_stored_bid_is_valid_when_it_is_due(cluster: Cluster, client: Client) ->
         assert other_client.execute_transaction(Transaction.from_bytes(due.encoding)).id == due.id
 
 
-def test_bid_sealed_before_its_lifetime_counts_once_without_a_lookup(
-    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def seal_old_bid(cluster: Cluster, client: Client, auction_id: bytes) -> Transaction:
+    """Returns a bid that was sealed 10 minutes ago."""
+    with patch.object(client, "_estimate_time_ms", return_value=client.get_time_ms() - 600_000):
+        return client.seal_bids(cluster.alice, auction_id, [BID])[0]
+
+
+def test_bid_sealed_long_ago_has_one_id(cluster: Cluster, client: Client) -> None:
+    sealed = seal_old_bid(cluster, client, cluster.create_auction(client, DAY_MS))
+    committed = client.execute_transaction(sealed)
+    with Client.from_files(cluster.genesis_file) as new_client:
+        found = new_client.get_transaction(sealed.id)
+        resubmitted = new_client.execute_transaction(Transaction.from_bytes(sealed.encoding))
+    assert isinstance(found, Committed)
+    assert committed.id == sealed.id
+    assert found.certificate.inclusion == resubmitted.certificate.inclusion
+    assert found.certificate.inclusion == committed.certificate.inclusion
+
+
+def test_bid_sealed_long_ago_counts_once_without_a_lookup(cluster: Cluster) -> None:
     refuses_lookups = False
 
-    def filter_request(request: Request) -> Reply:
-        if refuses_lookups and request.path != "/v1/submissions":
-            return Reply({"error": {"code": "unavailable", "message": ""}}, 503)
+    def filter_request(request: Request) -> Iterable[bytes]:
+        if refuses_lookups and request.kind != "submit":
+            return request.create_reply(QUERY_UNAVAILABLE)
         return request.forward()
 
     with (
-        start_proxy(cluster.endpoints[0], "/v1/", filter_request) as proxy,
+        start_proxy(cluster.endpoints[0], None, filter_request) as proxy,
         Client(
             cluster.genesis, [proxy, cluster.endpoints[1]], round_trips_s=EQUAL_ROUND_TRIPS_S
         ) as client,
     ):
         key, auction_id = cluster.alice, cluster.create_auction(client, DAY_MS)
-        # The bytes have expired, and the client's sample of the cluster's time is a minute old.
-        sealed = client.seal_bids(key, auction_id, [BID], send_at_ms=client.get_time_ms() - 600_000)
-        monkeypatch.setattr(
-            client._clock, "_measured_at", (time.monotonic() - 60, time.time() - 60)
-        )
+        sealed = [seal_old_bid(cluster, client, auction_id)]
         # A lookup needs both endpoints, so any would now fail.
         refuses_lookups = True
         first, second = (client.submit_transactions(sealed)[0] for _ in range(2))
@@ -87,14 +97,12 @@ def test_bid_sealed_before_its_lifetime_counts_once_without_a_lookup(
         assert isinstance(first, Committed) and isinstance(second, Committed)
         assert first.result == "bid_in_time"
         assert first.certificate.inclusion == second.certificate.inclusion
-        with Client.from_files(cluster.genesis_file) as new_client:
-            assert new_client.get_transaction(sealed[0].id) == Expired()
 
 
-def test_error_names_the_bid_that_was_signed_again(cluster: Cluster, client: Client) -> None:
+def test_error_names_the_bid_that_was_sent(cluster: Cluster, client: Client) -> None:
     key, auction_id = cluster.alice, cluster.create_auction(client, DAY_MS)
     client.place_bid(key, auction_id, BID)
-    (sealed,) = client.seal_bids(key, auction_id, [BID], send_at_ms=client.get_time_ms() - 600_000)
+    sealed = seal_old_bid(cluster, client, auction_id)
     with pytest.raises(TransactionError, match="stale_bid_version") as raised:
         client.execute_transaction(sealed)
     assert isinstance(client.get_transaction(raised.value.transaction.id), Committed)
@@ -104,15 +112,15 @@ def test_bid_in_flight_is_withdrawn(cluster: Cluster) -> None:
     is_in_flight, is_withdrawn = threading.Event(), threading.Event()
     held_encodings: list[bytes] = []
 
-    def hold_bid(request: Request) -> Reply:
-        if any(encoding in (request.body or b"") for encoding in held_encodings):
+    def hold_bid(request: Request) -> Iterable[bytes]:
+        if any(encoding in request.content for encoding in held_encodings):
             is_in_flight.set()
             is_withdrawn.wait()
         return request.forward()
 
     with ExitStack() as stack:
         proxies = [
-            stack.enter_context(start_proxy(endpoint, "/v1/submissions", hold_bid))
+            stack.enter_context(start_proxy(endpoint, "submit", hold_bid))
             for endpoint in cluster.endpoints[:2]
         ]
         client = stack.enter_context(Client(cluster.genesis, proxies))
@@ -120,7 +128,7 @@ def test_bid_in_flight_is_withdrawn(cluster: Cluster) -> None:
         stack.callback(is_withdrawn.set)
         key, auction_id = cluster.alice, cluster.create_auction(client, DAY_MS)
         (bid,) = client.seal_bids(key, auction_id, [BID])
-        held_encodings.append(bid.encoding.hex().encode())
+        held_encodings.append(bid.encoding)
         placement = executor.submit(client.execute_transaction, bid)
         assert is_in_flight.wait(60)
         assert client.withdraw_bid(key, auction_id, 0).result == "withdrawal_before_bid"
@@ -142,19 +150,19 @@ def test_expired_bid_is_not_withdrawn(cluster: Cluster, client: Client) -> None:
 def test_prepared_auction_needs_no_lookup_and_no_first_validator(cluster: Cluster) -> None:
     is_prepared, is_finished = threading.Event(), threading.Event()
 
-    def freeze(request: Request) -> Reply:
+    def freeze(request: Request) -> Iterable[bytes]:
         if is_prepared.is_set():
             is_finished.wait()
         return request.forward()
 
-    def refuse_lookup(request: Request) -> Reply:
-        if is_prepared.is_set() and request.path != "/v1/submissions":
-            return Reply({"error": {"code": "unavailable", "message": ""}}, 503)
+    def refuse_lookup(request: Request) -> Iterable[bytes]:
+        if is_prepared.is_set() and request.kind != "submit":
+            return request.create_reply(QUERY_UNAVAILABLE)
         return request.forward()
 
     with ExitStack() as stack:
         pairs = zip(cluster.endpoints, [freeze, refuse_lookup], strict=False)
-        proxies = [stack.enter_context(start_proxy(e, "/v1/", behaviour)) for e, behaviour in pairs]
+        proxies = [stack.enter_context(start_proxy(e, None, behaviour)) for e, behaviour in pairs]
         stack.callback(is_finished.set)
         client = stack.enter_context(Client(cluster.genesis, proxies))
         auction_id = cluster.create_auction(client, DAY_MS)
@@ -165,101 +173,49 @@ def test_prepared_auction_needs_no_lookup_and_no_first_validator(cluster: Cluste
 
 
 def test_transfer_avoids_a_distant_first_endpoint(cluster: Cluster) -> None:
-    paths: list[str] = []
-
-    def delay_reply(request: Request) -> Reply:
-        paths.append(request.path)
-        time.sleep(1)
-        return request.forward()
-
     with (
-        start_proxy(cluster.endpoints[0], "/v1/", delay_reply) as proxy,
-        Client(cluster.genesis, [proxy, *cluster.endpoints[1:]]) as client,
+        start_link(cluster.endpoints[:1]) as link,
+        Client(cluster.genesis, [*link.endpoints, *cluster.endpoints[1:]]) as client,
     ):
+        link.reply_delay_s = 1
         client.get_height()
         client.send_transfer(cluster.bob, cluster.bob.public_key, amount_cents=1)
-    assert "/v1/submissions" not in paths
+    assert link.submission_count == 0
 
 
-def test_stored_bytes_of_a_renewed_bid_give_its_position(cluster: Cluster, client: Client) -> None:
+def test_stored_bid_is_never_signed_again(cluster: Cluster, client: Client) -> None:
     key, auction_id = cluster.alice, cluster.create_auction(client, DAY_MS)
-    send_at_ms = client.get_time_ms() - 600_000
-    sent, unsent = (
-        client.seal_bids(key, auction_id, [BID], send_at_ms=send_at_ms)[0] for _ in range(2)
-    )
-    with Client.from_files(cluster.genesis_file) as new_client:
-        assert new_client.submit_transactions([unsent]) == [Expired()]
-        original = client.execute_transaction(sent)
-        resubmitted = new_client.execute_transaction(Transaction.from_bytes(sent.encoding))
-        assert resubmitted.certificate.inclusion == original.certificate.inclusion
-        # It has the same bid_id and version, but is not the bid in force.
-        assert new_client.submit_transactions([unsent]) == [Expired()]
+    past_ms = client.get_time_ms() - 600_000
+    (scheduled,) = client.seal_bids(key, auction_id, [BID], send_at_ms=past_ms)
+    with patch.object(client, "_estimate_time_ms", return_value=past_ms):
+        (stored,) = client.seal_bids(key, auction_id, [BID])
+        stored_id = stored.id
+    assert client.submit_transactions([scheduled, stored]) == [Expired()] * 2
+    assert client.get_transaction(stored_id) == Expired()
+    assert client.list_open_bids(auction_id, key.public_key) == []
 
 
-def test_sealing_client_returns_the_position_that_another_client_obtained(
+def test_threads_and_copies_see_one_id(cluster: Cluster, client: Client) -> None:
+    (sealed,) = client.seal_bids(cluster.alice, cluster.create_auction(client, DAY_MS), [BID])
+    time_ms = client.get_time_ms()
+
+    def read_time_slowly() -> int:
+        time.sleep(0.05)
+        return time_ms
+
+    assert "not signed yet" in repr(sealed)
+    with patch.object(client, "_estimate_time_ms", read_time_slowly), ThreadPoolExecutor(8) as pool:
+        assert len(set(pool.map(lambda _: deepcopy(sealed).id, range(8)))) == 1
+    assert pickle.loads(pickle.dumps(sealed)) == sealed == Transaction.from_bytes(sealed.encoding)
+
+
+def test_failed_unsealed_bid_of_the_sealed_length_is_decided(
     cluster: Cluster, client: Client
 ) -> None:
-    auction_id = cluster.create_auction(client, 10_000)
-    send_at_ms = client.get_time_ms() - 101_000
-    (sealed,) = client.seal_bids(cluster.alice, auction_id, [BID], send_at_ms=send_at_ms)
-    with Client.from_files(cluster.genesis_file) as other_client:
-        original = other_client.execute_transaction(sealed)
-    client.wait_for_result(auction_id)
-    assert (
-        client.execute_transaction(sealed).certificate.inclusion == original.certificate.inclusion
-    )
-
-
-def test_early_bid_is_submittable_from_its_encoding_alone(cluster: Cluster, client: Client) -> None:
-    auction_id, send_at_ms = cluster.create_auction(client, DAY_MS), client.get_time_ms() - 600_000
-    encoding = client.seal_bids(cluster.alice, auction_id, [BID], send_at_ms=send_at_ms)[0].encoding
-    gc.collect()
-    assert client.execute_transaction(Transaction.from_bytes(encoding)).result == "bid_in_time"
-
-
-def test_stored_id_of_a_renewed_bid_gives_its_position(cluster: Cluster, client: Client) -> None:
-    auction_id, send_at_ms = cluster.create_auction(client, DAY_MS), client.get_time_ms() - 600_000
-    (sealed,) = client.seal_bids(cluster.alice, auction_id, [BID], send_at_ms=send_at_ms)
-    original = client.execute_transaction(sealed)
-    assert isinstance(status := client.get_transaction(sealed.id), Committed)
-    assert status.certificate.inclusion == original.certificate.inclusion
-
-
-def test_old_amended_bid_keeps_its_position(cluster: Cluster, client: Client) -> None:
-    key, auction_id = cluster.alice, cluster.create_auction(client, DAY_MS)
-    send_at_ms = client.get_time_ms() - 2 * DAY_MS
-    (sealed,) = client.seal_bids(key, auction_id, [BID], send_at_ms=send_at_ms)
-    original = client.execute_transaction(sealed)
-    client.place_bid(key, auction_id, Bid(amount_cents=20_000, rate_ppm=0, version=2))
-    with Client.from_files(cluster.genesis_file) as new_client:
-        resubmitted = new_client.execute_transaction(sealed)
-    assert resubmitted.certificate.inclusion == original.certificate.inclusion
-
-
-def test_bid_renewed_by_release_0_3_0_keeps_its_position(cluster: Cluster, client: Client) -> None:
-    key, auction_id = cluster.alice, cluster.create_auction(client, DAY_MS)
-    bodies = [client.seal_bids(key, auction_id, [BID])[0].body for _ in range(2)]
-    # Like release 0.3.0, these calls sign one operation with independent nonces.
-    expiry_ms = client.get_time_ms() - 600_000
-    stored = [Transaction.sign(key, body.chain_id, body.operation, expiry_ms) for body in bodies]
-    original = client.execute_operation(key, bodies[0].operation)
-    client.place_bid(key, auction_id, Bid(amount_cents=20_000, rate_ppm=0, bid_id=1))
-    fetch_json = Transport.fetch_json
-
-    async def add_clock_report(
-        transport: Transport, endpoint: Any, path: str, *arguments: Any
-    ) -> Any:
-        value: Any = await fetch_json(transport, endpoint, path, *arguments)
-        if "/transactions?" in path:
-            item = deepcopy(value["transactions"][0])
-            item["transaction"]["body"]["operation"] = {"kind": "report_clock"}
-            value["transactions"].append(item)
-        return value
-
-    with (
-        patch.object(Transport, "fetch_json", add_clock_report),
-        Client.from_files(cluster.genesis_file) as new_client,
-    ):
-        sent, unsent = new_client.submit_transactions(stored)
-    assert isinstance(sent, Committed) and unsent == Expired()
-    assert sent.certificate.inclusion == original.certificate.inclusion
+    now_ms = client.get_time_ms()
+    announcement = AnnounceAuction(now_ms + DAY_MS, now_ms + 2 * DAY_MS)
+    auction_id = client.execute_operation(cluster.operator, announcement).id[-32:]
+    bids = client.sign_transactions(cluster.alice, [SubmitBid(auction_id, 0, 1, bytes(184))])
+    (outcome,) = client.submit_transactions(bids)
+    assert isinstance(outcome, Committed)
+    assert outcome.result == "bid_before_open"

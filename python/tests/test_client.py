@@ -230,3 +230,35 @@ def test_abandoned_streams_log_no_error(
         if is_dropped:
             streams.clear()
     assert not [record for record in caplog.records if record.levelname == "ERROR"]
+
+
+def test_forked_process_needs_a_new_client_and_draws_other_nonces(
+    cluster: Cluster, client: Client
+) -> None:
+    script = """
+import os, sys, dalton_ledger as dalton
+key, bids = dalton.load_key("alice.key"), [dalton.Bid(amount_cents=10_000, rate_ppm=0)]
+def print_payload(client):
+    (bid,) = client.seal_bids(key, bytes.fromhex(sys.argv[1]), bids)
+    print(bid.body.operation.payload.hex(), flush=True)
+parent_client = dalton.Client.from_files("genesis.json")
+print_payload(parent_client)
+if not os.fork():
+    try:
+        parent_client.get_height()
+    except dalton.DaltonError:
+        del parent_client
+        print_payload(dalton.Client.from_files("genesis.json"))
+    sys.exit()
+assert os.wait()[1] == 0 and parent_client.get_height()
+print_payload(parent_client)
+"""
+    command = [sys.executable, "-c", script, cluster.create_auction(client, 3_600_000).hex()]
+    output = subprocess.check_output(command, cwd=cluster.directory, timeout=120)
+    assert len(set(output.split())) == 3
+
+
+def test_command_uses_the_http_endpoints(cluster: Cluster, client: Client) -> None:
+    options = "--key", "bob.key", "--to", "bob.key", "--endpoints", "http-endpoints.json"
+    report = cluster.run_command("transfer", "--amount", 1, *options)
+    assert isinstance(client.get_transaction(bytes.fromhex(report["transaction_id"])), Committed)

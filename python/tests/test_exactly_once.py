@@ -1,13 +1,12 @@
 """A payment's outcome after an interruption, and after the validators have pruned its blocks."""
 
-import json
 import re
 import shutil
 import signal
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
@@ -20,40 +19,50 @@ from dalton_ledger import (
     Committed,
     Endpoint,
     Expired,
+    Pending,
     SubmissionInterrupt,
     Transaction,
     UnavailableError,
     Undetermined,
     Verifier,
-    lookup,
 )
 from dalton_ledger.operations import Transfer
-from dalton_ledger.verifier import MerkleTree, verify_path
 
-from .cluster import Cluster, run_dalton, start_cluster
-from .proxy import EQUAL_ROUND_TRIPS_S, Behaviour, Reply, Request, create_frozen_node, start_proxy
-
-NOT_RETAINED = Reply({"error": {"code": "not_retained", "message": ""}}, 410)
+from .cluster import Cluster, fetch_json, run_dalton, start_cluster, wait_until
+from .proxy import (
+    EQUAL_ROUND_TRIPS_S,
+    HISTORY_KINDS,
+    NOT_RETAINED,
+    UNAVAILABLE,
+    Behaviour,
+    Request,
+    connect_through_proxies,
+    create_frozen_node,
+    encode_u64,
+    start_proxy,
+)
 
 
 @contextmanager
 def signal_after_commit(cluster: Cluster, handler: Callable[..., Any]) -> Iterator[Client]:
     """The client's caller runs the signal `handler` while it waits for a committed transaction."""
 
-    def send_signal(request: Request) -> Reply:
+    def send_signal(request: Request) -> Iterable[bytes]:
         reply = request.forward()
-        signal.pthread_kill(caller_id, signal.SIGUSR1)
+        if first_copy.acquire(blocking=False):
+            signal.pthread_kill(caller_id, signal.SIGUSR1)
         is_interrupted.wait(60)
         return reply
 
     caller_id, is_interrupted = threading.get_ident(), threading.Event()
+    first_copy = threading.Lock()
     previous_handler = signal.signal(signal.SIGUSR1, handler)
     with ExitStack() as stack:
         stack.callback(signal.signal, signal.SIGUSR1, previous_handler)
         # The first validator fails, so that only the second can answer.
-        behaviours: list[Behaviour] = [lambda _: NOT_RETAINED, send_signal]
+        behaviours: list[Behaviour] = [lambda it: it.create_refusal(UNAVAILABLE), send_signal]
         proxies = [
-            stack.enter_context(start_proxy(endpoint, "/v1/submissions", behaviour))
+            stack.enter_context(start_proxy(endpoint, "submit", behaviour))
             for endpoint, behaviour in zip(cluster.endpoints, behaviours, strict=False)
         ]
         stack.callback(is_interrupted.set)
@@ -82,6 +91,31 @@ def test_exit_from_a_signal_handler_names_the_transaction(cluster: Cluster) -> N
         )
         with pytest.raises(SystemExit, match=transaction.id.hex()):
             client.execute_transaction(transaction)
+
+
+def test_interrupted_submission_is_not_resent(cluster: Cluster, client: Client) -> None:
+    is_interrupted, first_copy = threading.Event(), threading.Lock()
+
+    def refuse_until_interrupt(request: Request) -> Iterable[bytes]:
+        if request.kind != "submit" or is_interrupted.is_set():
+            return request.forward()
+        if first_copy.acquire(blocking=False):
+            signal.raise_signal(signal.SIGUSR1)
+        return request.create_refusal(UNAVAILABLE)
+
+    transfers = [Transfer(cluster.bob.public_key, 1)]
+    (transaction,) = client.sign_transactions(cluster.bob, transfers, lifetime_ms=5_000)
+    with ExitStack() as stack:
+        previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+        stack.callback(signal.signal, signal.SIGUSR1, previous_handler)
+        sender = stack.enter_context(connect_through_proxies(cluster, refuse_until_interrupt))
+        with pytest.raises(SubmissionInterrupt):
+            sender.execute_transaction(transaction)
+        # The copies that were in flight are refused meanwhile.
+        time.sleep(1)
+        is_interrupted.set()
+        wait_until(lambda: client.get_transaction(transaction.id) != Pending())
+    assert client.get_transaction(transaction.id) == Expired()
 
 
 @dataclass
@@ -113,21 +147,16 @@ def history(tmp_path_factory: pytest.TempPathFactory) -> Iterator[History]:
             unsent, *sent = client.sign_transactions(cluster.alice, transfers, lifetime_ms=5000)
             certified = client.submit_transactions(sent)[0]
             assert isinstance(certified, Committed)
-        request = Request(cluster.endpoints[1], f"/v1/blocks?time_ms={unsent.body.expiry_ms}", None)
-        deadline = time.monotonic() + 180
-        while request.forward().status != 200:
-            assert time.monotonic() < deadline
-            time.sleep(0.1)
+        path = f"/v1/blocks?time_ms={unsent.body.expiry_ms}"
+        wait_until(lambda: fetch_json(cluster.endpoints[1], path))
         yield History(cluster, sent[0], certified, unsent)
 
 
-def deny_history(request: Request) -> Reply:
-    if request.body:
-        refusal = {"status": "failed", "error": {"code": "unavailable", "message": ""}}
-        outcomes = [refusal] * len(json.loads(request.body)["transactions"])
-        return Reply({"configurations": [], "blocks": [], "outcomes": outcomes})
-    is_history = request.path.startswith(("/v1/transactions", "/v1/blocks", "/v1/stream"))
-    return NOT_RETAINED if is_history else request.forward()
+def deny_history(request: Request) -> Iterable[bytes]:
+    if request.kind == "submit":
+        return request.create_refusal(UNAVAILABLE)
+    is_history = request.kind in HISTORY_KINDS
+    return request.create_reply(NOT_RETAINED) if is_history else request.forward()
 
 
 @contextmanager
@@ -135,7 +164,7 @@ def connect_after_pruning(
     history: History, *archives: Endpoint, timeout_s: float = 60
 ) -> Iterator[Client]:
     with (
-        start_proxy(history.cluster.endpoints[0], "/v1/", deny_history) as validator,
+        start_proxy(history.cluster.endpoints[0], None, deny_history) as validator,
         Client(history.cluster.genesis, [validator, *archives], timeout_s=timeout_s) as client,
     ):
         yield client
@@ -150,18 +179,17 @@ def test_resubmission_after_pruning_has_a_definite_outcome(history: History) -> 
 
 
 def create_lying_archive(
-    edit_block: Callable[[Any], Any], late_start_ms: int | None = None
+    edit_block: Callable[[bytes], bytes | None], late_start_ms: int | None = None
 ) -> Behaviour:
     """It denies every transaction, and omits each block for which `edit_block` returns `None`."""
 
-    def answer_request(request: Request) -> Reply:
-        if request.path.startswith("/v1/transactions"):
-            return NOT_RETAINED
-        if request.path.startswith("/v1/stream"):
-            blocks = filter(None, map(edit_block, request.forward_stream()))
-            return Reply(f"data: {json.dumps(block)}\n\n".encode() for block in blocks)
-        if late_start_ms and request.path.startswith("/v1/blocks"):
-            request.path = f"/v1/blocks?time_ms={late_start_ms}"
+    def answer_request(request: Request) -> Iterable[bytes]:
+        if request.kind == "transaction":
+            return request.create_reply(NOT_RETAINED)
+        if request.kind == "stream":
+            return filter(None, map(edit_block, request.forward()))
+        if late_start_ms and request.kind == "block_at":
+            request.content = request.content[:1] + encode_u64(late_start_ms)
         return request.forward()
 
     return answer_request
@@ -170,33 +198,32 @@ def create_lying_archive(
 def test_scan_finds_a_transaction_that_the_archive_denies(history: History) -> None:
     behaviour = create_lying_archive(lambda block: block)
     with (
-        start_proxy(history.cluster.endpoints[1], "/v1/", behaviour) as archive,
+        start_proxy(history.cluster.endpoints[1], None, behaviour) as archive,
         connect_after_pruning(history, archive) as client,
     ):
         certificate = client.execute_transaction(history.committed).certificate
+        assert client.get_transaction(history.committed.id) == Committed(certificate)
     Verifier(history.cluster.genesis).verify_transaction(certificate, history.committed.id)
 
 
 @pytest.mark.parametrize("omitted", ["entry", "block", "start"])
 def test_archive_cannot_make_a_payment_appear_expired(history: History, omitted: str) -> None:
-    def edit_block(block: Any) -> Any:
-        entries = [entry for entry in block["entries"] if entry["id"] != history.committed.id.hex()]
-        if omitted == "block" and entries != block["entries"]:
+    def edit_block(block: bytes) -> bytes | None:
+        if omitted == "block" and history.committed.id in block:
             return None
-        return block | {"entries": entries}
+        return block.replace(history.committed.id, history.unsent.id)
 
     late_start_ms = history.certified.time_ms + 1 if omitted == "start" else None
     upstream = history.cluster.endpoints[1]
     with (
-        start_proxy(upstream, "/v1/", create_lying_archive(edit_block, late_start_ms)) as first,
-        start_proxy(upstream, "/v1/", create_lying_archive(lambda block: block)) as second,
+        start_proxy(upstream, None, create_lying_archive(edit_block, late_start_ms)) as first,
+        start_proxy(upstream, None, create_lying_archive(lambda block: block)) as second,
         connect_after_pruning(history, first, second) as client,
     ):
         assert isinstance(client.submit_transactions([history.committed])[0], Committed)
 
 
-def test_missing_archive_is_named(history: History, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(lookup, "ARCHIVE_TIMEOUT_S", 0.5)
+def test_missing_archive_is_named(history: History) -> None:
     with connect_after_pruning(history, timeout_s=2) as client:
         (outcome,) = client.submit_transactions([history.committed])
         assert isinstance(outcome, Undetermined)
@@ -205,39 +232,29 @@ def test_missing_archive_is_named(history: History, monkeypatch: pytest.MonkeyPa
             client.get_transaction(history.unsent.id)
 
 
-@pytest.mark.parametrize("leaf_count", range(1, 10))
-def test_merkle_paths_lead_to_the_root(leaf_count: int) -> None:
-    leaves = [bytes([index]) for index in range(leaf_count)]
-    tree = MerkleTree(leaves)
-    for index, leaf in enumerate(leaves):
-        verify_path(leaf, index, leaf_count, tree.get_path(index), tree.get_root())
-
-
 def test_large_pruned_resubmission_needs_few_lookups_at_validators(history: History) -> None:
-    cluster, body, paths = history.cluster, history.unsent.body, list[str]()
+    cluster, body, lookups = history.cluster, history.unsent.body, set[bytes]()
     unsent = [
         Transaction.sign(cluster.alice, body.chain_id, body.operation, body.expiry_ms - index)
         for index in range(500)
     ]
 
-    def record_path(request: Request) -> Reply:
-        paths.append(request.path)
+    def record_lookup(request: Request) -> Iterable[bytes]:
+        if request.kind == "transaction":
+            lookups.add(request.content)
         return deny_history(request)
 
     with (
-        start_proxy(cluster.endpoints[0], "/v1/", record_path) as validator,
+        start_proxy(cluster.endpoints[0], None, record_lookup) as validator,
         Client(cluster.genesis, [validator, cluster.endpoints[1]]) as client,
     ):
         committed, *outcomes = client.submit_transactions([history.committed, *unsent])
     assert isinstance(committed, Committed)
     assert outcomes == [Expired()] * len(unsent)
-    assert len({path for path in paths if path.startswith("/v1/transactions")}) < 100
+    assert len(lookups) < 100
 
 
-def test_frozen_archive_does_not_extend_the_timeout(
-    history: History, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(lookup, "ARCHIVE_TIMEOUT_S", 3600)
+def test_frozen_archive_does_not_extend_the_timeout(history: History) -> None:
     with (
         ThreadPoolExecutor() as executor,
         create_frozen_node(None) as archive,
@@ -247,8 +264,7 @@ def test_frozen_archive_does_not_extend_the_timeout(
         assert isinstance(call.exception(timeout=40), UnavailableError)
 
 
-def test_lookup_leaves_a_frozen_archive(history: History, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(lookup, "ARCHIVE_TIMEOUT_S", 3600)
+def test_lookup_leaves_a_frozen_archive(history: History) -> None:
     with (
         ThreadPoolExecutor() as executor,
         create_frozen_node(None) as frozen,
@@ -260,14 +276,14 @@ def test_lookup_leaves_a_frozen_archive(history: History, monkeypatch: pytest.Mo
 def test_scan_continues_where_the_previous_call_timed_out(history: History) -> None:
     remaining_block_count = 0
 
-    def limit_blocks(block: Any) -> Any:
+    def limit_blocks(block: bytes) -> bytes:
         nonlocal remaining_block_count
         remaining_block_count -= 1
-        return block if remaining_block_count >= 0 else {}
+        return block if remaining_block_count >= 0 else b"\xff"
 
     with (
         start_proxy(
-            history.cluster.endpoints[1], "/v1/", create_lying_archive(limit_blocks)
+            history.cluster.endpoints[1], None, create_lying_archive(limit_blocks)
         ) as archive,
         connect_after_pruning(history, archive, timeout_s=2) as client,
     ):
@@ -285,7 +301,7 @@ def test_scan_continues_where_the_previous_call_timed_out(history: History) -> N
 
 def test_stream_reaches_an_archive_behind_64_validators(history: History) -> None:
     cluster, height = history.cluster, history.certified.height
-    with start_proxy(cluster.endpoints[0], "/v1/stream", deny_history) as proxy:
+    with start_proxy(cluster.endpoints[0], "stream", deny_history) as proxy:
         validators = [Endpoint(index, proxy.address) for index in range(64)]
         endpoints, round_trips_s = (
             [*validators, cluster.endpoints[1]],

@@ -23,7 +23,8 @@ from dalton_ledger import (
 from dalton_ledger.operations import Transfer
 
 from .cluster import DALTON, Cluster, run_dalton, start_cluster
-from .proxy import Reply, start_proxy
+from .proxy import start_proxy
+from .test_exactly_once import deny_history
 
 
 def test_client_fails_over_and_resubmits_after_an_outage(tmp_path: Path) -> None:
@@ -94,9 +95,8 @@ def test_archive_serves_history_that_validators_have_pruned(tmp_path: Path) -> N
         with Client.from_files(cluster.genesis_file) as client:
             transfer = client.send_transfer(cluster.alice, cluster.bob.public_key, amount_cents=1)
         archive = cluster.endpoints[1]
-        pruned = Reply({"error": {"code": "not_retained", "message": ""}}, 410)
         with (
-            start_proxy(cluster.endpoints[0], "/v1/", lambda _: pruned) as validator,
+            start_proxy(cluster.endpoints[0], None, deny_history) as validator,
             Client(cluster.genesis, [validator, archive]) as client,
         ):
             found = client.get_transaction(transfer.id)
@@ -124,7 +124,7 @@ def test_tls_needs_a_trusted_certificate(tmp_path: Path) -> None:
                     client.send_transfer(cluster.alice, cluster.bob.public_key, amount_cents=1)
                 with (
                     Client(cluster.genesis, endpoints, timeout_s=2) as client,
-                    pytest.raises(UnavailableError, match="CERTIFICATE_VERIFY_FAILED"),
+                    pytest.raises(UnavailableError, match="UnknownIssuer"),
                 ):
                     client.get_height()
             finally:

@@ -81,7 +81,7 @@ def test_rates_need_a_unit() -> None:
         ((bytes(32), True), "amount_cents: expected an int"),
         ((bytes(32), -1), "amount_cents: expected an int"),
         (("00" * 32, 1), "recipient: expected 32 bytes"),
-        ((bytes(32), 1, bytes(4097)), "memo has length 4097"),
+        ((bytes(32), 1, bytes(4097)), "memo has 4097 bytes"),
     ],
 )
 def test_invalid_operations_are_not_signed(arguments: Any, failure: str) -> None:
@@ -92,7 +92,7 @@ def test_invalid_operations_are_not_signed(arguments: Any, failure: str) -> None
 def test_each_bid_that_breaks_the_terms_is_named() -> None:
     rows: list[Any] = [(10_000, 50), (1, 50), (10_000, 5), (10_000, 60), (10_000, None), (1e4, 50)]
     bids = [Bid(bid_id=i, amount_cents=a, rate_ppm=r) for i, (a, r) in enumerate(rows)]
-    terms = create_terms(0, reserve_rate_ppm=50).clearing
+    terms = create_terms(0, reserve_rate_ppm=50)
     check_bids(terms, bids[:1])
     pattern = r"^bids\[1\].*multiple.*2.*multiple.*3.*reserve.*4.*noncompetitive.*5.*int.*6.*repeat"
     with pytest.raises(FormatError, match=pattern):
@@ -122,7 +122,7 @@ def test_endpoints_are_checked(tmp_path: Path) -> None:
     path.write_text(text, encoding="utf-8-sig")
     with pytest.raises(FormatError, match="is not an http"):
         Client(AUDIT_GENESIS, load_endpoints(path))
-    with pytest.raises(FormatError, match="validator 0 more than once"):
+    with pytest.raises(FormatError, match="validator 0 has more than one"):
         Client(AUDIT_GENESIS, [Endpoint(0, "http://127.0.0.1:1")] * 2)
     path.write_text(text.replace("1,", "2,"))
     with pytest.raises(FormatError, match="version is 2"):
@@ -142,10 +142,10 @@ def test_a_key_that_is_not_a_curve_point_is_neither_registered_nor_listed() -> N
 
 def test_the_noncompetitive_limit_covers_a_bidders_total_if_the_terms_have_a_total() -> None:
     bids = [Bid(amount_cents=10_000, rate_ppm=None, bid_id=bid_id) for bid_id in range(2)]
-    check_bids(create_terms(1000, noncompetitive_limit_cents=10_000).clearing, bids)
+    check_bids(create_terms(1000, noncompetitive_limit_cents=10_000), bids)
     terms = create_terms(1000, noncompetitive_limit_cents=10_000, noncompetitive_total_cents=90_000)
-    with pytest.raises(FormatError, match="noncompetitive bids total 20000 cents"):
-        check_bids(terms.clearing, bids)
+    with pytest.raises(FormatError, match="noncompetitive limit of 10000"):
+        check_bids(terms, bids)
 
 
 @pytest.mark.parametrize("amount_cents", [250050.0, True, Decimal("1.5"), "1"])
@@ -155,7 +155,7 @@ def test_only_an_integer_amount_is_formatted(amount_cents: Any) -> None:
 
 
 def test_bid_version_leaves_room_for_a_withdrawal() -> None:
-    terms = create_terms(1000).clearing
+    terms = create_terms(1000)
     check_bids(terms, [Bid(amount_cents=10_000, rate_ppm=0, version=2**32 - 2)])
     with pytest.raises(FormatError, match="could not be withdrawn"):
         check_bids(terms, [Bid(amount_cents=10_000, rate_ppm=0, version=2**32 - 1)])

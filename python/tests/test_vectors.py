@@ -1,7 +1,9 @@
 """The test vectors that the Rust implementation generates."""
 
+import json
 import re
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, get_args
 
 import pytest
@@ -15,14 +17,14 @@ from dalton_ledger import (
     TransactionCertificate,
     VerificationError,
     Verifier,
+    save_certificate,
 )
 from dalton_ledger.certificates import TransactionResult
 from dalton_ledger.chain import BlockHeader, Capacity, Parameters
 from dalton_ledger.codec import decode, encode, from_json, to_json
 from dalton_ledger.crypto import TRANSACTION_DOMAIN
-from dalton_ledger.verifier import hash_value
 
-from .chain import AUDIT_GENESIS, AUDIT_VECTORS, FORMAT_VECTORS, REPOSITORY, derive_key
+from .chain import AUDIT_GENESIS, AUDIT_VECTORS, FORMAT_VECTORS, REPOSITORY, derive_key, hash_value
 
 GENESIS = decode(Genesis, FORMAT_VECTORS["genesis"])
 
@@ -73,10 +75,11 @@ def test_transaction_certificate_fails_if_any_byte_changes() -> None:
 
 
 @pytest.mark.parametrize("vector", AUDIT_VECTORS["certificates"])
-def test_event_certificate_fails_if_any_byte_changes(vector: Any) -> None:
+def test_event_certificate_fails_if_any_byte_changes(vector: Any, tmp_path: Path) -> None:
     certificate = from_json(EventCertificate, vector["json"])
     assert encode(certificate).hex() == vector["encoding"]
-    assert to_json(certificate) == vector["json"]
+    save_certificate(tmp_path / "event.json", certificate)
+    assert json.loads((tmp_path / "event.json").read_bytes()) == vector["json"]
     verify = Verifier(AUDIT_GENESIS).verify_event
     assert_every_byte_matters(encode(certificate), lambda d: verify(decode(EventCertificate, d)))
 
@@ -105,5 +108,5 @@ def test_result_codes_match_the_documentation() -> None:
 
 
 def test_huge_count_fails_without_allocating() -> None:
-    with pytest.raises(FormatError, match="more bytes"):
+    with pytest.raises(FormatError, match="length of input"):
         decode(TransactionCertificate, b"\1\xff\xff\xff\xff")

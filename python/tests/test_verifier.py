@@ -1,17 +1,16 @@
 """Validly signed certificates that break one rule each. `dalton verify` must agree on all."""
 
 import hashlib
+import json
 import subprocess
 from dataclasses import replace
 from pathlib import Path
-from unittest.mock import Mock
 
 import pytest
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from dalton_ledger import (
-    Endpoint,
     Genesis,
     TransactionCertificate,
     VerificationError,
@@ -19,14 +18,11 @@ from dalton_ledger import (
     save_certificate,
 )
 from dalton_ledger.certificates import BlockEntry
-from dalton_ledger.chain import BlockHeader, CertifiedHeader
-from dalton_ledger.cluster import Cluster
+from dalton_ledger.chain import BlockHeader, CertifiedHeader, ConfigurationProof
 from dalton_ledger.codec import to_json
-from dalton_ledger.crypto import VOTE_DOMAIN, create_message
-from dalton_ledger.files import save_file
-from dalton_ledger.verifier import hash_value
+from dalton_ledger.crypto import VOTE_DOMAIN
 
-from .chain import ENTRY, TIME_MS, ValidatorSet, create_certificate
+from .chain import ENTRY, TIME_MS, ValidatorSet, compute_hash, create_certificate, hash_value
 from .cluster import DALTON
 
 GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493
@@ -38,7 +34,11 @@ HEADER = FIRST.create_header()
 BLOCK = FIRST.certify_header(HEADER)
 PROOF = FIRST.prove_successor(SECOND.configuration)
 SECOND_BLOCK = SECOND.certify_header(SECOND.create_header(epoch=1))
-VOTE_MESSAGE = create_message(VOTE_DOMAIN, FIRST.encode_vote(BLOCK.proof.votes.target))
+VOTE_MESSAGE = (
+    bytes([len(VOTE_DOMAIN)])
+    + VOTE_DOMAIN
+    + compute_hash(FIRST.encode_vote(BLOCK.proof.votes.target))
+)
 
 
 def sign_with_torsion(point: bytes, extra_scalar: int = 0) -> bytes:
@@ -89,7 +89,7 @@ CASES: dict[str, tuple[TransactionCertificate, str | None]] = {
     ),
     "noncanonical S": (
         create_certificate(replace_signature(sign_with_torsion(ORDER_8_POINT, GROUP_ORDER))),
-        "signature of validator 0",
+        "signature",
     ),
     "version": (replace(VALID, version=2), "certificate version"),
     "header version": (
@@ -100,18 +100,18 @@ CASES: dict[str, tuple[TransactionCertificate, str | None]] = {
         create_certificate(FIRST.certify_header(HEADER, is_commit=False)),
         "not commit votes",
     ),
-    "no quorum": (certify_signers(0, 1), "not a quorum"),
-    "repeated signer": (certify_signers(0, 1, 1), "ascending"),
-    "unordered signers": (certify_signers(1, 0, 2), "ascending"),
-    "unknown signer": (certify_signers(0, 1, 2, 4), "signer 4 is not"),
-    "64 descendants": (create_certificate(certify_descendants(64)), "too many"),
+    "no quorum": (certify_signers(0, 1), "stake"),
+    "repeated signer": (certify_signers(0, 1, 1), "repeated or out of order"),
+    "unordered signers": (certify_signers(1, 0, 2), "repeated or out of order"),
+    "unknown signer": (certify_signers(0, 1, 2, 4), "4"),
+    "64 descendants": (create_certificate(certify_descendants(64)), "64 descendants"),
     "unrelated descendant": (
         create_certificate(certify_descendants(1, parent_hash=bytes(32))),
-        "another parent",
+        "not a child",
     ),
     "descendant in the next epoch": (
         create_certificate(certify_descendants(1, epoch=1)),
-        "another block",
+        "not the epoch",
     ),
     "another time": (
         create_certificate(replace(BLOCK, header=replace(HEADER, time_ms=1))),
@@ -119,27 +119,30 @@ CASES: dict[str, tuple[TransactionCertificate, str | None]] = {
     ),
     "another result": (
         create_certificate(BLOCK, entry=replace(ENTRY, result="bid_late")),
-        "lead to the root",
+        "Merkle path",
     ),
-    "index": (replace(VALID, inclusion=replace(VALID.inclusion, index=1)), "leaf count"),
-    "long path": (replace(VALID, inclusion=replace(VALID.inclusion, path=(bytes(32),))), "long"),
+    "index": (replace(VALID, inclusion=replace(VALID.inclusion, index=1)), "at index 1"),
+    "long path": (
+        replace(VALID, inclusion=replace(VALID.inclusion, path=(bytes(32),))),
+        "Merkle path",
+    ),
     "short path": (
         create_certificate(FIRST.certify_header(replace(HEADER, transaction_count=2))),
-        "short",
+        "Merkle path",
     ),
     "lifetime": (certify_lifetime(120_001), "after the block time"),
-    "missing proof": (create_certificate(SECOND_BLOCK), "does not name configuration 0"),
-    "retired signers": (create_certificate(BLOCK, PROOF), "does not name configuration 1"),
+    "missing proof": (create_certificate(SECOND_BLOCK), "not the trusted one"),
+    "retired signers": (create_certificate(BLOCK, PROOF), "not the trusted one"),
     "self-appointed validators": (
         create_certificate(SECOND_BLOCK, replace(PROOF, block=BLOCK)),
-        "not of configuration 1",
+        "configuration 1 does not follow",
     ),
     "skipped number": (
         create_certificate(
             THIRD.certify_header(THIRD.create_header(epoch=1)),
             FIRST.prove_successor(THIRD.configuration),
         ),
-        "not of configuration 1",
+        "configuration 2 does not follow",
     ),
 }
 
@@ -147,7 +150,7 @@ CASES: dict[str, tuple[TransactionCertificate, str | None]] = {
 def is_accepted_by_rust(
     directory: Path, genesis: Genesis, certificate: TransactionCertificate
 ) -> bool:
-    save_file(directory / "genesis.json", to_json(genesis))
+    (directory / "genesis.json").write_text(json.dumps(to_json(genesis)))
     save_certificate(directory / "certificate.json", certificate)
     command = [DALTON, "verify", "certificate.json", "--genesis", "genesis.json"]
     process = subprocess.run(command, cwd=directory, capture_output=True, check=False)
@@ -175,13 +178,17 @@ def test_openssl_refuses_the_zip_215_signatures(point: bytes) -> None:
         key.verify(sign_with_torsion(point), VOTE_MESSAGE)
 
 
+def verify_block(verifier: Verifier, block: CertifiedHeader, *proofs: ConfigurationProof) -> None:
+    verifier.verify_transaction(create_certificate(block, *proofs), ENTRY.id)
+
+
 def test_quorum_is_more_than_two_thirds_of_the_stake() -> None:
     validators = ValidatorSet(stakes=(6, 1, 1, 1))
     verifier, header = Verifier(validators.genesis), validators.create_header()
-    verifier.verify_block(validators.certify_header(header, (0, 1)), 0)
+    verify_block(verifier, validators.certify_header(header, (0, 1)))
     for signers in [(0,), (1, 2, 3)]:
-        with pytest.raises(VerificationError, match="not a quorum"):
-            verifier.verify_block(validators.certify_header(header, signers), 0)
+        with pytest.raises(VerificationError, match="stake"):
+            verify_block(verifier, validators.certify_header(header, signers))
 
 
 def test_certificate_is_for_one_transaction_and_chain() -> None:
@@ -193,34 +200,27 @@ def test_certificate_is_for_one_transaction_and_chain() -> None:
 
 def test_retired_validators_certify_only_their_term() -> None:
     verifier = Verifier(FIRST.genesis)
-    verifier.add_proofs([PROOF])
-    verifier.verify_block(PROOF.block, 0)
-    verifier.verify_block(FIRST.certify_header(replace(HEADER, height=2, time_ms=TIME_MS - 1)), 0)
+    verify_block(verifier, SECOND_BLOCK, PROOF)
+    verify_block(verifier, PROOF.block)
+    verify_block(verifier, FIRST.certify_header(replace(HEADER, height=2, time_ms=TIME_MS - 1)))
     for header in (replace(HEADER, time_ms=TIME_MS - 1), replace(HEADER, height=2)):
-        with pytest.raises(VerificationError, match="beyond the term"):
-            verifier.verify_block(FIRST.certify_header(header), 0)
+        with pytest.raises(VerificationError, match="outside the term"):
+            verify_block(verifier, FIRST.certify_header(header))
     fork = replace(FIRST.configuration, number=1)
     header = FIRST.create_header(
         height=2, time_ms=1, next_configuration_hash=hash_value(fork), ends_epoch=True
     )
-    with pytest.raises(VerificationError, match="differs from the one verified"):
-        verifier.add_proofs(
-            [replace(PROOF, block=FIRST.certify_header(header), configuration=fork)]
-        )
-
-
-def test_statements_of_replaced_keys_stop_counting() -> None:
-    signers = {Endpoint(index, ""): FIRST.keys[index].public_key for index in (0, 1)}
-    cluster = Cluster(Verifier(FIRST.genesis), list(signers), Mock(), {})
-    assert cluster.is_attested(signers)
-    cluster.verifier.add_proofs([PROOF])
-    assert not cluster.is_attested(signers)
+    fork_proof = replace(PROOF, block=FIRST.certify_header(header), configuration=fork)
+    fork_block = FIRST.certify_header(replace(HEADER, epoch=1, configuration_hash=hash_value(fork)))
+    verify_block(Verifier(FIRST.genesis), fork_block, fork_proof)
+    with pytest.raises(VerificationError, match="not the trusted one"):
+        verify_block(verifier, fork_block, fork_proof)
 
 
 def test_configuration_proof_must_end_its_epoch() -> None:
     validators, successor = ValidatorSet(), ValidatorSet(number=1).configuration
     proof = validators.prove_successor(successor)
     block = validators.certify_header(replace(proof.block.header, ends_epoch=False))
-    with pytest.raises(VerificationError, match="not of configuration 1"):
-        Verifier(validators.genesis).add_proofs([replace(proof, block=block)])
-    Verifier(validators.genesis).add_proofs([proof])
+    with pytest.raises(VerificationError, match="configuration 1 does not follow"):
+        verify_block(Verifier(validators.genesis), SECOND_BLOCK, replace(proof, block=block))
+    verify_block(Verifier(validators.genesis), SECOND_BLOCK, proof)

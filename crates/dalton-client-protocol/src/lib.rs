@@ -1,4 +1,4 @@
-//! The protocol between a client and a validator: length-prefixed Borsh frames over TCP.
+//! The protocol between a client and a validator: length-prefixed Borsh frames over TCP or HTTP.
 //!
 //! Each side first sends a [`Hello`], without waiting for the other's, and closes the connection
 //! if [`Hello::check_peer`] fails. After it, the client sends [`Request`]s, pipelined, and the
@@ -12,6 +12,7 @@ mod archive;
 mod frame;
 mod handshake;
 mod history;
+mod http;
 mod message;
 mod state;
 pub mod submitter;
@@ -20,6 +21,7 @@ pub use archive::*;
 pub use frame::*;
 pub use handshake::*;
 pub use history::*;
+pub use http::*;
 pub use message::*;
 pub use state::*;
 

@@ -154,7 +154,7 @@ impl Validators {
                     *lock_mutex(&self.archives.last_failure) = Some(format!(
                         "archive at {}: fewer than {MAX_STATEMENT_ENTRIES_PER_PAGE} entries per \
                          {ARCHIVE_TIMEOUT:?}",
-                        endpoint.address
+                        endpoint.redact_address()
                     ));
                     return ArchiveAnswer::Unknown;
                 }

@@ -1,31 +1,25 @@
 //! Lookups of the history that validators have pruned.
 //!
-//! An archive is not trusted. Only its answers with a certificate count, and the absence of a
-//! transaction is established by reading every block that could hold it.
+//! An archive is not trusted. Only its answers with a certificate count.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use dalton_types::{
-    ArchiveEntry, BlockHeader, MAX_EXPIRY_MS, Signer, Timestamp, TransactionId, ValidatorMask,
-};
+use dalton_types::{ArchiveEntry, BlockHeader, Signer, Timestamp, ValidatorMask};
 use rand::seq::SliceRandom;
 
 use tokio::time::{Instant, timeout};
 
-use crate::connection::{Connection, ConnectionError, Transport, read_until_silence, write_frames};
+use crate::connection::{Connection, ConnectionError, Transport, read_until_silence};
 use crate::link::lock_mutex;
 use crate::lookup::{Attempt, UNEXPECTED_REPLY};
 use crate::protocol::{
-    ARCHIVE_INDEX, ArchiveStatus, Block, DataSelection, Query, QueryError, Reply, Request,
-    Response, encode_frame,
+    ArchiveStatus, Block, DataSelection, Query, QueryError, Reply, Request, Response,
 };
 use crate::validators::Validators;
 use crate::verifier::{VerifyError, require_condition};
-use crate::{
-    BlockStream, Client, DataStream, DataStreamError, Endpoint, LookupError, TransactionState,
-};
+use crate::{Client, ClientConfig, DataStream, DataStreamError, Endpoint, LookupError};
 
 const REGISTRY_LIFETIME: Duration = Duration::from_secs(10);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -36,17 +30,23 @@ const FAILURE_LIFETIME: Duration = Duration::from_secs(60);
 pub(crate) struct Archives {
     /// [`crate::ClientConfig::archive_addresses`].
     configured_addresses: Vec<String>,
+    /// The archives among the endpoints, if they replace those on the ledger.
+    listed_addresses: Option<Vec<String>>,
     addresses: Mutex<Option<(Instant, Vec<String>)>>,
     pub last_failure: Mutex<Option<String>>,
     /// By address, the time of the last failed query.
     failure_times: Mutex<HashMap<String, Instant>>,
-    /// A proof of absence can read 200 MB, so they run one at a time.
-    scan_turn: tokio::sync::Mutex<()>,
 }
 
 impl Archives {
-    pub fn new(configured_addresses: Vec<String>) -> Self {
-        Self { configured_addresses, ..Self::default() }
+    pub fn new(config: &ClientConfig) -> Self {
+        let listed = config.endpoints.iter().filter(|endpoint| endpoint.is_archive());
+        let listed: Vec<_> = listed.map(|endpoint| endpoint.address.clone()).collect();
+        Self {
+            configured_addresses: config.archive_addresses.clone(),
+            listed_addresses: (config.has_url() || !listed.is_empty()).then_some(listed),
+            ..Self::default()
+        }
     }
 
     /// Returns whether lookups of history bypass the validators.
@@ -54,9 +54,9 @@ impl Archives {
         !self.configured_addresses.is_empty()
     }
 
-    fn record_failure(&self, address: &str, failure: &str) {
-        *lock_mutex(&self.last_failure) = Some(format!("archive at {address}: {failure}"));
-        lock_mutex(&self.failure_times).insert(address.to_owned(), Instant::now());
+    fn record_failure(&self, endpoint: &Endpoint, failure: &str) {
+        *lock_mutex(&self.last_failure) = Some(format!("{endpoint}: {failure}"));
+        lock_mutex(&self.failure_times).insert(endpoint.address.clone(), Instant::now());
     }
 
     /// Shuffles `addresses`, and moves those with a recent failure to the end, the latest last.
@@ -72,7 +72,7 @@ impl Archives {
 pub(crate) enum ArchiveAnswer<T> {
     Verified(T),
     /// None is registered, or each says that it does not hold the data. For a transaction one
-    /// suffices, because [`Validators::prove_absence`] then checks the claim.
+    /// suffices, because [`Validators::scan_blocks`] then checks the claim.
     NotHeld,
     /// One that may hold the data has failed.
     Unknown,
@@ -104,7 +104,7 @@ impl Client {
             Ok(_) => "the reply is not a status".to_owned(),
             Err(error) => error.to_string(),
         };
-        Err(LookupError::ArchiveFailed { address: endpoint.address, detail })
+        Err(LookupError::ArchiveFailed { address: endpoint.redact_address(), detail })
     }
 
     /// Returns where an archive node can read new blocks: the validators' addresses.
@@ -193,7 +193,8 @@ impl Validators {
     async fn discover_archives(self: &Arc<Self>) -> Option<Vec<String>> {
         if !self.archives.are_sole_source() {
             let entries = self.look_up_archives().await?.unwrap_or_default();
-            return Some(entries.into_iter().map(|entry| entry.address).collect());
+            let registered = entries.into_iter().map(|entry| entry.address).collect();
+            return Some(self.archives.listed_addresses.clone().unwrap_or(registered));
         }
         for address in &self.archives.configured_addresses {
             let endpoint = Endpoint::from_archive_address(address.clone());
@@ -237,7 +238,7 @@ impl Validators {
     ) -> ArchiveAnswer<T> {
         let failure = match self.query_archive(endpoint, query).await {
             Ok(Reply::Failed(QueryError::NotRetained)) => return ArchiveAnswer::NotHeld,
-            Ok(Reply::Failed(error)) => error.to_string(),
+            Ok(Reply::Failed(error)) => error.describe_for_archive(),
             Ok(Reply::Pending | Reply::Signed(_) | Reply::Status(_)) => {
                 UNEXPECTED_REPLY.to_string()
             }
@@ -248,8 +249,14 @@ impl Validators {
             },
             Err(error) => error.to_string(),
         };
-        self.archives.record_failure(&endpoint.address, &failure);
+        self.record_archive_failure(endpoint, &failure);
         ArchiveAnswer::Unknown
+    }
+
+    pub fn record_archive_failure(&self, endpoint: &Endpoint, failure: &str) {
+        self.archives.record_failure(endpoint, failure);
+        // Sending fails without a subscriber.
+        let _ = self.failures.send(format!("{endpoint}: {failure}"));
     }
 
     pub async fn query_archive(
@@ -267,10 +274,10 @@ impl Validators {
         transport: &Transport,
         query: Query,
     ) -> Result<Reply, ConnectionError> {
+        let (chain_id, request) =
+            (self.genesis_context.chain_id, Request::Query { request_id: 0, query });
         let mut connection =
-            Connection::open(self.genesis_context.chain_id, endpoint, transport).await?;
-        let request = Request::Query { request_id: 0, query };
-        write_frames(&mut connection.writer, &encode_frame(&request)).await?;
+            Connection::open_with_request(chain_id, endpoint, transport, &request).await?;
         let total_timeout = self.transfer_timeout.max(REPLY_TIMEOUT);
         let response = read_until_silence(&mut connection.reader, REPLY_TIMEOUT, || ());
         let response = timeout(total_timeout, response).await;
@@ -302,29 +309,6 @@ impl Validators {
         };
         self.gather_replies(Query::BlockAt { time_ms }, verify_reply).await
     }
-
-    /// Reads the entries of every block that could hold `id`. Returns `None` if one does.
-    pub async fn prove_absence(self: &Arc<Self>, id: TransactionId) -> Attempt<TransactionState> {
-        let _turn = self.archives.scan_turn.lock().await;
-        let start_ms = id.get_expiry_ms().subtract_ms(MAX_EXPIRY_MS);
-        let first_height = match self.look_up_block_at(start_ms).await? {
-            Ok(block) => block.certified.header.height,
-            Err(error) => return Some(Err(error)),
-        };
-        let mut blocks = BlockStream::start(self.clone(), first_height, true);
-        loop {
-            match blocks.read_block().await {
-                Err(error) => return Some(Err(error)),
-                Ok(block) if id.is_expired_at(block.certified.header.time_ms) => {
-                    return Some(Ok(TransactionState::Expired));
-                }
-                Ok(block) if block.entries.iter().flatten().any(|entry| entry.id == id) => {
-                    return None;
-                }
-                Ok(_) => {}
-            }
-        }
-    }
 }
 
 /// `header` must be verified. Height 1 is the first block at any time before its own.
@@ -334,12 +318,6 @@ fn is_first_block_at(parent: &BlockHeader, header: &BlockHeader, time_ms: Timest
         && (parent.time_ms < time_ms || parent.height.0 == 0)
 }
 
-impl Endpoint {
-    pub fn from_archive_address(address: String) -> Self {
-        Self { validator: ARCHIVE_INDEX, address }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -347,7 +325,7 @@ mod tests {
     #[test]
     fn an_archive_is_asked_last_until_its_failure_expires() {
         let (archives, started_at) = (Archives::default(), Instant::now());
-        archives.record_failure("frozen", "timeout");
+        archives.record_failure(&Endpoint::from_archive_address("frozen".to_owned()), "timeout");
         let is_asked_last = |now| {
             let mut addresses = ["frozen", "running"].map(str::to_owned);
             archives.order_addresses(&mut addresses, now);

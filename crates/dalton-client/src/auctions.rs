@@ -71,6 +71,19 @@ impl Client {
         Ok(self.query_auctions(StateQuery::SealedAuction(auction_id)).await?.into_state())
     }
 
+    /// As [`Self::get_sealed_auction`], but `None` holds for a block later than this call, so an
+    /// auction that another client has just created is found.
+    pub async fn find_sealed_auction(
+        &self,
+        auction_id: AuctionId,
+    ) -> Result<Option<SealedAuction>, LookupError> {
+        if let Some(auction) = self.get_sealed_auction(auction_id).await?.value {
+            return Ok(Some(auction));
+        }
+        self.get_block_at(self.get_cluster_time().await?).await?;
+        Ok(self.get_sealed_auction(auction_id).await?.value)
+    }
+
     /// Lists the sealed auctions that the ledger holds, latest cutoff first.
     pub async fn list_sealed_auctions(
         &self,

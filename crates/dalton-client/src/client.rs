@@ -9,7 +9,7 @@ use dalton_types::{
     DEFAULT_EXPIRY_MS, Height, Operation, PublicKey, ReplicationStatus, Signer, Timestamp,
     Transaction, TransactionId, ValidatorIndex, ValidatorStatus,
 };
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, broadcast, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -25,7 +25,7 @@ use crate::{
     UndeterminedCause,
 };
 
-const MIN_LOOKUP_DELAY: Duration = Duration::from_millis(50);
+pub(crate) const MIN_LOOKUP_DELAY: Duration = Duration::from_millis(50);
 const MAX_LOOKUP_DELAY: Duration = Duration::from_secs(1);
 
 /// A connection to a cluster that verifies every answer and fails over by itself.
@@ -46,6 +46,19 @@ pub(crate) struct ClientState {
 impl Drop for ClientState {
     fn drop(&mut self) {
         self.tracker.abandon_submissions();
+    }
+}
+
+/// Dropping it cancels a waiter.
+struct Cancellation<'a> {
+    tracker: &'a Tracker,
+    id: TransactionId,
+    key: u64,
+}
+
+impl Drop for Cancellation<'_> {
+    fn drop(&mut self) {
+        self.tracker.cancel_waiter(self.id, self.key);
     }
 }
 
@@ -110,6 +123,28 @@ impl Client {
         transaction: Transaction,
         options: SubmitOptions,
     ) -> SubmitResult {
+        self.wait_for_outcome(transaction, options, None).await
+    }
+
+    /// As [`Self::submit_with_options`], but dropping the future also stops the resends.
+    pub(crate) async fn submit_until_dropped(
+        &self,
+        transaction: Transaction,
+        options: SubmitOptions,
+    ) -> SubmitResult {
+        let (tracker, id, key) = (&*self.0.tracker, transaction.get_id(), rand::random());
+        let cancellation = Cancellation { tracker, id, key };
+        let result = self.wait_for_outcome(transaction, options, Some(key)).await;
+        std::mem::forget(cancellation);
+        result
+    }
+
+    async fn wait_for_outcome(
+        &self,
+        transaction: Transaction,
+        options: SubmitOptions,
+        key: Option<u64>,
+    ) -> SubmitResult {
         let id = transaction.get_id();
         let deadline = options.deadline.map(Instant::from_std);
         let acquire_permit = self.0.in_flight_permits.clone().acquire_owned();
@@ -123,7 +158,7 @@ impl Client {
         let permit = permit.expect("the semaphore is never closed");
         let (sender, receiver) = oneshot::channel();
         let callback = Box::new(|result| drop(sender.send(result)));
-        let waiter = Waiter { deadline, permit, callback };
+        let waiter = Waiter { deadline, key, permit, callback };
         self.0.tracker.start_submission(transaction, options.fanout, waiter);
         receiver.await.unwrap_or(Err(Undetermined { id, cause: UndeterminedCause::ClientDropped }))
     }
@@ -141,7 +176,7 @@ impl Client {
         let permits = self.0.in_flight_permits.clone();
         let permit = permits.try_acquire_owned().map_err(|_| InFlightLimitReached)?;
         let deadline = options.deadline.map(Instant::from_std);
-        let waiter = Waiter { deadline, permit, callback: Box::new(on_result) };
+        let waiter = Waiter { deadline, key: None, permit, callback: Box::new(on_result) };
         self.0.tracker.start_submission(transaction, options.fanout, waiter);
         Ok(())
     }
@@ -149,23 +184,47 @@ impl Client {
     /// Returns a time within 250 ms plus a one-way delay of an honest validator's clock, whatever
     /// the local clock shows. It asks the validators at most once a minute.
     pub async fn get_cluster_time(&self) -> Result<Timestamp, LookupError> {
-        self.read_clock(MAX_SAMPLE_AGE).await
+        self.read_clock(MAX_SAMPLE_AGE, Duration::MAX).await
     }
 
     /// As [`Self::get_cluster_time`], but up to 2 s less accurate. It waits for a lookup only on
     /// first use, and within seconds of a step of the local clock or a suspension.
     pub async fn estimate_cluster_time(&self) -> Result<Timestamp, LookupError> {
-        self.read_clock(MAX_COARSE_SAMPLE_AGE).await
+        self.read_clock(MAX_COARSE_SAMPLE_AGE, Duration::MAX).await
+    }
+
+    /// Returns [`Self::estimate_cluster_time`] if that needs no lookup.
+    pub fn extrapolate_cluster_time(&self) -> Option<Timestamp> {
+        self.0.clock.extrapolate_time()
     }
 
     /// As [`Self::get_cluster_time`], from a measurement that began at most 2 s ago.
     pub async fn measure_cluster_time(&self) -> Result<Timestamp, LookupError> {
-        self.read_clock(Duration::from_secs(2)).await
+        self.read_clock(Duration::from_secs(2), Duration::MAX).await
     }
 
-    async fn read_clock(&self, max_age: Duration) -> Result<Timestamp, LookupError> {
+    /// As [`Self::get_cluster_time`], but it reuses only a measurement that is younger than
+    /// `max_age` and took at most `max_duration`.
+    pub async fn read_clock(
+        &self,
+        max_age: Duration,
+        max_duration: Duration,
+    ) -> Result<Timestamp, LookupError> {
         let ClientState { clock, validators, .. } = &*self.0;
-        self.retry_lookup(|| async { clock.read_time(validators, max_age).await.map(Ok) }).await
+        self.retry_lookup(|| async {
+            clock.read_time(validators, max_age, max_duration).await.map(Ok)
+        })
+        .await
+    }
+
+    /// Describes the last failure of every node that has one.
+    pub fn describe_failures(&self) -> String {
+        self.0.validators.describe_first_failures(usize::MAX)
+    }
+
+    /// Yields a description of each failure of a node. A slow reader loses the oldest.
+    pub fn subscribe_to_failures(&self) -> broadcast::Receiver<String> {
+        self.0.validators.failures.subscribe()
     }
 
     /// Returns how often this client has left its entry validator and has resent.
@@ -225,7 +284,7 @@ impl Client {
         let link = self.0.validators.iter_links().find(|link| link.validator == validator);
         let link = link.ok_or(LookupError::NoEndpoint(validator))?;
         let endpoint = self.0.validators.find_endpoint(link);
-        let address = endpoint.map_err(|_| LookupError::NoEndpoint(validator))?.address;
+        let address = endpoint.map_err(|_| LookupError::NoEndpoint(validator))?.redact_address();
         let send_query = async {
             loop {
                 let move_count = link.get_move_count();
@@ -321,6 +380,9 @@ impl Client {
                 // so first on any chain that has had an update.
                 if get_configuration_number() != known_number {
                     continue;
+                }
+                if let Some(error) = self.0.validators.find_permanent_failure() {
+                    return Err(error);
                 }
                 sleep(compute_backoff(MIN_LOOKUP_DELAY, attempt_count, MAX_LOOKUP_DELAY)).await;
                 attempt_count += 1;

@@ -8,16 +8,18 @@ use dalton_types::{ChainContext, MAX_VALIDATOR_COUNT, Stake, ValidatorIndex};
 use crate::protocol::MAX_AWAITED_TRANSACTIONS;
 use crate::protocol::submitter::SubmitterConfig;
 use crate::tls::ClientTls;
-use crate::{Endpoint, Fanout};
+use crate::{Endpoint, Fanout, InvalidAddress};
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct ClientConfig {
     /// The order decides between validators at about the same distance, and the first gets a copy
     /// of every bid. They must hold more than `f` stake, and should include every genesis
     /// validator. An address on the ledger is preferred to the one given here, and validators
     /// that were added later need none.
+    ///
+    /// If any address is a URL, the client connects only to the listed validators and archives.
     pub endpoints: Vec<Endpoint>,
-    /// If not empty, lookups of history ask only these archive nodes, each a `HOST:PORT`, and need
+    /// If not empty, lookups of history ask only these archive nodes, by address or URL, and need
     /// no `endpoints`. They fail for blocks that are not archived yet.
     pub archive_addresses: Vec<String>,
     /// The most submissions without an outcome.
@@ -29,7 +31,11 @@ pub struct ClientConfig {
     /// A submission of this age ends as undetermined if every validator that it was sent to has
     /// refused it, the last one as overloaded. `None` resends it until it expires.
     pub overload_timeout: Option<Duration>,
-    /// Encrypts and authenticates every connection. A validator without TLS is then unreachable.
+    /// Reports [`crate::LookupError::UnknownAuction`] only if every validator says so, because one
+    /// may hold a result that the others have pruned. The lookup then times out while one is down.
+    pub requires_unanimous_denial: bool,
+    /// Encrypts and authenticates every connection to a `HOST:PORT`. A validator without TLS is then
+    /// unreachable. For an `https://` URL it replaces the system's certificate authorities.
     pub tls: Option<ClientTls>,
     /// The round trips that the client uses instead of measuring them. With one for every endpoint
     /// it connects only on demand, and with equal ones it keeps the order of `endpoints`.
@@ -41,6 +47,8 @@ pub struct ClientConfig {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ConfigError {
+    #[error(transparent)]
+    InvalidAddress(#[from] InvalidAddress),
     #[error("an endpoint names validator {0}; an index must be less than {MAX_VALIDATOR_COUNT}")]
     UnknownValidator(ValidatorIndex),
     #[error("validator {0} has more than one endpoint")]
@@ -49,6 +57,19 @@ pub enum ConfigError {
     InsufficientStake { found: Stake, required: Stake },
     #[error("max_in_flight_count is {0}; it must be from 1 to {MAX_AWAITED_TRANSACTIONS}")]
     InvalidInFlightCount(usize),
+}
+
+/// Omits the credentials in addresses.
+impl std::fmt::Debug for ClientConfig {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let archives = self.archive_addresses.iter().cloned().map(Endpoint::from_archive_address);
+        formatter
+            .debug_struct("ClientConfig")
+            .field("endpoints", &self.endpoints)
+            .field("archive_addresses", &Vec::from_iter(archives))
+            .field("lookup_timeout", &self.lookup_timeout)
+            .finish_non_exhaustive()
+    }
 }
 
 impl ClientConfig {
@@ -60,15 +81,25 @@ impl ClientConfig {
             lookup_timeout: Duration::from_secs(30),
             initial_resend_timeout: SubmitterConfig::default().initial_resend_timeout,
             overload_timeout: None,
+            requires_unanimous_denial: false,
             tls: None,
             round_trips: HashMap::new(),
             emulated_delays: HashMap::new(),
         }
     }
 
+    pub(crate) fn has_url(&self) -> bool {
+        self.endpoints.iter().any(Endpoint::is_url)
+    }
+
+    pub(crate) fn iter_validator_indexes(&self) -> impl Iterator<Item = ValidatorIndex> + Clone {
+        self.endpoints.iter().filter(|it| !it.is_archive()).map(|endpoint| endpoint.validator)
+    }
+
     pub(crate) fn check(&self, context: &ChainContext) -> Result<(), ConfigError> {
         let mut listed = Vec::new();
-        for &Endpoint { validator, .. } in &self.endpoints {
+        self.endpoints.iter().filter(|it| it.is_url()).try_for_each(Endpoint::check_address)?;
+        for validator in self.iter_validator_indexes() {
             if validator.to_usize() >= MAX_VALIDATOR_COUNT {
                 return Err(ConfigError::UnknownValidator(validator));
             }
@@ -82,7 +113,9 @@ impl ClientConfig {
             listed.iter().any(|&index| context.validators.get_entry(index).is_none());
         let found = context.validators.sum_stake(listed);
         let required = context.validators.get_witness_stake();
-        if found < required && !has_later_validator && self.archive_addresses.is_empty() {
+        // One URL is enough to submit transactions and to stream blocks.
+        let is_exempt = has_later_validator || self.has_url() || !self.archive_addresses.is_empty();
+        if found < required && !is_exempt {
             return Err(ConfigError::InsufficientStake { found, required });
         }
         if !(1..=MAX_AWAITED_TRANSACTIONS).contains(&self.max_in_flight_count) {

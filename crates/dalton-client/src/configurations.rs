@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::Endpoint;
-use crate::connection::{Connection, ConnectionError, Transport, write_frames};
+use crate::connection::{Connection, ConnectionError, Transport};
 use crate::protocol::{MAX_PROOFS_PER_REPLY, Query, Reply, Request, Response, encode_frame};
 use crate::verifier::{VerifyError, require_condition};
 
@@ -69,10 +69,10 @@ impl SharedConfigurations {
         while !is_sufficient(&answered)
             && let Some(fetch) = fetches.join_next().await
         {
-            let (result, Endpoint { validator, address }) = fetch.expect("a fetch does not panic");
+            let (result, endpoint) = fetch.expect("a fetch does not panic");
             match result {
-                Ok(()) => answered.extend([validator]),
-                Err(error) => failures.push(format!("validator {validator} at {address}: {error}")),
+                Ok(()) => answered.extend([endpoint.validator]),
+                Err(error) => failures.push(format!("{endpoint}: {error}")),
             }
         }
         failures
@@ -132,7 +132,7 @@ impl SharedConfigurations {
             let after_number = self.get_latest().configuration_number;
             let request =
                 Request::Query { request_id: 0, query: Query::Configurations { after_number } };
-            write_frames(&mut connection.writer, &encode_frame(&request)).await?;
+            connection.writer.write_frames(&encode_frame(&request)).await?;
             let response = timeout(REPLY_TIMEOUT, connection.reader.read_frame()).await;
             let response = response.map_err(|_| ConnectionError::TimedOut(REPLY_TIMEOUT))??;
             let Response::Reply { reply: Reply::Configurations(proofs), .. } = response else {

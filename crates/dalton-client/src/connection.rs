@@ -1,30 +1,47 @@
-//! One TCP connection to a validator, after its handshake.
+//! One connection to a node, over TCP or HTTP.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use dalton_types::ChainId;
+use hyper_util::client::legacy::connect::HttpConnector;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tower_service::Service;
 
-use crate::Endpoint;
+use crate::http::{self, HttpReader, HttpWriter, describe_error_chain};
 use crate::protocol::{
-    FrameReader, Hello, MAX_RESPONSE_BYTES, ProtocolError, Response, encode_frame,
+    FrameReader, HandshakeError, Hello, MAX_RESPONSE_BYTES, ProtocolError, Request, Response,
+    encode_frame,
 };
+use crate::resolver::Resolver;
 use crate::tls::ClientTls;
+use crate::tls_verifier::find_certificate_error;
 use crate::verifier::VerifyError;
+use crate::{Endpoint, InvalidAddress};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// For each of the TCP, TLS and protocol handshakes. A name lookup has the resolver's own timeout.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often an incomplete frame is checked for growth.
-const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(200);
+pub(crate) const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const DELAY_CHUNK_BYTES: usize = 64 << 10;
 const MAX_DELAYED_CHUNKS: usize = 4096;
 
 type Source = Box<dyn AsyncRead + Send + Unpin>;
-pub(crate) type Reader = FrameReader<Source>;
-pub(crate) type Writer = Box<dyn AsyncWrite + Send + Unpin>;
+type Sink = Box<dyn AsyncWrite + Send + Unpin>;
+
+pub(crate) enum Reader {
+    Tcp(FrameReader<Source>),
+    Http(HttpReader),
+}
+
+pub(crate) enum Writer {
+    Tcp(Sink),
+    Http(HttpWriter),
+}
 
 /// Why the client stops using a connection.
 #[derive(Debug, thiserror::Error)]
@@ -33,6 +50,10 @@ pub(crate) enum ConnectionError {
     Protocol(#[from] ProtocolError),
     #[error(transparent)]
     Io(#[from] std::io::Error),
+    #[error(transparent)]
+    Address(#[from] InvalidAddress),
+    #[error("HTTP status {0}")]
+    HttpStatus(reqwest::StatusCode),
     #[error("it has left the validator set")]
     Removed,
     #[error("its address on the ledger has changed")]
@@ -51,20 +72,51 @@ pub(crate) enum ConnectionError {
 }
 
 impl ConnectionError {
+    /// Returns whether only an operator's action can end it.
+    pub fn is_permanent(&self) -> bool {
+        match self {
+            // A proxy's temporary error page is an unknown protocol.
+            Self::Protocol(ProtocolError::Handshake(error)) => {
+                *error != HandshakeError::UnknownProtocol
+            }
+            Self::Io(error) => find_certificate_error(error).is_some(),
+            _ => false,
+        }
+    }
+
     pub fn from_closing(reason: &str) -> Self {
         Self::Closing(reason.chars().take(200).collect())
     }
 }
 
 /// What lies between the frames and the TCP socket.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Transport {
     pub tls: Option<ClientTls>,
     pub emulated_delay: Option<Duration>,
+    /// For URLs, unless `tls` is set.
+    pub system_tls: Arc<OnceLock<ClientTls>>,
+    pub resolver: Resolver,
+    /// If present, HTTP connections share their sockets. Otherwise a new one has new sockets.
+    pub shared_pool: Option<OnceLock<reqwest::Client>>,
+}
+
+impl Transport {
+    /// Tries each address of the host, and both address families concurrently.
+    pub async fn connect_tcp(&self, endpoint: &Endpoint) -> Result<TcpStream, ConnectionError> {
+        let (host, port) = endpoint.split_host_port()?;
+        let uri = format!("http://{host}:{port}").parse().map_err(std::io::Error::other)?;
+        let mut connector = HttpConnector::new_with_resolver(self.resolver.clone());
+        connector.set_connect_timeout(Some(HANDSHAKE_TIMEOUT));
+        connector.set_nodelay(true);
+        let socket = connector.call(uri).await.map_err(|error| describe_error_chain(&error))?;
+        self.resolver.record_connection(host, socket.inner().peer_addr()?.ip());
+        Ok(socket.into_inner())
+    }
 }
 
 /// TLS holds back what the socket does not accept at once, until it is flushed.
-pub(crate) async fn write_frames(
+async fn write_and_flush(
     writer: &mut (impl AsyncWrite + Unpin),
     frames: &[u8],
 ) -> std::io::Result<()> {
@@ -72,9 +124,55 @@ pub(crate) async fn write_frames(
     writer.flush().await
 }
 
-pub(crate) async fn read_hello(reader: &mut Reader, hello: &Hello) -> Result<(), ConnectionError> {
-    let result = timeout(CONNECT_TIMEOUT, reader.read_hello(hello)).await;
-    Ok(result.map_err(|_| ConnectionError::TimedOut(CONNECT_TIMEOUT))??)
+impl Writer {
+    pub async fn write_frames(&mut self, frames: &[u8]) -> std::io::Result<()> {
+        match self {
+            Self::Tcp(sink) => write_and_flush(sink, frames).await?,
+            Self::Http(writer) => writer.write_frames(frames).await,
+        }
+        Ok(())
+    }
+}
+
+/// See [`FrameReader`] for each method.
+impl Reader {
+    pub async fn read_hello(&mut self, hello: &Hello) -> Result<(), ConnectionError> {
+        match self {
+            Self::Tcp(reader) => limit_duration(HANDSHAKE_TIMEOUT, reader.read_hello(hello)).await,
+            Self::Http(reader) => {
+                limit_duration(http::CONNECT_TIMEOUT + HANDSHAKE_TIMEOUT, reader.read_hello()).await
+            }
+        }
+    }
+
+    pub async fn read_frame(&mut self) -> Result<Response, ConnectionError> {
+        match self {
+            Self::Tcp(reader) => Ok(reader.read_frame().await?),
+            Self::Http(reader) => reader.read_frame().await,
+        }
+    }
+
+    pub fn take_buffered_frame(&mut self) -> Result<Option<Response>, ProtocolError> {
+        match self {
+            Self::Tcp(reader) => reader.take_buffered_frame(),
+            Self::Http(reader) => Ok(reader.take_buffered_frame()),
+        }
+    }
+
+    pub fn get_buffered_bytes(&self) -> usize {
+        match self {
+            Self::Tcp(reader) => reader.get_buffered_bytes(),
+            Self::Http(reader) => reader.get_buffered_bytes(),
+        }
+    }
+}
+
+async fn limit_duration<T>(
+    duration: Duration,
+    step: impl Future<Output = Result<T, impl Into<ConnectionError>>>,
+) -> Result<T, ConnectionError> {
+    let result = timeout(duration, step).await.map_err(|_| ConnectionError::TimedOut(duration))?;
+    result.map_err(Into::into)
 }
 
 /// Returns the next frame, or `None` after `silence_timeout` without a byte.
@@ -111,38 +209,60 @@ impl Connection {
         transport: &Transport,
     ) -> Result<Self, ConnectionError> {
         let hello = Hello::new(chain_id, endpoint.validator);
-        let mut connection = Self::send_hello(&hello, &endpoint.address, transport).await?;
-        read_hello(&mut connection.reader, &hello).await?;
+        let mut connection = Self::send_hello(&hello, endpoint, transport).await?;
+        connection.reader.read_hello(&hello).await?;
         Ok(connection)
     }
 
-    /// Connects and sends `hello`. The caller may write at once, and must [`read_hello`] first.
+    /// As [`Self::open`], but sends `request` without waiting for the node's `Hello`.
+    pub async fn open_with_request(
+        chain_id: ChainId,
+        endpoint: &Endpoint,
+        transport: &Transport,
+        request: &Request,
+    ) -> Result<Self, ConnectionError> {
+        let hello = Hello::new(chain_id, endpoint.validator);
+        let mut connection = Self::send_hello(&hello, endpoint, transport).await?;
+        connection.writer.write_frames(&encode_frame(request)).await?;
+        connection.reader.read_hello(&hello).await?;
+        Ok(connection)
+    }
+
+    /// Connects and sends `hello`. The caller may write at once, and must [`Reader::read_hello`] first.
     pub async fn send_hello(
         hello: &Hello,
-        address: &str,
+        endpoint: &Endpoint,
         transport: &Transport,
     ) -> Result<Self, ConnectionError> {
-        let result = timeout(CONNECT_TIMEOUT, Self::connect_socket(address, transport)).await;
-        let mut connection = result.map_err(|_| ConnectionError::TimedOut(CONNECT_TIMEOUT))??;
-        write_frames(&mut connection.writer, &encode_frame(hello)).await?;
+        if endpoint.is_url() {
+            let (reader, writer) = http::open_connection(*hello, endpoint.parse_url()?, transport)?;
+            let (reader, writer) = (Reader::Http(reader), Writer::Http(writer));
+            return Ok(Self { reader, writer, _relays: JoinSet::new() });
+        }
+        let mut connection = Self::connect_socket(endpoint, transport).await?;
+        connection.writer.write_frames(&encode_frame(hello)).await?;
         Ok(connection)
     }
 
-    async fn connect_socket(address: &str, transport: &Transport) -> std::io::Result<Self> {
-        let socket = TcpStream::connect(address).await?;
-        socket.set_nodelay(true)?;
-        let (socket_reader, socket_writer): (Source, Writer) = match &transport.tls {
+    async fn connect_socket(
+        endpoint: &Endpoint,
+        transport: &Transport,
+    ) -> Result<Self, ConnectionError> {
+        let socket = transport.connect_tcp(endpoint).await?;
+        let (socket_reader, socket_writer): (Source, Sink) = match &transport.tls {
             None => {
                 let (reader, writer) = socket.into_split();
                 (Box::new(reader), Box::new(writer))
             }
             Some(tls) => {
-                let (reader, writer) = tokio::io::split(tls.start_session(address, socket).await?);
+                let session = tls.start_session(&endpoint.address, socket);
+                let (reader, writer) =
+                    tokio::io::split(limit_duration(HANDSHAKE_TIMEOUT, session).await?);
                 (Box::new(reader), Box::new(writer))
             }
         };
         let mut relays = JoinSet::new();
-        let (source, writer): (Source, Writer) = match transport.emulated_delay {
+        let (source, writer): (Source, Sink) = match transport.emulated_delay {
             None => (socket_reader, socket_writer),
             Some(delay) => {
                 // The round trip of the TCP handshake.
@@ -154,7 +274,8 @@ impl Connection {
                 (Box::new(source), Box::new(writer))
             }
         };
-        Ok(Self { reader: FrameReader::new(source, MAX_RESPONSE_BYTES), writer, _relays: relays })
+        let reader = Reader::Tcp(FrameReader::new(source, MAX_RESPONSE_BYTES));
+        Ok(Self { reader, writer: Writer::Tcp(writer), _relays: relays })
     }
 }
 
@@ -176,7 +297,7 @@ async fn relay_with_delay(
     let write_chunks = async {
         while let Some((due_at, chunk)) = receiver.recv().await {
             sleep_until(due_at).await;
-            write_frames(&mut sink, &chunk).await?;
+            write_and_flush(&mut sink, &chunk).await?;
         }
         Ok(())
     };

@@ -10,10 +10,9 @@ use dalton_types::{Batch, BatchId, BlockRecord, HeightRange, Signer, ValidatorIn
 use tokio::time::timeout;
 
 use crate::Endpoint;
-use crate::connection::{Connection, ConnectionError, write_frames};
+use crate::connection::{Connection, ConnectionError};
 use crate::protocol::{
     DataPart, DataRequest, DataSelection, QueryError, Reply, Request, Response, SignedDataRequest,
-    encode_frame,
 };
 use crate::validators::Validators;
 
@@ -54,10 +53,14 @@ impl DataStream {
         let request = DataRequest { archive, server, selection };
         let signed =
             SignedDataRequest { request, signature: context.sign_message(signer, &request) };
-        let mut connection =
-            Connection::open(context.chain_id, &endpoint, &validators.transport).await?;
-        let frame = encode_frame(&Request::StreamData { request_id: 0, signed });
-        write_frames(&mut connection.writer, &frame).await.map_err(ConnectionError::from)?;
+        let request = Request::StreamData { request_id: 0, signed };
+        let connection = Connection::open_with_request(
+            context.chain_id,
+            &endpoint,
+            &validators.transport,
+            &request,
+        )
+        .await?;
         Ok(Self { connection, endpoint, validators })
     }
 
@@ -100,7 +103,7 @@ impl DataStream {
     async fn read_part(&mut self) -> Result<DataPart, DataStreamError> {
         let response = timeout(PART_TIMEOUT, self.connection.reader.read_frame()).await;
         let response = response.map_err(|_| ConnectionError::TimedOut(PART_TIMEOUT))?;
-        match response.map_err(ConnectionError::from)? {
+        match response? {
             Response::Reply { reply: Reply::Data(part), .. } => Ok(part),
             Response::Reply { reply: Reply::Failed(error), .. } => {
                 Err(DataStreamError::Refused(error))

@@ -9,9 +9,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Endpoint;
-use crate::connection::{
-    Connection, ConnectionError, Reader, Writer, read_hello, read_until_silence, write_frames,
-};
+use crate::connection::{Connection, ConnectionError, Reader, Writer, read_until_silence};
 use crate::link::{Link, PROBE_REQUEST_ID};
 use crate::protocol::submitter::{DisconnectCause, get_commit_age};
 use crate::protocol::{Hello, Reply, Response};
@@ -58,7 +56,7 @@ async fn run_link(tracker: Arc<Tracker>, validator: ValidatorIndex) {
             ConnectionError::Idle => cause = DisconnectCause::Idle,
             ConnectionError::Stale => cause = DisconnectCause::Stale,
             ConnectionError::Invalid(_) => tracker.validators.demote_validator(validator, error),
-            _ => link.record_failure(error),
+            _ => link.record_connection_failure(error),
         }
         // Under the tracker's lock, so that no submission is queued between the two steps.
         tracker.update_submitter(|submitter, now| {
@@ -81,9 +79,10 @@ async fn run_link(tracker: Arc<Tracker>, validator: ValidatorIndex) {
         sleep(compute_backoff(MIN_RECONNECT_DELAY, failure_count, MAX_RECONNECT_DELAY)).await;
         failure_count = failure_count.saturating_add(1);
         let wait_for_demand = async {
-            while !tracker.has_submissions()
-                && timeout(MIN_RECONNECT_DELAY, link.demand.notified()).await.is_err()
-            {}
+            tokio::select! {
+                () = tracker.wait_for_submission() => {}
+                () = link.demand.notified() => {}
+            }
         };
         let _ = timeout(IDLE_RECONNECT_DELAY, wait_for_demand).await;
     }
@@ -98,15 +97,20 @@ async fn run_connection(
 ) -> Result<Infallible, ConnectionError> {
     let hello = Hello::new(tracker.validators.genesis_context.chain_id, link.validator);
     let (endpoint, started_at) = (tracker.validators.find_endpoint(link)?, Instant::now());
-    let connect = Connection::send_hello(&hello, &endpoint.address, &link.transport);
+    let connect = Connection::send_hello(&hello, &endpoint, &link.transport);
     let mut connection = run_unless_moved(tracker, &endpoint, connect).await?;
     *cause = DisconnectCause::Failed;
     let monitor = ConnectionMonitor::default();
     // The handshake has its own timeout.
-    monitor.set_receiving(true);
+    monitor.suspend_checks();
     let read_frames = async {
-        run_unless_moved(tracker, &endpoint, read_hello(&mut connection.reader, &hello)).await?;
-        let round_trip_count = if link.transport.tls.is_some() { 3 } else { 2 };
+        run_unless_moved(tracker, &endpoint, connection.reader.read_hello(&hello)).await?;
+        let round_trip_count =
+            if link.transport.tls.is_some() || endpoint.address.starts_with("https:") {
+                3
+            } else {
+                2
+            };
         record_frame(tracker, link, Some(started_at.elapsed() / round_trip_count));
         link.clear_failure();
         // Its reply names the configuration, which a refusal or an unsigned answer does not.
@@ -167,7 +171,7 @@ async fn write_requests(
         if !frames.is_empty() {
             monitor.record_write();
         }
-        write_frames(writer, &frames).await?;
+        writer.write_frames(&frames).await?;
         link.demand.notified().await;
     }
 }
@@ -237,10 +241,10 @@ async fn wait_for_response(
     monitor: &ConnectionMonitor,
     last_use: &mut (u64, Instant),
 ) -> Result<Response, ConnectionError> {
-    monitor.set_receiving(reader.get_buffered_bytes() > 0);
+    monitor.record_wait(reader.get_buffered_bytes() > 0);
     let record_growth = || {
         link.record_frame_growth();
-        monitor.set_receiving(true);
+        monitor.record_wait(true);
     };
     let mut response = read_until_silence(reader, KEEPALIVE_INTERVAL, record_growth).await?;
     if response.is_none() {
@@ -256,7 +260,7 @@ async fn wait_for_response(
         response = read_until_silence(reader, KEEPALIVE_INTERVAL, record_growth).await?;
     }
     let response = response.ok_or(ConnectionError::TimedOut(2 * KEEPALIVE_INTERVAL))?;
-    monitor.set_receiving(true);
+    monitor.suspend_checks();
     record_frame(tracker, link, None);
     Ok(response)
 }

@@ -19,6 +19,8 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+pub use crate::Endpoint;
+use crate::InvalidAddress;
 use crate::http_answer::convert_http_answer;
 
 pub const KEY_FILE_VERSION: u8 = 1;
@@ -67,17 +69,8 @@ pub enum FileErrorCause {
     InvalidGenesis(#[from] GenesisError),
     #[error("validator {0} is listed more than once")]
     DuplicateEndpoint(ValidatorIndex),
-    #[error("address {0:?} is not of the form HOST:PORT")]
-    InvalidAddress(String),
-}
-
-/// The address at which a validator serves clients.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Endpoint {
-    pub validator: ValidatorIndex,
-    /// `HOST:PORT`.
-    pub address: String,
+    #[error(transparent)]
+    InvalidAddress(#[from] InvalidAddress),
 }
 
 /// A certificate proves facts about an id. The transaction shows what that id stands for.
@@ -307,16 +300,11 @@ pub fn load_endpoints(path: &Path) -> Result<Vec<Endpoint>, FileError> {
 
 fn check_endpoints(endpoints: &[Endpoint]) -> Result<(), FileErrorCause> {
     let mut validators = HashSet::new();
-    for Endpoint { validator, address } in endpoints {
-        if !validators.insert(validator) {
-            return Err(FileErrorCause::DuplicateEndpoint(*validator));
+    for endpoint in endpoints {
+        if !endpoint.is_archive() && !validators.insert(endpoint.validator) {
+            return Err(FileErrorCause::DuplicateEndpoint(endpoint.validator));
         }
-        let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
-            !host.is_empty() && !host.contains([' ', '/']) && port.parse::<u16>().is_ok()
-        });
-        if !is_valid {
-            return Err(FileErrorCause::InvalidAddress(address.clone()));
-        }
+        endpoint.check_address()?;
     }
     Ok(())
 }

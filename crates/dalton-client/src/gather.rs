@@ -211,6 +211,11 @@ impl Validators {
             }
         }
         match query {
+            Query::AuctionHistory { last_height: None, .. }
+                if self.requires_unanimous_denial && not_retained != sources =>
+            {
+                None
+            }
             _ if self.has_witness_stake(not_retained) => Some(Err(LookupError::NotRetained)),
             Query::Block { height: Some(height), .. } | Query::BlockContent { height, .. }
                 if self.has_witness_stake(not_reached) =>

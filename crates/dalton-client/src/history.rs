@@ -19,6 +19,7 @@ use crate::{Client, LookupError, StateAtHeight};
 /// How long before the cutoff a client that waits for the result starts to follow blocks.
 const FOLLOW_LEAD_MS: u64 = 2000;
 /// A stream retries without end. After this long without a block, a lookup tests the cluster.
+/// It also finds the result behind a proxy that buffers streams.
 const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Client {
@@ -78,17 +79,20 @@ impl Client {
         };
         let mut stream = self.stream_blocks(open_height.add_blocks(1), false);
         loop {
-            let detect_outage = async {
+            let poll_state = async {
                 loop {
                     sleep(OUTAGE_CHECK_INTERVAL).await;
-                    if let Err(error) = self.get_sealed_auction(id).await {
-                        return error;
+                    if self.get_sealed_auction(id).await?.value.is_none_or(|it| it.is_finished()) {
+                        return Ok::<_, LookupError>(());
                     }
                 }
             };
             let certified = tokio::select! {
                 block = stream.read_block() => block?.certified,
-                error = detect_outage => return Err(error),
+                result = poll_state => {
+                    result?;
+                    return self.get_auction_result(id).await;
+                }
             };
             if certified.header.has_events()
                 && let Some(certificate) = self
@@ -227,7 +231,7 @@ impl Client {
 }
 
 impl Validators {
-    async fn look_up_content(
+    pub async fn look_up_content(
         self: &Arc<Self>,
         height: Height,
         first_index: Option<u32>,

@@ -5,17 +5,17 @@ use std::time::Duration;
 
 use dalton_types::{ValidatorIndex, ValidatorSet};
 use foldhash::HashMap;
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::sync::{Notify, Semaphore, broadcast, oneshot};
 use tokio::time::Instant;
 
-use crate::connection::Transport;
+use crate::connection::{ConnectionError, Transport};
 use crate::protocol::{MAX_PENDING_QUERIES, Query, Reply, Request, RequestId, append_frame};
 use crate::{ClientConfig, Endpoint};
 
 /// With this much unsent, a link takes no further submission or query.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// A frame counts as arriving for this long after it grew, which covers a retransmission.
-const MAX_TRANSFER_PAUSE: Duration = Duration::from_secs(1);
+pub(crate) const MAX_TRANSFER_PAUSE: Duration = Duration::from_secs(1);
 /// No other query has this id.
 pub(crate) const PROBE_REQUEST_ID: RequestId = 0;
 
@@ -27,6 +27,9 @@ pub(crate) fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub(crate) struct Link {
     pub validator: ValidatorIndex,
     configured_address: Option<String>,
+    /// The ledger holds no URLs, and a client with URLs may be unable to reach any other port.
+    uses_ledger_address: bool,
+    failures: broadcast::Sender<String>,
     pub transport: Transport,
     /// False if the configuration states the round trip.
     pub measures_round_trip: bool,
@@ -53,6 +56,8 @@ struct LinkState {
     move_count: u64,
     probe: Option<Probe>,
     last_failure: Option<String>,
+    /// The error that ended the last connection attempt, if it is permanent.
+    permanent_failure: Option<String>,
     /// When an incomplete frame was last seen to grow.
     frame_grew_at: Option<Instant>,
     /// An address on the ledger that failed while the validator answered at `configured_address`.
@@ -60,14 +65,21 @@ struct LinkState {
 }
 
 impl Link {
-    pub fn new(validator: ValidatorIndex, config: &ClientConfig) -> Self {
+    pub fn new(
+        validator: ValidatorIndex,
+        config: &ClientConfig,
+        transport: &Transport,
+        failures: broadcast::Sender<String>,
+    ) -> Self {
         let endpoint = config.endpoints.iter().find(|endpoint| endpoint.validator == validator);
         let emulated_delay = config.emulated_delays.get(&validator).copied();
         let emulated_delay = emulated_delay.filter(|delay| !delay.is_zero());
         Self {
             validator,
             configured_address: endpoint.map(|endpoint| endpoint.address.clone()),
-            transport: Transport { tls: config.tls.clone(), emulated_delay },
+            uses_ledger_address: !config.has_url(),
+            failures,
+            transport: Transport { emulated_delay, ..transport.clone() },
             measures_round_trip: !config.round_trips.contains_key(&validator),
             demand: Notify::new(),
             query_permits: Semaphore::new(MAX_PENDING_QUERIES - 1),
@@ -80,7 +92,9 @@ impl Link {
     pub fn find_address<'a>(&'a self, validators: &'a ValidatorSet) -> Option<&'a str> {
         match validators.get_entry(self.validator).map(|entry| &entry.addresses) {
             Some(Some(addresses))
-                if lock_mutex(&self.state).outdated_address.as_ref() != Some(&addresses.client) =>
+                if self.uses_ledger_address
+                    && lock_mutex(&self.state).outdated_address.as_ref()
+                        != Some(&addresses.client) =>
             {
                 Some(&addresses.client)
             }
@@ -192,11 +206,24 @@ impl Link {
     }
 
     pub fn record_failure(&self, failure: impl std::fmt::Display) {
+        if self.failures.receiver_count() > 0 {
+            let _ = self.failures.send(format!("validator {}: {failure}", self.validator));
+        }
         lock_mutex(&self.state).last_failure = Some(failure.to_string());
     }
 
+    pub fn record_connection_failure(&self, error: ConnectionError) {
+        lock_mutex(&self.state).permanent_failure = error.is_permanent().then(|| error.to_string());
+        self.record_failure(error);
+    }
+
+    pub fn get_permanent_failure(&self) -> Option<String> {
+        lock_mutex(&self.state).permanent_failure.clone()
+    }
+
     pub fn clear_failure(&self) {
-        lock_mutex(&self.state).last_failure = None;
+        let mut state = lock_mutex(&self.state);
+        (state.last_failure, state.permanent_failure) = (None, None);
     }
 
     pub fn get_last_failure(&self) -> Option<String> {

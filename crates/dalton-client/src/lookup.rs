@@ -63,6 +63,9 @@ impl Validators {
         self: &Arc<Self>,
         id: TransactionId,
     ) -> Attempt<TransactionState> {
+        if self.scans.is_known_expired(id) {
+            return Some(Ok(TransactionState::Expired));
+        }
         let query = Query::Transaction(id);
         let (mut tally, mut pending) = (StatementTally::new(self), ValidatorMask::EMPTY);
         let verify_reply = |index, reply| match reply {
@@ -81,7 +84,11 @@ impl Validators {
             _ => Err(UNEXPECTED_REPLY),
         };
         match self.gather_replies(query, verify_reply).await {
-            Some(Err(LookupError::NotRetained)) => self.prove_absence(id).await,
+            Some(Err(LookupError::NotRetained)) => self.scan_for_transaction(id).await,
+            Some(Ok(TransactionState::Expired)) => {
+                self.scans.save_position(id, id.get_expiry_ms());
+                Some(Ok(TransactionState::Expired))
+            }
             attempt => attempt,
         }
     }

@@ -50,7 +50,8 @@ pub enum UndeterminedCause {
 #[error("the client has max_in_flight_count submissions without an outcome")]
 pub struct InFlightLimitReached;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
 pub enum TransactionState {
     /// Final. The certificate and the transaction are verified.
     Committed(Box<CommittedTransaction>),

@@ -3,13 +3,10 @@
 use std::time::Duration;
 
 use dalton_types::{ChainId, ValidatorStatus};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::connection::{Connection, ConnectionError, Transport, write_frames};
-use crate::protocol::{
-    HandshakeError, ProtocolError, Query, Reply, Request, Response, encode_frame,
-};
+use crate::connection::{Connection, ConnectionError, Transport};
+use crate::protocol::{HandshakeError, ProtocolError, Query, Reply, Request, Response};
 use crate::tls::ClientTls;
 use crate::verifier::VerifyError;
 use crate::{Endpoint, LookupError};
@@ -22,17 +19,18 @@ pub async fn probe_endpoint(
     endpoint: &Endpoint,
     tls: Option<ClientTls>,
 ) -> Result<Option<ValidatorStatus>, LookupError> {
-    if !matches!(timeout(PROBE_TIMEOUT, TcpStream::connect(&endpoint.address)).await, Ok(Ok(_))) {
+    let transport = Transport { tls, ..Transport::default() };
+    if !endpoint.is_url() && transport.connect_tcp(endpoint).await.is_err() {
         return Ok(None);
     }
-    match query_status(chain_id, endpoint, &Transport { tls, emulated_delay: None }).await {
+    match query_status(chain_id, endpoint, &transport).await {
         Ok(status) => Ok(Some(status)),
         Err(ConnectionError::Protocol(ProtocolError::Handshake(HandshakeError::WrongChain {
             ..
         }))) => Ok(None),
         Err(error) => Err(LookupError::ValidatorFailed {
             validator: endpoint.validator,
-            address: endpoint.address.clone(),
+            address: endpoint.redact_address(),
             detail: error.to_string(),
         }),
     }
@@ -43,9 +41,9 @@ async fn query_status(
     endpoint: &Endpoint,
     transport: &Transport,
 ) -> Result<ValidatorStatus, ConnectionError> {
-    let mut connection = Connection::open(chain_id, endpoint, transport).await?;
     let request = Request::Query { request_id: 0, query: Query::Status };
-    write_frames(&mut connection.writer, &encode_frame(&request)).await?;
+    let mut connection =
+        Connection::open_with_request(chain_id, endpoint, transport, &request).await?;
     let response = timeout(PROBE_TIMEOUT, connection.reader.read_frame()).await;
     match response.map_err(|_| ConnectionError::TimedOut(PROBE_TIMEOUT))?? {
         Response::Reply { reply: Reply::Status(status), .. } => Ok(status),

@@ -9,9 +9,9 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Endpoint;
-use crate::connection::{Connection, ConnectionError, write_frames};
-use crate::link::{Link, PROBE_REQUEST_ID};
-use crate::protocol::{Query, Request, Response, encode_frame};
+use crate::connection::{Connection, ConnectionError};
+use crate::link::{Link, MAX_TRANSFER_PAUSE, PROBE_REQUEST_ID};
+use crate::protocol::{Query, Request, Response};
 use crate::tracker::Tracker;
 
 /// With one round trip, the silence before the status query, and again before the new connection.
@@ -32,8 +32,9 @@ enum Activity {
     Idle,
     /// Nothing has arrived since a write.
     AwaitingResponse,
-    /// A frame is incomplete or being handled. A replacement would restart its transfer.
-    Receiving,
+    IncompleteFrame,
+    /// A frame is being handled, or the handshake is running.
+    Busy,
 }
 
 #[derive(Default)]
@@ -46,8 +47,17 @@ impl ConnectionMonitor {
         });
     }
 
-    pub fn set_receiving(&self, is_receiving: bool) {
-        self.0.send_replace(if is_receiving { Activity::Receiving } else { Activity::Idle });
+    pub fn suspend_checks(&self) {
+        self.0.send_replace(Activity::Busy);
+    }
+
+    /// Call this when the reader starts to wait, and whenever an incomplete frame has grown.
+    pub fn record_wait(&self, has_incomplete_frame: bool) {
+        self.0.send_replace(if has_incomplete_frame {
+            Activity::IncompleteFrame
+        } else {
+            Activity::Idle
+        });
     }
 
     /// `next_check_at` outlives the connection, so that it also limits the replacements.
@@ -59,11 +69,20 @@ impl ConnectionMonitor {
     ) {
         let mut activity = self.0.subscribe();
         loop {
-            let is_awaiting = *activity.borrow_and_update() == Activity::AwaitingResponse;
+            let current = *activity.borrow_and_update();
+            let detect_staleness = async {
+                match current {
+                    Activity::Idle | Activity::Busy => std::future::pending().await,
+                    Activity::AwaitingResponse => {}
+                    // A replacement would restart the transfer.
+                    Activity::IncompleteFrame => sleep(MAX_TRANSFER_PAUSE).await,
+                }
+                check_connection(tracker, endpoint, next_check_at).await
+            };
             tokio::select! {
                 biased;
                 _ = activity.changed() => {}
-                () = check_connection(tracker, endpoint, next_check_at), if is_awaiting => return,
+                () = detect_staleness => return,
             }
         }
     }
@@ -99,8 +118,7 @@ async fn query_on_new_connection(
     endpoint: &Endpoint,
 ) -> Result<Response, ConnectionError> {
     let chain_id = tracker.validators.genesis_context.chain_id;
-    let mut connection = Connection::open(chain_id, endpoint, &link.transport).await?;
     let request = Request::Query { request_id: PROBE_REQUEST_ID, query: Query::Status };
-    write_frames(&mut connection.writer, &encode_frame(&request)).await?;
-    Ok(connection.reader.read_frame().await?)
+    let connection = Connection::open_with_request(chain_id, endpoint, &link.transport, &request);
+    connection.await?.reader.read_frame().await
 }

@@ -9,8 +9,8 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::connection::{Connection, ConnectionError, Transport, write_frames};
-use crate::protocol::{Block, QueryError, Reply, Request, Response, encode_frame};
+use crate::connection::{Connection, ConnectionError, Transport};
+use crate::protocol::{Block, QueryError, Reply, Request, Response};
 use crate::validators::{Validators, compute_backoff};
 use crate::verifier::{VerifyError, require_condition};
 use crate::{Endpoint, LookupError};
@@ -91,6 +91,7 @@ impl Follower {
                 let Ok(endpoint) = validators.find_endpoint(link) else { continue };
                 let Err(error) = self.follow_endpoint(&endpoint, &link.transport, lag_limit).await;
                 tracing::debug!(validator = %link.validator, %error, "block stream failed");
+                link.record_failure(&error);
                 if matches!(error, StreamError::Connection(_)) {
                     validators.handle_failed_endpoint(endpoint, &mut address_probes);
                 } else if matches!(error, StreamError::Query(QueryError::NotRetained)) {
@@ -121,8 +122,11 @@ impl Follower {
         for endpoint in endpoints {
             let Err(error) =
                 self.follow_endpoint(&endpoint, &validators.transport, lag_limit).await;
-            tracing::debug!(archive = endpoint.address, %error, "block stream failed");
-            has_failure |= !matches!(error, StreamError::Query(QueryError::NotRetained));
+            tracing::debug!(%endpoint, %error, "block stream failed");
+            if !matches!(error, StreamError::Query(QueryError::NotRetained)) {
+                validators.record_archive_failure(&endpoint, &error.to_string());
+                has_failure = true;
+            }
         }
         has_failure
     }
@@ -135,9 +139,9 @@ impl Follower {
     ) -> Result<Infallible, StreamError> {
         let context = self.validators.get_context();
         let (first_height, include_entries) = (self.next_height, self.include_entries);
-        let mut connection = Connection::open(context.chain_id, endpoint, transport).await?;
         let request = Request::StreamBlocks { request_id: 0, first_height, include_entries };
-        write_frames(&mut connection.writer, &encode_frame(&request)).await?;
+        let mut connection =
+            Connection::open_with_request(context.chain_id, endpoint, transport, &request).await?;
         // Waiting uses the allowance up and block time restores it. A timeout per block would let
         // a validator deliver each block just in time and fall behind without limit.
         let max_allowance = lag_limit + Duration::from_millis(context.parameters.block_interval_ms);

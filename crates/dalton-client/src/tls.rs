@@ -1,27 +1,26 @@
-//! TLS 1.3 with X.509 certificates, for both ends of a client connection.
+//! TLS with X.509 certificates, for both ends of a client connection. A node requires TLS 1.3, and a
+//! client also accepts 1.2 from a proxy.
 
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use rustls::client::WebPkiServerVerifier;
+use rustls::client::WantsClientCert;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::aws_lc_rs::default_provider;
 pub use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{PrivateKeyDer, ServerName, UnixTime};
 pub use rustls::{CertificateError, Error as VerificationError};
-use rustls::{
-    ClientConfig, ConfigBuilder, ConfigSide, RootCertStore, ServerConfig, WantsVerifier,
-    WantsVersions,
-};
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
 pub use tokio_rustls::TlsAcceptor;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
 use crate::files::{FileError, read_private_file};
+use crate::tls_verifier::CertificateVerifier;
 
 #[derive(Debug, thiserror::Error)]
 pub enum TlsError {
@@ -38,32 +37,47 @@ pub enum TlsError {
 #[derive(Clone, Debug)]
 pub struct ClientTls {
     config: Arc<ClientConfig>,
-    verifier: Arc<WebPkiServerVerifier>,
+    verifier: Arc<CertificateVerifier>,
 }
 
 impl ClientTls {
     pub fn load_system_roots() -> Result<Self, TlsError> {
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-        (!roots.is_empty()).then(|| Self::new(roots)).ok_or(TlsError::NoSystemRoots)
+        let tls = Self::load_default();
+        (!tls.verifier.roots.is_empty()).then_some(tls).ok_or(TlsError::NoSystemRoots)
+    }
+
+    /// As [`Self::load_system_roots`], but on a system without any it refuses every server.
+    pub fn load_default() -> Self {
+        Self::from_roots(rustls_native_certs::load_native_certs().certs)
     }
 
     /// Trusts only the certificates in the PEM file at `path`.
     pub fn load_roots(path: &Path) -> Result<Self, TlsError> {
-        let mut roots = RootCertStore::empty();
-        for certificate in load_certificates(path)? {
-            roots.add(certificate).map_err(describe_file_error(path))?;
+        let certificates = load_certificates(path)?;
+        for certificate in &certificates {
+            webpki::anchor_from_trusted_cert(certificate).map_err(describe_file_error(path))?;
         }
-        Ok(Self::new(roots))
+        Ok(Self::from_roots(certificates))
     }
 
-    fn new(roots: RootCertStore) -> Self {
-        let provider = Arc::new(default_provider());
-        let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone());
-        let verifier = verifier.build().expect("there is a root, and no revocation list");
-        let builder = select_versions(ClientConfig::builder_with_provider(provider));
-        let config = Arc::new(builder.with_webpki_verifier(verifier.clone()).with_no_client_auth());
-        Self { config, verifier }
+    /// Ignores the certificates that do not parse.
+    pub fn from_roots(trusted: Vec<CertificateDer<'static>>) -> Self {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(trusted.iter().cloned());
+        let algorithms = default_provider().signature_verification_algorithms;
+        let verifier = Arc::new(CertificateVerifier { trusted, roots, algorithms });
+        Self { config: start_client_config(&verifier).with_no_client_auth().into(), verifier }
+    }
+
+    /// Authenticates to a proxy with the certificates and the private key in the PEM file at `path`.
+    pub fn load_identity(self, path: &Path) -> Result<Self, TlsError> {
+        let (certificates, key) = (load_certificates(path)?, load_key(path)?);
+        let config = start_client_config(&self.verifier).with_client_auth_cert(certificates, key);
+        Ok(Self { config: config.map_err(describe_file_error(path))?.into(), ..self })
+    }
+
+    pub(crate) fn to_config(&self) -> ClientConfig {
+        ClientConfig::clone(&self.config)
     }
 
     /// `address` is the `HOST:PORT` to which `socket` is connected.
@@ -103,17 +117,25 @@ pub fn load_acceptor(
     private_key_file: &Path,
 ) -> Result<TlsAcceptor, TlsError> {
     let certificates = load_certificates(certificate_file)?;
-    let key = PrivateKeyDer::from_pem_slice(&read_private_file("TLS key", private_key_file)?)
-        .map_err(describe_file_error(private_key_file))?;
-    let builder = select_versions(ServerConfig::builder_with_provider(default_provider().into()));
+    let key = load_key(private_key_file)?;
+    let builder = ServerConfig::builder_with_provider(default_provider().into())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .expect("the provider has TLS 1.3");
     let config = builder.with_no_client_auth().with_single_cert(certificates, key);
     Ok(Arc::new(config.map_err(describe_file_error(private_key_file))?).into())
 }
 
-fn select_versions<S: ConfigSide>(
-    builder: ConfigBuilder<S, WantsVersions>,
-) -> ConfigBuilder<S, WantsVerifier> {
-    builder.with_protocol_versions(&[&rustls::version::TLS13]).expect("the provider has TLS 1.3")
+fn start_client_config(
+    verifier: &Arc<CertificateVerifier>,
+) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+    let builder = ClientConfig::builder_with_provider(default_provider().into());
+    let builder = builder.with_safe_default_protocol_versions().expect("the provider has them");
+    builder.dangerous().with_custom_certificate_verifier(verifier.clone())
+}
+
+fn load_key(path: &Path) -> Result<PrivateKeyDer<'static>, TlsError> {
+    PrivateKeyDer::from_pem_slice(&read_private_file("TLS key", path)?)
+        .map_err(describe_file_error(path))
 }
 
 /// Returns at least one certificate.

@@ -29,6 +29,8 @@ const IDLE_TIMER_INTERVAL: Duration = Duration::from_secs(3600);
 /// A caller that waits for an outcome.
 pub(crate) struct Waiter {
     pub deadline: Option<Instant>,
+    /// Identifies it for [`Tracker::cancel_waiter`].
+    pub key: Option<u64>,
     pub permit: OwnedSemaphorePermit,
     pub callback: Box<dyn FnOnce(SubmitResult) + Send>,
 }
@@ -66,15 +68,38 @@ pub(crate) struct Tracker {
     /// Locked before the submitter.
     table: Mutex<Table>,
     timer_changed: Notify,
+    submission_started: Notify,
 }
 
 impl Tracker {
     pub fn new(validators: Arc<Validators>) -> Self {
-        Self { validators, table: Mutex::default(), timer_changed: Notify::new() }
+        Self {
+            validators,
+            table: Mutex::default(),
+            timer_changed: Notify::new(),
+            submission_started: Notify::new(),
+        }
     }
 
-    pub fn has_submissions(&self) -> bool {
-        self.count_submissions() > 0
+    /// Returns once a submission lacks an outcome.
+    pub async fn wait_for_submission(&self) {
+        let notified = self.submission_started.notified();
+        if self.count_submissions() == 0 {
+            notified.await;
+        }
+    }
+
+    /// Removes a waiter without calling it. The submission ends with its last waiter.
+    pub fn cancel_waiter(&self, id: TransactionId, key: u64) {
+        self.update_table(|table, submitter, _| {
+            let Some(&request_id) = table.request_ids.get(&id) else { return };
+            let Some(entry) = table.entries.get_mut(&request_id) else { return };
+            entry.waiters.retain(|waiter| waiter.key != Some(key));
+            if entry.waiters.is_empty() {
+                submitter.cancel_submission(request_id);
+                table.remove_entry(request_id);
+            }
+        });
     }
 
     pub fn count_submissions(&self) -> usize {
@@ -111,6 +136,7 @@ impl Tracker {
             waiters.extend(table.entries.remove(&request_id).into_iter().flat_map(|it| it.waiters));
             table.entries.insert(request_id, Entry { transaction, waiters });
         });
+        self.submission_started.notify_waiters();
         self.validators.start_survey();
     }
 

@@ -1,11 +1,12 @@
 //! The client's view of all validators: their links, their stake and their health.
 
-use std::sync::{Arc, Mutex, MutexGuard, Once};
+use std::sync::{Arc, Mutex, MutexGuard, Once, OnceLock};
 use std::time::Duration;
 
 use dalton_types::{
     ChainContext, MAX_VALIDATOR_COUNT, MonotonicTime, ValidatorIndex, ValidatorMask, ValidatorSet,
 };
+use tokio::sync::broadcast;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -14,10 +15,12 @@ use crate::connection::{Connection, ConnectionError, Transport};
 use crate::link::{Link, lock_mutex};
 use crate::protocol::Response;
 use crate::protocol::submitter::{self, Members, Submitter, SubmitterConfig};
+use crate::scan::Scans;
 use crate::verifier::Verifier;
-use crate::{ClientConfig, Endpoint, SharedConfigurations};
+use crate::{ClientConfig, Endpoint, LookupError, SharedConfigurations};
 
 const MAX_DESCRIBED_FAILURES: usize = 3;
+const MAX_UNREAD_FAILURES: usize = 256;
 
 /// As [`submitter::compute_backoff`], with the thread's random numbers.
 pub(crate) fn compute_backoff(base: Duration, exponent: u32, limit: Duration) -> Duration {
@@ -37,6 +40,9 @@ pub(crate) struct Validators {
     survey: Once,
     pub verifier: Verifier,
     pub archives: Archives,
+    pub scans: Scans,
+    pub failures: broadcast::Sender<String>,
+    pub requires_unanimous_denial: bool,
     /// For connections that belong to no link.
     pub transport: Transport,
     /// How long a lookup waits for an arriving reply before it asks another node.
@@ -59,8 +65,11 @@ impl Validators {
     /// `config` must have passed its check.
     pub fn new(context: Arc<ChainContext>, config: &ClientConfig) -> Self {
         let all = ValidatorMask::from_count(MAX_VALIDATOR_COUNT);
-        let links: Vec<_> = all.iter_indexes().map(|index| Link::new(index, config)).collect();
-        let configured = config.endpoints.iter().map(|endpoint| endpoint.validator);
+        let transport = Transport { tls: config.tls.clone(), ..Transport::default() };
+        let failures = broadcast::Sender::new(MAX_UNREAD_FAILURES);
+        let create_link = |index| Link::new(index, config, &transport, failures.clone());
+        let links: Vec<_> = all.iter_indexes().map(create_link).collect();
+        let configured = config.iter_validator_indexes();
         let others = all - configured.clone().collect();
         let preference: Vec<_> = configured.chain(others.iter_indexes()).collect();
         let ClientConfig { initial_resend_timeout, overload_timeout, .. } = *config;
@@ -83,8 +92,11 @@ impl Validators {
             submitter: Mutex::new(submitter),
             created_at: Instant::now(),
             survey: Once::new(),
-            archives: Archives::new(config.archive_addresses.clone()),
-            transport: Transport { tls: config.tls.clone(), emulated_delay: None },
+            archives: Archives::new(config),
+            scans: Scans::default(),
+            failures,
+            requires_unanimous_denial: config.requires_unanimous_denial,
+            transport: Transport { shared_pool: Some(OnceLock::new()), ..transport },
             transfer_timeout: config.lookup_timeout / 2,
             bulk_source: Mutex::default(),
         }
@@ -190,17 +202,38 @@ impl Validators {
         validators.sum_stake(set.iter_indexes()) >= validators.get_quorum_stake()
     }
 
+    /// Returns the first validator's failure, if every validator has a permanent one.
+    pub fn find_permanent_failure(&self) -> Option<LookupError> {
+        let mut failures = self.iter_links().filter_map(|link| {
+            let (validator, address) =
+                (link.validator, self.find_endpoint(link).ok()?.redact_address());
+            let create_error = |detail| LookupError::ValidatorFailed { validator, address, detail };
+            Some(link.get_permanent_failure().map(create_error))
+        });
+        failures.next()?.filter(|_| failures.all(|failure| failure.is_some()))
+    }
+
     /// Explains to a user why no answer came.
     pub fn describe_failures(&self) -> String {
+        self.describe_first_failures(MAX_DESCRIBED_FAILURES)
+    }
+
+    pub fn describe_first_failures(&self, max_count: usize) -> String {
         let describe_failure = |link: &Link| {
-            let Endpoint { validator, address } = self.find_endpoint(link).ok()?;
-            Some(format!("validator {validator} at {address}: {}", link.get_last_failure()?))
+            Some(format!("{}: {}", self.find_endpoint(link).ok()?, link.get_last_failure()?))
         };
+        // The tracker calls this with the submitter locked.
+        let members = self.iter_links().filter(|link| self.find_endpoint(link).is_ok());
+        let has_enough_stake = self.has_witness_stake(members.map(|link| link.validator).collect());
+        let stake_failure = (!has_enough_stake && !self.archives.are_sole_source()).then(|| {
+            "the endpoints hold at most f stake, so their answers are not conclusive".to_owned()
+        });
         let archive_failure = lock_mutex(&self.archives.last_failure).clone();
-        let failures: Vec<_> = archive_failure
+        let failures: Vec<_> = stake_failure
             .into_iter()
+            .chain(archive_failure)
             .chain(self.iter_links().filter_map(describe_failure))
-            .take(MAX_DESCRIBED_FAILURES)
+            .take(max_count)
             .collect();
         if failures.is_empty() { "no validator failed".to_owned() } else { failures.join("; ") }
     }

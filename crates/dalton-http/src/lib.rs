@@ -9,6 +9,7 @@
 mod bid_detection;
 mod endpoints;
 mod error;
+mod frames;
 mod json;
 mod listener;
 mod memory;

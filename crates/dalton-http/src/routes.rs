@@ -41,8 +41,8 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(20);
 
 type PathParameters = Result<Path<Vec<(String, String)>>, PathRejection>;
 
-struct RequestBody {
-    bytes: Vec<u8>,
+pub(crate) struct RequestBody {
+    pub bytes: Vec<u8>,
     _reservation: Option<Reservation>,
     has_bid: bool,
 }
@@ -89,7 +89,8 @@ impl Routes {
     {
         self.description.add_post::<Input, Output>(operation);
         let handler = move |Extension(gateway): Extension<Arc<Gateway>>, RawQuery(query), body| async move {
-            let RequestBody { bytes, _reservation, has_bid } = gateway.read_body(body).await?;
+            let RequestBody { bytes, _reservation, has_bid } =
+                gateway.read_body(body, MAX_BODY_BYTES).await?;
             let _request = gateway.origin.start_request();
             if query.is_some() {
                 let message = "a POST has no query parameters; its options are fields of the body";
@@ -132,7 +133,7 @@ impl Routes {
         self.description.add_get::<Input, Item>(operation, MEDIA_TYPE);
         let handler = move |Extension(gateway), path, query, headers| async move {
             let body = handle(gateway, parse_parameters(path, query)?, headers).await?;
-            Ok::<_, ApiError>(([(header::CONTENT_TYPE, MEDIA_TYPE)], body))
+            Ok::<_, ApiError>(create_stream_response(MEDIA_TYPE, body))
         };
         self.router = self.router.route(operation.path, get(handler));
         self
@@ -150,6 +151,7 @@ impl Routes {
         };
         self.router
             .route("/v1/openapi.json", get(|| async { create_json_response(document) }))
+            .merge(crate::frames::create_frame_router())
             .merge(crate::page::create_page_router())
             .fallback(refuse_path)
             .method_not_allowed_fallback(refuse_method)
@@ -241,12 +243,16 @@ impl Gateway {
 
     /// Counts the bytes as they arrive, so that an announced length reserves nothing that other
     /// addresses share.
-    async fn read_body(&self, body: Body) -> Result<RequestBody, ApiError> {
+    pub(crate) async fn read_body(
+        &self,
+        body: Body,
+        max_bytes: usize,
+    ) -> Result<RequestBody, ApiError> {
         let check_size = |size_bytes: usize| {
-            (size_bytes <= MAX_BODY_BYTES).then_some(()).ok_or_else(|| {
-                self.penalize_request(MAX_BODY_BYTES);
+            (size_bytes <= max_bytes).then_some(()).ok_or_else(|| {
+                self.penalize_request(max_bytes);
                 ErrorCode::BodyTooLarge.with_message(format!(
-                    "the body has at least {size_bytes} bytes; the limit is {MAX_BODY_BYTES}"
+                    "the body has at least {size_bytes} bytes; the limit is {max_bytes}"
                 ))
             })
         };
@@ -293,6 +299,11 @@ impl Gateway {
 
 pub fn create_json_response(body: Bytes) -> Response {
     ([(header::CONTENT_TYPE, "application/json")], body).into_response()
+}
+
+/// nginx buffers a response unless a header tells it not to.
+pub fn create_stream_response(media_type: &'static str, body: Body) -> Response {
+    ([("content-type", media_type), ("x-accel-buffering", "no")], body).into_response()
 }
 
 fn parse_parameters<Input: DeserializeOwned>(

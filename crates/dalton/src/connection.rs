@@ -22,8 +22,8 @@ pub struct ConnectionArguments {
     /// The validators' client addresses [default: endpoints.json beside the genesis file]
     #[arg(long, value_name = "FILE", env = "DALTON_ENDPOINTS")]
     endpoints: Option<PathBuf>,
-    /// One validator's client address, instead of an endpoints file; repeat for each
-    #[arg(long, value_name = "INDEX=HOST:PORT", value_parser = parse_endpoint)]
+    /// One validator's client address or HTTP URL, instead of an endpoints file; repeat for each
+    #[arg(long, value_name = "INDEX=HOST:PORT", value_parser = EndpointParser)]
     endpoint: Vec<Endpoint>,
     #[command(flatten)]
     tls: TlsArguments,
@@ -125,9 +125,29 @@ pub async fn wait_for_block_time(
 
 pub fn parse_endpoint(text: &str) -> Result<Endpoint> {
     let endpoint = text.split_once('=').and_then(|(index, address)| {
-        address.rsplit_once(':')?.1.parse::<u16>().ok()?;
         let validator = ValidatorIndex(index.trim().parse().ok()?);
         Some(Endpoint { validator, address: address.trim().to_owned() })
     });
+    let endpoint = endpoint.filter(|endpoint| endpoint.check_address().is_ok());
     endpoint.context("expected a validator index and an address, such as 0=127.0.0.1:7200")
+}
+
+/// Unlike a parsing function, it does not quote an invalid value, which can hold a password.
+#[derive(Clone)]
+struct EndpointParser;
+
+impl clap::builder::TypedValueParser for EndpointParser {
+    type Value = Endpoint;
+
+    fn parse_ref(
+        &self,
+        command: &clap::Command,
+        _: Option<&clap::Arg>,
+        value: &std::ffi::OsStr,
+    ) -> Result<Endpoint, clap::Error> {
+        parse_endpoint(&value.to_string_lossy()).map_err(|error| {
+            let message = format!("invalid value for '--endpoint': {error}");
+            command.clone().error(clap::error::ErrorKind::ValueValidation, message)
+        })
+    }
 }

@@ -5,7 +5,7 @@ from decimal import Decimal
 from fractions import Fraction
 from numbers import Integral
 
-from .codec import UINT64, Integer, create_error
+from .codec import I32, U64, check_value, create_error
 
 # A comma only groups thousands, and only before a decimal point or another comma: in `25,000` it
 # could be a decimal comma.
@@ -30,7 +30,7 @@ def parse_amount(amount: Decimal | str) -> int:
     # The bound on the exponent keeps the conversion to a fraction cheap.
     if abs(amount.adjusted()) > 40 or (cents := Fraction(amount) * 100).denominator != 1:
         raise create_error("a whole number of cents below 2^64", amount)
-    return UINT64.check_range(cents.numerator)
+    return check_value(cents.numerator, U64)
 
 
 def parse_rate(rate: str) -> int:
@@ -41,7 +41,7 @@ def parse_rate(rate: str) -> int:
     rate_ppm = Fraction(match[1]) * PPM_PER_UNIT[match[2].lower()]
     if rate_ppm.denominator != 1:
         raise create_error("a multiple of 0.0001%", rate)
-    return Integer(4, is_signed=True).check_range(rate_ppm.numerator)
+    return check_value(rate_ppm.numerator, I32)
 
 
 def format_amount(amount_cents: int) -> str:

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import ClassVar, Literal
 
-from .codec import I32, SHARED_TAG, U32, U64, Bytes32, Bytes48, Bytes96, ValidatorMask
+from .codec import I32, U32, U64, Bytes32, Bytes48, Bytes96, ValidatorMask
 from .loans import DayCountBasis, LoanId
 
 Proration = Literal["largest_remainder", "round_up", "nearest_lot"]
@@ -40,10 +40,10 @@ class ClearingTerms:
     pricing: Literal["uniform", "multiple"] = "uniform"
     proration: Proration = "largest_remainder"
     reserve_rate_ppm: I32 | None = None
-    accepts_any_rate: bool = field(default=False, metadata=SHARED_TAG)
+    accepts_any_rate: bool = False
     award_cap_cents: U64 | None = None
     noncompetitive_limit_cents: U64 | None = None
-    noncompetitive_total_cents: U64 | None = field(default=None, metadata=SHARED_TAG)
+    noncompetitive_total_cents: U64 | None = None
     max_bids_per_bidder: U32 = 10
     open_ms: U64 = 0
     cutoff_ms: U64
@@ -51,19 +51,16 @@ class ClearingTerms:
 
 @dataclass(frozen=True)
 class CloseOnOutage:
-    TAG: ClassVar = 0
     KIND: ClassVar = "close"
 
 
 @dataclass(frozen=True)
 class VoidOnOutage:
-    TAG: ClassVar = 1
     KIND: ClassVar = "void"
 
 
 @dataclass(frozen=True)
 class ExtendOnOutage:
-    TAG: ClassVar = 2
     KIND: ClassVar = "extend"
     extension_ms: U64
 
@@ -95,11 +92,9 @@ class AuctionSummary:
     event_count: U64
     events_hash: Bytes32
     is_cutoff_close_observed: bool
-    close_status: CloseStatus | None = field(default=None, kw_only=True, metadata=SHARED_TAG)
+    close_status: CloseStatus | None = field(default=None, kw_only=True)
     closing: AuctionClosing | None
-    unconfirmed_validators: ValidatorMask | None = field(
-        default=None, kw_only=True, metadata=SHARED_TAG
-    )
+    unconfirmed_validators: ValidatorMask | None = field(default=None, kw_only=True)
 
 
 @dataclass(frozen=True)
@@ -115,25 +110,21 @@ class AuctionResult:
 
 @dataclass(frozen=True)
 class Open:
-    TAG: ClassVar = 0
     KIND: ClassVar = "open"
 
 
 @dataclass(frozen=True)
 class Closed:
-    TAG: ClassVar = 1
     KIND: ClassVar = "closed"
 
 
 @dataclass(frozen=True)
 class Opening:
-    TAG: ClassVar = 2
     KIND: ClassVar = "opening"
 
 
 @dataclass(frozen=True)
 class Settled:
-    TAG: ClassVar = 3
     KIND: ClassVar = "settled"
     height: U64
     time_ms: U64
@@ -142,7 +133,6 @@ class Settled:
 
 @dataclass(frozen=True)
 class Voided:
-    TAG: ClassVar = 4
     KIND: ClassVar = "voided"
     height: U64
     time_ms: U64
@@ -155,7 +145,7 @@ class SealedAuction:
     terms: AuctionTerms
     sealing_key: Bytes48
     opening_key: Bytes96 | None
-    has_rules_version_2: bool = field(default=False, kw_only=True, metadata=SHARED_TAG)
+    has_rules_version_2: bool = field(default=False, kw_only=True)
     phase: Open | Closed | Opening | Settled | Voided
     extension_count: U32
     last_activity_height: U64

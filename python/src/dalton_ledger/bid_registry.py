@@ -1,16 +1,13 @@
-"""What a client remembers of auctions, and of the bids that it has sealed and sent."""
+"""What a client remembers of auctions, and of the bids that it has sent."""
 
 import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
 from .auctions import SealedAuction
-from .crypto import PrivateKey
 from .operations import SubmitBid
-from .renewal import compute_copy_index, derive_copy
 from .transactions import Transaction
 
-MAX_SEALED_BID_COUNT = 1 << 20
 MAX_SENT_BID_COUNT = 65_536
 MAX_AUCTION_COUNT = 4_096
 
@@ -28,10 +25,6 @@ class BidRegistry:
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        # By id, the sender's key of each sealed bid until its first submission, oldest first.
-        self._sealed: dict[bytes, PrivateKey] = {}
-        # By id, the copy that was signed then, so that every later submission sends the same bytes.
-        self._renewed: dict[bytes, Transaction] = {}
         # The auction id, bidder and bid id of each bid that may have committed or may still,
         # oldest first, with the number of its submissions that have not failed.
         self._sent: dict[BidKey, int] = {}
@@ -50,32 +43,6 @@ class BidRegistry:
     def find_auction(self, auction_id: bytes) -> SealedAuction | None:
         """Its terms and sealing key never change, but its phase may be out of date."""
         return self._auctions.get(auction_id)
-
-    def record_sealed(self, key: PrivateKey, transactions: Iterable[Transaction]) -> None:
-        with self._lock:
-            for transaction in transactions:
-                self._sealed[transaction.id] = key
-                if len(self._sealed) > MAX_SEALED_BID_COUNT:
-                    del self._sealed[next(iter(self._sealed))]
-
-    def renew_bid(self, transaction: Transaction, get_time_ms: Callable[[], int]) -> Transaction:
-        """Returns the transaction to send: a later copy of an unsent bid near or past expiry."""
-        with self._lock:
-            if transaction.id not in self._sealed:
-                return self._renewed.get(transaction.id, transaction)
-        index = compute_copy_index(transaction.body, get_time_ms())
-        with self._lock:
-            if (key := self._sealed.pop(transaction.id, None)) and index > 0:
-                body = derive_copy(transaction.body, index)
-                self._renewed[transaction.id] = Transaction.sign_body(key, body)
-                if len(self._renewed) > MAX_SENT_BID_COUNT:
-                    del self._renewed[next(iter(self._renewed))]
-            return self._renewed.get(transaction.id, transaction)
-
-    def find_copy_id(self, transaction_id: bytes) -> bytes | None:
-        """Returns the id of the copy that this client sends instead of a sealed bid."""
-        copy = self._renewed.get(transaction_id)
-        return copy.id if copy else None
 
     def record_sent(self, transactions: Iterable[Transaction]) -> None:
         with self._lock:

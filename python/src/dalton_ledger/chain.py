@@ -1,7 +1,7 @@
 """The genesis, configurations, headers and commit proofs of docs/formats.md."""
 
 from dataclasses import dataclass
-from typing import ClassVar, Literal
+from typing import Literal
 
 from .codec import U8, U16, U32, U64, Bytes32, Bytes64
 
@@ -26,7 +26,6 @@ class Capacity:
 
 @dataclass(frozen=True)
 class Parameters:
-    PREFIX_TAG: ClassVar[bytes] = b"\xff" * 8
     block_interval_ms: U64
     batch_quota_bytes: U32
     snapshot_interval_blocks: U64
@@ -82,12 +81,6 @@ class Configuration:
     number: U64
     parameters: Parameters
     validators: tuple[ValidatorEntry | None, ...]
-
-    def get_validator(self, index: int) -> ValidatorEntry | None:
-        return self.validators[index] if index < len(self.validators) else None
-
-    def sum_stake(self) -> int:
-        return sum(entry.stake for entry in self.validators if entry)
 
 
 @dataclass(frozen=True)

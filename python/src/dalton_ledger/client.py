@@ -1,31 +1,31 @@
-"""The blocking client."""
+"""The blocking client. The native module does all sending, lookups and verification."""
 
+import json
+import logging
 import math
+import os
 import ssl
+import sys
 import threading
 import time
-import weakref
 from collections.abc import Callable, Generator, Iterable, Mapping
-from functools import cache, partial, wraps
+from functools import partial, wraps
 from pathlib import Path
-from typing import Concatenate, ParamSpec, Self, TypeVar
+from typing import Any, Concatenate, ParamSpec, Self, TypedDict, TypeVar, Unpack
 
-from . import state
-from .auction_lookup import AuctionLookup
-from .auctions import AuctionTerms, BidderSettlement, Open, SealedAuction, Settled, Voided
+from . import _native
+from .auctions import AuctionTerms, BidderSettlement, Open, SealedAuction
 from .bid_registry import BidRegistry
 from .bids import Bid, OpenBid, seal_bids
-from .chain import Account, Genesis
-from .clock import ClusterClock
-from .cluster import Cluster, check_endpoints
-from .codec import UINT64, Bytes
+from .certificates import EventCertificate, EventProof, TransactionCertificate
+from .chain import Account, CertifiedHeader, ConfigurationProof, Genesis
+from .codec import U16, U64, Bytes32, Bytes40, check_value, format_json, from_json, to_json
 from .crypto import PrivateKey
-from .dispatcher import logger
-from .errors import DaltonError, FormatError, NotFoundError
+from .errors import DaltonError, FormatError, NotFoundError, UnavailableError
+from .events import AuctionFinished, BidderSettled
 from .files import Endpoint, FilePath, load_endpoints, load_genesis
-from .history import Block, BlockStream, Certified
+from .history import Block, Certified
 from .loans import Loan, LoanId
-from .lookup import StatusSearch
 from .operations import CreateAuction, Operation, RepayLoan, Transfer, WithdrawBid
 from .outcomes import (
     Committed,
@@ -36,19 +36,40 @@ from .outcomes import (
     TransactionError,
     describe_interruption,
     is_failure,
+    parse_outcomes,
 )
-from .renewal import BID_LIFETIME_MS, sign_renewable_bid
-from .runner import Runner
-from .submission import submit_transactions
-from .transactions import Transaction
-from .verifier import MAX_LIFETIME_MS, Verifier
+from .transactions import DeferredTransaction, Transaction
+from .verifier import Verifier
 
 P = ParamSpec("P")
 T = TypeVar("T")
-DEFAULT_LIFETIME_MS = 30_000
-MIN_POLL_INTERVAL_S, MAX_POLL_INTERVAL_S = 0.1, 10.0
+logger = logging.getLogger("dalton_ledger")
+
+DEFAULT_LIFETIME_MS, MAX_LIFETIME_MS = 30_000, 120_000
+# The difference to `MAX_LIFETIME_MS` covers the error of the cluster's time.
+BID_LIFETIME_MS = 115_000
+MAX_ROUND_TRIP_S = 60
 # With a shorter `timeout_s`, such as 0, `wait_for_result` can still fetch a result that exists.
 MIN_RESULT_TIMEOUT_S = 2.0
+UNKNOWN_AUCTION_NOTE = "an auction is unknown only if every node says so"
+
+
+class ClientOptions(TypedDict, total=False):
+    timeout_s: float
+    tls_context: ssl.SSLContext | None
+    tls_ca_file: FilePath | None
+    tls_identity_file: FilePath | None
+    round_trips_s: Mapping[int, float] | None
+
+
+def format_key(key_or_id: bytes) -> object:
+    return to_json(key_or_id, Bytes32)
+
+
+def list_authorities(tls_context: ssl.SSLContext) -> list[bytes]:
+    if certificates := tls_context.get_ca_certs(binary_form=True):
+        return certificates
+    raise FormatError("tls_context lists no certificate authority; pass tls_ca_file instead")
 
 
 class CallState(threading.local):
@@ -77,8 +98,8 @@ class Client:
 
     `endpoints` must hold more than f stake. The client prefers the nearest, and among those the
     first. It measures each round trip that `round_trips_s` does not give by validator index.
-    A lookup raises `UnavailableError` after `timeout_s`. The default `tls_context` trusts the
-    system's authorities.
+    A lookup raises `UnavailableError` after `timeout_s`. It trusts the certificates in
+    `tls_ca_file`, or else the authorities of `tls_context`, or else the system's.
     """
 
     def __init__(
@@ -88,21 +109,30 @@ class Client:
         *,
         timeout_s: float = 60.0,
         tls_context: ssl.SSLContext | None = None,
+        tls_ca_file: FilePath | None = None,
+        tls_identity_file: FilePath | None = None,
         round_trips_s: Mapping[int, float] | None = None,
     ) -> None:
-        endpoints = tuple(endpoints)
-        check_endpoints(endpoints, round_trips_s or {})
         if not timeout_s > 0:
             raise FormatError(f"timeout_s is {timeout_s}, expected a positive number")
-        self.verifier = Verifier(genesis)
+        round_trips_s = dict(round_trips_s or {})
+        for index, round_trip_s in round_trips_s.items():
+            check_value(index, U16)
+            if not 0 <= round_trip_s <= MAX_ROUND_TRIP_S:
+                raise FormatError(
+                    f"round_trips_s[{index}] is {round_trip_s}, expected 0 to {MAX_ROUND_TRIP_S}"
+                )
+        self._native = _native.Client(
+            format_json(genesis, Genesis),
+            format_json(endpoints, tuple[Endpoint, ...]),
+            timeout_s,
+            round_trips_s,
+            tls_ca_file or (list_authorities(tls_context) if tls_context else None),
+            tls_identity_file,
+        )
+        self.verifier = Verifier(self._native.create_verifier())
         self._timeout_s = timeout_s
         self._call = CallState()
-        self._runner = Runner(tls_context)
-        self._finalizer = weakref.finalize(self, self._runner.close)
-        self._cluster = Cluster(
-            self.verifier, endpoints, self._runner.transport, round_trips_s or {}
-        )
-        self._clock = ClusterClock(self._cluster)
         self._bids = BidRegistry()
 
     @classmethod
@@ -110,25 +140,15 @@ class Client:
         cls,
         genesis_file: FilePath,
         endpoints_file: FilePath | None = None,
-        *,
-        timeout_s: float = 60.0,
-        tls_context: ssl.SSLContext | None = None,
-        round_trips_s: Mapping[int, float] | None = None,
+        **options: Unpack[ClientOptions],
     ) -> Self:
         """`endpoints_file` defaults to `http-endpoints.json` beside `genesis_file`."""
-        genesis = load_genesis(genesis_file)
         default_file = Path(genesis_file).with_name("http-endpoints.json")
-        endpoints = load_endpoints(endpoints_file or default_file)
-        return cls(
-            genesis,
-            endpoints,
-            timeout_s=timeout_s,
-            tls_context=tls_context,
-            round_trips_s=round_trips_s,
-        )
+        genesis = load_genesis(genesis_file)
+        return cls(genesis, load_endpoints(endpoints_file or default_file), **options)
 
     def close(self) -> None:
-        self._finalizer()
+        self._native.close()
 
     def __enter__(self) -> Self:
         return self
@@ -138,7 +158,7 @@ class Client:
 
     def get_time_ms(self) -> int:
         """Returns the cluster's time, within 250 ms plus a one-way delay of an honest clock."""
-        return self._runner.run(self._clock.get_time_ms(self._compute_deadline()))
+        return int(self._run_lookup("time"))
 
     def sign_transactions(
         self,
@@ -161,28 +181,29 @@ class Client:
         """Returns each transaction's outcome. Submitting one again is always safe.
 
         The transactions commit separately and in any order. They first go to `fanout` validators:
-        by default one, or three if there is a bid or withdrawal.
+        by default one, or three for a bid or withdrawal.
 
         Ctrl-C raises `SubmissionInterrupt`. Any other exception that ends the wait, such as one
         from a signal handler, gets a note with the ids.
         """
-        deadline = self._compute_deadline()
-        # Each call into the event loop waits for the GIL, so the time is read at most once.
-        get_time_ms = cache(self._estimate_time_ms)
-        sent = [self._bids.renew_bid(signed, get_time_ms) for signed in transactions]
+        if fanout is not None and fanout < 1:
+            raise FormatError(f"fanout is {fanout}, expected at least 1")
+        sent = list(transactions)
+        encodings = [transaction.encoding for transaction in sent]
         for transaction in sent:
             logger.info("submitting transaction %s", transaction.id.hex())
         self._bids.record_sent(sent)
         try:
-            outcomes = self._runner.run(
-                submit_transactions(self._cluster, self._clock, sent, deadline, fanout)
+            reports = self._native.submit_transactions(
+                encodings, fanout and min(fanout, sys.maxsize), self._compute_remaining_s()
             )
+            outcomes = parse_outcomes(sent, reports)
             self._bids.record_failed(
                 transaction
                 for transaction, outcome in zip(sent, outcomes, strict=True)
                 if is_failure(outcome)
             )
-        except DaltonError:
+        except FormatError:
             # It is raised only before anything is sent.
             self._bids.record_failed(sent)
             raise
@@ -196,7 +217,6 @@ class Client:
     @share_deadline
     def execute_transaction(self, transaction: Transaction) -> Committed:
         """Submits `transaction`, and raises `TransactionError` unless it succeeds."""
-        transaction = self._bids.renew_bid(transaction, self._estimate_time_ms)
         (outcome,) = self.submit_transactions([transaction])
         if not (isinstance(outcome, Committed) and outcome.is_success):
             raise TransactionError(transaction, outcome)
@@ -238,26 +258,31 @@ class Client:
         *,
         send_at_ms: int | None = None,
     ) -> list[Transaction]:
-        """Seals and signs `bids` without sending them. One that breaks the terms fails the call.
+        """Seals `bids` without sending them. One that breaks the terms fails the call.
 
-        The bytes are valid for 115 s from `send_at_ms`, which defaults to now. This client can also
-        submit them later: it then signs the sealed bids again, so that the outcomes have new ids.
-        Any client that resubmits the bytes returns the outcome of the copy that succeeded.
+        Each is signed once, and is valid for 115 s from `send_at_ms`. By default it is signed, and
+        those 115 s start, when it is first submitted or one of its fields is read.
         """
-        auction = self._find_terms(auction_id)
-        operations = seal_bids(key, self.verifier.chain_id, auction, list(bids))
-        expiry_ms = (
-            self._estimate_time_ms() if send_at_ms is None else send_at_ms
-        ) + BID_LIFETIME_MS
-        chain_id = self.verifier.chain_id
-        transactions = [sign_renewable_bid(key, chain_id, bid, expiry_ms) for bid in operations]
-        self._bids.record_sealed(key, transactions)
-        return transactions
+        chain_id, process_id = self.verifier.chain_id, os.getpid()
+        operations = seal_bids(key, chain_id, self._find_terms(auction_id), list(bids))
+        if send_at_ms is not None:
+            expiry_ms = send_at_ms + BID_LIFETIME_MS
+            return [Transaction.sign(key, chain_id, bid, expiry_ms) for bid in operations]
+
+        def sign_bid(bid: Operation) -> Transaction:
+            if os.getpid() != process_id:
+                raise DaltonError("the unsigned bid belongs to the parent process; pass send_at_ms")
+            return Transaction.sign(key, chain_id, bid, self._estimate_time_ms() + BID_LIFETIME_MS)
+
+        # Signing then needs no lookup.
+        self._estimate_time_ms()
+        return [DeferredTransaction(partial(sign_bid, bid)) for bid in operations]
 
     @share_deadline
     def place_bid(self, key: PrivateKey, auction_id: bytes, bid: Bid) -> Committed:
         """Places or amends a sealed bid, and raises `TransactionError` unless it is in time."""
-        with self._bids.track_placement(state.KEY.encode(auction_id), key.public_key, bid.bid_id):
+        check_value(auction_id, Bytes32)
+        with self._bids.track_placement(auction_id, key.public_key, bid.bid_id):
             return self.execute_transaction(*self.seal_bids(key, auction_id, [bid]))
 
     @share_deadline
@@ -267,7 +292,7 @@ class Client:
         The ledger applies a withdrawal of any id, because it can precede its bid. A bid that this
         client is placing or has sent needs no lookup, and is withdrawn even before it commits.
         """
-        bid_key = state.KEY.encode(auction_id), key.public_key, bid_id
+        bid_key = check_value(auction_id, Bytes32), key.public_key, bid_id
         if not (was_sent := self._bids.was_sent(*bid_key)):
             try:
                 self._check_bid_exists(*bid_key)
@@ -292,53 +317,38 @@ class Client:
         return self.execute_operation(key, RepayLoan(loan_id, principal_cents))
 
     def get_transaction(self, transaction_id: bytes) -> Committed | Expired | Pending:
-        """A mistyped id gives `Expired` or `Pending`, whatever became of the intended one.
-
-        For a sealed bid that this client has signed again, it is the status of that copy, unless
-        the original succeeded or the copy expired.
-        """
-        transaction_id = Bytes(40).encode(transaction_id)
-        sent_id = self._bids.find_copy_id(transaction_id) or transaction_id
-
-        async def find_status() -> Committed | Expired | Pending:
-            search = StatusSearch(self._cluster, [transaction_id, sent_id])
-            await search.run(self._compute_deadline())
-            original, sent = search.statuses[transaction_id], search.statuses[sent_id]
-            return search.find_success() or (original if sent == Expired() else sent)
-
-        return self._runner.run(find_status())
+        """A mistyped id gives `Expired` or `Pending`, whatever became of the intended one."""
+        match self._run_lookup("transaction", id=to_json(transaction_id, Bytes40)):
+            case "pending":
+                return Pending()
+            case "expired":
+                return Expired()
+            case state:
+                certificate = state["committed"]["certificate"]
+                return Committed(from_json(TransactionCertificate, certificate))
 
     def get_account(self, public_key: bytes) -> Account | None:
-        return self._read_state(state.select_account(public_key)).value
+        return self._fetch_value(Account, "account", public_key=format_key(public_key))
 
     def get_auction(self, auction_id: bytes) -> SealedAuction | None:
-        lookup = state.StateLookup(self._cluster, state.select_auction(auction_id))
-        deadline = self._compute_deadline()
-
-        async def fetch_auction() -> tuple[SealedAuction, ...]:
-            self._clock.start_refreshing()
-            return (await lookup.run(deadline)).value
-
-        auctions = self._runner.run(fetch_auction())
-        self._bids.record_auctions(auctions)
-        return next(iter(auctions), None)
+        return self._fetch_auction("auction", auction_id)
 
     def list_auctions(self) -> list[SealedAuction]:
         """Returns the sealed auctions that the ledger holds, latest cutoff first."""
-        auctions = self._read_pages(state.select_auctions)
+        auctions = self._fetch_list(SealedAuction, "auctions")
         self._bids.record_auctions(reversed(auctions))
         return auctions
 
     def list_open_bids(self, auction_id: bytes, bidder: bytes) -> list[OpenBid]:
         """Returns the ids and versions of the bids of `bidder`, if the auction is open."""
-        return list(self._read_state(state.select_open_bids(auction_id, bidder)).value)
+        return self._fetch_bids("open_bids", auction_id, bidder)
 
     def get_loan(self, loan_id: LoanId) -> Loan | None:
-        return next(iter(self._read_state(state.select_loan(loan_id)).value), None)
+        return self._fetch_value(Loan, "loan", loan_id=to_json(loan_id, LoanId))
 
     def list_loans(self, account: bytes) -> list[Loan]:
         """Returns the loans of which `account` is the lender or the borrower."""
-        return self._read_pages(partial(state.select_loans, account))
+        return self._fetch_list(Loan, "loans", account=format_key(account))
 
     def wait_for_result(
         self, auction_id: bytes, *, timeout_s: float = math.inf
@@ -347,90 +357,103 @@ class Client:
 
         Raises `NotFoundError` once every listed node has answered that it lacks the auction.
         """
+        timeout_s = max(timeout_s, MIN_RESULT_TIMEOUT_S)
         deadline = time.monotonic() + timeout_s
-        lookup_deadline = max(deadline, time.monotonic() + MIN_RESULT_TIMEOUT_S)
-        create_lookup = partial(self._create_auction_lookup, auction_id, lookup_deadline)
-        while (auction := self._runner.run(create_lookup().find_auction())) and not isinstance(
-            auction.phase, Settled | Voided
-        ):
-            self._bids.record_auctions([auction])
-            notice_s = (auction.summary.cutoff_ms - self._estimate_time_ms(lookup_deadline)) / 1000
-            remaining_s = max(0, deadline - time.monotonic())
-            time.sleep(min(max(notice_s, MIN_POLL_INTERVAL_S), MAX_POLL_INTERVAL_S, remaining_s))
-            if time.monotonic() >= deadline:
-                raise TimeoutError(f"auction {auction_id.hex()} is {auction.phase.KIND}")
-        return self._runner.run(create_lookup().fetch_result(is_in_ledger=auction is not None))
+        auction = self._fetch_auction("current_auction", auction_id, timeout_s)
+        try:
+            remaining_s = deadline - time.monotonic()
+            answer = self._run_lookup("auction_result", remaining_s, auction_id=auction_id.hex())
+        except UnavailableError as error:
+            phase = auction and f"auction {auction_id.hex()} is {auction.phase.KIND} as of the call"
+            error.add_note(phase or UNKNOWN_AUCTION_NOTE)
+            raise
+        certificate = from_json(EventCertificate, answer)
+        assert isinstance(certificate.event_proof.event, AuctionFinished)
+        return Certified(certificate.event_proof.event.auction, certificate)
 
     def get_settlement(
         self, auction_id: bytes, bidder: bytes
     ) -> Certified[BidderSettlement] | None:
-        """Returns the opened bids and awards of `bidder` in a finished auction.
+        """Returns the opened bids and awards of `bidder`, once the auction is finished.
 
         `None` means that the auction was voided or the bidder had no final bid.
         Raises `NotFoundError` once every listed node has answered that it lacks the auction.
         """
-        lookup = self._create_auction_lookup(auction_id)
-        return self._runner.run(lookup.fetch_settlement(state.KEY.encode(bidder)))
+        arguments = {"auction_id": format_key(auction_id), "bidder": format_key(bidder)}
+        if not (certificate := self._fetch_value(EventCertificate, "settlement", **arguments)):
+            return None
+        assert isinstance(certificate.event_proof.event, BidderSettled)
+        return Certified(certificate.event_proof.event.settlement, certificate)
 
     def get_height(self) -> int:
         """Returns a committed height that is at least an honest validator's."""
-        return self._read_state(state.select_account(bytes(32))).height
+        return int(self._run_lookup("height"))
 
     def stream_blocks(self, first_height: int) -> Generator[Block, None, None]:
         """Yields every block from `first_height` on. To resume, pass the last height plus 1."""
-        if UINT64.check_range(first_height) == 0:
+        if check_value(first_height, U64) == 0:
             raise FormatError("first_height is 0, but heights start at 1")
-        blocks = BlockStream(self._cluster, first_height).iterate_blocks(self._timeout_s)
-        # A generator, so that the stream keeps the client from being collected.
-        yield from self._runner.iterate(blocks)
+        stream = self._native.stream_events(first_height)
+        while True:
+            header, configurations, proofs = json.loads(stream.read_block(self._timeout_s))
+            block = from_json(CertifiedHeader, header)
+            configurations = from_json(tuple[ConfigurationProof, ...], configurations)
+            events = (
+                Certified(proof.event, EventCertificate(1, configurations, block, proof))
+                for proof in from_json(tuple[EventProof, ...], proofs)
+            )
+            yield Block(block.header, tuple(events))
 
     def _find_terms(self, auction_id: bytes) -> SealedAuction:
-        auction = self._bids.find_auction(state.KEY.encode(auction_id)) or self.get_auction(
-            auction_id
-        )
-        if auction:
+        known = self._bids.find_auction(check_value(auction_id, Bytes32))
+        if auction := known or self._fetch_auction("current_auction", auction_id):
             return auction
-        # The validators that answered may lack a block that another client has seen certified.
-        self._runner.run(self._create_auction_lookup(auction_id).wait_for_current_block())
-        if (auction := self.get_auction(auction_id)) is None:
-            raise NotFoundError(f"the ledger holds no sealed auction {auction_id.hex()}")
-        return auction
+        raise NotFoundError(f"the ledger holds no sealed auction {auction_id.hex()}")
 
     def _check_bid_exists(self, auction_id: bytes, bidder: bytes, bid_id: int) -> None:
-        if any(bid.bid_id == bid_id for bid in self.list_open_bids(auction_id, bidder)):
-            return
-        # The validators that answered may lack a block that another client has seen certified.
-        self._runner.run(self._create_auction_lookup(auction_id).wait_for_current_block())
-        bids, auction = self.list_open_bids(auction_id, bidder), self.get_auction(auction_id)
+        for kind in "open_bids", "current_bids":
+            bids = self._fetch_bids(kind, auction_id, bidder)
+            if any(bid.bid_id == bid_id for bid in bids):
+                return
         # In any other phase the ledger certifies why the withdrawal fails.
-        if auction and isinstance(auction.phase, Open) and all(b.bid_id != bid_id for b in bids):
+        if (auction := self.get_auction(auction_id)) and isinstance(auction.phase, Open):
             raise NotFoundError(
                 f"the bidder has no bid_id {bid_id} in auction {auction_id.hex()}; its bids in "
                 f"force are {[bid.bid_id for bid in bids if not bid.is_withdrawn]}"
             )
 
-    def _create_auction_lookup(
-        self, auction_id: bytes, deadline: float = math.inf
-    ) -> AuctionLookup:
-        deadline = min(deadline, self._compute_deadline())
-        return AuctionLookup(self._cluster, self._clock, auction_id, deadline)
+    def _fetch_auction(
+        self, kind: str, auction_id: bytes, timeout_s: float | None = None
+    ) -> SealedAuction | None:
+        if not (answer := self._run_lookup(kind, timeout_s, auction_id=format_key(auction_id))):
+            return None
+        auction = from_json(SealedAuction, answer)
+        self._bids.record_auctions([auction])
+        return auction
 
-    def _estimate_time_ms(self, deadline: float = math.inf) -> int:
-        deadline = min(deadline, self._compute_deadline())
-        return self._runner.run(self._clock.estimate_time_ms(deadline))
+    def _fetch_bids(self, kind: str, auction_id: bytes, bidder: bytes) -> list[OpenBid]:
+        arguments = {"auction_id": format_key(auction_id), "bidder": format_key(bidder)}
+        return self._fetch_list(OpenBid, kind, **arguments)
+
+    def _fetch_value(self, structure: type[T], kind: str, /, **arguments: object) -> T | None:
+        answer = self._run_lookup(kind, **arguments)
+        return None if answer is None else from_json(structure, answer)
+
+    def _fetch_list(self, structure: type[T], kind: str, /, **arguments: object) -> list[T]:
+        return [from_json(structure, item) for item in self._run_lookup(kind, **arguments)]
+
+    def _run_lookup(self, kind: str, timeout_s: float | None = None, /, **arguments: object) -> Any:
+        """`kind` and `arguments` are a variant of the native module's `Lookup`."""
+        timeout_s = self._compute_remaining_s() if timeout_s is None else timeout_s
+        return json.loads(
+            self._native.run_lookup(json.dumps({"kind": kind} | arguments), timeout_s)
+        )
+
+    def _estimate_time_ms(self) -> int:
+        return self._native.extrapolate_time_ms() or int(self._run_lookup("estimated_time"))
 
     def _compute_deadline(self) -> float:
         return min(self._call.deadline, time.monotonic() + self._timeout_s)
 
-    def _read_state(self, query: state.Query[T]) -> state.State[T]:
-        lookup = state.StateLookup(self._cluster, query)
-        return self._runner.run(lookup.run(self._compute_deadline()))
-
-    @share_deadline
-    def _read_pages(self, select: Callable[[T | None], state.Query[tuple[T, ...]]]) -> list[T]:
-        items: list[T] = []
-        while True:
-            page = self._read_state(select(items[-1] if items else None)).value
-            items += page
-            if len(page) < state.PAGE_LENGTH:
-                return items
+    def _compute_remaining_s(self) -> float:
+        return self._compute_deadline() - time.monotonic()

@@ -1,6 +1,5 @@
-"""Hashes, keys and domain-separated signatures."""
+"""Keys and domain-separated signatures."""
 
-import hashlib
 import secrets
 from typing import Self
 
@@ -10,19 +9,6 @@ from .errors import FormatError
 TRANSACTION_DOMAIN = b"dalton/1/tx"
 VOTE_DOMAIN = b"dalton/1/vote"
 REPLY_DOMAIN = b"dalton/1/reply"
-
-
-def compute_hash(data: bytes) -> bytes:
-    return hashlib.sha256(data).digest()
-
-
-def create_message(domain: bytes, data: bytes) -> bytes:
-    return bytes([len(domain)]) + domain + compute_hash(data)
-
-
-def verify_signature(public_key: bytes, domain: bytes, data: bytes, signature: bytes) -> bool:
-    """Verifies by the ZIP-215 rules, which OpenSSL and libsodium do not follow."""
-    return _native.verify_signature(public_key, create_message(domain, data), signature)
 
 
 class PrivateKey:
@@ -43,7 +29,7 @@ class PrivateKey:
         return self._seed
 
     def sign_data(self, domain: bytes, data: bytes) -> bytes:
-        return self._key.sign_message(create_message(domain, data))
+        return self._key.sign_data(domain, data)
 
     def __repr__(self) -> str:
         return f"PrivateKey(public_key={self.public_key.hex()})"

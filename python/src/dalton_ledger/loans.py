@@ -4,7 +4,7 @@ import re
 from dataclasses import dataclass
 from typing import Literal, Self
 
-from .codec import I32, I64, U32, U64, UINT32, Bytes32, create_error
+from .codec import I32, I64, U32, U64, Bytes32, check_value, create_error
 
 DayCountBasis = Literal[360, 365]
 
@@ -19,7 +19,7 @@ class LoanId:
         match = re.fullmatch("([0-9a-fA-F]{64})-([0-9]{1,10})", text)
         if not match:
             raise create_error("a loan id: 64 hexadecimal digits, a hyphen and an index", text)
-        return cls(bytes.fromhex(match[1]), UINT32.from_json(match[2]))
+        return cls(bytes.fromhex(match[1]), check_value(int(match[2]), U32))
 
     def __str__(self) -> str:
         return f"{self.auction_id.hex()}-{self.index}"

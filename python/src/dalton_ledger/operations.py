@@ -11,7 +11,6 @@ from .loans import LoanId
 
 @dataclass(frozen=True)
 class Transfer:
-    TAG: ClassVar = 0
     KIND: ClassVar = "transfer"
     recipient: Bytes32
     amount_cents: U64
@@ -20,7 +19,6 @@ class Transfer:
 
 @dataclass(frozen=True)
 class RegisterAccount:
-    TAG: ClassVar = 1
     KIND: ClassVar = "register_account"
     public_key: Bytes32
     roles: Roles
@@ -30,7 +28,6 @@ class RegisterAccount:
 class AnnounceAuction:
     """Announces a bare cutoff, whose bids are neither sealed nor cleared."""
 
-    TAG: ClassVar = 2
     KIND: ClassVar = "announce_auction"
     open_ms: U64
     cutoff_ms: U64
@@ -40,7 +37,6 @@ class AnnounceAuction:
 class SubmitBid:
     """`payload` is public. For a sealed auction, use `Client.seal_bids`."""
 
-    TAG: ClassVar = 3
     KIND: ClassVar = "bid"
     auction_id: Bytes32
     bid_id: U32
@@ -50,7 +46,6 @@ class SubmitBid:
 
 @dataclass(frozen=True)
 class CreateAuction:
-    TAG: ClassVar = 9
     KIND: ClassVar = "create_auction"
     terms: AuctionTerms
 
@@ -59,7 +54,6 @@ class CreateAuction:
 class WithdrawBid:
     """After the default `version`, the greatest, `bid_id` cannot be used again."""
 
-    TAG: ClassVar = 10
     KIND: ClassVar = "withdraw_bid"
     auction_id: Bytes32
     bid_id: U32
@@ -74,7 +68,6 @@ class CreditLimit:
 
 @dataclass(frozen=True)
 class SetCreditLimits:
-    TAG: ClassVar = 11
     KIND: ClassVar = "set_credit_limits"
     bidder_list: U32
     limits: tuple[CreditLimit, ...]
@@ -84,7 +77,6 @@ class SetCreditLimits:
 class RepayLoan:
     """A `principal_cents` of `None` repays the rest of the principal and all interest."""
 
-    TAG: ClassVar = 12
     KIND: ClassVar = "repay_loan"
     loan_id: LoanId
     principal_cents: U64 | None

@@ -1,8 +1,12 @@
 """What became of a transaction. docs/python.md says after which a replacement is safe."""
 
+import json
 from dataclasses import dataclass, field
+from typing import Any
 
-from .certificates import TransactionCertificate, TransactionResult
+from .certificates import InclusionProof, TransactionCertificate, TransactionResult
+from .chain import CertifiedHeader, ConfigurationProof
+from .codec import from_json
 from .errors import DaltonError
 from .transactions import Transaction
 
@@ -66,6 +70,29 @@ class Undetermined:
 
 
 Outcome = Committed | Expired | Undetermined
+
+
+def parse_outcomes(transactions: list[Transaction], text: str) -> list[Outcome]:
+    """`text` is what the native module returns for a submission of `transactions`."""
+    blocks, reports = json.loads(text)
+    shared_parts = {
+        int(height): (
+            from_json(tuple[ConfigurationProof, ...], configurations),
+            from_json(CertifiedHeader, block),
+        )
+        for height, (configurations, block) in blocks.items()
+    }
+
+    def parse_outcome(transaction: Transaction, report: dict[str, Any]) -> Outcome:
+        if report["kind"] == "committed":
+            inclusion = from_json(InclusionProof, report["inclusion"])
+            return Committed(TransactionCertificate(1, *shared_parts[report["height"]], inclusion))
+        if report["kind"] == "expired":
+            return Expired()
+        refusal = report["refusal"]
+        return Undetermined(transaction, report["reason"], refusal and refusal["reason"])
+
+    return list(map(parse_outcome, transactions, reports))
 
 
 def is_failure(outcome: Outcome) -> bool:

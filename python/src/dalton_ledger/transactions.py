@@ -1,19 +1,15 @@
 """Signed transactions."""
 
 import secrets
+import threading
+from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Self
+from typing import Any, Self
 
 from . import _native
-from .codec import U8, U64, Bytes16, Bytes32, decode, encode
-from .crypto import TRANSACTION_DOMAIN, PrivateKey, compute_hash, verify_signature
-from .errors import FormatError, VerificationError
-from .operations import Operation, RegisterAccount, SetCreditLimits, SubmitBid, Transfer
-
-SIGNATURE_BYTES = 64
-MAX_MEMO_BYTES = 4096
-MAX_PAYLOAD_BYTES = 8192
-MAX_CREDIT_LIMIT_COUNT = 400
+from .codec import U8, U64, Bytes16, Bytes32, format_json, parse_json
+from .crypto import PrivateKey
+from .operations import Operation
 
 
 @dataclass(frozen=True)
@@ -25,11 +21,8 @@ class TransactionBody:
     expiry_ms: U64
     operation: Operation
 
-    def compute_id(self, encoding: bytes) -> bytes:
-        return self.expiry_ms.to_bytes(8, "big") + compute_hash(encoding)
 
-
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Transaction:
     """A well-formed, validly signed transaction. Store `encoding` to submit it after a restart."""
 
@@ -47,48 +40,42 @@ class Transaction:
     @classmethod
     def sign_body(cls, key: PrivateKey, body: TransactionBody) -> Self:
         """`key` must be that of `body.sender`. Equal bodies give the same transaction."""
-        if body.sender != key.public_key:
-            raise FormatError(f"key is not that of sender {body.sender.hex()}")
-        data = encode(body)
-        check_limits(body.operation)
-        check_new_keys(body.operation)
-        return cls(body.compute_id(data), body, data + key.sign_data(TRANSACTION_DOMAIN, data))
+        transaction_id, encoding = key._key.sign_body(format_json(body))
+        return cls(transaction_id, body, encoding)
 
     @classmethod
     def from_bytes(cls, encoding: bytes) -> Self:
         """Decodes a transaction and verifies its signature."""
-        data, signature = encoding[:-SIGNATURE_BYTES], encoding[-SIGNATURE_BYTES:]
-        body = decode(TransactionBody, data)
-        if body.version != 1:
-            raise FormatError(f"transaction version is {body.version}, expected 1")
-        check_limits(body.operation)
-        if not verify_signature(body.sender, TRANSACTION_DOMAIN, data, signature):
-            raise VerificationError(f"the signature of sender {body.sender.hex()} is invalid")
-        return cls(body.compute_id(data), body, encoding)
+        encoding = bytes(memoryview(encoding))
+        transaction_id, body = _native.decode_transaction(encoding)
+        return cls(transaction_id, parse_json(TransactionBody, body), encoding)
+
+    def __eq__(self, other: object) -> bool:
+        return self.encoding == other.encoding if isinstance(other, Transaction) else NotImplemented
+
+    def __hash__(self) -> int:
+        return hash(self.encoding)
 
 
-def check_new_keys(operation: Operation) -> None:
-    match operation:
-        case RegisterAccount():
-            keys = [operation.public_key]
-        case SetCreditLimits():
-            keys = [limit.bidder for limit in operation.limits if limit.limit_cents]
-        case _:
-            return
-    for key in keys:
-        if message := _native.find_key_error(key):
-            raise FormatError(message)
+class DeferredTransaction(Transaction):
+    """Signed exactly once, when a field is first read. Its lifetime starts then."""
 
+    _sign_transaction: Callable[[], Transaction]
+    _lock: threading.Lock
 
-def check_limits(operation: Operation) -> None:
-    match operation:
-        case Transfer():
-            name, length, limit = "memo", len(operation.memo), MAX_MEMO_BYTES
-        case SubmitBid():
-            name, length, limit = "payload", len(operation.payload), MAX_PAYLOAD_BYTES
-        case SetCreditLimits():
-            name, length, limit = "limits", len(operation.limits), MAX_CREDIT_LIMIT_COUNT
-        case _:
-            return
-    if length > limit:
-        raise FormatError(f"{name} has length {length}, above the limit of {limit}")
+    def __init__(self, sign_transaction: Callable[[], Transaction]) -> None:
+        vars(self).update(_sign_transaction=sign_transaction, _lock=threading.Lock())
+
+    def __getattr__(self, name: str) -> Any:
+        if name not in self.__dataclass_fields__:
+            raise AttributeError(name)
+        with self._lock:
+            if name not in vars(self):
+                vars(self).update(vars(self._sign_transaction()), _sign_transaction=None)
+        return vars(self)[name]
+
+    def __repr__(self) -> str:
+        return super().__repr__() if "id" in vars(self) else "DeferredTransaction(not signed yet)"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Transaction, (self.id, self.body, self.encoding)

@@ -111,8 +111,7 @@ async fn silent_validator_keeps_its_connection_and_gets_one_more() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the submission waits on a connection with an incomplete frame")]
-async fn known_issue_connection_dropped_within_a_frame_waits_for_the_keepalive_timeout() {
+async fn connection_dropped_within_a_frame_is_replaced_before_the_keepalive_timeout() {
     let cluster = Cluster::start(&[1]).await;
     let remaining_bytes = AtomicUsize::new(2);
     cluster.set_all_faults(Fault::Rewrite(Arc::new(move |mock, response| {

@@ -1,0 +1,137 @@
+//! Submits a list of any length without overloading the client's own link.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Mutex;
+use std::time::{Duration, SystemTime};
+
+use dalton_types::{Timestamp, Transaction, TransactionId};
+use foldhash::HashMap;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::link::lock_mutex;
+use crate::{Client, Outcome, SubmitOptions, SubmitResult, Undetermined, UndeterminedCause};
+
+const INITIAL_WINDOW_BYTES: f64 = 128_000.0;
+const MIN_WINDOW_BYTES: f64 = 32_000.0;
+/// Half of a validator's queue of unverified transactions.
+const MAX_WINDOW_BYTES: f64 = 4_000_000.0;
+/// Half of the longest proof timeout, so that a full link causes no resends.
+const TARGET_LATENCY: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// Transactions with their indexes in the caller's list.
+type Queue = VecDeque<(usize, Transaction)>;
+
+struct BulkSubmission<'a> {
+    client: &'a Client,
+    options: SubmitOptions,
+    results: Mutex<Vec<Option<SubmitResult>>>,
+}
+
+impl Client {
+    /// Returns the result of each transaction, in order. They commit separately and in any order.
+    ///
+    /// Bids and withdrawals leave at once, and the others as fast as outcomes arrive. Transactions
+    /// whose blocks are pruned share one search of the archives. Dropping the future stops all
+    /// sending, but withdraws nothing that was sent.
+    pub async fn submit_all(
+        &self,
+        transactions: Vec<Transaction>,
+        options: SubmitOptions,
+    ) -> Vec<SubmitResult> {
+        let ids: Vec<_> = transactions.iter().map(Transaction::get_id).collect();
+        // A wrong time costs one lookup, and changes no outcome.
+        let time_ms = self.0.clock.extrapolate_time().unwrap_or_else(|| {
+            Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
+        });
+        let (overdue, current): (Queue, Queue) = transactions
+            .into_iter()
+            .enumerate()
+            .partition(|it| it.1.get_id().is_expired_at(time_ms));
+        let submission = BulkSubmission {
+            client: self,
+            options: SubmitOptions { deadline: None, ..options },
+            results: Mutex::new(vec![None; ids.len()]),
+        };
+        let submit_overdue =
+            async { submission.send_queue(submission.decide_pruned(overdue).await).await };
+        let submit_both = async { tokio::join!(submission.send_queue(current), submit_overdue) };
+        match options.deadline {
+            Some(deadline) => timeout_at(deadline.into(), submit_both).await.unwrap_or_default(),
+            None => submit_both.await,
+        };
+        let cause =
+            UndeterminedCause::DeadlineExceeded { detail: self.0.validators.describe_failures() };
+        let results = std::mem::take(&mut *lock_mutex(&submission.results));
+        let complete_result = |(result, id): (Option<_>, _)| {
+            result.unwrap_or_else(|| Err(Undetermined { id, cause: cause.clone() }))
+        };
+        results.into_iter().zip(ids).map(complete_result).collect()
+    }
+}
+
+impl BulkSubmission<'_> {
+    /// Each window of outcomes scales the window by [`TARGET_LATENCY`] over their latency.
+    async fn send_queue(&self, mut queue: Queue) {
+        let is_bid = |transaction: &Transaction| transaction.get_body().operation.is_bid();
+        queue.make_contiguous().sort_by_key(|(_, transaction)| !is_bid(transaction));
+        let (mut window_bytes, mut in_flight_bytes) = (INITIAL_WINDOW_BYTES, 0.0);
+        let mut in_flight = FuturesUnordered::new();
+        loop {
+            while let Some((index, transaction)) =
+                queue.pop_front_if(|next| in_flight_bytes < window_bytes || is_bid(&next.1))
+            {
+                let size_bytes = transaction.get_size_bytes() as f64;
+                in_flight_bytes += size_bytes;
+                in_flight.push(async move {
+                    let sent_at = Instant::now();
+                    let result = self.client.submit_until_dropped(transaction, self.options).await;
+                    lock_mutex(&self.results)[index] = Some(result);
+                    (size_bytes, sent_at.elapsed())
+                });
+            }
+            let Some((size_bytes, latency)) = in_flight.next().await else { return };
+            in_flight_bytes -= size_bytes;
+            window_bytes += size_bytes * (TARGET_LATENCY.div_duration_f64(latency) - 1.0).min(15.0);
+            window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        }
+    }
+
+    /// Returns the transactions that the validators can still decide.
+    async fn decide_pruned(&self, mut overdue: Queue) -> Queue {
+        let validators = self.client.get_validators();
+        overdue.make_contiguous().sort_by_key(|(_, transaction)| transaction.get_id());
+        let ids: Vec<_> = overdue.iter().map(|(_, transaction)| transaction.get_id()).collect();
+        let pruned_count = loop {
+            match validators.count_pruned_ids(&ids).await {
+                Some(pruned_count) => break pruned_count,
+                None => sleep(RETRY_DELAY).await,
+            }
+        };
+        let mut indexes = HashMap::<TransactionId, Vec<usize>>::default();
+        for (index, transaction) in overdue.drain(..pruned_count) {
+            indexes.entry(transaction.get_id()).or_default().push(index);
+        }
+        let set_result = |id, result: SubmitResult| {
+            let mut results = lock_mutex(&self.results);
+            indexes[&id].iter().for_each(|&index| results[index] = Some(result.clone()));
+        };
+        let report_outcome = |id, outcome: Outcome| set_result(id, Ok(outcome));
+        let mut undecided: BTreeSet<_> = indexes.keys().copied().collect();
+        while pruned_count > 0 && validators.list_archive_endpoints().await.is_none() {
+            sleep(RETRY_DELAY).await;
+        }
+        validators.fetch_archived_certificates(&mut undecided, report_outcome).await;
+        while !undecided.is_empty()
+            && validators.scan_blocks(&mut undecided, report_outcome).await.is_none()
+        {
+            sleep(RETRY_DELAY).await;
+        }
+        for id in undecided {
+            set_result(id, Err(Undetermined { id, cause: UndeterminedCause::NotRetained }));
+        }
+        overdue
+    }
+}

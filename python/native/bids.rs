@@ -1,0 +1,49 @@
+//! Checking and sealing bids.
+
+use dalton_auction::{FinalBid, clear_bids};
+use dalton_types::{AuctionId, BidContent, BidderLimits, ChainId, PrivateKey, SealingKey};
+use pyo3::exceptions::PyOSError;
+use pyo3::prelude::*;
+
+use crate::encoding::{format_json, parse_json};
+use crate::errors::to_format_error;
+
+/// Returns the status that the ledger would give each of one bidder's bids, funds aside.
+#[pyfunction]
+pub fn list_bid_statuses(terms: &str, contents: &str) -> PyResult<String> {
+    let create_bid = |content| FinalBid { bidder_index: 0, content: Some(content) };
+    let bids = Vec::from_iter(parse_json::<Vec<BidContent>>(contents)?.into_iter().map(create_bid));
+    Ok(format_json(clear_bids(&parse_json(terms)?, &bids, &[BidderLimits::default()]).statuses))
+}
+
+#[pyclass(frozen)]
+pub struct BidSealer(dalton_sealing::BidSealer);
+
+#[pymethods]
+impl BidSealer {
+    #[new]
+    fn new(
+        seed: [u8; 32],
+        chain_id: [u8; 32],
+        auction_id: [u8; 32],
+        sealing_key: [u8; 48],
+    ) -> PyResult<Self> {
+        let sealer = dalton_sealing::BidSealer::new(
+            &PrivateKey::from_seed(&seed),
+            ChainId(chain_id),
+            AuctionId(auction_id),
+            &SealingKey(sealing_key),
+        );
+        sealer.map(Self).map_err(to_format_error)
+    }
+
+    fn seal_bid(&self, bid_id: u32, version: u32, plaintext: [u8; 32]) -> PyResult<Vec<u8>> {
+        // Forked processes would otherwise draw the same nonces.
+        rand::rng().reseed().map_err(|error| PyOSError::new_err(error.to_string()))?;
+        Ok(self.0.seal_bid(bid_id, version, &plaintext))
+    }
+
+    fn seal_content(&self, bid_id: u32, version: u32, content: &str) -> PyResult<Vec<u8>> {
+        self.seal_bid(bid_id, version, parse_json::<BidContent>(content)?.to_plaintext())
+    }
+}

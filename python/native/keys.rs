@@ -1,0 +1,59 @@
+//! Signing, and signed transactions.
+
+use dalton_client::protocol::decode_submission;
+use dalton_types::{
+    Digest, Domain, PrivateKey, SignatureScheme, Signer, Transaction, TransactionBody, encode,
+};
+use pyo3::prelude::*;
+
+use crate::encoding::{format_json, parse_json};
+use crate::errors::{to_format_error, to_verification_error};
+
+#[pyclass(frozen)]
+pub struct SigningKey(PrivateKey);
+
+#[pymethods]
+impl SigningKey {
+    #[new]
+    fn new(seed: [u8; 32]) -> Self {
+        Self(PrivateKey::from_seed(&seed))
+    }
+
+    fn get_public_key(&self) -> [u8; 32] {
+        self.0.get_public_key().0
+    }
+
+    fn sign_data(&self, domain: &[u8], data: &[u8]) -> PyResult<[u8; 64]> {
+        let mut domains = [Domain::Transaction, Domain::Vote, Domain::Reply].into_iter();
+        let domain = domains.find(|known| known.get_name() == domain).ok_or_else(|| {
+            to_format_error(format!("domain {} is unknown", domain.escape_ascii()))
+        })?;
+        Ok(self.0.sign_digest(domain, &Digest::hash_bytes(data)).0)
+    }
+
+    /// Returns the id and the encoding.
+    fn sign_body(&self, body: &str) -> PyResult<([u8; 40], Vec<u8>)> {
+        let body: TransactionBody = parse_json(body)?;
+        if body.sender != self.0.get_public_key() {
+            return Err(to_format_error(format!("key is not that of sender {}", body.sender)));
+        }
+        let new_keys = body.operation.list_new_keys();
+        new_keys.iter().try_for_each(|key| key.check_usable()).map_err(to_format_error)?;
+        let transaction = Transaction::sign(&self.0, body);
+        transaction.check_format(transaction.get_body().chain_id).map_err(to_format_error)?;
+        Ok((transaction.get_id().0, encode(&transaction)))
+    }
+}
+
+/// Returns the id and the body of a well-formed, validly signed transaction.
+#[pyfunction]
+pub fn decode_transaction(encoding: &[u8]) -> PyResult<([u8; 40], String)> {
+    let transaction = decode_submission(encoding).map_err(to_format_error)?;
+    let body = transaction.get_body();
+    transaction.check_format(body.chain_id).map_err(to_format_error)?;
+    if !dalton_types::Ed25519.verify_all(&[transaction.get_signature_check()]) {
+        let message = format!("the signature of sender {} is invalid", body.sender);
+        return Err(to_verification_error(message));
+    }
+    Ok((transaction.get_id().0, format_json(body)))
+}

@@ -1,0 +1,97 @@
+//! The table of lookups. A new one needs a variant, its arm, and a method in `client.py`.
+
+use std::time::Duration;
+
+use dalton_client::protocol::PAGE_LENGTH;
+use dalton_client::{Client, LookupError, Page};
+use dalton_types::{AuctionId, Loan, LoanId, PublicKey, SealedAuction};
+use serde::Deserialize;
+
+use crate::encoding::format_json;
+
+const MAX_SAMPLE_AGE: Duration = Duration::from_secs(10);
+const MAX_SAMPLE_DURATION: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Lookup {
+    Time,
+    EstimatedTime,
+    Height,
+    Transaction { id: dalton_types::TransactionId },
+    Account { public_key: PublicKey },
+    Auction { auction_id: AuctionId },
+    CurrentAuction { auction_id: AuctionId },
+    Auctions,
+    OpenBids { auction_id: AuctionId, bidder: PublicKey },
+    CurrentBids { auction_id: AuctionId, bidder: PublicKey },
+    Loan { loan_id: LoanId },
+    Loans { account: PublicKey },
+    AuctionResult { auction_id: AuctionId },
+    Settlement { auction_id: AuctionId, bidder: PublicKey },
+}
+
+impl Lookup {
+    /// Returns the answer as JSON.
+    pub async fn fetch_answer(self, client: Client) -> Result<String, LookupError> {
+        Ok(match self {
+            Self::Time => {
+                format_json(client.read_clock(MAX_SAMPLE_AGE, MAX_SAMPLE_DURATION).await?)
+            }
+            Self::EstimatedTime => format_json(client.estimate_cluster_time().await?),
+            Self::Height => format_json(client.get_account(PublicKey::ZERO).await?.height),
+            Self::Transaction { id } => format_json(client.get_transaction(id).await?),
+            Self::Account { public_key } => {
+                format_json(client.get_account(public_key).await?.value)
+            }
+            Self::Auction { auction_id } => {
+                format_json(client.get_sealed_auction(auction_id).await?.value)
+            }
+            Self::CurrentAuction { auction_id } => {
+                format_json(client.find_sealed_auction(auction_id).await?)
+            }
+            Self::Auctions => {
+                let fetch_page = |last: Option<&SealedAuction>| {
+                    client.list_sealed_auctions(last.map(Into::into))
+                };
+                format_json(fetch_pages(fetch_page).await?)
+            }
+            Self::OpenBids { auction_id, bidder } => {
+                format_json(client.list_open_bids(auction_id, bidder).await?)
+            }
+            Self::CurrentBids { auction_id, bidder } => {
+                format_json(client.list_current_bids(auction_id, bidder).await?)
+            }
+            Self::Loan { loan_id } => format_json(client.get_loan(loan_id).await?.value),
+            Self::Loans { account } => {
+                let fetch_page =
+                    |last: Option<&Loan>| client.list_loans(account, last.map(|it| it.id));
+                format_json(fetch_pages(fetch_page).await?)
+            }
+            Self::AuctionResult { auction_id } => {
+                format_json(client.wait_for_auction_result(auction_id).await?)
+            }
+            Self::Settlement { auction_id, bidder } => {
+                if client.find_sealed_auction(auction_id).await?.is_some_and(|it| !it.is_finished())
+                {
+                    client.wait_for_auction_result(auction_id).await?;
+                }
+                format_json(client.get_settlement(auction_id, bidder).await?)
+            }
+        })
+    }
+}
+
+async fn fetch_pages<T, F: Future<Output = Result<Page<T>, LookupError>>>(
+    fetch_page: impl Fn(Option<&T>) -> F,
+) -> Result<Vec<T>, LookupError> {
+    let mut items = Vec::new();
+    loop {
+        let page = fetch_page(items.last()).await?.items;
+        let is_last = page.len() < PAGE_LENGTH;
+        items.extend(page);
+        if is_last {
+            return Ok(items);
+        }
+    }
+}
