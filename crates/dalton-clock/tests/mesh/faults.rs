@@ -442,3 +442,35 @@ fn reboot_of_one_stepped_validator_keeps_the_time_while_a_validator_is_down() {
         }
     }
 }
+
+/// The two executions of the proof in journal/bug-suspended-machine-signs-late-time.md.
+#[test]
+fn no_probe_shows_a_stop_of_both_clocks_that_a_shift_of_delay_matches() {
+    let [running, stopped] = [0, 120 * MILLISECOND].map(|stop_ns| {
+        let mut mesh = Mesh::new(&[1; 4], 1);
+        mesh.network.mean_queueing_ns = 0;
+        mesh.network.change_paths(|_, _, path| path.delay_ns = 150 * MILLISECOND);
+        let mut mesh = mesh.start_all();
+        mesh.run_for(20 * SECOND + 20 * MILLISECOND);
+        mesh.machines[0].is_paused = true;
+        mesh.run_for(stop_ns);
+        mesh.machines[0].is_paused = false;
+        mesh.machines[0].monotonic_origin_ns -= stop_ns;
+        mesh.machines[0].step_source(-stop_ns, FALSE_ERROR_NS);
+        // The probes in flight are lost in both executions.
+        (1..200).for_each(|delay_ms| {
+            _ = mesh.network.take_deliveries(mesh.now_ns + delay_ms * MILLISECOND)
+        });
+        mesh.network.change_paths(|sender, recipient, path| {
+            path.delay_ns += stop_ns * (i64::from(recipient == 0) - i64::from(sender == 0));
+        });
+        let error_ms = mesh.run_for(10 * SECOND).error_ms;
+        assert!(mesh.are_honest_synchronized());
+        let measurements = [(0, 1), (1, 0)].map(|(observer, peer)| {
+            mesh.get_clock(observer).get_peer_clock(to_validator(peer)).unwrap()
+        });
+        (error_ms, measurements)
+    });
+    assert_eq!((running.0, stopped.0), (0.0, 120.0));
+    assert_eq!(running.1, stopped.1);
+}
