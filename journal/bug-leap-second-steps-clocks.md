@@ -43,7 +43,7 @@ machine's uptime. Trusting it whenever a quorum's measurements match the stored 
 `suspension_of_a_quorum_is_not_taken_for_a_leap_second` and `stored_measurements_do_not_outlast_a_repair_of_the_source` guard the opposite cases.
 
 **Expected to fail:** `known_issue_forward_leap_second_steps_clocks_while_a_validator_is_down`, `known_issue_forward_step_of_550_ms_steps_clocks_while_a_validator_is_down` and,
-for the cost of the first fix, `known_issue_backward_repair_is_slewed_with_one_validator_down_and_one_faulty`.
+for the cost of the first fix, `known_issue_backward_repair_by_a_leap_second_is_slewed_with_one_validator_down_and_one_faulty`.
 
 ## What no fix can close
 
@@ -71,3 +71,21 @@ both directions: they follow a forward step and defer a backward one. A timely b
 | Defer only a backward step of up to 1.1 s | The backward repair | One source that steps back by 3 s, confirmed by a liar, makes its clock 2,975 ms late. The two are a majority of the quorum |
 
 `clocks_follow_a_forward_repair_of_up_to_a_leap_second` and `backward_step_that_a_byzantine_validator_confirms_moves_no_clock_with_one_validator_down` guard that choice, and failed under these attempts.
+
+## Signing neither time
+
+That argument shows that no *time* is right under both references. It does not show that a wrong time must be signed, and I had overrated the deferral: the anchor follows the stepped majority, so
+with two wrong sources the clocks were 110 ms off after a minute anyway. With two repaired sources they were 2,999 ms off.
+
+A validator now signs nothing while its clock is further from its source than a leap second or drift explains, and only unreachable peers complete the proof against that source.
+It resumes when a missing validator returns, another source is corrected, or the old measurement expires after an hour.
+
+**Cost.** Commits stop meanwhile if the quorum needs that validator. Without liars, that takes more than `f` stake of sources that step together by over 1.1 s while a validator is down.
+Following the sources would stop nothing, but lets one wrong source and a liar admit late bids, as the table above shows.
+
+**For a step within 1.1 s, no rule keeps all promises.** A is down, and B, C and D run the protocol unchanged and are connected. The sources of C and D step back by 1 s.
+If the reference is the old time, this is a leap second on half of the sources with one crash: commits must continue, which needs C's timestamps, and no clock may step. If the reference is the new time, B is the faulty one:
+10 s later, C must sign within 50 ms of the new time or not at all. C's inputs are the same in both, so it must keep signing, and lose 950 ms within 10 s. Under the first reference that is the step, spread over seconds.
+Lowering the threshold to 100 ms confirmed the other choice: five tests of leap seconds failed.
+
+**Tests**, seen to fail before: `ambiguous_backward_repair_pauses_the_clocks_until_another_source_decides_it` and `clocks_keep_their_time_if_the_missing_validator_refutes_an_ambiguous_step`.

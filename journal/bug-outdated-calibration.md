@@ -20,3 +20,13 @@
 **Cost.** The calibration has format version 3. Earlier versions load as before. After a reboot a clock starts from its source, as at a first start.
 
 **Test.** `outdated_calibration_of_a_large_stake_shifts_no_clock`, seen to fail without either part. `reboot_of_one_stepped_validator_keeps_the_time_while_a_validator_is_down` covers the reboot.
+
+## The same check discarded good calibrations
+
+The uptime is `CLOCK_MONOTONIC_RAW`, against which a disciplined source moves by the oscillator's drift: 20 ms in 7 to 17 minutes. After 20 minutes down, two validators whose sources were 1 s off restarted from those sources, and moved the third.
+
+`CLOCK_BOOTTIME` has no such drift, because the time daemon steers it. I rejected it on paper: it would hide a repair by slewing, which is chrony's default.
+Allowing 100 ppm of the downtime is not enough either, since a repair of 1 s passes as drift after three hours. So the correction is kept only if the movement is within that allowance, and also within 20 ms or half of the correction.
+A repair moves the source by all of it.
+
+**Tests.** `calibration_outlasts_a_downtime_in_which_the_oscillator_drifts` failed before with an error of 1,000 ms. `repair_that_a_long_downtime_of_drift_could_explain_discards_the_correction` guards the opposite case.

@@ -1,4 +1,4 @@
-# A liar that attests nothing escapes the skew penalty (open)
+# A liar that attests nothing escaped the skew penalty
 
 **Found** by reading the promise to penalize skew against the documented limits.
 
@@ -32,7 +32,7 @@ It penalized the liar, but an independent model tester broke it on four processe
 | Two attesters restart across a leap second | All clocks step | `restart_of_half_of_the_validators_across_a_step_moves_no_other_clock` |
 
 Stricter marks might close the last two. The first is inherent: a validator that cannot prove its distance from an attested source must stop signing, or risk a false penalty.
-A halt is worse than a missed penalty, which gives a liar no influence on block time. So the attempt is undone. Its byte in the probe stays reserved, because the simulated scenarios depend on message sizes.
+A halt is worse than a missed penalty, which gives a liar no influence on block time. So the attempt is undone.
 
 **Penalizing a sustained skew.** While a quorum attested, the ledger penalized a skew of over 1.7 s that lasted about a minute. Probes claimed accuracy until 5 s after the last block.
 After 4 hours of possible drift, a validator signed only within 1.5 s of more than `f` stake of claimants, or with a quorum that left out the distant ones.
@@ -51,6 +51,31 @@ which counts until it expires. The code without the rule does not halt, so the r
 
 **What no fix can close.** Without a quorum of attesters the limit must grow. The `f` liars and `f + 1` honest validators that attest nothing are then a quorum without an accurate source.
 If the latter drift together and are cut off from the others, they must sign, and their timestamps equal those of liars. A penalty for such timestamps would be false.
-This does not cover the symptom, in which a quorum attests. For that case there are only the failed attempts above.
+This does not cover the symptom, in which a quorum attests.
 
-**Expected to fail:** `known_issue_validator_that_attests_nothing_escapes_the_skew_penalty`.
+## Fix: accuse first, and let the honest validator correct itself
+
+Both undone attempts made a validator *prove its distance* from an accurate clock, which a slow link prevents. The ledger already holds that proof, and liars cannot hide it from a validator that follows the chain.
+
+- While a quorum attests, a majority that proves over 1 s of skew, with more than `f` attesting stake, is an *accusation*. After 55 s it is a penalty, whatever the accused reports.
+- An accused validator steps by the proven amount, also out of its cap, because one of those witnesses is honest and accurate.
+- 30 s after its last block without an accusation, it signs only if a quorum says that it attests nothing. Two quorums share an honest validator, so the accusation has then lapsed.
+
+The last rule cannot prolong a stall: the peers' claims end 27 s after the last block. It does not apply in the 71 minutes after the drift start, or to a clock whose error bound is under about 950 ms.
+
+I first wanted to convict only validators that keep reporting, which needs no rule for signing. That only moves the escape from attesting nothing to reporting nothing.
+
+| Removed part | Test that then fails |
+| --- | --- |
+| The accusation | `liar_that_attests_nothing_is_penalized_after_5_hours` |
+| The step | `accused_validator_corrects_its_hidden_drift_and_keeps_signing`, over 13 hours |
+| The end of signing | `accusation_that_a_validator_cannot_see_or_correct_convicts_nobody` |
+| Claims that end before 30 s | `stall_of_any_length_stops_no_signing` |
+
+The tests that broke the earlier attempts pass unchanged. In the simulator, four validators with one undisciplined source ran for 77 minutes, and then had a restart, a disk replacement and a joint crash, each with another validator down.
+The longest recovery was 944 ms, against 947 ms with release 0.4.0.
+
+**What remains.** A liar ends an accusation by showing no skew for one report in every 55 s. Convicting on repeated accusations would also convict an honest validator whose accusers
+disagree on the direction, since it can only pause. That is no proof that no rule exists. A lag of over 32.7 s saturates a report, and supports no accusation.
+
+**Expected to fail:** `known_issue_skew_that_pauses_every_minute_escapes_a_grown_skew_limit`.

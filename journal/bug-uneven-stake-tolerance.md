@@ -32,5 +32,17 @@ Sets that still need over 100 shares remain that slow. Running the new key's rou
 
 **Tests.** That scenario, which was an expected failure, and `rules_version_3_rebalances_shares_that_rounding_gives_to_a_tolerated_coalition`.
 
-**Expected to fail**, for what remains: `known_issue_some_stakes_need_more_than_the_maximum_of_shares`, and `known_issue_reshares_of_large_keys_delay_a_new_key`,
+## Refusing such stakes
+
+From release 0.5.0, `genesis create`, `genesis assemble` and `node init --new-chain` refuse stakes that tolerate less than `f`. So do `validator propose`, `validator approve` and the ledger.
+The check is not part of loading a genesis, which would stop existing chains.
+
+I first planned to let a deficient set change only to a sound one. But an update has at most 16 changes, and the repair of 64 stakes needs four updates whose tolerance need not rise in turn. So a deficient set may change freely, and a sound one must stay sound.
+
+The suggestion is the set with the least sum of changes that a search finds among sets of at most 128 equal units. Those map to shares exactly. A nearer set that tolerates `f` by luck can exist, but testing a candidate costs milliseconds,
+and the next update would probably lose that luck. The units are whole fractions of each stake as well as of the total, so 60 equal stakes with 8 uneven ones get changes to those 8 only.
+
+**Tests**, seen to fail before: `a_new_chain_needs_stakes_whose_sealing_tolerates_f` and `an_update_must_keep_a_sealing_tolerance_of_f_and_can_repair_a_smaller_one`. A property test checks that every suggestion is accepted.
+
+**Expected to fail**, for what remains: `known_issue_reshares_of_large_keys_delay_a_new_key`,
 which counts the shares that the ledger's order of rounds deals before those of the new key.

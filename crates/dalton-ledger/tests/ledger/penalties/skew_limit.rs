@@ -133,3 +133,17 @@ fn an_accusation_needs_an_attesting_quorum_and_1_s_of_skew_and_survives_a_restar
         assert_eq!(report_count, expected_count, "{attester_count} attesters, {proven_ms} ms");
     }
 }
+
+#[test]
+#[should_panic(expected = "an intermittent skew of 2 s is not penalized")]
+fn known_issue_skew_that_pauses_every_minute_escapes_a_grown_skew_limit() {
+    let mut fixture = Fixture::with_stakes(&[1; 4]);
+    (0..3600).for_each(|_| fixture.commit_accusations(3, 0));
+    for round in 0..200 {
+        fixture.commit_reports(0..3, |reporter, report| {
+            report.skews[3].proven_ms = if round % 15 == 0 { 0 } else { 2000 };
+            report.skews[reporter] = Skew::ACCURACY_ATTESTATION;
+        });
+    }
+    assert_eq!(fixture.list_penalized(), [3], "an intermittent skew of 2 s is not penalized");
+}
