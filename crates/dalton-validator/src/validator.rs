@@ -42,11 +42,6 @@ pub struct Validator {
     /// While earlier epochs are replayed, these are not the validators of the current one.
     connected_peers: BTreeSet<ValidatorIndex>,
     next_heartbeat_at: MonotonicTime,
-    /// By peer, the send time of the last probe that it echoed without showing a stop of this machine.
-    confirmed_at: std::collections::BTreeMap<ValidatorIndex, MonotonicTime>,
-    last_close_at: MonotonicTime,
-    /// Votes that wait until more than `f` stake confirms their reading.
-    held_votes: VecDeque<(MonotonicTime, Action)>,
     last_time_votes: Vec<(TimeReading, MonotonicTime)>,
     /// When this validator last became available, while it is.
     available_since_ms: Option<Timestamp>,
@@ -86,9 +81,6 @@ impl Validator {
             sealing: None,
             opening: OpeningScheduler::default(),
             next_heartbeat_at: now.monotonic,
-            confirmed_at: Default::default(),
-            last_close_at: MonotonicTime(0),
-            held_votes: VecDeque::new(),
             last_time_votes: Vec::new(),
             available_since_ms: None,
             last_commit_at: now.monotonic,
@@ -300,9 +292,6 @@ impl Validator {
                     self.send_heartbeat(now, sender);
                 }
                 self.update_clock(now);
-                if let Some(echo) = probe.echo.filter(|_| !self.clock.shows_own_stop(sender)) {
-                    self.confirmed_at.insert(sender, echo.sent_at);
-                }
                 self.replica.set_round_trip(sender, self.clock.get_round_trip(sender));
                 self.replica.handle_receipt(sender, *receipt, received_at.monotonic);
                 self.replica.handle_message(sender, Message::Status(status), received_at.monotonic);
@@ -365,31 +354,9 @@ impl Validator {
         self.actions.push_back(Action::Send { recipient, message });
     }
 
-    fn is_reading_confirmed(&self, read_at: MonotonicTime) -> bool {
-        let validators = &self.get_identity().context.validators;
-        let peers =
-            self.confirmed_at.iter().filter(|(_, at)| **at >= read_at).map(|(peer, _)| *peer);
-        read_at.0 == 0 || validators.sum_stake(peers) >= validators.get_witness_stake()
-    }
-
     fn collect_actions(&mut self) {
-        if !self.clock.is_synchronized() {
-            self.held_votes.clear();
-        }
-        while self.held_votes.front().is_some_and(|held| self.is_reading_confirmed(held.0)) {
-            self.actions.extend(self.held_votes.pop_front().map(|held| held.1));
-        }
         while let Some(action) = self.replica.poll_action() {
             match action.convert_types() {
-                action @ (Action::Send {
-                    message: PeerMessage::Consensus(Message::TimeVotes(_) | Message::Cutoff { .. }),
-                    ..
-                }
-                | Action::Broadcast(PeerMessage::Consensus(Message::Cutoff { .. })))
-                    if !self.is_reading_confirmed(self.last_close_at) =>
-                {
-                    self.held_votes.push_back((self.last_close_at, action))
-                }
                 action @ Action::Persist { sequence, .. } => {
                     self.awaited_entry
                         .get_or_insert((sequence, self.clock.get_last_reading().monotonic));
@@ -479,12 +446,6 @@ impl StateMachine for Validator {
             Event::Close(reading) => {
                 let votes = self.replica.handle_close(self.clock.read(reading)).into_iter();
                 self.last_time_votes = votes.map(|vote| (vote, reading.monotonic)).collect();
-                self.last_close_at = reading.monotonic;
-                self.clock.request_replies(now);
-                self.connected_peers
-                    .clone()
-                    .into_iter()
-                    .for_each(|peer| self.send_heartbeat(now, peer));
             }
             Event::Timer => self.handle_timer(now),
             Event::Stopping => self.replica.begin_stop(),

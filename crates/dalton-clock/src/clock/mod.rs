@@ -130,7 +130,6 @@ pub struct Clock {
     /// Per validator, the furthest that a timestamp was ahead of its arrival since the last report.
     timestamp_leads_ms: Vec<i16>,
     next_report: MonotonicTime,
-    replies_requested_at: Option<MonotonicTime>,
     last_update: ClockReading,
     next_evaluation: MonotonicTime,
     /// Until when the peers may need to answer a probe of the current session.
@@ -178,7 +177,6 @@ impl Clock {
             accurate_since: None,
             timestamp_leads_ms: vec![0; validator_count],
             next_report: now.monotonic,
-            replies_requested_at: None,
             last_update: now,
             next_evaluation: now.monotonic,
             session_deadline: now.monotonic + ALIGNMENT_TIMEOUT,
@@ -213,16 +211,6 @@ impl Clock {
         let monotonic = reading.monotonic;
         let corrected = Nanoseconds::from(monotonic.0) + self.correction.get_offset(monotonic);
         CorrectedReading { monotonic, corrected: CorrectedTime(saturate_to_i64(corrected)) }
-    }
-
-    pub fn request_replies(&mut self, now: ClockReading) {
-        self.replies_requested_at = Some(now.monotonic);
-    }
-
-    pub fn shows_own_stop(&self, peer: ValidatorIndex) -> bool {
-        self.links
-            .get(peer.to_usize())
-            .is_some_and(|link| link.get_own_stop(self.last_update.monotonic).is_some())
     }
 
     pub fn get_index(&self) -> ValidatorIndex {
@@ -275,8 +263,7 @@ impl Clock {
             is_synchronized: self.is_synchronized(),
             source_dispute: cap.dispute,
             fault_dispute: cap.fault_dispute,
-            needs_reply: self.replies_requested_at == Some(now.monotonic)
-                || link.is_some_and(|link| !link.is_fresh(now.monotonic)),
+            needs_reply: link.is_some_and(|link| !link.is_fresh(now.monotonic)),
             echo: link.and_then(|link| link.echo),
         }
     }
