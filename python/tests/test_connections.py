@@ -7,7 +7,8 @@ from contextlib import contextmanager
 
 import pytest
 
-from dalton_ledger import Bid, Client
+from dalton_ledger import Bid, Client, Committed
+from dalton_ledger.operations import Transfer
 from dalton_ledger.operations import Transfer
 
 from .cluster import BID, DAY_MS, Cluster, wait_until
@@ -81,3 +82,17 @@ def test_pending_bids_share_a_request_after_an_outage(cluster: Cluster, client: 
         link.is_down = False
         assert [outcome.id for outcome in outcomes] == [bid.id for bid in bids]
         assert link.submission_count < len(bids)
+
+
+def test_long_list_on_a_slow_link_is_sent_about_once_and_delays_no_bid(cluster: Cluster) -> None:
+    with connect_through_link(cluster, 4) as (link, client), ThreadPoolExecutor() as executor:
+        (bid,) = client.seal_bids(cluster.alice, cluster.create_auction(client, DAY_MS), [BID])
+        transfers = [Transfer(cluster.bob.public_key, 1)] * 3_000
+        transactions = client.sign_transactions(cluster.bob, transfers, lifetime_ms=110_000)
+        link.bytes_per_s, link.uploaded_bytes = 125_000, 0
+        outcomes = executor.submit(client.submit_transactions, transactions)
+        wait_until(lambda: link.uploaded_bytes > 50_000)
+        client.execute_transaction(bid)
+        assert not outcomes.done()
+        assert all(isinstance(outcome, Committed) for outcome in outcomes.result())
+        assert link.uploaded_bytes < 2 * sum(len(signed.encoding) for signed in transactions)

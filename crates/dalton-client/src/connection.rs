@@ -24,7 +24,7 @@ use crate::verifier::VerifyError;
 use crate::{Endpoint, InvalidAddress};
 
 /// For each of the TCP, TLS and protocol handshakes. A name lookup has the resolver's own timeout.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often an incomplete frame is checked for growth.
 pub(crate) const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const DELAY_CHUNK_BYTES: usize = 64 << 10;

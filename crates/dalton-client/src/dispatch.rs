@@ -58,11 +58,7 @@ async fn run_link(tracker: Arc<Tracker>, validator: ValidatorIndex) {
             ConnectionError::Invalid(_) => tracker.validators.demote_validator(validator, error),
             _ => link.record_connection_failure(error),
         }
-        // Under the tracker's lock, so that no submission is queued between the two steps.
-        tracker.update_submitter(|submitter, now| {
-            link.handle_disconnect(is_replaced);
-            submitter.handle_disconnect(now, validator, cause);
-        });
+        tracker.handle_disconnect(validator, cause, is_replaced);
         if started_at.elapsed() > MAX_RECONNECT_DELAY {
             failure_count = 0;
         }

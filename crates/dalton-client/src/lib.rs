@@ -18,6 +18,7 @@ mod endpoint;
 mod event_stream;
 pub mod files;
 mod gather;
+mod hedge_limiter;
 mod history;
 mod http;
 mod http_answer;

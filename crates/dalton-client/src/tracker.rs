@@ -13,8 +13,9 @@ use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::hedge_limiter::HedgeLimiter;
 use crate::link::lock_mutex;
-use crate::protocol::submitter::{Action, SubmissionRequest, Submitter};
+use crate::protocol::submitter::{Action, DisconnectCause, SubmissionRequest, Submitter};
 use crate::protocol::{Request, RequestId};
 use crate::validators::Validators;
 use crate::{
@@ -29,7 +30,7 @@ const IDLE_TIMER_INTERVAL: Duration = Duration::from_secs(3600);
 /// A caller that waits for an outcome.
 pub(crate) struct Waiter {
     pub deadline: Option<Instant>,
-    /// Identifies it for [`Tracker::cancel_waiter`].
+    /// Set for an element of a list. It identifies the waiter in [`Tracker::cancel_waiter`].
     pub key: Option<u64>,
     pub permit: OwnedSemaphorePermit,
     pub callback: Box<dyn FnOnce(SubmitResult) + Send>,
@@ -54,6 +55,7 @@ struct Table {
     entries: HashMap<RequestId, Entry>,
     request_ids: HashMap<TransactionId, RequestId>,
     deadlines: BTreeSet<(Instant, RequestId)>,
+    hedge_limiter: HedgeLimiter,
     /// When the timer task wakes next.
     armed_at: Option<Instant>,
     /// Transactions that may be expired, earliest expiry first, and those being looked up.
@@ -131,6 +133,9 @@ impl Tracker {
                 .request_ids
                 .entry(id)
                 .or_insert_with(|| submitter.start_submission(now, request));
+            if waiter.key.is_some() && !request.is_bid {
+                table.hedge_limiter.add_submission(now, request_id, transaction.get_size_bytes());
+            }
             table.deadlines.extend(waiter.deadline.map(|deadline| (deadline, request_id)));
             let mut waiters = vec![waiter];
             waiters.extend(table.entries.remove(&request_id).into_iter().flat_map(|it| it.waiters));
@@ -144,6 +149,7 @@ impl Tracker {
     pub fn handle_commit(&self, validator: ValidatorIndex, certificate: TransactionCertificate) {
         self.update_table(|table, submitter, now| {
             if let Some(&request_id) = table.request_ids.get(&certificate.inclusion.entry.id) {
+                table.hedge_limiter.handle_proof(now, request_id, validator);
                 submitter.handle_proof(now, validator, request_id);
                 table.finish_entry(request_id, Ok(Outcome::Committed(certificate)));
             }
@@ -176,7 +182,22 @@ impl Tracker {
                     }
                 }
             }
+            table.hedge_limiter.handle_refusal(request_id, validator);
             submitter.handle_refusal(now, validator, request_id, refusal);
+        });
+    }
+
+    pub fn handle_disconnect(
+        &self,
+        validator: ValidatorIndex,
+        cause: DisconnectCause,
+        is_replaced: bool,
+    ) {
+        // Under the table's lock, so that no submission is queued between the steps.
+        self.update_table(|table, submitter, now| {
+            self.validators.get_link(validator).handle_disconnect(is_replaced);
+            table.hedge_limiter.handle_disconnect(validator);
+            submitter.handle_disconnect(now, validator, cause);
         });
     }
 
@@ -273,9 +294,12 @@ impl Table {
         validators: &Validators,
         submitter: &Submitter,
     ) -> Option<Instant> {
-        let timer_at =
-            submitter.get_timer_deadline().map(|time| validators.convert_to_instant(time));
-        timer_at.into_iter().chain(self.deadlines.first().map(|deadline| deadline.0)).min()
+        let timer_at = submitter
+            .get_timer_deadline()
+            .into_iter()
+            .chain(self.hedge_limiter.get_timer_deadline())
+            .map(|time| validators.convert_to_instant(time));
+        timer_at.chain(self.deadlines.first().map(|deadline| deadline.0)).min()
     }
 
     fn perform_actions(
@@ -284,16 +308,23 @@ impl Table {
         submitter: &mut Submitter,
         now: MonotonicTime,
     ) {
-        while let Some(action) = submitter.poll_action() {
+        while let Some(action) = submitter.poll_action().or_else(|| {
+            let (request_id, validator) = self.hedge_limiter.poll_send(now)?;
+            Some(Action::Send { request_id, validator, is_acknowledged: false })
+        }) {
             match action {
                 Action::Send { request_id, validator, is_acknowledged } => {
                     let Some(entry) = self.entries.get(&request_id) else { continue };
+                    if !self.hedge_limiter.admit_send(now, request_id, validator) {
+                        continue;
+                    }
                     let transaction = encode(&entry.transaction).into();
                     let request = match is_acknowledged {
                         true => Request::SubmitAcknowledged { request_id, transaction },
                         false => Request::Submit { request_id, transaction },
                     };
                     if !validators.get_link(validator).queue_submission(&request) {
+                        self.hedge_limiter.handle_refusal(request_id, validator);
                         submitter.handle_refusal(now, validator, request_id, Refusal::Unavailable);
                     }
                 }
@@ -348,6 +379,7 @@ impl Table {
         let Some(Entry { transaction, waiters }) = self.entries.remove(&request_id) else {
             return Vec::new();
         };
+        self.hedge_limiter.remove_submission(request_id);
         self.request_ids.remove(&transaction.get_id());
         self.queued_lookups.remove(&transaction.get_id());
         for deadline in waiters.iter().filter_map(|waiter| waiter.deadline) {
