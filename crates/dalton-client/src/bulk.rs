@@ -80,8 +80,11 @@ impl BulkSubmission<'_> {
         let (mut window_bytes, mut in_flight_bytes) = (INITIAL_WINDOW_BYTES, 0.0);
         let mut in_flight = FuturesUnordered::new();
         loop {
-            while let Some((index, transaction)) =
-                queue.pop_front_if(|next| in_flight_bytes < window_bytes || is_bid(&next.1))
+            // Each write can need a connection, so the window is refilled in large parts.
+            let is_refill_due = in_flight_bytes <= window_bytes * 0.75;
+            while is_refill_due
+                && let Some((index, transaction)) =
+                    queue.pop_front_if(|next| in_flight_bytes < window_bytes || is_bid(&next.1))
             {
                 let size_bytes = transaction.get_size_bytes() as f64;
                 in_flight_bytes += size_bytes;

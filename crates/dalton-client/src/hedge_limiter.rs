@@ -70,7 +70,8 @@ impl HedgeLimiter {
         if self.get_timer_deadline()? <= now {
             (self.extra_bytes, self.last_progress_at) = (self.hedged_bytes, now);
         }
-        self.has_capacity().then(|| self.queued.pop_first())?
+        // On a slow link the oldest is about to finish, and would pass its capacity on at once.
+        self.has_capacity().then(|| self.queued.pop_last())?
     }
 
     pub fn get_timer_deadline(&self) -> Option<MonotonicTime> {
@@ -149,8 +150,8 @@ mod tests {
         let mut limiter = create_full_limiter();
         assert_eq!(limiter.poll_send(LATER), None);
         let stalled_at = limiter.get_timer_deadline().unwrap();
-        assert_eq!(limiter.poll_send(stalled_at), Some((1, ValidatorIndex(1))));
-        assert!(limiter.admit_send(stalled_at, 1, ValidatorIndex(1)));
+        assert_eq!(limiter.poll_send(stalled_at), Some((4, ValidatorIndex(1))));
+        assert!(limiter.admit_send(stalled_at, 4, ValidatorIndex(1)));
         assert_eq!(limiter.poll_send(stalled_at), None);
     }
 
