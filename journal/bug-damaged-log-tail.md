@@ -15,9 +15,9 @@ flipped bit in the last frame, recovery returned the previous voting state and d
 last frame from its copy. Applying a record that was never reported durable is safe: it only adds promises, and its batches
 were synced before it.
 
-**What remains.** Damage to both the frame and its copy, after a power loss, gives the same bytes as a power loss during their
+**What remained in 0.4.0.** Damage to both the frame and its copy, after a power loss, gives the same bytes as a power loss during their
 write. With any number of copies, losing all of them looks like a write that never happened, so no local check can tell.
-That holds for damage that restores the old bytes. The expected failure below flips one bit in each copy, which is indistinguishable only if a torn write can leave arbitrary bytes.
+That holds for damage that restores the old bytes. Its expected-failure test flipped one bit in each copy, which is indistinguishable only if a torn write can leave arbitrary bytes.
 An error-correcting code would repair it, and was not tried.
 A damaged data log can still lose a prepared block's batches. That changes no vote, and the block's other voters hold them.
 In one trial each, three of four validators crashed after their commit votes, with the fourth down. With the batch damaged at one or
@@ -31,5 +31,37 @@ entry with a proposal rose from 1.2 to 1.3 ms to 1.5 to 1.6 ms, and without one 
 **Test.** `damage_to_the_last_wal_frame_after_a_power_loss_forgets_no_entry`. The unchanged
 `power_loss_during_a_wal_write_recovers_the_old_or_new_entry` tears the copies too.
 
-**Expected to fail**, for what remains: `known_issue_damage_to_the_last_wal_frame_and_its_copy_forgets_an_entry` and
-`known_issue_a_damaged_data_log_loses_a_batch_of_a_prepared_block`.
+**Expected to fail:** `known_issue_a_damaged_data_log_loses_a_batch_of_a_prepared_block`.
+
+## 0.5.0: the frame first, and then its copy
+
+"No local check can tell" held only because the two writes overlapped. In sequence, a power loss tears at most one.
+So an invalid tail file beside a last frame that already has its copy was being written for a later, synced frame.
+
+| Attempt | Result |
+| --- | --- |
+| That rule alone | Not built. Damage to the obsolete copy alone gives the same bytes, so one fault in an unneeded file would force a rejoin, and halt a chain of fewer than four |
+| **With an end marker**, a page after each frame, in the same write | An intact marker shows that no later frame was written. It costs 4 KiB and no sync. A full segment gets none, because its successor is in the other file |
+| Exempting old logs by their record version | Wrong guess: 0.3.0 wrote version 2 records and no tail files, so its fixture required a rejoin. The rule now applies if a tail file exists, and those are created after the first marker |
+
+A disk that restores the old bytes of one of the two, while the other is damaged, still equals a torn write or a harmless single fault.
+
+**Cost.** Three alternating runs of `storage_benchmark`, `dev` profile, on four cores of their own. Compilers shared the disk, so the noise is large.
+Medians in ms, with the worst p99:
+
+| Case | Overlapped | In sequence |
+| --- | --- | --- |
+| One store, with a proposal | 8.0, 8.2, 9.8; 17.7 | 11.6, 11.6, 4.1; 23.6 |
+| One store, without | 6.7, 6.7, 6.7; 18.7 | 8.5, 6.7, 1.6; 8.7 |
+| 64 stores, with a proposal | 6.2, 5.8, 6.2; 295 | 5.2, 4.7, 5.6; 47 |
+| 64 stores, without | 4.4, 4.8, 4.8; 232 | 4.7, 4.2, 5.0; 24 |
+
+The thread per frame is gone. On a disk whose syncs are slow, an entry takes twice as long.
+
+**Simulator.** An injected sync latency now counts twice per entry, and the checker's allowance for it is 8 syncs instead of 4.
+Three scenarios specify how long an entry takes, so their latencies were halved. With the old latencies their commit gaps were 90 s (`backlog-after-disk-stall`, limit 47 s),
+18.2 s (`slow-disk-in-quorum`, limit 15 s) and 31.9 s (`slow-disk-withheld-votes`). The base duration of an entry stays 0.3 to 2.6 ms.
+Doubling that too made `chaos-seed-9200231` recover in 3,223 ms instead of under 2 s, so that scenario passes with little margin.
+
+**Tests.** `damage_to_the_last_wal_frame_and_its_copy_requires_a_rejoin` tries 9 pairs of damage on 12 entries, and failed before.
+`power_loss_during_a_wal_write_recovers_the_old_or_new_entry` tears either sync, and forbids a rejoin.

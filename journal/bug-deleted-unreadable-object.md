@@ -10,6 +10,8 @@
 **First version.** The auditor took the lowest window of the set. A second tester showed that 50 lookups per second of lost windows then starved later repairs.
 It now takes them in cyclic order (`repeated_reports_starve_no_window`).
 
-**What remains.** Until the auditor reaches a window, about 100 ms per reported one, the status shows no failure, and a stop forgets the report.
+**Second gap.** Until the auditor reached a window, about 100 ms per reported one, the status showed no failure, and a stop forgot the report.
+A reported window is now a failure, and is in the progress file, until the auditor has saved its result and published the lowered height
+(`a_restart_keeps_each_suspect_window_until_its_check_has_ended`). A kill within 100 ms of the first error still forgets it, as if no read had met it.
 
 **Test.** `a_read_error_is_reported_across_a_restart` now deletes the object and waits for its repair.

@@ -39,4 +39,4 @@ reads each block once or twice more, instead of four times. A faulty validator c
 a validator deletes a block, and the last read of a store's copy that precedes the deletion. Damage that copy just after that read. No process receives
 a different input before the deletion, so the validator still deletes. Only a protocol that never prunes avoids this. The resulting state is also
 the same as if the copy had failed just after the deletion, which is the risk that `required_archive_count` covers for years.
-`known_issue_damage_after_the_last_check_does_not_stop_pruning` shows it on a real store and the validator's pruning rule, without processes or clocks.
+Since 0.5.0, validators [read a sample back](untrusted-stores.md) before they prune.

@@ -13,6 +13,7 @@ use futures_util::TryStreamExt;
 use object_store::path::Path;
 use parking_lot::{Mutex, RwLock};
 
+use crate::index_proof::IndexRoots;
 use crate::layout::{
     FRAGMENT_PREFIXES, INDEX_PREFIX, SEGMENT_PREFIXES, encode_envelope, get_configuration_path,
     get_index_path, get_numbered_path, get_root_path, parse_object_number, parse_window_number,
@@ -62,6 +63,8 @@ pub struct Archive {
     pub(crate) genesis: Arc<ChainContext>,
     pub(crate) store_id: Nonce,
     pub(crate) window_ms: u64,
+    /// `None` if lookups trust the store's indexes.
+    pub(crate) index_roots: Option<Arc<IndexRoots>>,
     extent: Arc<RwLock<Option<Extent>>>,
     configurations: Arc<RwLock<Arc<ConfigurationChain>>>,
     suspect_windows: Arc<Mutex<SuspectWindows>>,
@@ -108,8 +111,16 @@ impl Archive {
         let configurations = Arc::new(RwLock::new(ConfigurationChain::new(genesis.clone()).into()));
         let extent = Arc::new(RwLock::new(extent));
         let suspect_windows = Arc::default();
-        let archive =
-            Self { store, genesis, store_id, window_ms, extent, configurations, suspect_windows };
+        let archive = Self {
+            store,
+            genesis,
+            store_id,
+            window_ms,
+            index_roots: None,
+            extent,
+            configurations,
+            suspect_windows,
+        };
         archive.refresh_end().await?;
         Ok(archive)
     }
@@ -121,6 +132,8 @@ impl Archive {
         window_ms: u64,
     ) -> Result<Self> {
         check_window_length(window_ms)?;
+        // Rayon panics if it cannot start its threads, which a thread limit could cause later.
+        rayon::current_num_threads();
         match Self::open(store.clone(), genesis.clone()).await {
             Err(ArchiveError::NoArchive(_)) => {}
             // A recovered root can have a new id, on which concurrent writers must agree.
@@ -167,6 +180,10 @@ impl Archive {
             }
         }
         // The proofs are read last, because a writer stores them before the windows that need them.
+        self.refresh_configurations().await.map(|()| self.get_end())
+    }
+
+    pub(crate) async fn refresh_configurations(&self) -> Result<()> {
         loop {
             let number = self.get_configurations().get_latest().configuration_number + 1;
             let proof =
@@ -174,7 +191,7 @@ impl Archive {
             let mut chain = ConfigurationChain::clone(&self.get_configurations());
             let is_valid = proof.is_some_and(|proof| chain.append_proofs(&[proof]).is_ok());
             if !is_valid || chain.get_latest().configuration_number < number {
-                return Ok(self.get_end());
+                return Ok(());
             }
             self.advance_configurations(chain);
         }
@@ -199,6 +216,12 @@ impl Archive {
         self.suspect_windows.lock().add_window(number);
     }
 
+    /// They include the window that was taken last, until the next call of `take_suspect_window`.
+    pub fn list_suspect_windows(&self) -> BTreeSet<WindowNumber> {
+        self.suspect_windows.lock().list_windows()
+    }
+
+    /// Call it only after the result for the previous window has been saved and published.
     pub fn take_suspect_window(&self) -> Option<WindowNumber> {
         self.suspect_windows.lock().take_window()
     }

@@ -16,6 +16,8 @@ use object_store::{ClientOptions, PutPayload};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
+use crate::redaction::RedactingService;
+
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds an upload on a system without `TCP_USER_TIMEOUT`.
 const MIN_BYTES_PER_SECOND: usize = 8 << 10;
@@ -27,10 +29,10 @@ impl HttpConnector for IdleTimeoutConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let (connector, options) =
             (ReqwestConnector::default(), options.clone().with_timeout_disabled());
-        Ok(HttpClient::new(IdleTimeoutService {
+        Ok(HttpClient::new(RedactingService(IdleTimeoutService {
             upload_client: connector.connect(&options.clone().with_read_timeout_disabled())?,
             download_client: connector.connect(&options.with_read_timeout(IDLE_TIMEOUT))?,
-        }))
+        })))
     }
 }
 

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use dalton_types::{AuctionId, Digest, Height, decode, encode};
+use dalton_types::{AuctionId, Digest, Height, PublicKey, decode, encode};
 use object_store::path::Path;
 
 use crate::{ArchiveError, Result, Store, WindowNumber};
@@ -21,6 +21,7 @@ pub const SNAPSHOT_PREFIX: &str = "snapshots";
 /// An empty object per snapshot, whose name reveals the loss of that snapshot.
 pub const SNAPSHOT_MARKER_PREFIX: &str = "snapshot-markers";
 pub const INDEX_PREFIX: &str = "indexes";
+pub const INDEX_PROOF_PREFIX: &str = "index-proofs";
 pub const FRAGMENT_PREFIX: &str = "fragments";
 /// An empty object per fragment, whose name reveals the loss of that fragment.
 pub const FRAGMENT_MARKER_PREFIX: &str = "fragment-markers";
@@ -32,6 +33,19 @@ pub const SEGMENT_PREFIXES: [&str; 2] = [SEGMENT_PREFIX, REPAIRED_SEGMENT_PREFIX
 const HEIGHT_PREFIX: &str = "heights";
 pub const AUCTION_PREFIX: &str = "auctions";
 pub const CONFIGURATION_PREFIX: &str = "configurations";
+pub const DIRECTORY_PREFIXES: [&str; 11] = [
+    AUCTION_PREFIX,
+    CONFIGURATION_PREFIX,
+    FRAGMENT_MARKER_PREFIX,
+    FRAGMENT_PREFIX,
+    HEIGHT_PREFIX,
+    INDEX_PREFIX,
+    INDEX_PROOF_PREFIX,
+    REPAIRED_SEGMENT_PREFIX,
+    SEGMENT_PREFIX,
+    SNAPSHOT_MARKER_PREFIX,
+    SNAPSHOT_PREFIX,
+];
 /// Numbered objects are grouped, which keeps the directories of a local store small.
 pub const GROUP_SIZE: u64 = 1000;
 
@@ -66,6 +80,14 @@ pub fn get_index_path(window: WindowNumber) -> Path {
     get_numbered_path(INDEX_PREFIX, window)
 }
 
+pub fn get_index_proof_path(window: WindowNumber, signer: PublicKey) -> Path {
+    format!("{}-{signer}", get_numbered_path(INDEX_PROOF_PREFIX, window)).into()
+}
+
+pub fn parse_index_proof_window(path: &Path) -> Option<WindowNumber> {
+    path.filename()?.split_once('-')?.0.parse().ok()
+}
+
 /// `prefix` is one of [`FRAGMENT_PREFIXES`].
 pub fn get_fragment_path(
     prefix: &str,
@@ -88,6 +110,10 @@ pub fn get_segment_prefix(window: WindowNumber, is_repaired: bool) -> Path {
 
 pub fn get_segment_path(window: WindowNumber, is_repaired: bool, digest: Digest) -> Path {
     get_segment_prefix(window, is_repaired).join(digest.to_string())
+}
+
+pub fn has_segment_digest(path: &Path, bytes: &[u8]) -> bool {
+    path.filename() == Some(&Digest::hash_bulk(bytes).to_string())
 }
 
 /// Returns the name of the nearest pointer at or below `height`.

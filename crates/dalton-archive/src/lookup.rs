@@ -39,42 +39,74 @@ pub enum TransactionLookup {
     },
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum IndexTrust {
+    /// For a result whose recipient checks the links between its headers.
+    Unproven,
+    Proven,
+}
+
 impl Archive {
     /// Searches the windows in the two minutes before the expiry of `id`.
     pub async fn find_transaction(&self, id: TransactionId) -> Result<TransactionLookup> {
         // The end is read first: the windows searched must cover everything before it.
-        let (end_ms, expiry_ms) = (self.get_end().end_ms, id.get_expiry_ms());
+        let expiry_ms = id.get_expiry_ms();
+        let end_ms = self.get_end().end_ms.min(expiry_ms);
         let mut numbers: Vec<_> =
             self.list_windows(expiry_ms.subtract_ms(MAX_EXPIRY_MS)..expiry_ms).collect();
         let likeliest = self.get_window_number(expiry_ms.subtract_ms(DEFAULT_EXPIRY_MS));
         numbers.sort_by_key(|number| number.abs_diff(likeliest));
-        let mut result = Ok(match id.is_expired_at(end_ms) {
-            true => TransactionLookup::Absent,
-            false => TransactionLookup::NotArchived { end_ms },
-        });
+        let (mut searched_indexes, mut damage) = (Vec::new(), Ok(()));
         for number in numbers {
-            match self.search_window(number, id).await {
+            match self.search_window(number, id, &mut searched_indexes).await {
                 Ok(Some(found)) => return Ok(found),
                 Ok(None) => {}
                 // Another window can still hold the transaction.
-                Err(error) if error.is_damage() => result = Err(error),
+                Err(error) if error.is_damage() => damage = Err(error),
                 Err(error) => return Err(error),
             }
         }
-        result
+        damage?;
+        if searched_indexes.is_empty() {
+            self.prove_start(expiry_ms).await?;
+        }
+        for index in searched_indexes {
+            self.prove_index(&index).await?;
+        }
+        let end_ms = self.limit_to_proven_end(end_ms).await?;
+        Ok(match id.is_expired_at(end_ms) {
+            true => TransactionLookup::Absent,
+            false => TransactionLookup::NotArchived { end_ms },
+        })
     }
 
+    /// If the archive's extent starts at or after `end_ms`, proves that no block is earlier.
+    async fn prove_start(&self, end_ms: Timestamp) -> Result<()> {
+        let first_window = self.list_all_windows().start;
+        if self.index_roots.is_some()
+            && self.genesis.genesis_header.time_ms < end_ms
+            && end_ms <= self.get_window_start(first_window)
+        {
+            self.read_index_from(first_window, Timestamp(0), IndexTrust::Proven).await?;
+        }
+        Ok(())
+    }
+
+    /// Adds the window's index to `searched_indexes` if it does not list `id`.
     async fn search_window(
         &self,
         number: WindowNumber,
         id: TransactionId,
+        searched_indexes: &mut Vec<Window>,
     ) -> Result<Option<TransactionLookup>> {
         let search_index = async {
             let window = self.read_window(number).await?;
-            match self.search_index(&window, id).await? {
-                None => window.require_all_blocks().map(|()| None),
-                found => Ok(found),
+            let found = self.search_index(&window, id).await?;
+            if found.is_none() {
+                window.require_all_blocks()?;
+                searched_indexes.push(window);
             }
+            Ok::<_, ArchiveError>(found)
         };
         let damage = match search_index.await {
             Err(error) if error.is_damage() => error,
@@ -133,7 +165,7 @@ impl Archive {
     }
 
     /// Reads a block that `window` lists. If it is damaged there, a fragment can have a copy.
-    async fn read_listed_block(
+    pub(crate) async fn read_listed_block(
         &self,
         window: &Window,
         height: Height,
@@ -154,7 +186,11 @@ impl Archive {
     /// Returns the header of the parent of `child`. It does not need the window before `child`'s.
     pub async fn read_parent_header(&self, child: &BlockHeader) -> Result<BlockHeader> {
         let table = self
-            .read_index_from(self.get_window_number(child.time_ms), child.time_ms)
+            .read_index_from(
+                self.get_window_number(child.time_ms),
+                child.time_ms,
+                IndexTrust::Unproven,
+            )
             .await?
             .0
             .table;
@@ -169,7 +205,7 @@ impl Archive {
         let extent = self.get_extent().filter(|extent| time_ms <= extent.last_header.time_ms);
         let first_window = extent.ok_or_else(|| self.create_end_error())?.first_window;
         let number = self.get_window_number(time_ms).max(first_window);
-        let (window, _) = self.read_index_from(number, time_ms).await?;
+        let (window, _) = self.read_index_from(number, time_ms, IndexTrust::Unproven).await?;
         let earlier_count = window.blocks.partition_point(|block| block.time_ms < time_ms);
         Ok(window.table.parent.height.add_blocks(earlier_count as u64 + 1))
     }
@@ -180,14 +216,19 @@ impl Archive {
         &self,
         number: WindowNumber,
         start_ms: Timestamp,
+        trust: IndexTrust,
     ) -> Result<(Window, Option<ArchiveError>)> {
-        let result = self.read_window(number).await.and_then(|window| {
+        let read_index = async {
+            let window = self.read_window(number).await?;
             if start_ms < window.table.parent.time_ms {
                 window.require_all_blocks()?;
             }
-            Ok((window, None))
-        });
-        let damage = match result {
+            if trust == IndexTrust::Proven {
+                self.prove_index(&window).await?;
+            }
+            Ok::<_, ArchiveError>((window, None))
+        };
+        let damage = match read_index.await {
             Err(error) if error.is_damage() => error,
             result => return result,
         };
@@ -202,11 +243,15 @@ impl Archive {
                     || (is_suffix(fragment) && start_ms > fragment.table.last_header.time_ms)
             })
             .max_by_key(|fragment| fragment.table.last_header.height);
-        match fragment {
-            Some(fragment) if is_suffix(&fragment) => Ok((fragment, None)),
-            Some(fragment) => Ok((fragment, Some(damage))),
-            None => Err(damage),
+        let Some(fragment) = fragment else { return Err(damage) };
+        let is_complete = is_suffix(&fragment);
+        if trust == IndexTrust::Proven {
+            self.prove_index(&fragment).await?;
+            if let Some(next) = next.filter(|_| is_complete) {
+                self.prove_index(&next).await?;
+            }
         }
+        Ok((fragment, (!is_complete).then_some(damage)))
     }
 
     /// Streams the blocks from `first_height` to the archive's present end.
@@ -226,7 +271,11 @@ impl Archive {
             return Err(self.create_end_error());
         }
         let key = IndexKey::Account(account);
-        let blocks = self.stream_period(period, Some(key));
+        let archive = self.clone();
+        let open_stream = async move {
+            archive.prove_start(period.end).await.map(|()| archive.stream_period(period, Some(key)))
+        };
+        let blocks = stream::once(open_stream).try_flatten();
         Ok(blocks.try_filter(move |block| std::future::ready(key.is_in_block(block))).boxed())
     }
 
@@ -240,10 +289,11 @@ impl Archive {
 
     fn stream_period(&self, period: Range<Timestamp>, key: Option<IndexKey>) -> BlockStream {
         let (numbers, archive) = (self.list_windows(period.clone()), self.clone());
+        let trust = if key.is_some() { IndexTrust::Proven } else { IndexTrust::Unproven };
         let list_blocks = move |number| {
             let (archive, period) = (archive.clone(), period.clone());
             async move {
-                let (window, damage) = archive.read_index_from(number, period.start).await?;
+                let (window, damage) = archive.read_index_from(number, period.start, trust).await?;
                 let damage =
                     damage.filter(|_| period.end > window.table.last_header.time_ms.add_ms(1));
                 let window = Arc::new(window);

@@ -171,6 +171,7 @@ impl Archive {
         {
             return Ok(verified);
         }
+        self.restore_locked_objects(number).await?;
         let result = self.rebuild_window(number, sources).await;
         if result.is_err() {
             let mut writer = FragmentWriter::open(self, number).await?;

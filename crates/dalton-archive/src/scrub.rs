@@ -166,10 +166,12 @@ impl<F: FnMut(ScrubEvent)> Scrubber<'_, F> {
         Ok(())
     }
 
-    /// Reports the unreadable indexes after the last readable one, which an old root does not cover.
+    /// Reports the lost indexes after the last readable one, which an old root does not cover.
     async fn verify_trailing_indexes(&mut self) -> Result<()> {
         let (archive, sources) = (self.archive, self.sources.clone());
-        for number in archive.list_trailing_windows().await? {
+        let mut numbers = archive.list_confirmed_windows(archive.list_all_windows().end).await?;
+        numbers.extend(archive.list_trailing_windows().await?);
+        for number in numbers {
             let mut errors = Vec::new();
             collect_damage(&mut errors, archive.read_window(number).await)?;
             self.handle_damage(errors, archive.repair_window(number, &sources)).await;

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use dalton_types::{BlockHeader, ChainId, CommittedBlock, Digest, Height, Timestamp};
+use dalton_types::{BlockHeader, ChainId, CommittedBlock, Height, Timestamp};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use zstd::zstd_safe::{MAGICNUMBER, find_frame_compressed_size};
 
 use crate::archive::ignore_damage;
 use crate::keys::list_pointers;
-use crate::layout::{SEGMENT_PREFIXES, get_segment_prefix};
+use crate::layout::{SEGMENT_PREFIXES, get_segment_prefix, has_segment_digest};
 use crate::segment::{SEGMENT_BYTES, decode_block};
 use crate::store::run_blocking;
 use crate::window::Window;
@@ -98,7 +98,7 @@ impl SegmentScan {
                 offset = end;
             }
         }
-        let is_intact = path.filename() == Some(&Digest::hash_bulk(bytes).to_string());
+        let is_intact = has_segment_digest(&path, bytes);
         self.segments.insert(path, is_intact);
         self
     }

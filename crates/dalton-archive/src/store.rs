@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 
 use crate::layout::parse_window_number;
+use crate::object_lock::Bucket;
 use crate::{ArchiveError, Result, WindowNumber, ignore_damage};
 
 /// The limit on concurrent requests for small objects, per operation.
@@ -43,19 +44,36 @@ impl FailedReads {
     }
 }
 
+/// For the operations that [`ObjectStore`] does not offer.
+#[derive(Clone)]
+pub(crate) enum Backend {
+    Directory(Arc<std::path::Path>),
+    Bucket(Arc<Bucket>),
+    Other,
+}
+
 /// A write is atomic, and durable when it returns. Clones share the read count and the failed reads.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Store {
+    pub(crate) backend: Backend,
     objects: Arc<dyn ObjectStore>,
     name: Arc<str>,
     read_count: Arc<AtomicU64>,
     failed_reads: Arc<Mutex<FailedReads>>,
 }
 
+/// The library's `Debug` output includes credentials.
+impl std::fmt::Debug for Store {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("Store").field(&self.name).finish()
+    }
+}
+
 impl Store {
     /// `name` identifies the store in error messages.
     pub fn new(objects: Arc<dyn ObjectStore>, name: String) -> Self {
         Self {
+            backend: Backend::Other,
             objects,
             name: name.into(),
             read_count: Arc::default(),
@@ -158,14 +176,20 @@ impl Store {
         }
     }
 
+    async fn select_writer(&self, path: &Path) -> Result<Arc<dyn ObjectStore>> {
+        let Backend::Bucket(bucket) = &self.backend else { return Ok(self.objects.clone()) };
+        Ok(bucket.find_locking_client(path).await?.unwrap_or_else(|| self.objects.clone()))
+    }
+
     pub(crate) async fn write_object(&self, path: &Path, bytes: Bytes) -> Result<()> {
-        self.objects.put(path, bytes.into()).await?;
+        self.select_writer(path).await?.put(path, bytes.into()).await?;
         Ok(())
     }
 
     /// Uses a multipart upload above [`PART_BYTES`], because one S3 request carries at most 5 GB.
     pub(crate) async fn write_large_object(&self, path: &Path, bytes: Bytes) -> Result<()> {
-        let mut writer = BufWriter::with_capacity(self.objects.clone(), path.clone(), PART_BYTES);
+        let mut writer =
+            BufWriter::with_capacity(self.select_writer(path).await?, path.clone(), PART_BYTES);
         // The library limits concurrent parts between calls, not within one.
         for part in bytes.chunks(PART_BYTES) {
             writer.put(bytes.slice_ref(part)).await?;
@@ -179,7 +203,8 @@ impl Store {
 
     /// Returns `false` if the object exists, which a retry of this request can itself have caused.
     pub(crate) async fn create_object(&self, path: &Path, bytes: Bytes) -> Result<bool> {
-        match self.objects.put_opts(path, bytes.into(), PutMode::Create.into()).await {
+        let writer = self.select_writer(path).await?;
+        match writer.put_opts(path, bytes.into(), PutMode::Create.into()).await {
             Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
             result => Ok(result.map(|_| true)?),
         }

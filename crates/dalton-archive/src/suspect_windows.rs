@@ -8,6 +8,7 @@ use crate::WindowNumber;
 pub struct SuspectWindows {
     numbers: BTreeSet<WindowNumber>,
     next_number: WindowNumber,
+    taken_number: Option<WindowNumber>,
 }
 
 impl SuspectWindows {
@@ -15,9 +16,15 @@ impl SuspectWindows {
         self.numbers.insert(number);
     }
 
+    pub fn list_windows(&self) -> BTreeSet<WindowNumber> {
+        self.numbers.iter().copied().chain(self.taken_number).collect()
+    }
+
     /// Takes the windows in cyclic order, so that repeated reports of one starve no other.
     pub fn take_window(&mut self) -> Option<WindowNumber> {
-        let number = *self.numbers.range(self.next_number..).next().or(self.numbers.first())?;
+        self.taken_number =
+            self.numbers.range(self.next_number..).next().or(self.numbers.first()).copied();
+        let number = self.taken_number?;
         self.next_number = number.wrapping_add(1);
         self.numbers.take(&number)
     }

@@ -12,6 +12,7 @@ use crate::index::{encode_buckets, list_entries, search_bucket};
 use crate::layout::{encode_envelope, get_index_path};
 use crate::segment::{compress_bytes, concatenate_block, decode_block};
 use crate::window::{BucketEntry, FrameEntry, SegmentEntry, Window, WindowTable};
+use crate::writer::WindowBuilder;
 use crate::{Archive, ArchiveWriter, Result, WindowNumber};
 
 /// A time vote lists the batches of its block and of the uncommitted blocks before it.
@@ -138,6 +139,33 @@ pub async fn append_blocks(archive: &Archive, blocks: &[Arc<CommittedBlock>]) ->
         writer.append_block(block.clone()).await?;
     }
     Ok(())
+}
+
+/// Replaces the index of the window of `blocks` by a well-formed one with only those.
+pub async fn forge_index(
+    archive: &Archive,
+    parent: &BlockHeader,
+    blocks: &[Arc<CommittedBlock>],
+) -> Result<()> {
+    let number = archive.get_window_number(blocks[0].record.header.time_ms);
+    let mut builder = WindowBuilder::new(archive, number, parent.clone(), true);
+    for block in blocks {
+        builder.add_block(block.clone()).await?;
+    }
+    let (path, bytes) = builder.finish_index(number + 1).await?;
+    archive.store.write_object(&path, bytes).await
+}
+
+/// Replaces an index by a well-formed one that lists no transaction or account.
+pub async fn remove_index_entries(archive: &Archive, number: WindowNumber) -> Result<()> {
+    let Window { path, mut table, .. } = archive.read_window(number).await?;
+    table.buckets.clear();
+    archive.store.write_value(&path, &table).await
+}
+
+/// Rewrites the root so that the archive seems to start with the window `number`.
+pub async fn forge_first_window(archive: &Archive, number: WindowNumber) -> Result<()> {
+    archive.set_first_window(number).await
 }
 
 /// Returns the name of a window's index.

@@ -83,6 +83,7 @@ pub struct BlockLocation {
     pub parent_time_ms: Timestamp,
 }
 
+#[derive(Clone)]
 pub struct Window {
     pub number: WindowNumber,
     pub path: Path,

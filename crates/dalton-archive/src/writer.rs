@@ -105,7 +105,7 @@ impl ArchiveWriter {
         if parent.height > Height(0) {
             write_empty_windows(archive, parent_window + 1..number, &parent).await?;
         }
-        let (path, bytes) = window.finish_index(next_window).await?;
+        let (path, bytes) = window.finish_proven_index(next_window).await?;
         archive.store.create_object(&path, bytes.clone()).await?;
         let stored = match archive.read_window(number).await {
             Err(ArchiveError::Damaged { .. }) => {
@@ -141,7 +141,7 @@ async fn write_empty_windows(
         let (store, window) =
             (archive.store.clone(), WindowBuilder::new(archive, number, parent.clone(), false));
         async move {
-            let (path, bytes) = window.finish_index(next_window).await?;
+            let (path, bytes) = window.finish_proven_index(next_window).await?;
             store.create_object(&path, bytes).await.map(|_| ())
         }
     };
@@ -237,6 +237,16 @@ impl WindowBuilder {
     pub async fn finish_index(self, next_window: WindowNumber) -> Result<(Path, Bytes)> {
         let path = get_index_path(self.number);
         self.encode_index(&path, next_window).await.map(|bytes| (path, bytes))
+    }
+
+    /// Like [`Self::finish_index`], if `next_window` is that of the last block's verified child.
+    async fn finish_proven_index(self, next_window: WindowNumber) -> Result<(Path, Bytes)> {
+        let (roots, number) = (self.archive.index_roots.clone(), self.number);
+        let (path, bytes) = self.finish_index(next_window).await?;
+        if let Some(roots) = roots {
+            roots.add_index(&Window::decode(number, path.clone(), bytes.clone())?);
+        }
+        Ok((path, bytes))
     }
 
     pub async fn store_fragment(self) -> Result<()> {

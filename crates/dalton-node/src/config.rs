@@ -72,6 +72,8 @@ pub struct NodeConfig {
     pub regions: BTreeMap<String, Vec<ValidatorIndex>>,
     /// Makes both client ports require TLS.
     pub tls: Option<TlsConfig>,
+    /// Read from archives with TLS, and trust the authorities in this PEM file.
+    pub archive_tls_ca_file: Option<PathBuf>,
     #[serde(default)]
     pub limits: Limits,
     #[serde(default)]
@@ -188,6 +190,7 @@ impl NodeConfig {
             http_listen_address: None,
             regions: BTreeMap::new(),
             tls: None,
+            archive_tls_ca_file: None,
             peers: Vec::new(),
             endpoints: Vec::new(),
             dissemination: DisseminationConfig::default(),
@@ -208,8 +211,11 @@ impl NodeConfig {
             .tls
             .iter_mut()
             .flat_map(|tls| [&mut tls.certificate_file, &mut tls.private_key_file]);
-        for relative_path in
-            required.into_iter().chain(&mut config.account_table_file).chain(tls_files)
+        for relative_path in required
+            .into_iter()
+            .chain(&mut config.account_table_file)
+            .chain(&mut config.archive_tls_ca_file)
+            .chain(tls_files)
         {
             *relative_path = directory.join(&*relative_path);
         }

@@ -290,8 +290,8 @@ impl Node {
             sealing: SealingWorkers::start(&mut threads, &storage, &inbox)?,
             pruning: Pruning::start(
                 &mut threads,
-                config.pruning,
-                &context.parameters,
+                config,
+                context,
                 &storage,
                 publish_range,
                 Arc::clone(&prunable_block_count),

@@ -2,7 +2,9 @@
 //!
 //! Pruning has two phases. A block is *prunable* once it is unneeded and enough stores have
 //! confirmed its height. Archives then read it again, and it is pruned once the ranges of their
-//! confirmations include it.
+//! confirmations include it and they have returned a [sample] of such blocks to this validator.
+
+mod sample;
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
@@ -14,18 +16,20 @@ use dalton_ledger::Ledger;
 use dalton_network::NetworkSender;
 use dalton_storage::{BlockPruner, BlockReader, SnapshotStore, Storage, StorageError};
 use dalton_types::{
-    Application, ArchiveEntry, CommittedBlock, Height, HeightRange, Operation, Parameters,
+    Application, ArchiveEntry, ChainContext, CommittedBlock, Height, HeightRange, Operation,
     PublicKey, Timestamp, Transaction, ValidatorIndex, ValidatorStatus, find_archived_height,
 };
 use dalton_validator::PeerMessage;
 use parking_lot::Mutex;
 
+use self::sample::{Connector, Sampler};
+use crate::error::describe_system_error;
 use crate::health::get_history_start;
 use crate::mailbox::Mailbox;
 use crate::peers::send_message;
 use crate::threads::{ThreadGroup, ThreadPriority};
 use crate::throttle::LogThrottle;
-use crate::{NodeError, PruningConfig};
+use crate::{NodeConfig, NodeError, PruningConfig};
 
 /// Each advance of the pruned height costs four syncs.
 const ADVANCE_INTERVAL: Duration = Duration::from_secs(5);
@@ -84,8 +88,8 @@ pub struct Pruning {
 impl Pruning {
     pub fn start(
         threads: &mut ThreadGroup,
-        config: PruningConfig,
-        parameters: &Parameters,
+        config: &NodeConfig,
+        context: &ChainContext,
         storage: &Storage,
         publish_range: RangePublisher,
         prunable_block_count: Arc<AtomicU64>,
@@ -93,20 +97,25 @@ impl Pruning {
         let mailbox = threads.create_mailbox::<Option<PruningInput>>();
         let pruning = Self { ranges: HashMap::new(), mailbox: mailbox.clone() };
         let mut worker = Worker {
-            config,
-            recent_window_ms: parameters.get_recent_window_ms(),
+            config: config.pruning,
+            recent_window_ms: context.parameters.get_recent_window_ms(),
             reader: storage.get_reader(),
             snapshots: storage.get_snapshot_store(),
             pruner: storage.create_pruner(),
             publish_range,
             prunable_block_count,
             next_advance_at: Instant::now(),
+            has_sample_failed: false,
             forecast: DiskForecast::default(),
         };
+        let (connector, stop_signal) =
+            (Connector::new(config, context.chain_id), threads.stop_signal.clone());
+        let mut sampler = Sampler::new(connector, stop_signal)
+            .map_err(describe_system_error("start the pruning runtime"))?;
         threads.spawn_thread("pruning", ThreadPriority::Low, move || {
             let mut throttle = LogThrottle::default();
             while let Some(input) = mailbox.wait_for_work(|input| input.take().into()) {
-                if let Err(error) = worker.prune_history(input)
+                if let Err(error) = worker.prune_history(input, &mut sampler)
                     && throttle.record_occurrence().is_some()
                 {
                     tracing::error!(%error, "cannot prune");
@@ -121,7 +130,8 @@ impl Pruning {
     pub fn handle_commit(&mut self, block: &CommittedBlock) {
         for (transaction, entry) in block.iter_positioned_transactions().zip(&block.body.entries) {
             let body = transaction.get_body();
-            if let Operation::ConfirmArchiveRanges { ranges, .. } = &body.operation
+            if let Operation::ConfirmArchiveRanges { ranges, .. }
+            | Operation::ConfirmArchiveIndexes { ranges, .. } = &body.operation
                 && entry.result.is_success()
             {
                 self.ranges.insert(body.sender, (body.expiry_ms, ranges[..].into()));
@@ -153,7 +163,7 @@ impl Pruning {
 pub fn is_needed_for_pruning(ledger: &Ledger, transaction: &Transaction) -> bool {
     let (body, context) = (transaction.get_body(), ledger.get_context());
     match &body.operation {
-        Operation::ConfirmArchiveRanges { .. } => {
+        Operation::ConfirmArchiveRanges { .. } | Operation::ConfirmArchiveIndexes { .. } => {
             ledger.list_archives().iter().any(|archive| archive.public_key == body.sender)
         }
         Operation::UpdateConfiguration { update, approvals } => {
@@ -176,11 +186,16 @@ struct Worker {
     publish_range: RangePublisher,
     prunable_block_count: Arc<AtomicU64>,
     next_advance_at: Instant,
+    has_sample_failed: bool,
     forecast: DiskForecast,
 }
 
 impl Worker {
-    fn prune_history(&mut self, input: PruningInput) -> Result<(), StorageError> {
+    fn prune_history(
+        &mut self,
+        input: PruningInput,
+        sampler: &mut Sampler,
+    ) -> Result<(), StorageError> {
         let (PruningInput { confirmations, usable_bytes }, now) = (input, Instant::now());
         if now < self.next_advance_at {
             return self.pruner.prune_blocks(Height(0));
@@ -199,7 +214,9 @@ impl Worker {
         self.prunable_block_count
             .store(prunable_height.0.saturating_sub(pruned_height.0), Ordering::Relaxed);
         // Archives read only prunable blocks, so their ranges always lag `unneeded_height`.
-        let is_held_back = archived_height <= unneeded_height || covered_height <= pruned_height;
+        let is_held_back = archived_height <= unneeded_height
+            || covered_height <= pruned_height
+            || self.has_sample_failed;
         if let Some(time_left) = self.forecast.record_sample(now, is_held_back, usable_bytes) {
             tracing::warn!(
                 %archived_height,
@@ -210,9 +227,11 @@ impl Worker {
                 time_left.as_secs_f64() / 3600.0
             );
         }
-        let target_height = covered_height.min(unneeded_height);
+        let mut target_height = covered_height.min(unneeded_height);
         if target_height > pruned_height {
             self.next_advance_at = now + ADVANCE_INTERVAL;
+            target_height = self.sample_archives(sampler, confirmations, &gaps, target_height)?;
+            self.has_sample_failed = target_height <= pruned_height;
         }
         self.pruner.prune_blocks(target_height)?;
         if archived_height > Height(0) {
@@ -224,6 +243,38 @@ impl Worker {
             });
         }
         Ok(())
+    }
+
+    /// Lowers `target_height` to what the archives cover that return a sample of those blocks.
+    fn sample_archives(
+        &self,
+        sampler: &mut Sampler,
+        mut confirmations: Confirmations,
+        gaps: &[Range<u64>],
+        mut target_height: Height,
+    ) -> Result<Height, StorageError> {
+        loop {
+            let (heights, started_at) = (list_stored_heights(gaps, target_height), Instant::now());
+            if heights.is_empty() {
+                return Ok(target_height);
+            }
+            let mut archives = confirmations.limit_to_ranges(gaps);
+            archives.retain(|archive| {
+                archive.confirmation.is_some_and(|last| {
+                    last.height >= target_height && confirmations.now_ms < last.expiry_ms
+                })
+            });
+            for public_key in sampler.list_failing_archives(&archives, &self.reader, &heights)? {
+                confirmations.ranges.remove(&public_key);
+            }
+            confirmations.now_ms =
+                confirmations.now_ms.add_ms(started_at.elapsed().as_millis() as u64);
+            let copy_count = self.config.required_archive_count as usize;
+            match confirmations.find_covered_height(copy_count, gaps) {
+                covered_height if covered_height < target_height => target_height = covered_height,
+                _ => return Ok(target_height),
+            }
+        }
     }
 
     /// Returns the height through which this validator and its peers need no block, or 0.
@@ -261,8 +312,14 @@ struct Confirmations {
 impl Confirmations {
     /// Returns the height through which the checks of `copy_count` stores cover every block that is
     /// not in `gaps`.
-    fn find_covered_height(mut self, copy_count: usize, gaps: &[Range<u64>]) -> Height {
-        for ArchiveEntry { public_key, confirmation, .. } in &mut self.archives {
+    fn find_covered_height(&self, copy_count: usize, gaps: &[Range<u64>]) -> Height {
+        find_archived_height(&self.limit_to_ranges(gaps), copy_count, self.now_ms)
+    }
+
+    /// Returns the archives, each with the height through which its ranges and `gaps` cover all.
+    fn limit_to_ranges(&self, gaps: &[Range<u64>]) -> Vec<ArchiveEntry> {
+        let mut archives = self.archives.clone();
+        for ArchiveEntry { public_key, confirmation, .. } in &mut archives {
             // An expired confirmation only limits the height of other archives of its store.
             let unexpired = confirmation.as_mut().filter(|last| self.now_ms < last.expiry_ms);
             let Some(confirmation) = unexpired else { continue };
@@ -271,8 +328,16 @@ impl Confirmations {
                 .map_or(&[][..], |(_, ranges)| ranges);
             confirmation.height = confirmation.height.min(find_last_covered_height(ranges, gaps));
         }
-        find_archived_height(&self.archives, copy_count, self.now_ms)
+        archives
     }
+}
+
+/// Returns the heights from 1 through `last_height` that are not in `gaps`, which must be sorted.
+fn list_stored_heights(gaps: &[Range<u64>], last_height: Height) -> Vec<Range<u64>> {
+    let starts = [1].into_iter().chain(gaps.iter().map(|gap| gap.end));
+    let ends = gaps.iter().map(|gap| gap.start).chain([u64::MAX]);
+    let spans = starts.zip(ends).map(|(start, end)| start..end.min(last_height.0 + 1));
+    spans.filter(|span| !span.is_empty()).collect()
 }
 
 /// Returns the height through which every block is in `ranges` or in `gaps`.
@@ -312,48 +377,7 @@ impl DiskForecast {
 
 #[cfg(test)]
 mod tests {
-    use dalton_archive::testing::{ChainBuilder, append_blocks};
-    use dalton_archive::{Archive, RangeCheck, StoreLocation};
-    use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
-    use dalton_types::{ArchiveConfirmation, StoreId};
-
     use super::*;
-
-    /// A confirmation permits pruning until its expiry, whatever happens to the store meanwhile.
-    #[tokio::test]
-    #[should_panic(expected = "a block is pruned with fewer than required_archive_count copies")]
-    async fn known_issue_damage_after_the_last_check_does_not_stop_pruning() {
-        const WINDOW_MS: u64 = 120_000;
-        let mut builder = ChainBuilder::new(TestChain::new(&[1; 4], 1), None);
-        let blocks = [1, 2, 3]
-            .map(|offset| builder.commit_block(GENESIS_TIME_MS.add_ms(offset * WINDOW_MS), vec![]));
-        let directory = tempfile::tempdir().unwrap();
-        let location = StoreLocation::from(directory.path().to_str().unwrap().to_owned());
-        let store = location.create_store(directory.path()).unwrap();
-        let archive =
-            Archive::open_or_create(store, builder.chain.context, WINDOW_MS).await.unwrap();
-        append_blocks(&archive, &blocks).await.unwrap();
-
-        let (height, expiry_ms, public_key) = (Height(1), Timestamp(1), PublicKey([0; 32]));
-        let range = HeightRange { first_height: height, last_height: height };
-        let verify_block =
-            async || RangeCheck::new(archive.clone()).verify_prefix(range).await.unwrap();
-        assert_eq!(verify_block().await, Some(height));
-        let confirmation =
-            Some(ArchiveConfirmation { store_id: StoreId([0; 16]), height, expiry_ms });
-        let confirmations = Confirmations {
-            archives: vec![ArchiveEntry { public_key, address: String::new(), confirmation }],
-            ranges: [(public_key, (expiry_ms, [range].into()))].into(),
-            now_ms: Timestamp(0),
-        };
-
-        std::fs::remove_dir_all(directory.path().join("segments")).unwrap();
-        assert_eq!(verify_block().await, None);
-        assert!(
-            confirmations.find_covered_height(1, &[]) < height,
-            "a block is pruned with fewer than required_archive_count copies"
-        );
-    }
 
     #[test]
     fn pruning_stays_within_the_ranges_of_unexpired_confirmations() {

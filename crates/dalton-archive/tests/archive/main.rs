@@ -3,9 +3,11 @@
 mod damage;
 mod faults;
 mod fragments;
+mod index_proofs;
 mod inventory;
 mod location;
 mod lookup;
+mod object_lock;
 mod slow_uploads;
 mod support;
 mod verification;

@@ -16,7 +16,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_archive::{
-    ArchiveError, DeletionSweep, Inventory, VerifiedWindow, WindowNumber, ignore_damage,
+    ArchiveError, DeletionSweep, Inventory, MIN_STAGING_FILE_AGE, VerifiedWindow, WindowNumber,
+    ignore_damage,
 };
 use dalton_types::{Digest, Height, HeightRange};
 use parking_lot::Mutex;
@@ -50,6 +51,8 @@ const SALVAGE_PAUSE_FACTOR: u32 = 10;
 /// A check covers the fragments of this many of the newest windows. The salvage covers all.
 const MAX_CHECKED_FRAGMENT_WINDOW_COUNT: usize = 64;
 const MAX_DESCRIBED_LOSSES: usize = 4;
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(86_400);
+const PROOF_INTERVAL: Duration = Duration::from_secs(20);
 const SAVE_ACTIVITY: &str = "save the progress";
 
 #[derive(Debug, thiserror::Error)]
@@ -92,6 +95,30 @@ pub async fn report_read_errors(context: &Context) -> Infallible {
     }
 }
 
+/// Gives the confirmations the roots of the windows that an earlier or other process has written.
+async fn prove_old_windows(context: &Context) -> Infallible {
+    let mut first_window = 0;
+    loop {
+        let result = context.archive.prove_old_windows(first_window).await;
+        match context.record_result("prove the indexes", result) {
+            Some(next_window) if next_window > first_window => first_window = next_window,
+            Some(_) => sleep(PROOF_INTERVAL).await,
+            None => sleep(RETRY_DELAY).await,
+        }
+    }
+}
+
+async fn delete_staging_files(context: &Context) -> Infallible {
+    // The files of the previous process are old enough in the second pass.
+    let mut interval = MIN_STAGING_FILE_AGE;
+    loop {
+        if let Err(error) = context.archive.get_store().delete_staging_files().await {
+            tracing::warn!(%error, "cannot delete the files of interrupted writes");
+        }
+        sleep(std::mem::replace(&mut interval, CLEANUP_INTERVAL)).await;
+    }
+}
+
 impl Auditor {
     pub fn load(context: Arc<Context>) -> Self {
         let (path, archive) =
@@ -130,6 +157,8 @@ impl Auditor {
         tokio::select! {
             never = self.run_audit_loop() => never,
             never = save_failed_reads => never,
+            never = prove_old_windows(&context) => never,
+            never = delete_staging_files(&context) => never,
         }
     }
 
@@ -164,7 +193,8 @@ impl Auditor {
                     Instant::now() + SALVAGE_INTERVAL + SALVAGE_PAUSE_FACTOR * started_at.elapsed();
             }
             // A success here must not clear the failure at which the scrub has stopped.
-            if let Some(number) = context.archive.take_suspect_window()
+            if self.progress.runs.len() < MAX_RUN_COUNT
+                && let Some(number) = context.archive.take_suspect_window()
                 && let failure @ Err(_) = self.check_window(number).await
             {
                 context.record_result("scrub", failure);

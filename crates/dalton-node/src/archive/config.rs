@@ -63,7 +63,14 @@ impl Default for ArchiveConfig {
 
 impl ArchiveConfig {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let config = Self { directory: path.with_file_name(""), ..read_toml(path)? };
+        let mut result = read_toml(path);
+        // The parser quotes the invalid line, which can hold a misplaced credential.
+        if let Err(ConfigError::Parse { cause, .. }) = &mut result
+            && (cause.to_string().contains(":/") || cause.message().starts_with("unknown field"))
+        {
+            cause.set_input(None);
+        }
+        let config = Self { directory: path.with_file_name(""), ..result? };
         config.check_ranges()?;
         Ok(config)
     }

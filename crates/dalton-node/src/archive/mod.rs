@@ -100,6 +100,7 @@ impl ArchiveNode {
             let (chain, store) = (Arc::new(chain), config.store.create_store(&config.directory)?);
             let client = Client::new(chain.clone(), client_config)?;
             let archive = Archive::open_or_create(store, chain, config.window_ms).await?;
+            let archive = archive.require_index_proofs(key.get_public_key());
             Ok::<_, NodeError>(Arc::new(Context::new(config.clone(), key, client, archive)))
         };
         // On a thread of its own, because the caller may be inside another runtime.
@@ -176,6 +177,11 @@ impl Context {
             let describe_read =
                 || format!("a request for {path} has failed, and is being repeated");
             failures.entry(READ_ACTIVITY).or_insert_with(describe_read);
+        }
+        if let Some(number) = self.archive.list_suspect_windows().first() {
+            let describe_window =
+                || format!("window {number} may be damaged, and is being checked");
+            failures.entry(READ_ACTIVITY).or_insert_with(describe_window);
         }
         // A request to a directory has no timeout, so a hung store fails no activity.
         let checked_at = self.checked_height.borrow().as_ref().map(|last| last.checked_at);

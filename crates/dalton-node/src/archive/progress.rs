@@ -1,5 +1,6 @@
 //! Which windows are not known to be intact, as the progress file records it.
 
+use std::collections::BTreeSet;
 use std::error::Error;
 use std::io::{self, Write};
 use std::ops::Range;
@@ -43,9 +44,12 @@ pub struct Progress {
     /// They are in this file because its loss makes the node read everything again.
     #[serde(default)]
     failed_reads: FailedReads,
+    /// Reads have met damage in them, and the auditor has not handled that yet.
+    #[serde(default)]
+    suspect_windows: BTreeSet<WindowNumber>,
 }
 
-/// The auditor's last saved progress, with the store's failed reads.
+/// The auditor's last saved progress, with the failed reads and the suspect windows.
 pub struct ProgressFile {
     path: PathBuf,
     archive: Archive,
@@ -54,10 +58,11 @@ pub struct ProgressFile {
 }
 
 impl ProgressFile {
-    /// Also gives the store the failed reads of the previous process.
+    /// Also restores the failed reads and suspect windows of the previous process.
     pub fn load(path: PathBuf, store_id: StoreId, archive: Archive) -> Self {
         let progress = Progress::load(&path, store_id, &archive);
         archive.get_store().add_failed_reads(progress.failed_reads.clone());
+        progress.suspect_windows.iter().for_each(|&number| archive.report_suspect_window(number));
         Self { path, archive, progress, is_saved: false }
     }
 
@@ -67,6 +72,8 @@ impl ProgressFile {
 
     pub fn save_progress(&mut self, mut progress: Progress) -> Result<(), Box<dyn Error>> {
         progress.failed_reads = self.archive.get_store().get_failed_reads();
+        // A failed read can become a suspect window, so they are read in this order.
+        progress.suspect_windows = self.archive.list_suspect_windows();
         if !self.is_saved || progress != self.progress {
             (self.progress, self.is_saved) = (progress, false);
             replace_file(&self.path, toml::to_string(&self.progress)?.as_bytes())?;
@@ -98,6 +105,7 @@ impl Progress {
                 runs,
                 lost_runs,
                 failed_reads,
+                suspect_windows: BTreeSet::new(),
             }
         });
         // The store may have been restored from an older copy.
@@ -166,4 +174,28 @@ pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
     file.as_file().sync_all()?;
     file.persist(path)?;
     std::fs::File::open(directory)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use dalton_archive::StoreLocation;
+    use dalton_types::testing::TestChain;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_restart_keeps_each_suspect_window_until_its_check_has_ended() {
+        let (directory, chain) = (tempfile::tempdir().unwrap(), TestChain::new(&[1], 1));
+        let restart_node = async || {
+            let store = StoreLocation::from(".".to_owned()).open_store(directory.path()).unwrap();
+            let archive =
+                Archive::open_or_create(store, chain.context.clone(), 1000).await.unwrap();
+            ProgressFile::load(directory.path().join("progress.toml"), StoreId::ZERO, archive)
+        };
+        let mut file = restart_node().await;
+        (1..=3).for_each(|number| file.archive.report_suspect_window(number));
+        assert_eq!([(); 2].map(|()| file.archive.take_suspect_window()), [Some(1), Some(2)]);
+        file.save_failed_reads().unwrap();
+        assert_eq!(restart_node().await.archive.list_suspect_windows(), [2, 3].into());
+    }
 }

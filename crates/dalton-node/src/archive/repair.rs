@@ -36,6 +36,7 @@ pub async fn find_parent(
 }
 
 pub async fn repair_window(context: &Context, number: WindowNumber) -> Result<(), RepairError> {
+    context.archive.restore_locked_objects(number).await?;
     let parent = find_parent(context, number).await?;
     let mut repair = WindowRepair::new(context.archive.clone(), number, parent);
     let mut source = BlockSource::new(context);

@@ -275,7 +275,7 @@ impl ArchiveServer {
         end_ms: Timestamp,
     ) -> Result<StatementPage, ArchiveError> {
         let (archive, started_at) = (&self.context.archive, Instant::now());
-        let end_ms = end_ms.min(archive.get_end().end_ms);
+        let end_ms = archive.limit_to_proven_end(end_ms).await?;
         let first_window =
             archive.get_window_number(start.time_ms).max(archive.list_all_windows().start);
         let page_end_ms = archive

@@ -115,6 +115,7 @@ impl InitArguments {
             operator_listen_address: self.operator_listen,
             ..defaults
         };
+        config.store.check_syntax()?;
         let (path, directory) = (&self.config, self.config.with_file_name(""));
         std::fs::create_dir_all(&directory)
             .with_context(|| format!("cannot create directory {}", directory.display()))?;

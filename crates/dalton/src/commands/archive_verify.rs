@@ -5,27 +5,26 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use dalton_archive::{Archive, ArchiveError, Scrub, ScrubEvent, ScrubSummary, StoreLocation};
 use dalton_client::files;
 use dalton_ledger::Ledger;
-use dalton_types::{ChainContext, Genesis, Height, Nonce};
+use dalton_types::{ArchiveEntry, ChainContext, Genesis, Height, Nonce};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use crate::connection::ConnectionArguments;
 use crate::output::{ExitStatus, Output, Report, format_field};
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
 const PROGRESS_TEMPLATE: &str = "{wide_bar} {human_pos}/{human_len} blocks, {eta} left";
 
 #[derive(clap::Args)]
+#[command(mut_arg("timeout", |argument| argument.default_value("3s")))]
 pub struct Arguments {
     /// The archive: a directory, or s3://BUCKET/PREFIX?credentials=FILE&endpoint=URL&region=NAME
     store: String,
-    /// The chain's genesis file, from a source that you trust
-    #[arg(long, value_name = "FILE", env = "DALTON_GENESIS")]
-    genesis: PathBuf,
     /// The first height to verify
     #[arg(long, value_name = "HEIGHT", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     from_height: u64,
@@ -47,6 +46,8 @@ pub struct Arguments {
     /// Save progress in this file, and continue from it if it exists
     #[arg(long, value_name = "FILE")]
     checkpoint: Option<PathBuf>,
+    #[command(flatten)]
+    connection: ConnectionArguments,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,9 +63,15 @@ struct Checkpoint {
 
 impl Arguments {
     pub async fn run(self, output: Output) -> Result<Report> {
-        let (genesis, context) = files::load_genesis(&self.genesis)?;
+        let (genesis, context) = files::load_genesis(&self.connection.genesis)?;
         let context = Arc::new(context);
         let archive = open_archive(&self.store, &context).await?;
+        let confirmed_height = match self.to_height {
+            None => self.find_confirmed_height(&archive).await,
+            Some(_) => Err(anyhow!("--to-height is given")),
+        };
+        // The confirmation can be newer than the handle.
+        archive.refresh_end().await.map_err(convert_error)?;
         let mut repair_sources = Vec::new();
         for location in &self.repair_from {
             repair_sources.push(open_archive(location, &context).await?);
@@ -113,9 +120,34 @@ impl Arguments {
         let result = archive.run_scrub(scrub, handle_event).await;
         bar.finish_and_clear();
         let saving = self.save_checkpoint(checkpoint);
-        let summary = result.map_err(convert_error)?;
+        let mut summary = result.map_err(convert_error)?;
         saving?;
-        Ok(create_report(start_height, summary, started_at.elapsed()))
+        let end_height = archive.get_end().last_height;
+        let is_end_verified = confirmed_height.as_ref().is_ok_and(|&height| height <= end_height);
+        let end_text = match confirmed_height {
+            Ok(height) if is_end_verified => format!("it reaches its confirmed height {height}"),
+            Ok(height) => {
+                let text =
+                    format!("truncated at height {end_height}, but confirmed through {height}");
+                output.print_notice(&format!("damaged: the store is {text}"));
+                summary.damaged_count += 1;
+                text
+            }
+            Err(error) => format!("not verified, so later blocks may be missing: {error:#}"),
+        };
+        let mut report = create_report(start_height, summary, started_at.elapsed());
+        report.add_field("End", end_text, "is_end_verified", is_end_verified);
+        Ok(report)
+    }
+
+    /// A truncated store equals an earlier state of itself, so only the ledger can tell them apart.
+    async fn find_confirmed_height(&self, archive: &Archive) -> Result<Height> {
+        let entries: Vec<ArchiveEntry> = self.connection.create_client()?.list_archives().await?;
+        let heights = (entries.into_iter().filter_map(|entry| entry.confirmation))
+            .filter(|confirmation| confirmation.store_id.0 == archive.get_store_id().0)
+            .map(|confirmation| confirmation.height);
+        let height = heights.max().filter(|&height| height > Height(0));
+        height.context("the ledger has no confirmation of this store")
     }
 
     async fn load_ledger(

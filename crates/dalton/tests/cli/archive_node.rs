@@ -170,3 +170,42 @@ fn removing_a_dead_archive_needs_force_while_the_other_reports_lost_blocks() {
     workspace.assert_error(1, &submit, "the last copies of blocks 1 to");
     assert_eq!(workspace.run_json(0, &format!("{submit} --force"))["result"], "applied");
 }
+
+#[test]
+fn verification_detects_a_store_that_is_rolled_back() {
+    let workspace = Workspace::new();
+    workspace.run_json(0, "testnet start --archives 1");
+    let wait_for_confirmation = || {
+        let height = workspace.run_json(0, "block get")["height"].as_u64();
+        wait_until("the archive has confirmed the last block", || {
+            let output =
+                workspace.create_command(PROGRAM).args(["archive", "status", "--json"]).output();
+            let status: serde_json::Value =
+                serde_json::from_slice(&output.unwrap().stdout).unwrap();
+            status["archives"][0]["status"]["confirmed_height"].as_u64() > height
+        });
+    };
+    wait_for_confirmation();
+    workspace.run_json(0, "testnet stop");
+    let mut copy = workspace.create_command("cp");
+    assert!(copy.args(["-r", "testnet/archive-0/store", "earlier"]).status().unwrap().success());
+    let report = workspace.run_json(0, "archive verify earlier --timeout 100ms");
+    assert_eq!(report["is_end_verified"], false);
+
+    workspace.run_json(0, "testnet start");
+    // After the second confirmation, the validators that answer have executed the first.
+    (0..2).for_each(|_| wait_for_confirmation());
+    let text = workspace.run_text(6, "archive verify earlier --timeout 45s");
+    assert!(text.contains("damaged: the store is truncated"), "{text}");
+    let report = workspace.run_json(0, "archive verify testnet/archive-0/store --timeout 45s");
+    assert_eq!(report["is_end_verified"], true);
+    workspace.run_json(0, "testnet stop");
+}
+
+#[test]
+fn an_invalid_config_file_reveals_no_credential_in_its_store_url() {
+    let workspace = Workspace::new();
+    std::fs::write(workspace.get_path("config.toml"), "\nstor = 's3://id:hidden@bucket'").unwrap();
+    let text = workspace.run_text(1, "archive start --config config.toml");
+    assert!(text.contains("unknown field `stor`") && !text.contains("hidden"), "{text}");
+}

@@ -163,7 +163,12 @@ async fn a_lying_archive_delays_an_answer_but_cannot_change_it() {
     let hidden = TcpListener::bind("127.0.0.1:0").unwrap();
     let registered = std::mem::replace(&mut fixture.archives[0].listener, hidden);
     (0..2).for_each(|index| fixture.start_archive(index));
-    fixture.wait_for_pruning().await;
+    // The archive is honest until the validators have read their samples.
+    let hello = Hello::new(fixture.cluster.chain.context.chain_id, ARCHIVE_INDEX);
+    tokio::select! {
+        () = relay_replies(registered.try_clone().unwrap(), fixture.get_address(0), hello, |_| {}) => {}
+        () = fixture.wait_for_pruning() => {}
+    }
     fixture.stop_archive(1);
     let deny_transactions = |reply: &mut Reply| match reply {
         Reply::Committed(_) => *reply = Reply::Failed(QueryError::NotRetained),
@@ -171,7 +176,6 @@ async fn a_lying_archive_delays_an_answer_but_cannot_change_it() {
         Reply::AccountStatement(page) => page.entries.reverse(),
         _ => {}
     };
-    let hello = Hello::new(fixture.cluster.chain.context.chain_id, ARCHIVE_INDEX);
     let relay =
         tokio::spawn(relay_replies(registered, fixture.get_address(0), hello, deny_transactions));
     // The only other archive denies everything at once.
@@ -183,7 +187,6 @@ async fn a_lying_archive_delays_an_answer_but_cannot_change_it() {
     let (time_ms, client) =
         (certificate.block.header.time_ms, fixture.create_client(Duration::from_secs(3)));
     let results = tokio::join!(
-        client.get_transaction(transfer.get_id()),
         client.get_block_at(time_ms.add_ms(1)),
         client.get_statement_page(
             transfer.get_body().sender,
@@ -191,10 +194,11 @@ async fn a_lying_archive_delays_an_answer_but_cannot_change_it() {
             time_ms.add_ms(1)
         ),
     );
-    for error in [results.0.unwrap_err(), results.1.unwrap_err(), results.2.unwrap_err()] {
+    for error in [results.0.unwrap_err(), results.1.unwrap_err()] {
         assert!(matches!(error, LookupError::TimedOut { .. }), "{error}");
     }
     // The scan of the blocks, which the relay passes on, is what exposes the denial.
+    fixture.assert_found(fixture.old_transfers.last().unwrap()).await;
     let unsent = fixture.cluster.chain.sign_transfer(1, transfer.get_id().get_expiry_ms());
     assert_eq!(
         fixture.client.get_transaction(unsent.get_id()).await,

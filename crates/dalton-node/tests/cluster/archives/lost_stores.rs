@@ -6,7 +6,7 @@ use super::*;
 
 impl Fixture {
     /// A dangling link in place of their directory fails the uploads of repairs, but no listing.
-    fn block_repairs(&self, store: &str) {
+    pub fn block_repairs(&self, store: &str) {
         let path = self.get_path(store).join("repaired-segments");
         let _ = fs::remove_dir_all(&path);
         symlink("missing", path).unwrap();

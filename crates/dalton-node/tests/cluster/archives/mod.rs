@@ -7,6 +7,7 @@ mod history;
 mod http;
 mod lost_blocks;
 mod lost_stores;
+mod samples;
 mod statements;
 
 use std::fs;

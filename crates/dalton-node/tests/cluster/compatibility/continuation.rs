@@ -281,6 +281,22 @@ async fn a_confirmation_that_an_earlier_release_can_make_permits_no_pruning() {
     let client = fixture.restart_validators(4, 3_600_000).await;
     let confirmation = client.list_archives().await.unwrap()[0].confirmation.unwrap();
     let (key, store_id) = (fixture.load_key("archive"), confirmation.store_id);
+    // The store is served at a free port, by a node whose key cannot confirm.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (public_key, address) = (key.get_public_key(), listener.local_addr().unwrap().to_string());
+    let configurations = client.get_current_configurations().await.unwrap();
+    let update = dalton_types::ConfigurationUpdate {
+        configuration_hash: configurations.get_latest().configuration_hash,
+        changes: vec![dalton_types::ConfigurationChange::SetArchive { public_key, address }],
+    };
+    let approvals = fixture.cluster.chain.approve_update(&update, 0..4);
+    let operation = Operation::UpdateConfiguration { update, approvals };
+    assert!(commit_operation(&client, &fixture.load_key("operator"), operation).await.is_success());
+    let mut archive_config = fixture.load_archive_config();
+    archive_config.endpoints = fixture.cluster.list_running_endpoints();
+    archive_config.key_file = fixture.get_path("carol.key");
+    let _archive_node = ArchiveNode::start(&archive_config, Some(listener)).unwrap();
+
     let confirm_height = async |height| {
         let operation = Operation::ConfirmArchive { store_id, height };
         assert!(commit_operation(&client, &key, operation).await.is_success());

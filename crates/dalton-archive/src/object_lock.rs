@@ -1,0 +1,264 @@
+//! Write-once history in a bucket with S3 Object Lock.
+//!
+//! A lock protects one version of an object. An overwrite adds a version and a deletion adds a
+//! marker, so repairs work unchanged, and they can restore what either has hidden.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use dalton_types::ConfigurationProof;
+use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum};
+use object_store::client::{HttpClient, HttpConnector, HttpRequest, HttpRequestBody};
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::signer::{HeaderMap, HeaderValue, Method, SignedUrlOptions, Signer};
+use object_store::{ClientOptions, ObjectStore};
+use serde::Deserialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, sleep};
+
+use crate::http_client::IdleTimeoutConnector;
+use crate::layout::{
+    CONFIGURATION_PREFIX, SEGMENT_PREFIXES, decode_envelope, get_numbered_path, has_segment_digest,
+};
+use crate::location::RETRY_TIMEOUT;
+use crate::store::Backend;
+use crate::{Archive, ArchiveError, Result, Store, WindowNumber, ignore_damage};
+
+const SIGNATURE_LIFETIME: Duration = Duration::from_secs(900);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum LockMode {
+    /// The bucket or the server has no Object Lock.
+    Unavailable,
+    /// The bucket locks each version by its default retention rule.
+    DefaultRetention,
+    /// The bucket has no such rule, so each write of irreplaceable data requests a legal hold.
+    LegalHold,
+    /// The credentials may not read the bucket's configuration, which can have a rule.
+    Unknown,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct LockConfiguration {
+    object_lock_enabled: String,
+    rule: Option<IgnoredAny>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct VersionPage {
+    #[serde(default, rename = "Version")]
+    versions: Vec<ObjectVersion>,
+    is_truncated: bool,
+    #[serde(default)]
+    next_key_marker: String,
+    #[serde(default)]
+    next_version_id_marker: String,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct ObjectVersion {
+    key: String,
+    version_id: String,
+    is_latest: bool,
+}
+
+/// The requests to a bucket that [`ObjectStore`] does not offer.
+pub(crate) struct Bucket {
+    prefix: Path,
+    http_client: HttpClient,
+    /// S3 requires a checksum header with each write that it locks.
+    checksum_client: AmazonS3,
+    legal_hold_client: AmazonS3,
+    lock_mode: OnceCell<LockMode>,
+}
+
+impl Bucket {
+    /// `options` must be those of `builder`.
+    pub fn new(
+        builder: AmazonS3Builder,
+        options: ClientOptions,
+        prefix: Path,
+    ) -> object_store::Result<Self> {
+        let (builder, mut headers) =
+            (builder.with_checksum_algorithm(Checksum::SHA256), HeaderMap::new());
+        headers.insert("x-amz-object-lock-legal-hold", HeaderValue::from_static("ON"));
+        Ok(Self {
+            prefix,
+            http_client: IdleTimeoutConnector.connect(&options)?,
+            checksum_client: builder.clone().build()?,
+            legal_hold_client: builder
+                .with_client_options(options.with_default_headers(headers))
+                .build()?,
+            lock_mode: OnceCell::new(),
+        })
+    }
+
+    /// Returns the client that must write `path`, or `None` if the bucket locks nothing.
+    pub async fn find_locking_client(&self, path: &Path) -> Result<Option<Arc<dyn ObjectStore>>> {
+        let is_irreplaceable = (SEGMENT_PREFIXES.into_iter().chain([CONFIGURATION_PREFIX]))
+            .any(|prefix| path.prefix_matches(&prefix.into()));
+        let client = match self.get_lock_mode().await? {
+            LockMode::Unavailable => return Ok(None),
+            LockMode::LegalHold if is_irreplaceable => &self.legal_hold_client,
+            _ => &self.checksum_client,
+        };
+        Ok(Some(Arc::new(PrefixStore::new(client.clone(), self.prefix.clone()))))
+    }
+
+    async fn get_lock_mode(&self) -> Result<LockMode> {
+        let read_mode = || async {
+            let mode = match self.send_request(&Path::default(), &[("object-lock", "")]).await? {
+                (200, body) => match parse_xml::<LockConfiguration>(&body) {
+                    Ok(found) if found.rule.is_some() => LockMode::DefaultRetention,
+                    Ok(found) if found.object_lock_enabled == "Enabled" => LockMode::LegalHold,
+                    // A server that ignores the parameter answers with a listing.
+                    _ => LockMode::Unavailable,
+                },
+                (403, _) => LockMode::Unknown,
+                (400 | 404 | 405 | 501, _) => LockMode::Unavailable,
+                response => return Err(describe_response("GetObjectLockConfiguration", response)),
+            };
+            tracing::info!(?mode, "read the bucket's Object Lock configuration");
+            Ok(mode)
+        };
+        self.lock_mode.get_or_try_init(read_mode).await.copied()
+    }
+
+    /// Returns the versions under `prefix` that are not the latest, by object and the oldest first.
+    async fn list_hidden_versions(
+        &self,
+        prefix: &Path,
+    ) -> Result<BTreeMap<Path, Vec<ObjectVersion>>> {
+        let full_prefix =
+            format!("{}/", Path::from_iter(self.prefix.parts().chain(prefix.parts())));
+        let (mut versions, mut markers) = (Vec::new(), None::<(String, String)>);
+        loop {
+            let mut query = vec![("versions", ""), ("prefix", &full_prefix)];
+            if let Some((key, version_id)) = &markers {
+                query.extend([("key-marker", &**key), ("version-id-marker", version_id)]);
+            }
+            let page: VersionPage = match self.send_request(&Path::default(), &query).await? {
+                (200, body) => parse_xml(&body)?,
+                (status @ (403 | 501), _) => {
+                    tracing::warn!(
+                        status,
+                        "cannot list locked versions; allow s3:ListBucketVersions"
+                    );
+                    break;
+                }
+                response => return Err(describe_response("ListObjectVersions", response)),
+            };
+            versions.extend(page.versions.into_iter().filter(|version| !version.is_latest));
+            if !page.is_truncated {
+                break;
+            }
+            markers = Some((page.next_key_marker, page.next_version_id_marker));
+        }
+        let mut objects = BTreeMap::<_, Vec<_>>::new();
+        for version in versions.into_iter().rev() {
+            if let Ok(key) = Path::parse(&version.key)
+                && let Some(parts) = key.prefix_match(&self.prefix)
+            {
+                objects.entry(parts.collect()).or_default().push(version);
+            }
+        }
+        Ok(objects)
+    }
+
+    async fn read_version(&self, version: &ObjectVersion) -> Result<Option<Bytes>> {
+        let key = Path::parse(&version.key).map_err(create_error)?;
+        match self.send_request(&key, &[("versionId", &version.version_id)]).await? {
+            (200, body) => Ok(Some(body)),
+            (status @ (403 | 404), _) => {
+                tracing::warn!(status, %key, "cannot read a version; allow s3:GetObjectVersion");
+                Ok(None)
+            }
+            response => Err(describe_response("GetObject", response)),
+        }
+    }
+
+    /// Sends a `GET`, and returns the response's status and body. It retries as the library does.
+    async fn send_request(&self, key: &Path, query: &[(&str, &str)]) -> Result<(u16, Bytes)> {
+        let deadline = Instant::now() + RETRY_TIMEOUT;
+        loop {
+            match self.send_request_once(key, query).await {
+                Err(_) | Ok((408 | 429 | 500 | 502..=504, _)) if Instant::now() < deadline => {
+                    sleep(RETRY_DELAY).await
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn send_request_once(&self, key: &Path, query: &[(&str, &str)]) -> Result<(u16, Bytes)> {
+        let options = SignedUrlOptions::default().with_query(query.iter().copied());
+        let signer = &self.checksum_client;
+        let url = signer.signed_url_opts(Method::GET, key, SIGNATURE_LIFETIME, &options).await?;
+        let mut request = HttpRequest::new(HttpRequestBody::empty());
+        *request.uri_mut() = url.as_str().parse().map_err(create_error)?;
+        let response = self.http_client.execute(request).await.map_err(create_error)?;
+        Ok((response.status().as_u16(), response.into_body().bytes().await.map_err(create_error)?))
+    }
+}
+
+impl Store {
+    /// Replaces each missing or invalid object under `prefix` by its oldest valid version.
+    async fn restore_versions(
+        &self,
+        prefix: Path,
+        is_valid: fn(&Path, &[u8]) -> bool,
+    ) -> Result<()> {
+        let Backend::Bucket(bucket) = &self.backend else { return Ok(()) };
+        if bucket.get_lock_mode().await? == LockMode::Unavailable {
+            return Ok(());
+        }
+        for (path, versions) in bucket.list_hidden_versions(&prefix).await? {
+            let current = ignore_damage(self.read_object(&path).await)?;
+            if current.is_some_and(|bytes| is_valid(&path, &bytes)) {
+                continue;
+            }
+            for version in versions {
+                let bytes = bucket.read_version(&version).await?;
+                if let Some(bytes) = bytes.filter(|bytes| is_valid(&path, bytes)) {
+                    self.write_object(&path, bytes).await?;
+                    tracing::warn!(%path, "restored an object from its locked version");
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Archive {
+    /// Restores the deleted or overwritten segments of a window, and the configuration proofs.
+    pub async fn restore_locked_objects(&self, number: WindowNumber) -> Result<()> {
+        for prefix in SEGMENT_PREFIXES.map(|prefix| get_numbered_path(prefix, number)) {
+            self.store.restore_versions(prefix, has_segment_digest).await?;
+        }
+        let is_proof =
+            |path: &Path, bytes: &[u8]| decode_envelope::<ConfigurationProof>(path, bytes).is_ok();
+        self.store.restore_versions(CONFIGURATION_PREFIX.into(), is_proof).await?;
+        self.refresh_configurations().await
+    }
+}
+
+fn parse_xml<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    quick_xml::de::from_reader(body).map_err(create_error)
+}
+
+fn describe_response(operation: &str, (status, body): (u16, Bytes)) -> ArchiveError {
+    create_error(format!("{operation} returned {status}: {}", String::from_utf8_lossy(&body)))
+}
+
+fn create_error(source: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> ArchiveError {
+    object_store::Error::Generic { store: "S3", source: source.into() }.into()
+}

@@ -1,0 +1,219 @@
+//! Reading random blocks back from the archives, immediately before they are pruned.
+//!
+//! A confirmation is up to 60 s old, and only a claim. To answer a lookup, an archive must read the
+//! block's index and all of the block, although the reply is only a certificate.
+
+use std::collections::HashMap;
+use std::error::Error;
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dalton_client::tls::ClientTls;
+use dalton_client_protocol::{
+    ARCHIVE_INDEX, FrameReader, Hello, MAX_RESPONSE_BYTES, Query, Reply, Request, Response,
+    encode_frame,
+};
+use dalton_storage::{BlockReader, StorageError};
+use dalton_types::{ArchiveEntry, BlockHeader, ChainId, Height, PublicKey, Transaction};
+use futures_util::future::join_all;
+use rand::seq::IteratorRandom;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::runtime::{Builder, Runtime};
+use tokio::time::{Instant, timeout};
+
+use crate::NodeConfig;
+use crate::threads::{StopSignal, build_runtime};
+use crate::throttle::LogThrottle;
+
+const SAMPLE_BLOCK_COUNT: usize = 8;
+/// No further lookup starts after this long, so a slow store gets a smaller sample.
+const SAMPLE_DURATION: Duration = Duration::from_secs(5);
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// What a lookup must return. A block without transactions is looked up by its height.
+struct SampledBlock {
+    header: BlockHeader,
+    transaction: Option<Transaction>,
+}
+
+pub struct Sampler {
+    runtime: Runtime,
+    stop_signal: Arc<StopSignal>,
+    connector: Connector,
+    /// By archive, the block that it must return first. Otherwise some later sample would miss it.
+    failed_heights: HashMap<PublicKey, Height>,
+    throttle: LogThrottle,
+}
+
+pub struct Connector {
+    chain_id: ChainId,
+    has_tls: bool,
+    tls_ca_file: Option<PathBuf>,
+}
+
+impl Sampler {
+    pub fn new(connector: Connector, stop_signal: Arc<StopSignal>) -> io::Result<Self> {
+        let runtime = build_runtime(&mut Builder::new_current_thread())?;
+        let (failed_heights, throttle) = Default::default();
+        Ok(Self { runtime, stop_signal, connector, failed_heights, throttle })
+    }
+
+    /// Returns those of `archives` that do not return a sample of the blocks in `heights`.
+    pub fn list_failing_archives(
+        &mut self,
+        archives: &[ArchiveEntry],
+        reader: &BlockReader,
+        heights: &[Range<u64>],
+    ) -> Result<Vec<PublicKey>, StorageError> {
+        self.failed_heights.retain(|_, height| heights.iter().any(|span| span.contains(&height.0)));
+        let mut blocks = Vec::new();
+        for height in select_heights(heights).chain(self.failed_heights.values().copied()) {
+            blocks.extend(reader.read_block(height)?.map(|block| SampledBlock {
+                header: block.record.header.clone(),
+                transaction: block.iter_positioned_transactions().choose(&mut rand::rng()).cloned(),
+            }));
+        }
+        let check_archive = async |archive: &ArchiveEntry| {
+            let mut height = self.failed_heights.get(&archive.public_key).copied();
+            let mut blocks = Vec::from_iter(&blocks);
+            blocks.sort_by_key(|block| Some(block.header.height) != height);
+            let check = self.connector.check_archive(archive, &blocks, &mut height);
+            let result = tokio::select! {
+                result = timeout(SAMPLE_TIMEOUT, check) => result
+                    .unwrap_or_else(|_| Err(format!("no answer within {SAMPLE_TIMEOUT:?}").into())),
+                () = self.stop_signal.wait_for_stop() => Err("the validator is stopping".into()),
+            };
+            (result, height)
+        };
+        let (results, mut failing_keys) =
+            (self.runtime.block_on(join_all(archives.iter().map(check_archive))), Vec::new());
+        for (ArchiveEntry { public_key, address, .. }, result) in archives.iter().zip(results) {
+            let (Err(error), height) = result else { continue };
+            if self.throttle.record_occurrence().is_some() {
+                tracing::warn!(
+                    address,
+                    %error,
+                    "cannot read confirmed blocks back from an archive, so it does not count for pruning"
+                );
+            }
+            self.failed_heights.extend(height.map(|height| (*public_key, height)));
+            failing_keys.push(*public_key);
+        }
+        Ok(failing_keys)
+    }
+}
+
+/// Returns distinct heights of `spans`, uniformly and in random order.
+fn select_heights(spans: &[Range<u64>]) -> impl Iterator<Item = Height> {
+    let heights = spans.iter().cloned().flatten();
+    let count = heights.clone().count();
+    let indexes = rand::seq::index::sample(&mut rand::rng(), count, count.min(SAMPLE_BLOCK_COUNT));
+    indexes.into_iter().filter_map(move |index| heights.clone().nth(index).map(Height))
+}
+
+impl Connector {
+    pub fn new(config: &NodeConfig, chain_id: ChainId) -> Self {
+        let tls_ca_file = config.archive_tls_ca_file.clone();
+        Self { chain_id, has_tls: config.tls.is_some(), tls_ca_file }
+    }
+
+    /// Sets `current_height` before each lookup.
+    async fn check_archive(
+        &self,
+        archive: &ArchiveEntry,
+        blocks: &[&SampledBlock],
+        current_height: &mut Option<Height>,
+    ) -> Result<(), Box<dyn Error>> {
+        let socket = TcpStream::connect(&archive.address).await?;
+        socket.set_nodelay(true)?;
+        let tls = match &self.tls_ca_file {
+            Some(path) => ClientTls::load_roots(path)?,
+            None if self.has_tls => ClientTls::load_system_roots()?,
+            None => return self.compare_blocks(socket, archive, blocks, current_height).await,
+        };
+        let stream = tls.start_session(&archive.address, socket).await;
+        let stream = stream.map_err(|error| format!("TLS: {error}; see archive_tls_ca_file"))?;
+        self.compare_blocks(stream, archive, blocks, current_height).await
+    }
+
+    async fn compare_blocks(
+        &self,
+        stream: impl AsyncRead + AsyncWrite,
+        archive: &ArchiveEntry,
+        blocks: &[&SampledBlock],
+        current_height: &mut Option<Height>,
+    ) -> Result<(), Box<dyn Error>> {
+        let (reader, mut writer) = tokio::io::split(stream);
+        let mut reader = FrameReader::new(reader, MAX_RESPONSE_BYTES);
+        let mut write_frame = async |frame: Vec<u8>| {
+            writer.write_all(&frame).await?;
+            writer.flush().await
+        };
+        let hello = Hello::new(self.chain_id, ARCHIVE_INDEX);
+        write_frame(encode_frame(&hello)).await?;
+        reader.read_hello(&hello).await?;
+        let mut send_query = async |query| -> Result<Reply, Box<dyn Error>> {
+            write_frame(encode_frame(&Request::Query { request_id: 0, query })).await?;
+            match reader.read_frame().await? {
+                Response::Reply { reply, .. } => Ok(reply),
+                _ => Err("the response is not a reply".into()),
+            }
+        };
+        let store_id = archive.confirmation.map(|confirmation| confirmation.store_id);
+        let reply = send_query(Query::ArchiveStatus).await?;
+        if !matches!(reply, Reply::ArchiveStatus(status) if Some(status.store_id) == store_id) {
+            return Err("the address does not serve the confirmed store".into());
+        }
+        let deadline = Instant::now() + SAMPLE_DURATION;
+        for block in blocks {
+            let height = *current_height.insert(block.header.height);
+            let result = block.check_reply(send_query(block.create_query()).await?);
+            result.map_err(|cause| format!("block {height}: {cause}"))?;
+            if Instant::now() >= deadline {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl SampledBlock {
+    fn create_query(&self) -> Query {
+        match &self.transaction {
+            Some(transaction) => Query::Transaction(transaction.get_id()),
+            None => Query::Block { height: Some(self.header.height), include_entries: false },
+        }
+    }
+
+    fn check_reply(&self, reply: Reply) -> Result<(), String> {
+        let (certified, transaction) = match reply {
+            Reply::Committed(found) => (found.certificate.block, Some(found.transaction)),
+            Reply::Block(block) => (block.certified, None),
+            Reply::Failed(error) => return Err(error.describe_for_archive()),
+            _ => return Err("the reply does not match the query".to_owned()),
+        };
+        let is_equal = certified.header == self.header && transaction == self.transaction;
+        is_equal.then_some(()).ok_or("the reply differs from the validator's copy".to_owned())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn samples_cover_exactly_the_stored_heights() {
+        let spans = [5..15, 1 << 40..(1 << 40) + 10];
+        let samples: Vec<BTreeSet<_>> =
+            (0..200).map(|_| select_heights(&spans).collect()).collect();
+        assert!(samples.iter().all(|sample| sample.len() == SAMPLE_BLOCK_COUNT));
+        let sampled: BTreeSet<_> = samples.into_iter().flatten().collect();
+        assert_eq!(sampled, spans.into_iter().flatten().map(Height).collect());
+    }
+}

@@ -1,0 +1,67 @@
+//! What neither validators nor lookups take on trust from a store.
+
+use dalton_types::HeightRange;
+
+use super::*;
+
+#[tokio::test]
+async fn damage_after_the_last_check_stops_pruning_until_it_is_repaired() {
+    let mut fixture = Fixture::start(&["a", "b"], 2000, true).await;
+    // With an unregistered key, the node serves store `b` and cannot lower its confirmation.
+    fixture.archives[1].config.key_file = "unregistered.key".into();
+    files::save_private_key(&fixture.get_path("unregistered.key"), &derive_key("archive", 9))
+        .unwrap();
+    (0..2).for_each(|index| fixture.start_archive(index));
+    fixture.cluster.wait_for_height(0, Height(130)).await;
+    let height = fixture.get_tip().await;
+    fixture.wait_for_archive(1, |status| status.verified_height >= height).await;
+    let status = fixture.client.get_archive_status(&fixture.get_address(1)).await.unwrap();
+    let confirm_all_blocks = async || {
+        let ranges = vec![HeightRange { first_height: Height(1), last_height: height }];
+        let operation =
+            Operation::ConfirmArchiveRanges { store_id: status.store_id, height, ranges };
+        let (key, chain_id) = (&fixture.archives[1].key, fixture.cluster.chain.context.chain_id);
+        let expiry_ms = get_unix_time_ms().add_ms(60_000);
+        let transaction = Transaction::create(key, chain_id, expiry_ms, operation);
+        let certificate = commit_transaction(&fixture.client, transaction).await;
+        assert!(certificate.inclusion.entry.result.is_success());
+    };
+
+    fixture.block_repairs("b");
+    for path in list_files(&fixture.get_path("b/segments")) {
+        fs::remove_file(path).unwrap();
+    }
+    confirm_all_blocks().await;
+    fixture.assert_nothing_is_pruned().await;
+    fs::remove_file(fixture.get_path("b/repaired-segments")).unwrap();
+    confirm_all_blocks().await;
+    fixture.wait_for_pruning_of(0..VALIDATOR_COUNT, Height(1)).await;
+}
+
+#[tokio::test]
+async fn a_forged_index_hides_no_entry_of_a_statement_and_is_repaired() {
+    // With 200 ms, no check lists the windows before the step of the clocks, except the first.
+    let mut fixture = Fixture::start(&["a"], 200, false).await;
+    fixture.cluster.wait_for_height(0, fixture.get_tip().await.add_blocks(10)).await;
+    let transfer = fixture.cluster.chain.sign_transfer(1, get_unix_time_ms().add_ms(30_000));
+    let certificate = commit_transaction(&fixture.client, transfer.clone()).await;
+    let number = certificate.block.header.time_ms.0 / 200;
+    fixture.old_transfers.push((transfer, certificate));
+    for config in &mut fixture.cluster.configs {
+        config.pruning.required_archive_count = 1;
+    }
+    fixture.cluster.wait_for_height(0, fixture.get_old_height().add_blocks(30)).await;
+    fixture.advance_clocks().await;
+    fixture.start_archive(0);
+    fixture.wait_for_pruning_of(0..VALIDATOR_COUNT, fixture.get_old_height().add_blocks(20)).await;
+    let is_proof = |path: &PathBuf| path.to_str().unwrap().contains(&format!("{number}-"));
+    wait_until(async || list_files(&fixture.get_path("a/index-proofs")).iter().any(is_proof)).await;
+
+    fixture.stop_archive(0);
+    let writer = fixture.open_store(0).await;
+    dalton_archive::testing::remove_index_entries(&writer, number).await.unwrap();
+    fixture.start_archive(0);
+    fixture.assert_statement(&fixture.client).await;
+    fixture.assert_found(fixture.old_transfers.last().unwrap()).await;
+    fixture.wait_for_archive(0, |status| status.repaired_window_count == 1).await;
+}
