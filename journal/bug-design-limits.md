@@ -10,7 +10,7 @@
 | Most clocks are behind the last block | Block time must both increase and be an honest reading | None without weakening one of the two |
 | [A rolled-back disk votes](rolled-back-disks.md) | A consistent old disk equals that of a validator that was down. Only a peer that saw a later vote knows better | A monotonic counter outside the disk |
 | A leader and a bidder collude inside the safe lead | A batch that is withheld looks like one that is in transit | None; the safe lead is the network's delay |
-| A writer hides a transaction, or a store loses its end | No quorum signs indexes or a store's length, and a prefix of a valid chain is valid | Certified indexes, and a trusted latest height |
+| A store loses its end, and the ledger is unreachable | A prefix of a valid chain is valid; see `untrusted-stores.md` | None |
 | Old sealing shares still work | A reshare keeps the secret, so enough shares of one earlier sharing still give it | Hardware that erases keys |
 | An operator creates operators for good | No operation revokes the role | Revocation |
 | A shared bidder delays a later auction | Its funds in the later book depend on its award in the earlier one | Funds reserved per auction, which would reveal the amounts |
