@@ -13,10 +13,10 @@ The log created a thread per record, so 2 s of `EAGAIN` aborted the validator. A
 | The timer that ends a process whose output blocks | Starts first |
 | Tokio's blocking threads, for disk reads, name lookups and the archive's store | One starts with each runtime, and none expires. Tokio then queues the task instead of panicking |
 | Rayon's pool in the archive | Starts with the archive. The test still failed on this after the other fixes |
-| Key checks in a large block, and block readers after a state sync | The calling thread does the work |
+| Key checks in a large block, block readers after a state sync, and the certificate writers of a bid sheet | The calling thread does the work |
 
 Own worker pools would not have covered the blocking calls inside tokio and `object_store`. The cost is that a runtime keeps its peak number of threads.
-A command that submits a group of operations still needs a second thread to write the certificates.
+No test reaches the key checks or the block readers at the limit. One for the readers passed without the fix, and was dropped.
 
 ## Signals
 

@@ -13,6 +13,8 @@ We built two fixes, and ran them in the simulator with one seed. In `restart-wit
 | Hear every peer | No commit in the remaining 95 s, and 113 transactions uncertified | Passes | Passes | Passes |
 | Always commit a `Rejoin` | The same | Fails | Fails | Passes |
 
+We did not trace the last two failures.
+
 Two more were not built:
 
 - **Distrust a log whose inode or birth time has changed.** It misses snapshots of a volume or a machine. It also takes every moved disk for a rollback,

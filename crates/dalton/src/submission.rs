@@ -1,7 +1,8 @@
 //! Submitting a transaction, and reporting every outcome with the transaction's id.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -113,6 +114,27 @@ impl SubmissionArguments {
     }
 }
 
+/// Each certificate file takes two syncs, which the file system merges if they overlap. The calling
+/// thread works too, so a thread limit cannot lose the outcome of a committed transaction.
+fn create_reports(submissions: Vec<Submission>, client: &Client) -> impl Iterator<Item = Report> {
+    const MAX_THREAD_COUNT: usize = 512;
+    let thread_count = submissions.len().min(MAX_THREAD_COUNT);
+    let queue = Mutex::new(submissions.into_iter().enumerate());
+    let drain_queue = || {
+        std::iter::from_fn(|| queue.lock().expect("no holder of the lock panics").next())
+            .map(|(index, submission)| (index, submission.create_report(client)))
+            .collect::<BTreeMap<_, _>>()
+    };
+    std::thread::scope(|scope| {
+        let start_thread = |_| std::thread::Builder::new().spawn_scoped(scope, drain_queue).ok();
+        let threads: Vec<_> = (1..thread_count).map_while(start_thread).collect();
+        let mut reports = drain_queue();
+        reports
+            .extend(threads.into_iter().flat_map(|it| it.join().expect("a report does not panic")));
+        reports.into_values()
+    })
+}
+
 impl Session {
     pub async fn run_lookup<T>(
         &mut self,
@@ -142,14 +164,8 @@ impl Session {
         let submissions = self.send_operations(operations).await?;
         let mut group = Report::new("", json!({}));
         let (mut elements, mut success_count) = (Vec::new(), 0);
-        // Each certificate file takes two syncs, which the file system merges if they overlap.
-        let start_report = |submission: Submission| {
-            let client = self.client.clone();
-            tokio::task::spawn_blocking(move || submission.create_report(&client))
-        };
-        let reports: Vec<_> = submissions.into_iter().map(start_report).collect();
-        for (label, report) in labels.iter().zip(reports) {
-            let Report { text, mut json, status } = report.await.expect("a report does not panic");
+        for (label, report) in labels.iter().zip(create_reports(submissions, &self.client)) {
+            let Report { text, mut json, status } = report;
             match json["certificate_file"].as_str().filter(|_| status == ExitStatus::Success) {
                 Some(path) => {
                     let result = json["result"].as_str().unwrap_or_default();

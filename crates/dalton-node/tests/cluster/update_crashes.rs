@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 
 use crate::harness::{Cluster, await_with_timeout, commit_transaction, wait_until};
 use crate::interception::{drop_events, replace_actions};
+use crate::operations::fetch_path;
 
 /// How long after the first crash the other validators have to reach their own crash points.
 const CRASH_WINDOW: Duration = Duration::from_millis(500);
@@ -463,6 +464,7 @@ fn create_removal(index: u16) -> ConfigurationChange {
 async fn check_removed_validator_waits(is_restarted: bool) {
     const OUTAGE_DURATION: Duration = Duration::from_secs(6);
     let mut cluster = Cluster::create(5, |_| {});
+    cluster.configs[0].operator_listen_address = Some("127.0.0.1:0".parse().unwrap());
     cluster.start_node(0, None);
     (1..4).for_each(|index| cluster.start_node(index, Some(crash_before_commit_votes())));
     cluster.commit_transfers(1).await;
@@ -475,6 +477,8 @@ async fn check_removed_validator_waits(is_restarted: bool) {
         cluster.start_node(0, None);
     }
     tokio::time::sleep(OUTAGE_DURATION).await;
+    wait_until(async || fetch_path(&cluster, 0, "/ready").await.1.starts_with("not_a_member"))
+        .await;
 
     (1..4).for_each(|index| cluster.start_node(index, None));
     let error = cluster.wait_for_failure(0).await;

@@ -4,8 +4,8 @@ use std::io::Write;
 use std::net::{Ipv6Addr, SocketAddr, TcpStream};
 
 use dalton_client::{Client, ClientConfig, files};
-use dalton_node::NodeConfig;
-use dalton_testnet::{Launcher, Testnet};
+use dalton_node::{ArchiveConfig, NodeConfig};
+use dalton_testnet::{Launcher, Testnet, TestnetSpec};
 use dalton_types::{Height, ValidatorIndex};
 use rustix::process::{Signal, kill_process};
 use tokio::runtime::Runtime;
@@ -51,27 +51,32 @@ fn fetch_path(address: SocketAddr, path: &str) -> String {
     std::io::read_to_string(stream).unwrap()
 }
 
+fn start_with_snapshots(workspace: &Workspace) -> (Testnet, Client) {
+    let shorten_intervals = |spec: &mut TestnetSpec| {
+        spec.parameters.snapshot_interval_blocks = SNAPSHOT_INTERVAL_BLOCKS;
+        spec.parameters.block_interval_ms = 50;
+    };
+    let testnet = workspace.start_testnet_with(1, shorten_intervals, |_| {});
+    let config = ClientConfig::new(testnet.get_layout().get_endpoints());
+    let client = Client::new(testnet.get_layout().get_context().clone(), config).unwrap();
+    (testnet, client)
+}
+
 /// Checks that a validator and an archive keep committing, storing and serving after `inject_fault`.
 fn check_nodes_survive(inject_fault: impl FnOnce(&Workspace)) {
     let (workspace, runtime) = (Workspace::new(), Runtime::new().unwrap());
     let _context = runtime.enter();
-    let mut testnet = workspace.start_testnet_with(
-        1,
-        |spec| {
-            spec.parameters.snapshot_interval_blocks = SNAPSHOT_INTERVAL_BLOCKS;
-            spec.parameters.block_interval_ms = 50;
-        },
-        |_| {},
-    );
+    let (mut testnet, client) = start_with_snapshots(&workspace);
     let layout = testnet.get_layout();
-    let config = ClientConfig::new(layout.get_endpoints());
-    let client = Client::new(layout.get_context().clone(), config).unwrap();
     layout.add_archive(|config, _| config.window_ms = 500).unwrap();
     let archive_address = layout.read_archive_address(0).unwrap();
     restart_validators(&mut testnet, &workspace, &runtime);
     testnet.start_archives(&create_launcher(&workspace, "archive")).unwrap();
     let get_archive_status = || runtime.block_on(client.get_archive_status(&archive_address));
     wait_until("the archive answers", || get_archive_status().is_ok());
+    let config_file = testnet.get_layout().get_archive_directory(0).join("config.toml");
+    let http_address = ArchiveConfig::load(&config_file).unwrap().http_listen_address;
+    fetch_path(http_address.unwrap(), "/v1/status");
 
     inject_fault(&workspace);
     // The archive gets its first block only now.
@@ -91,6 +96,11 @@ fn check_nodes_survive(inject_fault: impl FnOnce(&Workspace)) {
 }
 
 #[test]
+fn a_thread_limit_stops_neither_a_validator_nor_an_archive() {
+    check_nodes_survive(|workspace| workspace.write_file(THREAD_LIMIT_FILE, ""));
+}
+
+#[test]
 fn the_signals_of_a_log_rotation_stop_neither_a_validator_nor_an_archive() {
     check_nodes_survive(|workspace| {
         for pid in workspace.read_file(PID_FILE).lines() {
@@ -103,14 +113,34 @@ fn the_signals_of_a_log_rotation_stop_neither_a_validator_nor_an_archive() {
 }
 
 #[test]
-fn a_transfer_needs_neither_proc_nor_a_second_thread() {
+fn a_validator_at_its_thread_limit_stops_cleanly() {
+    let workspace = crate::node::init_validator();
+    let mut command = workspace.create_command("env");
+    command.args(build_host(&workspace)).args(crate::node::START.split(' '));
+    let node = Process(command.spawn().unwrap());
+    wait_until("the validator votes", || workspace.get_path("node/data/sealing/secrets").exists());
+    workspace.write_file(THREAD_LIMIT_FILE, "");
+    node.send_signal(Signal::TERM);
+    node.wait_for_exit(0);
+}
+
+#[test]
+fn submissions_need_neither_proc_nor_a_second_thread() {
     let workspace = Workspace::new();
     let _testnet = workspace.start_testnet(1);
     workspace.write_file(THREAD_LIMIT_FILE, "");
-    let mut command = workspace.create_command("env");
-    command.args(build_host(&workspace));
-    command.args("transfer --key alice.key --to operator.key --amount 1.00".split(' '));
-    Process(command.spawn().unwrap()).wait_for_exit(0);
+    let run_command = |arguments: &str| -> serde_json::Value {
+        let mut command = workspace.create_command("env");
+        command.args(build_host(&workspace)).args(arguments.split(' ')).arg("--json");
+        serde_json::from_str(&Process(command.spawn().unwrap()).wait_for_exit(0).0).unwrap()
+    };
+    let report = run_command(
+        "auction create --key operator.key --offering 1000 --direction borrow --reserve-rate 5% \
+         --cutoff +1h --maturity +30d",
+    );
+    let auction_id = report["auction_id"].as_str().unwrap();
+    workspace.write_file("bids.csv", "amount,rate\n900,4%\n500,3%\n");
+    run_command(&format!("auction bid --key alice.key --auction {auction_id} --sheet bids.csv"));
 }
 
 #[test]
