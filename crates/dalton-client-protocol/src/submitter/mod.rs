@@ -271,7 +271,7 @@ impl Submitter {
         };
         submission.possible_holders = submission.possible_holders - validator.into();
         if submission.stop_awaiting(validator) {
-            submission.delay_resend(&mut self.selector, now);
+            submission.schedule_retry(&mut self.selector, now);
         }
         match refusal {
             Refusal::UnknownSender | Refusal::ExpiryTooFar { .. } => {
@@ -348,6 +348,23 @@ impl Submitter {
                 }
                 self.send_transaction(now, request_id, false);
             }
+        }
+    }
+
+    /// Call this when a failed connection is open again. Each bid that lacks recipients is sent
+    /// at once, because its backoff may outlast its cutoff.
+    pub fn handle_reconnect(&mut self, now: MonotonicTime, validator: ValidatorIndex) {
+        self.selector.handle_frame(now, validator);
+        let mut request_ids = Vec::new();
+        for (&request_id, submission) in &mut self.submissions {
+            if submission.request.is_bid && !submission.has_enough_recipients(&self.selector) {
+                submission.allow_retry(validator);
+                request_ids.push(request_id);
+            }
+        }
+        request_ids.sort_unstable();
+        for request_id in request_ids {
+            self.send_transaction(now, request_id, false);
         }
     }
 

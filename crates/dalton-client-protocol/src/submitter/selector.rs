@@ -44,6 +44,9 @@ pub(super) enum Strategy {
     /// Any in the nearest tier, so that one failure overloads no neighbour and all faulty
     /// neighbours are found in one round.
     NearbyRandom,
+    /// By stake in the nearest tier, because a validator's capacity for bids follows its stake. It
+    /// prefers those to which an idle client stays connected.
+    NearbyByStake,
     /// By stake among the nearest quorum, of which at least half is honest however the faulty
     /// validators are placed.
     QuorumRandom,
@@ -133,7 +136,7 @@ impl Selector {
     /// the nearest with more than `f` stake, and two more in case one fails.
     pub fn list_standby_validators(&self, now: MonotonicTime) -> ValidatorMask {
         let ranking = self.rank_for_query(now);
-        let count = self.count_nearest(&ranking, self.members.witness_stake) + 2;
+        let count = self.count_standby(&ranking);
         let get_tier = |&index| self.get_record(index).tier;
         let remote =
             ranking.iter().find(|index| Some(get_tier(*index)) > ranking.first().map(get_tier));
@@ -305,20 +308,32 @@ impl Selector {
         }
         let nearest = *candidates.first()?;
         let records = &self.records;
+        let get_tier = |index: &ValidatorIndex| records[index.to_usize()].tier;
+        let get_weight = |index: &ValidatorIndex| records[index.to_usize()].stake.0;
         let chosen = match strategy {
             Strategy::Nearest => None,
             Strategy::NearbyRandom => {
-                let tier = records[nearest.to_usize()].tier;
-                candidates.retain(|index| records[index.to_usize()].tier == tier);
+                candidates.retain(|index| get_tier(index) == get_tier(&nearest));
                 candidates.choose(&mut self.rng)
+            }
+            Strategy::NearbyByStake => {
+                let standby = &self.ranking[..self.count_standby(&self.ranking)];
+                let standby: ValidatorMask = standby.iter().copied().collect();
+                let get_class = |&index: &_| (get_tier(&index), standby.contains(index));
+                candidates.retain(|index| get_class(index) == get_class(&nearest));
+                candidates.choose_weighted(&mut self.rng, get_weight).ok()
             }
             Strategy::QuorumRandom => {
                 candidates.truncate(self.count_nearest(&candidates, self.members.quorum_stake));
-                let get_weight = |index: &ValidatorIndex| records[index.to_usize()].stake.0;
                 candidates.choose_weighted(&mut self.rng, get_weight).ok()
             }
         };
         Some(chosen.copied().unwrap_or(nearest))
+    }
+
+    /// Returns the length of the prefix of `ranking` to which an idle client stays connected.
+    fn count_standby(&self, ranking: &[ValidatorIndex]) -> usize {
+        ranking.len().min(self.count_nearest(ranking, self.members.witness_stake) + 2)
     }
 
     /// Returns the length of the shortest prefix of `ranking` that holds `stake`.

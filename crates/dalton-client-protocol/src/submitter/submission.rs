@@ -9,6 +9,9 @@ use super::timing::compute_backoff;
 use super::{Fanout, Health, SubmissionRequest};
 
 const BID_FANOUT_COUNT: usize = 3;
+/// A bid is resent this many times after refusals without using the client's budget. With their
+/// backoff, these retries span at least 1.5 s.
+const BID_RETRY_COUNT: u32 = 8;
 /// The refusals after which a transaction is resent without delay.
 const IMMEDIATE_RESEND_COUNT: u32 = 2;
 const MIN_RESEND_DELAY: Duration = Duration::from_millis(25);
@@ -50,7 +53,10 @@ pub(super) struct Submission {
     /// Whether it is a bid that the first listed validator, which the user trusts most, refused as
     /// unavailable. A standby refuses every bid so.
     is_refused_by_first_listed: bool,
-    has_used_witness_fanout: bool,
+    /// Whether a recipient has refused it since the last send.
+    has_new_refusal: bool,
+    /// The sends that followed a refusal.
+    retry_count: u32,
     delayed_resend_count: u32,
     /// The end of its backoff.
     pub resend_at: Option<MonotonicTime>,
@@ -83,22 +89,29 @@ impl Submission {
         self.tried = (self.tried - validator.into()) | self.get_awaited();
     }
 
+    /// Schedules the replacement of a refused copy.
+    pub fn schedule_retry(&mut self, selector: &mut Selector, now: MonotonicTime) {
+        self.has_new_refusal = true;
+        self.delay_resend(selector, now);
+    }
+
+    /// Returns whether its next send is one of a bid's [`BID_RETRY_COUNT`].
+    pub fn has_own_retry(&self) -> bool {
+        self.request.is_bid && self.has_new_refusal && self.retry_count < BID_RETRY_COUNT
+    }
+
     /// Call this when the first listed validator refuses the transaction as unavailable.
     pub fn handle_first_listed_refusal(&mut self, selector: &mut Selector, now: MonotonicTime) {
         if self.request.is_bid && self.request.fanout == Fanout::ByOperation {
             self.is_refused_by_first_listed = true;
-            self.delay_resend(selector, now);
+            self.schedule_retry(selector, now);
         }
     }
 
     /// Returns whether the recipients should hold more than `f` stake. Those that remain were chosen
     /// by distance alone, so all of them may be Byzantine.
-    pub fn needs_witness_fanout(&self) -> bool {
+    fn needs_witness_fanout(&self) -> bool {
         self.is_refused_by_first_listed && self.timed_out_send.is_none()
-    }
-
-    pub fn needs_first_witness_fanout(&self) -> bool {
-        self.needs_witness_fanout() && !self.has_used_witness_fanout
     }
 
     /// Adds recipients until enough are awaited, and returns them.
@@ -112,7 +125,6 @@ impl Submission {
         let min_count =
             if self.timed_out_send.is_some() && mode == SendMode::Redundant { 2 } else { 1 };
         let needs_witness_stake = mode == SendMode::Redundant && self.needs_witness_fanout();
-        self.has_used_witness_fanout |= needs_witness_stake;
         while (self.awaited_sends.len() < min_count
             || !self.has_enough_recipients(selector)
             || (needs_witness_stake && !selector.has_witness_stake(self.get_awaited())))
@@ -125,6 +137,7 @@ impl Submission {
             self.overload_deadline = None;
         }
         self.needs_hedge = false;
+        self.retry_count += u32::from(std::mem::take(&mut self.has_new_refusal));
         self.attempt_count = self.attempt_count.saturating_add(1);
         if self.awaited_sends.is_empty() {
             self.tried = ValidatorMask::EMPTY;
@@ -176,33 +189,34 @@ impl Submission {
         let ignores_suspension = self.request.is_bid && selector.has_recent_overload(now);
         let accepted_health =
             if ignores_suspension { Health::Suspended } else { Health::Probation };
-        if self.request.fanout == Fanout::ByOperation {
-            // Byzantine validators that are near and well-behaved must not attract every copy.
-            if let Some(first) = selector.get_first_listed()
-                && is_new_bid
-                && self.tried.is_empty()
-                && selector.get_health(now, first) < Health::Disconnected
-            {
-                return Some(first);
-            }
-            // The last copy leaves the region of the others, which can fail as a whole.
-            if self.awaited_sends.len() == BID_FANOUT_COUNT - 1
-                && let Some(tier) = selector.find_common_tier(self.get_awaited())
-                && let Some(remote) = selector.select_validator(
-                    now,
-                    self.tried | tier,
-                    Strategy::Nearest,
-                    accepted_health,
-                )
-                && selector.get_health(now, remote) <= accepted_health
-            {
-                return Some(remote);
-            }
+        if self.request.fanout != Fanout::ByOperation {
+            return selector.select_validator(now, self.tried, Strategy::Nearest, accepted_health);
         }
-        selector.select_validator(now, self.tried, Strategy::Nearest, accepted_health)
+        // Byzantine validators that are near and well-behaved must not attract every copy.
+        if let Some(first) = selector.get_first_listed()
+            && is_new_bid
+            && self.tried.is_empty()
+            && selector.get_health(now, first) < Health::Disconnected
+        {
+            return Some(first);
+        }
+        // The last copy leaves the region of the others, which can fail as a whole.
+        if self.awaited_sends.len() == BID_FANOUT_COUNT - 1
+            && let Some(tier) = selector.find_common_tier(self.get_awaited())
+            && let Some(remote) = selector.select_validator(
+                now,
+                self.tried | tier,
+                Strategy::NearbyByStake,
+                accepted_health,
+            )
+            && selector.get_health(now, remote) <= accepted_health
+        {
+            return Some(remote);
+        }
+        selector.select_validator(now, self.tried, Strategy::NearbyByStake, accepted_health)
     }
 
-    fn has_enough_recipients(&self, selector: &Selector) -> bool {
+    pub fn has_enough_recipients(&self, selector: &Selector) -> bool {
         let (count, awaited) = (self.awaited_sends.len(), self.get_awaited());
         let has_fanout = match self.request.fanout {
             Fanout::ByOperation => !self.request.is_bid || count >= BID_FANOUT_COUNT,
@@ -270,7 +284,7 @@ impl Submission {
             || now >= self.created_at + self.request.lifetime
     }
 
-    pub fn delay_resend(&mut self, selector: &mut Selector, now: MonotonicTime) {
+    fn delay_resend(&mut self, selector: &mut Selector, now: MonotonicTime) {
         if self.resend_at.is_none() {
             let exponent = self.delayed_resend_count.checked_sub(IMMEDIATE_RESEND_COUNT);
             let delay = exponent.map_or(Duration::ZERO, |exponent| {

@@ -29,6 +29,8 @@ const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The order in which resends get the budget. Within a priority, the oldest is first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Priority {
+    /// One of a bid's own retries, which need no budget.
+    BidRetry,
     Bid,
     Recent,
     Hedge,
@@ -37,7 +39,8 @@ pub(super) enum Priority {
 }
 
 impl Priority {
-    pub const ALL: [Self; 5] = [Self::Bid, Self::Recent, Self::Hedge, Self::Backlog, Self::Expired];
+    pub const ALL: [Self; 6] =
+        [Self::BidRetry, Self::Bid, Self::Recent, Self::Hedge, Self::Backlog, Self::Expired];
 }
 
 impl Submitter {
@@ -242,7 +245,9 @@ impl Submitter {
     fn get_priority(&self, now: MonotonicTime, request_id: RequestId) -> Priority {
         let submission = &self.submissions[&request_id];
         let is_recent = now < submission.created_at + BACKLOG_AGE;
-        if submission.request.is_bid && is_recent {
+        if submission.has_own_retry() {
+            Priority::BidRetry
+        } else if submission.request.is_bid && is_recent {
             // A false hint of expiry must not delay it.
             Priority::Bid
         } else if submission.may_be_expired(&self.selector, now) {
@@ -280,12 +285,8 @@ impl Submitter {
         priority: Priority,
         request_id: RequestId,
     ) -> bool {
-        if self.submissions[&request_id].needs_first_witness_fanout()
-            && !self.budget.is_congested(now)
-            && !self.selector.has_recent_overload(now)
-        {
-            // Like the first send, this occurs once per bid, so it needs no budget.
-            self.send_transaction(now, request_id, true);
+        if priority == Priority::BidRetry {
+            self.send_transaction(now, request_id, !self.budget.is_congested(now));
         } else if priority == Priority::Hedge {
             let is_congested = self.budget.is_congested(now);
             let (token_count, burst_count) =
@@ -304,22 +305,9 @@ impl Submitter {
             {
                 return false;
             }
-            if self.submissions[&request_id].needs_witness_fanout() && self.can_hedge_bid(now) {
-                let recipients = self.send_transaction(now, request_id, true);
-                self.budget.spend_tokens(1);
-                self.hedge_budget.spend_tokens(recipients.get_count().saturating_sub(1));
-            } else {
-                let recipients = self.send_transaction(now, request_id, false);
-                self.budget.spend_tokens(recipients.get_count().max(1));
-            }
+            let recipients = self.send_transaction(now, request_id, false);
+            self.budget.spend_tokens(recipients.get_count().max(1));
         }
         true
-    }
-
-    /// Extra copies of bids stop at two thirds of the hedge burst, so that timeouts keep a budget.
-    fn can_hedge_bid(&mut self, now: MonotonicTime) -> bool {
-        let (token_count, burst_count) =
-            self.hedge_budget.count_tokens(now, self.backlog_pacer.get_peak_rate());
-        !self.budget.is_congested(now) && 3 * token_count > 2 * burst_count
     }
 }

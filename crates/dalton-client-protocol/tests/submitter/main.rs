@@ -1,3 +1,4 @@
+mod bids;
 mod network;
 mod refusals;
 
@@ -32,52 +33,6 @@ fn healthy_cluster_gets_one_copy_at_the_first_near_validator_and_no_query() {
         assert_eq!(list_recipients(&network), [expected_entry; 5000]);
         assert_eq!(network.status_query_count, 0);
     }
-}
-
-#[test]
-fn bid_goes_to_the_first_listed_and_the_nearest_validators_in_two_regions() {
-    for (first_listed, expected) in [(2, [2, 3, 4]), (9, [0, 1, 9])] {
-        let mut network = Network::new(first_listed);
-        network.submit_transaction(true);
-        network.wait_until_idle();
-        assert_eq!(list_recipients(&network), expected);
-    }
-}
-
-#[test]
-fn bid_goes_to_witness_stake_if_the_first_listed_validator_is_unavailable() {
-    let mut network = Network::new(0);
-    network.behaviours[0] = Behaviour::Refuse(Refusal::Unavailable);
-    network.behaviours[1..=5].fill(Behaviour::Discard);
-    network.submit_transaction(true);
-    network.wait_until_idle();
-    assert_eq!(list_recipients(&network), [0, 1, 4, 2, 3, 5, 6]);
-    assert!(network.sends.iter().all(|&(sent_ms, _)| sent_ms <= 3), "{:?}", network.sends);
-}
-
-#[test]
-fn each_refused_bid_goes_to_witness_stake_once() {
-    let mut network = Network::new(0);
-    network.behaviours[0] = Behaviour::Refuse(Refusal::Unavailable);
-    let bid_count = 50;
-    (0..bid_count).for_each(|_| network.submit_transaction(true));
-    network.wait_until_idle();
-    // Each bid has 1 refused copy, and 6 copies for the witness stake.
-    assert_eq!(network.sends.len(), 7 * bid_count);
-}
-
-#[test]
-fn a_burst_of_bids_is_not_delayed_if_the_first_listed_validator_is_unavailable() {
-    let mut network = Network::new(0);
-    network.behaviours[0] = Behaviour::Refuse(Refusal::Unavailable);
-    network.behaviours[1..=5].fill(Behaviour::Discard);
-    (0..50).for_each(|_| network.submit_transaction(true));
-    network.wait_until_idle();
-    let latency_ms = get_max_latency(&network, 0);
-    assert!(
-        latency_ms <= NORMAL_LATENCY_MS + 100,
-        "a bid waited for the proof timeout: latency_ms is {latency_ms}"
-    );
 }
 
 #[test]

@@ -61,10 +61,21 @@ fn get_round_trip_ms(validator: usize) -> u64 {
 impl Network {
     /// The endpoints are listed in index order from `first_listed`.
     pub fn new(first_listed: usize) -> Self {
+        Self::with_stakes(first_listed, [1; VALIDATOR_COUNT])
+    }
+
+    pub fn with_stakes(first_listed: usize, stakes: [u64; VALIDATOR_COUNT]) -> Self {
+        let total_stake: u64 = stakes.iter().sum();
+        let faulty_stake = (total_stake - 1) / 3;
         let indexes = (0..VALIDATOR_COUNT)
             .map(|index| ValidatorIndex(((first_listed + index) % VALIDATOR_COUNT) as u16));
-        let stakes = indexes.clone().map(|index| (index, Stake(1))).collect();
-        let members = Members { stakes, witness_stake: Stake(6), quorum_stake: Stake(11) };
+        let stakes =
+            indexes.clone().map(|index| (index, Stake(stakes[index.to_usize()]))).collect();
+        let members = Members {
+            stakes,
+            witness_stake: Stake(faulty_stake + 1),
+            quorum_stake: Stake(total_stake - faulty_stake),
+        };
         let mut submitter = Submitter::new(SubmitterConfig::default(), members, 1);
         for index in indexes {
             let round_trip = Duration::from_millis(get_round_trip_ms(index.to_usize()));
@@ -126,7 +137,7 @@ impl Network {
         latencies
     }
 
-    fn advance_time(&mut self) {
+    pub fn advance_time(&mut self) {
         self.now_ms += 1;
         while !self.stall_ms.contains(&self.now_ms)
             && let Some(entry) =

@@ -273,10 +273,11 @@ async fn committed_transaction_is_found_after_its_expiry_despite_a_false_expired
 
 #[tokio::test]
 async fn bids_reach_several_validators_before_any_timeout() {
-    for (fanout, expected) in [
-        (Fanout::ByOperation, [1, 1, 1, 0, 0, 0]),
-        (Fanout::Count(2), [1, 1, 0, 0, 0, 0]),
-        (Fanout::WitnessStake, [1, 1, 1, 1, 1, 0]),
+    // The recipients after the first `fixed_count` validators are random.
+    for (fanout, fixed_count, expected_count) in [
+        (Fanout::ByOperation, 1, 3),
+        (Fanout::Count(2), 2, 2),
+        (Fanout::WitnessStake, 5, 5),
     ] {
         let mut cluster = Cluster::start(&[1, 1, 1, 1, 5, 5]).await;
         cluster.disable_resend_timeout();
@@ -290,7 +291,9 @@ async fn bids_reach_several_validators_before_any_timeout() {
         for mock in &cluster.mocks {
             client.get_status(mock.index).await.unwrap();
         }
-        assert_eq!(cluster.count_submissions(), expected);
+        let counts = cluster.count_submissions();
+        assert_eq!(counts[..fixed_count], vec![1; fixed_count]);
+        assert_eq!((counts.iter().sum(), counts.iter().max()), (expected_count, Some(&1)));
     }
 }
 
@@ -303,16 +306,18 @@ async fn a_bid_also_reaches_the_first_validator_while_it_is_demoted() {
     for _ in 0..2 {
         submit_transaction(&client, &cluster.sign_transfer(LIFETIME_MS)).await;
     }
-    let mut expected = cluster.count_submissions();
-    assert_eq!((expected[0], expected.iter().sum()), (1, 3));
+    let count_first_and_total = || {
+        let counts = cluster.count_submissions();
+        (counts[0], counts.iter().sum::<usize>())
+    };
+    assert_eq!(count_first_and_total(), (1, 3));
 
     cluster.set_all_faults(Fault::Discard);
     let bid =
         Operation::Bid { auction_id: AuctionId::ZERO, bid_id: 1, version: 1, payload: vec![1] };
     let bid = cluster.ledger.chain.sign_operation(1, START_TIME_MS.add_ms(LIFETIME_MS), bid);
     client.try_submit(bid, SubmitOptions::default(), drop).unwrap();
-    expected[..3].iter_mut().for_each(|count| *count += 1);
-    wait_until(|| cluster.count_submissions() == expected).await;
+    wait_until(|| count_first_and_total() == (2, 6)).await;
 }
 
 #[tokio::test]
