@@ -172,6 +172,7 @@ pub enum Observation {
     SealingRound {
         duration_ms: u64,
     },
+    BidRefused(TransactionKey),
 }
 
 /// What a Byzantine validator has done.

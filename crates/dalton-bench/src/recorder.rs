@@ -280,11 +280,14 @@ impl<S: ObservationSink> StateMachine for Recorder<S> {
     ) -> Result<(), Refusal> {
         (self.now, self.arrival) = (now, now);
         let bid_id = transaction.get_body().operation.is_bid().then(|| transaction.get_id());
-        self.inner.submit_transaction(now, transaction)?;
+        let result = self.inner.submit_transaction(now, transaction);
         if let Some(id) = bid_id {
-            self.record_observation(Observation::BidAccepted(id.into()));
+            self.record_observation(match result {
+                Ok(()) => Observation::BidAccepted(id.into()),
+                Err(_) => Observation::BidRefused(id.into()),
+            });
         }
-        Ok(())
+        result
     }
 
     fn poll_action(&mut self) -> Option<Action> {

@@ -119,6 +119,7 @@ fn invalid_scenario_gets_an_error_that_names_the_cause() {
         ("[load]\nentry_weights = [0, 1]\nconnection_count = 1", "a validator that has a client"),
         ("[[sealed_auctions]]\nleads_ms = [4000]", "sealed_auctions.leads_ms is 4000"),
         ("[[sealed_auctions]]\nlast_second_percent = 101", "last_second_percent is 101"),
+        ("[[sealed_auctions]]\ngateway_percent = -1", "gateway_percent is -1"),
         ("[[byzantine]]\nvalidators = [0]\nbehaviour = 'twins'\nend_s = 1", "takes no start_s"),
         (
             "[[byzantine]]\nvalidators = [0]\nbehaviour = 'silent_leader'\nstart_s = 2\nend_s = 1",
@@ -260,4 +261,20 @@ fn last_second_percent_sends_or_amends_that_share_of_the_book_by_the_safe_lead()
     assert_eq!(requests.len(), 1 + 115);
     assert_eq!(count_bids(1, 6400.0..8600.0), 85);
     assert_eq!([1, 2].map(|version| count_bids(version, 9000.0..9750.0)), [15, 15]);
+}
+
+#[test]
+fn gateway_percent_sends_that_share_of_the_book_through_one_client_per_region() {
+    let text = "[network]\ntopology = 'reference'\n[load]\ntx_per_s = 0\n[[sealed_auctions]]\n\
+                bidder_count = 600\nbids_per_bidder = 20\ngateway_percent = 50\n\
+                [validators]\ncount = 12";
+    let plan = create_plan(text).unwrap();
+    let gateways: Vec<_> = plan.iter_probe_clients().collect();
+    let mut request_counts = [0_u32; 12];
+    Workload::new(plan, ORIGIN)
+        .for_each(|request| request_counts[usize::from(request.client)] += 1);
+    for (client, count) in (0..).zip(request_counts) {
+        let expected = if gateways.contains(&client) { 1500 } else { 500 };
+        assert!(count.abs_diff(expected) < 120, "request_counts are {request_counts:?}");
+    }
 }

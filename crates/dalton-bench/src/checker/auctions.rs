@@ -67,6 +67,8 @@ pub(super) struct AuctionChecker {
     extensions: HashMap<TransactionKey, (ReferenceTime, ReferenceTime)>,
     /// The honest validators that accepted each bid, and when.
     acceptances: HashMap<TransactionKey, Vec<(ValidatorIndex, ReferenceTime)>>,
+    /// The honest validators that refused each bid.
+    refusers: HashMap<TransactionKey, ValidatorMask>,
     /// The close of the last committed block.
     last_close: ReferenceTime,
     safe_lead_ms: f64,
@@ -86,6 +88,7 @@ impl AuctionChecker {
             auctions,
             extensions: HashMap::default(),
             acceptances: HashMap::default(),
+            refusers: HashMap::default(),
             last_close: ReferenceTime::default(),
             update_times: Vec::new(),
             safe_lead_ms: context.plan.get_safe_lead_ms(),
@@ -103,6 +106,17 @@ impl AuctionChecker {
         key: TransactionKey,
     ) {
         self.acceptances.entry(key).or_default().push((validator, at));
+    }
+
+    pub(super) fn add_refusal(&mut self, validator: ValidatorIndex, key: TransactionKey) {
+        *self.refusers.entry(key).or_default() |= validator.into();
+    }
+
+    /// Returns whether the bid reached honest validators, and each of them refused it at least once.
+    fn is_refused_by_all(&self, key: TransactionKey) -> bool {
+        let mut acceptances = self.acceptances.get(&key).into_iter().flatten();
+        let refusers = self.refusers.get(&key);
+        refusers.is_some_and(|all| acceptances.all(|&(validator, _)| all.contains(validator)))
     }
 
     /// Ignores an `auction` that has its first cutoff.
@@ -316,6 +330,7 @@ impl AuctionChecker {
                 let is_accepted =
                     acceptances.any(|&(_, at)| cutoff.get_ms_since(at) >= self.safe_lead_ms);
                 report.missed_accepted_bid_count += u64::from(is_missed && is_accepted);
+                report.refused_timely_bid_count += u64::from(self.is_refused_by_all(bid.key));
             }
             if LAST_SECOND_MS.contains(&cutoff.get_ms_since(bid.scheduled_at)) {
                 latencies.add_record(bid);

@@ -79,6 +79,7 @@ pub struct Report {
     pub degraded_auction_count: u64,
     pub unconfirmed_honest_count: u64,
     pub missed_accepted_bid_count: u64,
+    pub refused_timely_bid_count: u64,
     pub safe_lead_ms: Option<f64>,
     pub missed_bid_count: Option<u64>,
     pub late_bids_counted: Option<u64>,

@@ -21,6 +21,8 @@ pub struct SealedAuctionConfig {
     pub leads_ms: Vec<i32>,
     /// The share of the book that is sent or amended between 1 s and the safe lead before the cutoff.
     pub last_second_percent: f64,
+    /// The share of the book that one client per region sends. The rest is spread over all clients.
+    pub gateway_percent: f64,
     /// Repeats the auctions at this interval until the load ends, or until `count` cutoffs.
     pub every_s: Option<f64>,
     pub count: Option<usize>,
@@ -37,6 +39,7 @@ impl Default for SealedAuctionConfig {
             extension_ms: None,
             leads_ms: Vec::new(),
             last_second_percent: 0.0,
+            gateway_percent: 0.0,
             every_s: None,
             count: None,
         }
@@ -73,6 +76,7 @@ impl SealedAuctionConfig {
             check_range("sealed_auctions.leads_ms", lead_ms.into(), -1e4, max_lead_ms)?;
         }
         check_range("sealed_auctions.last_second_percent", self.last_second_percent, 0.0, 100.0)?;
+        check_range("sealed_auctions.gateway_percent", self.gateway_percent, 0.0, 100.0)?;
         scenario.check_repetition(self.every_s, self.count)?;
         check_range("sealed_auctions.extension_ms", extension_ms, MIN_CUTOFF_NOTICE_MS as f64, 1e9)
     }

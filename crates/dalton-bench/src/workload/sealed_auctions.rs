@@ -9,6 +9,7 @@ use dalton_types::{
     DayCountBasis, Direction, Operation, OutageRule, Pricing, PrivateKey, Proration, SealingKey,
 };
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 
 use super::{Request, convert_cutoff, derive_account_seed};
 use crate::history::{Purpose, ReferenceTime};
@@ -31,6 +32,8 @@ pub(super) fn list_requests(plan: &Plan, origin: ReferenceTime) -> Vec<Request> 
         seed: rng.random(),
     };
     let mut requests = Vec::new();
+    let gateways: Vec<_> = plan.iter_probe_clients().collect();
+    let mut gateway_rng = create_rng(plan.scenario.seed, "gateways");
     let first_probe_account =
         plan.scenario.load.account_count as u32 - plan.scenario.count_probe_accounts();
     // The last bid still reaches its entry validator by the safe lead.
@@ -54,8 +57,13 @@ pub(super) fn list_requests(plan: &Plan, origin: ReferenceTime) -> Vec<Request> 
                 (true, _) => &[early_s, last_second_s],
             };
             let bidder = auctioneer + 1 + bid_id / config.bids_per_bidder;
+            let gateway = gateways.choose(&mut gateway_rng).copied();
+            let gateway =
+                gateway.filter(|_| gateway_rng.random_bool(config.gateway_percent / 100.0));
             requests.extend(send_times_s.iter().zip(1..).map(|(&send_s, version)| {
-                create_request(send_s, bidder, Purpose::SealedBid { auction, bid_id, version })
+                let purpose = Purpose::SealedBid { auction, bid_id, version };
+                let request = create_request(send_s, bidder, purpose);
+                Request { client: gateway.unwrap_or(request.client), ..request }
             }));
         }
         for &lead_ms in &config.leads_ms {

@@ -274,11 +274,9 @@ async fn committed_transaction_is_found_after_its_expiry_despite_a_false_expired
 #[tokio::test]
 async fn bids_reach_several_validators_before_any_timeout() {
     // The recipients after the first `fixed_count` validators are random.
-    for (fanout, fixed_count, expected_count) in [
-        (Fanout::ByOperation, 1, 3),
-        (Fanout::Count(2), 2, 2),
-        (Fanout::WitnessStake, 5, 5),
-    ] {
+    for (fanout, fixed_count, expected_count) in
+        [(Fanout::ByOperation, 1, 3), (Fanout::Count(2), 2, 2), (Fanout::WitnessStake, 5, 5)]
+    {
         let mut cluster = Cluster::start(&[1, 1, 1, 1, 5, 5]).await;
         cluster.disable_resend_timeout();
         cluster.set_all_faults(Fault::Discard);

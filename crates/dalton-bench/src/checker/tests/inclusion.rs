@@ -47,6 +47,31 @@ fn arrival_at_a_standby_obliges_it_only_if_it_accepts_the_bid() {
     }
 }
 
+#[test]
+fn timely_bid_counts_as_refused_only_if_every_honest_recipient_refused_it() {
+    let cases: [(_, &[u16], &[u16], _); 5] = [
+        (4000, &[0, 1], &[], 1),
+        (4000, &[0, 1], &[1], 1),
+        (4000, &[0, 1], &[2], 0),
+        (4000, &[], &[], 0),
+        (4490, &[0, 1], &[], 0),
+    ];
+    for (sent_ms, refusers, acceptors, expected_count) in cases {
+        let mut history = History::new();
+        history.commit_until(4500);
+        let bid =
+            history.certify(Purpose::Bid { auction: 0 }, sent_ms, TransactionResult::BidInTime);
+        let key = history.transactions[bid].key;
+        for &validator in refusers {
+            history.observe(sent_ms, validator, Observation::BidRefused(key));
+        }
+        for &validator in acceptors {
+            history.observe(sent_ms + 5, validator, Observation::BidAccepted(key));
+        }
+        assert_eq!(history.assert_violations(&[]).refused_timely_bid_count, expected_count);
+    }
+}
+
 /// Release 0.2.0 reported no violation for such a run.
 #[test]
 fn stalls_of_an_overloaded_cluster_excuse_no_missed_bid() {
