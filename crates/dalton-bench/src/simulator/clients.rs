@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use dalton_client::protocol::RequestId;
 use dalton_client::protocol::submitter::{
-    Action, DisconnectCause, Members, SubmissionRequest, Submitter, SubmitterConfig,
+    Action, DisconnectCause, Fanout, Members, SubmissionRequest, Submitter, SubmitterConfig,
     SubmitterStatistics,
 };
 use dalton_types::{
@@ -201,13 +201,10 @@ impl Clients {
         let (client, transaction) =
             (&mut self.clients[usize::from(index)], self.factory.create_transaction(&request));
         let id = transaction.get_id();
-        let submission_request = SubmissionRequest {
-            is_bid: transaction.get_body().operation.is_bid(),
-            lifetime: Duration::from_millis(
-                id.get_expiry_ms().get_ms_since(send_at.to_timestamp()),
-            ),
-            ..SubmissionRequest::default()
-        };
+        let lifetime =
+            Duration::from_millis(id.get_expiry_ms().get_ms_since(send_at.to_timestamp()));
+        let submission_request =
+            SubmissionRequest::new(&transaction.get_body().operation, Fanout::default(), lifetime);
         let request_id =
             client.submitter.start_submission(convert_to_monotonic(send_at), submission_request);
         client.submissions.insert(request_id, Submission { request, transaction });

@@ -20,7 +20,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use dalton_types::{
-    MAX_VALIDATOR_COUNT, MonotonicTime, Refusal, ValidatorIndex, ValidatorMask, ValidatorStatus,
+    MAX_VALIDATOR_COUNT, MonotonicTime, Operation, Refusal, ValidatorIndex, ValidatorMask,
+    ValidatorStatus,
 };
 use foldhash::HashMap;
 
@@ -37,7 +38,8 @@ use crate::RequestId;
 /// The validators to which a transaction is sent at once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Fanout {
-    /// Three validators for a bid, which has no time for a resend, and one otherwise.
+    /// Three validators for a bid, which has no time for a resend, [`Self::WitnessStake`] for an
+    /// auction's creation, and one validator otherwise.
     #[default]
     ByOperation,
     /// This many validators, and at least one.
@@ -69,6 +71,20 @@ pub struct SubmissionRequest {
     pub fanout: Fanout,
     /// The time until its expiry, by any clock.
     pub lifetime: Duration,
+}
+
+impl SubmissionRequest {
+    pub fn new(operation: &Operation, fanout: Fanout, lifetime: Duration) -> Self {
+        let fanout = match (fanout, operation) {
+            // The ledger rejects a creation that a resend delays past its notice.
+            (
+                Fanout::ByOperation,
+                Operation::CreateAuction { .. } | Operation::AnnounceAuction { .. },
+            ) => Fanout::WitnessStake,
+            _ => fanout,
+        };
+        Self { is_bid: operation.is_bid(), fanout, lifetime }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -220,6 +236,9 @@ impl Submitter {
             self.selector.end_demotion(now, validator);
             self.progress.record_proof(now, sent_at, round_trip);
             self.budget.record_congestion(now);
+        }
+        if !submission.request.is_bid {
+            self.progress.record_ordinary_proof(now, submission.created_at);
         }
         for refuser in submission.get_refusers().iter_indexes() {
             self.demote_validator(now, refuser, "it refused a committed transaction");

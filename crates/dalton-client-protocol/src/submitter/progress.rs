@@ -9,6 +9,8 @@ use dalton_types::MonotonicTime;
 
 use super::timing::PeakEstimator;
 
+/// An honest validator gets a transaction into every block that closes this long after its arrival.
+pub(super) const INCLUSION_DELAY: Duration = Duration::from_millis(250);
 const MIN_PROOF_TIMEOUT: Duration = Duration::from_millis(400);
 /// Bounds how far a slow entry validator can raise the timeout that would replace it.
 const MAX_PROOF_TIMEOUT: Duration = Duration::from_secs(4);
@@ -23,6 +25,8 @@ pub(super) struct ProgressMonitor {
     timeout_round: (u32, MonotonicTime),
     /// The local time at which the latest block that any validator reported was closed.
     committed_until: Option<MonotonicTime>,
+    /// When the newest proven transaction that is not a bid was submitted, and when it was proven.
+    newest_proof: Option<(MonotonicTime, MonotonicTime)>,
     stalled_since: Option<MonotonicTime>,
     resumed_at: MonotonicTime,
     /// Validators need time after a stall to get their transactions into blocks. It is no longer than
@@ -38,6 +42,7 @@ impl ProgressMonitor {
             commit_latency: PeakEstimator::default(),
             timeout_round: (0, MonotonicTime(0)),
             committed_until: None,
+            newest_proof: None,
             stalled_since: None,
             resumed_at: MonotonicTime(0),
             grace_ends_at: MonotonicTime(0),
@@ -77,6 +82,22 @@ impl ProgressMonitor {
             self.commit_latency.record_sample(now, latency);
             self.timeout_round.0 = 0;
         }
+    }
+
+    /// Records the proof of a transaction that is not a bid, since bids overtake any queue.
+    pub fn record_ordinary_proof(&mut self, now: MonotonicTime, created_at: MonotonicTime) {
+        if self.newest_proof.is_none_or(|(newest_at, _)| newest_at < created_at) {
+            self.newest_proof = Some((created_at, now));
+        }
+    }
+
+    /// Returns whether a transaction from `sent_at` has taken [`INCLUSION_DELAY`] longer than a newer
+    /// one did. A slow cluster does not explain that, so its holder has probably dropped it.
+    pub fn is_overtaken(&self, now: MonotonicTime, sent_at: MonotonicTime) -> bool {
+        self.newest_proof.is_some_and(|(created_at, proven_at)| {
+            sent_at <= created_at
+                && now >= sent_at + proven_at.get_duration_since(created_at) + INCLUSION_DELAY
+        })
     }
 
     pub fn record_timeout(&mut self, now: MonotonicTime) {

@@ -8,12 +8,11 @@ use std::time::Duration;
 
 use dalton_types::{MonotonicTime, Refusal, ValidatorIndex, ValidatorMask};
 
+use super::progress::INCLUSION_DELAY;
 use super::selector::Strategy;
 use super::{Action, Health, Submitter};
 use crate::RequestId;
 
-/// An honest validator gets a transaction into every block that closes this long after its arrival.
-const INCLUSION_DELAY: Duration = Duration::from_millis(250);
 /// An unresponsive validator has probably passed on what it had acknowledged, so those sends wait
 /// this much longer.
 const ACKNOWLEDGED_SEND_DELAY: Duration = Duration::from_millis(150);
@@ -26,12 +25,15 @@ const BACKLOG_AGE: Duration = Duration::from_secs(2);
 const MIN_SEND_COUNT_FOR_CANARY: usize = 64;
 const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// The order in which resends get the budget. Within a priority, the oldest is first.
+/// The order in which resends get the budget. Within a priority, the oldest is first, except
+/// among hedges.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Priority {
     /// One of a bid's own retries, which need no budget.
     BidRetry,
     Bid,
+    /// A hedge of a transaction that a newer one has overtaken. It needs no budget.
+    Lost,
     Recent,
     Hedge,
     Backlog,
@@ -39,8 +41,15 @@ pub(super) enum Priority {
 }
 
 impl Priority {
-    pub const ALL: [Self; 6] =
-        [Self::BidRetry, Self::Bid, Self::Recent, Self::Hedge, Self::Backlog, Self::Expired];
+    pub const ALL: [Self; 7] = [
+        Self::BidRetry,
+        Self::Bid,
+        Self::Lost,
+        Self::Recent,
+        Self::Hedge,
+        Self::Backlog,
+        Self::Expired,
+    ];
 }
 
 impl Submitter {
@@ -255,7 +264,10 @@ impl Submitter {
         } else if submission.request.is_bid {
             Priority::Bid
         } else if submission.needs_hedge {
-            Priority::Hedge
+            match self.progress.is_overtaken(now, submission.created_at) {
+                true => Priority::Lost,
+                false => Priority::Hedge,
+            }
         } else if is_recent {
             Priority::Recent
         } else {
@@ -268,8 +280,16 @@ impl Submitter {
             let range = (priority, 0)..=(priority, RequestId::MAX);
             while let Some(&(_, request_id)) = self.queued_resends.range(range.clone()).next() {
                 if self.get_priority(now, request_id) != priority {
+                    self.queued_resends.remove(&(priority, request_id));
                     self.queue_resend(now, request_id);
-                } else if !self.try_resend(now, priority, request_id) {
+                    continue;
+                }
+                // The proof of the newest hedge overtakes all that the budget does not cover.
+                let request_id = match self.queued_resends.range(range.clone()).next_back() {
+                    Some(&(Priority::Hedge, newest_id)) => newest_id,
+                    _ => request_id,
+                };
+                if !self.try_resend(now, priority, request_id) {
                     break;
                 }
                 self.queued_resends.remove(&(priority, request_id));
@@ -285,7 +305,7 @@ impl Submitter {
         priority: Priority,
         request_id: RequestId,
     ) -> bool {
-        if priority == Priority::BidRetry {
+        if matches!(priority, Priority::BidRetry | Priority::Lost) {
             self.send_transaction(now, request_id, !self.budget.is_congested(now));
         } else if priority == Priority::Hedge {
             let is_congested = self.budget.is_congested(now);

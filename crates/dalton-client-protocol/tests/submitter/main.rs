@@ -72,6 +72,26 @@ fn discarding_neighbours_that_claim_a_stall_are_found_and_then_get_only_trials()
 }
 
 #[test]
+fn dropped_transactions_do_not_wait_for_an_exhausted_hedge_budget() {
+    for later_load_ms in [500, 3000] {
+        let mut network = create_warm_network();
+        // Each period of queueing at every validator spends hedges in vain.
+        for _ in 0..8 {
+            for (queue_delay_ms, duration_ms) in [(1000, 1000), (0, 6000)] {
+                network.queue_delay_ms = queue_delay_ms;
+                network.run_load(duration_ms);
+            }
+        }
+        let start_ms = network.now_ms;
+        network.behaviours[..4].fill(Behaviour::Discard);
+        network.run_load(later_load_ms);
+        network.wait_until_idle();
+        let latency_ms = get_max_latency(&network, start_ms);
+        assert!(latency_ms <= 3000, "latency_ms is {latency_ms} with {later_load_ms} ms of load");
+    }
+}
+
+#[test]
 fn entry_is_used_again_after_a_successful_trial() {
     for behaviour in [Behaviour::Discard, Behaviour::Refuse(Refusal::Unavailable)] {
         let mut network = create_warm_network();
