@@ -1,0 +1,26 @@
+# Dropped transactions wait for the hedge budget
+
+**Symptom.** In the cutoff attacks the slowest transaction took 27 to 30 s, and some expired. 16 validators with five liars and 10,000 tx/s show the same,
+because each client has the rate that it has among 64. The 13-validator tests send 10 tx/s, which the least burst of 64 hedges covers.
+
+**Cause.** Each attacked cutoff delays honest batches, so clients time out and hedge hundreds of transactions. The budget refills by about 40 per second. At the seventh cutoff
+the liars sign conflicting batches and are excluded, so all that they had accepted is lost. Those transactions then waited for the empty budget.
+
+**Options.** The slowest transaction in ms, and the resends. Simulated on those 16 validators, seed 1.
+
+| Option | `cutoff-attack-delayed` | `cutoff-attack-packet-loss` |
+| --- | --- | --- |
+| Before | 29,276; 59,500 | 30,204 with 56 uncertified; 23,037 |
+| No hedge budget, to confirm the cause | 4,777; 93,816 | 1,895; 33,656 |
+| An overtaken transaction uses the budget of refused ones | 4,896; 61,604 | 2,133; 19,142 |
+| **An overtaken transaction needs no budget** | 4,172; 62,432 | 1,937; 23,573 |
+| The same, and overtaking also shortens the proof timeout | 4,345; 73,083 | |
+| The same, with one probe hedge per 100 ms from the timeout of a calm period | 4,221; 70,186 | |
+
+A transaction is *overtaken* once it has taken 250 ms longer than a newer one of the same client did. Queueing at every validator keeps the order, so the budget still
+bounds the hedges that it was built for. Bids are no evidence, because they have priority. Hedges now go newest first, so one proof releases all older ones even if the load has ended.
+
+I expected the last two options to remove the rest, since slow blocks raise the proof timeout to about 3 s. They gained nothing: honest validators were throttling themselves
+in those seconds, so newer transactions were slow too. Neither was kept.
+
+**Test.** `dropped_transactions_do_not_wait_for_an_exhausted_hedge_budget`.
