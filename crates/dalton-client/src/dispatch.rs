@@ -107,6 +107,7 @@ async fn run_connection(
             } else {
                 2
             };
+        tracker.update_submitter(|submitter, now| submitter.handle_handshake(now, link.validator));
         record_frame(tracker, link, Some(started_at.elapsed() / round_trip_count));
         link.clear_failure();
         // Its reply names the configuration, which a refusal or an unsigned answer does not.

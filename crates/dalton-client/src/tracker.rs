@@ -121,7 +121,7 @@ impl Tracker {
         }
         let local_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let lifetime = Duration::from_millis(id.get_expiry_ms().0).saturating_sub(local_time);
-        let request = SubmissionRequest { is_bid: operation.is_bid(), fanout, lifetime };
+        let request = SubmissionRequest::new(operation, fanout, lifetime);
         self.update_table(|table, submitter, now| {
             // The id does not cover the signature: a bad copy must not decide for a good one.
             if table.request_ids.contains_key(&id)

@@ -370,9 +370,12 @@ impl Submitter {
         }
     }
 
-    /// Call this when a failed connection is open again. Each bid that lacks recipients is sent
-    /// at once, because its backoff may outlast its cutoff.
-    pub fn handle_reconnect(&mut self, now: MonotonicTime, validator: ValidatorIndex) {
+    /// Call this before [`Selector::handle_frame`] on a new connection. If the previous one had
+    /// failed, each bid that lacks recipients is sent at once: its backoff may outlast its cutoff.
+    pub fn handle_handshake(&mut self, now: MonotonicTime, validator: ValidatorIndex) {
+        if self.selector.get_health(now, validator) != Health::Disconnected {
+            return;
+        }
         self.selector.handle_frame(now, validator);
         let mut request_ids = Vec::new();
         for (&request_id, submission) in &mut self.submissions {

@@ -77,7 +77,7 @@ fn bid_without_recipients_goes_to_a_reconnected_validator_at_once() {
     }
     network.submit_transaction(true);
     (0..3000).for_each(|_| network.advance_time());
-    network.submitter.handle_reconnect(network.get_time(), ValidatorIndex(5));
+    network.submitter.handle_handshake(network.get_time(), ValidatorIndex(5));
     network.advance_time();
     assert_eq!(network.sends, [(3001, 5)]);
 }

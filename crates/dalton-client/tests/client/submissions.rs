@@ -296,6 +296,22 @@ async fn bids_reach_several_validators_before_any_timeout() {
 }
 
 #[tokio::test]
+async fn an_auction_announcement_reaches_witness_stake_before_any_timeout() {
+    let mut cluster = Cluster::start(&[1; 7]).await;
+    cluster.disable_resend_timeout();
+    cluster.set_all_faults(Fault::Discard);
+    let cutoff_ms = START_TIME_MS.add_ms(LIFETIME_MS);
+    let operation = Operation::AnnounceAuction { open_ms: START_TIME_MS, cutoff_ms };
+    let announcement = cluster.ledger.chain.sign_operation(1, cutoff_ms, operation);
+    let client = cluster.create_client();
+    client.try_submit(announcement, SubmitOptions::default(), drop).unwrap();
+    for mock in &cluster.mocks {
+        client.get_status(mock.index).await.unwrap();
+    }
+    assert_eq!(cluster.count_submissions(), [1, 1, 1, 0, 0, 0, 0]);
+}
+
+#[tokio::test]
 async fn a_bid_also_reaches_the_first_validator_while_it_is_demoted() {
     let mut cluster = Cluster::start(&[1; 6]).await;
     cluster.disable_resend_timeout();
