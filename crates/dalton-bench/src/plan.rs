@@ -84,6 +84,7 @@ impl Plan {
         plan.assign_behaviours(&mut rng)?;
         plan.assign_clocks(&mut rng)?;
         plan.check_fault_selectors(&mut rng)?;
+        plan.check_recovery_leaders()?;
         plan.first_leaders =
             plan.select_validators(&plan.scenario.validators.first_leader, None, &mut rng)?;
         let share = plan.get_stake_share(plan.first_leaders);
@@ -131,6 +132,7 @@ impl Plan {
                 .batch_quota_bytes
                 .unwrap_or(defaults.batch_quota_bytes),
             capacity: self.scenario.capacity,
+            recovery_leaders: self.scenario.validators.recovery_leaders.clone(),
         }
     }
 
@@ -308,6 +310,12 @@ impl Plan {
             }
         }
         Ok(())
+    }
+
+    fn check_recovery_leaders(&self) -> Result<(), ScenarioError> {
+        let is_validator = |index: ValidatorIndex| index.to_usize() < self.validators.len();
+        let result = self.get_parameters().check_recovery_leaders(is_validator);
+        result.map_err(|error| ScenarioError::Invalid(error.to_string()))
     }
 
     fn check_fault_selectors(&self, rng: &mut SeededRng) -> Result<(), ScenarioError> {

@@ -1,13 +1,28 @@
 //! The leader order.
+//!
+//! If the chain has recovery leaders, the even views belong to them in turn. Validators request those
+//! views only after a failure, and skip them otherwise.
 
 use dalton_types::{ChainContext, Digest, Stake, ValidatorIndex, View};
 
-/// Returns the leader of `view`, drawn pseudo-randomly in proportion to stake. View 0 has none.
+/// Returns the recovery leader to which `view` belongs, if any. One without stake gets no view.
+pub(crate) fn find_recovery_leader(context: &ChainContext, view: View) -> Option<ValidatorIndex> {
+    let leaders = &context.parameters.recovery_leaders;
+    let position = (view.0 / 2).checked_sub(1)?.checked_rem(leaders.len() as u64)?;
+    let leader = leaders[position as usize];
+    (view.0.is_multiple_of(2) && context.validators.get_stake(leader) > Stake(0)).then_some(leader)
+}
+
+/// Returns the leader of `view`: a recovery leader, or else one drawn pseudo-randomly in proportion to
+/// stake. View 0 has none.
 ///
 /// The order depends on the configuration and not on the epoch, which any validator can end.
 pub fn get_leader(context: &ChainContext, view: View) -> Option<ValidatorIndex> {
     if view == View(0) {
         return None;
+    }
+    if let Some(leader) = find_recovery_leader(context, view) {
+        return Some(leader);
     }
     let digest =
         Digest::hash_value(&("leader", context.chain_id, context.configuration_number, view));

@@ -2,6 +2,10 @@
 //!
 //! A block is due one timeout after its close, the view's start and the previous commit.
 //!
+//! That timeout follows the measured delays. It grows beyond them only once leaders with more than `f`
+//! stake have failed in a row, because until then every one of them may be Byzantine. A new leader's
+//! first proposal is due earlier, unless one has already arrived too late for that.
+//!
 //! One commit per timeout would let a leader grow a backlog without bound. So a second deadline
 //! counts from a point that starts with the view and advances, with each commit, by two thirds of
 //! the time that the block covers. It has a further allowance, which doubles with every view that
@@ -15,19 +19,19 @@
 
 use std::time::Duration;
 
-use dalton_types::{MAX_VALIDATOR_COUNT, MonotonicTime, ValidatorMask};
+use dalton_types::{
+    MAX_VALIDATOR_COUNT, MonotonicTime, ValidatorIndex, ValidatorMask, ValidatorSet,
+};
 
 use crate::timing::{
     DRAIN_ALLOWANCE, FETCH_ALLOWANCE, LEADER_TERM, LONG_ROUND_TRIP, MAX_QUEUE_DELAY,
-    OVERLOAD_DRAIN_ALLOWANCE, PROCESSING_ALLOWANCE, SLOW_SYNC_MARGIN, VOTING_ALLOWANCE,
+    OVERLOAD_DRAIN_ALLOWANCE, PROCESSING_ALLOWANCE, SLOW_SYNC_MARGIN, VIEW_START_ALLOWANCE,
+    VOTING_ALLOWANCE,
 };
 
 /// A view's first commit takes five one-way delays.
 const ROUND_TRIP_COUNT: u32 = 3;
-/// This many views in a row get the base timeout. It follows the measured delays, so a few failures
-/// point to Byzantine leaders, and each of those should cost as little as possible.
-const BASE_VIEW_COUNT: u32 = 4;
-/// After that the timeout grows by half per failed view, this many times at most.
+/// Once an honest leader has failed, the timeout grows by half per view, this many times at most.
 const MAX_GROWTH_STEP_COUNT: u32 = 6;
 /// A view's first commit waits for three successive syncs, and the last report may understate one.
 const SYNC_DELAY_FACTOR: u32 = 4;
@@ -53,6 +57,12 @@ pub struct Pacemaker {
     missed_view_counts: [u32; MAX_VALIDATOR_COUNT],
     /// The leaders of the views that have ended since the timeout was last reset.
     pub failed_leaders: ValidatorMask,
+    /// How many of those views ended with or after the failure of an honest leader.
+    growth_view_count: u32,
+    /// Whether the current view's first proposal was overdue.
+    has_missed_proposal: bool,
+    /// Whether such a proposal has arrived nevertheless, since the timeout was last reset.
+    has_seen_late_proposal: bool,
     slow_syncs: SlowSyncs,
     quorum_round_trip: Duration,
     queue_delay: Duration,
@@ -73,6 +83,9 @@ impl Pacemaker {
             ready_voters: ValidatorMask::EMPTY,
             missed_view_counts: [0; MAX_VALIDATOR_COUNT],
             failed_leaders: ValidatorMask::EMPTY,
+            growth_view_count: 0,
+            has_missed_proposal: false,
+            has_seen_late_proposal: false,
             slow_syncs: SlowSyncs::default(),
             reports_due_at: now,
             is_cutoff_in_backlog: false,
@@ -102,8 +115,7 @@ impl Pacemaker {
         quorum_delay: Duration,
         max_delay: Duration,
     ) {
-        let capped_view_count = BASE_VIEW_COUNT + MAX_GROWTH_STEP_COUNT;
-        let limit = match self.count_attempted_views().saturating_sub(capped_view_count) {
+        let limit = match self.count_growth_steps().saturating_sub(MAX_GROWTH_STEP_COUNT) {
             0 => Duration::ZERO,
             view_count => MAX_QUEUE_DELAY * 2_u32.saturating_pow(view_count - 1),
         };
@@ -148,7 +160,35 @@ impl Pacemaker {
         self.term_started_at = now;
     }
 
+    /// `has_proposal` is whether `leader` is known to have proposed in the view that ends.
+    pub fn handle_view_left(
+        &mut self,
+        validators: &ValidatorSet,
+        leader: ValidatorIndex,
+        has_proposal: bool,
+    ) {
+        self.has_seen_late_proposal |= self.has_missed_proposal && has_proposal;
+        self.failed_leaders |= leader.into();
+        let has_honest_failure = validators.sum_stake(self.failed_leaders.iter_indexes())
+            >= validators.get_witness_stake();
+        if has_honest_failure {
+            self.failed_leaders = ValidatorMask::EMPTY;
+        }
+        // The count of views applies if the usable leaders hold at most `f` stake.
+        if has_honest_failure
+            || self.growth_view_count > 0
+            || self.view_count as usize > validators.get_count()
+        {
+            self.growth_view_count = self.growth_view_count.saturating_add(1);
+        }
+    }
+
+    pub fn record_missed_proposal(&mut self) {
+        self.has_missed_proposal = true;
+    }
+
     pub fn handle_view_entered(&mut self, now: MonotonicTime) {
+        self.has_missed_proposal = false;
         self.postpone_deadline(now);
         self.view_count = self.view_count.saturating_add(1);
         self.slow_syncs = SlowSyncs::default();
@@ -161,7 +201,8 @@ impl Pacemaker {
     }
 
     fn reset_timeout(&mut self) {
-        self.view_count = 0;
+        (self.view_count, self.growth_view_count) = (0, 0);
+        (self.has_missed_proposal, self.has_seen_late_proposal) = (false, false);
         self.missed_view_counts.fill(0);
         self.failed_leaders = ValidatorMask::EMPTY;
         self.slow_syncs = SlowSyncs::default();
@@ -169,10 +210,14 @@ impl Pacemaker {
 
     /// Returns `view_count` less the views that a ready voter has missed, because its absence may be
     /// why they failed. Each voter's own count only grows, so reconnecting repeatedly gains nothing.
-    fn count_attempted_views(&self) -> u32 {
+    pub fn count_attempted_views(&self) -> u32 {
         let missed_counts =
             self.ready_voters.iter_indexes().map(|voter| self.missed_view_counts[voter.to_usize()]);
         self.view_count - missed_counts.max().unwrap_or(0)
+    }
+
+    fn count_growth_steps(&self) -> u32 {
+        self.growth_view_count.min(self.count_attempted_views().saturating_sub(1))
     }
 
     /// Time without a quorum or a synchronized clock is not the leader's fault, and says nothing about the delays.
@@ -205,19 +250,31 @@ impl Pacemaker {
 
     /// `next_close_at` is the first close after the last committed block. `has_proposal` is whether
     /// the leader is known to have proposed in its view.
-    pub fn is_leader_overdue(
-        &self,
-        now: MonotonicTime,
-        next_close_at: MonotonicTime,
-        has_proposal: bool,
-    ) -> bool {
-        let voting_time = VOTING_ALLOWANCE + self.quorum_round_trip;
-        self.is_commit_overdue(if has_proposal { now } else { now + voting_time }, next_close_at)
+    pub fn find_deadline(&self, next_close_at: MonotonicTime, has_proposal: bool) -> MonotonicTime {
+        let deadline = self.find_commit_deadline(next_close_at);
+        let lead = self.get_base_timeout() - self.get_proposal_timeout();
+        if has_proposal { deadline } else { deadline.add_ns(-(lead.as_nanos() as i64)) }
     }
 
-    fn is_commit_overdue(&self, now: MonotonicTime, next_close_at: MonotonicTime) -> bool {
+    /// Returns the part of the base timeout within which a view's first proposal must arrive.
+    fn get_proposal_timeout(&self) -> Duration {
+        let max_timeout = self.get_base_timeout() - VOTING_ALLOWANCE - self.quorum_round_trip;
+        // These leaders may have to wait for resent votes, or to fetch, before they can propose.
+        if self.count_attempted_views() == 0
+            || self.is_cutoff_in_backlog
+            || self.has_seen_late_proposal
+            || self.growth_view_count > 0
+        {
+            return max_timeout;
+        }
+        // A `NewView` and the proposal can each take the longest path, which may not be an own one.
+        let round_trip = (self.quorum_round_trip * 3 / 2).max(LONG_ROUND_TRIP);
+        max_timeout.min(round_trip + VIEW_START_ALLOWANCE)
+    }
+
+    fn find_commit_deadline(&self, next_close_at: MonotonicTime) -> MonotonicTime {
         let view_count = self.count_attempted_views();
-        let step_count = view_count.saturating_sub(BASE_VIEW_COUNT).min(MAX_GROWTH_STEP_COUNT);
+        let step_count = self.count_growth_steps().min(MAX_GROWTH_STEP_COUNT);
         let timeout = self.get_base_timeout() * 3_u32.pow(step_count) / 2_u32.pow(step_count);
         let fetch_time =
             (FETCH_ALLOWANCE + 2 * self.quorum_round_trip) * self.is_cutoff_in_backlog.into();
@@ -230,7 +287,7 @@ impl Pacemaker {
         let queue_delay = if self.is_overloaded { MAX_QUEUE_DELAY } else { self.queue_delay };
         let SlowSyncs { max_delay, reported_at } = self.slow_syncs;
         let sync_time = (SYNC_DELAY_FACTOR * max_delay).min(reported_at.get_duration_since(origin));
-        now > origin + timeout + fetch_time + queue_delay.max(sync_time)
+        origin + timeout + fetch_time + queue_delay.max(sync_time)
     }
 
     pub fn has_term_ended(&self, now: MonotonicTime) -> bool {
@@ -249,10 +306,25 @@ impl Pacemaker {
 
 #[cfg(test)]
 mod tests {
+    use dalton_types::testing::TestChain;
+
     use super::*;
 
     fn get_time(time_ms: u64) -> MonotonicTime {
         MonotonicTime(time_ms * 1_000_000)
+    }
+
+    impl Pacemaker {
+        fn is_commit_overdue(&self, now: MonotonicTime, next_close_at: MonotonicTime) -> bool {
+            now > self.find_commit_deadline(next_close_at)
+        }
+
+        fn fail_view(&mut self, validator_count: u16, view: u16, has_proposal: bool) {
+            let context = TestChain::new(&vec![1; validator_count.into()], 1).context;
+            let leader = ValidatorIndex(view % validator_count);
+            self.handle_view_left(&context.validators, leader, has_proposal);
+            self.handle_view_entered(get_time(0));
+        }
     }
 
     /// Returns whether a leader that inherits a 10 s backlog keeps its view for 10 s.
@@ -289,8 +361,40 @@ mod tests {
         pacemaker.set_quorum_round_trip(Duration::from_millis(200));
         for (has_proposal, timeout_ms) in [(true, 1000), (false, 650)] {
             let is_overdue =
-                |now_ms| pacemaker.is_leader_overdue(get_time(now_ms), get_time(0), has_proposal);
+                |now_ms| get_time(now_ms) > pacemaker.find_deadline(get_time(0), has_proposal);
             assert!(!is_overdue(timeout_ms) && is_overdue(timeout_ms + 1));
+        }
+    }
+
+    #[test]
+    fn the_timeout_grows_only_after_leaders_with_more_than_f_stake_have_failed() {
+        let mut pacemaker = Pacemaker::new(get_time(0));
+        pacemaker.set_quorum_round_trip(Duration::from_millis(200));
+        for (views, expected_ms) in [(0..21, [425, 1000]), (21..22, [1150, 1500])] {
+            for view in views {
+                pacemaker.fail_view(64, view, false);
+                let deadlines = [false, true].map(|it| pacemaker.find_deadline(get_time(0), it));
+                assert_eq!(deadlines, expected_ms.map(get_time), "view {view}");
+            }
+        }
+    }
+
+    #[test]
+    fn the_timeout_grows_if_the_same_few_leaders_keep_failing() {
+        let mut pacemaker = Pacemaker::new(get_time(0));
+        (0..9).for_each(|view| pacemaker.fail_view(7, view % 2, false));
+        assert_eq!(pacemaker.find_deadline(get_time(0), true), get_time(600));
+    }
+
+    #[test]
+    fn a_proposal_after_its_deadline_gives_the_next_leaders_more_time() {
+        for (has_proposal, expected_ms) in [(false, 425), (true, 650)] {
+            let mut pacemaker = Pacemaker::new(get_time(0));
+            pacemaker.set_quorum_round_trip(Duration::from_millis(200));
+            pacemaker.record_missed_proposal();
+            pacemaker.fail_view(13, 0, has_proposal);
+            pacemaker.fail_view(13, 1, false);
+            assert_eq!(pacemaker.find_deadline(get_time(0), false), get_time(expected_ms));
         }
     }
 
@@ -328,7 +432,7 @@ mod tests {
     #[test]
     fn a_sync_delay_outside_the_quorum_does_not_extend_the_first_ten_views() {
         let mut pacemaker = Pacemaker::new(get_time(0));
-        (0..10).for_each(|_| pacemaker.handle_view_entered(get_time(0)));
+        (0..10).for_each(|view| pacemaker.fail_view(13, view, false));
         pacemaker.record_sync_delays(get_time(4600), Duration::ZERO, Duration::from_secs(60));
         assert!(pacemaker.is_commit_overdue(get_time(4600), get_time(0)));
     }
@@ -340,7 +444,7 @@ mod tests {
             for view in 1..=20 {
                 let is_ready = view % ready_interval == 0;
                 pacemaker.ready_voters = ValidatorMask::from_count(3 + usize::from(is_ready));
-                pacemaker.handle_view_entered(get_time(0));
+                pacemaker.fail_view(4, view, false);
             }
             pacemaker.ready_voters = ValidatorMask::from_count(4);
             assert_eq!(pacemaker.is_commit_overdue(get_time(401), get_time(0)), is_reset);
@@ -351,7 +455,7 @@ mod tests {
     #[test]
     fn timeout_growth_is_capped_and_resets_on_reconnection() {
         let mut pacemaker = Pacemaker::new(get_time(0));
-        (0..10_000).for_each(|_| pacemaker.handle_view_entered(get_time(0)));
+        (0..100).for_each(|view| pacemaker.fail_view(4, view, false));
         assert!(!pacemaker.is_commit_overdue(get_time(4000), get_time(0)));
         assert!(pacemaker.is_commit_overdue(get_time(5000), get_time(0)));
         pacemaker.restart_deadline(get_time(5000));

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use dalton_types::{MonotonicTime, ValidatorIndex, ValidatorSet};
+use dalton_types::{MonotonicTime, ValidatorIndex, ValidatorMask, ValidatorSet};
 
 use crate::timing::{
     CLAIM_TOLERANCE, DISTRUST_DURATION, MIN_HANDOVER_INTERVAL, MIN_MISPLACEMENT_DURATION,
@@ -67,6 +67,12 @@ impl Placement {
 
     fn is_trusted(&self, now: MonotonicTime, validator: ValidatorIndex) -> bool {
         self.distrusted_until.get(&validator).is_none_or(|&until| until <= now)
+    }
+
+    /// Returns the validators whose last term, within the last hour, was not timely.
+    pub fn list_distrusted(&self, now: MonotonicTime) -> ValidatorMask {
+        let validators = self.distrusted_until.keys().copied();
+        validators.filter(|&validator| !self.is_trusted(now, validator)).collect()
     }
 
     /// Returns whether a working leader may be replaced by a better one now.

@@ -10,6 +10,8 @@ pub use dalton_types::replica::timing::*;
 
 /// A proposal that leaves less of the timeout than this and one round trip cannot commit in time.
 pub const VOTING_ALLOWANCE: Duration = Duration::from_millis(150);
+/// Covers the sync of a `NewView`, and the assembly of a view's first proposal.
+pub const VIEW_START_ALLOWANCE: Duration = Duration::from_millis(75);
 /// How far a leader that commits may fall behind draining a backlog at 1.5 times real time.
 pub const DRAIN_ALLOWANCE: Duration = Duration::from_secs(2);
 /// Leaders rotate even if they never fail.

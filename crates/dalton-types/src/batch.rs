@@ -197,8 +197,15 @@ impl Operation {
     /// Returns the first rules under which this encoding exists.
     fn get_first_rules_version(&self) -> RulesVersion {
         let sets_capacity = |change: &_| matches!(change, ConfigurationChange::SetCapacity { .. });
+        let sets_recovery_leaders =
+            |change: &_| matches!(change, ConfigurationChange::SetRecoveryLeaders { .. });
         match self {
             Self::ConfirmArchiveIndexes { .. } => RulesVersion::V4,
+            Self::UpdateConfiguration { update, .. }
+                if update.changes.iter().any(sets_recovery_leaders) =>
+            {
+                RulesVersion::V4
+            }
             Self::ConfirmArchiveRanges { .. } => RulesVersion::V3,
             Self::ReportBidKeys { .. }
             | Self::SubmitEvidence { evidence: Evidence::ConflictingBatches(_) } => {

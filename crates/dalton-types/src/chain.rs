@@ -76,6 +76,9 @@ impl ChainContext {
         configuration: Configuration,
     ) -> Result<Self, ConfigurationError> {
         configuration.parameters.check_ranges()?;
+        configuration.parameters.check_recovery_leaders(|index| {
+            matches!(configuration.validators.get(index.to_usize()), Some(Some(_)))
+        })?;
         Ok(Self {
             chain_id,
             epoch,

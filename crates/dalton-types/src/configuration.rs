@@ -13,6 +13,7 @@ use crate::{
 };
 
 pub const MAX_CHANGES_PER_UPDATE: usize = 16;
+pub const MAX_RECOVERY_LEADER_COUNT: usize = 16;
 /// Up to this block interval, the batch lifetime does not depend on it.
 const MAX_CHANGEABLE_INTERVAL_MS: u64 = 500;
 
@@ -30,15 +31,29 @@ pub struct Parameters {
     /// `None` for the default.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub capacity: Option<Capacity>,
+    /// The validators that lead first after an outage or a failed view, in order of preference. Only
+    /// the recovery time depends on them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub recovery_leaders: Vec<ValidatorIndex>,
 }
 
 /// Precedes a capacity. Parameters without one start with `block_interval_ms`, as released.
 const CAPACITY_TAG: u64 = u64::MAX;
+/// Precedes a nonempty list of recovery leaders, which precedes all other fields.
+const RECOVERY_LEADERS_TAG: u64 = u64::MAX - 1;
 
 impl BorshSerialize for Parameters {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { block_interval_ms, batch_quota_bytes, snapshot_interval_blocks, capacity } =
-            self;
+        let Self {
+            block_interval_ms,
+            batch_quota_bytes,
+            snapshot_interval_blocks,
+            capacity,
+            recovery_leaders,
+        } = self;
+        if !recovery_leaders.is_empty() {
+            BorshSerialize::serialize(&(RECOVERY_LEADERS_TAG, recovery_leaders), writer)?;
+        }
         if let Some(capacity) = capacity {
             BorshSerialize::serialize(&(CAPACITY_TAG, capacity), writer)?;
         }
@@ -49,7 +64,15 @@ impl BorshSerialize for Parameters {
 
 impl BorshDeserialize for Parameters {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (capacity, block_interval_ms) = match u64::deserialize_reader(reader)? {
+        let (mut recovery_leaders, mut tag) = (Vec::new(), u64::deserialize_reader(reader)?);
+        if tag == RECOVERY_LEADERS_TAG {
+            (recovery_leaders, tag) = BorshDeserialize::deserialize_reader(reader)?;
+            if recovery_leaders.is_empty() {
+                let message = "an empty list of recovery_leaders must be omitted";
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+        }
+        let (capacity, block_interval_ms) = match tag {
             CAPACITY_TAG => {
                 (Some(Capacity::deserialize_reader(reader)?), u64::deserialize_reader(reader)?)
             }
@@ -57,7 +80,13 @@ impl BorshDeserialize for Parameters {
         };
         let (batch_quota_bytes, snapshot_interval_blocks) =
             BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { block_interval_ms, batch_quota_bytes, snapshot_interval_blocks, capacity })
+        Ok(Self {
+            block_interval_ms,
+            batch_quota_bytes,
+            snapshot_interval_blocks,
+            capacity,
+            recovery_leaders,
+        })
     }
 }
 
@@ -70,6 +99,7 @@ impl Parameters {
             batch_quota_bytes: share_bytes.clamp(256 << 10, 4 << 20),
             snapshot_interval_blocks: 1024,
             capacity: None,
+            recovery_leaders: Vec::new(),
         }
     }
 
@@ -85,6 +115,24 @@ impl Parameters {
     /// Returns how far before the last block a block can hold a batch that is still unexpired.
     pub fn get_recent_window_ms(&self) -> u64 {
         self.get_batch_lifetime_ms() + crate::MAX_FLUSH_LEAD_MS
+    }
+
+    pub fn check_recovery_leaders(
+        &self,
+        is_validator: impl Fn(ValidatorIndex) -> bool,
+    ) -> Result<(), ConfigurationError> {
+        let leaders = &self.recovery_leaders;
+        let max_count = MAX_RECOVERY_LEADER_COUNT as u64;
+        check_range("the number of recovery_leaders", leaders.len() as u64, 0, max_count)?;
+        for (position, &index) in leaders.iter().enumerate() {
+            if !is_validator(index) {
+                return Err(ConfigurationError::UnknownRecoveryLeader(index));
+            }
+            if leaders[..position].contains(&index) {
+                return Err(ConfigurationError::DuplicateRecoveryLeader(index));
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn check_ranges(&self) -> Result<(), ConfigurationError> {
@@ -123,6 +171,10 @@ pub enum ConfigurationError {
     MissingAddresses,
     #[error("there is no validator with index {0}")]
     UnknownValidator(ValidatorIndex),
+    #[error("recovery leader {0} is listed more than once")]
+    DuplicateRecoveryLeader(ValidatorIndex),
+    #[error("recovery leader {0} is not the index of a validator")]
+    UnknownRecoveryLeader(ValidatorIndex),
     #[error("the update is for configuration {found}, but the current one is {current}")]
     StaleUpdate { found: Digest, current: Digest },
     #[error("block_interval_ms can change only from and to at most {MAX_CHANGEABLE_INTERVAL_MS}")]
@@ -199,6 +251,10 @@ pub enum ConfigurationChange {
     SetCapacity {
         capacity: Capacity,
     },
+    /// Replaces the whole list. The removal of a validator also removes it from the list.
+    SetRecoveryLeaders {
+        indexes: Vec<ValidatorIndex>,
+    },
 }
 
 /// Changes that apply together. It is what a quorum of stake must sign to approve them.
@@ -266,6 +322,7 @@ impl Configuration {
                     }
                     next.get_entry_mut(index)?;
                     next.validators[index.to_usize()] = None;
+                    next.parameters.recovery_leaders.retain(|&leader| leader != index);
                 }
                 ConfigurationChange::SetStake { index, stake } => {
                     next.get_entry_mut(index)?.stake = stake
@@ -289,6 +346,9 @@ impl Configuration {
                 }
                 ConfigurationChange::SetCapacity { capacity } => {
                     next.parameters.capacity = Some(capacity)
+                }
+                ConfigurationChange::SetRecoveryLeaders { indexes } => {
+                    next.parameters.recovery_leaders = indexes
                 }
                 ConfigurationChange::SetArchive { address, .. } if !is_valid_address(&address) => {
                     Err(ValidatorSetError::InvalidAddress(address))?

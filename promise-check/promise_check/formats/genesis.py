@@ -56,6 +56,9 @@ def load_genesis(path: Path) -> Genesis:
     if capacity := document["parameters"].get("capacity"):
         rates = (capacity["sustained_bytes_per_s"], capacity["burst_bytes_per_s"])
         parameters = b"\xff" * 8 + b"".join(encode_integer(rate, 8) for rate in rates) + parameters
+    if leaders := document["parameters"].get("recovery_leaders"):
+        prefix = encode_integer(2**64 - 2, 8) + encode_integer(len(leaders), 4)
+        parameters = prefix + b"".join(encode_integer(index, 2) for index in leaders) + parameters
     encoding = bytearray([document["version"]]) + encode_bytes(document["chain_name"].encode())
     encoding += encode_integer(document["time_ms"], 8) + parameters
     configuration = parameters

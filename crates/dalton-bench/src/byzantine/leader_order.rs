@@ -16,7 +16,9 @@ pub fn find_chain_name(plan: &Plan, mut genesis: Genesis) -> String {
         (genesis.chain_name.clone(), plan.scenario.validators.byzantine_leader_count);
     let mut attempt_count = 0_u64;
     let order = std::iter::repeat_n(plan.byzantine, view_count.into()).chain([plan.first_leaders]);
-    while !order.clone().zip(1..).all(|(expected, view)| {
+    // The even views belong to the recovery leaders, if there are any.
+    let view_step = if context.parameters.recovery_leaders.is_empty() { 1 } else { 2 };
+    while !order.clone().zip((1..).step_by(view_step)).all(|(expected, view)| {
         get_leader(&context, View(view)).is_some_and(|leader| expected.contains(leader))
     }) {
         attempt_count += 1;

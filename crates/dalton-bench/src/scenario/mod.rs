@@ -124,6 +124,8 @@ pub struct ValidatorsConfig {
     pub byzantine_leader_count: u8,
     /// One of these leads the first view after those of `byzantine_leader_count`.
     pub first_leader: Selector,
+    /// The chain parameter of that name.
+    pub recovery_leaders: Vec<dalton_types::ValidatorIndex>,
     /// The node configuration key of that name.
     pub verify_all_signatures: bool,
     /// The node configuration key of that name, for `run`.
@@ -147,6 +149,7 @@ impl Default for ValidatorsConfig {
             verify_all_signatures: true,
             reserved_memory_mib: 0,
             groups: Vec::new(),
+            recovery_leaders: Vec::new(),
         }
     }
 }

@@ -115,6 +115,10 @@ impl<'a> Simulation<'a> {
                 self.run_window();
             }
             if !has_converged(&self) {
+                let lagging = (self.iter_machines())
+                    .filter(|machine| !machine.has_converged_after(fault_end_ms));
+                let validators = quorum & lagging.map(|machine| machine.index).collect();
+                tracing::warn!(?validators, "ending the run before these validators converged");
                 self.checker.add_failure(
                     "the connected honest validators did not converge after the last fault"
                         .to_owned(),

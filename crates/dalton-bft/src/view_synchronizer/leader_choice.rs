@@ -10,6 +10,7 @@ use dalton_types::{Application, MonotonicTime, ValidatorIndex, ValidatorMask, Vi
 use super::connectivity::{hears_quorum, is_leader_connected};
 use super::{ViewChangeReason, ViewSynchronizer};
 use crate::chain_state::ChainState;
+use crate::leader::find_recovery_leader;
 use crate::timing::{CUTOFF_QUIET_PERIOD_MS, MAX_REPORT_DELAY_MS};
 use crate::{Environment, get_leader};
 
@@ -26,11 +27,12 @@ impl ViewSynchronizer {
     ) -> Option<ViewChangeReason> {
         let view = chain.rules.get_view();
         let Some(leader) = chain.leader else { return Some(ViewChangeReason::NoLeader) };
-        let next_close_at = self.find_next_close_time(env, chain);
         self.extend_timeout_for_cutoff(env, chain);
         // After an outage the timeout has passed already, so the others' suspicions are not awaited.
         let is_stalled = chain.get_lag_blocks() == 0 && self.is_stalled(env, chain);
-        if is_stalled && self.suspicion == Some(Suspicion::Silent) {
+        if is_stalled && self.is_recovery_leader_due(env, chain) {
+            Some(ViewChangeReason::OutageEnded)
+        } else if is_stalled && self.suspicion == Some(Suspicion::Silent) {
             Some(ViewChangeReason::LeaderSilent)
         } else if (is_stalled || !hears_quorum(env, leader))
             && !is_leader_connected(env, leader)
@@ -62,11 +64,7 @@ impl ViewSynchronizer {
             Some(ViewChangeReason::TermEnded)
         } else if env.is_clock_synchronized
             && chain.get_lag_blocks() == 0
-            && self.pacemaker.is_leader_overdue(
-                env.now.monotonic,
-                next_close_at,
-                self.has_proposal(env, chain),
-            )
+            && env.now.monotonic > self.find_deadline(env, chain)
         {
             Some(ViewChangeReason::CommitOverdue)
         } else {
@@ -74,8 +72,22 @@ impl ViewSynchronizer {
         }
     }
 
+    /// Returns the time after which the leader is overdue.
+    pub(super) fn find_deadline(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+    ) -> MonotonicTime {
+        self.pacemaker
+            .find_deadline(self.find_next_close_time(env, chain), self.has_proposal(env, chain))
+    }
+
     /// Returns whether the next block has been due for the base timeout, without any commit.
-    fn is_stalled(&self, env: &Environment, chain: &ChainState<impl Application>) -> bool {
+    pub(super) fn is_stalled(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+    ) -> bool {
         let close_ms = chain.get_schedule().find_next_close(chain.tree.committed_header.time_ms);
         match env.recovery.get_last_commit_time() {
             Some(committed_at) => {
@@ -154,7 +166,7 @@ impl ViewSynchronizer {
         self.find_view(env, next_view, |leader| self.is_usable_leader(env, chain, leader)).is_some()
     }
 
-    fn is_usable_leader(
+    pub(super) fn is_usable_leader(
         &self,
         env: &Environment,
         chain: &ChainState<impl Application>,
@@ -220,7 +232,15 @@ impl ViewSynchronizer {
         chain: &ChainState<impl Application>,
         reason: ViewChangeReason,
     ) -> View {
+        if let Some(view) = self.find_recovery_view(env, chain).filter(|_| reason.is_failure()) {
+            return view;
+        }
         let mut avoided = self.pacemaker.failed_leaders;
+        // With more than `f` stake the cause was not the leaders, and mostly Byzantine ones would remain.
+        let distrusted = self.placement.list_distrusted(env.now.monotonic);
+        if reason.is_failure() && !env.peers.has_witness_stake(distrusted.iter_indexes()) {
+            avoided |= distrusted;
+        }
         if reason == ViewChangeReason::CommitOverdue {
             avoided |= list_inactive_voters(env, chain);
         }
@@ -262,12 +282,16 @@ impl ViewSynchronizer {
         env.now.get_monotonic_time_at(close_ms)
     }
 
-    fn get_lowest_next_view(&self, chain: &ChainState<impl Application>) -> View {
+    pub(super) fn get_lowest_next_view(&self, chain: &ChainState<impl Application>) -> View {
         View(chain.rules.get_view().0 + 1).max(self.get_first_view())
     }
 
     /// A certificate for the view's start block needs no proposal.
-    fn has_proposal(&self, env: &Environment, chain: &ChainState<impl Application>) -> bool {
+    pub(super) fn has_proposal(
+        &self,
+        env: &Environment,
+        chain: &ChainState<impl Application>,
+    ) -> bool {
         let committed = chain.last_commit_certificate.as_ref().map(|votes| votes.target);
         let mut certified = chain.rules.get_highest_target().into_iter().chain(committed);
         !chain.view_proposals.is_empty()
@@ -321,6 +345,11 @@ impl ViewSynchronizer {
     ) -> Option<View> {
         let mut views = (first_view.0..first_view.0 + MAX_SKIPPED_VIEW_COUNT).map(View);
         views.find(|&view| {
+            if view != self.requested_view
+                && find_recovery_leader(&env.identity.context, view).is_some()
+            {
+                return false;
+            }
             // A leader that has requested a later view would be replaced at once.
             get_leader(&env.identity.context, view).is_some_and(|leader| {
                 env.peers.get_requested_view(leader) <= view && is_accepted(leader)

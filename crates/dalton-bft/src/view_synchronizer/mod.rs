@@ -8,6 +8,7 @@
 
 mod connectivity;
 mod leader_choice;
+mod recovery_leaders;
 mod silence;
 mod slowness;
 mod suspicion;
@@ -17,7 +18,7 @@ mod view_start;
 
 use std::time::Duration;
 
-use dalton_types::replica::{ChainView, Status, Suspicion};
+use dalton_types::replica::{ChainView, Status, Suspicion, Timer};
 use dalton_types::{
     Application, BlockRecord, CommittedBlock, Epoch, MonotonicTime, Operation, Timestamp,
     ValidatorMask, View,
@@ -29,7 +30,7 @@ use self::view_start::NewViews;
 use crate::chain_state::ChainState;
 use crate::pacemaker::Pacemaker;
 use crate::placement::Placement;
-use crate::timing::LONG_ROUND_TRIP;
+use crate::timing::{LONG_ROUND_TRIP, TICK_INTERVAL};
 use crate::{Environment, Message};
 
 /// Why a validator requests a later view.
@@ -46,6 +47,7 @@ pub enum ViewChangeReason {
     LeaderPenalized,
     LeaderEquivocated,
     TermEnded,
+    OutageEnded,
     CommitOverdue,
     BetterPlacement,
     OutdatedRules,
@@ -68,6 +70,7 @@ impl std::fmt::Display for ViewChangeReason {
             Self::LeaderPenalized => "the leader is penalized",
             Self::LeaderEquivocated => "the leader proposed or voted for conflicting blocks",
             Self::TermEnded => "the leader's term has ended",
+            Self::OutageEnded => "a recovery leader follows an outage",
             Self::CommitOverdue => "a commit is overdue",
             Self::BetterPlacement => "another leader is better placed",
             Self::OutdatedRules => "the leader proposed a block under earlier rules",
@@ -306,6 +309,11 @@ impl ViewSynchronizer {
             self.raise_request(env, chain, view);
         } else if let Some(reason) = self.find_reason_to_leave(env, chain) {
             self.request_next_view(env, chain, reason);
+        } else {
+            let (now, overdue_at) = (env.now.monotonic, self.find_deadline(env, chain).add_ns(1));
+            if now < overdue_at && overdue_at < now + TICK_INTERVAL {
+                env.timers.schedule(Timer::Silence, overdue_at);
+            }
         }
     }
 
@@ -318,6 +326,9 @@ impl ViewSynchronizer {
         let view = chain.rules.get_view();
         if self.requested_view == view {
             use ViewChangeReason::{CommitOverdue, LeaderSilent, LeaderSlow};
+            if reason == CommitOverdue && !self.has_proposal(env, chain) {
+                self.pacemaker.record_missed_proposal();
+            }
             if let (LeaderSilent | LeaderSlow | CommitOverdue, Some(leader)) =
                 (reason, chain.leader)
             {
@@ -351,7 +362,8 @@ impl ViewSynchronizer {
         let (witness_stake, quorum_stake) =
             (validators.get_witness_stake(), validators.get_quorum_stake());
         let witnessed_view = env.peers.find_requested_view(self.requested_view, witness_stake);
-        self.raise_request(env, chain, witnessed_view);
+        let echoed_view = self.find_echoed_view(env, chain, witnessed_view);
+        self.raise_request(env, chain, echoed_view);
         if self.requested_view <= chain.rules.get_view() {
             return None;
         }
@@ -380,11 +392,10 @@ impl ViewSynchronizer {
     /// Call this before the leader changes. A validator that only echoed the requests must also
     /// remember why, or it would soon prefer the same leader again.
     pub fn handle_view_left(&mut self, env: &Environment, chain: &ChainState<impl Application>) {
-        let failed = self.pacemaker.failed_leaders | chain.leader.into_iter().collect();
-        // With more than `f` stake an honest leader has failed, so the leaders are not the cause.
-        let has_common_cause = env.peers.has_witness_stake(failed.iter_indexes());
-        self.pacemaker.failed_leaders =
-            if has_common_cause { ValidatorMask::EMPTY } else { failed };
+        if let Some(leader) = chain.leader {
+            let has_proposal = self.has_proposal(env, chain);
+            self.pacemaker.handle_view_left(&env.identity.context.validators, leader, has_proposal);
+        }
         match self.suspicion.take().zip(chain.leader) {
             Some((Suspicion::Misplaced, _)) => self.placement.record_handover(env.now.monotonic),
             Some((_, leader)) => self.placement.distrust_leader(env.now.monotonic, leader),

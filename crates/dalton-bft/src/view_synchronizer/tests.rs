@@ -207,7 +207,10 @@ fn create_stalled_fixture(view_index: usize) -> Fixture {
     let is_selected = |view: &View| get_leader(&context, *view) == Some(ValidatorIndex(1));
     let last_view = (20..).map(View).filter(is_selected).nth(view_index).unwrap();
     let mut fixture = Fixture::new(View(1));
-    (last_view.0 - 11..=last_view.0).for_each(|view| fixture.enter_view(View(view)));
+    for view in last_view.0 - 11..=last_view.0 {
+        fixture.views.handle_view_left(&fixture.harness.env, &fixture.harness.chain);
+        fixture.enter_view(View(view));
+    }
     fixture.harness.set_time(1500);
     fixture
 }
@@ -308,5 +311,75 @@ fn a_resumed_validator_requests_the_same_successor_as_one_that_regained_its_quor
             fixture.replace_leader(ViewChangeReason::LeaderDisconnected)
         });
         assert_eq!(resumed, reconnected, "view {view}");
+    }
+}
+
+/// Returns fixtures with the recovery leaders 5 and 2, in stalled views of other leaders.
+fn iter_recovery_fixtures() -> impl Iterator<Item = Fixture> {
+    let fixtures = (1..60).step_by(2).map(|view| {
+        let mut fixture = Fixture::new(View(view));
+        let mut context = (*fixture.harness.keys.context).clone();
+        context.parameters.recovery_leaders = [5, 2].map(ValidatorIndex).to_vec();
+        fixture.harness.env.set_context(Arc::new(context));
+        fixture.harness.set_time(1000);
+        fixture
+    });
+    fixtures.filter(|fixture| ![5, 2].contains(&fixture.harness.chain.leader.unwrap().0))
+}
+
+#[test]
+fn recovery_leaders_alternate_with_the_usual_order_after_a_failed_view() {
+    for mut fixture in iter_recovery_fixtures() {
+        assert_eq!(fixture.replace_leader(ViewChangeReason::CommitOverdue), ValidatorIndex(5));
+        for is_recovery_view in [false, true, false] {
+            fixture.replace_leader(ViewChangeReason::CommitOverdue);
+            let view = fixture.harness.chain.rules.get_view();
+            let has_candidate = fixture.harness.chain.leader != Some(ValidatorIndex(2));
+            assert_eq!(view.0.is_multiple_of(2), is_recovery_view, "view {view}");
+            if !has_candidate {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn an_unreachable_recovery_leader_is_skipped() {
+    for mut fixture in iter_recovery_fixtures() {
+        fixture.harness.env.peers.record_disconnection(ValidatorIndex(5));
+        assert_eq!(fixture.replace_leader(ViewChangeReason::LeaderSilent), ValidatorIndex(2));
+    }
+}
+
+#[test]
+fn a_planned_handover_skips_the_views_of_recovery_leaders() {
+    for mut fixture in iter_recovery_fixtures() {
+        fixture.replace_leader(ViewChangeReason::TermEnded);
+        assert_eq!(fixture.harness.chain.rules.get_view().0 % 2, 1);
+    }
+}
+
+#[test]
+fn an_echo_in_a_stall_does_not_settle_for_a_view_before_the_first_recovery_leader() {
+    for Fixture { mut harness, mut views } in iter_recovery_fixtures() {
+        let next_view = View(harness.chain.rules.get_view().0 + 1);
+        for peer in [1, 3, 4] {
+            harness.change_status(peer, |status| status.requested_view = next_view);
+        }
+        views.echo_requests(&mut harness.env, &harness.chain);
+        let leader = get_leader(&harness.env.identity.context, views.requested_view);
+        assert_eq!(leader, Some(ValidatorIndex(5)));
+    }
+}
+
+#[test]
+fn a_leader_whose_last_term_failed_is_avoided_after_a_later_failure() {
+    for view in (1..50).map(View) {
+        let mut fixture = Fixture::new(view);
+        fixture.harness.set_time(1000);
+        let failed_leader = fixture.harness.chain.leader.unwrap();
+        fixture.replace_leader(ViewChangeReason::CommitOverdue);
+        fixture.views.pacemaker.restart_deadline(fixture.harness.env.now.monotonic);
+        assert_ne!(fixture.replace_leader(ViewChangeReason::CommitOverdue), failed_leader);
     }
 }

@@ -6,7 +6,7 @@ use crate::MonotonicTime;
 pub enum Timer {
     /// Periodic checks of silence, commit deadlines and fetch timeouts.
     Tick,
-    /// The leader's silence timeout ends before the next tick.
+    /// The leader's silence timeout or view timeout ends before the next tick.
     Silence,
     Flush,
     FlushBids,

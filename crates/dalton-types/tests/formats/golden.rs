@@ -50,7 +50,7 @@ fn encodings_match_the_vectors() {
     let (loan_id, opening_key) = (LoanId { auction_id, index: 3 }, Box::new(OpeningKey([6; 96])));
     let capacity =
         Some(Capacity { sustained_bytes_per_s: 1_000_000, burst_bytes_per_s: 2_000_000 });
-    let parameters = Parameters { capacity, ..chain.genesis.parameters };
+    let parameters = Parameters { capacity, ..chain.genesis.parameters.clone() };
     assert_eq!(decode(&encode(&parameters)), Ok(parameters.clone()));
     let vectors = [
         (

@@ -14,6 +14,7 @@ pub fn create_chain() -> TestChain {
             batch_quota_bytes: 1 << 20,
             snapshot_interval_blocks: 1024,
             capacity: None,
+            recovery_leaders: Vec::new(),
         };
     })
 }

@@ -5,6 +5,7 @@ use dalton_client::files;
 use dalton_testnet::read_system_time_ms;
 use dalton_types::{
     GENESIS_VERSION, Genesis, GenesisAccount, GenesisValidator, Parameters, ShareAllocation, Stake,
+    ValidatorIndex,
 };
 use serde_json::json;
 
@@ -56,6 +57,9 @@ pub struct CreateArguments {
     /// A CSV file with the columns public_key, stake, and optionally bond and name
     #[arg(long, value_name = "FILE", conflicts_with = "validator")]
     validators_file: Option<PathBuf>,
+    /// The validators that lead first after an outage or a failed view, such as 0,3
+    #[arg(long, value_name = "INDEXES", value_delimiter = ',')]
+    recovery_leaders: Vec<u16>,
     #[command(flatten)]
     chain: ChainArguments,
     /// The genesis file to create; it must not exist
@@ -112,11 +116,16 @@ fn create_genesis(arguments: CreateArguments, output: Output) -> Result<Report> 
         }
     }
     let block_interval_ms = arguments.chain.block_interval_ms;
+    let recovery_leaders = arguments.recovery_leaders.into_iter().map(ValidatorIndex).collect();
     let genesis = Genesis {
         version: GENESIS_VERSION,
         chain_name: arguments.chain.chain_name,
         time_ms: read_system_time_ms(),
-        parameters: Parameters { block_interval_ms, ..Parameters::new(validators.len()) },
+        parameters: Parameters {
+            block_interval_ms,
+            recovery_leaders,
+            ..Parameters::new(validators.len())
+        },
         validators,
         accounts,
         account_table: None,

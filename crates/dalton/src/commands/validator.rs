@@ -15,7 +15,9 @@ use serde_json::json;
 
 use super::update_check::check_update;
 use crate::connection::ConnectionArguments;
-use crate::format::{format_capacity, format_changes, format_path, format_sealing};
+use crate::format::{
+    format_capacity, format_changes, format_path, format_recovery_leaders, format_sealing,
+};
 use crate::input::amount::parse_amount;
 use crate::input::{parse_public_key, parse_usable_key};
 use crate::output::{ExitStatus, Output, Report, format_field};
@@ -89,6 +91,10 @@ pub struct ChangeArguments {
     /// Set the transaction bytes per second of all validators together
     #[arg(long, num_args = 2, value_names = ["SUSTAINED", "BURST"])]
     capacity: Vec<u64>,
+    /// Set the validators that lead first after an outage or a failed view, such as 0,3; without a
+    /// value, clear the list
+    #[arg(long, num_args = 0..=1, value_name = "INDEXES", value_delimiter = ',')]
+    recovery_leaders: Option<Vec<u16>>,
     /// Register an archive node, or change the HOST:PORT at which clients reach it
     #[arg(long, num_args = 2, value_names = ["KEY", "CLIENT_ADDRESS"])]
     set_archive: Vec<String>,
@@ -205,6 +211,9 @@ impl ChangeArguments {
                 capacity: Capacity { sustained_bytes_per_s, burst_bytes_per_s },
             });
         }
+        changes.extend(self.recovery_leaders.iter().map(|indexes| SetRecoveryLeaders {
+            indexes: indexes.iter().copied().map(ValidatorIndex).collect(),
+        }));
         for key in &self.remove_archive {
             changes.push(RemoveArchive { public_key: parse_public_key(key)? });
         }
@@ -365,6 +374,7 @@ fn format_configuration(
         format_field("Configuration", context.configuration_number),
         format_field("Interval", format!("{} ms", parameters.block_interval_ms)),
         format_field("Capacity", format_capacity(parameters.get_capacity())),
+        format_field("Recovery", format_recovery_leaders(&parameters.recovery_leaders)),
         format_field("Quorum", format!("stake {}", format_quorum(context))),
         format_field("Sealing", format_sealing(&context.validators)),
     ]

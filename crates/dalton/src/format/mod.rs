@@ -19,6 +19,11 @@ pub fn format_capacity(Capacity { sustained_bytes_per_s, burst_bytes_per_s }: Ca
     format!("{sustained_bytes_per_s} bytes/s sustained, {burst_bytes_per_s} in a burst")
 }
 
+pub fn format_recovery_leaders(indexes: &[dalton_types::ValidatorIndex]) -> String {
+    let names: Vec<_> = indexes.iter().map(|index| format!("validator {index}")).collect();
+    if names.is_empty() { "none".to_owned() } else { names.join(", then ") }
+}
+
 pub fn format_amount(amount_cents: impl Into<u128>) -> String {
     let amount_cents = amount_cents.into();
     let mut text = format!("{}.{:02}", amount_cents / 100, amount_cents % 100);
@@ -256,6 +261,9 @@ pub fn format_changes(changes: &[ConfigurationChange]) -> String {
             format!("set the block interval to {block_interval_ms} ms")
         }
         SetCapacity { capacity } => format!("set the capacity to {}", format_capacity(*capacity)),
+        SetRecoveryLeaders { indexes } => {
+            format!("set the recovery leaders to {}", format_recovery_leaders(indexes))
+        }
         SetBatchQuota { batch_quota_bytes } => {
             format!("set the batch quota to {batch_quota_bytes} bytes")
         }

@@ -167,7 +167,7 @@ fn a_validator_is_proposed_approved_added_and_staked() {
     let stakes: String = (0..5).map(|index| format!(" --set-stake {index} 2")).collect();
     let addresses = format!("0 {} {}", config.peers[0].address, config.endpoints[0].address);
     workspace
-        .run_json(0, &format!("validator propose -o stake {stakes} --set-addresses {addresses} --capacity 1000000 2000000"));
+        .run_json(0, &format!("validator propose -o stake {stakes} --set-addresses {addresses} --capacity 1000000 2000000 --recovery-leaders 4,1"));
     workspace.assert_error(
         1,
         "validator submit stake add.0 --key operator.key",
@@ -177,6 +177,7 @@ fn a_validator_is_proposed_approved_added_and_staked() {
     wait_for_state("voting");
     let listed = workspace.run_json(0, "validator list").to_string();
     assert!(listed.contains(r#""burst_bytes_per_s":2000000"#), "{listed}");
+    assert!(listed.contains(r#""recovery_leaders":[4,1]"#), "{listed}");
     workspace.run_json(
         0,
         "transfer --key alice.key --to operator.key --amount 1 --certificate paid.json",
