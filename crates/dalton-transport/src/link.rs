@@ -252,8 +252,15 @@ impl Link {
         buffer: &mut Vec<u8>,
     ) -> Option<Transmit> {
         let balance_bytes = self.refill_pacer(now);
+        let SessionSequence { current, connection, .. } = &mut self.sessions;
+        let has_immediate_frames = current
+            .as_mut()
+            .is_some_and(|session| session.sender.write_immediate_frames(connection));
         if balance_bytes == 0 {
-            return None;
+            return has_immediate_frames.then(|| self.poll_connection(now, 1, buffer)).flatten();
+        }
+        if has_immediate_frames {
+            self.schedule_flush(now);
         }
         let packet_bytes = usize::from(self.sessions.connection.current_mtu());
         // One system call takes less than 64 KiB.

@@ -28,6 +28,12 @@ const MAX_BULK_CREDIT_BYTES: usize = 32 << 10;
 /// A packet holds this much less of a stream than of a datagram, if it also has an acknowledgement.
 const STREAM_OVERHEAD_BYTES: usize = HEADER_BYTES + ACK_SPACE_BYTES;
 
+/// An `UrgentDatagram` of up to this size costs about as much as an acknowledgement. Like one, it waits
+/// for neither the window nor the pacer, so its arrival shows that the path worked when it was queued.
+const MAX_IMMEDIATE_FRAME_BYTES: usize = 16;
+/// Further ones are dropped until the link is polled, so that a peer cannot provoke a flood.
+const MAX_IMMEDIATE_FRAME_COUNT: usize = 16;
+
 /// The frames of one priority.
 #[derive(Default)]
 struct SendQueue {
@@ -72,6 +78,7 @@ impl SendQueue {
 pub(crate) struct Sender {
     generation: Generation,
     queues: [SendQueue; Priority::COUNT],
+    immediate_frames: VecDeque<Bytes>,
     /// What `Bulk` may send ahead of `Datagram` frames.
     bulk_credit_bytes: usize,
     is_mirroring: bool,
@@ -85,6 +92,7 @@ impl Sender {
         Self {
             generation,
             queues,
+            immediate_frames: VecDeque::new(),
             bulk_credit_bytes: 0,
             is_mirroring: false,
             started_at: now,
@@ -98,6 +106,12 @@ impl Sender {
         priority: Priority,
         payload: Bytes,
     ) -> Result<(), EndReason> {
+        if priority == UrgentDatagram && payload.len() <= MAX_IMMEDIATE_FRAME_BYTES {
+            if self.immediate_frames.len() < MAX_IMMEDIATE_FRAME_COUNT {
+                self.immediate_frames.push_back(payload);
+            }
+            return Ok(());
+        }
         let queue = &mut self.queues[priority as usize];
         queue.accounted_bytes += get_accounted_bytes(&payload);
         queue.frames.push_back((payload, now));
@@ -135,6 +149,20 @@ impl Sender {
             // An error means that the stream is closed already.
             let _ = connection.send_stream(stream).reset(0u32.into());
         }
+    }
+
+    /// Hands QUIC the immediate frames for one packet, and returns whether there were any. A copy of a
+    /// frame is left for the next packet, because only there does it protect against loss.
+    pub fn write_immediate_frames(&mut self, connection: &mut Connection) -> bool {
+        let has_frames = !self.immediate_frames.is_empty();
+        while let Some(payload) = self.immediate_frames.pop_front() {
+            let has_copy = self.immediate_frames.front() == Some(&payload);
+            send_datagram(connection, &Datagram::Frame(UrgentDatagram, payload), self.generation);
+            if has_copy {
+                break;
+            }
+        }
+        has_frames
     }
 
     /// Hands QUIC as much as the windows allow, up to `budget_bytes` plus about one packet.

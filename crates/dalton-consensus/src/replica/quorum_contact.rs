@@ -1,8 +1,8 @@
 //! Evidence that a quorum has been connected in both directions since a block's close.
 //!
-//! Votes are retransmitted, so alternating one-way partitions can each deliver a part of them. Probes
-//! and their echoes are datagrams, which a partition drops. This only delays commit votes, and
-//! agreement does not depend on it.
+//! Votes are retransmitted, so successive partitions can each deliver a part of them. Probes and their
+//! echoes are datagrams, which a partition drops. A quorum must echo the same probe, so it was in one
+//! partition when that probe left. This only delays commit votes, and agreement does not depend on it.
 
 use dalton_types::{Application, MonotonicTime, ValidatorIndex, VoteTarget};
 
@@ -10,10 +10,14 @@ use super::Replica;
 use crate::Message;
 use crate::timing::READING_WINDOW_MS;
 
+/// A bare quorum needs every echo of one probe, so a repeated probe travels in up to this many packets.
+const MAX_PROBE_COPY_COUNT: usize = 6;
+
 impl<A: Application> Replica<A> {
     /// Call this at each close and when voting resumes. The echoes take two message delays, and a prepare certificate three.
     pub(super) fn broadcast_contact_probe(&mut self) {
         if self.env.is_voter() {
+            self.env.peers.record_probe(self.env.now.monotonic);
             self.env.outbox.broadcast_message(Message::ContactProbe(self.env.now.monotonic));
         }
     }
@@ -21,24 +25,29 @@ impl<A: Application> Replica<A> {
     /// Call this at each tick, because a probe or its echo may be lost.
     pub(super) fn repeat_contact_probes(&mut self) {
         self.retry_unconfirmed_commits();
-        let Some(&target) = self.unconfirmed_commits.last() else { return };
-        let confirmed = self.env.peers.list_echo_senders(self.find_earliest_close_time(target));
-        let peers: Vec<_> = self.env.peers.iter_reachable().collect();
-        for peer in peers.into_iter().filter(|&peer| !confirmed.contains(peer)) {
-            self.env.outbox.send_message(peer, Message::ContactProbe(self.env.now.monotonic));
+        if !self.unconfirmed_commits.is_empty() {
+            let copy_count =
+                (1 + self.env.peers.count_pending_probes() / 2).min(MAX_PROBE_COPY_COUNT);
+            (0..copy_count).for_each(|_| self.broadcast_contact_probe());
         }
     }
 
     pub(super) fn handle_contact_echo(&mut self, sender: ValidatorIndex, sent_at: MonotonicTime) {
-        self.env.peers.record_echo(sender, sent_at.min(self.env.now.monotonic));
+        self.env.peers.record_echo(sender, sent_at);
         self.retry_unconfirmed_commits();
     }
 
-    /// Returns whether a quorum has echoed probes that were sent since the close of `target`.
+    /// Returns whether a quorum has echoed one probe that an honest validator sent since the close of
+    /// `target`. Commit votes of more than `f` stake show that too. A validator that has not executed the
+    /// block needs those, and gets them from the honest signers of the prepare certificate.
     pub(super) fn has_echo_quorum(&self, target: VoteTarget) -> bool {
-        let senders = self.env.peers.list_echo_senders(self.find_earliest_close_time(target));
-        let validators = &self.env.identity.context.validators;
-        validators.sum_stake(senders.iter_indexes()) >= validators.get_quorum_stake()
+        let Self { env, chain, .. } = self;
+        let has_own_echoes =
+            chain.tree.find_header(target.height, target.header_hash).is_some_and(|header| {
+                let earliest_close_ms = header.time_ms.subtract_ms(READING_WINDOW_MS);
+                env.peers.has_echo_quorum(env.now.get_monotonic_time_at(earliest_close_ms))
+            });
+        has_own_echoes || env.peers.has_witness_stake(env.peers.iter_commit_voters(target))
     }
 
     /// Later targets have later closes, so it stops at the first that must wait again.
@@ -49,13 +58,5 @@ impl<A: Application> Replica<A> {
                 return;
             }
         }
-    }
-
-    /// For a block that is not executed, it uses the last committed one. That suffices: one honest signer
-    /// of a commit certificate has also prepared, and so executed, the block.
-    fn find_earliest_close_time(&self, target: VoteTarget) -> MonotonicTime {
-        let header = self.chain.tree.find_header(target.height, target.header_hash);
-        let time_ms = header.unwrap_or(&self.chain.tree.committed_header).time_ms;
-        self.env.now.get_monotonic_time_at(time_ms.subtract_ms(READING_WINDOW_MS))
     }
 }

@@ -1,6 +1,7 @@
 //! What this validator knows about each peer.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,14 +15,15 @@ use crate::{
     ValidatorIndex, ValidatorMask, View, Vote, VoteTarget,
 };
 
+/// With one probe per tick and per close, an echo may take over 20 s.
+const MAX_PENDING_PROBE_COUNT: usize = 1024;
+
 #[derive(Clone, Debug, Default)]
 struct Peer {
     status: Status,
     status_received_at: MonotonicTime,
     /// `None` while the peer is unreachable.
     last_heard_at: Option<MonotonicTime>,
-    /// When the latest probe that the peer has echoed was sent.
-    echoed_probe_at: Option<MonotonicTime>,
     connected_at: MonotonicTime,
     /// Set from a connection until the first status.
     awaits_status: bool,
@@ -41,6 +43,10 @@ pub struct Peers {
     context: Arc<ChainContext>,
     own_index: ValidatorIndex,
     peers: Vec<Peer>,
+    /// When the latest contact probe that a quorum has echoed was sent.
+    confirmed_probe_at: Option<MonotonicTime>,
+    /// By the send time of each later probe, the validators that have echoed it.
+    pending_probes: BTreeMap<MonotonicTime, ValidatorMask>,
 }
 
 impl Peers {
@@ -49,7 +55,13 @@ impl Peers {
         let mut peers = vec![Peer::default(); MAX_VALIDATOR_COUNT];
         peers[own_index.to_usize()].round_trip = Some(Duration::ZERO);
         peers[own_index.to_usize()].has_sent_hello = true;
-        Self { context, own_index, peers }
+        Self {
+            context,
+            own_index,
+            peers,
+            confirmed_probe_at: None,
+            pending_probes: BTreeMap::new(),
+        }
     }
 
     pub fn set_context(&mut self, context: Arc<ChainContext>) {
@@ -127,6 +139,16 @@ impl Peers {
         votes.latest_prepare.iter().chain(&votes.latest_commit).map(|vote| vote.target).max()
     }
 
+    /// Yields the validators with a commit vote for `target`, or for a later block of its view.
+    pub fn iter_commit_voters(&self, target: VoteTarget) -> impl Iterator<Item = ValidatorIndex> {
+        self.iter_peers().filter_map(move |(index, peer)| {
+            let VoteTarget { epoch, view, height, .. } =
+                peer.latest_votes.latest_commit.as_ref()?.target;
+            ((epoch, view) == (target.epoch, target.view) && height >= target.height)
+                .then_some(index)
+        })
+    }
+
     pub fn record_new_view(
         &mut self,
         index: ValidatorIndex,
@@ -192,17 +214,31 @@ impl Peers {
         validators.sum_stake(heard.map(|(index, _)| index)) >= validators.get_quorum_stake()
     }
 
-    pub fn record_echo(&mut self, index: ValidatorIndex, sent_at: MonotonicTime) {
-        let echoed_probe_at = &mut self.peers[index.to_usize()].echoed_probe_at;
-        *echoed_probe_at = Some(sent_at).max(*echoed_probe_at);
+    pub fn record_probe(&mut self, sent_at: MonotonicTime) {
+        if self.pending_probes.len() == MAX_PENDING_PROBE_COUNT {
+            self.pending_probes.pop_first();
+        }
+        self.pending_probes.entry(sent_at).or_default();
+        self.record_echo(self.own_index, sent_at);
     }
 
-    /// Returns this validator and the peers that have echoed a probe sent at or after `since`.
-    pub fn list_echo_senders(&self, since: MonotonicTime) -> ValidatorMask {
-        self.iter_peers()
-            .filter(|(index, peer)| *index == self.own_index || peer.echoed_probe_at >= Some(since))
-            .map(|(index, _)| index)
-            .collect()
+    pub fn record_echo(&mut self, index: ValidatorIndex, sent_at: MonotonicTime) {
+        let Some(senders) = self.pending_probes.get_mut(&sent_at) else { return };
+        *senders |= index.into();
+        let validators = &self.context.validators;
+        if validators.sum_stake(senders.iter_indexes()) >= validators.get_quorum_stake() {
+            self.confirmed_probe_at = Some(sent_at);
+            self.pending_probes.retain(|&other_sent_at, _| other_sent_at > sent_at);
+        }
+    }
+
+    /// Returns whether a quorum has echoed one probe that was sent at or after `since`.
+    pub fn has_echo_quorum(&self, since: MonotonicTime) -> bool {
+        self.confirmed_probe_at >= Some(since)
+    }
+
+    pub fn count_pending_probes(&self) -> usize {
+        self.pending_probes.len()
     }
 
     pub fn get_reachable_stake(&self) -> Stake {
