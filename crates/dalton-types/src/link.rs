@@ -17,7 +17,8 @@ pub enum Priority {
     Bulk,
     /// Unordered, and it may be lost without the end of the session. It should fit in one packet.
     Datagram,
-    /// A `Datagram` that overtakes the others.
+    /// A `Datagram` that overtakes the others. One of up to 16 bytes also bypasses congestion control,
+    /// and successive copies of it travel in separate packets.
     UrgentDatagram,
 }
 

@@ -30,6 +30,7 @@ class Parameters:
     batch_quota_bytes: U32
     snapshot_interval_blocks: U64
     capacity: Capacity | None = None
+    recovery_leaders: tuple[U16, ...] = ()
 
 
 @dataclass(frozen=True)

@@ -168,3 +168,18 @@ fn overflow_delivers_a_prefix_and_starts_a_new_session() {
     mesh.run_for(from_ms(20));
     assert_eq!(mesh.list_latencies_ms(Bulk, Duration::ZERO), [20]);
 }
+
+#[test]
+fn copies_of_a_tiny_urgent_frame_leave_at_once_in_separate_packets_despite_a_full_window() {
+    let mut mesh = Mesh::connect(2, 20);
+    mesh.update_links(|link| link.is_cut = true);
+    mesh.run_steps(100, |mesh, _| (0..20).for_each(|_| mesh.send_frame(0, 1, Datagram, 1000)));
+    assert!(mesh.get_status(0, 1).queued_bytes > 0);
+    mesh.nodes[0].sent_packet_count = 0;
+    mesh.call_transport(0, |transport, now| {
+        for _ in 0..3 {
+            transport.send_frame(now, get_index(1), UrgentDatagram, vec![7; 16].into()).unwrap();
+        }
+    });
+    assert_eq!(mesh.nodes[0].sent_packet_count, 3);
+}
