@@ -1,0 +1,63 @@
+# Python binds the Rust client
+
+**Problem.** The package repeated the encodings, the verifier, the lookups and the driver of the resend policy: 4,800 lines with its native module. Twenty
+journal entries describe bugs that only it had, and each new operation needed its encoding twice. The Rust client could not replace it, because it spoke only
+TCP, and Python's users have HTTP endpoints and proxies.
+
+## The transport
+
+Only the last option was built.
+
+| Option | Why not |
+| --- | --- |
+| A WebSocket or another upgrade | A default nginx drops `Upgrade` |
+| Translating frames to the JSON routes | Each query needs a translation in both directions, a block's content has no route, and a submission gets no acknowledgement before its commit |
+| A session that several requests share | The node keeps state that needs its own limits, and a load balancer must be sticky |
+| **Each request is a short connection of the binary protocol** | |
+
+The gateway relays the host's bytes, and counts frames by their tags to know when the response is complete. Queries use `GET`, so that a read-only proxy passes them.
+The node reads a whole body before it answers, so that no proxy has to relay both directions at once. Two things had to be added for concurrent responses: a proof refers to
+the last header of its own response, so the reader repeats that header; and one dropped pooled connection hides behind the others, so an overtaken request is sent again.
+
+`reqwest` was already built for the object stores, and has the proxy variables, tunnels and SOCKS.
+
+## The boundary
+
+Values cross as the JSON that the Rust types already have, and Python's dataclasses stay. An operation is then one dataclass. Classes written in Rust would need
+a wrapper per type and would lose `dataclasses.replace` and `match`. The risk is a field that Rust gains and Python drops, so a test compares every dataclass with the OpenAPI document.
+
+The runtime's thread never takes the interpreter lock. The caller wakes every 50 ms to run signal handlers and to log failures, and an exception aborts its task.
+
+An `ssl.SSLContext` exposes only its authorities. Running TLS through it would put the lock back on a bid's path, so client certificates got an option instead.
+
+## What the Rust client lacked
+
+| Python had | Now in Rust |
+| --- | --- |
+| One resumable scan of the blocks for many pruned ids, which also finds what an archive denies | `scan.rs`. Rust read 120 s of blocks per id, and timed out if it found the id |
+| Batches sized to the link, and a limit on hedged bytes | `bulk.rs`, `hedge_limiter.rs` |
+| A slow clock sample is not reused | `clock.rs` |
+| An auction is unknown only if every node says so | `requires_unanimous_denial` |
+
+The window alone was not enough on a slow link: the proof timeout fired, and everything was sent twice. Transfers through a relay that shares one rate between all
+connections, with four validators on a busy host, one run each:
+
+| Variant | 10,000 at 10 Mbit/s | 10,000 at 3 Mbit/s | 5,000 at 1 Mbit/s | 10,000, first validator frozen |
+| --- | --- | --- | --- | --- |
+| Python of 0.4.0 | 10.3 s, 5.1 MB sent, 36 connections | 26.9 s, 5.1 MB, 40 | 1,976 undetermined at 40 s | 5.0 s |
+| Window | 7.5 s, 4.7 MB, 124 | 18.5 s, 5.0 MB, 184 | 24.5 s, 2.0 MB, 265 | 1.7 s |
+| and the hedge limit | 6.0 s, 3.3 MB, 85 | 12.3 s, 4.1 MB, 256 | 19.6 s, 1.9 MB, 231 | 2.0 s |
+| and refills of a quarter window | 5.5 s, 4.1 MB, 104 | 14.7 s, 2.9 MB, 143 | 20.4 s, 1.7 MB, 93 | 2.1 s |
+| and the newest hedge first | 6.6 s, 3.0 MB, 80 | 12.3 s, 2.8 MB, 79 | 19.2 s, 1.7 MB, 109 | 1.9 s |
+
+The hedge limit first saved few bytes: it released the oldest transaction, whose original was about to finish and freed the limit for the next. The client still
+opens twice as many connections as before.
+
+One mistake: describing failures locked the submitter, which the deadline timer already held. An existing test hung on it.
+
+## What got worse
+
+- A state lookup takes two round trips, for the height and for the statement. Python needed one when the validators agreed.
+- `get_settlement` reads all bidders' settlements instead of one certificate. In return, `None` is proven.
+- A stream fetches a block's events in a second request. Eight run ahead, so only its latency grows.
+- The package needs nodes of this release, and its build compiles the TLS library.
