@@ -1,7 +1,7 @@
 # Python binds the Rust client
 
-**Problem.** The package repeated the encodings, the verifier, the lookups and the driver of the resend policy: 4,800 lines with its native module. Twenty
-journal entries describe bugs that only it had, and each new operation needed its encoding twice. The Rust client could not replace it, because it spoke only
+**Problem.** The package repeated the encodings, the verifier, the lookups and the driver of the resend policy: 5,522 lines with its native module, which are now 2,900. The Rust crates gained about 1,900.
+The journal has 21 entries on its bugs, and each new operation needed its encoding twice. The Rust client could not replace it, because it spoke only
 TCP, and Python's users have HTTP endpoints and proxies.
 
 ## The transport

@@ -1,6 +1,7 @@
 """Reverse proxies, forward proxies, certificates and credentials."""
 
 import base64
+import json
 import logging
 import selectors
 import socket
@@ -98,6 +99,20 @@ def test_malformed_address_is_refused_without_its_password(cluster: Cluster, tem
     with pytest.raises(FormatError) as failure:
         Client(cluster.genesis, [endpoint])
     assert PASSWORD not in f"{failure.value} {endpoint}"
+
+
+def test_misplaced_address_is_refused_without_its_password(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    addresses: Any = [f"http://:{PASSWORD}@127.0.0.1:1"]
+    (path := tmp_path / "endpoints.json").write_text(
+        json.dumps({"version": 1, "endpoints": addresses})
+    )
+    with pytest.raises(FormatError) as file_failure:
+        Client.from_files(cluster.genesis_file, path)
+    with pytest.raises(FormatError) as argument_failure:
+        Client(cluster.genesis, addresses)
+    assert PASSWORD[:4] not in f"{file_failure.value} {argument_failure.value}"
 
 
 @contextmanager

@@ -118,6 +118,26 @@ def test_interrupted_submission_is_not_resent(cluster: Cluster, client: Client) 
     assert client.get_transaction(transaction.id) == Expired()
 
 
+def test_transactions_that_expire_in_the_queue_are_decided_without_being_sent(
+    cluster: Cluster, client: Client
+) -> None:
+    transfers, sent = [Transfer(cluster.bob.public_key, 1, bytes(4096))] * 100, set[bytes]()
+    *unsent, committed = client.sign_transactions(cluster.bob, transfers, lifetime_ms=5_000)
+    expected = client.execute_transaction(committed).certificate.inclusion
+
+    def hold_until_expiry(request: Request) -> Iterable[bytes]:
+        if request.kind == "submit":
+            sent.add(request.content)
+            time.sleep(max(0, committed.body.expiry_ms / 1000 + 0.5 - time.time()))
+        return request.forward()
+
+    with connect_through_proxies(cluster, hold_until_expiry) as sender:
+        *outcomes, last = sender.submit_transactions([*unsent, committed])
+    assert outcomes == [Expired()] * len(unsent)
+    assert isinstance(last, Committed) and last.certificate.inclusion == expected
+    assert len(sent) < len(transfers) / 2
+
+
 @dataclass
 class History:
     """Expired transactions, whose whole lifetime the archive holds."""

@@ -8,10 +8,13 @@ use dalton_types::{Timestamp, Transaction, TransactionId};
 use foldhash::HashMap;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::link::lock_mutex;
-use crate::{Client, Outcome, SubmitOptions, SubmitResult, Undetermined, UndeterminedCause};
+use crate::{
+    Client, Outcome, SubmitOptions, SubmitResult, TransactionState, Undetermined, UndeterminedCause,
+};
 
 const INITIAL_WINDOW_BYTES: f64 = 128_000.0;
 const MIN_WINDOW_BYTES: f64 = 32_000.0;
@@ -19,6 +22,8 @@ const MIN_WINDOW_BYTES: f64 = 32_000.0;
 const MAX_WINDOW_BYTES: f64 = 4_000_000.0;
 /// Half of the longest proof timeout, so that a full link causes no resends.
 const TARGET_LATENCY: Duration = Duration::from_secs(2);
+/// Below the limit on one connection's pending queries.
+const MAX_CONCURRENT_LOOKUPS: usize = 48;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Transactions with their indexes in the caller's list.
@@ -28,6 +33,8 @@ struct BulkSubmission<'a> {
     client: &'a Client,
     options: SubmitOptions,
     results: Mutex<Vec<Option<SubmitResult>>>,
+    start_ms: Timestamp,
+    lookup_permits: Semaphore,
 }
 
 impl Client {
@@ -42,10 +49,7 @@ impl Client {
         options: SubmitOptions,
     ) -> Vec<SubmitResult> {
         let ids: Vec<_> = transactions.iter().map(Transaction::get_id).collect();
-        // A wrong time costs one lookup, and changes no outcome.
-        let time_ms = self.0.clock.extrapolate_time().unwrap_or_else(|| {
-            Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
-        });
+        let time_ms = self.guess_time();
         let (overdue, current): (Queue, Queue) = transactions
             .into_iter()
             .enumerate()
@@ -54,6 +58,8 @@ impl Client {
             client: self,
             options: SubmitOptions { deadline: None, ..options },
             results: Mutex::new(vec![None; ids.len()]),
+            start_ms: time_ms,
+            lookup_permits: Semaphore::new(MAX_CONCURRENT_LOOKUPS),
         };
         let submit_overdue =
             async { submission.send_queue(submission.decide_pruned(overdue).await).await };
@@ -69,6 +75,13 @@ impl Client {
             result.unwrap_or_else(|| Err(Undetermined { id, cause: cause.clone() }))
         };
         results.into_iter().zip(ids).map(complete_result).collect()
+    }
+
+    /// Makes no lookup. A wrong time costs lookups later, and changes no outcome.
+    fn guess_time(&self) -> Timestamp {
+        self.extrapolate_cluster_time().unwrap_or_else(|| {
+            Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
+        })
     }
 }
 
@@ -90,7 +103,7 @@ impl BulkSubmission<'_> {
                 in_flight_bytes += size_bytes;
                 in_flight.push(async move {
                     let sent_at = Instant::now();
-                    let result = self.client.submit_until_dropped(transaction, self.options).await;
+                    let result = self.decide_transaction(transaction).await;
                     lock_mutex(&self.results)[index] = Some(result);
                     (size_bytes, sent_at.elapsed())
                 });
@@ -100,6 +113,22 @@ impl BulkSubmission<'_> {
             window_bytes += size_bytes * (TARGET_LATENCY.div_duration_f64(latency) - 1.0).min(15.0);
             window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
         }
+    }
+
+    /// A transaction that has expired in the queue is not sent, because the link is already too slow.
+    async fn decide_transaction(&self, transaction: Transaction) -> SubmitResult {
+        let id = transaction.get_id();
+        if id.is_expired_at(self.client.guess_time()) && !id.is_expired_at(self.start_ms) {
+            let _permit = self.lookup_permits.acquire().await;
+            match Box::pin(self.client.get_transaction(id)).await {
+                Ok(TransactionState::Expired) => return Ok(Outcome::Expired),
+                Ok(TransactionState::Committed(found)) => {
+                    return Ok(Outcome::Committed(found.certificate));
+                }
+                _ => {}
+            }
+        }
+        self.client.submit_until_dropped(transaction, self.options).await
     }
 
     /// Returns the transactions that the validators can still decide.

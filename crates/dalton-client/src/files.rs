@@ -67,6 +67,8 @@ pub enum FileErrorCause {
     KeyMismatch(PublicKey),
     #[error(transparent)]
     InvalidGenesis(#[from] GenesisError),
+    #[error("an address in line {line} is not the value of a field `address`")]
+    MisplacedAddress { line: usize },
     #[error("validator {0} is listed more than once")]
     DuplicateEndpoint(ValidatorIndex),
     #[error(transparent)]
@@ -292,7 +294,14 @@ pub fn save_endpoints(path: &Path, endpoints: &[Endpoint]) -> Result<(), FileErr
 /// Returns the endpoints in the file's order, which a client takes as its order of preference.
 pub fn load_endpoints(path: &Path) -> Result<Vec<Endpoint>, FileError> {
     name_file("endpoints", path, || {
-        let file: EndpointsFile = load_json(path, ENDPOINTS_FILE_VERSION)?;
+        let file: EndpointsFile =
+            load_json(path, ENDPOINTS_FILE_VERSION).map_err(|cause| match cause {
+                // The parser quotes a misplaced string, and a URL can hold a password.
+                FileErrorCause::Json(error) if error.to_string().contains('@') => {
+                    FileErrorCause::MisplacedAddress { line: error.line() }
+                }
+                cause => cause,
+            })?;
         check_endpoints(&file.endpoints)?;
         Ok(file.endpoints)
     })

@@ -113,8 +113,12 @@ class Client:
         tls_identity_file: FilePath | None = None,
         round_trips_s: Mapping[int, float] | None = None,
     ) -> None:
+        endpoints = tuple(endpoints)
         if not timeout_s > 0:
             raise FormatError(f"timeout_s is {timeout_s}, expected a positive number")
+        # The codec's error would quote a URL, which can hold a password.
+        if not all(isinstance(endpoint, Endpoint) for endpoint in endpoints):
+            raise FormatError("endpoints has an element that is not an Endpoint")
         round_trips_s = dict(round_trips_s or {})
         for index, round_trip_s in round_trips_s.items():
             check_value(index, U16)

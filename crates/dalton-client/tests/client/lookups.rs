@@ -42,6 +42,26 @@ async fn a_new_client_learns_the_configuration_from_answers_that_name_none() {
 }
 
 #[tokio::test]
+async fn statements_of_replaced_keys_stop_counting() {
+    let mut cluster = Cluster::start(&[1; 4]).await;
+    cluster.ledger.commit_empty_blocks(2);
+    let id = cluster.sign_transfer(200).get_id();
+    assert_eq!(cluster.create_client().get_transaction(id).await, Ok(TransactionState::Expired));
+    let mut configuration = cluster.ledger.chain.context.get_configuration();
+    configuration.number = 1;
+    configuration.validators.rotate_left(1);
+    cluster.ledger.publish_configuration(configuration);
+    cluster.config.lookup_timeout = Duration::from_millis(400);
+    let client = cluster.create_client();
+    let repeat_lookup = async {
+        while !client.describe_failures().contains("signature is invalid") {
+            client.get_transaction(id).await.unwrap_err();
+        }
+    };
+    await_with_timeout(repeat_lookup).await;
+}
+
+#[tokio::test]
 async fn a_frozen_validator_does_not_delay_the_retry_of_a_lookup() {
     let mut cluster = Cluster::start(&[1; 4]).await;
     // Less than the wait for a validator that may still give the answer.

@@ -200,7 +200,7 @@ async fn check_chain_is_new(config: &NodeConfig, tls: Option<ClientTls>) -> Resu
     let chain_id = files::load_genesis(&config.genesis_file)?.1.chain_id;
     let remedy = "`node start` creates the data directory and rejoins; use --join to create only a config file";
     for endpoint in &config.endpoints {
-        let name = format!("validator {} at {}", endpoint.validator, endpoint.address);
+        let name = endpoint.to_string();
         let status = probe_endpoint(chain_id, endpoint, tls.clone()).await.with_context(|| {
             format!(
                 "the chain may have started: {name} runs and gives no status. If it requires TLS, \
