@@ -53,7 +53,22 @@ connections, with four validators on a busy host, one run each:
 The hedge limit first saved few bytes: it released the oldest transaction, whose original was about to finish and freed the limit for the next. The client still
 opens twice as many connections as before.
 
+A list that exceeds the link stays a known issue. Of 15,000 transfers at 1 Mbit/s, about 10,100 commit. After 60 s, 3,674 of the rest were undetermined while they were still sent,
+2,962 when they were only looked up, and 1,703 with lookups in groups that share HTTP requests. One signed statement for many ids would end it.
+
 One mistake: describing failures locked the submitter, which the deadline timer already held. An existing test hung on it.
+
+## Speed
+
+`python -m tests.benchmark`, alternating, against the same validators' binary on four cores. The range of three medians, in milliseconds:
+
+| Task | CPU before | CPU after | Wall before | Wall after |
+| --- | --- | --- | --- | --- |
+| 1 bid | 7.6 to 9.3 | 4.6 to 4.8 | 150 | 150 |
+| 1,000 bids | 159 to 209 | 126 to 145 | 295 to 333 | 274 to 300 |
+| 10,000 transfers | 991 to 1,081 | 705 to 791 | 1,193 to 1,294 | 995 to 1,015 |
+| An account | 1.8 to 2.3 | 0.9 to 1.3 | 2.3 to 3.1 | 1.4 to 2.1 |
+| A certificate with 64 signers | 3.2 to 4.2 | 0.8 to 1.0 | | |
 
 ## What got worse
 

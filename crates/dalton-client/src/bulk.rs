@@ -7,8 +7,8 @@ use std::time::{Duration, SystemTime};
 use dalton_types::{Timestamp, Transaction, TransactionId};
 use foldhash::HashMap;
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::link::lock_mutex;
@@ -23,7 +23,7 @@ const MAX_WINDOW_BYTES: f64 = 4_000_000.0;
 /// Half of the longest proof timeout, so that a full link causes no resends.
 const TARGET_LATENCY: Duration = Duration::from_secs(2);
 /// Below the limit on one connection's pending queries.
-const MAX_CONCURRENT_LOOKUPS: usize = 48;
+const MAX_CONCURRENT_LOOKUPS: usize = 60;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Transactions with their indexes in the caller's list.
@@ -33,8 +33,6 @@ struct BulkSubmission<'a> {
     client: &'a Client,
     options: SubmitOptions,
     results: Mutex<Vec<Option<SubmitResult>>>,
-    start_ms: Timestamp,
-    lookup_permits: Semaphore,
 }
 
 impl Client {
@@ -58,12 +56,15 @@ impl Client {
             client: self,
             options: SubmitOptions { deadline: None, ..options },
             results: Mutex::new(vec![None; ids.len()]),
-            start_ms: time_ms,
-            lookup_permits: Semaphore::new(MAX_CONCURRENT_LOOKUPS),
         };
-        let submit_overdue =
-            async { submission.send_queue(submission.decide_pruned(overdue).await).await };
-        let submit_both = async { tokio::join!(submission.send_queue(current), submit_overdue) };
+        let submit_current = async {
+            let expired = submission.send_queue(current, true).await;
+            submission.send_queue(submission.look_up_expired(expired).await, false).await;
+        };
+        let submit_overdue = async {
+            submission.send_queue(submission.decide_pruned(overdue).await, false).await;
+        };
+        let submit_both = async { tokio::join!(submit_current, submit_overdue) };
         match options.deadline {
             Some(deadline) => timeout_at(deadline.into(), submit_both).await.unwrap_or_default(),
             None => submit_both.await,
@@ -87,11 +88,13 @@ impl Client {
 
 impl BulkSubmission<'_> {
     /// Each window of outcomes scales the window by [`TARGET_LATENCY`] over their latency.
-    async fn send_queue(&self, mut queue: Queue) {
+    ///
+    /// With `skips_expired`, it returns the transactions that expire in the queue instead of sending them.
+    async fn send_queue(&self, mut queue: Queue, skips_expired: bool) -> Queue {
         let is_bid = |transaction: &Transaction| transaction.get_body().operation.is_bid();
         queue.make_contiguous().sort_by_key(|(_, transaction)| !is_bid(transaction));
         let (mut window_bytes, mut in_flight_bytes) = (INITIAL_WINDOW_BYTES, 0.0);
-        let mut in_flight = FuturesUnordered::new();
+        let (mut in_flight, mut expired) = (FuturesUnordered::new(), Queue::new());
         loop {
             // Each write can need a connection, so the window is refilled in large parts.
             let is_refill_due = in_flight_bytes <= window_bytes * 0.75;
@@ -99,36 +102,48 @@ impl BulkSubmission<'_> {
                 && let Some((index, transaction)) =
                     queue.pop_front_if(|next| in_flight_bytes < window_bytes || is_bid(&next.1))
             {
+                if skips_expired && transaction.get_id().is_expired_at(self.client.guess_time()) {
+                    expired.push_back((index, transaction));
+                    continue;
+                }
                 let size_bytes = transaction.get_size_bytes() as f64;
                 in_flight_bytes += size_bytes;
                 in_flight.push(async move {
                     let sent_at = Instant::now();
-                    let result = self.decide_transaction(transaction).await;
+                    let result = self.client.submit_until_dropped(transaction, self.options).await;
                     lock_mutex(&self.results)[index] = Some(result);
                     (size_bytes, sent_at.elapsed())
                 });
             }
-            let Some((size_bytes, latency)) = in_flight.next().await else { return };
+            let Some((size_bytes, latency)) = in_flight.next().await else { return expired };
             in_flight_bytes -= size_bytes;
             window_bytes += size_bytes * (TARGET_LATENCY.div_duration_f64(latency) - 1.0).min(15.0);
             window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
         }
     }
 
-    /// A transaction that has expired in the queue is not sent, because the link is already too slow.
-    async fn decide_transaction(&self, transaction: Transaction) -> SubmitResult {
-        let id = transaction.get_id();
-        if id.is_expired_at(self.client.guess_time()) && !id.is_expired_at(self.start_ms) {
-            let _permit = self.lookup_permits.acquire().await;
-            match Box::pin(self.client.get_transaction(id)).await {
-                Ok(TransactionState::Expired) => return Ok(Outcome::Expired),
-                Ok(TransactionState::Committed(found)) => {
-                    return Ok(Outcome::Committed(found.certificate));
-                }
-                _ => {}
+    /// Returns the transactions that remain undecided. Lookups start in groups, so that over HTTP
+    /// they share requests.
+    async fn look_up_expired(&self, mut expired: Queue) -> Queue {
+        let mut undecided = Queue::new();
+        while !expired.is_empty() {
+            let group = Vec::from_iter(expired.drain(..expired.len().min(MAX_CONCURRENT_LOOKUPS)));
+            let lookups =
+                Vec::from_iter(group.iter().map(|it| self.client.get_transaction(it.1.get_id())));
+            let states = join_all(lookups).await;
+            for ((index, transaction), state) in group.into_iter().zip(states) {
+                let outcome = match state {
+                    Ok(TransactionState::Expired) => Outcome::Expired,
+                    Ok(TransactionState::Committed(found)) => Outcome::Committed(found.certificate),
+                    _ => {
+                        undecided.push_back((index, transaction));
+                        continue;
+                    }
+                };
+                lock_mutex(&self.results)[index] = Some(Ok(outcome));
             }
         }
-        self.client.submit_until_dropped(transaction, self.options).await
+        undecided
     }
 
     /// Returns the transactions that the validators can still decide.

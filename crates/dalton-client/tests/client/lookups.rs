@@ -54,6 +54,9 @@ async fn statements_of_replaced_keys_stop_counting() {
     cluster.config.lookup_timeout = Duration::from_millis(400);
     let client = cluster.create_client();
     let repeat_lookup = async {
+        while client.get_known_configurations().get_proofs().is_empty() {
+            let _ = client.get_current_configurations().await;
+        }
         while !client.describe_failures().contains("signature is invalid") {
             client.get_transaction(id).await.unwrap_err();
         }
