@@ -9,7 +9,6 @@ import pytest
 
 from dalton_ledger import Bid, Client, Committed
 from dalton_ledger.operations import Transfer
-from dalton_ledger.operations import Transfer
 
 from .cluster import BID, DAY_MS, Cluster, wait_until
 from .link import Link, start_link
