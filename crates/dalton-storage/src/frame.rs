@@ -7,6 +7,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use twox_hash::XxHash3_64;
 
 use crate::error::{IoContext, Result, StorageError};
 use crate::sectors::is_device_error;
+use crate::sync_thread::SyncJob;
 
 pub const PAGE_BYTES: usize = 4096;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -185,7 +187,7 @@ impl io::Write for FrameBuffer {
 
 /// Appends frames to one file, bypassing the page cache.
 pub struct FrameWriter {
-    file: File,
+    file: Arc<File>,
     path: PathBuf,
     salt: Salt,
     /// Where the next frame starts.
@@ -198,7 +200,7 @@ impl FrameWriter {
     pub fn open(path: &Path, salt: Salt, position: Position) -> Result<Self> {
         let flags = OFlags::DIRECT.bits() as i32;
         let file = File::options().write(true).custom_flags(flags).open(path);
-        let file = file.add_context("open with O_DIRECT", path)?;
+        let file = Arc::new(file.add_context("open with O_DIRECT", path)?);
         Ok(Self { file, path: path.to_owned(), salt, position, synced_position: position })
     }
 
@@ -217,19 +219,38 @@ impl FrameWriter {
 
     fn write_frame_and_suffix(&mut self, buffer: &mut FrameBuffer, suffix: &[u8]) -> Result<()> {
         let frame_bytes = buffer.finish_frame(self.salt, self.position, self.synced_position);
-        buffer.copy_bytes(frame_bytes, suffix);
-        let bytes = &buffer.memory[..frame_bytes + suffix.len()];
-        self.file.write_all_at(bytes, self.position.offset).add_context("write", &self.path)?;
+        self.write_pages(buffer, frame_bytes, suffix)?;
         self.position = self.position.add_bytes(frame_bytes as u64);
-        if frame_bytes > RETAINED_BUFFER_BYTES {
+        Ok(())
+    }
+
+    /// Writes the first `buffered_bytes` of `buffer` and then `pages`, without advancing `position`.
+    pub fn write_pages(
+        &self,
+        buffer: &mut FrameBuffer,
+        buffered_bytes: usize,
+        pages: &[u8],
+    ) -> Result<()> {
+        buffer.copy_bytes(buffered_bytes, pages);
+        let bytes = &buffer.memory[..buffered_bytes + pages.len()];
+        self.file.write_all_at(bytes, self.position.offset).add_context("write", &self.path)?;
+        if bytes.len() > RETAINED_BUFFER_BYTES {
             *buffer = FrameBuffer::default();
         }
         Ok(())
     }
 
+    /// After its success, the caller must set `synced_position`.
+    pub fn create_sync_job(&self, extra_latency: Duration) -> SyncJob {
+        let (file, path) = (self.file.clone(), self.path.clone());
+        Box::new(move || {
+            thread::sleep(extra_latency);
+            file.sync_data().add_context("sync", &path)
+        })
+    }
+
     pub fn sync_frames(&mut self, extra_latency: Duration) -> Result<()> {
-        thread::sleep(extra_latency);
-        self.file.sync_data().add_context("sync", &self.path)?;
+        self.create_sync_job(extra_latency)()?;
         self.synced_position = self.position;
         Ok(())
     }

@@ -20,6 +20,7 @@ mod sectors;
 mod snapshot;
 mod storage;
 mod sync_marker;
+mod sync_thread;
 mod tail_copy;
 mod wal;
 mod writer;

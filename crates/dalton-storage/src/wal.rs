@@ -10,6 +10,7 @@ use std::fs;
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{Height, LogEntry, Proposal, Timestamp, VotingState, decode};
@@ -22,7 +23,8 @@ use crate::directory::{
 use crate::error::{IoContext, Result, StorageError};
 use crate::frame::{FrameBuffer, FrameReader, FrameWriter, Position, Salt, get_frame_bytes};
 use crate::sync_marker::SyncMarker;
-use crate::tail_copy::{COPY_FILES, TailCopyWriter, has_copy_files, read_copies};
+use crate::sync_thread::SyncThread;
+use crate::tail_copy::{TailCopyWriter, read_copies};
 
 /// A segment ends when the frames after its first one have this size.
 const SEGMENT_BYTES: u64 = 1 << 20;
@@ -30,7 +32,10 @@ const SEGMENT_BYTES: u64 = 1 << 20;
 const FILE_BYTES: usize = 3 << 19;
 /// Holds a log that was found damaged, until its replacement records a vote.
 const DAMAGED_DIRECTORY: &str = "wal.damaged";
-/// Of a new log's frame. One tail file is still unwritten then, and the next frame holds no vote.
+/// A copy is written after its frame's sync, so that a power loss that corrupts the sectors in flight
+/// affects only one of the two. It waits at most this long, so that a slow disk's delay does not double.
+const MAX_COPY_DELAY: Duration = Duration::from_millis(20);
+/// Of a new log's frame. Release 0.4.0 left one tail file zeroed then. The next frame holds no vote.
 const FIRST_POSITION: Position = Position::from_segment(1);
 
 struct WalRecord {
@@ -163,18 +168,17 @@ impl WalState {
             return Err(get_file(position.segment).create_lost_frame_error(position));
         }
 
-        // Once the last valid frame has its copy, only the copy of a later synced frame is written
-        // over the other file. An end marker shows that there is none, and that file is obsolete.
-        let mut copies = read_copies(&root, salt)?;
-        if last_position != FIRST_POSITION
-            && has_copy_files(&root)?
-            && copies.len() < COPY_FILES.len()
-            && copies.last().is_none_or(|copy| copy.position >= last_position)
+        // Once the last valid frame has its copy, the other file holds the copy of a later frame, or
+        // an obsolete one. An end marker shows that there is no later frame.
+        let copies = read_copies(&root, salt)?;
+        if copies.has_damage
+            && last_position != FIRST_POSITION
+            && copies.newest.as_ref().is_none_or(|copy| copy.position >= last_position)
             && !file.has_end_marker(position)?
         {
             return Err(file.create_lost_frame_error(position));
         }
-        if let Some(copy) = copies.pop() {
+        if let Some(copy) = copies.newest {
             state.last_copy_index = copy.file_index;
             // The first frame of a segment holds all live state, and any other needs those before it.
             if copy.position > position && copy.position.offset > 0 {
@@ -195,6 +199,7 @@ pub struct Wal {
     writer: FrameWriter,
     buffer: FrameBuffer,
     marker: SyncMarker,
+    sync_thread: SyncThread,
     /// Opened after the first frame, so that no tail file is created before an end marker exists.
     tail_copies: Option<TailCopyWriter>,
     /// Whether [`DAMAGED_DIRECTORY`] may exist.
@@ -225,6 +230,7 @@ impl Wal {
         let mut wal = Self {
             writer: FrameWriter::open(&path, get_salt(&directory), Position::default())?,
             marker: SyncMarker::open(&directory, WAL_DIRECTORY)?,
+            sync_thread: SyncThread::start(&directory.config)?,
             tail_copies: None,
             has_damaged_log: true,
             buffer: FrameBuffer::default(),
@@ -281,16 +287,26 @@ impl Wal {
             true => self.writer.write_frame_and_end_marker(&mut self.buffer)?,
             false => self.writer.write_frame(&mut self.buffer)?,
         }
-        self.writer.sync_frames(latency)?;
         let tail_copies = match &mut self.tail_copies {
             Some(tail_copies) => tail_copies,
-            unopened => unopened.insert(TailCopyWriter::open(
-                &self.directory.get_path(WAL_DIRECTORY),
-                get_salt(&self.directory),
-                self.state.last_copy_index,
-            )?),
+            unopened => {
+                self.writer.sync_frames(Duration::ZERO)?;
+                unopened.insert(TailCopyWriter::open(
+                    &self.directory.get_path(WAL_DIRECTORY),
+                    get_salt(&self.directory),
+                    self.state.last_copy_index,
+                )?)
+            }
         };
-        tail_copies.persist_copy(&mut self.buffer, position, record, latency)?;
+        let copy = tail_copies.encode_copy(position, record);
+        let max_delay = if copy.may_extend_file() { Duration::MAX } else { MAX_COPY_DELAY };
+        let persist_copy = || tail_copies.persist_copy(&mut self.buffer, copy, latency);
+        self.sync_thread.run_staggered(
+            self.writer.create_sync_job(latency),
+            max_delay,
+            persist_copy,
+        )?;
+        self.writer.synced_position = self.writer.position;
         if !record.entry.voting_state.requires_rejoin && std::mem::take(&mut self.has_damaged_log) {
             remove_directory(&self.directory.get_path(DAMAGED_DIRECTORY))?;
         }

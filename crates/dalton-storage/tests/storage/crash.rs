@@ -21,15 +21,20 @@ struct Interval {
 }
 
 impl Interval {
-    /// Returns the sync of a write-ahead log entry's frame, or the following one of its copy.
-    fn select_wal_sync(&self, is_frame_synced: bool) -> Self {
-        let mut between = self.after.clone();
-        for path in ["wal/tail-0", "wal/tail-1", "wal/synced"].map(Path::new) {
-            between.insert(path.into(), self.before[path].clone());
+    /// The syncs of a frame and its copy can overlap, unless the copy extends its file.
+    fn select_concurrent_writes(&self, is_frame_synced: bool) -> Self {
+        let (before, after) = (self.before.clone(), self.after.clone());
+        let copy_paths = ["wal/tail-0", "wal/tail-1"].map(Path::new);
+        if copy_paths.iter().all(|&path| before[path].len() == after[path].len()) {
+            return Self { before, after };
+        }
+        let mut between = after.clone();
+        for path in copy_paths.into_iter().chain([Path::new("wal/synced")]) {
+            between.insert(path.into(), before[path].clone());
         }
         match is_frame_synced {
-            false => Self { before: self.before.clone(), after: between },
-            true => Self { before: between, after: self.after.clone() },
+            false => Self { before, after: between },
+            true => Self { before: between, after },
         }
     }
 }
@@ -131,7 +136,7 @@ proptest! {
         size: Index,
     ) {
         let index = interval.index(WAL_INTERVALS.len());
-        let interval = WAL_INTERVALS[index].select_wal_sync(is_frame_synced);
+        let interval = WAL_INTERVALS[index].select_concurrent_writes(is_frame_synced);
         let fixture = Fixture::from_image(&simulate_power_loss(&interval, &is_kept, size));
         let session = fixture.open_session();
         prop_assert!(!session.recovered.voting_state.requires_rejoin);

@@ -34,8 +34,8 @@ const CLOSE_LATENESS_MS: std::ops::Range<f64> = 0.1..0.25;
 const LOG_ENTRY_DURATION_MS: std::ops::Range<f64> = 0.3..2.6;
 const KEY_GENERATION_JOB_MS: std::ops::Range<f64> = 5.0..150.0;
 const KEY_RECOVERY_JOB_MS: std::ops::Range<f64> = 1.0..10.0;
-/// The frame is synced, and then its copy.
-const SYNCS_PER_LOG_ENTRY: f64 = 2.0;
+/// The sync of a log frame's copy starts after the frame's sync, or after this long.
+const MAX_COPY_DELAY_MS: f64 = 20.0;
 
 pub struct Process {
     started_at: ReferenceTime,
@@ -364,8 +364,9 @@ impl Process {
                 disk.append_entry(sequence, entry, early_count);
                 let extra_sync_ms = world.plan.scenario.validators.fsync_latency_ms
                     + hardware.extra_sync_ns as f64 / 1e6;
-                let duration_ms =
-                    rng.random_range(LOG_ENTRY_DURATION_MS) + SYNCS_PER_LOG_ENTRY * extra_sync_ms;
+                let duration_ms = rng.random_range(LOG_ENTRY_DURATION_MS)
+                    + extra_sync_ms.min(MAX_COPY_DELAY_MS)
+                    + extra_sync_ms;
                 self.synced_until = self.synced_until.max(now.add_ms(duration_ms));
                 scheduled.push(self.create_local_input(
                     self.synced_until,
