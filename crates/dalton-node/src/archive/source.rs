@@ -119,8 +119,8 @@ impl<'a> BlockSource<'a> {
                 Ok(block) => return Ok(block),
                 Err(error) => error,
             };
-            tracing::debug!(%height, source = endpoint.address, %error, "cannot read a block");
-            causes.push(format!("{}: {error}", endpoint.address));
+            tracing::debug!(%height, source = endpoint.redact_address(), %error, "cannot read a block");
+            causes.push(format!("{}: {error}", endpoint.redact_address()));
             let is_denied = matches!(
                 error,
                 SourceError::Stream(DataStreamError::Refused(QueryError::NotRetained))
@@ -244,7 +244,7 @@ impl<'a> IntactBlockReader<'a> {
     }
 
     fn create_failure(&self, cause: SourceError) -> SourceFailure {
-        SourceFailure { address: self.endpoint.address.clone(), cause }
+        SourceFailure { address: self.endpoint.redact_address(), cause }
     }
 }
 
