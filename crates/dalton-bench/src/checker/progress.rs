@@ -22,8 +22,8 @@ const MAX_RESTARTED_LIMIT_MS: f64 = 20_000.0;
 const COMMIT_TRIP_COUNT: f64 = 7.0;
 /// Those of a session's handshake and a clock probe, which precede them after an outage.
 const RECONNECTION_TRIP_COUNT: f64 = 5.0;
-/// Two per log entry in a row: one in progress, the `NewView`, the prepare vote and the commit vote.
-const COMMIT_SYNC_COUNT: f64 = 8.0;
+/// The log syncs in a row: one in progress, the `NewView`, the prepare vote and the commit vote.
+const COMMIT_SYNC_COUNT: f64 = 4.0;
 /// A commit gap of more than this many block intervals leaves a backlog.
 const BACKLOG_GAP_INTERVALS: f64 = 3.0;
 

@@ -265,8 +265,8 @@ fn injected_slow_disk_excuses_a_recovery_only_within_its_quorum_and_period() {
 }
 
 #[test]
-fn slow_disk_in_the_quorum_extends_the_limit_by_four_log_entries() {
-    let fault = SimulatedFault::SlowDisk { validators: create_mask(&[0]), latency_ns: 25_000_000 };
+fn slow_disk_in_the_quorum_extends_the_limit_by_four_syncs() {
+    let fault = SimulatedFault::SlowDisk { validators: create_mask(&[0]), latency_ns: 50_000_000 };
     assert_gap_limit(2200, |history| history.inject(1000, FaultEvent::Simulated(fault)));
 }
 
