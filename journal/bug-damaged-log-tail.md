@@ -46,22 +46,30 @@ So an invalid tail file beside a last frame that already has its copy was being 
 
 A disk that restores the old bytes of one of the two, while the other is damaged, still equals a torn write or a harmless single fault.
 
+**Strict sequence was a regression.** It doubled every slow entry. `slow-disk-in-quorum` needs three entries in a row, and its commit gap rose from 9.2 to 18.2 s,
+against a limit of 15 s. `backlog-after-disk-stall` went from 45 to 90 s, partly because the simulator charged both syncs at the first one's latency.
+A first commit halved three scenarios' latencies and doubled the checker's allowance. That hid the cost, and was reverted.
+
+**The order is not needed for safety.** "Both invalid means rejoin" is safe even if the writes overlap. The order only prevents needless rejoins after a power loss.
+So the copy now waits for the frame's sync for at most 20 ms. For the overlapping case, each 512-byte sector of a tail file has a checksum: an interrupted write leaves
+valid sectors of two copies, and damage leaves an invalid one. A needless rejoin now takes a slow sync, a power loss during it, and a disk that corrupts a sector in flight.
+A copy above 512 KiB extends its file, so it always waits. Always overlapping would cost nothing, but would rely on atomic sectors at every power loss.
+
 **Cost.** Three alternating runs of `storage_benchmark`, `dev` profile, on four cores of their own. Compilers shared the disk, so the noise is large.
-Medians in ms, with the worst p99:
+Medians in ms, and the worst p99:
 
-| Case | Overlapped | In sequence |
+| Case | 0.4.0 | Now |
 | --- | --- | --- |
-| One store, with a proposal | 8.0, 8.2, 9.8; 17.7 | 11.6, 11.6, 4.1; 23.6 |
-| One store, without | 6.7, 6.7, 6.7; 18.7 | 8.5, 6.7, 1.6; 8.7 |
-| 64 stores, with a proposal | 6.2, 5.8, 6.2; 295 | 5.2, 4.7, 5.6; 47 |
-| 64 stores, without | 4.4, 4.8, 4.8; 232 | 4.7, 4.2, 5.0; 24 |
+| One store, with a proposal | 2.4, 2.3, 2.6; 12.6 | 4.3, 2.7, 3.1; 17.8 |
+| One store, without | 1.5, 1.3, 1.7; 15.1 | 2.7, 1.7, 2.0; 16.2 |
+| 64 stores, with a proposal | 10.4, 10.1, 12.4; 283 | 8.6, 7.6, 9.3; 274 |
+| 64 stores, without | 8.4, 8.3, 11.4; 232 | 7.6, 6.6, 7.8; 214 |
 
-The thread per frame is gone. On a disk whose syncs are slow, an entry takes twice as long.
+One permanent thread replaces the thread per frame.
 
-**Simulator.** An injected sync latency now counts twice per entry, and the checker's allowance for it is 8 syncs instead of 4.
-Three scenarios specify how long an entry takes, so their latencies were halved. With the old latencies their commit gaps were 90 s (`backlog-after-disk-stall`, limit 47 s),
-18.2 s (`slow-disk-in-quorum`, limit 15 s) and 31.9 s (`slow-disk-withheld-votes`). The base duration of an entry stays 0.3 to 2.6 ms.
-Doubling that too made `chaos-seed-9200231` recover in 3,223 ms instead of under 2 s, so that scenario passes with little margin.
+**Simulator.** An injected sync latency counts once, and again up to 20 ms. The base duration of an entry stays 0.3 to 2.6 ms.
+Two chaos scenarios proved sensitive to such shifts. With the base duration doubled, `chaos-seed-9200231` recovered in 3,223 ms. `chaos-seed-170` recovers, 5 s after its disk fault, in
+1,718, 1,720, 2,075 and 1,777 ms with a copy delay of 0, 19, 20 and 21 ms. The delay was not tuned to that seed, and neither miss was traced.
 
 **Tests.** `damage_to_the_last_wal_frame_and_its_copy_requires_a_rejoin` tries 9 pairs of damage on 12 entries, and failed before.
-`power_loss_during_a_wal_write_recovers_the_old_or_new_entry` tears either sync, and forbids a rejoin.
+`power_loss_during_a_wal_write_recovers_the_old_or_new_entry` tears both writes, forbids a rejoin, and failed without the sector checksums.
