@@ -158,6 +158,11 @@ fn check_schema(mut schema: Value, answer: &Value) -> Result<(), String> {
 #[test]
 fn schema_check_rejects_a_64_bit_value_as_a_number() {
     let schema = &find_success_content("GET", "/v1/health")["application/json"]["schema"];
-    assert_eq!(check_schema(schema.clone(), &json!({ "committed_height": "1" })), Ok(()));
-    assert!(check_schema(schema.clone(), &json!({ "committed_height": 1 })).is_err());
+    assert_eq!(
+        check_schema(schema.clone(), &json!({ "committed_height": "1", "is_ready": true })),
+        Ok(())
+    );
+    assert!(
+        check_schema(schema.clone(), &json!({ "committed_height": 1, "is_ready": true })).is_err()
+    );
 }
