@@ -1,4 +1,4 @@
-# Alternating one-way partitions let blocks commit (partly open)
+# Alternating and rotating partitions let blocks commit
 
 **Found by** reading the promises against the design. Two halves of a cluster take turns at being able to send. In between, both directions are cut for
 an *overlap* `o`. The one-way delay is `d`, and the simulator drops a packet by the time at which it is sent.
@@ -24,10 +24,36 @@ probably because a probe waited in a send queue; we did not confirm that. It als
 An echo that leaves at once passes only if the reverse direction is open `d` after the forward one was. So between two fixed halves, nothing new commits if `o` exceeds `d` plus the time for which an echo waits at its sender.
 
 **What it misses.** The echoes may answer different probes. An independent model tester rotated four processes through their three pairings, 100 ms each, and blocks committed at the full rate,
-as they did before. `rotating-partitions.toml` is the expected failure. Requiring a quorum of echoes of one probe would make a bare quorum wait for a round without any loss. It was not built.
+as they did before. The next section fixes that.
 
 **Cost.** Two small datagrams per link and block: 12 to 23% more packets in four scenarios. The median commit lag was unchanged without loss. It rose from 258 to 260 ms at 5% loss,
 and from 868 to 908 ms for a bare quorum with bursts of loss (three seeds each).
+
+## Rotating partitions
+
+A quorum must now echo the same probe. Under two-way partitions, all its recipients were then on the sender's side when it left, however short the phases are.
+
+**Wrong guess.** That rule alone changed nothing: 22 forbidden commits, as before. The commit votes followed each opening of a link by a few milliseconds. A cut link's congestion window
+is full, so the probes had waited in the send queue for their phase. Frames of up to 16 bytes now bypass the window and the pacer, as acknowledgements do.
+`rotating-partitions.toml` went from 22 forbidden commits to none, and `rotating-partitions-without-gaps.toml` from 15 to none.
+
+**The cost is in a bare quorum under loss,** which needs a round in which no packet is lost. Two more changes recover most of it.
+A repeated probe is sent in up to six packets. And commit votes of more than `f` stake prove that an honest validator had its echoes, so only about half of the quorum needs such a round.
+The table has the median commit lag in ms, for 11 of 16 validators in six regions, over three seeds.
+
+| Rule | 1% loss | 5% | 20% | 5% in bursts of 100 ms |
+| --- | --- | --- | --- | --- |
+| Echoes of any probes | 424 to 439 | 506 to 546 | 1,242 to 2,486 | 850 to 1,072 |
+| Of one probe | 458 to 493 | 659 to 667 | 12,526 to 15,749 | 1,016 to 1,377 |
+| And copies | 460 to 467 | 608 to 614 | 1,217 to 4,804 | 1,677 to 4,261 |
+| And votes of more than `f` stake, as shipped | 429 to 468 | 493 to 519 | 1,107 to 1,396 | 907 to 996 |
+| Or the vote of any one validator | 425 to 440 | 460 to 478 | 1,108 to 2,294 | 840 to 1,105 |
+
+The last rule is cheaper, but one liar would undo the fix. The shipped one sends 10 to 13% more packets at 1% loss, and 38% more at 5%. In runs of 30 s at 20% loss its lag was 1.7 to 3.1 s instead of 1.4 to 1.6 s.
+With 43 of 64 validators and 5% loss, one run had 794 ms instead of 825, with 69% more packets. With that loss in bursts it had **11.0 s instead of 2.3 s**, and both rules missed the 2 s between commits.
+Copies do not help there, and no validator then reaches a whole quorum at most instants.
+
+Echoes that also name the previous probes would halve the number of packets that must pass. We rejected that by reasoning: rotating one-way partitions could deliver them in turn.
 
 ## No protocol closes every case
 
@@ -42,7 +68,6 @@ C drops no packet. Every validator receives the same packets at the same reading
 
 **What that does not prove.** It covers the promise, not each schedule. `overlapping-one-way-partitions.toml` (`d` = 100 ms, `o` = 10 ms) drops packets, so it differs from A.
 It does equal a network whose switch at the eastern end works in both directions for 90 ms of every 200. A protocol may refuse both, and then stops on such a link too.
-Nor does the proof cover `rotating-partitions.toml`, for which the rule with echoes of one probe is untried.
 
 **Tests.** `alternating-one-way-partitions.toml` (10 forbidden commits, now none) and `a_commit_vote_needs_echoes_of_a_probe_since_the_close_and_lost_probes_are_repeated`.
 `overlapping-one-way-partitions.toml` remains an expected failure. Its blocks have a quorum's signatures, so agreement and durability hold.

@@ -25,4 +25,5 @@ At the reference load the four scenarios now attack every cutoff and meet their 
 
 **Review.** An independent model reviewer found `use_later_readings = false` less strict: that tactic is how `cutoff-attack-paused.toml` first showed a wrong block time.
 `scenarios/cutoff-attack-paused-later-readings.toml` keeps the original attack at the reference load. In one run it attacked 1 of 7 cutoffs, violated no guarantee, and had a time error of at most 4.1 ms.
-The other three large scenarios no longer run with the tactic.
+The other three now have such a variant too, and `every_cutoff_attack_without_later_readings_has_a_variant_with_them` requires one with the same faults and no higher maximum.
+With 64 validators at 20 tx/s, the two with packet loss attacked all 7 cutoffs, and the one with a paused validator 2 of 14. None violated a guarantee. They were not run at the reference load.

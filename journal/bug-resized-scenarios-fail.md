@@ -1,23 +1,36 @@
-# The resized half of the 64-validator suite could not pass
+# Resized scenarios passed without their faults
 
-**Found by** running its scenarios one by one: 174 of 197, on 23f15f6 and 4d2d71f.
+**Found by** running 174 of the 197 test scenarios with 64 validators, for release 0.4.0.
 
-| Cause | Scenarios | Change |
+**Cause.** A fault named the same indexes in the large cluster. Two paused validators of four stop the chain, and two of 64 do nothing. The Byzantine validators also moved to the
+last indexes, so a fault aimed at a liar hit an honest validator.
+
+**Failed first answer.** A list in the test allowed 20 figures to be 0, and excused five bounds and two violations. An independent model reviewer noted that resized runs also skipped `[failure_bounds]`.
+Those runs tested nothing, and the list hid validators that did not converge.
+
+**Fix.** Each validator of the file becomes a [group](../docs/simulator.md#resizing). A unit test checks, for every subset of 4, 7 and 13 validators with equal stakes, that its groups are a quorum exactly if it is one.
+A resized run has the checks of a small one, and the list is gone. Scaling each selector by itself was rejected, because two faults would no longer overlap as they do in the file.
+
+Four scenarios need a particular leader, which follows from the genesis. They now name it with `validators.first_leader`.
+
+## Validators that did not converge
+
+`network-uplink-limit.toml` gives one region an uplink of 12 Mbit/s, which is what its 3 validators send. The region's 11 validators of the large cluster send 33 Mbit/s without any load, and 84 with it.
+So the resized run was an overload of seven times, and 14% of all packets were dropped.
+
+Commits continued, with a longest gap of 482 ms, and every transaction was certified. But 30 s after the load had ended, 14 validators in five regions were still fetching batches of blocks 31 to 52, with the chain at 266.
+Each sent 400 to 1,100 requests per second, and a quarter of them timed out, at sources in every region. One that we followed kept losing its sessions. Without the load all validators converged, on the same uplink.
+So a catch-up can collapse while one region's uplink stays overloaded. Why requests to the other regions time out was not traced. `network-uplink-collapse.toml` keeps that case as an expected failure.
+
+## Results
+
+Each of the 26 scenarios that the list had excused ran with 64 validators, most of them on the validator of release 0.4.0. All now meet the minimums that show their case. Beyond the known issues of the small runs, these failed:
+
+| Scenario | Failure | State |
 | --- | --- | --- |
-| The test resized only the first list of Byzantine indexes, so they held a third of the stake | Eight | It resizes every list |
-| The case does not arise at that size, so a figure that must show it is 0. `restart-during-epoch-end` fails like this in 0.3.0 too | Those with `ZERO` in `RESIZED_BOUNDS` | That field may be 0 in that file. Such a run does not test its case |
-| 21 liars flood instead of one | `behaviour-period` | 420 batches instead of 20 |
-| The stall lasts 9.9 s instead of at least 10 | `stall-10s` | At least 9.8 s |
-| The p99 is 567 ms instead of 560, and was 585 in 0.3.0 | `packet-loss` | Open, bounded at 600 ms |
-| Nothing commits in all 35 s of the loss, and the p99 afterwards is 2.1 s | `backlog-after-heavy-loss` | Open, the p99 bounded at 2.3 s |
-| One validator is unconfirmed, as in other seeds of the small cluster | `saturated-links` | Open, bounded at 1 |
-| The honest validators have not converged when the run ends | `network-uplink-limit` | Open, not traced, and allowed to fail |
-| 2,055 timely bids miss the cutoff, and 1,317 did in 0.3.0 | `bid-overload-after-restart` | Open, bounded at 2,500 |
+| `network-uplink-limit`, with 84 Mbit/s | It converges, but 6 timely bids are late, and p99 is 2.7 s | Expected failure |
+| `quorum-needs-validator-that-missed-updates` | The recovery takes 3.5 s | Expected failure |
+| `bid-overload-after-restart` | 2,054 timely bids were late | Passes since clients spread their bids |
+| `saturated-links` | 3 validators were unconfirmed | Passed on a later build. The small one fails in some seeds |
 
-In the last, one client sends the cluster's whole sustained capacity to one restarted validator. None of the missed bids was accepted by the safe lead.
-The probable cause is that validator's smaller share; the client's resends were not traced. `bids-exceed-entry-share.toml` shows it with 16 validators, and is expected to fail.
-
-**Review.** The first version let seven figures be 0 in any resized scenario. An independent model reviewer found that weaker, so each exception now names its file.
-A second reviewer noted that any `timely_inclusion` violation is excused in `bid-overload-after-restart`, and that resized runs skip `[failure_bounds]`.
-
-**Not run,** for lack of CPU, so they may still fail: `bids-exceed-entry-share`, `catch-up-spare-bandwidth`, `catch-up-under-flood`, `delay-added`, `delay-from-start`, `drift`, `drift-with-asymmetry`, `halt-1h`, `hidden-drift`, `holdover`, `liars-ramping`, `network-bandwidth-limit`, `no-commits-1h`, `no-commits-2min`, `no-quorum-1h`, `no-quorum-2min`, `quorum-needs-lagging-validator`, `quorum-needs-lagging-validator-with-load`, `restart-after-cutoff-vote`, `sealed-backlog-after-restart`, `silent-source-after-pause`, `slow-disk-withheld-votes`, `suspension`.
+Most other scenarios have not run with scaled faults, for lack of CPU. Some of them will fail, or pass an expected failure.

@@ -1,5 +1,7 @@
 # Byzantine leaders delay a recovery (partly open)
 
+This is the state of release 0.4.0. [Recovery leaders and a later growth of the timeout](view-timeout-and-recovery-leaders.md) followed.
+
 **Found by** the simulator's `recovery` check, once it [stopped excusing](bug-checker-excused-halts.md) them.
 
 **Cause.** A leader that stays reachable and proposes nothing costs a timeout and a view change. In `successive-byzantine-leaders.toml` the first costs 1.3 s with the reconnection,
