@@ -259,10 +259,21 @@ def connect_to_proxies(
 def test_unsigned_expiry_from_the_network_decides_nothing(cluster: Cluster, client: Client) -> None:
     transaction_id = client.execute_transaction(sign_transfer(cluster, client)).id
 
+    forgers, lock = set[Endpoint](), threading.Lock()
+
     def forge_expiry(request: Request) -> Iterable[bytes]:
+        """The first two validators that the client asks lie, and the others answer later."""
+        if request.kind != "transaction":
+            return request.forward()
+        with lock:
+            if len(forgers) < 2:
+                forgers.add(request.upstream)
+        if request.upstream not in forgers:
+            time.sleep(0.3)
+            return request.forward()
         return request.create_reply(sign_lie(cluster, b"\0" + transaction_id))
 
-    with connect_to_proxies(cluster, "transaction", forge_expiry, forge_expiry) as misled:
+    with connect_through_proxies(cluster, forge_expiry) as misled:
         assert isinstance(misled.get_transaction(transaction_id), Committed)
 
 

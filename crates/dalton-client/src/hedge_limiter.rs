@@ -13,6 +13,9 @@ use crate::protocol::RequestId;
 
 const HEDGE_BYTES: usize = 32_000;
 const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
+/// While first copies are being proven, the link is busy and hedges wait. A faulty validator can
+/// prove a few and drop the rest, so none waits beyond this age.
+const MAX_PAUSED_AGE: Duration = Duration::from_secs(6);
 
 struct Copies {
     size_bytes: usize,
@@ -32,6 +35,7 @@ pub(crate) struct HedgeLimiter {
     /// faulty validators may hold the hedges.
     extra_bytes: usize,
     last_progress_at: MonotonicTime,
+    paused_until: MonotonicTime,
 }
 
 impl HedgeLimiter {
@@ -49,7 +53,7 @@ impl HedgeLimiter {
         request_id: RequestId,
         validator: ValidatorIndex,
     ) -> bool {
-        let has_capacity = self.has_capacity();
+        let has_capacity = self.has_capacity() && now >= self.get_pause_end(request_id);
         let Some(copies) = self.copies.get_mut(&request_id) else { return true };
         if !copies.holders.is_empty() && now > copies.started_at {
             if !has_capacity {
@@ -67,15 +71,26 @@ impl HedgeLimiter {
     }
 
     pub fn poll_send(&mut self, now: MonotonicTime) -> Option<(RequestId, ValidatorIndex)> {
-        if self.get_timer_deadline()? <= now {
+        if now < self.get_timer_deadline()? {
+            return None;
+        }
+        if !self.has_capacity() {
             (self.extra_bytes, self.last_progress_at) = (self.hedged_bytes, now);
         }
         // On a slow link the oldest is about to finish, and would pass its capacity on at once.
-        self.has_capacity().then(|| self.queued.pop_last())?
+        self.queued.pop_last()
     }
 
     pub fn get_timer_deadline(&self) -> Option<MonotonicTime> {
-        (!self.queued.is_empty()).then(|| self.last_progress_at + STALL_TIMEOUT)
+        let pause_end = self.get_pause_end(*self.queued.keys().next()?);
+        let stalled_at = self.last_progress_at + STALL_TIMEOUT;
+        Some(if self.has_capacity() { pause_end } else { pause_end.max(stalled_at) })
+    }
+
+    fn get_pause_end(&self, request_id: RequestId) -> MonotonicTime {
+        let oldest_id = self.queued.keys().next().map_or(request_id, |&id| id.min(request_id));
+        let started_at = self.copies.get(&oldest_id).map(|copies| copies.started_at);
+        self.paused_until.min(started_at.unwrap_or_default() + MAX_PAUSED_AGE)
     }
 
     pub fn handle_proof(
@@ -86,10 +101,12 @@ impl HedgeLimiter {
     ) {
         let Some(copies) = self.copies.get(&request_id) else { return };
         self.last_progress_at = now;
-        self.extra_bytes = match copies.hedge_recipients.contains(validator) {
-            true => self.extra_bytes + 2 * copies.hedged_bytes,
-            false => self.extra_bytes.saturating_sub(2 * copies.size_bytes),
-        };
+        if copies.hedge_recipients.contains(validator) {
+            self.extra_bytes += 2 * copies.hedged_bytes;
+        } else {
+            self.extra_bytes = self.extra_bytes.saturating_sub(2 * copies.size_bytes);
+            self.paused_until = now + STALL_TIMEOUT;
+        }
     }
 
     pub fn handle_refusal(&mut self, request_id: RequestId, validator: ValidatorIndex) {
@@ -156,8 +173,17 @@ mod tests {
     }
 
     #[test]
+    fn proofs_of_first_copies_pause_a_hedge_only_up_to_its_maximum_age() {
+        let (mut limiter, aged_at) = (create_full_limiter(), START + MAX_PAUSED_AGE);
+        limiter.handle_proof(aged_at, 0, ValidatorIndex(0));
+        limiter.remove_submission(0);
+        assert_eq!(limiter.poll_send(aged_at), Some((4, ValidatorIndex(1))));
+        assert!(limiter.admit_send(aged_at, 4, ValidatorIndex(1)));
+    }
+
+    #[test]
     fn only_a_hedge_that_wins_raises_the_limit() {
-        for (prover, expected_count) in [(0, 1), (1, 3)] {
+        for (prover, expected_count) in [(0, 0), (1, 3)] {
             let mut limiter = create_full_limiter();
             limiter.handle_proof(LATER, 0, ValidatorIndex(prover));
             limiter.remove_submission(0);
