@@ -49,9 +49,13 @@ connections, with four validators on a busy host, one run each:
 | and the hedge limit | 6.0 s, 3.3 MB, 85 | 12.3 s, 4.1 MB, 256 | 19.6 s, 1.9 MB, 231 | 2.0 s |
 | and refills of a quarter window | 5.5 s, 4.1 MB, 104 | 14.7 s, 2.9 MB, 143 | 20.4 s, 1.7 MB, 93 | 2.1 s |
 | and the newest hedge first | 6.6 s, 3.0 MB, 80 | 12.3 s, 2.8 MB, 79 | 19.2 s, 1.7 MB, 109 | 1.9 s |
+| and a pause while first copies are proven | 5.1 s, 2.2 MB, 38 | 11.6 s, 2.5 MB, 91 | 14.1 s, 1.1 MB, 21 | 1.0 s |
 
-The hedge limit first saved few bytes: it released the oldest transaction, whose original was about to finish and freed the limit for the next. The client still
-opens twice as many connections as before.
+The hedge limit first saved few bytes: it released the oldest transaction, whose original was about to finish and freed the limit for the next.
+
+The last row also has a resend policy that no longer budgets overtaken transactions. Without the pause, that policy sent 3,000 transfers (0.6 MB) at 1 Mbit/s as 1.0 to 2.0 MB in six runs.
+Raising the limit only for hedges that win within 0.8 s gave 1.1 to 1.5 MB, and was dropped. The pause gave 0.7 to 0.9 MB. It ends at an age of 6 s, which is therefore what a
+validator that proves only a few can cost a transfer before its hedges start.
 
 A list that exceeds the link stays a known issue. Of 15,000 transfers at 1 Mbit/s, about 10,100 commit. After 60 s, 3,674 of the rest were undetermined while they were still sent,
 2,962 when they were only looked up, and 1,703 with lookups in groups that share HTTP requests. One signed statement for many ids would end it.
@@ -70,9 +74,13 @@ One mistake: describing failures locked the submitter, which the deadline timer 
 | An account | 1.8 to 2.3 | 0.9 to 1.3 | 2.3 to 3.1 | 1.4 to 2.1 |
 | A certificate with 64 signers | 3.2 to 4.2 | 0.8 to 1.0 | | |
 
+With `tests.bid_latency` (12 validators in six regions, two runs each), a bid's median time to the wire fell from 5 to 7 ms to 3 to 4 ms. The median time to its certificate
+was 451 to 537 ms before and 435 to 531 ms after.
+
 ## What got worse
 
 - A state lookup takes two round trips, for the height and for the statement. Python needed one when the validators agreed.
 - `get_settlement` reads all bidders' settlements instead of one certificate. In return, `None` is proven.
+- After an outage, a bid waits for the new connection's handshake, which is one more round trip.
 - A stream fetches a block's events in a second request. Eight run ahead, so only its latency grows.
 - The package needs nodes of this release, and its build compiles the TLS library.
