@@ -194,11 +194,6 @@ pub(crate) fn execute_block(
         RulesVersion::V1 => Arc::default(),
         RulesVersion::V2 | RulesVersion::V3 | RulesVersion::V4 => {
             let mut budgets = parent.owner_budgets.apply_block(context, elapsed_ms, batch_ids);
-            if input.rules_version >= RulesVersion::V4 {
-                let batches = (input.batches.iter())
-                    .map(|batch| (&batch.id, batch.transactions.as_ref().map_or(0, |it| it.len())));
-                budgets.charge_transactions(context, batches);
-            }
             if let Some(next) = &next_context
                 && input.rules_version >= RulesVersion::V3
             {
