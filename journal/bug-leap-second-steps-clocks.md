@@ -89,3 +89,11 @@ If the reference is the old time, this is a leap second on half of the sources w
 Lowering the threshold to 100 ms confirmed the other choice: five tests of leap seconds failed.
 
 **Tests**, seen to fail before: `ambiguous_backward_repair_pauses_the_clocks_until_another_source_decides_it` and `clocks_keep_their_time_if_the_missing_validator_refutes_an_ambiguous_step`.
+
+**The first rule halted chains in which no source had stepped.** An independent model tester ran four honest processes with constant source errors of -6, -2, 2 and 6 s, and stopped each in turn.
+Without the third, commits stopped until it returned, and likewise with errors of 0, 0, 3 and 7 s. Release 0.4.0 kept committing with the first set.
+The rule doubted every unreachable witness, but only a movement of the validator's own source suggests that the witness was repaired too. Each link now keeps the offset that its last exchange proved, and a witness that disagreed then still counts.
+So a repair that the missing validator saw before it went down pauses nothing, and the clocks keep the time that they were signing.
+
+Calibration version 4 stores those offsets. Without them a restart would have to doubt every stored witness, which halts again, or trust each, which decides an ambiguous step for the old time.
+`constant_source_errors_pause_no_clock_while_one_validator_is_down` failed before, and `restart_does_not_decide_an_ambiguous_step` guards the opposite case.

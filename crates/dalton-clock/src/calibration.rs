@@ -19,6 +19,8 @@ enum VersionedState {
     V1(CalibrationState<SourceRecordV1>) = 1,
     V2(CalibrationState) = 2,
     V3(CalibrationState, SourceCheckpoint) = 3,
+    /// Adds each link's `exchanged_source_offset`.
+    V4(CalibrationState, SourceCheckpoint, Vec<Nanoseconds>) = 4,
 }
 
 /// The source clocks when a calibration was taken.
@@ -83,13 +85,28 @@ impl From<SourceRecordV1> for SourceRecord {
 }
 
 impl Calibration {
-    pub(crate) fn from_state(state: CalibrationState, checkpoint: SourceCheckpoint) -> Self {
-        Self(VersionedState::V3(state, checkpoint))
+    pub(crate) fn from_state(
+        state: CalibrationState,
+        checkpoint: SourceCheckpoint,
+        exchanged_offsets: Vec<Nanoseconds>,
+    ) -> Self {
+        Self(VersionedState::V4(state, checkpoint, exchanged_offsets))
     }
 
     /// Returns `None` for the versions before 3.
     pub(crate) fn get_checkpoint(&self) -> Option<&SourceCheckpoint> {
-        if let VersionedState::V3(_, checkpoint) = &self.0 { Some(checkpoint) } else { None }
+        match &self.0 {
+            VersionedState::V1(_) | VersionedState::V2(_) => None,
+            VersionedState::V3(_, checkpoint) | VersionedState::V4(_, checkpoint, _) => {
+                Some(checkpoint)
+            }
+        }
+    }
+
+    /// Returns `None` for the versions before 4.
+    pub(crate) fn get_exchanged_offset(&self, peer: ValidatorIndex) -> Option<Nanoseconds> {
+        let VersionedState::V4(_, _, offsets) = &self.0 else { return None };
+        offsets.get(peer.to_usize()).copied()
     }
 
     pub(crate) fn into_state(self) -> CalibrationState {
@@ -98,7 +115,9 @@ impl Calibration {
                 let sources = sources.into_iter().map(SourceRecord::from).collect();
                 CalibrationState { validators_hash, correction_ns, sources }
             }
-            VersionedState::V2(state) | VersionedState::V3(state, _) => state,
+            VersionedState::V2(state)
+            | VersionedState::V3(state, _)
+            | VersionedState::V4(state, ..) => state,
         }
     }
 }

@@ -140,6 +140,8 @@ pub(crate) struct Link {
     /// The filter has run without a reset since the round trip was last at its floor.
     is_asymmetry_known: bool,
     estimate_jump: Nanoseconds,
+    /// The proven offset of the peer's source from this validator's, as both were at the last exchange.
+    pub exchanged_source_offset: Nanoseconds,
     /// The peer's source as an earlier process measured it. The first exchange replaces it.
     restored_source: Option<Sample>,
     /// The estimated length of a stop of this validator's monotonic clock, and when a probe showed it.

@@ -275,12 +275,18 @@ impl Clock {
         probe: &Probe,
         received_at: ClockReading,
     ) -> bool {
+        let own = self.get_own_offsets(received_at);
         let Some(link) = self.links.get_mut(peer.to_usize()).filter(|_| peer != self.index) else {
             return false;
         };
         let was_fresh = link.is_fresh(received_at.monotonic);
         let shows_stop = link.detect_own_stop(probe, received_at.monotonic);
         link.record_probe(probe, self.session, received_at.monotonic);
+        if link.is_fresh(received_at.monotonic)
+            && let Some(bounds) = link.extrapolate_source_bounds(own, received_at.monotonic)
+        {
+            link.exchanged_source_offset = bounds.get_proven_offset();
+        }
         let is_waiting = self.state != State::Tracking || self.is_ahead_of_quorum;
         if is_waiting && !was_fresh && link.is_fresh(received_at.monotonic) {
             self.next_evaluation = MonotonicTime(0);
@@ -436,7 +442,7 @@ impl Clock {
             self.discount_refuted_jumps(&mut survey);
             self.align_clock(&survey, allowed_moves, now)
         };
-        self.detect_ambiguous_step(&measurements, now);
+        self.detect_ambiguous_step(now);
         let step = self.get_own_offsets(now).corrected - own.corrected;
         let confirming = (self.list_offsets(&measurements).into_iter())
             .filter(|it| it.validator == self.index || step - it.bounds.upper <= MAX_QUORUM_LEAD);

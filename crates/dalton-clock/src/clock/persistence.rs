@@ -25,7 +25,7 @@ impl Clock {
     /// has stepped or the machine has rebooted: the source may have been repaired.
     pub(super) fn restore_calibration(&mut self, calibration: Calibration, now: ClockReading) {
         let checkpoint = calibration.get_checkpoint().cloned();
-        let state = calibration.into_state();
+        let state = calibration.clone().into_state();
         if state.validators_hash != self.context.validators.get_hash()
             || state.sources.len() != self.sources.len()
         {
@@ -48,6 +48,9 @@ impl Clock {
             for (peer, [lower, upper]) in checkpoint.disagreements {
                 let bounds = Interval { lower: lower.into(), upper: upper.into() };
                 if let Some(link) = self.links.get_mut(peer.to_usize()) {
+                    link.exchanged_source_offset = calibration
+                        .get_exchanged_offset(peer)
+                        .unwrap_or(bounds.get_proven_offset());
                     let bounds = bounds.widen_by(change).shift_by(source_offset);
                     link.restore_source_sample(bounds, age_ns, now.monotonic);
                 }
@@ -92,6 +95,7 @@ impl Clock {
             sources: self.sources.clone(),
         };
         self.stored_calibration = Some((state.clone(), checkpoint.clone()));
-        Some(Calibration::from_state(state, checkpoint))
+        let exchanged_offsets = self.links.iter().map(|link| link.exchanged_source_offset);
+        Some(Calibration::from_state(state, checkpoint, exchanged_offsets.collect()))
     }
 }

@@ -5,7 +5,6 @@ use dalton_types::{ClockReading, ValidatorIndex};
 use super::{Clock, MAX_SOURCE_JUMP, State};
 use crate::cap::{BASE_CAP, MAX_SOURCE_ERROR};
 use crate::interval::{Interval, MILLISECOND, Nanoseconds};
-use crate::link::Measurement;
 use crate::probe::Dispute;
 use crate::survey::{PeerOffset, Survey, find_supported_bounds};
 
@@ -15,26 +14,24 @@ const MAX_HONEST_SPREAD: Nanoseconds = 2 * (MAX_SOURCE_ERROR + BASE_CAP);
 const MAX_LEAP_CORRECTION: Nanoseconds = 1100 * MILLISECOND;
 
 impl Clock {
-    /// Stops the signing while the clock is far from its source, and only the last measurements of
-    /// unreachable peers complete the proof that the source is wrong. Their sources may have been repaired
-    /// like this one, so either time can be the true one. A leap second must not stop commits, and is exempt.
-    pub(super) fn detect_ambiguous_step(
-        &mut self,
-        measurements: &[(ValidatorIndex, Measurement)],
-        now: ClockReading,
-    ) {
+    /// Stops the signing while the clock is far from its source, and the proof that the source is wrong
+    /// needs unreachable peers that it has left only since their last exchange. Their sources may have been
+    /// repaired like this one, so either time can be the true one. A leap second must not stop commits, and is exempt.
+    pub(super) fn detect_ambiguous_step(&mut self, now: ClockReading) {
         let (validators, own) = (&self.context.validators, self.get_own_offsets(now));
         let correction = own.corrected - own.source;
-        let has_witnesses = |bounds: &mut dyn Iterator<Item = (ValidatorIndex, Interval)>| {
-            let witnesses = bounds.filter(|(_, bounds)| {
-                bounds.get_proven_offset() * correction.signum() > 2 * MAX_SOURCE_ERROR
-            });
-            validators.sum_stake(witnesses.map(|(peer, _)| peer)) >= validators.get_witness_stake()
-        };
+        let is_proof = |offset: Nanoseconds| offset * correction.signum() > 2 * MAX_SOURCE_ERROR;
+        let witnesses = (self.iter_source_bounds(now))
+            .filter_map(|(peer, bounds)| is_proof(bounds.get_proven_offset()).then_some(peer));
+        let measured_stake = validators.sum_stake(witnesses.clone().filter(|peer| {
+            let link = &self.links[peer.to_usize()];
+            link.is_fresh(now.monotonic) || is_proof(link.exchanged_source_offset)
+        }));
+        let total_stake = validators.sum_stake(witnesses);
         let is_ambiguous = correction.abs()
             > MAX_LEAP_CORRECTION.max(self.cap.get_max_drift_correction())
-            && !has_witnesses(&mut measurements.iter().map(|(peer, it)| (*peer, it.source_bounds)))
-            && has_witnesses(&mut self.iter_source_bounds(now));
+            && measured_stake < validators.get_witness_stake()
+            && total_stake >= validators.get_witness_stake();
         if is_ambiguous && !self.has_ambiguous_step {
             tracing::warn!(
                 correction_ns = correction,

@@ -94,6 +94,42 @@ fn clocks_keep_their_time_if_the_missing_validator_refutes_an_ambiguous_step() {
     assert!(mesh.are_honest_synchronized());
 }
 
+#[test]
+fn restart_does_not_decide_an_ambiguous_step() {
+    let mut mesh = start_mesh(3 * SECOND, None, 1);
+    mesh.machines[0].clock = None;
+    mesh.run_for(200 * MILLISECOND);
+    mesh.machines[2..].iter_mut().for_each(|machine| machine.step_source(-3 * SECOND, None));
+    mesh.run_for(10 * SECOND);
+    assert!(!mesh.get_clock(3).is_synchronized());
+    mesh.start_process(3);
+    mesh.run_for(10 * SECOND);
+    assert!(!mesh.get_clock(3).is_synchronized());
+}
+
+#[test]
+fn constant_source_errors_pause_no_clock_while_one_validator_is_down() {
+    for errors_s in [[-6, -2, 2, 6], [0, 0, 3, 7], [0, 0, 3, 3]] {
+        for down_index in 0..4 {
+            let mut mesh = Mesh::new(&[1; 4], 1).with_sources(1, 0);
+            for (machine, error_s) in mesh.machines.iter_mut().zip(errors_s) {
+                machine.step_source(error_s * SECOND, Some(16 * SECOND));
+            }
+            let mut mesh = mesh.start_all();
+            mesh.run_for(30 * SECOND);
+            mesh.machines[down_index].clock = None;
+            mesh.run_for(10 * SECOND);
+            let case = format!("errors_s={errors_s:?}, down_index={down_index}");
+            assert!(mesh.are_honest_synchronized(), "{case}");
+            for index in (0..4).filter(|&index| index != down_index) {
+                mesh.start_process(index);
+                mesh.run_for(10 * SECOND);
+                assert!(mesh.are_honest_synchronized(), "{case}, after the restart of {index}");
+            }
+        }
+    }
+}
+
 /// The measurements equal those of a leap second on half of the sources.
 #[test]
 #[should_panic(expected = "a clock with a repaired source is")]
