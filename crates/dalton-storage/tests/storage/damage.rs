@@ -17,7 +17,13 @@ const BLOCK_COUNT: usize = 34;
 static IMAGE: LazyLock<Image> = LazyLock::new(|| {
     let fixture = Fixture::new();
     let mut session = fixture.open_session();
-    session.commit_blocks(&BLOCKS[..BLOCK_COUNT]);
+    // A block that shared a frame with the next batch would make the layout depend on thread timing.
+    let get_index_bytes = || fixture.get_path("index").metadata().unwrap().len();
+    for block in BLOCKS[..BLOCK_COUNT].chunks(1) {
+        let index_bytes = get_index_bytes();
+        session.commit_blocks(block);
+        wait_until(|| get_index_bytes() > index_bytes);
+    }
     session.prepare_block(&BLOCKS[BLOCK_COUNT]);
     drop(session);
     fixture.capture_image()
