@@ -1,4 +1,4 @@
-//! The doctor's checks of a validator's TLS certificates, by the verifier that clients use.
+//! The doctor's checks of a node's TLS certificates, by the verifier that clients use.
 
 use std::io;
 use std::time::{Duration, SystemTime};
@@ -49,7 +49,7 @@ impl CertificateCheck {
         Ok(self.list_addresses().iter().map(check_address).collect())
     }
 
-    /// Checks what the running validator loaded at its start. Returns `None` if it does not run.
+    /// Checks what the running node loaded at its start. Returns `None` if it does not run.
     pub async fn check_listener(&self) -> Option<Finding> {
         let address = &self.list_addresses()[0];
         let handshake = self.connect_to_listener();
@@ -107,7 +107,10 @@ impl CertificateCheck {
             InvalidCertificate(NotValidForName | NotValidForNameContext { .. })
                 if self.public_addresses.is_empty() =>
             {
-                (Severity::Warning, "; if they dial another host, list it in endpoints")
+                (
+                    Severity::Warning,
+                    "; if they dial another host, list it on the ledger or in a validator's endpoints",
+                )
             }
             _ => (Severity::Error, ""),
         };

@@ -1,4 +1,4 @@
-//! Checks of a validator's files, links, clock and disk. They change nothing, so the validator may run.
+//! Checks of a node's files, links, clock and disk. They change nothing, so the node may run.
 
 use std::collections::HashSet;
 use std::fmt::Display;
@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use dalton_client::tls::ClientTls;
+use dalton_client::tls::{ClientTls, load_acceptor};
 use dalton_client::{Client, ClientConfig, files};
 use dalton_client_protocol::{
     FrameReader, Hello, MAX_RESPONSE_BYTES, Query, Reply, Request, Response, encode_frame,
@@ -28,7 +28,7 @@ use crate::certificate_check::CertificateCheck;
 use crate::clock_error_bound::read_error_bound;
 use crate::membership::{Membership, list_endpoints};
 use crate::node::load_tls;
-use crate::{NodeConfig, NodeError};
+use crate::{ArchiveConfig, NodeConfig, NodeError};
 
 /// The recovery and safe-lead figures assume round trips up to this.
 const MAX_ASSUMED_ROUND_TRIP: Duration = Duration::from_millis(350);
@@ -105,16 +105,49 @@ pub async fn diagnose_node(
     Ok(findings)
 }
 
+/// Checks an archive node's TLS certificate for the address that the ledger gives to clients.
+pub async fn diagnose_archive(
+    config: &ArchiveConfig,
+    roots: Option<ClientTls>,
+) -> Result<Vec<Finding>, NodeError> {
+    let context = Arc::new(files::load_genesis(&config.resolve_path(&config.genesis_file))?.1);
+    let key = files::load_private_key(&config.resolve_path(&config.key_file))?.get_public_key();
+    let client_config =
+        ClientConfig { lookup_timeout: STATUS_TIMEOUT, ..config.load_client_config()? };
+    let roots = roots.or_else(|| client_config.tls.clone());
+    let address = match Client::new(context, client_config)?.list_archives().await {
+        Ok(entries) => (entries.iter().find(|entry| entry.public_key == key))
+            .map(|entry| entry.address.clone())
+            .ok_or_else(|| format!("the ledger has no archive with the key {key}")),
+        Err(error) => Err(format!("cannot read the ledger's archives: {error}")),
+    };
+    let (Ok(message) | Err(message)) = &address;
+    let mut findings =
+        vec![Severity::Warning.unless(address.is_ok()).create_finding("registration", message)];
+    if let Some(files) = config.resolve_tls_files() {
+        load_acceptor(&files.certificate_file, &files.private_key_file)?;
+        let local_address = get_local_address(config.client_listen_address).to_string();
+        let check = CertificateCheck::new(&files, roots, Vec::from_iter(address), local_address)?;
+        findings.extend(check.check_file(&files)?);
+        findings.extend(check.check_listener().await);
+    }
+    Ok(findings)
+}
+
+fn get_local_address(mut listen_address: SocketAddr) -> SocketAddr {
+    if listen_address.ip().is_unspecified() {
+        listen_address.set_ip(Ipv4Addr::LOCALHOST.into());
+    }
+    listen_address
+}
+
 async fn check_client_port(
     config: &NodeConfig,
     membership: &Membership,
     public_addresses: Vec<String>,
     roots: Option<ClientTls>,
 ) -> Result<Vec<Finding>, NodeError> {
-    let mut local_address = config.client_listen_address;
-    if local_address.ip().is_unspecified() {
-        local_address.set_ip(Ipv4Addr::LOCALHOST.into());
-    }
+    let local_address = get_local_address(config.client_listen_address);
     let create_check =
         |files| CertificateCheck::new(files, roots, public_addresses, local_address.to_string());
     let (tls, mut findings) = (config.tls.as_ref().map(create_check).transpose()?, Vec::new());

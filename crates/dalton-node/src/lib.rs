@@ -50,7 +50,7 @@ pub use config::{
     ConfigError, DEFAULT_CLIENT_PORT, DEFAULT_PEER_PORT, EmulationConfig, Limits, NodeConfig,
     PeerConfig, PruningConfig, TlsConfig,
 };
-pub use doctor::{Finding, Severity, check_clock_source, diagnose_node};
+pub use doctor::{Finding, Severity, check_clock_source, diagnose_archive, diagnose_node};
 pub use error::NodeError;
 pub use node::{HookContext, Node, NodeOptions, WrapValidator, init_node, run_node};
 pub use signals::{configure_daemon_signals, is_hangup_ignored};

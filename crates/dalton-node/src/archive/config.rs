@@ -4,7 +4,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use dalton_archive::{DEFAULT_WINDOW_MS, StoreLocation};
-use dalton_client::Endpoint;
+use dalton_client::tls::{ClientTls, TlsError};
+use dalton_client::{ClientConfig, Endpoint};
 use serde::{Deserialize, Serialize};
 
 use crate::config::{check_range, create_file, read_toml};
@@ -83,6 +84,19 @@ impl ArchiveConfig {
 
     pub fn resolve_path(&self, path: &Path) -> PathBuf {
         self.directory.join(path)
+    }
+
+    pub(crate) fn resolve_tls_files(&self) -> Option<TlsConfig> {
+        self.tls.as_ref().map(|files| TlsConfig {
+            certificate_file: self.resolve_path(&files.certificate_file),
+            private_key_file: self.resolve_path(&files.private_key_file),
+        })
+    }
+
+    pub(crate) fn load_client_config(&self) -> Result<ClientConfig, TlsError> {
+        let load_roots = |path: &_| ClientTls::load_roots(&self.resolve_path(path));
+        let tls = self.tls_ca_file.as_deref().map(load_roots).transpose()?;
+        Ok(ClientConfig { tls, ..ClientConfig::new(self.endpoints.clone()) })
     }
 
     fn check_ranges(&self) -> Result<(), ConfigError> {

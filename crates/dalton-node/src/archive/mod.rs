@@ -23,8 +23,8 @@ use std::net::TcpListener;
 use std::sync::Arc;
 
 use dalton_archive::Archive;
-use dalton_client::tls::{ClientTls, load_acceptor};
-use dalton_client::{Client, ClientConfig, files};
+use dalton_client::tls::load_acceptor;
+use dalton_client::{Client, files};
 use dalton_client_protocol::ArchiveStatus;
 use dalton_types::{BlockHeader, Height, PrivateKey, Signer, StoreId};
 use parking_lot::Mutex;
@@ -83,18 +83,9 @@ impl ArchiveNode {
         let _span = tracing::info_span!("archive").entered();
         let (genesis, chain) = files::load_genesis(&config.resolve_path(&config.genesis_file))?;
         let key = files::load_private_key(&config.resolve_path(&config.key_file))?;
-        let load_roots = |path: &_| ClientTls::load_roots(&config.resolve_path(path));
-        let client_config = ClientConfig {
-            tls: config.tls_ca_file.as_deref().map(load_roots).transpose()?,
-            ..ClientConfig::new(config.endpoints.clone())
-        };
-        let tls = config.tls.as_ref().map(|tls| {
-            let resolve_path = |path| config.resolve_path(path);
-            load_acceptor(
-                &resolve_path(&tls.certificate_file),
-                &resolve_path(&tls.private_key_file),
-            )
-        });
+        let client_config = config.load_client_config()?;
+        let tls = (config.resolve_tls_files())
+            .map(|files| load_acceptor(&files.certificate_file, &files.private_key_file));
         let tls = tls.transpose()?;
         let open_context = async {
             let (chain, store) = (Arc::new(chain), config.store.create_store(&config.directory)?);

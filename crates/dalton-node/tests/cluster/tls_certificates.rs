@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use dalton_client::Endpoint;
 use dalton_client::tls::ClientTls;
-use dalton_node::{Severity, TlsConfig, diagnose_node};
+use dalton_node::{ArchiveConfig, Severity, TlsConfig, diagnose_archive, diagnose_node};
 use dalton_types::ValidatorIndex;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
@@ -138,4 +138,35 @@ async fn the_doctor_finds_an_expired_certificate_that_was_renewed_without_a_rest
     deployment.issue_certificates(|_| {});
     deployment.assert_finding("tls_certificate", Severity::Ok, "").await;
     deployment.assert_finding("tls_loaded_certificate", Severity::Error, "expired").await;
+}
+
+#[tokio::test]
+async fn the_doctor_finds_the_expired_certificate_of_an_archive() {
+    let deployment = Deployment::new();
+    let validator = deployment.cluster.configs[0].clone();
+    let config = ArchiveConfig {
+        genesis_file: validator.genesis_file,
+        key_file: validator.key_file,
+        client_listen_address: validator.client_listen_address,
+        endpoints: validator.endpoints,
+        tls_ca_file: Some("root.pem".into()),
+        tls: Some(TlsConfig {
+            certificate_file: "chain.pem".into(),
+            private_key_file: "key.pem".into(),
+        }),
+        directory: deployment.cluster.directory.path().into(),
+        ..ArchiveConfig::default()
+    };
+    let check_certificate = async || {
+        let findings = diagnose_archive(&config, None).await.unwrap();
+        findings.into_iter().find(|finding| finding.check == "tls_certificate").unwrap()
+    };
+    deployment.issue_certificates(|_| {});
+    assert_eq!(check_certificate().await.severity, Severity::Ok);
+    deployment.issue_certificates(|chain| expire_certificate(&mut chain.server));
+    let finding = check_certificate().await;
+    assert!(
+        finding.severity == Severity::Error && finding.message.contains("expired"),
+        "{finding:?}"
+    );
 }

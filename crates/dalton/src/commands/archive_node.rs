@@ -9,8 +9,8 @@ use dalton_node::{ArchiveConfig, ArchiveNode, NodeConfig};
 use dalton_types::{ArchiveConfirmation, Signer, find_archived_height};
 use serde_json::json;
 
-use super::node::run_daemon;
-use crate::connection::ConnectionArguments;
+use super::node::{report_findings, run_daemon};
+use crate::connection::{ConnectionArguments, TlsArguments};
 use crate::format::{format_path, format_time, quote_path};
 use crate::output::{ExitStatus, Output, Report, format_field};
 use crate::runtime::block_on;
@@ -24,6 +24,14 @@ pub enum Command {
         /// The archive node's config file
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
+    },
+    /// Check an archive node's registration and TLS certificate; exit with 1 on an error
+    Doctor {
+        /// The archive node's config file
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        #[command(flatten)]
+        tls: TlsArguments,
     },
     /// Show the registered archives and what each claims; the exit status is 1 if one has a failure
     Status(ConnectionArguments),
@@ -78,6 +86,11 @@ impl Command {
                 })?;
                 Ok(Report::new("The archive node has stopped.", json!({ "status": "stopped" })))
             }
+            Self::Doctor { config, tls } => block_on(async {
+                let config = ArchiveConfig::load(&config)?;
+                let findings = dalton_node::diagnose_archive(&config, tls.load_roots()?).await?;
+                Ok(report_findings(&findings))
+            }),
             Self::Status(connection) => {
                 block_on(async { describe_archives(&connection.create_client()?).await })
             }

@@ -242,7 +242,7 @@ fn wait_for_clock(timeout: Duration) -> Report {
     }
 }
 
-fn report_findings(findings: &[Finding]) -> Report {
+pub fn report_findings(findings: &[Finding]) -> Report {
     let format_finding = |Finding { check, severity, message }: &Finding| {
         format!("{:<8} {check:<22} {message}\n", format!("{severity:?}").to_lowercase())
     };
