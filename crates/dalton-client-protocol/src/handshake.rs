@@ -24,8 +24,15 @@ pub enum HandshakeError {
     UnsupportedVersion(u16),
     #[error("the peer's chain id is {found}, expected {expected}: the genesis files differ")]
     WrongChain { found: ChainId, expected: ChainId },
-    #[error("the peer names validator {found}, expected {expected}: check the endpoints file")]
+    #[error("the peer names {}, expected {expected}: check the endpoints file", describe_node(*.found))]
     WrongValidator { found: ValidatorIndex, expected: ValidatorIndex },
+}
+
+fn describe_node(index: ValidatorIndex) -> String {
+    match index == crate::ARCHIVE_INDEX {
+        true => "an archive node and no validator".to_owned(),
+        false => format!("validator {index}"),
+    }
 }
 
 impl Hello {

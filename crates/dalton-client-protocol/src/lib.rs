@@ -14,6 +14,7 @@ mod handshake;
 mod history;
 mod http;
 mod message;
+mod misdirection;
 mod state;
 pub mod submitter;
 
@@ -23,6 +24,7 @@ pub use handshake::*;
 pub use history::*;
 pub use http::*;
 pub use message::*;
+pub use misdirection::Misdirection;
 pub use state::*;
 
 /// The limit on the payload of a client's frame. It exceeds the transaction limit, so that an

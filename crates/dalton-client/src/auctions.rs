@@ -112,7 +112,7 @@ impl Client {
         auction_id: AuctionId,
         bidder: PublicKey,
     ) -> Result<(StateAtHeight<SealedAuction>, Vec<OpenBid>), LookupError> {
-        self.retry_lookup(|| async {
+        self.retry_state_lookup(|| async {
             let validators = self.get_validators();
             let height = *validators.find_recent_heights().await?.end();
             let look_up_answer = async |query| match validators
@@ -186,7 +186,7 @@ impl Client {
             let started_at = Instant::now();
             self.get_validators().find_recent_heights().await.map(|_| Ok(started_at.elapsed()))
         };
-        Ok(SAFE_LEAD + self.retry_lookup(measure_round_trip).await?)
+        Ok(SAFE_LEAD + self.retry_state_lookup(measure_round_trip).await?)
     }
 
     async fn query_auctions(&self, query: StateQuery) -> Result<Page<SealedAuction>, LookupError> {
@@ -210,7 +210,7 @@ impl Client {
         query: StateQuery,
         unwrap_answer: fn(StateAnswer) -> Option<Vec<T>>,
     ) -> Result<Page<T>, LookupError> {
-        self.retry_lookup(|| async {
+        self.retry_state_lookup(|| async {
             let create_query = |height| Query::State { query, height };
             let statement = self.get_validators().look_up_state(create_query).await?.ok()?;
             let Statement::State { height, answer, .. } = statement else { return None };

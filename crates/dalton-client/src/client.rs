@@ -332,7 +332,7 @@ impl Client {
         public_key: PublicKey,
     ) -> Result<StateAtHeight<Account>, LookupError> {
         let create_query = |height| Query::Account { public_key, height };
-        match self.retry_lookup(|| self.0.validators.look_up_state(create_query)).await? {
+        match self.retry_state_lookup(|| self.0.validators.look_up_state(create_query)).await? {
             Statement::Account { height, account: value, .. } => {
                 Ok(StateAtHeight { height, value })
             }
@@ -346,7 +346,7 @@ impl Client {
         auction_id: AuctionId,
     ) -> Result<StateAtHeight<AuctionSummary>, LookupError> {
         let create_query = |height| Query::Auction { auction_id, height };
-        match self.retry_lookup(|| self.0.validators.look_up_state(create_query)).await? {
+        match self.retry_state_lookup(|| self.0.validators.look_up_state(create_query)).await? {
             Statement::Auction { height, auction: value, .. } => {
                 Ok(StateAtHeight { height, value })
             }

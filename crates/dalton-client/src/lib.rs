@@ -24,6 +24,7 @@ mod http;
 mod http_answer;
 mod link;
 mod lookup;
+mod misdirection;
 mod outcome;
 pub mod prepared;
 mod probe;

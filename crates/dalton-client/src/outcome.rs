@@ -43,6 +43,10 @@ pub enum UndeterminedCause {
     /// end before the expiry, and any validator that holds the bytes can then commit them.
     #[error("validators do not accept it at present: {0}")]
     NotAccepted(Refusal),
+    /// Every endpoint is an archive, a removed validator or, for a bid, a standby, or has a
+    /// failure that only an operator can end.
+    #[error("no endpoint leads to a voting validator ({detail})")]
+    Misdirected { detail: String },
 }
 
 /// The transaction was not sent.
@@ -87,6 +91,8 @@ pub enum LookupError {
     UnknownAuction(AuctionId),
     #[error("auction {0} is neither settled nor voided yet")]
     UnfinishedAuction(AuctionId),
+    #[error("no endpoint leads to a voting validator ({detail})")]
+    Misdirected { detail: String },
     #[error("validator {0} has no endpoint")]
     NoEndpoint(ValidatorIndex),
     #[error("validator {validator} at {address}: {detail}")]

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use dalton_types::{
     MonotonicTime, Refusal, Transaction, TransactionCertificate, TransactionId, ValidatorIndex,
-    encode,
+    ValidatorMask, encode,
 };
 use foldhash::HashMap;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
@@ -48,6 +48,8 @@ struct Entry {
     transaction: Transaction,
     /// More than one if callers submitted the same transaction.
     waiters: Vec<Waiter>,
+    /// The validators that have been unavailable or had a permanent failure during this submission.
+    unavailable: ValidatorMask,
 }
 
 #[derive(Default)]
@@ -139,7 +141,10 @@ impl Tracker {
             table.deadlines.extend(waiter.deadline.map(|deadline| (deadline, request_id)));
             let mut waiters = vec![waiter];
             waiters.extend(table.entries.remove(&request_id).into_iter().flat_map(|it| it.waiters));
-            table.entries.insert(request_id, Entry { transaction, waiters });
+            table.entries.insert(
+                request_id,
+                Entry { transaction, waiters, unavailable: ValidatorMask::EMPTY },
+            );
         });
         self.submission_started.notify_waiters();
         self.validators.start_survey();
@@ -163,7 +168,11 @@ impl Tracker {
         refusal: Refusal,
     ) {
         self.update_table(|table, submitter, now| {
-            let Some(entry) = table.entries.get(&request_id) else { return };
+            let Some(entry) = table.entries.get_mut(&request_id) else { return };
+            if refusal == Refusal::Unavailable {
+                entry.unavailable |= validator.into();
+                self.timer_changed.notify_one();
+            }
             match refusal {
                 Refusal::UnknownSender | Refusal::ExpiryTooFar { .. } | Refusal::Expired { .. } => {
                 }
@@ -196,6 +205,10 @@ impl Tracker {
         // Under the table's lock, so that no submission is queued between the steps.
         self.update_table(|table, submitter, now| {
             self.validators.get_link(validator).handle_disconnect(is_replaced);
+            if self.validators.get_link(validator).get_permanent_failure().is_some() {
+                table.entries.values_mut().for_each(|entry| entry.unavailable |= validator.into());
+            }
+            self.timer_changed.notify_one();
             table.hedge_limiter.handle_disconnect(validator);
             submitter.handle_disconnect(now, validator, cause);
         });
@@ -224,6 +237,7 @@ impl Tracker {
             // If this process was stalled, responses that have arrived must be read first.
             yield_now().await;
             let armed_at = self.update_table(|table, submitter, now| {
+                table.end_misdirected_submissions(&self.validators, submitter);
                 table.expire_deadlines(&self.validators, submitter);
                 submitter.handle_timer(now);
                 table.perform_actions(&self.validators, submitter, now);
@@ -348,6 +362,22 @@ impl Table {
         }
     }
 
+    /// A known role or failure may be outdated, so the submission must have been tried there.
+    fn end_misdirected_submissions(&mut self, validators: &Validators, submitter: &mut Submitter) {
+        let Some(unusable) = validators.find_unusable_endpoints() else { return };
+        let is_misdirected = |entry: &Entry| {
+            (unusable.standbys.is_empty() || entry.transaction.get_body().operation.is_bid())
+                && ((unusable.standbys | unusable.failed) - entry.unavailable).is_empty()
+        };
+        let entries = self.entries.iter().filter(|(_, entry)| is_misdirected(entry));
+        let ids = entries.map(|(&request_id, entry)| (request_id, entry.transaction.get_id()));
+        for (request_id, id) in Vec::from_iter(ids) {
+            let cause = UndeterminedCause::Misdirected { detail: unusable.detail.clone() };
+            submitter.cancel_submission(request_id);
+            self.finish_entry(request_id, Err(Undetermined { id, cause }));
+        }
+    }
+
     fn expire_deadlines(&mut self, validators: &Validators, submitter: &mut Submitter) {
         let (now, mut failures) = (Instant::now(), None);
         while let Some(&(_, request_id)) =
@@ -376,7 +406,7 @@ impl Table {
     }
 
     fn remove_entry(&mut self, request_id: RequestId) -> Vec<Waiter> {
-        let Some(Entry { transaction, waiters }) = self.entries.remove(&request_id) else {
+        let Some(Entry { transaction, waiters, .. }) = self.entries.remove(&request_id) else {
             return Vec::new();
         };
         self.hedge_limiter.remove_submission(request_id);

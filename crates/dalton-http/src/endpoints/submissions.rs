@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_client_protocol::{ARCHIVE_INDEX, Request, Response, append_frame, decode_submission};
+use dalton_client_protocol::{
+    ARCHIVE_INDEX, Misdirection, Request, Response, append_frame, decode_submission,
+};
 use dalton_types::{
     CertifiedHeader, ConfigurationProof, HexBytes, InclusionProof, Refusal, Stake,
     TransactionCertificate, TransactionId,
@@ -117,7 +119,7 @@ enum Outcome {
 struct Progress {
     ids: Vec<TransactionId>,
     /// Why this kind of node cannot accept each transaction. It still certifies a committed one.
-    misdirections: Vec<Option<&'static str>>,
+    misdirections: Vec<Option<Misdirection>>,
     /// The node sends one proof per id, however often the request lists it.
     indexes: HashMap<TransactionId, Vec<usize>>,
     /// `None` until the node accepts or refuses the transaction.
@@ -137,11 +139,9 @@ impl Progress {
             let transaction = decode_submission(&bytes);
             let is_bid = transaction.as_ref().is_ok_and(|it| it.get_body().operation.is_bid());
             self.misdirections.push(match stake {
-                _ if host == ARCHIVE_INDEX => Some("an archive node accepts no transactions"),
-                None => Some("the validator has been removed from the validator set"),
-                Some(Stake(0)) if is_bid => {
-                    Some("a standby has no stake, and accepts no bids or withdrawals")
-                }
+                _ if host == ARCHIVE_INDEX => Some(Misdirection::Archive),
+                None => Some(Misdirection::Removed),
+                Some(Stake(0)) if is_bid => Some(Misdirection::Standby),
                 Some(_) => None,
             });
             let id = transaction.map(|transaction| transaction.get_id());

@@ -12,6 +12,7 @@ mod http_client;
 mod interception;
 mod lifecycle;
 mod membership;
+mod misdirection;
 mod operations;
 mod overload;
 mod recovery;
