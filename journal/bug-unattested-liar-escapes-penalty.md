@@ -78,4 +78,13 @@ The longest recovery was 944 ms, against 947 ms with release 0.4.0.
 **What remains.** A liar ends an accusation by showing no skew for one report in every 55 s. Convicting on repeated accusations would also convict an honest validator whose accusers
 disagree on the direction, since it can only pause. That is no proof that no rule exists. A lag of over 32.7 s saturates a report, and supports no accusation.
 
+**Counting only accusations that prove a direction** looks safe, because the honest validator then steps, and drift needs hours to add another second. I read the clock's code for it and built nothing.
+Drift is not the only way to a second accusation:
+
+- The step is not guaranteed. The clock sees only the latest committed state, and steps only while it tracks a quorum. A validator that catches up past the end of an accusation never sees it, and signs again with the same skew.
+- The step is not durable. A restart or a jump of the source clears `has_left_cap`, and the cap draws the clock back to its source. Each restart could then count.
+
+The ledger could keep the last proof, but a late step on it is wrong if the source was repaired meanwhile, or if an earlier process has stepped already. A safe count therefore needs a durable correction that survives a disk
+replacement, or a rule that an accused validator signs nothing until its source is disciplined. The latter costs a bare quorum its commits, for which both earlier attempts were undone.
+
 **Expected to fail:** `known_issue_skew_that_pauses_every_minute_escapes_a_grown_skew_limit`.
