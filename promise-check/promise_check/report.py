@@ -62,6 +62,7 @@ PROMISES = (
     Promise(staleness.check_stale_answers, is_timing=True),
     Promise(staleness.check_catch_up_first),
     Promise(auctions.check_auction_lifecycle, is_required=True),
+    Promise(auctions.check_auction_controls, is_required=True),
     Promise(auctions.check_auction_awards, is_required=True),
     Promise(auctions.check_auctions_end, is_required=True),
     Promise(auctions.check_auctions_open),

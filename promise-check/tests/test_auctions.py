@@ -33,7 +33,14 @@ from promise_check.formats.auctions import (
 from promise_check.formats.events import AuctionChange, LoanDefault, LoanPayment, ProvenTransaction
 from promise_check.formats.requests import AccountQuery
 from promise_check.formats.statements import AccountStatement, StateStatement
-from promise_check.formats.transactions import OPERATION_OFFSET, Bid, Repayment, Result
+from promise_check.formats.transactions import (
+    OPERATION_OFFSET,
+    Bid,
+    Cancellation,
+    Postponement,
+    Repayment,
+    Result,
+)
 
 
 def find_auction(recording: Evidence, phase: Phase) -> AuctionChange:
@@ -108,6 +115,27 @@ def test_early_opening_timeout(recording: Evidence) -> None:
     tampered = replace_event(recording, event, AuctionChange(forged))
     assert_detected(auctions.check_auctions_open, recording, tampered, forged.id.hex())
     assert_detected(auctions.check_auction_lifecycle, recording, tampered, "before its opening")
+
+
+@pytest.mark.parametrize("operation_type", [Cancellation, Postponement])
+def test_control_with_wrong_result(
+    recording: Evidence, operation_type: type[Cancellation | Postponement]
+) -> None:
+    position = find_position(recording, operation_type)
+    entry = replace(position.entry, result=Result.CUTOFF_TOO_NEAR)
+    tampered = replace_entry(recording, position, entry)
+    assert_detected(auctions.check_auction_controls, recording, tampered, "expected applied")
+
+
+def test_cancelled_auction_that_continues_or_opens(recording: Evidence) -> None:
+    event = find_event(
+        recording, AuctionChange, lambda item: item.auction.void_reason == VoidReason.CANCELLED
+    )
+    name, tampered = event.auction.id.hex(), replace_event(recording, event)
+    assert_detected(auctions.check_auction_lifecycle, recording, tampered, name)
+    forged = AuctionChange(replace(event.auction, opening_key=bytes(96)))
+    tampered = replace_event(recording, event, forged)
+    assert_detected(auctions.check_no_early_opening, recording, tampered, name)
 
 
 def test_opening_key_in_closing_event(recording: Evidence) -> None:

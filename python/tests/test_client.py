@@ -34,6 +34,7 @@ from dalton_ledger import (
     load_transaction_certificate,
     save_certificate,
 )
+from dalton_ledger.auctions import Voided
 from dalton_ledger.events import LoanPayment
 from dalton_ledger.operations import (
     CreateAuction,
@@ -178,6 +179,23 @@ def test_auctions_are_listed_beyond_one_page(cluster: Cluster, client: Client) -
         client.wait_for_result(auction.summary.id, timeout_s=0.1)
     with pytest.raises(NotFoundError):
         client.place_bid(cluster.bob, os.urandom(32), Bid(amount_cents=10_000, rate_ppm=0))
+
+
+def test_auction_is_postponed_and_then_cancelled(cluster: Cluster, client: Client) -> None:
+    auction_id = cluster.create_auction(client, 3_600_000)
+    client.place_bid(cluster.bob, auction_id, Bid(amount_cents=10_000, rate_ppm=0))
+    cutoff_ms = client.get_time_ms() + 7_200_000
+    client.postpone_auction(cluster.operator, auction_id, cutoff_ms=cutoff_ms)
+    with pytest.raises(TransactionError, match="missing_role"):
+        client.cancel_auction(cluster.bob, auction_id)
+    client.cancel_auction(cluster.operator, auction_id)
+    auction = client.wait_for_result(auction_id, timeout_s=120).value
+    assert (auction.summary.cutoff_ms, auction.summary.bid_count) == (cutoff_ms, 1)
+    assert isinstance(auction.phase, Voided)
+    assert (auction.phase.reason, auction.opening_key) == ("cancelled", None)
+    assert client.get_settlement(auction_id, cluster.bob.public_key) is None
+    with pytest.raises(TransactionError, match="auction_already_cancelled"):
+        client.cancel_auction(cluster.operator, auction_id)
 
 
 @pytest.mark.parametrize("rule", [VoidOnOutage(), ExtendOnOutage(5_000)])

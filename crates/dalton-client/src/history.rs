@@ -8,7 +8,7 @@ use dalton_types::{
     AuctionId, BlockContent, ContentError, EventCertificate, Height, LedgerEvent,
     ProvenTransaction, PublicKey,
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::lookup::{Attempt, UNEXPECTED_REPLY};
 use crate::protocol::{MAX_TRANSACTIONS_PER_REPLY, Query, Reply, read_settlement_blocks};
@@ -18,6 +18,9 @@ use crate::{Client, LookupError, StateAtHeight};
 
 /// How long before the cutoff a client that waits for the result starts to follow blocks.
 const FOLLOW_LEAD_MS: u64 = 2000;
+/// Until then it polls the state this often, which is cheap enough for thousands of waiting bidders.
+const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const FIRST_CANCELLATION_CHECK_DELAY: Duration = Duration::from_millis(500);
 /// A stream retries without end. After this long without a block, a lookup tests the cluster.
 /// It also finds the result behind a proxy that buffers streams.
 const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -74,7 +77,12 @@ impl Client {
             let follow_ms = auction.summary.cutoff_ms.subtract_ms(FOLLOW_LEAD_MS);
             match follow_ms.get_ms_since(self.get_cluster_time().await?) {
                 0 => break height,
-                delay_ms => sleep(Duration::from_millis(delay_ms)).await,
+                delay_ms => {
+                    let delay = Duration::from_millis(delay_ms);
+                    if timeout(delay, self.wait_for_cancellation(id)).await.is_ok() {
+                        return self.get_auction_result(id).await;
+                    }
+                }
             }
         };
         let mut stream = self.stream_blocks(open_height.add_blocks(1), false);
@@ -101,6 +109,21 @@ impl Client {
                     .pop()
             {
                 return Ok(certificate);
+            }
+        }
+    }
+
+    /// Ignores failed lookups, because an outage before the cutoff does not delay the result.
+    async fn wait_for_cancellation(&self, id: AuctionId) {
+        // The caller may have cancelled the auction itself, one block before the result.
+        let mut interval = FIRST_CANCELLATION_CHECK_DELAY;
+        loop {
+            sleep(interval).await;
+            interval = (2 * interval).min(CANCELLATION_CHECK_INTERVAL);
+            if let Ok(state) = self.get_sealed_auction(id).await
+                && state.value.is_none_or(|auction| auction.is_finished())
+            {
+                return;
             }
         }
     }

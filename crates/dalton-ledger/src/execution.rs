@@ -346,6 +346,18 @@ impl BlockState<'_> {
             Operation::SetCreditLimits { bidder_list, ref limits } if account.roles.auctioneer => {
                 to_result(self.market.set_credit_limits(account.index, bidder_list, limits))
             }
+            Operation::CancelAuction { auction_id } => {
+                to_result(self.market.cancel_auction(auction_id, body.sender, account.roles))
+            }
+            Operation::PostponeAuction { auction_id, cutoff_ms } => {
+                to_result(self.market.postpone_auction(
+                    auction_id,
+                    body.sender,
+                    account.roles,
+                    cutoff_ms,
+                    &self.auctions.auctions,
+                ))
+            }
             Operation::RepayLoan { loan_id, principal_cents } => {
                 let pay_lender = |cents| self.accounts.transfer_funds(sender, target, cents);
                 to_result(self.market.repay_loan(

@@ -112,16 +112,24 @@ impl Version4Sections {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Version5Sections {
     accusation_starts: BTreeMap<ValidatorIndex, Timestamp>,
+    cancelled_ids: PersistentMap<AuctionId, ()>,
+    original_cutoffs: PersistentMap<AuctionId, Timestamp>,
 }
 
 impl Version5Sections {
     pub fn from_head(head: &Head) -> Self {
-        Self { accusation_starts: head.penalties.accusation_starts.clone() }
+        Self {
+            accusation_starts: head.penalties.accusation_starts.clone(),
+            cancelled_ids: head.market.cancelled_ids.clone(),
+            original_cutoffs: head.market.original_cutoffs.clone(),
+        }
     }
 
     pub fn move_into_head(self, head: &mut Head) {
         head.rules_version = RulesVersion::V4;
         Arc::make_mut(&mut head.penalties).accusation_starts = self.accusation_starts;
+        head.market.cancelled_ids = self.cancelled_ids;
+        head.market.original_cutoffs = self.original_cutoffs;
     }
 }
 

@@ -200,7 +200,9 @@ impl Operation {
         let sets_recovery_leaders =
             |change: &_| matches!(change, ConfigurationChange::SetRecoveryLeaders { .. });
         match self {
-            Self::ConfirmArchiveIndexes { .. } => RulesVersion::V4,
+            Self::ConfirmArchiveIndexes { .. }
+            | Self::CancelAuction { .. }
+            | Self::PostponeAuction { .. } => RulesVersion::V4,
             Self::UpdateConfiguration { update, .. }
                 if update.changes.iter().any(sets_recovery_leaders) =>
             {

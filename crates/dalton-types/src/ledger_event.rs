@@ -25,6 +25,7 @@ pub enum LedgerEvent {
     AuctionCreated {
         auction: Box<SealedAuction>,
     },
+    /// The outage rule or a [`crate::Operation::PostponeAuction`] has moved the cutoff.
     AuctionExtended {
         auction: Box<SealedAuction>,
     },

@@ -167,6 +167,17 @@ pub enum Operation {
         ranges: Vec<crate::HeightRange>,
         index_roots: Vec<crate::Digest>,
     },
+    /// Makes the next block void a sealed auction, whose bids are then never opened. Only its
+    /// auctioneer or an operator may send this, until [`MIN_CUTOFF_NOTICE_MS`] before the cutoff.
+    CancelAuction {
+        auction_id: AuctionId,
+    },
+    /// Moves the cutoff to a later time, and the maturity as far. The auction keeps its bids. The
+    /// sender and the deadline are those of [`Self::CancelAuction`].
+    PostponeAuction {
+        auction_id: AuctionId,
+        cutoff_ms: Timestamp,
+    },
 }
 
 impl Operation {
@@ -260,6 +271,8 @@ impl Operation {
             }
             Self::RegisterAccount { .. }
             | Self::CreateAuction { .. }
+            | Self::CancelAuction { .. }
+            | Self::PostponeAuction { .. }
             | Self::WithdrawBid { .. }
             | Self::RepayLoan { .. }
             | Self::SubmitOpeningKey { .. }
@@ -350,6 +363,9 @@ pub enum TransactionResult {
     WithdrawalBeforeBid,
     /// The ledger is collecting the loan in a round that spans blocks.
     LoanInCollection,
+    /// The auction's cutoff is past, or less than [`MIN_CUTOFF_NOTICE_MS`] after the block's time.
+    CutoffTooNear,
+    AuctionAlreadyCancelled,
 }
 
 impl TransactionResult {

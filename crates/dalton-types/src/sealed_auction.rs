@@ -90,6 +90,8 @@ pub enum VoidReason {
     OpeningTimeout,
     /// The auctioneer would borrow, and had a defaulted loan in the closing block.
     AuctioneerInArrears,
+    /// The previous block has applied a [`crate::Operation::CancelAuction`].
+    Cancelled,
 }
 
 #[derive(
@@ -143,7 +145,7 @@ pub enum AuctionPhase {
 pub struct SealedAuction {
     /// Its event list holds bids and withdrawals, and ends when the auction is settled or voided.
     pub summary: AuctionSummary,
-    /// The terms in force: an extension moves the cutoff and the maturity.
+    /// The terms in force: an extension or a postponement moves the cutoff and the maturity.
     pub terms: AuctionTerms,
     pub sealing_key: SealingKey,
     pub opening_key: Option<OpeningKey>,

@@ -33,13 +33,16 @@ from ..formats.events import AuctionChange, Event
 from ..formats.genesis import Genesis
 from ..formats.responses import Block
 from ..formats.signatures import hash_sha256
-from ..formats.transactions import Bid, Result, Transaction
+from ..formats.transactions import Bid, Postponement, Result, Transaction
 from .clearing import clear_auction, get_max_award_cents, get_status
 from .collection_model import CollectionModel
 from .loan_model import CreditKey, Debt, LoanModel
 from .verdict import Verdict
 
 GUARD_MS = 25
+MIN_NOTICE_MS = 2000
+MAX_NOTICE_MS = 31 * 86_400_000
+MAX_ROLLOVER_WAIT_MS = 3_600_000
 MIN_OPENING_BLOCKS = 320
 MAX_BACKLOG_BLOCKS = 576
 AUCTIONS_PER_CORRECTION_STEP = 64
@@ -88,7 +91,7 @@ class Book:
         self, transaction: Transaction, bid: Bid, time_ms: int, is_eligible: bool
     ) -> Result:
         key = (transaction.sender, bid.bid_id)
-        if time_ms >= self.cutoff_ms:
+        if time_ms >= self.cutoff_ms or self.is_finished:
             result = Result.BID_LATE
         elif time_ms < self.open_ms:
             result = Result.BID_BEFORE_OPEN
@@ -134,6 +137,30 @@ class Auction:
     may_be_in_backlog: bool = False
     escrow_cents: int = 0
     result: AuctionResult | None = None
+    is_cancelled: bool = False
+    # None unless the cutoff has moved.
+    original_cutoff_ms: int | None = None
+
+    def move_cutoff(self, cutoff_ms: int) -> None:
+        self.original_cutoff_ms = self.original_cutoff_ms or self.terms.cutoff_ms
+        maturity_ms = self.terms.maturity_ms + cutoff_ms - self.terms.cutoff_ms
+        self.terms = replace(self.terms, cutoff_ms=cutoff_ms, maturity_ms=maturity_ms)
+        self.book.cutoff_ms = cutoff_ms
+
+    def get_waiting_maturities(self) -> range:
+        """Return the maturities that wait for the auction although they precede its cutoff."""
+        cutoff_ms = self.terms.cutoff_ms
+        first_ms = max(self.original_cutoff_ms or cutoff_ms, cutoff_ms - MAX_ROLLOVER_WAIT_MS)
+        return range(first_ms, cutoff_ms)
+
+    def can_pay(self, account: bytes) -> bool:
+        return account == self.auctioneer or (
+            self.terms.is_auctioneer_lending
+            and account not in self.unopened_bidders
+            and any(
+                key[0] == account and bid.payload is not None for key, bid in self.book.bids.items()
+            )
+        )
 
     def get_credit_key(self, bidder: bytes) -> CreditKey:
         return self.auctioneer, self.terms.bidder_list, bidder
@@ -202,6 +229,29 @@ class AuctionModel:
     def is_party(self, account: bytes, last_ms: int) -> bool:
         auctions = (item for item in self.queue if item.terms.cutoff_ms <= last_ms)
         return any(account in {item.auctioneer, *item.list_funded_bidders()} for item in auctions)
+
+    def list_moved_auctions(self) -> list[Auction]:
+        return [item for item in self.open_auctions + self.queue if item.original_cutoff_ms]
+
+    def count_moved_auctions(self) -> int:
+        return len(self.list_moved_auctions())
+
+    def is_awaited(self, account: bytes, time_ms: int) -> bool:
+        is_awaited = any(
+            time_ms in item.get_waiting_maturities() and item.can_pay(account)
+            for item in self.list_moved_auctions()
+        )
+        self.loans.counts["shortfalls before a moved cutoff"] += is_awaited
+        return is_awaited
+
+    def get_payment_time(self, auction: Auction, account: bytes, time_ms: int) -> int:
+        """Return the effective time of what `auction` pays to `account` at `time_ms`."""
+        maturity_ms = min(self.collection.sum_payables(account, time_ms), default=time_ms)
+        return min(time_ms, max(maturity_ms, auction.get_waiting_maturities().start))
+
+    def credit_party(self, auction: Auction, account: bytes, cents: int, time_ms: int) -> None:
+        time_ms = self.get_payment_time(auction, account, time_ms)
+        self.collection.credit_account(account, cents, time_ms)
 
     def may_pay_before(self, account: bytes, time_ms: int) -> bool:
         return any(
@@ -291,6 +341,54 @@ class AuctionModel:
             transaction, bid, time_ms, is_listed and bidder != auction.auctioneer
         )
 
+    def check_control(self, sender: bytes, auction_id: bytes) -> Result:
+        """No account of the workload is an operator."""
+        if not (auction := self.auctions.get(auction_id)):
+            return Result.UNKNOWN_AUCTION
+        if sender != auction.auctioneer:
+            return Result.MISSING_ROLE
+        if auction.is_cancelled:
+            return Result.AUCTION_ALREADY_CANCELLED
+        if auction.terms.cutoff_ms - self.collection.time_ms < MIN_NOTICE_MS:
+            return Result.CUTOFF_TOO_NEAR
+        return Result.APPLIED
+
+    def cancel_auction(self, sender: bytes, auction_id: bytes) -> Result:
+        if (result := self.check_control(sender, auction_id)) == Result.APPLIED:
+            self.auctions[auction_id].is_cancelled = True
+        return result
+
+    def postpone_auction(
+        self, sender: bytes, postponement: Postponement, certified_result: int, event: Event | None
+    ) -> Result:
+        """A conflict is taken as given, because other load can have cutoffs too."""
+        if (result := self.check_control(sender, postponement.auction_id)) != Result.APPLIED:
+            return result
+        auction, time_ms = self.auctions[postponement.auction_id], self.collection.time_ms
+        last_ms = min(time_ms, auction.original_cutoff_ms or time_ms) + MAX_NOTICE_MS
+        if not auction.terms.cutoff_ms < postponement.cutoff_ms <= last_ms:
+            return Result.INVALID_AUCTION_TIMES
+        if certified_result == Result.CUTOFF_CONFLICT:
+            return Result.CUTOFF_CONFLICT
+        auction.move_cutoff(postponement.cutoff_ms)
+        self.collection.needs_retry = True
+        self.lifecycle_counts["postpone"] += 1
+        self.compare_auction(
+            event.auction if isinstance(event, AuctionChange) else None, auction, None
+        )
+        return Result.APPLIED
+
+    def void_cancelled_auctions(self, parent_time_ms: int, events: list[Event]) -> None:
+        cancelled = [item for item in self.open_auctions if item.is_cancelled]
+        for auction in sorted(cancelled, key=lambda item: item.id):
+            self.lifecycle_counts["cancel"] += 1
+            self.credit_party(auction, auction.auctioneer, auction.escrow_cents, parent_time_ms)
+            self.open_auctions.remove(auction)
+            auction.book.is_finished = self.collection.needs_retry = True
+            event = events.pop(0) if events else None
+            actual = event.auction if isinstance(event, AuctionChange) else None
+            self.compare_auction(actual, auction, VoidReason.CANCELLED)
+
     def update_hold(self, bidder: bytes, available_cents: int) -> None:
         """Hold what the bidder's closed auctions can award it, up to `available_cents`."""
         required_cents = sum(item.exposures[bidder] for item in self.queue)
@@ -339,6 +437,10 @@ class AuctionModel:
                 self.collection.is_pending(account, auction.terms.cutoff_ms)
                 for account in auction.provisional_arrears
             )
+        if self.queue and self.queue[0].is_waiting:
+            cutoff_ms, moved = self.queue[0].terms.cutoff_ms, self.list_moved_auctions()
+            if any(item.get_waiting_maturities().start < cutoff_ms for item in moved):
+                self.queue[0].is_waiting = self.collection.is_collecting_before(cutoff_ms)
         for auction in [item for item in self.queue if not item.is_waiting]:
             if auction.provisional_arrears.get(auction.auctioneer):
                 self.lifecycle_counts["auctioneer in arrears"] += 1
@@ -387,8 +489,8 @@ class AuctionModel:
     def finish_auction(self, auction: Auction) -> None:
         self.queue.remove(auction)
         auction.book.is_finished = self.collection.needs_retry = True
-        self.collection.credit_account(
-            auction.auctioneer, auction.escrow_cents, auction.terms.cutoff_ms
+        self.credit_party(
+            auction, auction.auctioneer, auction.escrow_cents, auction.terms.cutoff_ms
         )
         for bidder in auction.limits:
             self.update_hold(bidder, self.held[bidder])
@@ -408,6 +510,7 @@ class AuctionModel:
         header = block.certified.header
         parent_time_ms, self.collection.time_ms = self.collection.time_ms, header.time_ms
         self.update_debt_times()
+        self.void_cancelled_auctions(parent_time_ms, events)
         auctions = sorted(self.open_auctions, key=lambda item: (item.book.cutoff_ms, item.id))
         for _, group in groupby(auctions, key=lambda item: item.book.cutoff_ms):
             self.reach_cutoff(list(group), genesis, block, parent_time_ms, events)
@@ -457,14 +560,14 @@ class AuctionModel:
                 cutoff_ms = header.time_ms + auction.record_miss(genesis, block, parent_time_ms)
                 if actual and 0 < actual.terms.cutoff_ms - cutoff_ms <= MAX_CUTOFF_SHIFT_MS:
                     cutoff_ms = actual.terms.cutoff_ms
-                maturity_ms = terms.maturity_ms + cutoff_ms - terms.cutoff_ms
-                auction.terms = replace(terms, cutoff_ms=cutoff_ms, maturity_ms=maturity_ms)
-                auction.book.cutoff_ms = cutoff_ms
+                auction.move_cutoff(cutoff_ms)
+                self.collection.needs_retry = True
             elif rule == OutageRule.VOID:
                 auction.book.closing_height = header.height
                 self.open_auctions.remove(auction)
                 self.queue.append(auction)
-                refunds.append((auction.auctioneer, auction.escrow_cents, terms.cutoff_ms))
+                time_ms = self.get_payment_time(auction, auction.auctioneer, terms.cutoff_ms)
+                refunds.append((auction.auctioneer, auction.escrow_cents, time_ms))
                 auction.escrow_cents = 0
                 self.finish_auction(auction)
             else:
@@ -530,7 +633,7 @@ class AuctionModel:
         )
         awards = [bid.award for bid in settlement.bids if bid.award]
         total_cents = sum(award.amount_cents for award in awards)
-        self.collection.credit_account(borrower, total_cents, terms.cutoff_ms)
+        self.credit_party(auction, borrower, total_cents, terms.cutoff_ms)
         for index, award in enumerate(awards, start=settlement.first_loan_index):
             loan = Loan(
                 LoanId(auction.id, index),

@@ -9,7 +9,7 @@ from ..formats.auctions import SealedAuction
 from ..formats.events import AuctionChange
 from ..formats.responses import Committed
 from ..formats.statements import AccountStatement, StateStatement
-from ..formats.transactions import OPERATION_OFFSET, Creation, Repayment
+from ..formats.transactions import OPERATION_OFFSET, Cancellation, Creation, Postponement, Repayment
 from .ledger import compare_results
 from .ledger_model import replay_chain
 from .verdict import Verdict
@@ -29,6 +29,11 @@ def check_auction_lifecycle(evidence: Evidence) -> Verdict:
     """The cutoff's block closes an auction or applies its outage rule, and its book is complete."""
     model = replay_chain(evidence).sealed
     return add_counts(model.lifecycle, model.lifecycle_counts)
+
+
+def check_auction_controls(evidence: Evidence) -> Verdict:
+    """Only its auctioneer cancels or postpones an auction, until 2 s before the cutoff."""
+    return compare_results(evidence, (Cancellation, Postponement))
 
 
 def check_auction_awards(evidence: Evidence) -> Verdict:

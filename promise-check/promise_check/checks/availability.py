@@ -6,7 +6,15 @@ from itertools import pairwise
 from ..evidence import Evidence, Submission
 from ..faults import Fault
 from ..formats.auctions import Terms
-from ..formats.transactions import Announcement, Bid, Creation, Result, Transaction
+from ..formats.transactions import (
+    Announcement,
+    Bid,
+    Cancellation,
+    Creation,
+    Postponement,
+    Result,
+    Transaction,
+)
 from .auction_model import GUARD_MS
 from .refusals import TRANSIENT_REFUSALS
 from .verdict import MAX_HOST_DELAY_MS, Verdict
@@ -147,7 +155,7 @@ def is_covered(evidence: Evidence, submission: Submission, times: Announcement) 
 
 
 def list_auction_times(evidence: Evidence) -> dict[bytes, Announcement]:
-    """Return the original times of each auction, with or without terms."""
+    """Return the times of each auction that is not cancelled, without its extensions."""
     auctions = {}
     for position in evidence.positions:
         transaction = evidence.transactions.get(position.entry.id)
@@ -157,6 +165,10 @@ def list_auction_times(evidence: Evidence) -> dict[bytes, Announcement]:
                     Terms(open_ms=open_ms, cutoff_ms=cutoff_ms)
                 ):
                     auctions[transaction.id[8:]] = Announcement(open_ms, cutoff_ms)
+                case Postponement(auction_id, cutoff_ms) if auction_id in auctions:
+                    auctions[auction_id] = Announcement(auctions[auction_id].open_ms, cutoff_ms)
+                case Cancellation(auction_id):
+                    auctions.pop(auction_id, None)
     return auctions
 
 

@@ -23,8 +23,10 @@ from ..formats.statements import AuctionStatement, StateStatement
 from ..formats.transactions import (
     Announcement,
     Bid,
+    Cancellation,
     Creation,
     CreditLimits,
+    Postponement,
     Registration,
     Repayment,
     Result,
@@ -71,9 +73,9 @@ class LedgerModel:
         return Result.APPLIED
 
     def execute_transaction(
-        self, transaction: Transaction, position: Position, payments: list[Event]
+        self, transaction: Transaction, position: Position, events: list[Event]
     ) -> int:
-        """`payments` are the events of the block's remaining successful repayments."""
+        """`events` are those of the block's remaining successful repayments and postponements."""
         result, time_ms, loans = position.entry.result, position.header.time_ms, self.sealed.loans
         match transaction.operation:
             case Transfer() as transfer:
@@ -84,6 +86,11 @@ class LedgerModel:
                 return self.sealed.execute_bid(transaction, bid, time_ms)
             case Bid():
                 return Result.UNKNOWN_AUCTION
+            case Cancellation(auction_id):
+                return self.sealed.cancel_auction(transaction.sender, auction_id)
+            case Postponement() as postponement:
+                event = events.pop(0) if events and result == Result.APPLIED else None
+                return self.sealed.postpone_auction(transaction.sender, postponement, result, event)
             case Repayment() as repayment:
                 sender = transaction.sender
                 reserved_cents = self.sealed.collection.get_reserved_cents(sender, time_ms)
@@ -94,7 +101,7 @@ class LedgerModel:
                 if isinstance(expected, Result):
                     return expected
                 loans.compare_event(
-                    payments.pop(0) if payments else None, expected, position.header.height
+                    events.pop(0) if events else None, expected, position.header.height
                 )
                 return Result.APPLIED
             case Creation(terms) if result in (
@@ -165,14 +172,15 @@ class LedgerModel:
         events = self.list_own_events(header.height)
         self.sealed.reach_cutoffs(self.evidence.genesis, block, events)
         # The events of transactions follow those of the steps before them.
-        first_payment = len(events) - sum(
-            isinstance(transaction.operation, Repayment) and position.entry.result == Result.APPLIED
+        first_index = len(events) - sum(
+            isinstance(transaction.operation, Repayment | Postponement)
+            and position.entry.result == Result.APPLIED
             for position, transaction in own
         )
-        self.execute_events(events[:first_payment], header)
-        payments, previous_balances = events[first_payment:], dict(self.balances)
+        self.execute_events(events[:first_index], header)
+        later_events, previous_balances = events[first_index:], dict(self.balances)
         for position, transaction in own:
-            result = self.execute_transaction(transaction, position, payments)
+            result = self.execute_transaction(transaction, position, later_events)
             self.expected_results.append((position, transaction, result))
         self.sealed.collection.record_transfers(previous_balances)
         self.balances_by_height[header.height] = dict(self.balances)

@@ -41,6 +41,7 @@ class VoidReason(IntEnum):
     MISSED_CUTOFF_CLOSE = 0
     OPENING_TIMEOUT = 1
     AUCTIONEER_IN_ARREARS = 2
+    CANCELLED = 3
 
 
 class BidStatus(IntEnum):

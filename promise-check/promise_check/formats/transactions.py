@@ -35,6 +35,8 @@ class Result(IntEnum):
     INSUFFICIENT_FUNDS = 6
     UNKNOWN_RECIPIENT = 7
     MISSING_ROLE = 8
+    INVALID_AUCTION_TIMES = 11
+    CUTOFF_CONFLICT = 12
     WITHDRAWAL_APPLIED = 21
     BIDDER_NOT_ELIGIBLE = 26
     OPENING_KEY_REJECTED = 27
@@ -44,6 +46,8 @@ class Result(IntEnum):
     MISSING_RESERVE_RATE = 33
     WITHDRAWAL_BEFORE_BID = 34
     LOAN_IN_COLLECTION = 35
+    CUTOFF_TOO_NEAR = 36
+    AUCTION_ALREADY_CANCELLED = 37
 
 
 class Refusal(IntEnum):
@@ -108,7 +112,28 @@ class Repayment:
     principal_cents: int | None
 
 
-Operation = Transfer | Registration | Announcement | Bid | Creation | CreditLimits | Repayment
+@dataclass(frozen=True)
+class Cancellation:
+    auction_id: bytes
+
+
+@dataclass(frozen=True)
+class Postponement:
+    auction_id: bytes
+    cutoff_ms: int
+
+
+Operation = (
+    Transfer
+    | Registration
+    | Announcement
+    | Bid
+    | Creation
+    | CreditLimits
+    | Repayment
+    | Cancellation
+    | Postponement
+)
 
 
 @dataclass(frozen=True)
@@ -149,6 +174,10 @@ def encode_operation(operation: Operation) -> bytes:
             )
         case Repayment(loan_id, principal_cents):
             return b"\x0c" + encode_loan_id(loan_id) + encode_option(principal_cents, "Q")
+        case Cancellation(auction_id):
+            return b"\x12" + auction_id
+        case Postponement(auction_id, cutoff_ms):
+            return b"\x13" + auction_id + encode_integer(cutoff_ms, 8)
 
 
 def read_operation(reader: Reader) -> Operation:
@@ -172,6 +201,10 @@ def read_operation(reader: Reader) -> Operation:
             operation = CreditLimits(bidder_list, limits)
         case 12:
             operation = Repayment(read_loan_id(reader), reader.read_option("Q"))
+        case 18:
+            operation = Cancellation(reader.read_array(32))
+        case 19:
+            operation = Postponement(reader.read_array(32), reader.read_integer(8))
         case tag:
             raise FormatError(f"unknown operation tag {tag}")
     return operation

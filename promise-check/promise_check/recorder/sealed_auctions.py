@@ -18,7 +18,16 @@ from ..formats.auctions import (
     Terms,
     encode_plaintext,
 )
-from ..formats.transactions import Bid, Creation, CreditLimits, Repayment, Result, compute_id
+from ..formats.transactions import (
+    Bid,
+    Cancellation,
+    Creation,
+    CreditLimits,
+    Postponement,
+    Repayment,
+    Result,
+    compute_id,
+)
 from ..history import get_time_ms
 from .client import Client
 
@@ -32,6 +41,8 @@ BIDDER_LIST = 1
 CREDIT_LIMIT_CENTS = 200 * LOT_CENTS
 BID_LEADS_MS = (3000, *range(2000, 250, -70), 150, 75, 40, 25, 10, 0, -10, -60, -300, -1500)
 REPAYMENT_COUNT = 5
+# Cancellations and postponements race their deadline of 2 s before the cutoff.
+CONTROL_LEADS_MS = (1900, 2700)
 # Validators open a book through reports of bid keys only if it needs over 32 pairings.
 EXTRA_BIDDER_COUNT = 36
 EXTRA_BIDDER_LEAD_MS = 1000
@@ -117,6 +128,14 @@ class SealedAuctionWorkload:
         principal_cents = random.choice((None, random.randrange(4 * LOT_CENTS)))
         await client.submit_transaction(client.sign_operation(Repayment(loan_id, principal_cents)))
 
+    async def send_control(self, auction: SealedAuction) -> None:
+        cutoff_ms = auction.terms.cutoff_ms
+        await asyncio.sleep((cutoff_ms - random.uniform(*CONTROL_LEADS_MS) - get_time_ms()) / 1000)
+        client = self.auctioneer if random.random() < 0.85 else random.choice(self.clients)
+        postponement = Postponement(auction.id, cutoff_ms + random.randrange(-300, 3000))
+        operation = Cancellation(auction.id) if random.random() < 0.35 else postponement
+        await client.submit_transaction(client.sign_operation(operation), fanout=2)
+
     async def run_auction(self) -> None:
         transaction = self.auctioneer.sign_operation(Creation(choose_terms()))
         if await self.auctioneer.submit_transaction(transaction, fanout=2) != Result.APPLIED:
@@ -131,6 +150,8 @@ class SealedAuctionWorkload:
         if not auction.terms.is_auctioneer_lending and random.random() < LARGE_AUCTION_PROBABILITY:
             bids += ((EXTRA_BIDDER_LEAD_MS, key) for key in self.extra_bidder_keys)
         async with asyncio.TaskGroup() as group:
+            for _ in range(random.choice((0, 0, 1, 2))):
+                group.create_task(self.send_control(auction))
             for _ in range(REPAYMENT_COUNT):
                 group.create_task(self.send_repayment(auction))
             for lead_ms, key in bids:

@@ -136,7 +136,7 @@ class Voided:
     KIND: ClassVar = "voided"
     height: U64
     time_ms: U64
-    reason: Literal["missed_cutoff_close", "opening_timeout", "auctioneer_in_arrears"]
+    reason: Literal["missed_cutoff_close", "opening_timeout", "auctioneer_in_arrears", "cancelled"]
 
 
 @dataclass(frozen=True)

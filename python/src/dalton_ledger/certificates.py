@@ -44,6 +44,8 @@ TransactionResult = Literal[
     "missing_reserve_rate",
     "withdrawal_before_bid",
     "loan_in_collection",
+    "cutoff_too_near",
+    "auction_already_cancelled",
 ]
 
 

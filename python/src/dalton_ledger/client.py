@@ -26,7 +26,15 @@ from .events import AuctionFinished, BidderSettled
 from .files import Endpoint, FilePath, load_endpoints, load_genesis
 from .history import Block, Certified
 from .loans import Loan, LoanId
-from .operations import CreateAuction, Operation, RepayLoan, Transfer, WithdrawBid
+from .operations import (
+    CancelAuction,
+    CreateAuction,
+    Operation,
+    PostponeAuction,
+    RepayLoan,
+    Transfer,
+    WithdrawBid,
+)
 from .outcomes import (
     Committed,
     Expired,
@@ -246,6 +254,14 @@ class Client:
                 result = error.outcome.result if isinstance(error.outcome, Committed) else None
                 if result != "sealing_key_unavailable" or time.monotonic() > deadline:
                     raise
+
+    def cancel_auction(self, key: PrivateKey, auction_id: bytes) -> Committed:
+        """Voids the auction without opening its bids, if that commits 2 s before the cutoff."""
+        return self.execute_operation(key, CancelAuction(auction_id))
+
+    def postpone_auction(self, key: PrivateKey, auction_id: bytes, *, cutoff_ms: int) -> Committed:
+        """Moves the cutoff, and the maturity as far, if that commits 2 s before the old cutoff."""
+        return self.execute_operation(key, PostponeAuction(auction_id, cutoff_ms))
 
     @share_deadline
     def prepare_auction(self, auction_id: bytes) -> None:

@@ -51,6 +51,19 @@ class CreateAuction:
 
 
 @dataclass(frozen=True)
+class CancelAuction:
+    KIND: ClassVar = "cancel_auction"
+    auction_id: Bytes32
+
+
+@dataclass(frozen=True)
+class PostponeAuction:
+    KIND: ClassVar = "postpone_auction"
+    auction_id: Bytes32
+    cutoff_ms: U64
+
+
+@dataclass(frozen=True)
 class WithdrawBid:
     """After the default `version`, the greatest, `bid_id` cannot be used again."""
 
@@ -88,6 +101,8 @@ Operation = (
     | AnnounceAuction
     | SubmitBid
     | CreateAuction
+    | CancelAuction
+    | PostponeAuction
     | WithdrawBid
     | SetCreditLimits
     | RepayLoan

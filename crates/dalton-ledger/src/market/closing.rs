@@ -156,7 +156,8 @@ impl MarketExecution<'_> {
                 OutageRule::Void | OutageRule::Extend { .. } => {
                     self.edit_auction(id).summary = closed_summary;
                     if self.has_timeline() {
-                        refunds.push((auctioneer, book.escrow_cents, cutoff_ms));
+                        let time_ms = self.market.get_payment_time(id, auctioneer, cutoff_ms);
+                        refunds.push((auctioneer, book.escrow_cents, time_ms));
                     } else {
                         self.credit_account(auctioneer, book.escrow_cents, cutoff_ms, balances);
                     }
@@ -167,8 +168,8 @@ impl MarketExecution<'_> {
             self.visit_or_defer_book((cutoff_ms, id), book, pending, balances);
         }
         // An escrow returns at the cutoff, so it must not fund the bids of these books.
-        for (auctioneer, escrow_cents, cutoff_ms) in refunds {
-            self.credit_account(auctioneer, escrow_cents, cutoff_ms, balances);
+        for (auctioneer, escrow_cents, time_ms) in refunds {
+            self.credit_account(auctioneer, escrow_cents, time_ms, balances);
         }
     }
 
@@ -191,7 +192,13 @@ impl MarketExecution<'_> {
         let closed = Arc::make_mut(&mut self.market.queue).remove(queue_index);
         let closed = closed.expect("the caller found the auction");
         let cutoff_ms = self.market.auctions[&closed.id].summary.cutoff_ms;
-        self.credit_account(closed.auctioneer.index, closed.escrow_cents, cutoff_ms, balances);
+        self.credit_party(
+            closed.id,
+            closed.auctioneer.index,
+            closed.escrow_cents,
+            cutoff_ms,
+            balances,
+        );
         for participant in closed.book.participants.iter() {
             let account = participant.account_index;
             self.market.usage.release_bidder(closed.id, account, &participant.bidder);
@@ -214,7 +221,7 @@ impl MarketExecution<'_> {
                 .is_some_and(|closing| self.height >= self.get_opening_deadline(closing.height))
     }
 
-    fn record_voiding(&mut self, id: AuctionId, reason: VoidReason) {
+    pub(super) fn record_voiding(&mut self, id: AuctionId, reason: VoidReason) {
         let (height, time_ms) = (self.height, self.time_ms);
         self.finish_auction(id, AuctionPhase::Voided { height, time_ms, reason });
     }

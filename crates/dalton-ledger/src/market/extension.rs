@@ -66,16 +66,28 @@ impl MarketExecution<'_> {
             let is_later = other_ms > cutoff_ms;
             cutoff_ms = if is_later { other_ms } else { other_ms.add_ms(MIN_CUTOFF_SPACING_MS) };
         }
-        self.market.open_books.insert((cutoff_ms, id), book);
         if self.rules_version >= RulesVersion::V3 {
             self.market.extensions.insert(id, extension);
         }
         let is_new_outage = extension.first_height == self.height;
+        self.edit_auction(id).extension_count += u32::from(is_new_outage);
+        self.move_cutoff(id, book, cutoff_ms);
+    }
+
+    /// The caller has removed `book` from the open books.
+    pub(super) fn move_cutoff(&mut self, id: AuctionId, book: OpenBook, cutoff_ms: Timestamp) {
+        let market = &mut self.market;
+        market.open_books.insert((cutoff_ms, id), book);
+        if self.rules_version >= RulesVersion::V4 {
+            let previous_ms = market.auctions[&id].summary.cutoff_ms;
+            market.original_cutoffs.entry(id).or_insert(previous_ms);
+            // The new cutoff may be too late for a loan that waits.
+            market.collection.needs_retry = true;
+        }
         let auction = self.edit_auction(id);
         let delay_ms = cutoff_ms.get_ms_since(auction.summary.cutoff_ms);
         auction.terms.maturity_ms = auction.terms.maturity_ms.add_ms(delay_ms);
         (auction.summary.cutoff_ms, auction.terms.clearing.cutoff_ms) = (cutoff_ms, cutoff_ms);
-        auction.extension_count += u32::from(is_new_outage);
         let auction = Box::new(*auction);
         self.events.push(LedgerEvent::AuctionExtended { auction });
     }

@@ -15,6 +15,7 @@ mod bidding;
 mod book;
 mod closing;
 mod collection;
+mod control;
 mod credit;
 mod deferred_books;
 mod extension;
@@ -63,6 +64,7 @@ pub use self::loans::{MAX_LOANS, MAX_LOANS_PER_AUCTIONEER};
 pub use self::maturity::{DEFAULTED_LOAN_RETENTION_MS, LOANS_PER_BLOCK, REPAID_LOAN_RETENTION_MS};
 pub use self::opening_job::OpeningJob;
 pub use self::settlement_order::SETTLED_BIDDERS_PER_BLOCK;
+pub use self::timeline::MAX_ROLLOVER_WAIT_MS;
 use self::timeline::PendingIndex;
 pub(crate) use self::timeline::{ReceiptAmounts, Timeline};
 use self::usage::Usage;
@@ -126,6 +128,12 @@ pub(crate) struct Market {
     /// In [`crate::sections::Version4Sections`].
     #[borsh(skip)]
     pub deferred: DeferredBooks,
+    /// The open auctions that the next block voids. In [`crate::sections::Version5Sections`].
+    #[borsh(skip)]
+    pub cancelled_ids: PersistentMap<AuctionId, ()>,
+    /// Of the unfinished auctions whose cutoff has moved. In [`crate::sections::Version5Sections`].
+    #[borsh(skip)]
+    pub original_cutoffs: PersistentMap<AuctionId, Timestamp>,
 }
 
 impl Market {
@@ -221,6 +229,7 @@ impl<'a> MarketExecution<'a> {
             execution.schedule_funded_defaulters(parent.time_ms, balances);
         }
         execution.update_pending_index();
+        execution.void_cancelled_auctions(parent.time_ms, balances);
         execution.apply_cutoffs(&parent.auctions, parent.time_ms, input, balances);
         execution.visit_deferred_books(balances);
         let queued_count = execution.market.queue.len();
@@ -272,6 +281,7 @@ impl<'a> MarketExecution<'a> {
         self.market
             .release_slots(auction.summary.auctioneer, auction.summary.bid_count - loan_count);
         self.market.usage.record_finish(&auction);
+        self.market.original_cutoffs.remove(&id);
         self.market.timeline.limits.remove_auction((auction.summary.cutoff_ms, id));
         self.events.push(LedgerEvent::AuctionFinished { auction });
         self.market.collection.needs_retry = true;

@@ -106,7 +106,9 @@ pub fn format_result(result: TransactionResult) -> String {
     let explanation = match result {
         Applied => return "applied".to_owned(),
         BidInTime => "the bid counts; a sealed one also needs funds and credit at the cutoff",
-        BidLate => "the block time is at or after the cutoff; the bid does not count",
+        BidLate => {
+            "the block time is at or after the cutoff, or the auction is cancelled; the bid does not count"
+        }
         BidBeforeOpen => "the auction was not open yet; the bid does not count",
         StaleBidVersion => {
             "this bid id exists with the same or a higher version; use a new --bid-id for a further \
@@ -124,7 +126,8 @@ pub fn format_result(result: TransactionResult) -> String {
         }
         InvalidAuctionTimes => &format!(
             "the cutoff must be after the opening, and from {MIN_CUTOFF_NOTICE_MS} ms to {} days \
-             after the block time",
+             after the block time; a postponement must move it to a later time, by at most that \
+             many days in total",
             MAX_CUTOFF_NOTICE_MS / 86_400_000
         ),
         CutoffConflict => {
@@ -135,6 +138,10 @@ pub fn format_result(result: TransactionResult) -> String {
             "the sender has no bid with this id, so nothing is withdrawn; a later bid needs a higher version"
         }
         LoanInCollection => "the ledger is collecting the loan now; see `loan show`",
+        CutoffTooNear => &format!(
+            "the cutoff is past or less than {MIN_CUTOFF_NOTICE_MS} ms after the block time; the auction is unchanged"
+        ),
+        AuctionAlreadyCancelled => "an earlier transaction has cancelled the auction",
         MissingReserveRate => "the auction needs --reserve-rate or --no-reserve-rate",
         InvalidAuctionAmounts => "the offering is not a positive multiple of the lot",
         AuctionTermOutOfRange => "a term of the auction is outside its documented range",
@@ -300,6 +307,10 @@ fn format_transaction(transaction: &Transaction) -> String {
             format_field("Auction", auction_id) + &format_field("Bid", bid)
         }
         Operation::CreateAuction { terms } => format_terms(terms),
+        Operation::PostponeAuction { auction_id, cutoff_ms } => {
+            format_field("Auction", auction_id) + &format_field("Cutoff", format_time(*cutoff_ms))
+        }
+        Operation::CancelAuction { auction_id } => format_field("Auction", auction_id),
         Operation::WithdrawBid { auction_id, bid_id, version } => {
             format_field("Auction", auction_id)
                 + &format_field("Withdrawal", format!("id {bid_id}, {}", format_version(*version)))

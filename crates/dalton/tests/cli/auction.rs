@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use dalton_types::AuctionId;
 use serde_json::{Value, json};
 
 use crate::support::{Workspace, get_text, restart_with_clock_offset};
@@ -206,4 +207,78 @@ fn clearing_and_interest_are_recomputed_offline() {
     write_loan(u64::MAX, 1_000_000, 720);
     let text = workspace.run_text(0, "loan interest loan.json --json");
     assert!(text.contains("\"interest_cents\": 36893488147419103230"), "{text}");
+}
+
+#[test]
+fn cancelled_auction_stays_sealed_across_a_restart_while_its_cutoff_opens_another() {
+    let workspace = Workspace::new();
+    let mut testnet = workspace.start_testnet(4);
+    let create = format!(
+        "auction create {TERMS} --cutoff +1h --direction borrow --no-reserve-rate --outage-rule close"
+    );
+    let creation = workspace.run_json(0, &create);
+    let id = get_text(&creation["auction_id"]);
+    let operation = serde_json::from_value(creation["transaction"]["body"]["operation"].clone());
+    let entry = workspace.execute_operation("operator.key", operation.unwrap());
+    let other_id = AuctionId::from(entry.id).to_string();
+    let create_bid =
+        |id| format!("auction bid --key alice.key --auction {id} --amount 40 --rate 4%");
+    workspace.run_json(0, &create_bid(&id));
+    let waiter = workspace.spawn_command(&format!("auction show {id} --wait"));
+    workspace.run_json(0, &create_bid(&other_id));
+
+    let cancel_auction = |expected_code, id, key| {
+        workspace.run_json(expected_code, &format!("auction cancel {id} --key {key}"))["result"]
+            .take()
+    };
+    assert_eq!(cancel_auction(3, &id, "alice.key"), "missing_role");
+    assert_eq!(cancel_auction(0, &id, "operator.key"), "applied");
+    let (text, _) = waiter.wait_for_exit(0);
+    assert!(text.contains("VOIDED") && text.contains("cancelled"), "{text}");
+
+    restart_with_clock_offset(&mut testnet, Duration::from_secs(3601));
+    let result = workspace.run_json(0, &format!("auction show {other_id} --wait"));
+    assert_eq!(result["auction"]["phase"]["result"]["total_awarded_cents"], 4000);
+    assert_eq!(cancel_auction(3, &other_id, "operator.key"), "cutoff_too_near");
+    assert_eq!(cancel_auction(3, &id, "operator.key"), "auction_already_cancelled");
+    assert_eq!(get_balance(&workspace, "alice.key"), 6000);
+    let result = workspace.run_json(0, &format!("auction show {id} --certificate result.json"));
+    assert_eq!(result["auction"]["phase"]["reason"], "cancelled");
+    assert_eq!(result["auction"].get("opening_key"), Some(&Value::Null));
+    workspace.run_json(0, &format!("auction audit {id} --output audit.bin"));
+    testnet.stop_all().unwrap();
+    workspace.run_json(0, "verify result.json");
+    let audit = workspace.run_text(0, "auction audit --verify audit.bin");
+    assert!(audit.contains("cancelled") && audit.contains("no bid is opened"), "{audit}");
+}
+
+#[test]
+fn postponed_auction_keeps_its_bid_sealed_across_restarts_until_the_new_cutoff() {
+    let workspace = Workspace::new();
+    let mut testnet = workspace.start_testnet(4);
+    let create = format!(
+        "auction create {TERMS} --cutoff +1h --direction borrow --no-reserve-rate --outage-rule close"
+    );
+    let id = get_text(&workspace.run_json(0, &create)["auction_id"]);
+    let bid = format!("auction bid --key alice.key --auction {id} --rate 4%");
+    workspace.run_json(0, &format!("{bid} --amount 40"));
+    let postpone_auction = |expected_code, key, cutoff| {
+        let command = format!("auction postpone {id} --key {key} --cutoff {cutoff}");
+        workspace.run_json(expected_code, &command)["result"].take()
+    };
+    assert_eq!(postpone_auction(3, "alice.key", "+2h"), "missing_role");
+    assert_eq!(postpone_auction(3, "operator.key", "+10m"), "invalid_auction_times");
+    assert_eq!(postpone_auction(0, "operator.key", "+2h"), "applied");
+
+    restart_with_clock_offset(&mut testnet, Duration::from_secs(3601));
+    workspace.run_json(0, &format!("{bid} --amount 10 --bid-id 7"));
+    let state = workspace.run_json(0, &format!("auction show {id}"));
+    assert_eq!(state["auction"]["phase"]["kind"], "open");
+
+    restart_with_clock_offset(&mut testnet, Duration::from_secs(7201));
+    let result = workspace.run_json(0, &format!("auction show {id} --wait"));
+    assert_eq!(result["auction"]["phase"]["result"]["total_awarded_cents"], 5000);
+    assert_eq!(postpone_auction(3, "operator.key", "+2h"), "cutoff_too_near");
+    workspace.run_json(0, &format!("auction audit {id} --output audit.bin"));
+    workspace.run_json(0, "auction audit --verify audit.bin");
 }

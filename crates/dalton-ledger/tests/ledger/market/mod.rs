@@ -2,6 +2,7 @@
 
 mod bidding;
 mod collection;
+mod control;
 mod correction_budget;
 mod deferred_books;
 mod funds;

@@ -2,6 +2,7 @@ mod amendments;
 mod audit;
 mod bid;
 mod clear;
+mod control;
 mod create;
 mod credit;
 mod prepared;
@@ -23,6 +24,14 @@ pub enum Command {
     /// TIME has a UTC offset, like 2030-01-31T11:30:00-05:00, or is relative to the cluster's
     /// clock, like +10s. RATE has a unit, like 4.215% or 421.5bp.
     Create(Box<create::Arguments>),
+    /// Void an auction without opening its bids; the sender must be its auctioneer or an operator
+    ///
+    /// The cancellation must commit at least 2 s before the cutoff.
+    Cancel(control::CancelArguments),
+    /// Move an auction's cutoff to a later time, and its maturity as far; it keeps its bids
+    ///
+    /// The sender and the deadline are those of `auction cancel`.
+    Postpone(control::PostponeArguments),
     /// Set who may bid in the sender's auctions, and for how much
     Credit(credit::Arguments),
     /// Seal and place one bid or a bid sheet, or amend earlier bids
@@ -45,6 +54,8 @@ impl Command {
     pub async fn run(self, output: Output) -> Result<Report> {
         match self {
             Self::Create(arguments) => arguments.run(output).await,
+            Self::Cancel(arguments) => arguments.run(output).await,
+            Self::Postpone(arguments) => arguments.run(output).await,
             Self::Credit(arguments) => arguments.run(output).await,
             Self::Bid(arguments) => arguments.run(output).await,
             Self::Withdraw(arguments) => arguments.run(output).await,

@@ -3,6 +3,7 @@
 mod arrears;
 mod graphs;
 mod histories;
+mod moved_cutoffs;
 mod ordering;
 mod postponement;
 mod reference_model;

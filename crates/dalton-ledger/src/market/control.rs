@@ -1,0 +1,94 @@
+//! Cancels and postpones open auctions.
+//!
+//! A cancellation only marks the auction, and the next block voids it before it reaches any cutoff. So
+//! the auction is never queued, which is the validators' condition for releasing shares of its opening
+//! key. And its result precedes a block's transactions, as an audit requires.
+
+use dalton_types::{
+    AuctionId, AuctionPhase, MAX_CUTOFF_NOTICE_MS, MIN_CUTOFF_NOTICE_MS, PublicKey, Roles,
+    Timestamp, TransactionResult, VoidReason,
+};
+
+use super::MarketExecution;
+use super::timeline::PendingAccounts;
+use crate::auctions::{Auctions, check_auction_times};
+use crate::balances::Balances;
+
+impl MarketExecution<'_> {
+    pub fn cancel_auction(
+        &mut self,
+        id: AuctionId,
+        sender: PublicKey,
+        sender_roles: Roles,
+    ) -> Result<(), TransactionResult> {
+        self.check_control(id, sender, sender_roles)?;
+        self.market.cancelled_ids.insert(id, ());
+        Ok(())
+    }
+
+    pub fn postpone_auction(
+        &mut self,
+        id: AuctionId,
+        sender: PublicKey,
+        sender_roles: Roles,
+        cutoff_ms: Timestamp,
+        announced: &Auctions,
+    ) -> Result<(), TransactionResult> {
+        self.check_control(id, sender, sender_roles)?;
+        let summary = self.market.auctions[&id].summary;
+        let original_ms = *self.market.original_cutoffs.get(&id).unwrap_or(&summary.cutoff_ms);
+        // Without a total limit, an escrow could stay out of its owner's creditors' reach forever.
+        if cutoff_ms <= summary.cutoff_ms || cutoff_ms > original_ms.add_ms(MAX_CUTOFF_NOTICE_MS) {
+            return Err(TransactionResult::InvalidAuctionTimes);
+        }
+        check_auction_times(announced, &self.market, self.time_ms, summary.open_ms, cutoff_ms)?;
+        let book = self.market.open_books.remove(&(summary.cutoff_ms, id));
+        self.move_cutoff(id, book.expect("the cutoff is not reached"), cutoff_ms);
+        Ok(())
+    }
+
+    fn check_control(
+        &self,
+        id: AuctionId,
+        sender: PublicKey,
+        sender_roles: Roles,
+    ) -> Result<(), TransactionResult> {
+        let auction = self.market.get_auction(&id).ok_or(TransactionResult::UnknownAuction)?;
+        if auction.summary.auctioneer != sender && !sender_roles.operator {
+            return Err(TransactionResult::MissingRole);
+        }
+        if self.market.cancelled_ids.contains_key(&id)
+            || matches!(auction.phase, AuctionPhase::Voided { reason: VoidReason::Cancelled, .. })
+        {
+            return Err(TransactionResult::AuctionAlreadyCancelled);
+        }
+        if auction.summary.cutoff_ms < self.time_ms.add_ms(MIN_CUTOFF_NOTICE_MS) {
+            return Err(TransactionResult::CutoffTooNear);
+        }
+        Ok(())
+    }
+
+    /// An escrow returns with the effective time of the cancellation, so a stall does not change
+    /// which maturities and cutoffs it funds.
+    pub(super) fn void_cancelled_auctions(
+        &mut self,
+        parent_time_ms: Timestamp,
+        balances: &mut Balances<'_>,
+    ) {
+        while let Some((id, ())) = self.market.cancelled_ids.pop_first() {
+            let key = (self.market.auctions[&id].summary.cutoff_ms, id);
+            let book = self.market.open_books.remove(&key).expect("a cancelled auction is open");
+            self.credit_party(
+                id,
+                book.auctioneer.index,
+                book.escrow_cents,
+                parent_time_ms,
+                balances,
+            );
+            self.record_voiding(id, VoidReason::Cancelled);
+            self.market.extensions.remove(&id);
+            let mut pending = PendingAccounts::new(self, parent_time_ms);
+            self.visit_or_defer_book(key, book, &mut pending, balances);
+        }
+    }
+}

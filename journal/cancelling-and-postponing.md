@@ -1,0 +1,37 @@
+# Cancelling and postponing auctions
+
+An auction with wrong terms ran to its end, and revealed every bid. An extension that passed a maturity defaulted the borrower, and its arrears then voided the very auction that would have repaid it.
+
+## Cancellation
+
+| Option | Judgement |
+| --- | --- |
+| Void in the transaction | `auction_finished` would follow bids of its own block, whereas audits and history lookups rely on the opposite. Refunds use balances that exist only before the transactions |
+| Void at the cutoff | The escrow stays locked for up to 31 days, and validators run a close for nothing |
+| Mark, and void at the start of the next block | Chosen. It needs one set in the snapshot, and reuses the voiding and its budget |
+
+Secrecy needed no new rule. Validators release shares only for queued auctions, and the timelock's identity is the auction's id, so a shared cutoff or sealing key opens nothing.
+
+`wait_for_auction_result` slept until the cutoff, and so would have missed a cancellation for up to a month. It now polls, at intervals that grow to 5 s. A stream for each waiting bidder would exceed a node's 256 streams.
+
+## Postponement
+
+It shares its code and its event with the outage rule `extend`, so a program that follows `auction_extended` stays right. The maturity moves too, because bids are priced for a term.
+The total is limited to 31 days. Otherwise a defaulter could keep an escrow from its lenders forever.
+
+## A loan that waits for a later cutoff
+
+Until now every event waited only for earlier ones, which ruled out deadlock. Here the loan waits for the auction, and the auction for its pending borrower. I built only the last option.
+
+| Option | Judgement |
+| --- | --- |
+| Refuse a postponement past a maturity | Any borrowing bidder could block it, and an extension cannot be refused |
+| Queue the auction at its original cutoff | It would overtake auctions that are already cleared against the same holds |
+| Give the waiting loans the new cutoff as their maturity | A maturity belongs to an auction, not a loan, and the change would have to follow every chain of lenders |
+| Default, but keep the borrower eligible | Its lenders default in turn |
+| Postpone the borrower as usual, date the award back to the maturity, and let the first queued auction stop waiting once the collection is idle | Chosen |
+
+When no earlier auction is unfinished and no round can proceed, whatever remains pending waits for a moved cutoff, so clearing is the only way on. The limits then leave out the delayed repayment, as they do for a cutoff at the maturity.
+
+The limit is an hour from the maturity to the new cutoff. It is also the price: any auctioneer can defer its own default by that long, without interest, by postponing an auction of its own. An outage of over an hour still defaults the roll-over under `extend`.
+Loans of rules version 1 do not wait. If over 512 of those are due while a cutoff is moved, an auction can be cleared before all are collected.
