@@ -45,7 +45,10 @@ async fn a_client_names_the_role_of_its_only_endpoint_and_stops_waiting() {
     let follow_blocks = async { while stream.read_block().await.is_ok() {} };
     let remove_validator = async {
         cluster.commit_update(&operator, vec![removal]).await;
-        wait_until(async || client.get_known_configurations().get_latest().configuration_number == 2).await;
+        wait_until(async || {
+            client.get_known_configurations().get_latest().configuration_number == 2
+        })
+        .await;
     };
     tokio::select! { () = follow_blocks => {}, () = remove_validator => {} }
     assert_misdirected(&cluster, &client, "removed").await;
