@@ -11,7 +11,7 @@ Those runs tested nothing, and the list hid validators that did not converge.
 **Fix.** Each validator of the file becomes a [group](../docs/simulator.md#resizing). A unit test checks, for every subset of 4, 7 and 13 validators with equal stakes, that its groups are a quorum exactly if it is one.
 A resized run has the checks of a small one, and the list is gone. Scaling each selector by itself was rejected, because two faults would no longer overlap as they do in the file.
 
-Four scenarios need a particular leader, which follows from the genesis. They now name it with `validators.first_leader`.
+Five scenarios need a particular leader, which follows from the genesis. They now name it with `validators.first_leader`.
 
 ## Validators that did not converge
 
@@ -29,8 +29,8 @@ Each of the 26 scenarios that the list had excused ran with 64 validators, most 
 | Scenario | Failure | State |
 | --- | --- | --- |
 | `network-uplink-limit`, with 84 Mbit/s | It converges, but 6 timely bids are late, and p99 is 2.7 s | Expected failure |
-| `quorum-needs-validator-that-missed-updates` | The recovery takes 3.5 s | Expected failure |
+| `quorum-needs-validator-that-missed-updates` | The recovery takes 3.5 s, because each missed epoch costs 0.3 to 0.45 s | Expected failure |
 | `bid-overload-after-restart` | 2,054 timely bids were late | Passes since clients spread their bids |
 | `saturated-links` | 3 validators were unconfirmed | Passed on a later build. The small one fails in some seeds |
 
-Most other scenarios have not run with scaled faults, for lack of CPU. Some of them will fail, or pass an expected failure.
+Eleven more ran without a new failure. The others have not run with scaled faults, for lack of CPU. Some of them will fail, or pass an expected failure.
