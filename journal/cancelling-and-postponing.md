@@ -35,3 +35,16 @@ When no earlier auction is unfinished and no round can proceed, whatever remains
 
 The limit is an hour from the maturity to the new cutoff. It is also the price: any auctioneer can defer its own default by that long, without interest, by postponing an auction of its own. An outage of over an hour still defaults the roll-over under `extend`.
 Loans of rules version 1 do not wait. If over 512 of those are due while a cutoff is moved, an auction can be cleared before all are collected.
+
+## Checks
+
+| Removed part | Failures among the 15 new ledger tests |
+| --- | --- |
+| The loan's wait | 4 |
+| The award's earlier effective time | 3 |
+| The end of the auction's wait | 4 |
+| Original cutoffs, or cancellations, in a snapshot | 2 each |
+| 1 ms of the deadline | 2 |
+
+`promise-check` agreed with the ledger in its first run, and diverged in its second. Its model lacked a documented rule, that the repayment of an overdue loan repeats the postponed rounds.
+A wait for a moved cutoff lasted long enough to hold such a repayment. With the rule, every loan event of both recordings matches.

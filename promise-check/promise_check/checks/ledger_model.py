@@ -100,6 +100,7 @@ class LedgerModel:
                 )
                 if isinstance(expected, Result):
                     return expected
+                self.sealed.collection.needs_retry |= expected.loan.maturity_ms <= time_ms
                 loans.compare_event(
                     events.pop(0) if events else None, expected, position.header.height
                 )
