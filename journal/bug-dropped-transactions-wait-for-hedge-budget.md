@@ -23,4 +23,7 @@ bounds the hedges that it was built for. Bids are no evidence, because they have
 I expected the last two options to remove the rest, since slow blocks raise the proof timeout to about 3 s. They gained nothing: honest validators were throttling themselves
 in those seconds, so newer transactions were slow too. Neither was kept.
 
-**Test.** `dropped_transactions_do_not_wait_for_an_exhausted_hedge_budget`.
+**What remains.** With the final policy every transaction is certified. The slowest takes 1,074 ms in the plain attack, 1,799 with packet loss, 3,940 with paused validators
+and 4,142 with delayed ones, where the target is 3 s. I did not trace the paused case, or repeat any on 64 validators.
+
+**Tests.** `cutoff-attack-busy-clients.toml`, and `dropped_transactions_do_not_wait_for_an_exhausted_hedge_budget`, which takes 49 s of virtual time without the fix.
