@@ -44,4 +44,4 @@ nor in the view in which a quorum returns, nor once a proposal has arrived after
 - Seeds 5000 to 5299 of `chaos.toml` had 3 failures on release 0.4.0, and 5 with these changes, [the rule of one probe](bug-alternating-one-way-partitions.md) and the two syncs per log entry. The longest recovery fell from 2,903 to 1,658 ms.
   Four of the five violate `median_accuracy`, against two. In the fifth, a validator never repeated its request for a batch of its next block, while it retried a cutoff's unserved batches for 100 s. That was not traced further.
 - With the first three validators as recovery leaders, honest or not, 3 of 120 seeds violated `median_accuracy`, and none `recovery`.
-- `scenarios/leader-failure.toml` at 300 tx/s has a slowest request of 938 ms. These changes do not shorten that path, and it was not run at the reference load.
+- `scenarios/leader-failure.toml` still misses its 1.2 s: the slowest request takes 1,248 ms at the reference load, and 938 ms at 300 tx/s. The commit gap is about 535 ms in both, so the view change is not what differs. The rest was not traced.
