@@ -8,7 +8,7 @@ that were seconds apart. Its median was an honest reading, but the choice of vot
 **Fix.** A block needs a close at which a quorum has read its clock, within 25 ms. With Byzantine stake `b <= f`, that quorum holds `S - f - b` of the `S - b` honest stake,
 which is more than half. So the median honest reading lies in the same 25 ms as the block's time, whoever leads.
 Late votes and pinned closes, which were added afterwards, are [exceptions](bug-minority-dates-blocks.md). A close that cannot have such a quorum is
-[abandoned](../docs/protocol.md#closes-without-a-quorum). This is a voting rule: formats and derivation are unchanged. The leader's wait for votes that could lower a late median is gone.
+[abandoned](close-rule.md). This is a voting rule: formats and derivation are unchanged. The leader's wait for votes that could lower a late median is gone.
 
 | Alternative | Why not |
 | --- | --- |

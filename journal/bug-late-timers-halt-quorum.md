@@ -4,7 +4,7 @@
 
 **Cause.** Since [the fix of block times](bug-late-readings-date-blocks.md), no validator signed a reading that was 25 ms late, and every close without a quorum was abandoned, without limit.
 
-**Fix.** A validator that has already missed or abandoned a close since its last committed punctual vote signs its [late reading](../docs/protocol.md#late-votes).
+**Fix.** A validator that has already missed or abandoned a close since its last committed punctual vote signs its [late reading](close-rule.md).
 Such a vote counts for any close. A block needs no confirmation if its punctual votes are all for one close.
 
 Liars can sign late readings at will, but that gains them nothing: unless an honest vote is late, all honest votes of the block are punctual for one close, as before.

@@ -1,6 +1,6 @@
 # Liars and one late validator move transfers to the next block
 
-**Found** as a limit of the rule for [closes without a quorum](../docs/protocol.md#closes-without-a-quorum). It is open.
+**Found** as a limit of the rule for [closes without a quorum](close-rule.md). It is open.
 
 **Cause.** If one honest validator misses a close, its quorum needs a Byzantine vote. If the `f` liars list none, the close is abandoned, and its transactions get the
 next block's time. A cutoff's close still gets its block from the cutoff certificate.
@@ -13,4 +13,4 @@ next block's time. A cutoff's close still gets its block from the cutoff certifi
 Keeping the transfers' time in the first needs a block at that close. In the second, most honest validators have no reading at that close, and the same block
 is earlier than the median honest reading by up to the pause. So a rule for the first would bring back [blocks far from the median](bug-late-readings-date-blocks.md). No code was tried.
 
-**Test.** `known_issue_f_liars_and_one_late_validator_cause_an_abandoned_close` shows that the liars' lists alone decide it. It tests one validator's decision, and no cluster.
+**Test.** `known_issue_f_liars_and_one_late_validator_skip_a_close` shows that their skips make the next close's block valid. It tests the block rule, and no cluster.

@@ -39,6 +39,6 @@ The longest gap in 40 pauses, on real processes on an overloaded host:
 **Wrong guesses.** Two suspected causes needed no change: that the node does not rearm its close timer, and that validators send their votes in advance to different leaders.
 
 **What remains.** The first gap lasts two periods, or three in one of those runs, where release 0.3.0 needed one: 1.5 s here, and over 2 s if the period exceeds 1 s. The quorum runs for about 100 ms of it.
-A late vote after a single pause would let `f` liars move a block's time again. `quorum-paused-for-over-a-second.toml` is expected to fail.
+A late vote after a single pause would let `f` liars move a block's time again. `quorum-paused-for-over-a-second.toml` failed until [windows replaced late votes](close-rule.md).
 
 **Tests.** `quorum-paused-for-silence-timeout.toml`, `quorum-paused-beyond-silence-timeout.toml`, `quorum-paused-without-detected-outage.toml`, and unit tests in `time_voter.rs` and the node's `clock.rs`.

@@ -1,6 +1,6 @@
 //! The checks of one block that need no ledger state.
 
-use dalton_consensus::block_rule::{Derivation, are_all_eligible};
+use dalton_consensus::block_rule::{Derivation, are_votes_eligible};
 use dalton_types::{
     BlockHeader, BlockRecord, CertificateError, ChainContext, CommittedBlock, ConfigurationChain,
     Digest, Height, TimeVoteError, Timestamp, check_batches, restrict_batches,
@@ -64,7 +64,7 @@ pub(crate) fn verify_votes(
     record.time_votes.verify(context)?;
     // Of the parents that `check_parent` accepts, only a placeholder has the time of its child.
     if parent_time_ms != record.header.time_ms
-        && !are_all_eligible(&record.time_votes.quorum, parent_time_ms)
+        && !are_votes_eligible(context, &record.time_votes, parent_time_ms)
     {
         return Err(BlockError::IneligibleTimeVote(parent_time_ms));
     }

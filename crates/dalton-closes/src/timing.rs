@@ -8,8 +8,10 @@ pub use dalton_types::replica::timing::*;
 
 // Ticks, closes and votes
 
-/// Validators exchange their retained closes for this long after a block has needed that.
-pub const CLOSE_EXCHANGE_PERIOD: Duration = Duration::from_secs(1);
+/// A leader repeats at this interval which votes the next close lacks.
+pub const INQUIRY_INTERVAL: Duration = Duration::from_millis(250);
+/// A validator has this long, plus the quorum's round trip, to show its vote.
+pub const INQUIRY_ALLOWANCE: Duration = Duration::from_millis(300);
 /// A lagging validator casts no regular time vote for this long after the others have committed.
 pub const ABSTENTION_PERIOD: Duration = Duration::from_millis(450);
 

@@ -1,11 +1,12 @@
 //! The block rule against a leader and Byzantine validators who choose every field after seeing the
 //! honest votes.
 
-use dalton_closes::block_rule::{Derivation, are_all_eligible};
+use dalton_closes::block_rule::{Derivation, are_votes_eligible, can_follow_parent};
 use dalton_types::testing::TestChain;
 use dalton_types::{
-    BatchId, BlockVotes, Digest, Height, OwnerBudgets, RulesVersion, Signature, TimeReading,
-    TimeVote, TimeVoteSet, Timestamp, ValidatorIndex,
+    BatchId, BlockVotes, Digest, Height, MAX_SKIPS_PER_CERTIFICATE, OwnerBudgets, RulesVersion,
+    Signature, Skip, SkipCertificate, SkippedCloses, TimeReading, TimeVote, TimeVoteSet, Timestamp,
+    ValidatorIndex,
 };
 use proptest::prelude::*;
 
@@ -89,7 +90,7 @@ proptest! {
             }
         }
         let set = TimeVoteSet::pack(&votes);
-        prop_assert!(are_all_eligible(&set, Timestamp(PARENT_MS)));
+        prop_assert!(are_votes_eligible(&chain.context, &set.clone().into(), Timestamp(PARENT_MS)));
         let Derivation { time_ms, supported_batches, .. } = Derivation::new(&chain.context, &set);
 
         prop_assert!(honest.iter().any(|(_, timestamp_ms)| *timestamp_ms <= time_ms.0));
@@ -108,13 +109,14 @@ proptest! {
 }
 
 #[test]
-fn votes_that_skip_a_close_or_predate_it_are_ineligible() {
+fn up_to_version_3_votes_that_skip_a_close_or_predate_it_are_ineligible() {
+    let context = TestChain::new(&[1], 1).context;
     let is_eligible = |close_ms, timestamp_ms, parent_ms| {
-        are_all_eligible(
-            &TimeVoteSet::pack(&[create_vote(0, close_ms, timestamp_ms, Vec::new())]),
-            Timestamp(parent_ms),
-        )
+        let quorum = TimeVoteSet::pack(&[create_vote(0, close_ms, timestamp_ms, Vec::new())]);
+        let votes = BlockVotes { rules_version: RulesVersion::V3, ..quorum.into() };
+        can_follow_parent(&context, &votes, Timestamp(parent_ms), |_| None)
     };
+    assert!(is_eligible(CLOSE_MS + 900, CLOSE_MS + 900, PARENT_MS));
     assert!(is_eligible(CLOSE_MS, CLOSE_MS, PARENT_MS));
     assert!(!is_eligible(CLOSE_MS, CLOSE_MS, PARENT_MS - 1));
     assert!(!is_eligible(CLOSE_MS, CLOSE_MS, CLOSE_MS));
@@ -148,4 +150,71 @@ fn version_1_limits_each_owner_to_its_quota_and_owners_rotate() {
     };
     assert_eq!(select(3), [&flood[..5], &[other]].concat());
     assert_eq!(select(4), [&[other], &flood[..5]].concat());
+}
+
+/// Each range is a signer, and its first and last close as counted from `CLOSE_MS`.
+fn sign_skips(chain: &TestChain, ranges: &[(u16, u64, u64)]) -> SkipCertificate {
+    let sign_skip = |&(signer, first, last): &(u16, u64, u64)| {
+        let [first_ms, last_ms] = [first, last].map(|count| Timestamp(CLOSE_MS + 150 * count));
+        let key = &chain.validator_keys[usize::from(signer)];
+        Skip::sign(&chain.context, key, ValidatorIndex(signer), SkippedCloses { first_ms, last_ms })
+    };
+    SkipCertificate(ranges.iter().map(sign_skip).collect())
+}
+
+#[test]
+fn each_close_of_an_outage_needs_skips_from_more_than_f_stake() {
+    let (chain, close_ms) = (TestChain::new(&[1; 4], 1), Timestamp(CLOSE_MS + 150 * 24_000));
+    let quorum = TimeVoteSet::pack(&chain.sign_time_votes(close_ms.subtract_ms(25), close_ms, &[]));
+    for (ranges, expected) in [
+        (&[(0, 0, 23_999), (1, 0, 23_999)][..], true),
+        (&[(0, 0, 23_999), (1, 0, 7), (2, 8, 23_999)], true),
+        (&[(0, 0, 23_999), (1, 0, 7), (2, 9, 23_999)], false),
+        (&[(0, 0, 23_999), (1, 1, 23_999)], false),
+        (&[(0, 0, 23_999), (1, 0, 23_998)], false),
+        (&[(0, 0, 23_999), (0, 0, 24_000)], false),
+        (&[], false),
+    ] {
+        let votes =
+            BlockVotes { skip_certificate: sign_skips(&chain, ranges), ..quorum.clone().into() };
+        assert_eq!(votes.verify(&chain.context), Ok(()));
+        let is_valid = can_follow_parent(&chain.context, &votes, Timestamp(PARENT_MS), |_| None);
+        assert_eq!(is_valid, expected, "{ranges:?}");
+        let find_cutoff = |after_ms| Some(Timestamp(CLOSE_MS + 1000)).filter(|&it| it > after_ms);
+        let is_valid = can_follow_parent(&chain.context, &votes, Timestamp(PARENT_MS), find_cutoff);
+        assert!(!is_valid, "skips replace a cutoff certificate");
+    }
+}
+
+#[test]
+fn a_forged_or_oversized_skip_certificate_is_rejected() {
+    let chain = TestChain::new(&[1; 4], 1);
+    let quorum =
+        TimeVoteSet::pack(&chain.sign_time_votes(Timestamp(PARENT_MS), Timestamp(CLOSE_MS), &[]));
+    let mut forged = sign_skips(&chain, &[(0, 0, 1)]);
+    forged.0[0].closes.last_ms.0 += 150;
+    for skip_certificate in
+        [forged, sign_skips(&chain, &[(0, 0, 1); MAX_SKIPS_PER_CERTIFICATE + 1])]
+    {
+        assert!(
+            BlockVotes { skip_certificate, ..quorum.clone().into() }
+                .verify(&chain.context)
+                .is_err()
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "the close is skipped")]
+fn known_issue_f_liars_and_one_late_validator_skip_a_close() {
+    let (chain, close_ms) = (TestChain::new(&[1; 4], 1), Timestamp(CLOSE_MS + 150));
+    let quorum = TimeVoteSet::pack(&chain.sign_time_votes(close_ms.subtract_ms(25), close_ms, &[]));
+    let votes = BlockVotes {
+        skip_certificate: sign_skips(&chain, &[(0, 0, 0), (3, 0, 0)]),
+        ..quorum.into()
+    };
+    assert!(
+        !can_follow_parent(&chain.context, &votes, Timestamp(PARENT_MS), |_| None),
+        "the close is skipped"
+    );
 }

@@ -15,7 +15,7 @@ pub use dalton_availability::{
     AdmissionClass, BatchReceipt, StoredBlock, UNKNOWN_CUTOFF_MS, dissemination,
 };
 pub use dalton_bft::{NewView, NewViewSignature, StartView, get_leader};
-pub use dalton_closes::{RetainedCloses, block_rule, cutoff};
+pub use dalton_closes::{CloseMessage, block_rule, cutoff};
 pub use dalton_types::Priority;
 pub use dalton_types::replica::{Hello, Identity, NewViewContent, Status, Suspicion, schedule};
 

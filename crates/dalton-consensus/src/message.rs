@@ -8,7 +8,7 @@ use dalton_availability::dissemination::StreamMessage;
 use dalton_availability::{StoredBlock, get_batch_priority};
 use dalton_bft::{NewView, StartView};
 use dalton_closes::cutoff::CutoffMessage;
-use dalton_closes::{ProcessMessage, RetainedCloses};
+use dalton_closes::{CloseMessage, ProcessMessage};
 use dalton_types::replica::{Hello, Status};
 use dalton_types::{
     Batch, BatchId, Digest, Epoch, Height, MonotonicTime, Priority, Proposal, QuorumCertificate,
@@ -67,8 +67,7 @@ pub enum Message {
     /// To everyone, during a fetch that all must make: the owners and slots of batches just received.
     FetchedSlots(Vec<(ValidatorIndex, Timestamp)>),
     Stream(StreamMessage),
-    /// To everyone, when the sender lacks a time vote or commits have paused.
-    RetainedCloses(RetainedCloses),
+    Close(CloseMessage),
     /// To everyone, at each close, with the sender's time. Its commit vote awaits a quorum of echoes.
     ContactProbe(MonotonicTime),
     /// The immediate answer to a probe, with that probe's time.
@@ -109,7 +108,7 @@ impl From<dalton_closes::Message> for Message {
         match message {
             Proposal { epoch, view, proposal } => Self::Proposal { epoch, view, proposal },
             Cutoff { close_ms, content } => Self::Cutoff { close_ms, content },
-            RetainedCloses(closes) => Self::RetainedCloses(closes),
+            Close(message) => Self::Close(message),
             Process(message) => Self::Process(message),
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dalton_availability::BatchExchange;
 use dalton_bft::testing::{Harness, get_time};
-use dalton_closes::{CloseExchange, Proposer, TimeVoter};
+use dalton_closes::{Proposer, SkipTable};
 use dalton_consensus::Message;
 use dalton_types::*;
 
@@ -60,8 +60,7 @@ impl Fixture {
             chain,
             &mut self.batches,
             &mut Default::default(),
-            &CloseExchange::default(),
-            &TimeVoter::new(get_time(0)),
+            &SkipTable::default(),
         )?;
         Some(proposal.time_votes.quorum.iter_readings().map(|vote| vote.validator.0).collect())
     }

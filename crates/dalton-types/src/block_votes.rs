@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use crate::{
-    ChainContext, CutoffCertificate, CutoffClose, Digest, TimeReading, TimeVoteError, TimeVoteSet,
-    Timestamp, encode,
+    ChainContext, CutoffCertificate, CutoffClose, Digest, SkipCertificate, TimeReading,
+    TimeVoteError, TimeVoteSet, Timestamp, encode,
 };
 
 /// A block that passes more cutoff closes than this misses the later ones without a certificate.
@@ -59,6 +59,8 @@ pub struct BlockVotes {
     pub quorum: TimeVoteSet,
     /// In ascending order of close. Every close but the last is missed. Version 1 has none.
     pub cutoff_certificates: Vec<CutoffCertificate>,
+    /// For the closes between the parent and the quorum's windows. Empty before version 4.
+    pub skip_certificate: SkipCertificate,
 }
 
 /// Precedes the rules version. Version 1 is encoded as its quorum alone, which starts with the
@@ -73,6 +75,7 @@ impl BlockVotes {
     /// Verifies all that does not depend on the parent block.
     pub fn verify(&self, context: &ChainContext) -> Result<(), TimeVoteError> {
         self.quorum.verify_quorum(context)?;
+        self.skip_certificate.verify(context)?;
         let certificates = &self.cutoff_certificates;
         let is_ordered = certificates.is_sorted_by(|earlier, later| {
             earlier.close_ms < later.close_ms && earlier.is_missed(context)
@@ -130,13 +133,12 @@ impl From<TimeVoteSet> for BlockVotes {
 
 impl BorshSerialize for BlockVotes {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { rules_version, quorum, cutoff_certificates } = self;
+        let Self { rules_version, quorum, cutoff_certificates, skip_certificate } = self;
+        let tagged = (VERSION_TAG, rules_version, quorum, cutoff_certificates);
         match rules_version {
             RulesVersion::V1 => BorshSerialize::serialize(quorum, writer),
-            RulesVersion::V2 | RulesVersion::V3 | RulesVersion::V4 => BorshSerialize::serialize(
-                &(VERSION_TAG, rules_version, quorum, cutoff_certificates),
-                writer,
-            ),
+            RulesVersion::V2 | RulesVersion::V3 => BorshSerialize::serialize(&tagged, writer),
+            RulesVersion::V4 => BorshSerialize::serialize(&(tagged, skip_certificate), writer),
         }
     }
 }
@@ -153,6 +155,10 @@ impl BorshDeserialize for BlockVotes {
         if rules_version == RulesVersion::V1 {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "rules version 1 has no tag"));
         }
-        Ok(Self { rules_version, quorum, cutoff_certificates })
+        let skip_certificate = match rules_version >= RulesVersion::V4 {
+            true => SkipCertificate::deserialize_reader(reader)?,
+            false => SkipCertificate::default(),
+        };
+        Ok(Self { rules_version, quorum, cutoff_certificates, skip_certificate })
     }
 }

@@ -74,6 +74,7 @@ pub enum Domain {
     CutoffReport,
     MissingBatches,
     Chunk,
+    Skip,
     RetiredKey,
 }
 
@@ -96,6 +97,7 @@ impl Domain {
             Self::CutoffReport => b"dalton/1/cite",
             Self::MissingBatches => b"dalton/1/miss",
             Self::Chunk => b"dalton/1/chunk",
+            Self::Skip => b"dalton/1/skip",
             Self::RetiredKey => b"dalton/1/exit",
         }
     }

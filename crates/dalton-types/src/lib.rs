@@ -39,6 +39,7 @@ mod sealed_auction;
 mod sealing;
 mod share_allocation;
 mod shared_tag;
+mod skip;
 mod state;
 mod status;
 #[cfg(feature = "testing")]
@@ -83,6 +84,7 @@ pub use sealed_auction::*;
 pub use sealing::*;
 pub use share_allocation::*;
 pub use shared_tag::*;
+pub use skip::*;
 pub use state::*;
 pub use status::*;
 pub use time::*;

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchId, ChainContext, Digest, Domain, QuorumError, Signable, Signature, Signer, Timestamp,
-    ValidatorIndex, encode,
+    BatchId, ChainContext, Digest, Domain, MAX_SKIPS_PER_CERTIFICATE, QuorumError, Signable,
+    Signature, Signer, Timestamp, ValidatorIndex, encode,
 };
 
 /// The most batches of one owner that a time vote may list.
@@ -20,7 +20,8 @@ pub const BATCH_ID_BYTES: usize = 46;
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct TimeReading {
     pub validator: ValidatorIndex,
-    /// The close of the validator's previous vote, so that its votes cover time without gaps.
+    /// The vote's window starts after this time, and ends at `timestamp_ms`. Up to rules version 3 it
+    /// is the close of the validator's previous vote.
     pub previous_close_ms: Timestamp,
     pub close_ms: Timestamp,
     /// The actual clock reading, never the scheduled value.
@@ -29,10 +30,13 @@ pub struct TimeReading {
 
 impl TimeReading {
     /// Returns whether the vote can be used for a child of a block with time `parent_time_ms`.
-    pub fn is_eligible(&self, parent_time_ms: Timestamp) -> bool {
-        self.previous_close_ms <= parent_time_ms
-            && parent_time_ms < self.close_ms
-            && self.close_ms <= self.timestamp_ms
+    pub fn is_after_block(&self, parent_time_ms: Timestamp) -> bool {
+        parent_time_ms < self.close_ms && self.close_ms <= self.timestamp_ms
+    }
+
+    /// Returns the time up to which a block with this vote must have skipped every close.
+    pub fn get_required_skip_ms(&self) -> Timestamp {
+        self.previous_close_ms.min(self.close_ms.subtract_ms(1))
     }
 }
 
@@ -121,6 +125,8 @@ pub enum TimeVoteError {
     InvalidSlot(ValidatorIndex),
     #[error(transparent)]
     InvalidQuorum(#[from] QuorumError),
+    #[error("a skip certificate has {0} skips; the limit is {MAX_SKIPS_PER_CERTIFICATE}")]
+    TooManySkips(usize),
     #[error("a cutoff certificate is out of order, after the median or beyond the limit")]
     MisplacedCutoffCertificate,
     #[error("the cutoff certificate for close {0} is malformed")]

@@ -23,6 +23,7 @@ from ..formats.requests import (
     TransactionQuery,
 )
 from ..formats.responses import Archives, Block, Committed, Contents, Failed, Pending, Reply, Status
+from ..formats.skips import verify_skip
 from ..formats.statements import (
     AccountStatement,
     AuctionStatement,
@@ -115,6 +116,8 @@ def check_median_time(evidence: Evidence) -> Verdict:
             )
             genesis = evidence.genesis
             verify_time_votes(genesis, vote_set.quorum)
+            for skip in vote_set.skips:
+                verify_skip(genesis, skip)
             for certificate in vote_set.cutoff_certificates:
                 hashes = genesis.configuration_hashes
                 require_condition(header.configuration_hash in hashes, "unknown configuration")

@@ -6,6 +6,7 @@ from functools import partial
 from .borsh import Reader
 from .cutoff_certificates import CutoffCertificate, read_cutoff_certificate
 from .genesis import Genesis
+from .skips import Skip, read_skip
 from .time_votes import TimeVoteSet, compute_median_ms, find_quantile_ms, read_time_vote_set
 
 VERSION_TAG = b"\xff\xff\xff\xff"
@@ -16,6 +17,7 @@ class BlockVotes:
     encoding: bytes
     quorum: TimeVoteSet
     cutoff_certificates: tuple[CutoffCertificate, ...]
+    skips: tuple[Skip, ...] = ()
 
 
 def read_block_votes(reader: Reader) -> BlockVotes:
@@ -26,7 +28,8 @@ def read_block_votes(reader: Reader) -> BlockVotes:
     quorum = read_time_vote_set(reader)
     read_certificate = partial(read_cutoff_certificate, rules_version=rules_version)
     certificates = reader.read_list(read_certificate) if rules_version >= 2 else ()
-    return BlockVotes(reader.data[start : reader.offset], quorum, certificates)
+    skips = reader.read_list(read_skip) if rules_version >= 4 else ()
+    return BlockVotes(reader.data[start : reader.offset], quorum, certificates, skips)
 
 
 def compute_block_time_ms(genesis: Genesis, votes: BlockVotes) -> int:

@@ -16,9 +16,9 @@ use serde::Deserialize;
 use super::{BehaviourConfig, Context, Interceptor};
 use crate::history::Attack;
 
-/// How far after the previous close a block's time usually is at most. An earlier time vote would
-/// be ineligible, and so harmless.
-const ELIGIBILITY_MARGIN_MS: u64 = 3;
+/// How far after its close an honest reading usually is at most. An earlier time vote would be outside
+/// of that reading's window, and so harmless.
+const WINDOW_MARGIN_MS: u64 = 3;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -95,7 +95,7 @@ fn shift_time_votes(context: &Context<'_>, set: &TimeVoteSet, offset_ms: f64) ->
     let shift_time_vote = |packed| {
         let vote = set.unpack_vote(packed);
         let mut reading = vote.reading;
-        let earliest_ms = reading.previous_close_ms.add_ms(ELIGIBILITY_MARGIN_MS);
+        let earliest_ms = reading.previous_close_ms.add_ms(WINDOW_MARGIN_MS);
         reading.timestamp_ms = shift_timestamp(reading.timestamp_ms, offset_ms).max(earliest_ms);
         reading.close_ms = reading.close_ms.min(reading.timestamp_ms);
         context.sign_time_vote(reading, vote.batches)

@@ -32,10 +32,8 @@ struct ObservedVote {
 }
 
 impl ObservedVote {
-    /// Ignores `previous_close_ms`, which the signer lowers when it abandons that close.
     fn is_among(&self, readings: &[TimeReading]) -> bool {
-        let previous_close_ms = self.reading.previous_close_ms;
-        readings.iter().any(|&other| TimeReading { previous_close_ms, ..other } == self.reading)
+        readings.contains(&self.reading)
     }
 }
 
@@ -112,7 +110,7 @@ impl BlockTimeChecker {
         for votes in &mut self.votes {
             votes.retain(|vote| vote.reading.close_ms > parent_time_ms);
         }
-        let mut votes = self.list_eligible_votes(parent_time_ms, &commit.readings);
+        let mut votes = self.list_block_votes(&commit.readings);
         // A cutoff certificate can hold a second vote of a validator.
         let used = self.votes.iter().flatten().filter(|vote| vote.is_among(&commit.readings));
         let signed: Vec<_> = used.chain(&votes).copied().collect();
@@ -133,12 +131,10 @@ impl BlockTimeChecker {
         };
         let plan = &Arc::clone(&context.plan);
         let get_close = |vote: &ObservedVote| vote.reading.close_ms;
-        // After a restart or an abandoned close, a later vote replaces one for the block's own close.
+        // A block before a cutoff can hold a later vote instead of one for its own close.
         let is_for_block = |vote: &&ObservedVote| {
             let window_ms = vote.reading.close_ms..vote.reading.close_ms.add_ms(CUTOFF_GUARD_MS);
-            window_ms.contains(&time_ms)
-                && window_ms.contains(&vote.reading.timestamp_ms)
-                && (vote.reading.is_eligible(parent_time_ms) || is_for_cutoff(vote))
+            window_ms.contains(&time_ms) && window_ms.contains(&vote.reading.timestamp_ms)
         };
         let median_read_at = find_median(plan, votes.iter(), |vote| {
             let replaced = self.votes[vote.reading.validator.to_usize()].iter().rfind(is_for_block);
@@ -150,7 +146,7 @@ impl BlockTimeChecker {
         }
         let close_ms = find_median(plan, votes.iter(), get_close)?;
         let read_at = find_median(plan, votes.iter(), |vote| vote.read_at)?;
-        self.check_skipped_close(context, clocks, at, parent_time_ms, commit);
+        self.check_skipped_close(context, clocks, at, commit);
         let for_close = votes.iter().filter(|vote| vote.reading.close_ms == close_ms);
         let latest_punctual_ms = close_ms.add_ms(MAX_TIMER_LATENESS_MS);
         let punctual =
@@ -271,12 +267,14 @@ impl BlockTimeChecker {
         context: &mut Context,
         clocks: &ClockChecker,
         at: ReferenceTime,
-        parent_time_ms: Timestamp,
         &CommitObservation { height, time_ms, .. }: &CommitObservation,
     ) -> Option<()> {
-        let (plan, mut votes) = (&context.plan, self.list_eligible_votes(parent_time_ms, &[]));
+        let (plan, mut votes) = (&context.plan, self.list_block_votes(&[]));
         let close_ms = find_median(plan, votes.iter(), |vote| vote.reading.close_ms)?;
-        votes.retain(|vote| vote.reading.close_ms == close_ms);
+        votes.retain(|vote| {
+            vote.reading.close_ms == close_ms
+                && vote.reading.timestamp_ms < close_ms.add_ms(CUTOFF_GUARD_MS)
+        });
         let voters: ValidatorMask = votes.iter().map(|vote| vote.reading.validator).collect();
         let period = votes.iter().map(|vote| vote.read_at).min()?..at;
         if time_ms >= close_ms.add_ms(CUTOFF_GUARD_MS)
@@ -292,17 +290,12 @@ impl BlockTimeChecker {
         Some(())
     }
 
-    /// Returns one vote per honest validator: its earliest among `used_readings`, or else its newest
-    /// eligible one. Votes overlap after a restart, a clock step or an abandoned close.
-    fn list_eligible_votes(
-        &self,
-        parent_time_ms: Timestamp,
-        used_readings: &[TimeReading],
-    ) -> Vec<ObservedVote> {
+    /// Returns one vote per honest validator: its earliest among `used_readings`, or else its first
+    /// after the parent.
+    fn list_block_votes(&self, used_readings: &[TimeReading]) -> Vec<ObservedVote> {
         let select_vote = |votes: &VecDeque<ObservedVote>| {
             let used = votes.iter().find(|vote| vote.is_among(used_readings));
-            used.or_else(|| votes.iter().rfind(|vote| vote.reading.is_eligible(parent_time_ms)))
-                .copied()
+            used.or_else(|| votes.iter().rev().min_by_key(|vote| vote.reading.close_ms)).copied()
         };
         self.votes.iter().filter_map(select_vote).collect()
     }

@@ -53,7 +53,6 @@ pub enum ViewChangeReason {
     OutdatedRules,
     InvalidTimeVotes,
     InvalidBlock,
-    UnconfirmedClose,
 }
 
 impl std::fmt::Display for ViewChangeReason {
@@ -75,7 +74,6 @@ impl std::fmt::Display for ViewChangeReason {
             Self::BetterPlacement => "another leader is better placed",
             Self::OutdatedRules => "the leader proposed a block under earlier rules",
             Self::InvalidTimeVotes => "the leader proposed invalid time votes",
-            Self::UnconfirmedClose => "the leader's proposal is not for the confirmed close",
             Self::InvalidBlock => "the leader proposed a block that its parent rules out",
         })
     }

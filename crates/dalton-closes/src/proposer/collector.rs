@@ -14,17 +14,17 @@ use dalton_types::{
     ValidatorIndex, ValidatorMask, get_encoded_size,
 };
 
-use crate::block_rule::{find_punctual_close, is_punctual};
-use crate::close_exchange::QuorumClose;
+use super::overlap::find_common_instant;
+use crate::block_rule::is_punctual;
 use crate::time_voter::MAX_REGULAR_VOTE_COUNT;
-use crate::timing::MAX_OBSERVED_SLOT_LEAD_MS;
+use crate::timing::{MAX_OBSERVED_SLOT_LEAD_MS, READING_WINDOW_MS};
 
 /// Per validator. Beyond either limit, the votes for the latest closes are dropped.
 const MAX_VOTE_COUNT: usize = 3 * MAX_REGULAR_VOTE_COUNT;
 const MAX_VOTE_BYTES: usize = 16 << 20;
-/// A vote replaces those of the closes that it covers. The latest of them may still get a quorum,
-/// but a long stall must not fill [`MAX_VOTE_COUNT`] with the others.
-const MAX_REPLACED_VOTE_COUNT: usize = 64;
+/// The latest votes for closes that their signer has skipped may still get a quorum, but a long stall
+/// must not fill [`MAX_VOTE_COUNT`] with the others.
+const MAX_SKIPPED_VOTE_COUNT: usize = 64;
 /// Leaves room for the rest of a proposal in a control frame of 8 MiB.
 const MAX_SELECTION_BYTES: usize = (8 << 20) - 1024;
 
@@ -36,6 +36,17 @@ pub fn get_unknown_id_budget(context: &ChainContext) -> usize {
     let listed_span_ms = context.parameters.get_batch_lifetime_ms() + MAX_OBSERVED_SLOT_LEAD_MS;
     let slot_count = listed_span_ms.div_ceil(SlotKind::Regular.get_spacing_ms()) as usize;
     (context.validators.get_count() / 3 * slot_count).max(MIN_UNKNOWN_ID_BUDGET)
+}
+
+/// Returns whether a quorum of such votes for one close is always valid, and fits a proposal.
+pub fn fits_punctual_quorum(
+    context: &ChainContext,
+    reading: &TimeReading,
+    unknown_batch_count: usize,
+) -> bool {
+    is_punctual(reading)
+        && reading.previous_close_ms < reading.close_ms
+        && unknown_batch_count <= get_unknown_id_budget(context)
 }
 
 /// A vote whose signature is checked only if it is selected.
@@ -100,6 +111,14 @@ impl Listings {
     }
 }
 
+/// The time that the next block can cover.
+#[derive(Clone, Copy, Debug)]
+pub struct Period {
+    pub parent_time_ms: Timestamp,
+    /// The first later close that has no skip certificate.
+    pub open_close_ms: Timestamp,
+}
+
 /// What a selection should leave out.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Preferences<'a> {
@@ -107,11 +126,10 @@ pub struct Preferences<'a> {
     pub excluded_batches: &'a [BatchId],
     /// Votes are left out, as far as a quorum remains, until at most `f` stake lists each of these.
     pub avoided_batches: &'a [BatchId],
-    /// Whether to select the smallest quorum if none is within the budget, and late votes if no
-    /// close has a quorum without them.
+    /// Whether to select the smallest quorum if none is within the budget.
     pub may_exceed_budget: bool,
-    /// The close to select for if no close has a quorum of punctual votes.
-    pub confirmed_close: Option<QuorumClose>,
+    /// Whether to use wide windows if no quorum has read its clocks within [`READING_WINDOW_MS`].
+    pub may_use_wide_windows: bool,
     /// The first cutoff close after the parent, if it is missed and the votes before it are pinned.
     pub pinned_until_ms: Option<Timestamp>,
     /// A pinned close needs over half of this, or most validators' readings for its block are later.
@@ -123,6 +141,8 @@ pub struct TimeVoteCollector {
     context: Arc<ChainContext>,
     /// By validator and close.
     votes: Vec<BTreeMap<Timestamp, CollectedVote>>,
+    /// By validator, a verified vote from a third party, which its signer cannot replace.
+    relayed_votes: BTreeMap<ValidatorIndex, CollectedVote>,
     /// The validators whose key has changed since their last invalid signature. Votes of the retired
     /// key can arrive after the change, so an honest one can have votes of both keys here.
     rotated_voters: ValidatorMask,
@@ -132,6 +152,7 @@ impl TimeVoteCollector {
     pub fn new(context: Arc<ChainContext>) -> Self {
         Self {
             votes: context.validators.iter_indexes().map(|_| BTreeMap::new()).collect(),
+            relayed_votes: BTreeMap::new(),
             rotated_voters: ValidatorMask::EMPTY,
             context,
         }
@@ -142,6 +163,7 @@ impl TimeVoteCollector {
         let (previous, next) = (&self.context.validators, &context.validators);
         let is_rotated = |&index: &_| previous.get_public_key(index) != next.get_public_key(index);
         self.rotated_voters |= previous.iter_indexes().filter(is_rotated).collect();
+        self.relayed_votes.clear();
         self.context = context;
     }
 
@@ -164,14 +186,6 @@ impl TimeVoteCollector {
                 CollectedVote { set: Arc::clone(set), index, set_bytes, unknown_batch_count },
             );
         }
-        for reading in set.iter_readings().filter(|vote| vote.previous_close_ms < vote.close_ms) {
-            let covered =
-                (Bound::Excluded(reading.previous_close_ms), Bound::Excluded(reading.close_ms));
-            while let Some((&close_ms, _)) = votes.range(covered).nth_back(MAX_REPLACED_VOTE_COUNT)
-            {
-                votes.remove(&close_ms);
-            }
-        }
         // Any one vote keeps its whole set in memory.
         let (mut kept_sets, mut vote_count, mut total_bytes) = (BTreeSet::new(), 0, 0);
         votes.retain(|_, vote| {
@@ -183,46 +197,83 @@ impl TimeVoteCollector {
         });
     }
 
+    /// `set` must hold one verified vote.
+    pub fn insert_relayed_vote(&mut self, set: &Arc<TimeVoteSet>, unknown_batch_count: usize) {
+        let set_bytes = get_encoded_size(set);
+        let vote = CollectedVote { set: Arc::clone(set), index: 0, set_bytes, unknown_batch_count };
+        self.relayed_votes.insert(vote.get_voter(), vote);
+    }
+
+    pub fn limit_skipped_votes(&mut self, has_skipped: impl Fn(ValidatorIndex, Timestamp) -> bool) {
+        for (voter, votes) in self.context.validators.iter_indexes().zip(&mut self.votes) {
+            let skipped =
+                votes.keys().rev().copied().filter(|&close_ms| has_skipped(voter, close_ms));
+            for close_ms in Vec::from_iter(skipped.skip(MAX_SKIPPED_VOTE_COUNT)) {
+                votes.remove(&close_ms);
+            }
+        }
+    }
+
+    /// Returns the validators whose vote fits every quorum of punctual votes for `close_ms`.
+    pub fn list_punctual_voters(&self, close_ms: Timestamp) -> ValidatorMask {
+        let votes = self.votes.iter().filter_map(|votes| votes.get(&close_ms));
+        let is_usable = |vote: &&CollectedVote| {
+            vote.get_vote().reading.close_ms == close_ms
+                && fits_punctual_quorum(
+                    &self.context,
+                    &vote.get_vote().reading,
+                    vote.unknown_batch_count,
+                )
+        };
+        votes
+            .chain(self.relayed_votes.values())
+            .filter(is_usable)
+            .map(CollectedVote::get_voter)
+            .collect()
+    }
+
     pub fn handle_commit(&mut self, time_ms: Timestamp) {
+        self.relayed_votes.retain(|_, vote| vote.get_vote().reading.close_ms > time_ms);
         for votes in &mut self.votes {
             votes.retain(|&close_ms, _| close_ms > time_ms);
         }
     }
 
-    /// Returns the earliest close at which a quorum of eligible votes exists, if any does.
-    pub fn find_quorum_close(&self, parent_time_ms: Timestamp) -> Option<Timestamp> {
-        let closes = self.iter_readings(parent_time_ms).map(|vote| (vote.validator, vote.close_ms));
+    /// Returns the earliest close by which a quorum has voted in `period`.
+    pub fn find_quorum_close(&self, period: Period) -> Option<Timestamp> {
+        let closes = self.iter_readings(period).map(|vote| (vote.validator, vote.close_ms));
         let validators = &self.context.validators;
         validators.find_weighted_quantile(closes, validators.get_quorum_stake())
     }
 
-    /// Returns how many ids the eligible votes list, counted once per vote.
-    pub fn count_listings(&self, parent_time_ms: Timestamp) -> u64 {
-        let bytes = self.iter_eligible(parent_time_ms).flat_map(|it| &it.get_vote().bitmap);
+    /// Returns how many ids the first votes in `period` list, counted once per vote.
+    pub fn count_listings(&self, period: Period) -> u64 {
+        let bytes = self.iter_first_votes(period).flat_map(|it| &it.get_vote().bitmap);
         bytes.map(|byte| u64::from(byte.count_ones())).sum()
     }
 
-    /// Yields the reading of each validator's eligible vote, which may be unverified.
-    pub fn iter_readings(&self, parent_time_ms: Timestamp) -> impl Iterator<Item = TimeReading> {
-        self.iter_eligible(parent_time_ms).map(|collected| collected.get_vote().reading)
+    /// Yields the reading of each validator's first vote in `period`, which may be unverified.
+    pub fn iter_readings(&self, period: Period) -> impl Iterator<Item = TimeReading> {
+        self.iter_first_votes(period).map(|collected| collected.get_vote().reading)
     }
 
-    /// Returns a quorum of eligible votes that meets `preferences`: by default all punctual ones for
-    /// the earliest close that has a quorum of them, if that close is at or before `now_ms`. Its links have
-    /// authenticated the votes, but a proposal also needs [`Self::verify_selection`].
+    /// Returns a quorum that meets `preferences`: by default the earliest whose readings are within
+    /// [`READING_WINDOW_MS`] and whose closes are at or before `now_ms`. Its links have authenticated
+    /// the votes, but a proposal also needs [`Self::verify_selection`].
     pub fn select_votes(
         &self,
-        parent_time_ms: Timestamp,
+        period: Period,
         now_ms: Timestamp,
         preferences: Preferences<'_>,
         is_known: impl Fn(&BatchId) -> bool,
     ) -> Option<TimeVoteSet> {
-        let selection =
-            self.select_among(parent_time_ms, now_ms, preferences, &is_known, |votes| {
-                self.list_candidates(votes.clone(), preferences.confirmed_close).or_else(|| {
-                    preferences.may_exceed_budget.then(|| self.list_with_late_votes(votes))?
-                })
-            });
+        let selection = self.select_among(period, now_ms, preferences, &is_known, |votes| {
+            self.list_overlapping_votes(&votes, READING_WINDOW_MS).or_else(|| {
+                preferences
+                    .may_use_wide_windows
+                    .then(|| self.list_overlapping_votes(&votes, u64::MAX))?
+            })
+        });
         let Some(until_ms) = preferences.pinned_until_ms else {
             return selection;
         };
@@ -232,8 +283,8 @@ impl TimeVoteCollector {
             return selection;
         }
         let list_pinned_votes =
-            |votes| self.list_pinned_votes(votes, until_ms, preferences.reachable_stake);
-        self.select_among(parent_time_ms, now_ms, preferences, &is_known, list_pinned_votes)
+            |votes| self.list_pinned_votes(votes, period, until_ms, preferences.reachable_stake);
+        self.select_among(period, now_ms, preferences, &is_known, list_pinned_votes)
             .filter(is_before_cutoff)
             .or(selection)
     }
@@ -241,7 +292,7 @@ impl TimeVoteCollector {
     /// `list_candidates` chooses a quorum among the usable votes.
     fn select_among<'a>(
         &'a self,
-        parent_time_ms: Timestamp,
+        period: Period,
         now_ms: Timestamp,
         preferences: Preferences<'_>,
         is_known: impl Fn(&BatchId) -> bool,
@@ -254,7 +305,7 @@ impl TimeVoteCollector {
                     && vote.get_vote().reading.close_ms <= now_ms
                     && !preferences.excluded_batches.iter().any(|id| vote.lists_batch(id))
             };
-            let mut selected = list_candidates(self.list_usable_votes(parent_time_ms, is_usable))?;
+            let mut selected = list_candidates(self.list_usable_votes(period, is_usable))?;
             (self.reduce_unknown_ids(&mut selected, budget, &is_known) <= max_unknown_count)
                 .then_some(selected)
         };
@@ -267,79 +318,34 @@ impl TimeVoteCollector {
             .filter(|votes| get_encoded_size(votes) <= MAX_SELECTION_BYTES)
     }
 
-    /// Returns the usable votes for the next block's close, if they are a quorum.
-    ///
-    /// Other eligible votes can stand in for the withheld ones of `confirmed_close`. They hold at most
-    /// `f` stake, so the median of every quorum stays at that close.
-    fn list_candidates<'a>(
+    /// Returns the earliest quorum of `votes` whose windows share an instant if none is wider than
+    /// `max_window_ms`. `votes` must be in ascending order of validator.
+    fn list_overlapping_votes<'a>(
         &self,
-        mut votes: Vec<&'a CollectedVote>,
-        confirmed_close: Option<QuorumClose>,
+        votes: &[&'a CollectedVote],
+        max_window_ms: u64,
     ) -> Option<Vec<&'a CollectedVote>> {
-        let validators = &self.context.validators;
-        let punctual_close =
-            find_punctual_close(validators, votes.iter().map(|vote| vote.get_vote().reading));
-        let QuorumClose { close_ms, voters } = punctual_close.or(confirmed_close)?;
-        let is_substitute = |vote: &CollectedVote| {
-            let reading = vote.get_vote().reading;
-            reading.close_ms != close_ms || !is_punctual(&reading)
-        };
-        votes.sort_by_key(|vote| (vote.get_voter(), is_substitute(vote)));
-        votes.dedup_by_key(|vote| vote.get_voter());
-        // Honest substitutes are outside of `voters`, so those come first.
-        votes.sort_by_key(|vote| voters.contains(vote.get_voter()));
-        let mut substitute_stake = Stake(0);
-        votes.retain(|vote| {
-            if is_substitute(vote) {
-                let stake = substitute_stake + validators.get_stake(vote.get_voter());
-                if punctual_close.is_some() || stake >= validators.get_witness_stake() {
-                    return false;
-                }
-                substitute_stake = stake;
-            }
-            true
+        let windows = votes.iter().filter_map(|&vote| {
+            let TimeReading { previous_close_ms, timestamp_ms, .. } = vote.get_vote().reading;
+            let start_ms = previous_close_ms.max(timestamp_ms.subtract_ms(max_window_ms));
+            (start_ms < timestamp_ms).then(|| (vote, start_ms.add_ms(1)..=timestamp_ms))
         });
-        votes.sort_by_key(|vote| vote.get_voter());
-        let stake = validators.sum_stake(votes.iter().map(|vote| vote.get_voter()));
-        (stake >= validators.get_quorum_stake()).then_some(votes)
+        let by_voter = windows.clone().map(|(vote, window)| (vote.get_voter(), window));
+        let instant_ms = find_common_instant(&self.context.validators, by_voter)?;
+        let mut selected: Vec<_> = windows
+            .filter(|(_, window)| window.contains(&instant_ms))
+            .map(|(vote, _)| vote)
+            .collect();
+        selected.dedup_by_key(|vote| vote.get_voter());
+        Some(selected)
     }
 
-    /// Returns the punctual votes for the earliest close at which late votes complete a quorum, and
-    /// each other validator's late vote that is nearest to that close.
-    fn list_with_late_votes<'a>(
-        &self,
-        mut votes: Vec<&'a CollectedVote>,
-    ) -> Option<Vec<&'a CollectedVote>> {
-        let validators = &self.context.validators;
-        let mut voters_by_close = BTreeMap::<Timestamp, ValidatorMask>::new();
-        let mut late_voters = ValidatorMask::EMPTY;
-        for reading in votes.iter().map(|vote| &vote.get_vote().reading) {
-            *voters_by_close.entry(reading.close_ms).or_default() |= reading.validator.into();
-            if !is_punctual(reading) {
-                late_voters |= reading.validator.into();
-            }
-        }
-        let (close_ms, _) = voters_by_close.into_iter().find(|&(_, voters)| {
-            validators.sum_stake((voters | late_voters).iter_indexes())
-                >= validators.get_quorum_stake()
-        })?;
-        votes.retain(|vote| {
-            let reading = &vote.get_vote().reading;
-            reading.close_ms == close_ms || !is_punctual(reading)
-        });
-        votes.sort_by_key(|vote| {
-            let reading = &vote.get_vote().reading;
-            (reading.validator, !is_punctual(reading), reading.timestamp_ms.0.abs_diff(close_ms.0))
-        });
-        votes.dedup_by_key(|vote| vote.get_voter());
-        Some(votes)
-    }
-
-    /// Returns the punctual votes for the earliest close that still has the median when votes from
+    /// Returns the punctual votes for the earliest skipped close that keeps the median when votes from
     /// `cutoff_close_ms` on complete its quorum. Those exceed `f` stake only if the quorum needs that.
     fn list_pinned_votes<'a>(
         &self,
         votes: Vec<&'a CollectedVote>,
+        period: Period,
         cutoff_close_ms: Timestamp,
         reachable_stake: Stake,
     ) -> Option<Vec<&'a CollectedVote>> {
@@ -348,8 +354,14 @@ impl TimeVoteCollector {
             .into_iter()
             .partition(|vote| vote.get_vote().reading.timestamp_ms < cutoff_close_ms);
         let get_close = |vote: &&CollectedVote| vote.get_vote().reading.close_ms;
-        earlier.retain(|vote| is_punctual(&vote.get_vote().reading));
+        earlier.retain(|vote| {
+            let reading = &vote.get_vote().reading;
+            reading.close_ms < period.open_close_ms
+                && fits_punctual_quorum(&self.context, reading, 0)
+        });
         earlier.sort_by_key(get_close);
+        // A relayed vote can have arrived from its signer too.
+        earlier.dedup_by_key(|vote| (get_close(vote), vote.get_voter()));
         earlier.chunk_by(|left, right| get_close(left) == get_close(right)).find_map(|punctual| {
             let mut voters: ValidatorMask = punctual.iter().map(|vote| vote.get_voter()).collect();
             let mut stake = validators.sum_stake(voters.iter_indexes());
@@ -375,10 +387,11 @@ impl TimeVoteCollector {
 
     fn list_usable_votes(
         &self,
-        parent_time_ms: Timestamp,
+        period: Period,
         is_usable: impl Fn(&CollectedVote) -> bool,
     ) -> Vec<&CollectedVote> {
-        let votes = self.votes.iter().flat_map(|votes| iter_eligible_votes(votes, parent_time_ms));
+        let voters = self.context.validators.iter_indexes();
+        let votes = voters.flat_map(|voter| self.iter_votes_in(voter, period));
         votes.filter(|vote| is_usable(vote)).collect()
     }
 
@@ -483,20 +496,27 @@ impl TimeVoteCollector {
         true
     }
 
-    /// Yields each validator's eligible vote with the earliest close.
-    fn iter_eligible(&self, parent_time_ms: Timestamp) -> impl Iterator<Item = &CollectedVote> {
-        self.votes.iter().filter_map(move |votes| iter_eligible_votes(votes, parent_time_ms).next())
+    /// Yields each validator's first vote in `period`.
+    fn iter_first_votes(&self, period: Period) -> impl Iterator<Item = &CollectedVote> {
+        let voters = self.context.validators.iter_indexes();
+        voters.filter_map(move |voter| self.iter_votes_in(voter, period).next())
     }
-}
 
-/// One validator can have several eligible votes after a restart, a clock step or an abandoned close.
-fn iter_eligible_votes(
-    votes: &BTreeMap<Timestamp, CollectedVote>,
-    parent_time_ms: Timestamp,
-) -> impl Iterator<Item = &CollectedVote> {
-    let later_votes = votes.range((Bound::Excluded(parent_time_ms), Bound::Unbounded));
-    (later_votes.map(|(_, collected)| collected))
-        .filter(move |collected| collected.get_vote().reading.is_eligible(parent_time_ms))
+    fn iter_votes_in(
+        &self,
+        voter: ValidatorIndex,
+        period: Period,
+    ) -> impl Iterator<Item = &CollectedVote> {
+        let later = self.votes[voter.to_usize()]
+            .range((Bound::Excluded(period.parent_time_ms), Bound::Unbounded));
+        let votes = self.relayed_votes.get(&voter).into_iter().chain(later.map(|(_, vote)| vote));
+        votes.filter(move |vote| {
+            let reading = &vote.get_vote().reading;
+            reading.is_after_block(period.parent_time_ms)
+                && reading.previous_close_ms < reading.timestamp_ms
+                && reading.get_required_skip_ms() < period.open_close_ms
+        })
+    }
 }
 
 #[cfg(test)]

@@ -1,25 +1,30 @@
-//! Adding the cutoff certificates that a selected quorum needs.
+//! Adding the certificates that a selected quorum needs.
 
 use dalton_types::Derivation;
 use dalton_types::replica::{BatchSource, ChainView, OwnedEnvironment};
-use dalton_types::{BlockHeader, BlockVotes, TimeVoteSet};
+use dalton_types::{BlockHeader, BlockVotes};
 
 use crate::Message;
-use crate::block_rule::find_required_close;
+use crate::block_rule::{cover_closes, find_required_close, find_required_skip_ms};
 use crate::cutoff::CutoffCertifier;
 
-/// Returns the votes of the block that `quorum` leads to, once this validator holds
-/// all of its batches.
+/// Adds the cutoff certificates to `votes` and drops the skips that they do not need, once this
+/// validator holds all of the block's batches.
 pub(super) fn add_certificates<M: From<Message> + 'static>(
     env: &mut OwnedEnvironment<M>,
     chain: &impl ChainView,
     batches: &mut impl BatchSource<M>,
     cutoffs: &mut CutoffCertifier,
     parent: &BlockHeader,
-    quorum: TimeVoteSet,
+    mut votes: BlockVotes,
 ) -> Option<BlockVotes> {
     let context = &env.identity.context;
-    let (mut votes, find_next_cutoff) = (BlockVotes::from(quorum), chain.get_cutoff_lookup(parent));
+    let find_next_cutoff = chain.get_cutoff_lookup(parent);
+    let last_ms = find_required_skip_ms(context, &votes.quorum, parent.time_ms, &find_next_cutoff)?;
+    let skips = votes.skip_certificate.0.iter();
+    let (certificate, open_close_ms) =
+        cover_closes(context, skips, (parent.time_ms, last_ms), &find_next_cutoff);
+    votes.skip_certificate = (open_close_ms > last_ms).then_some(certificate)?;
     while let Some(close_ms) = find_required_close(
         context,
         (&votes, votes.cutoff_certificates.len()),

@@ -5,6 +5,8 @@
 
 mod collector;
 mod cutoffs;
+mod inquiry;
+mod overlap;
 mod selection;
 mod withholding;
 
@@ -16,16 +18,16 @@ use dalton_types::replica::{
     BatchLookup, BatchSource, ChainView, OwnedEnvironment, Timer, log_invalid_message,
 };
 use dalton_types::{
-    BatchId, ChainContext, Digest, Height, MonotonicTime, Proposal, TimeVoteSet, Timestamp,
-    ValidatorIndex,
+    BatchId, BlockVotes, ChainContext, Digest, Height, MonotonicTime, Proposal, SkipCertificate,
+    TimeVoteSet, Timestamp, ValidatorIndex,
 };
 
-use self::collector::TimeVoteCollector;
+use self::collector::{Period, TimeVoteCollector};
 use self::selection::Selection;
-use crate::close_exchange::{CloseExchange, QuorumClose};
+use crate::block_rule::cover_closes;
 use crate::cutoff::CutoffCertifier;
-use crate::time_voter::{TimeVoter, VOTES_PER_SET};
-use crate::{Environment, Message};
+use crate::time_voter::VOTES_PER_SET;
+use crate::{Environment, Message, SkipTable};
 
 /// Every vote, report and fetched batch prompts an attempt to propose. With more listings than this,
 /// a failed attempt is followed by a pause of about its own duration.
@@ -36,8 +38,9 @@ const PAUSE_NS_PER_LISTING: u64 = 100;
 struct Leadership {
     /// The parent of the block that the fields below are for.
     parent_hash: Digest,
-    /// The close after that parent which a quorum says that it has voted for.
-    confirmed_close: Option<QuorumClose>,
+    /// The first close after that parent that `skip_certificate` does not cover. It never decreases.
+    open_close_ms: Option<Timestamp>,
+    skip_certificate: SkipCertificate,
     /// The next cutoff close, once it is missed and more than `f` stake has pinned its earlier votes.
     pinned_until_ms: Option<Timestamp>,
     /// The first verified selection for the next block, and the latest replacement for it.
@@ -53,7 +56,8 @@ impl Leadership {
     fn new() -> Self {
         Self {
             parent_hash: Digest::ZERO,
-            confirmed_close: None,
+            open_close_ms: None,
+            skip_certificate: SkipCertificate::default(),
             pinned_until_ms: None,
             selections: Vec::new(),
             failed_batches: Vec::new(),
@@ -72,6 +76,7 @@ impl Leadership {
 pub struct Proposer {
     collector: TimeVoteCollector,
     withholding: withholding::WithholdingDetector,
+    inquiry: inquiry::Inquiry,
     leadership: Option<Leadership>,
 }
 
@@ -80,6 +85,7 @@ impl Proposer {
         Self {
             collector: TimeVoteCollector::new(context),
             withholding: Default::default(),
+            inquiry: Default::default(),
             leadership: None,
         }
     }
@@ -122,6 +128,12 @@ impl Proposer {
 
     pub fn handle_commit(&mut self, time_ms: Timestamp) {
         self.collector.handle_commit(time_ms);
+        self.inquiry.handle_commit(time_ms);
+    }
+
+    /// Call this at each tick while commits are paused.
+    pub fn limit_skipped_votes(&mut self, skips: &SkipTable) {
+        self.collector.limit_skipped_votes(|voter, close_ms| skips.has_skipped(voter, close_ms));
     }
 
     /// Keeps the votes even if this validator is not the leader yet: it may be about to be.
@@ -145,6 +157,7 @@ impl Proposer {
         {
             return log_invalid_message(sender, error);
         }
+        self.inquiry.handle_votes(env, batches, sender, votes);
         self.collector.insert_votes(sender, votes, |id| batches.is_known_batch(id));
         if self.is_leading() {
             batches.request_signatures(env, chain, sender, &votes.dictionary);
@@ -160,8 +173,7 @@ impl Proposer {
         chain: &impl ChainView,
         batches: &mut impl BatchSource<M>,
         cutoffs: &mut CutoffCertifier,
-        close_exchange: &CloseExchange,
-        voter: &TimeVoter,
+        skips: &SkipTable,
     ) -> Option<Proposal> {
         self.leadership.as_ref()?;
         let parent = chain.find_leader_tip()?;
@@ -179,10 +191,20 @@ impl Proposer {
             return None;
         }
         let leadership = self.leadership.as_mut()?;
-        leadership.confirmed_close =
-            close_exchange.find_confirmed_close(env, voter, parent.time_ms);
+        let (certificate, open_close_ms) = cover_closes(
+            &env.identity.context,
+            skips.iter_skips(),
+            (parent.time_ms, env.now.to_timestamp()),
+            chain.get_cutoff_lookup(parent),
+        );
+        if Some(open_close_ms) > leadership.open_close_ms {
+            (leadership.skip_certificate, leadership.open_close_ms) =
+                (certificate, Some(open_close_ms));
+        }
+        let period =
+            Period { parent_time_ms: parent.time_ms, open_close_ms: leadership.open_close_ms? };
         // No block passes a cutoff close without its certificate, so this precedes that proposal.
-        let last_ms = close_exchange.find_pinned_until(env, voter);
+        let last_ms = skips.find_pinned_until(env);
         if let Some(close_ms) =
             iter_cutoff_closes(parent.time_ms, last_ms, chain.get_cutoff_lookup(parent)).next()
             && cutoffs
@@ -193,18 +215,21 @@ impl Proposer {
             leadership.selections.clear();
         }
         let Some(time_votes) =
-            self.select_time_votes(env, chain, batches, parent).and_then(|quorum| {
-                cutoffs::add_certificates(env, chain, batches, cutoffs, parent, quorum)
+            self.select_time_votes(env, chain, batches, parent, period).and_then(|quorum| {
+                let skip_certificate = self.leadership.as_ref()?.skip_certificate.clone();
+                let votes = BlockVotes { skip_certificate, ..quorum.into() };
+                cutoffs::add_certificates(env, chain, batches, cutoffs, parent, votes)
             })
         else {
-            self.collector.find_quorum_close(parent.time_ms)?;
-            let listing_count = self.collector.count_listings(parent.time_ms);
+            self.collector.find_quorum_close(period)?;
+            let listing_count = self.collector.count_listings(period);
             if listing_count > MAX_UNPACED_LISTING_COUNT {
                 let pause = Duration::from_nanos(PAUSE_NS_PER_LISTING * listing_count);
                 self.leadership.as_mut()?.next_attempt_at = env.now.monotonic + pause;
             }
             return None;
         };
+        self.leadership.as_mut()?.open_close_ms = None;
         let proposal = Proposal {
             height: parent.height.add_blocks(1),
             parent_hash: parent.get_hash(),

@@ -13,7 +13,7 @@ use dalton_types::{
 };
 
 use super::Proposer;
-use super::collector::Preferences;
+use super::collector::{Period, Preferences};
 use crate::timing::VOTE_WAIT_MS;
 use crate::{Environment, Message};
 
@@ -53,6 +53,7 @@ impl Proposer {
         chain: &impl ChainView,
         batches: &mut impl BatchSource<M>,
         parent: &BlockHeader,
+        period: Period,
     ) -> Option<TimeVoteSet> {
         let height = parent.height.add_blocks(1);
         for selection in &self.leadership.as_ref()?.selections {
@@ -64,7 +65,7 @@ impl Proposer {
             );
         }
         while !self.has_awaited_batches(batches) {
-            let selection = self.find_new_selection(env, chain, batches, parent)?;
+            let selection = self.find_new_selection(env, chain, batches, parent, period)?;
             if !selection.is_complete(batches) {
                 batches.fetch_batches(
                     env,
@@ -72,6 +73,10 @@ impl Proposer {
                     &selection.time_votes,
                     selection.list_missing_batches(batches),
                 );
+            }
+            // A complete selection can still wait for a cutoff certificate.
+            if !selection.is_complete(batches) || env.recovery.are_commits_paused(env.now.monotonic)
+            {
                 self.fetch_backlog_batches(
                     env,
                     batches,
@@ -97,30 +102,33 @@ impl Proposer {
         chain: &impl ChainView,
         batches: &mut impl BatchSource<M>,
         parent: &BlockHeader,
+        period: Period,
     ) -> Option<Selection> {
         let now_ms = env.now.to_timestamp();
-        let quorum_close_ms = self.collector.find_quorum_close(parent.time_ms)?;
+        let quorum_close_ms = self.collector.find_quorum_close(period)?;
         if quorum_close_ms > now_ms {
             env.timers.schedule(Timer::Propose, env.now.get_monotonic_time_at(quorum_close_ms));
             return None;
         }
         let vote_deadline = get_vote_deadline(env, quorum_close_ms);
         let may_exceed_budget =
-            env.now.monotonic >= vote_deadline || !self.expects_more_votes(env, parent);
-        let confirmed_close =
-            self.leadership.as_ref()?.confirmed_close.filter(|_| may_exceed_budget);
+            env.now.monotonic >= vote_deadline || !self.expects_more_votes(env, period);
+        // After an outage, the votes of a punctual quorum may still be in flight.
+        let resend_deadline = env.recovery.get_resend_deadline();
+        if env.now.monotonic < resend_deadline {
+            env.timers.schedule(Timer::Propose, resend_deadline);
+        }
         let preferences = Preferences {
             may_exceed_budget,
-            confirmed_close,
+            may_use_wide_windows: may_exceed_budget && env.now.monotonic >= resend_deadline,
             pinned_until_ms: self.leadership.as_ref()?.pinned_until_ms,
             reachable_stake: env.peers.get_reachable_stake(),
             ..Preferences::default()
         };
         let create_selection = |preferences: Preferences<'_>| {
-            let time_votes =
-                self.collector.select_votes(parent.time_ms, now_ms, preferences, |id| {
-                    batches.is_known_batch(id)
-                })?;
+            let time_votes = self
+                .collector
+                .select_votes(period, now_ms, preferences, |id| batches.is_known_batch(id))?;
             let derivation = Derivation::new(&env.identity.context, &time_votes);
             let batch_ids = batches.select_batches(env, chain, &derivation, parent);
             Some(Selection { time_votes, time_ms: derivation.time_ms, batch_ids })
@@ -178,9 +186,9 @@ impl Proposer {
     }
 
     /// Returns whether a ready validator's vote is outstanding. One that is not ready will be late.
-    fn expects_more_votes(&self, env: &Environment, parent: &BlockHeader) -> bool {
+    fn expects_more_votes(&self, env: &Environment, period: Period) -> bool {
         let voters: ValidatorMask =
-            self.collector.iter_readings(parent.time_ms).map(|vote| vote.validator).collect();
+            self.collector.iter_readings(period).map(|vote| vote.validator).collect();
         let validators = &env.identity.context.validators;
         env.peers.iter_reachable().any(|index| {
             env.is_known_ready(index)
@@ -213,10 +221,15 @@ impl Proposer {
         let (mut height, mut time_ms) =
             self.leadership.as_ref()?.prefetched_block.max((height, time_ms));
         while height < last_height && batches.has_spare_fetch_capacity() {
-            let preferences = Preferences { may_exceed_budget: true, ..Preferences::default() };
+            let preferences = Preferences {
+                may_exceed_budget: true,
+                may_use_wide_windows: true,
+                ..Preferences::default()
+            };
+            let period = Period { parent_time_ms: time_ms, open_close_ms: now_ms };
             let time_votes = self
                 .collector
-                .select_votes(time_ms, now_ms, preferences, |id| batches.is_known_batch(id))?;
+                .select_votes(period, now_ms, preferences, |id| batches.is_known_batch(id))?;
             let derivation = Derivation::new(&env.identity.context, &time_votes);
             let ids = batches.list_prefetchable(&derivation.supported_batches);
             (height, time_ms) = (height.add_blocks(1), derivation.time_ms);
@@ -229,7 +242,7 @@ impl Proposer {
 
 /// Returns when the votes for `close_ms` should all have arrived. The closes of a backlog are long
 /// past, but its resent votes may still be in flight.
-fn get_vote_deadline(env: &Environment, close_ms: Timestamp) -> MonotonicTime {
+pub(super) fn get_vote_deadline(env: &Environment, close_ms: Timestamp) -> MonotonicTime {
     env.now
         .get_monotonic_time_at(close_ms.add_ms(VOTE_WAIT_MS))
         .max(env.recovery.get_resend_deadline())

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use dalton_availability::{BatchPool, VoteKind};
-use dalton_closes::RetainedCloses;
+use dalton_closes::CloseMessage;
 use dalton_types::replica::{ChainView, Timer};
 use dalton_types::{
     Application, CorrectedReading, MonotonicTime, TimeReading, TimeVoteSet, Timestamp,
@@ -13,7 +13,7 @@ use dalton_types::{
 
 use super::Replica;
 use crate::Message;
-use crate::timing::{CLOSE_DEADLINE_SLACK, READING_WINDOW_MS};
+use crate::timing::CLOSE_DEADLINE_SLACK;
 
 impl<A: Application> Replica<A> {
     /// Returns when to read the clock for [`Self::handle_close`]; `None` while voting is paused.
@@ -21,41 +21,16 @@ impl<A: Application> Replica<A> {
         self.close_deadline
     }
 
-    /// Casts and returns the time votes that are due with `reading`: at most a late and a punctual one.
-    pub fn handle_close(&mut self, reading: CorrectedReading) -> Vec<TimeReading> {
+    /// Casts and returns the time vote for the last close up to `reading`, if one is due.
+    pub fn handle_close(&mut self, reading: CorrectedReading) -> Option<TimeReading> {
         self.accept_arrivals();
-        let handled_close_ms = self.time_voter.get_handled_close();
-        let late_vote = self.cast_late_vote(reading);
         let vote = self.cast_time_vote(reading);
-        if self.time_voter.get_handled_close() > handled_close_ms {
-            let due_close_ms = self.chain.get_schedule().find_next_close(handled_close_ms);
-            let lacks_vote = vote.is_none_or(|vote| vote.close_ms != due_close_ms);
-            self.close_exchange.handle_own_change(&mut self.env, &self.time_voter, lacks_vote);
-        }
+        self.skips.update_own_list(&mut self.env, &self.chain, &self.time_voter);
         self.env.timers.schedule(Timer::Cutoff, self.env.now.monotonic);
         self.broadcast_contact_probe();
         self.close_deadline = None;
         self.update_close_deadline();
-        late_vote.into_iter().chain(vote).collect()
-    }
-
-    fn cast_late_vote(&mut self, reading: CorrectedReading) -> Option<TimeReading> {
-        let Self { env, chain, batches, time_voter, .. } = self;
-        if !env.can_close() || self.abstention.is_active(reading.monotonic) {
-            return None;
-        }
-        let timestamp_ms = reading.to_timestamp();
-        let close_ms = chain.get_schedule().find_latest_close(
-            time_voter.get_handled_close(),
-            timestamp_ms.subtract_ms(READING_WINDOW_MS),
-        )?;
-        let closed_at = reading.get_monotonic_time_at(close_ms);
-        let vote = time_voter.handle_missed_close(&env.identity, close_ms, timestamp_ms, || {
-            batches.list_batches(env, chain, VoteKind::Time, close_ms, closed_at)
-        })?;
-        let (time_reading, votes) = (vote.reading, TimeVoteSet::pack([vote]));
-        self.send_time_votes(votes);
-        Some(time_reading)
+        vote
     }
 
     fn cast_time_vote(&mut self, reading: CorrectedReading) -> Option<TimeReading> {
@@ -68,7 +43,7 @@ impl<A: Application> Replica<A> {
             self.chain.get_schedule().find_latest_close(handled_close_ms, timestamp_ms)?;
         let is_cutoff_close = self.chain.get_schedule().is_cutoff_close(close_ms);
         if !is_cutoff_close && self.abstention.is_active(reading.monotonic) {
-            self.time_voter.skip_close(close_ms);
+            self.time_voter.pass_close(close_ms);
             return None;
         }
         let closed_at = reading.get_monotonic_time_at(close_ms);
@@ -78,13 +53,13 @@ impl<A: Application> Replica<A> {
         let cutoff_batches = is_cutoff_close.then(|| list_batches(VoteKind::Cutoff));
         let vote = self.time_voter.cast_vote(
             &self.env.identity,
+            &self.chain.get_schedule(),
             close_ms,
-            is_cutoff_close,
             timestamp_ms,
             batches,
         )?;
         let (time_reading, votes) = (vote.reading, TimeVoteSet::pack([vote]));
-        if let Some(batches) = cutoff_batches {
+        if let Some(batches) = cutoff_batches.filter(|_| time_reading.is_cutoff_vote(close_ms)) {
             let last_bid_slot_ms =
                 self.batches.find_last_bid_slot(&self.env, &self.chain, close_ms);
             self.call_certifier(|cutoffs, context| {
@@ -103,38 +78,46 @@ impl<A: Application> Replica<A> {
         self.send_to_leader(message);
     }
 
-    pub(super) fn handle_retained_closes(&mut self, sender: ValidatorIndex, list: RetainedCloses) {
-        if self.close_exchange.handle_list(&mut self.env, &self.time_voter, sender, list) {
-            self.abandon_failed_closes();
+    pub(super) fn handle_close_message(&mut self, sender: ValidatorIndex, message: CloseMessage) {
+        let Self { env, proposer, time_voter, .. } = self;
+        match message {
+            CloseMessage::Skips(list) => self.skips.handle_list(env, sender, list),
+            CloseMessage::MissingVotes { .. } if self.chain.leader != Some(sender) => {}
+            CloseMessage::MissingVotes { close_ms, voters } => {
+                proposer.handle_missing_votes(env, time_voter, sender, close_ms, voters)
+            }
+            CloseMessage::VoteRequest(close_ms) => {
+                if proposer.admit_request(env, sender)
+                    && let Some(vote) = time_voter.find_retained_vote(close_ms)
+                {
+                    let votes = Arc::new(TimeVoteSet::pack([vote]));
+                    env.outbox.send_message(sender, Message::TimeVotes(votes));
+                }
+            }
+            CloseMessage::RelayedVote(vote) => {
+                proposer.handle_relayed_vote(env, &self.batches, sender, &vote)
+            }
         }
-        self.env.timers.schedule(Timer::Propose, self.env.now.monotonic);
-        self.retry_deferred_prepare();
     }
 
     /// Call this at each tick, after the peers' reachability is updated.
     pub(super) fn review_closes(&mut self) {
-        self.abstention.update_lag(&self.env, &self.chain);
-        self.close_exchange.handle_tick(&mut self.env, &self.time_voter);
-        self.abandon_failed_closes();
-        self.retry_deferred_prepare();
-    }
-
-    fn abandon_failed_closes(&mut self) {
-        // In a stall the list is sent once per block interval, which announces this.
-        if self.env.recovery.are_commits_paused(self.env.now.monotonic) {
-            self.time_voter.pin_votes(self.env.now.to_timestamp(), |period_ms| {
-                find_bid_cutoff(&self.chain.application, &self.batches.pool, period_ms)
+        let Self { env, chain, proposer, time_voter, skips, .. } = self;
+        self.abstention.update_lag(env, chain);
+        if env.recovery.are_commits_paused(env.now.monotonic) {
+            proposer.limit_skipped_votes(skips);
+            time_voter.pin_votes(env.now.to_timestamp(), |period_ms| {
+                find_bid_cutoff(&chain.application, &self.batches.pool, period_ms)
             });
         }
-        let closes_ms = self.close_exchange.list_failed_closes(&self.env, &self.time_voter);
-        if closes_ms.is_empty() {
-            return;
+        let unresponsive = proposer.list_unresponsive_voters(env, chain, skips);
+        let closes_ms = skips.list_failed_closes(env, time_voter, unresponsive);
+        if !closes_ms.is_empty() {
+            tracing::debug!(?closes_ms, "skipping closes that have no quorum of time votes");
+            time_voter.skip_closes(&closes_ms);
         }
-        tracing::debug!(?closes_ms, "abandoning closes that cannot have a quorum of time votes");
-        for votes in self.time_voter.abandon_closes(&self.env.identity, &closes_ms) {
-            self.send_time_votes(votes);
-        }
-        self.close_exchange.handle_own_change(&mut self.env, &self.time_voter, true);
+        skips.update_own_list(env, chain, time_voter);
+        proposer.announce_missing_votes(env, skips, time_voter);
     }
 
     /// Handles a step of the corrected clock, after [`Self::set_time`].
@@ -144,7 +127,6 @@ impl<A: Application> Replica<A> {
     }
 
     pub(super) fn update_close_deadline(&mut self) {
-        self.time_voter.set_active(self.env.can_close(), self.env.now.to_timestamp());
         if !self.env.can_close() {
             self.close_deadline = None;
             return;

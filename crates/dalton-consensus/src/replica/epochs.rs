@@ -113,6 +113,7 @@ impl<A: Application> Replica<A> {
         self.batches.set_context(&self.env, Arc::clone(&context));
         self.cutoffs.change_configuration(&self.env.identity.context, &context);
         self.env.set_context(Arc::clone(&context));
+        self.skips.set_context(&context);
         self.proposer.set_context(Arc::clone(&context));
         self.tallies = VoteTallies::new(context);
         self.chain.tree = BlockTree::new(last_record.header.clone());

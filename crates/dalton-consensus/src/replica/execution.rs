@@ -399,8 +399,7 @@ impl<A: Application> Replica<A> {
             &self.chain,
             &mut self.batches,
             &mut self.cutoffs,
-            &self.close_exchange,
-            &self.time_voter,
+            &self.skips,
         ) {
             self.accept_proposal(proposal);
             // The proposal leaves before the leader spends time on executing it.

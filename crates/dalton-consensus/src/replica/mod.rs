@@ -22,7 +22,7 @@ use std::time::Duration;
 use dalton_availability::{BatchExchange, ReceivedBatch};
 use dalton_bft::{ChainState, StartView, ViewSynchronizer, VoteTallies};
 use dalton_closes::cutoff::CutoffCertifier;
-use dalton_closes::{Abstention, CloseExchange, ProcessRegistry, Proposer, TimeVoter};
+use dalton_closes::{Abstention, ProcessRegistry, Proposer, SkipTable, TimeVoter};
 use dalton_types::replica::{
     ChainView, Identity, MAX_LAG_BLOCKS, Participation, SlotReservation, Status, Timer,
 };
@@ -54,7 +54,7 @@ pub struct Replica<A: Application> {
 
     time_voter: TimeVoter,
     abstention: Abstention,
-    close_exchange: CloseExchange,
+    skips: SkipTable,
     close_deadline: Option<MonotonicTime>,
     /// The leader of the requested view or of the next epoch. It receives every time vote in advance.
     next_leader: Option<ValidatorIndex>,
@@ -71,8 +71,6 @@ pub struct Replica<A: Application> {
     is_commit_vote_deferred: bool,
     /// The targets of the commit votes that wait for echoes from a quorum.
     unconfirmed_commits: BTreeSet<VoteTarget>,
-    /// Whether a prepare vote waits for the confirmation of its block's close.
-    is_prepare_vote_deferred: bool,
 }
 
 impl<A: Application> Replica<A> {
@@ -104,7 +102,7 @@ impl<A: Application> Replica<A> {
             time_voter: TimeVoter::new(
                 last_record.map_or(&context.genesis_header, |record| &record.header).time_ms,
             ),
-            close_exchange: CloseExchange::default(),
+            skips: SkipTable::default(),
             abstention: Abstention::default(),
             close_deadline: None,
             next_leader: None,
@@ -114,7 +112,6 @@ impl<A: Application> Replica<A> {
             commit_vote_bound: None,
             is_commit_vote_deferred: false,
             unconfirmed_commits: BTreeSet::new(),
-            is_prepare_vote_deferred: false,
             env,
         };
         let Self { env, chain, batches, views, .. } = &mut replica;
@@ -219,7 +216,7 @@ impl<A: Application> Replica<A> {
                 sender,
                 &votes,
             ),
-            Message::RetainedCloses(list) => self.handle_retained_closes(sender, list),
+            Message::Close(message) => self.handle_close_message(sender, message),
             Message::Proposal { epoch, .. } if epoch != self.env.identity.context.epoch => {}
             Message::Proposal { view, proposal, .. } => {
                 self.handle_proposal(sender, view, proposal)

@@ -18,7 +18,6 @@ impl<A: Application> Replica<A> {
         self.env
             .outbox
             .send_message(peer, Message::Hello(Box::new(self.env.peers.create_hello(peer))));
-        self.close_exchange.handle_peer_connected(&mut self.env, &self.time_voter, peer);
         // The status can complete the peer's quorum, and it then reports the votes that it holds.
         self.call_certifier(|cutoffs, context| cutoffs.handle_peer_connected(context, peer));
         self.env.outbox.send_message(peer, Message::Status(self.get_status()));
@@ -27,6 +26,7 @@ impl<A: Application> Replica<A> {
 
     /// A peer also needs this on reaching the current epoch, whose messages it ignored until then.
     pub(super) fn resend_current_messages(&mut self, peer: ValidatorIndex) {
+        self.skips.resend_own_list(&mut self.env, peer);
         let certificates = [
             &self.chain.last_commit_certificate,
             &self.chain.rules.get_state().highest_certificate,

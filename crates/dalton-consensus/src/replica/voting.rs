@@ -3,14 +3,10 @@
 use std::sync::Arc;
 
 use dalton_bft::{ProposalId, TallyOutcome, ViewChangeReason};
-use dalton_closes::block_rule::{
-    has_common_close, has_common_close_before_cutoff, is_in_reading_window,
-};
-use dalton_types::replica::schedule::iter_cutoff_closes;
 use dalton_types::replica::{ChainView, Timer, log_invalid_message};
 use dalton_types::{
-    Application, Evidence, LogEntry, Phase, Proposal, QuorumCertificate, Timestamp, ValidatorIndex,
-    Vote, VoteContent, VoteTarget,
+    Application, Evidence, LogEntry, Phase, Proposal, QuorumCertificate, ValidatorIndex, Vote,
+    VoteContent, VoteTarget,
 };
 
 use super::Replica;
@@ -24,7 +20,6 @@ const MAX_COMMIT_CERTIFICATE_COUNT: usize = MAX_WINDOW_BLOCK_COUNT as usize + 25
 impl<A: Application> Replica<A> {
     /// Prepares the view's start block and the leader's proposals, as far as the rules allow.
     pub(super) fn prepare_blocks(&mut self) {
-        self.is_prepare_vote_deferred = false;
         if !self.env.can_vote() {
             return;
         }
@@ -54,56 +49,12 @@ impl<A: Application> Replica<A> {
                     .timers
                     .schedule(Timer::Prepare, self.env.now.get_monotonic_time_at(earliest_ms));
             }
-            // The start block has a prepare certificate from an earlier view.
-            if !is_repetition && Some(id) != start_id && !self.confirm_close(&id, target) {
-                self.is_prepare_vote_deferred = true;
-                continue;
-            }
             if !is_repetition {
                 self.chain.rules.record_prepare(target, id.parent_hash);
             }
             self.recovered_prepare_target = None;
             let ids = self.chain.tree.list_chain(id.height, target.header_hash);
             self.cast_vote(Phase::Prepare, target, &ids);
-        }
-    }
-
-    /// Returns whether an executed block's votes are for one close, or its median is at a confirmed one.
-    fn confirm_close(&mut self, id: &ProposalId, target: VoteTarget) -> bool {
-        let Self { env, chain, close_exchange, time_voter, .. } = self;
-        let votes = &chain.tree.executed[id].proposal.time_votes.quorum;
-        if has_common_close(&env.identity.context.validators, votes) {
-            return true;
-        }
-        let parent = chain.tree.find_header(id.height.subtract_blocks(1), id.parent_hash);
-        let cutoff_close_ms = parent.and_then(|parent| {
-            iter_cutoff_closes(parent.time_ms, Timestamp(u64::MAX), chain.get_cutoff_lookup(parent))
-                .next()
-        });
-        if cutoff_close_ms.is_some_and(|close_ms| {
-            has_common_close_before_cutoff(&env.identity.context, votes, close_ms)
-        }) {
-            return true;
-        }
-        close_exchange.start_exchange(env, time_voter);
-        let close = parent.and_then(|parent| {
-            close_exchange.find_confirmed_close(env, time_voter, parent.time_ms)
-        });
-        let is_at_close = (close.zip(votes.find_median_ms(&env.identity.context)))
-            .map(|(close, median_ms)| is_in_reading_window(close.close_ms, median_ms));
-        if is_at_close == Some(true) || self.tallies.has_honest_prepare(target) {
-            return true;
-        }
-        // Another close is confirmed, and a leader cannot replace its proposal.
-        if is_at_close == Some(false) {
-            self.views.request_next_view(env, chain, ViewChangeReason::UnconfirmedClose);
-        }
-        false
-    }
-
-    pub(super) fn retry_deferred_prepare(&mut self) {
-        if self.is_prepare_vote_deferred {
-            self.env.timers.schedule(Timer::Prepare, self.env.now.monotonic);
         }
     }
 
@@ -185,7 +136,6 @@ impl<A: Application> Replica<A> {
         {
             return;
         }
-        self.retry_deferred_prepare();
         let outcome = self.tallies.add_vote(vote);
         let is_leader_conflict =
             matches!(outcome, Some(TallyOutcome::Conflict(_))) && self.chain.leader == Some(sender);

@@ -89,13 +89,13 @@ fn list_limit_applies_per_vote_and_owner() {
 }
 
 #[test]
-fn vote_is_eligible_from_its_previous_close_until_its_close() {
-    let is_eligible = |parent_time_ms, timestamp_ms| {
+fn vote_is_after_a_block_that_precedes_its_close() {
+    let is_after_block = |parent_time_ms, timestamp_ms| {
         let (previous_close_ms, close_ms) = (Timestamp(100), Timestamp(200));
         let (validator, timestamp_ms) = (ValidatorIndex(0), Timestamp(timestamp_ms));
         TimeReading { validator, previous_close_ms, close_ms, timestamp_ms }
-            .is_eligible(Timestamp(parent_time_ms))
+            .is_after_block(Timestamp(parent_time_ms))
     };
-    assert_eq!([99, 100, 199, 200].map(|ms| is_eligible(ms, 200)), [false, true, true, false]);
-    assert!(!is_eligible(100, 199));
+    assert_eq!([100, 199, 200].map(|ms| is_after_block(ms, 200)), [true, true, false]);
+    assert!(!is_after_block(100, 199));
 }

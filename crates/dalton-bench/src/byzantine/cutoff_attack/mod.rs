@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use dalton_consensus::cutoff::CutoffMessage;
-use dalton_consensus::{Message, Status, get_leader};
+use dalton_consensus::{CloseMessage, Message, Status, get_leader};
 use dalton_sealing::SEALED_BID_BYTES;
 use dalton_types::{
     AuctionId, Batch, BatchId, CUTOFF_GUARD_MS, CommittedBlock, DEFAULT_EXPIRY_MS, LedgerEvent,
@@ -105,9 +105,13 @@ struct LeaderInterceptor {
 impl Interceptor for LeaderInterceptor {
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event) {
         match &event {
-            Event::Message { message: PeerMessage::Consensus(Message::TimeVotes(set)), .. }
-                if set.check_structure(context.get_chain()).is_ok() =>
-            {
+            Event::Message {
+                message:
+                    PeerMessage::Consensus(
+                        Message::TimeVotes(set) | Message::Close(CloseMessage::RelayedVote(set)),
+                    ),
+                ..
+            } if set.check_structure(context.get_chain()).is_ok() => {
                 self.deadline = Some(context.now.monotonic);
                 if self.proposer.insert_votes(set) {
                     return;

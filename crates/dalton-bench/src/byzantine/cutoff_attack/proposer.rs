@@ -109,7 +109,7 @@ impl Proposer {
         let (chain, ledger) = (context.get_chain(), context.validator.get_ledger());
         let find_next_cutoff = |after_ms| ledger.find_next_cutoff(after_ms);
         let (mut awaited, mut candidates) = (context.coalition.plan.get_honest(), Vec::new());
-        for vote in self.votes.values().filter(|vote| vote.reading.is_eligible(parent.time_ms)) {
+        for vote in self.votes.values().filter(|vote| vote.reading.is_after_block(parent.time_ms)) {
             if awaited.contains(vote.reading.validator) {
                 awaited = awaited - vote.reading.validator.into();
                 candidates.push(vote);
@@ -133,13 +133,29 @@ impl Proposer {
         let tactic = config.tactics[self.attacked_count % config.tactics.len()];
         let count_bids = |id: &BatchId| self.batches.get_bids(id).len();
         let byzantine = context.coalition.plan.byzantine;
-        let for_close = candidates.iter().filter(|vote| vote.reading.close_ms == close_ms);
-        let latest_ms = for_close.map(|vote| vote.reading.timestamp_ms).max()?;
-        let mut selection =
-            select_votes(&chain.validators, byzantine, tactic, candidates, count_bids)?;
-        if !config.use_later_readings {
-            selection.timestamp_ms = selection.timestamp_ms.min(latest_ms);
-        }
+        let first_ms = candidates.iter().map(|vote| vote.reading.timestamp_ms).min()?;
+        let is_later = |vote: &TimeVote| vote.reading.previous_close_ms >= first_ms;
+        let select_among =
+            |votes| select_votes(&chain.validators, byzantine, tactic, votes, count_bids);
+        // A later reading makes the proposal invalid, which is worth the attempt only if it dates the block.
+        let has_later_median = |selection: &Selection<'_>| {
+            let sum_stake = |is_counted: bool| {
+                let votes =
+                    selection.honest_votes.iter().filter(|vote| is_later(vote) == is_counted);
+                chain.validators.sum_stake(votes.map(|vote| vote.reading.validator))
+            };
+            tactic == Tactic::Delay
+                && sum_stake(true) + chain.validators.sum_stake(byzantine.iter_indexes())
+                    >= sum_stake(false)
+        };
+        let has_later_vote = candidates.iter().any(|vote| is_later(vote));
+        let attempt = (config.use_later_readings && has_later_vote)
+            .then(|| select_among(candidates.clone()))
+            .flatten();
+        let selection = attempt.filter(has_later_median).or_else(|| {
+            candidates.retain(|vote| !is_later(vote));
+            select_among(candidates)
+        })?;
         let late_batch = self.rounds.get(&close_ms).and_then(|round| round.late_batch);
         self.late_batch = late_batch
             .or(self.late_batch)

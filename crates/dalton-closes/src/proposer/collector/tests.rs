@@ -3,10 +3,12 @@ use dalton_types::testing::{TestChain, derive_key};
 use dalton_types::{Digest, MAX_LISTED_BATCHES_PER_OWNER, Signer, TimeVote};
 
 use super::*;
-use crate::block_rule::{has_common_close, has_common_close_before_cutoff};
+use crate::block_rule::find_required_skip_ms;
 use crate::timing::READING_WINDOW_MS;
 
 const CLOSE_MS: Timestamp = Timestamp(150);
+/// Every close has a skip certificate.
+const PERIOD: Period = Period { parent_time_ms: Timestamp(0), open_close_ms: Timestamp(u64::MAX) };
 
 /// The vote lists `batch_count` batches of each of `owners` that no other vote lists.
 fn sign_vote(
@@ -49,7 +51,7 @@ fn select_votes(
     }
     let preferences = Preferences { may_exceed_budget, ..Preferences::default() };
     loop {
-        let selection = collector.select_votes(Timestamp(0), CLOSE_MS, preferences, |_| false)?;
+        let selection = collector.select_votes(PERIOD, CLOSE_MS, preferences, |_| false)?;
         if collector.verify_selection(&selection) {
             return Some(selection);
         }
@@ -144,7 +146,7 @@ fn a_set_counts_in_full_while_any_of_its_votes_is_kept() {
     assert_eq!(kept_count, MAX_VOTE_BYTES / get_encoded_size(&set));
 }
 
-/// Inserts a vote that lists nothing and is eligible for a parent at time 0.
+/// Inserts a vote that lists nothing and has the narrowest window.
 fn insert_reading(
     collector: &mut TimeVoteCollector,
     chain: &TestChain,
@@ -155,69 +157,78 @@ fn insert_reading(
     let mut vote = sign_vote(chain, voter, 0..0, 0);
     (vote.reading.close_ms, vote.reading.timestamp_ms) =
         (Timestamp(close_ms), Timestamp(timestamp_ms));
+    vote.reading.previous_close_ms = Timestamp(timestamp_ms).subtract_ms(READING_WINDOW_MS);
     collector.insert_votes(ValidatorIndex(voter), &Arc::new(TimeVoteSet::pack([&vote])), |_| true);
 }
 
-fn select_median(
-    collector: &TimeVoteCollector,
-    confirmed_close: Option<QuorumClose>,
-) -> Option<u64> {
-    let preferences = Preferences { confirmed_close, ..Preferences::default() };
-    let votes = collector.select_votes(Timestamp(0), Timestamp(u64::MAX), preferences, |_| true)?;
-    Some(votes.find_median_ms(&collector.context)?.0)
+fn select_timestamps(collector: &TimeVoteCollector, open_close_ms: u64) -> Option<Vec<u64>> {
+    let period = Period { open_close_ms: Timestamp(open_close_ms), ..PERIOD };
+    let preferences = Preferences { may_use_wide_windows: true, ..Preferences::default() };
+    let votes = collector.select_votes(period, Timestamp(u64::MAX), preferences, |_| true)?;
+    Some(votes.iter_readings().map(|reading| reading.timestamp_ms.0).collect())
 }
 
 #[test]
-fn late_votes_complete_only_a_confirmed_close_and_never_give_the_median() {
+fn a_later_close_needs_skips_and_an_earlier_quorum_precedes_it() {
+    let chain = TestChain::new(&[1; 4], 1);
+    let mut collector = TimeVoteCollector::new(Arc::clone(&chain.context));
+    (0..3).for_each(|voter| insert_reading(&mut collector, &chain, voter, 300, 300));
+    for (voter, timestamp_ms) in [(0, 180), (1, 190), (2, 205)] {
+        insert_reading(&mut collector, &chain, voter, 150, timestamp_ms);
+    }
+    assert_eq!(select_timestamps(&collector, 150), None);
+    assert_eq!(select_timestamps(&collector, 300), Some(vec![300; 3]));
+    insert_reading(&mut collector, &chain, 3, 150, 214);
+    assert_eq!(select_timestamps(&collector, 300), Some(vec![190, 205, 214]));
+}
+
+#[test]
+fn early_timestamps_of_liars_displace_no_punctual_vote() {
     let chain = TestChain::new(&[1; 7], 1);
     let mut collector = TimeVoteCollector::new(Arc::clone(&chain.context));
-    let confirmed = Some(QuorumClose { close_ms: CLOSE_MS, voters: ValidatorMask::from_count(5) });
-    for (voter, close_ms, timestamp_ms) in
-        [(0, 150, 150), (1, 150, 150), (3, 150, 175), (4, 150, 900), (5, 900, 900), (6, 900, 900)]
-    {
-        insert_reading(&mut collector, &chain, voter, close_ms, timestamp_ms);
+    for (voter, timestamp_ms) in (0..).zip([150, 150, 150, 150, 160, 174, 126]) {
+        insert_reading(&mut collector, &chain, voter, timestamp_ms.min(150), timestamp_ms);
     }
-    assert_eq!(select_median(&collector, confirmed), None);
-    insert_reading(&mut collector, &chain, 2, 150, 174);
-    assert_eq!(select_median(&collector, None), None);
-    assert_eq!(select_median(&collector, confirmed), Some(174));
+    assert_eq!(select_timestamps(&collector, 150), Some(vec![150, 150, 150, 150, 160, 174]));
 }
 
 #[test]
-fn abandoned_votes_of_a_long_stall_do_not_displace_the_newest() {
+fn skipped_votes_of_a_long_stall_do_not_displace_the_newest() {
     let chain = TestChain::new(&[1; 4], 1);
     let mut collector = TimeVoteCollector::new(Arc::clone(&chain.context));
     let last_close_ms = 2 * MAX_VOTE_COUNT as u64;
     for close_ms in 1..=last_close_ms {
         insert_reading(&mut collector, &chain, 0, close_ms, close_ms);
+        collector.limit_skipped_votes(|_, _| true);
     }
     for voter in [1, 2] {
         insert_reading(&mut collector, &chain, voter, last_close_ms, last_close_ms);
     }
-    assert_eq!(select_median(&collector, None), Some(last_close_ms));
+    let timestamps_ms = select_timestamps(&collector, last_close_ms).unwrap();
+    assert_eq!(timestamps_ms[1..], [last_close_ms; 2]);
 }
 
 #[test]
-fn late_votes_complete_any_close_but_punctual_votes_for_another_do_not() {
-    let chain = TestChain::new(&[1; 7], 1);
+fn a_wide_window_is_used_only_without_a_quorum_of_near_readings() {
+    let chain = TestChain::new(&[1; 4], 1);
     let mut collector = TimeVoteCollector::new(Arc::clone(&chain.context));
-    let select_votes = |collector: &TimeVoteCollector| {
-        let preferences = Preferences { may_exceed_budget: true, ..Preferences::default() };
-        collector.select_votes(Timestamp(0), Timestamp(u64::MAX), preferences, |_| true)
-    };
-    for (voter, close_ms, timestamp_ms) in
-        [(0, 450, 450), (1, 450, 451), (2, 450, 452), (3, 150, 200), (3, 300, 440), (4, 600, 600)]
-    {
-        insert_reading(&mut collector, &chain, voter, close_ms, timestamp_ms);
-    }
-    assert_eq!(select_votes(&collector), None);
-    insert_reading(&mut collector, &chain, 5, 600, 625);
-    let mut votes = select_votes(&collector).unwrap();
-    let timestamps_ms: Vec<_> = votes.iter_readings().map(|vote| vote.timestamp_ms.0).collect();
-    assert_eq!(timestamps_ms, [450, 451, 452, 440, 625]);
-    assert!(has_common_close(&chain.context.validators, &votes));
-    votes.votes[4].reading.timestamp_ms = Timestamp(624);
-    assert!(!has_common_close(&chain.context.validators, &votes));
+    (0..2).for_each(|voter| insert_reading(&mut collector, &chain, voter, 150, 150));
+    let wide = &chain.sign_time_votes(Timestamp(125), Timestamp(300), &[])[2];
+    collector.insert_votes(ValidatorIndex(2), &Arc::new(TimeVoteSet::pack([wide])), |_| true);
+    assert_eq!(select_timestamps(&collector, 150), Some(vec![150, 150, 300]));
+    insert_reading(&mut collector, &chain, 3, 150, 151);
+    assert_eq!(select_timestamps(&collector, 150), Some(vec![150, 150, 151]));
+}
+
+#[test]
+fn its_signer_cannot_replace_a_relayed_vote() {
+    let chain = TestChain::new(&[1; 4], 1);
+    let mut collector = TimeVoteCollector::new(Arc::clone(&chain.context));
+    (0..2).for_each(|voter| insert_reading(&mut collector, &chain, voter, 150, 150));
+    collector
+        .insert_relayed_vote(&Arc::new(TimeVoteSet::pack([&sign_vote(&chain, 3, 0..0, 0)])), 0);
+    insert_reading(&mut collector, &chain, 3, 150, 200);
+    assert_eq!(select_timestamps(&collector, 150), Some(vec![150, 150, 153]));
 }
 
 #[test]
@@ -230,18 +241,41 @@ fn a_pinned_close_precedes_a_later_quorum_only_if_it_has_the_median() {
         Preferences { pinned_until_ms: Some(cutoff_close_ms), ..Preferences::default() };
     for (voter, expected_ms) in [(0, 900), (1, 900), (2, 150)] {
         insert_reading(&mut collector, &chain, voter, 150, 150);
-        let votes =
-            collector.select_votes(Timestamp(0), Timestamp(900), preferences, |_| true).unwrap();
+        let votes = collector.select_votes(PERIOD, Timestamp(900), preferences, |_| true).unwrap();
         assert_eq!(votes.find_median_ms(&chain.context), Some(Timestamp(expected_ms)));
-        let is_accepted =
-            |close_ms| has_common_close_before_cutoff(&chain.context, &votes, close_ms);
-        assert_eq!(is_accepted(cutoff_close_ms), expected_ms == 150);
-        assert_eq!(is_accepted(Timestamp(1000)), expected_ms == 900);
+        let find_required_ms = |cutoff_ms| {
+            let find_cutoff = |after_ms| Some(Timestamp(cutoff_ms)).filter(|&it| it > after_ms);
+            find_required_skip_ms(&chain.context, &votes, Timestamp(0), find_cutoff).map(|it| it.0)
+        };
+        let expected = if expected_ms == 150 { [Some(150), None] } else { [Some(875); 2] };
+        assert_eq!([525, 1025].map(find_required_ms), expected);
     }
-    assert_eq!(select_median(&collector, None), Some(900));
+    assert_eq!(select_timestamps(&collector, 900), Some(vec![900; 7]));
     let preferences = Preferences { reachable_stake: Stake(6), ..preferences };
-    let votes = collector.select_votes(Timestamp(0), Timestamp(900), preferences, |_| true);
+    let votes = collector.select_votes(PERIOD, Timestamp(900), preferences, |_| true);
     assert_eq!(votes.unwrap().find_median_ms(&chain.context), Some(Timestamp(900)));
+}
+
+#[test]
+fn neither_a_narrow_window_nor_a_relayed_copy_invalidates_a_pinned_selection() {
+    let chain = TestChain::new(&[1; 7], 1);
+    let mut collector = TimeVoteCollector::new(Arc::clone(&chain.context));
+    (0..6).for_each(|voter| insert_reading(&mut collector, &chain, voter, 900, 900));
+    (0..3).for_each(|voter| insert_reading(&mut collector, &chain, voter, 150, 150));
+    collector
+        .insert_relayed_vote(&Arc::new(TimeVoteSet::pack([&sign_vote(&chain, 0, 0..0, 0)])), 0);
+    let mut vote = sign_vote(&chain, 6, 0..0, 0);
+    vote.reading.previous_close_ms = CLOSE_MS;
+    collector.insert_votes(ValidatorIndex(6), &Arc::new(TimeVoteSet::pack([&vote])), |_| true);
+    let preferences =
+        Preferences { pinned_until_ms: Some(Timestamp(500)), ..Preferences::default() };
+    let votes = collector.select_votes(PERIOD, Timestamp(900), preferences, |_| true).unwrap();
+    assert!(votes.iter_readings().is_sorted_by(|left, right| left.validator < right.validator));
+    let find_cutoff = |after_ms| Some(Timestamp(525)).filter(|&it| it > after_ms);
+    assert_eq!(
+        find_required_skip_ms(&chain.context, &votes, Timestamp(0), find_cutoff),
+        Some(CLOSE_MS)
+    );
 }
 
 #[test]
@@ -258,8 +292,7 @@ fn a_vote_of_a_retired_key_does_not_drop_the_votes_of_the_new_key() {
     let next_close_ms = CLOSE_MS.add_ms(900);
     let find_block_time = |collector: &mut TimeVoteCollector| loop {
         let selection =
-            collector
-                .select_votes(Timestamp(0), next_close_ms, Preferences::default(), |_| true)?;
+            collector.select_votes(PERIOD, next_close_ms, Preferences::default(), |_| true)?;
         if collector.verify_selection(&selection) {
             return selection.find_median_ms(&collector.context);
         }
