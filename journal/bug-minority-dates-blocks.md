@@ -28,6 +28,12 @@ This proves that two checks conflict, not two promises: the guarantee, unlike it
 In 9 of the 25 seeds, the voters' stake exceeds `f` but is under `S - 2f`, so this proof does not apply. Such a close could be called `missed`. That was not tried: it changes the derivation,
 makes bids late that now count, and has no effect if `S = 3f + 1`, as with 64 equal stakes.
 
+## The narrower check
+
+Counting the bids is right, so `median_accuracy` now treats the blocks of that proof differently: a cutoff's block with votes from at least `S - 2f` stake, at whose close at most half of the honest stake voted.
+It compares such a block with the median of the honest cutoff votes, by the same limit, and fails if the close is `complete`. A block with fewer votes still fails, like that of chaos seed 5051.
+`majority-paused-at-cutoff.toml` now passes, and `cutoff_block_with_s_minus_2f_votes_is_judged_by_their_median_and_must_not_be_complete` shows each way in which the check can fail.
+
 ## A pinned close
 
 No promise requires these blocks, because the cutoff's close is `missed`. They exist so that [accepted bids count](bug-abandoned-closes-drop-bid.md). The leader cannot avoid only the failing ones:
@@ -61,4 +67,4 @@ because those validators read their clocks again before it committed. The promis
 A substituted vote is within 25 ms of the block's time and counts at the reference time of its reading, so a wrong clock still fails.
 The other checks of block time, and `no_backdating`, use the same votes as before. The scenarios that expect `median_accuracy` to fail still do, as do 5 of the first 150 chaos seeds.
 
-**Expected to fail:** the four scenarios of the other causes in the first table.
+**Expected to fail:** `late-votes-miss-median.toml` and `liars-complete-pinned-close.toml`. [Windows](close-rule.md) have since replaced late votes.

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use dalton_types::{
-    CUTOFF_GUARD_MS, Height, TimeReading, Timestamp, ValidatorIndex, ValidatorMask,
+    CUTOFF_GUARD_MS, CloseStatus, Height, TimeReading, Timestamp, ValidatorIndex, ValidatorMask,
 };
 
 use super::Context;
@@ -64,6 +64,8 @@ pub(super) struct BlockTimeChecker {
     close_spread_ms: Samples,
     time_span_ms: u64,
     late_blocks: Vec<LateBlock>,
+    /// The cutoffs whose blocks were judged by the readings of a minority of the honest stake.
+    minority_cutoffs_ms: Vec<Timestamp>,
     /// Until then the validators are still connecting, each at its own time.
     first_commit_at: Option<ReferenceTime>,
 }
@@ -78,6 +80,7 @@ impl BlockTimeChecker {
             close_spread_ms: Samples::default(),
             time_span_ms: 0,
             late_blocks: Vec::new(),
+            minority_cutoffs_ms: Vec::new(),
             first_commit_at: None,
         }
     }
@@ -123,7 +126,8 @@ impl BlockTimeChecker {
             context.report.add_violation(Guarantee::HonestTimeRange, detail);
         }
         // A cutoff's block must precede the cutoff even if only `f + 1` stake has read its clock by
-        // then. The later readings are for the next block, but `median_accuracy` counts them.
+        // then. The later readings are for the next block, but `median_accuracy` counts them, except
+        // as in `find_minority_median`.
         let is_for_cutoff = |vote: &ObservedVote| {
             let cutoff_ms = vote.reading.close_ms.add_ms(CUTOFF_GUARD_MS);
             Some(vote.reading.close_ms) == commit.cutoff_close_ms
@@ -140,6 +144,7 @@ impl BlockTimeChecker {
             let replaced = self.votes[vote.reading.validator.to_usize()].iter().rfind(is_for_block);
             replaced.filter(|_| vote.reading.close_ms > time_ms).unwrap_or(vote).read_at
         })?;
+        let median_read_at = self.find_minority_median(plan, commit).unwrap_or(median_read_at);
         if find_median(plan, votes.iter(), get_close)? > time_ms && votes.iter().any(is_for_cutoff)
         {
             votes.retain(is_for_cutoff);
@@ -239,6 +244,49 @@ impl BlockTimeChecker {
         }
         let first_read_at = votes.iter().map(|vote| vote.read_at).min()?;
         Some(BlockClose { close_ms, read_at, first_read_at })
+    }
+
+    /// Returns the median of the honest cutoff votes, if `commit` is a cutoff's block for which at least
+    /// `S - 2f` stake voted, but at most half of the honest stake.
+    ///
+    /// `timely_inclusion` requires such a block, because `f` of the silent stake could be Byzantine. No
+    /// rule can then date it near the median of all honest readings: `journal/bug-minority-dates-blocks.md`.
+    fn find_minority_median(
+        &mut self,
+        plan: &Plan,
+        commit: &CommitObservation,
+    ) -> Option<ReferenceTime> {
+        let close_ms = commit.cutoff_close_ms?;
+        let cutoff_ms = close_ms.add_ms(CUTOFF_GUARD_MS);
+        let readings = commit.readings.iter().filter(|reading| reading.is_cutoff_vote(close_ms));
+        let voted_stake = plan.sum_stake(readings.map(|reading| reading.validator).collect()).0;
+        let votes = (self.votes.iter())
+            .filter_map(|votes| votes.iter().rfind(|vote| vote.reading.is_cutoff_vote(close_ms)));
+        let honest_stake =
+            plan.sum_stake(votes.clone().map(|vote| vote.reading.validator).collect()).0;
+        let total_stake = plan.sum_stake(plan.get_all()).0;
+        if commit.time_ms >= cutoff_ms
+            || voted_stake < total_stake - 2 * ((total_stake - 1) / 3)
+            || 2 * honest_stake > plan.sum_stake(plan.get_honest()).0
+        {
+            return None;
+        }
+        self.minority_cutoffs_ms.push(cutoff_ms);
+        find_median(plan, votes, |vote| vote.read_at)
+    }
+
+    pub(super) fn check_closing(
+        &self,
+        context: &mut Context,
+        cutoff_ms: Timestamp,
+        status: CloseStatus,
+    ) {
+        if status == CloseStatus::Complete && self.minority_cutoffs_ms.contains(&cutoff_ms) {
+            let detail = format_args!(
+                "the close of cutoff {cutoff_ms} is complete, but most honest stake did not vote at it"
+            );
+            context.report.add_violation(Guarantee::MedianAccuracy, detail);
+        }
     }
 
     pub(super) fn finish(&mut self, context: &mut Context) {

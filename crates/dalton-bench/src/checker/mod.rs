@@ -205,6 +205,7 @@ impl Checker {
                 self.progress.add_view(context, at, (epoch, view), leader);
             }
             Observation::AuctionClosed { cutoff_ms, status, unconfirmed } => {
+                self.block_time.check_closing(context, cutoff_ms, status);
                 self.auctions.add_closing(cutoff_ms, status, unconfirmed);
             }
             Observation::ProposalArrival { height, .. } => {

@@ -78,6 +78,57 @@ fn block_for_an_abandoned_close_meets_median_accuracy_only_if_most_honest_stake_
     assert_eq!(report.time_error_max_ms, Some(150.0));
 }
 
+/// Returns a history whose last block is the cutoff's, with the votes of validator 0 and `liars`.
+/// Validator 0 reads the close at `read_ms`, and the other honest ones read their clocks 600 ms later.
+fn create_minority_cutoff_block(liars: &[u16], read_ms: u64) -> History {
+    let mut history = History::new();
+    history.commit_until(4350);
+    history.inject(4460, FaultEvent::Pause(create_mask(&[1, 2])));
+    history.inject(5090, FaultEvent::Resume(create_mask(&[1, 2])));
+    let mut commit = history.get_last_commit().clone();
+    (commit.height, commit.time_ms) = (commit.height.add_blocks(1), GENESIS_TIME_MS.add_ms(4500));
+    (commit.cutoff_close_ms, commit.readings, commit.batches) =
+        (Some(commit.time_ms), Vec::new(), Vec::new());
+    let honest = [(0, 4500, read_ms), (1, 5100, 5100), (2, 5100, 5100)];
+    for (validator, close_ms, at_ms) in liars.iter().map(|&liar| (liar, 4500, 4500)).chain(honest) {
+        let close_ms = GENESIS_TIME_MS.add_ms(close_ms);
+        let reading = TimeReading {
+            validator: ValidatorIndex(validator),
+            previous_close_ms: close_ms.subtract_ms(25),
+            close_ms,
+            timestamp_ms: close_ms,
+        };
+        commit.readings.push(reading);
+        if !liars.contains(&validator) {
+            history.observe(
+                at_ms,
+                validator,
+                Observation::TimeVote { reading, read_at: get_time(at_ms) },
+            );
+        }
+    }
+    (0..3).for_each(|validator| {
+        history.observe(5200, validator, Observation::Commit(commit.clone()))
+    });
+    history
+}
+
+#[test]
+fn cutoff_block_with_s_minus_2f_votes_is_judged_by_their_median_and_must_not_be_complete() {
+    create_minority_cutoff_block(&[], 4500).assert_violations(&[Guarantee::MedianAccuracy]);
+    let report = create_minority_cutoff_block(&[3], 4551).create_report();
+    assert!(report.violations.iter().any(|it| it.guarantee == Guarantee::MedianAccuracy));
+    let mut history = create_minority_cutoff_block(&[3], 4550);
+    history.assert_violations(&[]);
+    let closing = Observation::AuctionClosed {
+        cutoff_ms: GENESIS_TIME_MS.add_ms(CUTOFF_MS),
+        status: dalton_types::CloseStatus::Complete,
+        unconfirmed: ValidatorMask::EMPTY,
+    };
+    history.observe(5300, 0, closing);
+    history.assert_violations(&[Guarantee::MedianAccuracy]);
+}
+
 #[test]
 fn cutoff_figures_cover_only_cutoff_blocks_and_votes_before_the_cutoff() {
     let mut history = History::new();
