@@ -161,6 +161,14 @@ impl CutoffCertifier {
         }
     }
 
+    /// Drops the closes whose cutoff no longer exists, and makes [`Self::track_closes`] search again.
+    pub fn review_closes(&mut self, find_next_cutoff: impl Fn(Timestamp) -> Option<Timestamp>) {
+        self.closes.retain(|&close_ms, _| {
+            find_next_cutoff(close_ms) == Some(close_ms.add_ms(dalton_types::CUTOFF_GUARD_MS))
+        });
+        (self.cursor.after_ms, self.cursor.close_count) = (self.cursor.committed_time_ms, 0);
+    }
+
     pub fn get_certificate(&self, close_ms: Timestamp) -> Option<&CutoffCertificate> {
         self.closes.get(&close_ms)?.assembler.get_certificate()
     }

@@ -6,6 +6,7 @@ use dalton_types::replica::{ChainView, Timer, log_invalid_message};
 use dalton_types::{Application, BatchId, Timestamp, ValidatorIndex};
 
 use super::Replica;
+use crate::timing::MAX_REPORT_DELAY_MS;
 
 /// Every holder answers each repetition of a missing request, while the leader also fetches the
 /// batches. Without this limit the copies would fill its links.
@@ -54,13 +55,20 @@ impl<A: Application> Replica<A> {
         }
     }
 
+    /// Call this at each tick.
+    pub(super) fn review_cutoffs(&mut self) {
+        self.cutoffs
+            .review_closes(get_cutoff_lookup(&self.chain, self.time_voter.get_handled_close()));
+        self.call_certifier(CutoffCertifier::advance_closes);
+    }
+
     pub(super) fn call_certifier<T>(
         &mut self,
         call: impl FnOnce(&mut CutoffCertifier, &mut CutoffContext<'_>) -> T,
     ) -> T {
         let Self { env, chain, batches, cutoffs, time_voter, .. } = self;
         let committed = &chain.tree.committed_header;
-        let find_next_cutoff = |after_ms| chain.application.find_next_cutoff(after_ms);
+        let find_next_cutoff = get_cutoff_lookup(chain, time_voter.get_handled_close());
         cutoffs.track_closes(committed.time_ms, env.now.to_timestamp(), find_next_cutoff);
         let mut context = CutoffContext {
             env,
@@ -70,5 +78,23 @@ impl<A: Application> Replica<A> {
             is_batch_missing: &|id| batches.pool.is_missing(id),
         };
         call(cutoffs, &mut context)
+    }
+}
+
+/// Returns the search for the cutoffs that need a certificate: the committed ones, and those of the
+/// leader's uncommitted blocks whose reports are already overdue. A backlog can create such a cutoff,
+/// and its next block should not wait for a commit and then for the reports.
+fn get_cutoff_lookup(
+    chain: &impl ChainView,
+    handled_close_ms: Timestamp,
+) -> impl Fn(Timestamp) -> Option<Timestamp> {
+    let (tip, last_ms) =
+        (chain.find_leader_tip(), handled_close_ms.subtract_ms(MAX_REPORT_DELAY_MS));
+    let tip = tip.filter(|tip| tip.time_ms < last_ms);
+    move |after_ms| {
+        let uncommitted =
+            tip.and_then(|tip| chain.get_cutoff_lookup(tip)(tip.time_ms.max(after_ms)));
+        let committed = chain.get_application().find_next_cutoff(after_ms);
+        committed.into_iter().chain(uncommitted.filter(|&cutoff_ms| cutoff_ms <= last_ms)).min()
     }
 }

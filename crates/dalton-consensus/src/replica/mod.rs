@@ -370,7 +370,7 @@ impl<A: Application> Replica<A> {
         self.reserve_slots();
         self.block_fetcher.request_blocks(&mut self.env, &mut self.chain);
         self.batches.request_batches(&mut self.env, &self.chain);
-        self.call_certifier(CutoffCertifier::advance_closes);
+        self.review_cutoffs();
         self.cutoffs.prefetch_batches(&mut self.env, &self.chain, &mut self.batches);
         self.propose_block();
     }
