@@ -13,7 +13,6 @@ mod tests;
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use dalton_types::replica::{Identity, get_listing_limit};
 use dalton_types::{
@@ -27,12 +26,10 @@ use self::lost_bids::LostBids;
 use crate::account_shares::{AccountShares, Headroom};
 use crate::allowance::{Allowance, LocalBucket};
 use crate::batch_pool::MAX_UNCOMMITTED_BATCH_COUNT;
-use crate::rate_limiter::RateLimiter;
-use crate::send_window::SendWindow;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AdmissionClass {
-    /// Subject to the bucket and the rate limit.
+    /// Subject to the bucket and the window.
     Ordinary,
     /// Urgent bids and the validator's own transactions, which overtake the ordinary ones.
     Reserved,
@@ -44,6 +41,15 @@ pub struct NextCutoff {
     /// Whether an earlier process may have signed its bid slots. The bids then take regular slots,
     /// which have no overdraft.
     pub are_bid_slots_used: bool,
+}
+
+/// The limits of flow control on one transaction.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FlowLimits {
+    /// For any transaction of a client.
+    pub link: Option<Headroom>,
+    /// For one that would wait for the window.
+    pub queue: Option<Headroom>,
 }
 
 /// Stands for the cutoff of an auction that this validator has not committed yet.
@@ -156,10 +162,14 @@ pub struct BatchBuilder {
     early_bids: EarlyBids,
     /// The other uncommitted bids, until a committed block shows whether their auction is extended.
     extensible_bids: EarlyBids,
-    /// Due bids that were sent in regular slots, and wait for spare capacity on saturated links.
+    /// Due bids that were sent in regular slots, until [`Self::release_repetitions`].
     repetitions: Queue,
-    /// `None` unless the links are saturated.
-    repetition_credit_bytes: Option<i64>,
+    /// What may still leave `ordinary_queue`. The last transaction may exceed it.
+    pub window_bytes: u64,
+    /// If set, repetitions wait for the window.
+    pub are_links_saturated: bool,
+    /// If set, `ordinary_queue` is short and keeps its order, so that no account starves in it.
+    pub is_queue_limited: bool,
     pub lost_bids: LostBids,
     allowance: Allowance,
     next_cutoff: NextCutoff,
@@ -167,16 +177,11 @@ pub struct BatchBuilder {
     bucket: LocalBucket,
     /// By [`AdmissionClass`], so that an account's transfers do not count against its bids.
     account_shares: [AccountShares; 2],
-    pub rate_limiter: RateLimiter,
-    pub send_window: SendWindow,
-    inclusion_delay: Duration,
 }
 
 impl BatchBuilder {
     /// It admits nothing until the first [`Self::set_allowance`].
     pub fn new(identity: Identity) -> Self {
-        let mut rate_limiter = RateLimiter::default();
-        rate_limiter.set_context(&identity.context);
         Self {
             identity,
             unflushed: Default::default(),
@@ -188,25 +193,21 @@ impl BatchBuilder {
             early_bids: EarlyBids::default(),
             extensible_bids: EarlyBids::default(),
             repetitions: Queue::default(),
-            repetition_credit_bytes: None,
+            window_bytes: u64::MAX,
+            are_links_saturated: false,
+            is_queue_limited: false,
             lost_bids: LostBids::default(),
             allowance: Allowance::default(),
             next_cutoff: NextCutoff::default(),
             bucket: LocalBucket::default(),
             account_shares: Default::default(),
-            rate_limiter,
-            send_window: SendWindow::default(),
-            inclusion_delay: Duration::ZERO,
         }
     }
 
     pub fn set_context(&mut self, context: Arc<ChainContext>) {
-        self.rate_limiter.set_context(&context);
         self.identity.context = context;
     }
 
-    /// Shortly before a cutoff, transfers get no burst capacity. The machines may not have it, and
-    /// the rate limit would react only after queues had delayed the bids.
     pub fn set_allowance(
         &mut self,
         now: MonotonicTime,
@@ -214,16 +215,12 @@ impl BatchBuilder {
         next_cutoff: NextCutoff,
     ) {
         let rate = allowance.rate;
-        let bytes_per_s =
-            if next_cutoff.is_near { rate.sustained_bytes_per_s } else { rate.bytes_per_s };
-        self.bucket.set_rate(now, bytes_per_s, rate.bucket_bytes / 5 * 4);
+        self.bucket.set_rate(now, rate.bytes_per_s, rate.bucket_bytes / 5 * 4);
         (self.allowance, self.next_cutoff) = (allowance, next_cutoff);
     }
 
-    /// Returns the age of the oldest own batch at the last committed block's time, less the block
-    /// interval for which a batch may wait for a close.
-    pub fn get_inclusion_delay(&self) -> Duration {
-        self.inclusion_delay
+    pub fn is_cutoff_near(&self) -> bool {
+        self.next_cutoff.is_near
     }
 
     pub fn contains_transaction(&self, id: &TransactionId) -> bool {
@@ -269,19 +266,21 @@ impl BatchBuilder {
         transaction: Transaction,
         mut class: AdmissionClass,
         cutoff_ms: Option<Timestamp>,
-        link_limit: Option<Headroom>,
+        flow_limits: FlowLimits,
     ) -> Result<(), Refusal> {
         let (size_bytes, sender) = (get_size_bytes(&transaction), transaction.get_body().sender);
         if cutoff_ms.is_some() && self.fits_early_bid_reserve(now.monotonic, &transaction) {
             class = AdmissionClass::Reserved;
         }
         let is_ordinary = class == AdmissionClass::Ordinary;
+        let is_due_bid = cutoff_ms.is_some_and(|cutoff_ms| is_due(cutoff_ms, now.to_timestamp()));
         let limits = self.list_limits(now.monotonic, is_ordinary, cutoff_ms.is_some());
         let regular_slot_limit = self.find_regular_slot_limit(now.monotonic, cutoff_ms.is_some());
         let limits = limits.into_iter().flatten().chain(
             regular_slot_limit
                 .into_iter()
-                .chain(link_limit)
+                .chain(flow_limits.link)
+                .chain(flow_limits.queue.filter(|_| is_ordinary && !is_due_bid))
                 .filter(|_| is_ordinary || cutoff_ms.is_some()),
         );
         let max_batch_count = MAX_UNCOMMITTED_BATCH_COUNT / 8 * if is_ordinary { 3 } else { 4 };
@@ -292,7 +291,6 @@ impl BatchBuilder {
             return Err(Refusal::Overloaded);
         }
         shares.record_admission(sender, size_bytes);
-        self.rate_limiter.record_admission(size_bytes);
         self.ids.insert(transaction.get_id());
         let mut lane = if is_ordinary { Lane::Ordinary } else { Lane::Reserved };
         match cutoff_ms {
@@ -347,7 +345,7 @@ impl BatchBuilder {
         now: MonotonicTime,
         is_ordinary: bool,
         is_bid: bool,
-    ) -> [Option<Headroom>; 5] {
+    ) -> [Option<Headroom>; 3] {
         let bid_bytes = self.sum_bid_bytes(now);
         let (bucket, allowance) = (*self.bucket.refill(now), &self.allowance);
         let (unflushed_bytes, overdraft_bytes) =
@@ -361,16 +359,13 @@ impl BatchBuilder {
             let limit_bytes = allowance.get_max_backlog_bytes() + overdraft_bytes;
             let limit =
                 bid_limit.unwrap_or(Headroom::from_used_bytes(uncommitted_bytes, limit_bytes));
-            return [Some(limit), None, None, None, None];
+            return [Some(limit), None, None];
         }
-        let waiting_bytes = self.ordinary_queue.get_size_bytes();
         let free_bytes = bucket.get_credit_bytes().saturating_sub(unflushed_bytes);
         [
             bid_limit,
             Some(Headroom { free_bytes, capacity_bytes: self.bucket.get_size_bytes() }),
             Some(Headroom::from_used_bytes(uncommitted_bytes, allowance.committable_bytes)),
-            self.rate_limiter.get_headroom(),
-            self.send_window.get_headroom(waiting_bytes).filter(|_| !is_bid),
         ]
     }
 
@@ -439,7 +434,7 @@ impl BatchBuilder {
         self.ordinary_queue.retain_transactions(|id| !sent_ids.remove(id));
         for ((cutoff_ms, _), bid) in due_bids {
             self.extensible_bids.insert_bid(cutoff_ms, bid.clone());
-            if self.repetition_credit_bytes.is_some() && sent_ids.contains(&bid.get_id()) {
+            if self.are_links_saturated && sent_ids.contains(&bid.get_id()) {
                 self.repetitions.push_transaction(bid);
             } else {
                 self.queue_transaction(Lane::DueBids, bid);
@@ -447,13 +442,14 @@ impl BatchBuilder {
         }
     }
 
-    /// Call this at each tick. On saturated links, `budget_bytes` is what they carry in one, and
-    /// repetitions get what the new bids leave of it. The newest is first, because it commits last.
-    pub fn release_repetitions(&mut self, budget_bytes: Option<u64>) {
-        let credit_bytes = self.repetition_credit_bytes.unwrap_or(0);
-        self.repetition_credit_bytes = budget_bytes
-            .map(|budget_bytes| credit_bytes.min(budget_bytes as i64) + budget_bytes as i64);
-        while self.repetition_credit_bytes.is_none_or(|credit_bytes| credit_bytes > 0)
+    pub fn has_repetitions(&self) -> bool {
+        self.repetitions.size_bytes > 0
+    }
+
+    /// Adds repetitions to the due bids until those have `limit_bytes`. The newest is first, because
+    /// it commits last.
+    pub fn release_repetitions(&mut self, limit_bytes: u64) {
+        while self.get_due_bid_bytes() < limit_bytes
             && let Some(bid) = self.repetitions.transactions.pop_back()
         {
             self.repetitions.size_bytes -= get_size_bytes(&bid);
@@ -558,13 +554,10 @@ impl BatchBuilder {
     }
 
     fn move_transfers(&mut self, batch: &mut Queue, limit_bytes: u64) {
-        // Paced transfers would keep the links full while the bids need them.
-        if self.next_cutoff.is_near && self.send_window.is_limiting() {
-            return;
-        }
         while let Some(transfer) = self.ordinary_queue.pop_transaction(|size_bytes| {
-            batch.size_bytes + size_bytes <= limit_bytes && self.send_window.try_send(size_bytes)
+            batch.size_bytes + size_bytes <= limit_bytes && self.window_bytes > 0
         }) {
+            self.window_bytes = self.window_bytes.saturating_sub(get_size_bytes(&transfer));
             batch.push_transaction(transfer);
         }
     }
@@ -590,11 +583,7 @@ impl BatchBuilder {
     /// Forgets the block's batches, and queues the transactions of expired batches again.
     pub fn handle_commit(&mut self, record: &BlockRecord) {
         let (own_index, time_ms) = (self.identity.index, record.header.time_ms);
-        let age_ms = self.flushed.keys().next().map_or(0, |id| time_ms.get_ms_since(id.flush_ms));
-        let interval_ms = self.identity.context.parameters.block_interval_ms;
-        self.inclusion_delay = Duration::from_millis(age_ms.saturating_sub(interval_ms));
         for listed in record.batches.iter().filter(|listed| listed.id.owner == own_index) {
-            self.rate_limiter.record_commit(listed.id.size_bytes.into());
             for transaction in self.remove_batch(&listed.id).iter().flat_map(|batch| batch.iter()) {
                 let id = transaction.get_id();
                 let is_dropped = id.is_expired_at(time_ms) || id.expires_too_far_after(time_ms);
@@ -619,11 +608,10 @@ impl BatchBuilder {
     }
 
     fn queue_transaction(&mut self, lane: Lane, transaction: Transaction) {
-        if let (Lane::DueBids, Some(credit_bytes)) = (lane, &mut self.repetition_credit_bytes) {
-            *credit_bytes -= get_size_bytes(&transaction) as i64;
-        }
         match lane {
-            Lane::Ordinary => self.ordinary_queue.push_transaction(transaction),
+            Lane::Ordinary => {
+                self.ordinary_queue.push_transaction(transaction, self.is_queue_limited)
+            }
             _ => self.unflushed[lane as usize].push_transaction(transaction),
         }
     }

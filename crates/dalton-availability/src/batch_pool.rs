@@ -1,6 +1,6 @@
 //! The uncommitted batches that this validator holds.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use dalton_types::replica::get_listing_limit;
@@ -12,7 +12,6 @@ use dalton_types::{
 
 use crate::allowance::{Allowance, LocalBucket};
 use crate::attestations::EarlyAttestations;
-use crate::delivery::MAX_ARRIVAL_COUNT;
 
 /// Determines which batches of an owner a vote lists, if not all fit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,8 +78,6 @@ pub struct BatchPool {
     committed: foldhash::HashMap<BatchId, Height>,
     committed_time_ms: Timestamp,
     early_attestations: EarlyAttestations,
-    /// By owner, the slots of the batches that no receipt has named yet, and when they arrived.
-    last_arrivals: BTreeMap<ValidatorIndex, VecDeque<(Timestamp, MonotonicTime)>>,
 }
 
 impl BatchPool {
@@ -90,7 +87,6 @@ impl BatchPool {
             receive_limits: Vec::new(),
             committed: foldhash::HashMap::default(),
             early_attestations: EarlyAttestations::default(),
-            last_arrivals: BTreeMap::new(),
             committed_time_ms: context.genesis_header.time_ms,
             context,
         }
@@ -118,10 +114,6 @@ impl BatchPool {
 
     pub fn iter_owned_batches(&self, owner: ValidatorIndex) -> impl Iterator<Item = &PooledBatch> {
         self.uncommitted.get(owner.to_usize()).into_iter().flat_map(BTreeMap::values)
-    }
-
-    pub fn take_arrivals(&mut self, owner: ValidatorIndex) -> VecDeque<(Timestamp, MonotonicTime)> {
-        self.last_arrivals.remove(&owner).unwrap_or_default()
     }
 
     pub fn get_committed_height(&self, id: &BatchId) -> Option<Height> {
@@ -201,9 +193,6 @@ impl BatchPool {
         arrived_at: MonotonicTime,
     ) -> &mut PooledBatch {
         let id = batch.id;
-        let arrivals = self.last_arrivals.entry(id.owner).or_default();
-        arrivals.push_front((id.flush_ms, arrived_at));
-        arrivals.truncate(MAX_ARRIVAL_COUNT);
         let attesters = self.early_attestations.take_attesters(&id) | (verifiers & id.owner.into());
         let (decoded, state) = (OnceLock::new(), SignatureState::Unverified);
         let pooled = PooledBatch { batch, decoded, state, verifiers, attesters, arrived_at };

@@ -15,13 +15,11 @@ mod batch_exchange;
 mod batch_fetcher;
 mod batch_pool;
 mod batch_server;
-mod delivery;
 mod discard_limit;
 pub mod dissemination;
+mod flow_control;
 mod message;
-mod rate_limiter;
 mod send_queues;
-mod send_window;
 mod timely_bids;
 mod timing;
 
@@ -31,7 +29,6 @@ pub use self::batch_builder::{AdmissionClass, UNKNOWN_CUTOFF_MS};
 pub use self::batch_exchange::{BatchArrival, BatchExchange, ReceivedBatch};
 pub use self::batch_fetcher::{MAX_REQUESTED_BATCH_COUNT, get_fan_out};
 pub use self::batch_pool::{BatchPool, VoteKind};
-pub use self::delivery::BatchReceipt;
 pub use self::message::{Message, StoredBlock, get_batch_priority};
 
 /// The shared state, with an output for this crate's messages.

@@ -34,20 +34,6 @@ pub const EQUIVOCATOR_EXCLUSION: Duration = Duration::from_secs(10);
 pub const INVALID_SIGNATURE_BACKOFF: Duration = Duration::from_millis(150);
 /// An honest validator whose clock is ahead closes earlier. Half of a short round trip does not cover that.
 pub const CLOCK_SPREAD_MARGIN: Duration = Duration::from_millis(60);
-
-// Delivery of own batches
-
-/// A link on which a batch waits longer than this is congested. A shorter wait may be jitter.
-pub const CONGESTED_LINK_DELAY: Duration = Duration::from_millis(60);
-/// With this wait, a bid accepted at the safe lead is late even for the nearest `f + 1` stake.
-pub const SATURATED_LINK_DELAY: Duration = Duration::from_millis(150);
-/// A heartbeat interval and that wait. A receipt that takes this much longer than a round trip is overdue.
-pub const RECEIPT_TIMEOUT: Duration = Duration::from_millis(350);
-/// A congested link limits admission for this long after its queue has drained.
-pub const CONGESTION_MEMORY: Duration = Duration::from_secs(3);
-/// The queue that transfers may form on congested links, and the same shortly before a cutoff.
-pub const LINK_DELAY_TARGET: Duration = Duration::from_millis(100);
-pub const CUTOFF_LINK_DELAY_TARGET: Duration = Duration::from_millis(10);
 /// A bid is timely if it is admitted a one-way delay and this long before its cutoff. That is the
 /// safe lead's margin of 87 ms, less the largest error of a corrected clock.
 pub const TIMELY_BID_MARGIN_MS: u64 = 42;
@@ -77,10 +63,6 @@ pub const RECENT_LOSS_PERIOD: Duration = Duration::from_secs(10);
 pub const SEND_RATE_AVERAGING: Duration = Duration::from_millis(250);
 /// A link with a longer queue delay than this is backlogged.
 pub const BACKLOGGED_LINK_DELAY: Duration = Duration::from_millis(50);
-/// A delay that lasts longer than this comes from a longer route, unless the link has unsent data or
-/// its peer has requested an own chunk within `LOSS_REPORT_LIFETIME`.
-pub const PATH_QUEUE_DRAIN_TIME: Duration = Duration::from_millis(750);
-pub const LOSS_REPORT_LIFETIME: Duration = Duration::from_millis(200);
 /// After an invalid stream, no chunk of its owner is accepted for this long.
 pub const INVALID_STREAM_BACKOFF: Duration = Duration::from_secs(1);
 

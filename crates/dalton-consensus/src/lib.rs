@@ -11,9 +11,7 @@ mod message;
 mod replica;
 mod timing;
 
-pub use dalton_availability::{
-    AdmissionClass, BatchReceipt, StoredBlock, UNKNOWN_CUTOFF_MS, dissemination,
-};
+pub use dalton_availability::{AdmissionClass, StoredBlock, UNKNOWN_CUTOFF_MS, dissemination};
 pub use dalton_bft::{NewView, NewViewSignature, StartView, get_leader};
 pub use dalton_closes::{CloseMessage, block_rule, cutoff};
 pub use dalton_types::Priority;

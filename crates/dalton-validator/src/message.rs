@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_clock::Probe;
 use dalton_consensus::dissemination::{StreamKind, StreamMessage};
-use dalton_consensus::{BatchReceipt, Message, Priority, Status, StoredBlock};
+use dalton_consensus::{Message, Priority, Status, StoredBlock};
 use dalton_sealing::{Lane, SealingMessage};
 use dalton_sync::SyncMessage;
 use dalton_types::{Batch, BatchId, BlockRecord, Digest, HeightRange, Timestamp, ValidatorMask};
@@ -17,7 +17,6 @@ pub enum PeerMessage {
     Heartbeat {
         probe: Probe,
         status: Status,
-        receipt: Box<BatchReceipt>,
     },
     Consensus(Message),
     /// For the driver's [`dalton_sync::Synchronizer`]. A validator ignores it.

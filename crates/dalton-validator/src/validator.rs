@@ -287,13 +287,12 @@ impl Validator {
         received_at: ClockReading,
     ) {
         match message {
-            PeerMessage::Heartbeat { probe, status, receipt } => {
+            PeerMessage::Heartbeat { probe, status } => {
                 if self.clock.handle_probe(sender, &probe, received_at) {
                     self.send_heartbeat(now, sender);
                 }
                 self.update_clock(now);
                 self.replica.set_round_trip(sender, self.clock.get_round_trip(sender));
-                self.replica.handle_receipt(sender, *receipt, received_at.monotonic);
                 self.replica.handle_message(sender, Message::Status(status), received_at.monotonic);
             }
             PeerMessage::Consensus(message) => {
@@ -349,8 +348,7 @@ impl Validator {
         // A status that consensus has queued is older than this one, so it must go first.
         self.collect_actions();
         let probe = self.clock.create_probe(recipient, now);
-        let (status, receipt) = (self.replica.get_status(), self.replica.take_receipt(recipient));
-        let message = PeerMessage::Heartbeat { probe, status, receipt: Box::new(receipt) };
+        let message = PeerMessage::Heartbeat { probe, status: self.replica.get_status() };
         self.actions.push_back(Action::Send { recipient, message });
     }
 

@@ -28,10 +28,14 @@ impl FairQueue {
         self.transactions.values()
     }
 
-    pub fn push_transaction(&mut self, transaction: Transaction) {
+    /// With `is_last`, the transaction overtakes none that waits.
+    pub fn push_transaction(&mut self, transaction: Transaction, is_last: bool) {
         let (sender, size_bytes) = (transaction.get_body().sender, get_size_bytes(&transaction));
         let finish_time = self.finish_times.entry(sender).or_insert(self.virtual_time);
         *finish_time += size_bytes;
+        if is_last && let Some(&(last_time, _)) = self.transactions.keys().next_back() {
+            *finish_time = last_time.max(*finish_time);
+        }
         self.size_bytes += size_bytes;
         self.pushed_count += 1;
         self.transactions.insert((*finish_time, self.pushed_count), transaction);
@@ -54,7 +58,7 @@ impl FairQueue {
     pub fn retain_transactions(&mut self, mut is_retained: impl FnMut(&TransactionId) -> bool) {
         for transaction in std::mem::take(self).transactions.into_values() {
             if is_retained(&transaction.get_id()) {
-                self.push_transaction(transaction);
+                self.push_transaction(transaction, false);
             }
         }
     }

@@ -57,7 +57,7 @@ impl Fixture {
                 next.clone(),
                 class,
                 cutoff_ms,
-                None,
+                FlowLimits::default(),
             );
             result.is_ok().then_some(next)
         };
@@ -100,7 +100,7 @@ fn bids_that_are_not_urgent_and_committed_debt_reduce_the_room_for_bids() {
 }
 
 #[test]
-fn near_a_cutoff_transfers_get_only_the_sustained_rate() {
+fn near_a_cutoff_transfers_keep_the_burst_rate() {
     let mut fixture = Fixture::new();
     fixture.fill_limit(0, Ordinary, None);
     fixture.flush_all(0, SlotKind::Regular);
@@ -111,7 +111,7 @@ fn near_a_cutoff_transfers_get_only_the_sustained_rate() {
         allowance,
         NextCutoff { is_near: true, ..NextCutoff::default() },
     );
-    assert_nearly_equal(&fixture.fill_limit(150, Ordinary, None), 6000);
+    assert_nearly_equal(&fixture.fill_limit(150, Ordinary, None), 15_000);
 }
 
 #[test]
@@ -154,7 +154,13 @@ fn an_account_that_is_refused_leaves_room_for_another_in_each_class() {
         let Fixture { chain, mut builder, .. } = Fixture::new();
         let mut admit_transfer = |sender| {
             let transfer = chain.sign_transfer(sender, GENESIS_TIME_MS);
-            builder.admit_transaction(get_time(0), transfer, class, cutoff_ms, None)
+            builder.admit_transaction(
+                get_time(0),
+                transfer,
+                class,
+                cutoff_ms,
+                FlowLimits::default(),
+            )
         };
         while admit_transfer(0).is_ok() {}
         (0..10).for_each(|_| assert_eq!(admit_transfer(1), Ok(())));
@@ -169,7 +175,13 @@ fn unexpired_transactions_of_an_expired_batch_are_flushed_again() {
     for transaction in [&expiring, &lasting] {
         fixture
             .builder
-            .admit_transaction(get_time(0), transaction.clone(), Ordinary, None, None)
+            .admit_transaction(
+                get_time(0),
+                transaction.clone(),
+                Ordinary,
+                None,
+                FlowLimits::default(),
+            )
             .unwrap();
     }
     fixture.flush_all(0, SlotKind::Regular);
@@ -213,35 +225,42 @@ fn on_saturated_links_the_newest_bids_are_repeated_within_the_budget() {
     let mut fixture = Fixture::new();
     let bids = fixture.fill_limit(0, Reserved, Some(CUTOFF_MS));
     let (_, mut sent) = fixture.flush_all(0, SlotKind::Regular);
-    fixture.builder.release_repetitions(Some(0));
+    fixture.builder.are_links_saturated = true;
     fixture.builder.queue_due_bids(get_time(3450).to_timestamp());
     let (_, unsent) = fixture.flush_all(3450, SlotKind::Bid);
     assert_eq!(unsent, bids[sent.len()..]);
     assert_nearly_equal(&bids, fixture.builder.sum_uncommitted_bid_bytes());
 
     sent.reverse();
-    let budget_bytes = unsent.iter().chain(&sent[..3]).map(get_size_bytes).sum();
-    fixture.builder.release_repetitions(Some(budget_bytes));
+    let budget_bytes = sent[..3].iter().map(get_size_bytes).sum();
+    fixture.builder.release_repetitions(budget_bytes);
     assert_eq!(fixture.flush_all(3600, SlotKind::Bid).1, sent[..3]);
-    fixture.builder.release_repetitions(None);
+    fixture.builder.release_repetitions(u64::MAX);
     assert_eq!(fixture.flush_all(3700, SlotKind::Bid).1, sent[3..]);
 }
 
 #[test]
-fn a_burst_of_one_account_does_not_delay_another_in_slow_start() {
+fn a_burst_of_one_account_does_not_delay_another_behind_the_window() {
     let mut fixture = Fixture::new();
-    fixture.builder.send_window.is_slow_start_enabled = true;
     let [burst, other] = [(0, 100), (1, 5)].map(|(sender, transfer_count)| {
         let admit_transfer = |index| {
             let transfer = fixture.chain.sign_transfer(sender, CUTOFF_MS.add_ms(index));
             let builder = &mut fixture.builder;
-            builder.admit_transaction(get_time(0), transfer.clone(), Ordinary, None, None).unwrap();
+            builder
+                .admit_transaction(
+                    get_time(0),
+                    transfer.clone(),
+                    Ordinary,
+                    None,
+                    FlowLimits::default(),
+                )
+                .unwrap();
             transfer
         };
         (0..transfer_count).map(admit_transfer).collect::<Vec<_>>()
     });
     let flush_interval = |index: u64| {
-        fixture.builder.send_window.start_interval(false);
+        fixture.builder.window_bytes = 2048;
         fixture.flush_all(50 * index, SlotKind::Regular).1
     };
     let intervals: Vec<_> = (0..20).map(flush_interval).collect();

@@ -3,27 +3,26 @@
 #[cfg(test)]
 mod tests;
 
+use std::time::Duration;
+
 use dalton_types::replica::{ChainView, Timer};
 use dalton_types::{
     Application, CUTOFF_GUARD_MS, MIN_CUTOFF_NOTICE_MS, Refusal, Stake, Timestamp, Transaction,
-    ValidatorIndex,
 };
 
 use super::BatchExchange;
+use crate::account_shares::Headroom;
 use crate::allowance::Allowance;
-use crate::timing::{CUTOFF_QUIET_PERIOD_MS, TICK_INTERVAL};
-use crate::{AdmissionClass, BatchReceipt, Environment};
+use crate::batch_builder::FlowLimits;
+use crate::{AdmissionClass, Environment};
 
 /// More due bids than this are flushed at once, because a slow link needs the whole window for them.
 const MAX_DEFERRED_BID_BYTES: u64 = 8 << 10;
-/// The part of a saturated link up to which bids are repeated. Their small batches add much overhead.
-const REPETITION_RATE_FRACTION: f64 = 0.7;
 
 impl BatchExchange {
     pub(super) fn admit_within_link_limit(
         &mut self,
         env: &Environment,
-        chain: &impl ChainView,
         transaction: Transaction,
         class: AdmissionClass,
         cutoff_ms: Option<Timestamp>,
@@ -36,47 +35,39 @@ impl BatchExchange {
         }
         let (id, size_bytes) = (transaction.get_id(), transaction.get_size_bytes() as u64);
         let now_ms = env.now.to_timestamp();
-        let find_next_cutoff = || chain.get_application().find_next_cutoff(now_ms);
-        // Paced transfers keep the links full, which leaves no room for repeating the bids.
-        if cutoff_ms.is_none()
-            && class == AdmissionClass::Ordinary
-            && self.builder.send_window.is_limiting()
-            && find_next_cutoff().is_some_and(|it| it <= now_ms.add_ms(CUTOFF_QUIET_PERIOD_MS))
-        {
-            return Err(Refusal::Overloaded);
-        }
-        let limit = self.delivery.find_limit(env, size_bytes, cutoff_ms, find_next_cutoff);
-        let is_transfer = cutoff_ms.is_none() && class == AdmissionClass::Ordinary;
-        let egress_limit =
-            self.dissemination.get_egress_headroom(env.now.monotonic).filter(|_| is_transfer);
-        let limit = limit.into_iter().chain(egress_limit).min_by_key(|limit| limit.free_bytes);
-        self.builder.admit_transaction(env.now, transaction, class, cutoff_ms, limit)?;
-        self.delivery.record_admission(env.now.monotonic, size_bytes, cutoff_ms.is_some());
+        let link = match cutoff_ms {
+            Some(cutoff_ms) => self.flow.find_bid_limit(env, cutoff_ms),
+            None if self.builder.is_cutoff_near()
+                && self.flow.is_reserved_for_bids(self.builder.sum_uncommitted_bid_bytes()) =>
+            {
+                Some(Headroom::from_used_bytes(0, 0))
+            }
+            None => self.dissemination.get_egress_headroom(env.now.monotonic),
+        };
+        let queue =
+            Some(self.flow.get_queue_limit(self.builder.get_waiting_transfer_bytes(), size_bytes));
+        self.builder.admit_transaction(
+            env.now,
+            transaction,
+            class,
+            cutoff_ms,
+            FlowLimits { link, queue },
+        )?;
         if cutoff_ms.is_some() {
+            self.flow.record_bid(env, size_bytes);
             self.timely_bids.record_admission(now_ms, id);
         }
         Ok(())
     }
 
-    /// Call this at each tick, after [`Self::update_allowances`].
-    pub fn update_link_limits(&mut self, env: &mut Environment) {
-        let is_saturated =
-            self.delivery.is_limiting_bids() || self.builder.send_window.is_limiting();
-        let budget_bytes = is_saturated.then(|| {
-            let bytes_per_s =
-                REPETITION_RATE_FRACTION * self.delivery.estimate_bytes_per_s(env) as f64;
-            (bytes_per_s * TICK_INTERVAL.as_secs_f64()) as u64
-        });
-        self.builder.release_repetitions(budget_bytes);
-        let unflushed_bytes = self.builder.sum_unflushed_bytes();
-        let waiting_transfer_bytes = self.builder.get_waiting_transfer_bytes();
-        if self.builder.has_due_bids()
-            && (is_saturated || unflushed_bytes - waiting_transfer_bytes > MAX_DEFERRED_BID_BYTES)
-        {
-            self.delivery.record_repetition(env.now.monotonic, unflushed_bytes);
+    /// Call this at each tick, after [`Self::update_allowances`]. `work_delay` is how long work waits
+    /// for a thread or a disk, here or at a majority of the stake.
+    pub fn update_flow_control(&mut self, env: &mut Environment, work_delay: Duration) {
+        self.flow.processing.update_limit(&env.identity.context, env.now.monotonic, work_delay);
+        let max_deferred_bytes = if self.flow.is_saturated() { 0 } else { MAX_DEFERRED_BID_BYTES };
+        if self.builder.get_due_bid_bytes() > max_deferred_bytes {
             env.timers.schedule(Timer::FlushBids, env.now.monotonic);
         }
-        self.delivery.update_limits(env, self.builder.get_due_bid_bytes(), waiting_transfer_bytes);
     }
 
     /// Returns the last bid slot that may hold an unknown batch of an earlier process.
@@ -139,17 +130,5 @@ impl BatchExchange {
         let span_ms = cutoff_ms.get_ms_since(chain.get_committed_header().time_ms);
         allowance.committed_debt_bytes + self.builder.sum_uncommitted_bid_bytes()
             <= allowance.rate.get_guaranteed_overdraft_bytes(span_ms)
-    }
-
-    pub fn take_receipt(&mut self, env: &Environment, owner: ValidatorIndex) -> BatchReceipt {
-        let get_age = |(slot_ms, arrived_at)| {
-            let age_ms = env.now.monotonic.get_duration_since(arrived_at).as_millis();
-            (slot_ms, age_ms.try_into().unwrap_or(u16::MAX))
-        };
-        BatchReceipt {
-            arrivals: self.pool.take_arrivals(owner).into_iter().map(get_age).collect(),
-            chunk_bytes: self.dissemination.take_received_bytes(owner),
-            sent_ms: env.now.to_timestamp(),
-        }
     }
 }

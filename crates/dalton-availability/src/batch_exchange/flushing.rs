@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use dalton_types::replica::{ChainView, Timer, get_listing_limit};
 use dalton_types::{
-    Application, BID_SLOT_WINDOW_MS, BatchId, CUTOFF_GUARD_MS, MonotonicTime, Refusal,
-    SignedBatchId, SlotKind, Stake, TimeVoteSet, Timestamp, Transaction, TransactionId,
+    Application, BID_SLOT_WINDOW_MS, BatchId, CUTOFF_GUARD_MS, MAX_TRANSACTION_BYTES,
+    MonotonicTime, Refusal, SignedBatchId, SlotKind, Stake, TimeVoteSet, Timestamp, Transaction,
+    TransactionId,
 };
 
 use super::BatchExchange;
@@ -33,7 +34,7 @@ impl BatchExchange {
             return Err(Refusal::Unavailable);
         }
         let is_first = !self.builder.has_unflushed();
-        self.admit_within_link_limit(env, chain, transaction, class, cutoff_ms)?;
+        self.admit_within_link_limit(env, transaction, class, cutoff_ms)?;
         if is_first {
             self.schedule_flush(env, chain);
         }
@@ -95,7 +96,10 @@ impl BatchExchange {
     }
 
     pub fn get_admission_allowance_bytes(&self) -> Option<u64> {
-        self.builder.rate_limiter.get_allowance_bytes()
+        let waiting_bytes = self.builder.get_waiting_transfer_bytes();
+        self.flow.is_limiting().then(|| {
+            self.flow.get_queue_limit(waiting_bytes, MAX_TRANSACTION_BYTES as u64 / 2).free_bytes
+        })
     }
 
     /// Flushes often while the delay to some validator decides whether a bid makes the cutoff's
@@ -134,7 +138,7 @@ impl BatchExchange {
         let lag_ms = now_ms.get_ms_since(chain.get_committed_header().time_ms);
         let lead_count = match lag_ms <= interval_ms + MAX_TIMELY_COMMIT_LAG_MS
             && self.builder.can_flush_early(now_ms)
-            && !self.builder.send_window.is_limiting()
+            && !self.flow.is_saturated()
         {
             true => SlotKind::Regular.count_slots_in(interval_ms).min(max_count).max(1),
             false => 1,
@@ -164,7 +168,11 @@ impl BatchExchange {
         self.flush_bids(env, chain);
         while self.flush_batch(env, chain, SlotKind::Regular).is_some() {}
         self.stream_transactions(env);
-        if self.builder.has_unflushed() && env.can_close() {
+        if self.get_transfer_window_bytes(env) == 0
+            && self.builder.sum_unflushed_bytes() == self.builder.get_waiting_transfer_bytes()
+        {
+            self.schedule_flush(env, chain);
+        } else if self.builder.has_unflushed() && env.can_close() {
             let delay = Duration::from_millis(SlotKind::Bid.get_spacing_ms());
             env.timers.schedule(Timer::Flush, env.now.monotonic + delay);
         }
@@ -223,13 +231,10 @@ impl BatchExchange {
         } else {
             (BatchContents::All, StreamKind::Regular)
         };
+        self.builder.window_bytes = self.get_transfer_window_bytes(env);
         let (batch, checked) = self.builder.flush_batch(env.now.monotonic, slot_ms, contents)?;
         let id = batch.id;
         self.slots.record_slot(kind, slot_ms);
-        let transactions = checked.transactions.iter().flat_map(|all| all.iter());
-        let bids = transactions.filter(|it| it.get_body().operation.is_bid());
-        let bid_bytes = bids.map(|bid| bid.get_size_bytes() as u64).sum();
-        self.delivery.record_flush(env.now.monotonic, &id, bid_bytes);
         let signature = env.identity.context.sign_message(env.identity.signer.as_ref(), &id);
         self.record_signed_id(env, SignedBatchId { id, signature });
         let verifiers = self.select_verifiers(env);

@@ -10,9 +10,6 @@ use crate::allowance::Allowance;
 use crate::batch_builder::NextCutoff;
 use crate::timing::{CUTOFF_QUIET_PERIOD_MS, MAX_BID_SLOT_LEAD_MS};
 
-/// Saturated links need about this long to repair the losses of a sudden overload.
-const CUTOFF_SLOW_START_PERIOD_MS: u64 = 5000;
-
 impl BatchExchange {
     /// Call this after each commit and at each tick.
     pub fn update_allowances(&mut self, env: &mut Environment, chain: &impl ChainView) {
@@ -39,8 +36,6 @@ impl BatchExchange {
         };
         let cutoff_ms = chain.get_application().find_next_cutoff(now_ms);
         self.set_allowances(env, allowances, cutoff_ms.map(describe_cutoff).unwrap_or_default());
-        self.builder.send_window.is_slow_start_enabled =
-            cutoff_ms.is_some_and(|it| it <= now_ms.add_ms(CUTOFF_SLOW_START_PERIOD_MS));
         let start_ms = env.is_clock_synchronized.then(|| self.slots.get_start_ms(env));
         self.builder.lost_bids.update_auctions(chain, start_ms);
         let find_cutoff = |id: &_| chain.get_application().find_auction_cutoff(id);

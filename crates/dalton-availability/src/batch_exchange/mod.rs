@@ -40,9 +40,9 @@ use crate::batch_builder::{BatchBuilder, NextCutoff};
 use crate::batch_fetcher::BatchFetcher;
 use crate::batch_pool::{BatchPool, VoteKind};
 use crate::batch_server::BatchServer;
-use crate::delivery::DeliveryMonitor;
 use crate::discard_limit::DiscardLimit;
 use crate::dissemination::Dissemination;
+use crate::flow_control::FlowController;
 use crate::send_queues::SendQueues;
 use crate::timely_bids::TimelyBids;
 use crate::timing::{FLUSH_MARGINS, MAX_OBSERVED_SLOT_LEAD_MS};
@@ -60,7 +60,7 @@ pub struct BatchExchange {
     send_queues: SendQueues,
     /// By peer, the own batches that wait for space in its send queue.
     pending_resends: BTreeMap<ValidatorIndex, VecDeque<BatchId>>,
-    pub delivery: DeliveryMonitor,
+    flow: FlowController,
     pub timely_bids: TimelyBids,
     /// The last bid slot that an earlier process reserved.
     inherited_bid_slot_ms: Timestamp,
@@ -90,7 +90,7 @@ impl BatchExchange {
             server: BatchServer::default(),
             send_queues: SendQueues::default(),
             pending_resends: BTreeMap::new(),
-            delivery: DeliveryMonitor::default(),
+            flow: FlowController::default(),
             timely_bids: TimelyBids::default(),
             inherited_bid_slot_ms: env.outbox.get_slot_reservation().get_durable_ms(SlotKind::Bid),
             signatures: SignatureRegistry::default(),
@@ -137,6 +137,9 @@ impl BatchExchange {
         self.update_verifier_preference(env, record);
         self.pool.handle_commit(record);
         self.builder.handle_commit(record);
+        for listed in record.batches.iter().filter(|listed| listed.id.owner == env.identity.index) {
+            self.flow.processing.record_commit(listed.id.size_bytes.into());
+        }
         // The votes of a validator that is a few blocks behind name expired slots.
         let parameters = &env.identity.context.parameters;
         let retained_ms = record.header.time_ms.subtract_ms(parameters.get_batch_lifetime_ms());
@@ -173,8 +176,8 @@ impl BatchExchange {
 
     /// Discards what was known about the previous session with `peer`.
     pub fn handle_peer_connected(&mut self, peer: ValidatorIndex) {
-        self.delivery.handle_peer_connected(peer);
         self.dissemination.handle_peer_connected(peer);
+        self.flow.handle_peer_connected(peer);
         self.fetcher.handle_peer_connected(peer);
         self.send_queues.handle_peer_connected(peer);
     }

@@ -40,7 +40,7 @@ impl BatchExchange {
             return;
         }
         let mut stored = BTreeMap::<_, Vec<BatchId>>::new();
-        let has_backlog = self.delivery.has_backlog(env.now.monotonic);
+        let has_backlog = self.flow.has_standing_queue();
         for (peer, request) in
             self.server.take_due_requests(env, &mut self.send_queues, has_backlog)
         {

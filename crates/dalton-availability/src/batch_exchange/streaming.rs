@@ -8,7 +8,12 @@ use dalton_types::{LinkStatus, MonotonicTime, ValidatorIndex};
 
 use super::{BatchArrival, BatchExchange};
 use crate::dissemination::{FlushedBatch, StreamEvent, StreamMessage};
+use crate::flow_control::ChunkOutput;
 use crate::{Environment, Message, get_batch_priority};
+
+/// Heavy random loss looks like saturation. So this many uncommitted bytes of bids keep their reliable
+/// copies, unless the links have a bottleneck.
+const MAX_COPIED_BID_BYTES: u64 = 4096;
 
 impl BatchExchange {
     pub fn handle_stream_message(
@@ -20,6 +25,11 @@ impl BatchExchange {
         received_at: MonotonicTime,
     ) -> BatchArrival {
         let mut arrival = BatchArrival::NotAwaited;
+        if let StreamMessage::Receipt(receipt) = message {
+            self.flow.handle_receipt(env, sender, receipt);
+            self.fill_window(env);
+            return arrival;
+        }
         // Far behind the chain every new batch is discarded, so none is worth a repair.
         if !matches!(message, StreamMessage::AcceptedRelays(_) | StreamMessage::RepairRequest(_))
             && chain.get_lag_blocks() > MAX_EXECUTION_DEPTH
@@ -48,24 +58,61 @@ impl BatchExchange {
     pub fn handle_link_statuses(&mut self, env: &mut Environment, links: &[LinkStatus]) {
         self.send_queues.handle_link_statuses(links);
         links.iter().for_each(|link| self.continue_resend(env, link.peer));
-        let is_backlogged = self.dissemination.handle_link_statuses(env, links);
-        let was_limiting = self.builder.send_window.is_limiting();
-        self.builder.send_window.start_interval(is_backlogged);
-        match (was_limiting, self.builder.send_window.is_limiting()) {
+        self.dissemination.handle_link_statuses(env, links);
+        self.flow.handle_link_statuses(env, links);
+        self.dissemination.has_bottleneck = self.flow.has_bottleneck(env);
+        self.fill_window(env);
+    }
+
+    /// Sends what waits for the window: repeated bids, and then transfers.
+    fn fill_window(&mut self, env: &mut Environment) {
+        let is_saturated = self.flow.is_saturated();
+        match (std::mem::replace(&mut self.builder.are_links_saturated, is_saturated), is_saturated)
+        {
             (false, true) => {
                 tracing::info!("pacing transfers because the peer links are backlogged")
             }
             (true, false) => tracing::info!("transfers are no longer paced"),
             _ => {}
         }
+        self.builder.is_queue_limited = self.flow.is_limiting();
+        self.builder.release_repetitions(if is_saturated {
+            self.flow.get_free_bytes(env.now.monotonic)
+        } else {
+            u64::MAX
+        });
         self.stream_transactions(env);
     }
 
-    /// Adds the waiting transactions to the open batch, as far as it has room.
+    /// Returns the part of the window that no bid waits for.
+    pub(super) fn get_transfer_window_bytes(&self, env: &Environment) -> u64 {
+        match self.flow.is_saturated() {
+            true if self.builder.has_repetitions() => 0,
+            true => self
+                .flow
+                .get_free_bytes(env.now.monotonic)
+                .saturating_sub(self.builder.get_due_bid_bytes()),
+            // A whole batch cannot be paced.
+            false
+                if !self.dissemination.get_config().stream_batches && !self.flow.is_limiting() =>
+            {
+                u64::MAX
+            }
+            false => self.flow.get_free_bytes(env.now.monotonic),
+        }
+    }
+
+    /// Adds the waiting transactions to the open batch, as far as it and the window have room.
     pub(super) fn stream_transactions(&mut self, env: &mut Environment) {
-        if self.dissemination.get_config().stream_batches && env.can_close() {
+        while self.dissemination.get_config().stream_batches && env.can_close() {
+            self.builder.window_bytes =
+                self.get_transfer_window_bytes(env).min(self.flow.get_request_spacing_bytes());
             let bytes = self.builder.extend_open_batch(env.now.monotonic);
             self.dissemination.append_payload(env, &bytes);
+            self.flow.record_output(env, self.dissemination.take_output());
+            if bytes.is_empty() || self.builder.get_waiting_transfer_bytes() == 0 {
+                break;
+            }
         }
     }
 
@@ -76,13 +123,19 @@ impl BatchExchange {
         // A small batch of bids also travels with the votes, where no transfer can delay it. With
         // its mirror that triples its size, which congested links cannot afford.
         let is_copied = get_batch_priority(&batch.id) == Priority::Control
-            && !self.builder.send_window.is_limiting()
-            && self.delivery.try_charge_copy(env.now.monotonic, &batch.id);
+            && (!self.flow.is_saturated()
+                || (!self.dissemination.has_bottleneck
+                    && self.builder.sum_uncommitted_bid_bytes() <= MAX_COPIED_BID_BYTES));
         if !is_streaming || is_copied {
             env.outbox.broadcast_message(whole);
         }
-        if is_streaming {
+        let output = if is_streaming {
             self.dissemination.end_batch(env, flushed);
-        }
+            self.dissemination.take_output()
+        } else {
+            let sent_bytes = batch.id.size_bytes.into();
+            ChunkOutput { released_bytes: sent_bytes, sent_bytes, direct_chunk_count: 0 }
+        };
+        self.flow.record_output(env, output);
     }
 }

@@ -24,8 +24,6 @@ const MIN_REPAIR_BYTES_PER_S: u64 = 128 << 10;
 
 #[derive(Clone, Debug, Default)]
 pub struct PeerLimits {
-    /// The payload received since the last [`crate::BatchReceipt`].
-    pub unreported_bytes: u32,
     /// Pays for the validator's own chunks and gaps, whoever delivers them.
     receive_bucket: LocalBucket,
     bid_overdraft_bytes: u64,

@@ -10,6 +10,8 @@ use dalton_types::{
     ValidatorMask,
 };
 
+use super::{Receipt, ReceiptRequest};
+
 /// The encoded size of a peer message with an empty chunk that ends no batch.
 pub(super) const CHUNK_OVERHEAD_BYTES: usize = 100;
 pub(super) const BATCH_END_BYTES: usize = 130;
@@ -119,6 +121,8 @@ pub enum StreamMessage {
     },
     /// The validators that may relay the recipient's chunks to the sender.
     AcceptedRelays(ValidatorMask),
+    ReceiptRequest(ReceiptRequest),
+    Receipt(Receipt),
 }
 
 impl StreamMessage {
@@ -129,7 +133,8 @@ impl StreamMessage {
             Self::Chunk { chunk, .. } | Self::ForwardedChunk(chunk) => chunk.id.get_priority(),
             // It must not overtake the chunks that it announces.
             Self::LastChunk { id, .. } => id.get_priority(),
-            Self::RepairRequest(_) => Priority::UrgentDatagram,
+            Self::ReceiptRequest(_) => Priority::Datagram,
+            Self::RepairRequest(_) | Self::Receipt(_) => Priority::UrgentDatagram,
         }
     }
 }

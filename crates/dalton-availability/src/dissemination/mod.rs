@@ -4,7 +4,6 @@
 //! Nothing here affects safety: an assembled batch counts only if it matches an id that its owner
 //! signed, and a block's batches that never assemble are fetched whole.
 
-mod backlog;
 mod burst;
 mod egress_limit;
 mod limits;
@@ -21,7 +20,7 @@ mod store;
 mod tests;
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use dalton_types::{
@@ -29,8 +28,6 @@ use dalton_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use self::backlog::BacklogDetector;
-pub use self::backlog::{get_link_threshold, list_receivers};
 use self::burst::BurstSize;
 use self::egress_limit::EgressLimit;
 use self::limits::PeerLimits;
@@ -43,7 +40,9 @@ use self::store::ChunkStore;
 use crate::account_shares::Headroom;
 use crate::allowance::Allowance;
 use crate::batch_exchange::ReceivedBatch;
-use crate::timing::RECENT_LOSS_PERIOD;
+use crate::flow_control::{ArrivalMeter, ChunkOutput};
+pub use crate::flow_control::{Receipt, ReceiptRequest};
+use crate::timing::{BUSY_QUEUE_DELAY, RECENT_LOSS_PERIOD};
 use crate::{Environment, Message};
 
 /// How a validator sends and repairs batches. Validators with different settings interoperate.
@@ -107,10 +106,15 @@ pub struct Dissemination {
     /// An element is obsolete unless its time is that of the chunk's next attempt.
     repair_queue: BinaryHeap<Reverse<(MonotonicTime, ChunkId)>>,
     distant_sources: ValidatorMask,
-    backlog: BacklogDetector,
+    /// By peer, [`LinkStatus::queue_delay`].
+    queue_delays: BTreeMap<ValidatorIndex, Duration>,
     burst: BurstSize,
+    /// Until flow control has found a bottleneck, chunks leave at least in pairs, which reveal one.
+    pub has_bottleneck: bool,
     /// By owner.
     receive_rates: Vec<RateEstimate>,
+    /// By owner, of the chunks that it sends directly.
+    arrival_meters: Vec<ArrivalMeter>,
     last_repair_at: Option<MonotonicTime>,
     events: VecDeque<StreamEvent>,
 }
@@ -130,9 +134,11 @@ impl Default for Dissemination {
             rejected_until: vec![MonotonicTime::default(); MAX_VALIDATOR_COUNT],
             repair_queue: BinaryHeap::new(),
             distant_sources: ValidatorMask::EMPTY,
-            backlog: BacklogDetector::default(),
+            queue_delays: BTreeMap::new(),
             burst: BurstSize::default(),
+            has_bottleneck: false,
             receive_rates: vec![RateEstimate::default(); MAX_VALIDATOR_COUNT],
+            arrival_meters: vec![ArrivalMeter::default(); MAX_VALIDATOR_COUNT],
             last_repair_at: None,
             events: VecDeque::new(),
         }
@@ -158,19 +164,27 @@ impl Dissemination {
         }
     }
 
-    /// Returns whether so many links are backlogged that transfers must wait.
-    pub fn handle_link_statuses(&mut self, env: &Environment, links: &[LinkStatus]) -> bool {
+    pub fn handle_link_statuses(&mut self, env: &Environment, links: &[LinkStatus]) {
         self.sender.update_payload_size(links);
-        let is_backlogged = self.backlog.update_links(env, links);
-        self.burst
-            .record_sample(self.backlog.are_links_busy(env), self.config.burst_chunk_count.into());
-        is_backlogged
+        self.queue_delays = links.iter().map(|link| (link.peer, link.queue_delay)).collect();
+        let validators = &env.identity.context.validators;
+        let busy = links.iter().filter(|link| link.queue_delay > BUSY_QUEUE_DELAY);
+        let are_links_busy =
+            validators.sum_stake(busy.map(|link| link.peer)) >= validators.get_majority_stake();
+        self.burst.record_sample(are_links_busy, self.config.burst_chunk_count.into());
+    }
+
+    /// Returns how much longer than its round trip an exchange with `peer` currently takes.
+    fn get_queue_delay(&self, peer: ValidatorIndex) -> Duration {
+        self.queue_delays.get(&peer).copied().unwrap_or_default()
     }
 
     /// Adds `bytes` to the open batch of the regular stream, and sends a burst if it is full.
     pub fn append_payload(&mut self, env: &mut Environment, bytes: &[u8]) {
         self.burst.record_payload(bytes.len());
-        self.sender.append_payload(env, &mut self.store, bytes, self.burst.get_chunk_count());
+        let min_count = self.config.burst_chunk_count.min(if self.has_bottleneck { 1 } else { 2 });
+        let chunk_count = self.burst.get_chunk_count().max(min_count.into());
+        self.sender.append_payload(env, &mut self.store, bytes, chunk_count);
     }
 
     /// Sends the rest of a batch. In the regular stream, its payload and the appended bytes must be
@@ -181,11 +195,8 @@ impl Dissemination {
         self.sender.end_batch(env, &mut self.store, flushed, is_loss_likely);
     }
 
-    /// Returns the payload of the new chunks of `owner` since the last call.
-    pub fn take_received_bytes(&mut self, owner: ValidatorIndex) -> u32 {
-        self.limits
-            .get_mut(owner.to_usize())
-            .map_or(0, |it| std::mem::take(&mut it.unreported_bytes))
+    pub fn take_output(&mut self) -> ChunkOutput {
+        std::mem::take(&mut self.sender.output)
     }
 
     /// Returns the limit on admitting transfers, if the egress limit is near.
@@ -210,6 +221,8 @@ impl Dissemination {
             StreamMessage::Chunk { chunk, relay_targets } => {
                 let mut is_stored = false;
                 if is_own(chunk.id) {
+                    self.arrival_meters[sender.to_usize()]
+                        .record_chunk(received_at, chunk.payload.len());
                     self.start_stream(env.now.monotonic, chunk.id);
                     is_stored = self.accept_chunk(env, sender, &chunk, received_at, false);
                     self.relay_chunk(env, chunk.id, relay_targets);
@@ -227,7 +240,16 @@ impl Dissemination {
                 self.start_stream(env.now.monotonic, id);
                 self.handle_last_chunk(env, id);
             }
-            StreamMessage::LastChunk { .. } => {}
+            StreamMessage::ReceiptRequest(request) => {
+                let receipt = Receipt {
+                    request,
+                    received_at,
+                    missing_bytes: self.store.estimate_missing_bytes(sender),
+                    peak_bytes_per_s: self.arrival_meters[sender.to_usize()].take_peak_rate(),
+                };
+                send_message(env, sender, StreamMessage::Receipt(receipt));
+            }
+            StreamMessage::LastChunk { .. } | StreamMessage::Receipt(_) => {}
             StreamMessage::AcceptedRelays(relays) => {
                 self.sender.routing.set_accepted_relays(sender, relays)
             }

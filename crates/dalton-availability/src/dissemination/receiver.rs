@@ -89,8 +89,6 @@ impl Dissemination {
             return false;
         }
         limits.charge_received(now, charge_bytes);
-        limits.unreported_bytes =
-            limits.unreported_bytes.saturating_add(chunk.payload.len() as u32);
         let batch_range = chunk.get_batch_range();
         // Batches of one stream are disjoint, so each chunk is scanned and hashed for only one.
         if batch_range.as_ref().is_some_and(|range| stream.overlaps_batch(range)) {

@@ -21,8 +21,8 @@ use super::store::Repair;
 use super::{ChunkId, Dissemination, StreamMessage, send_message};
 use crate::Environment;
 use crate::timing::{
-    BUSY_QUEUE_DELAY, MAX_AWAITED_ROUND_TRIP, MAX_RELAY_LATENESS, MAX_REORDER_DELAY,
-    MIN_REORDER_DELAY, REPAIR_ALLOWANCE, TICK_INTERVAL,
+    BACKLOGGED_LINK_DELAY, BUSY_QUEUE_DELAY, MAX_AWAITED_ROUND_TRIP, MAX_RELAY_LATENESS,
+    MAX_REORDER_DELAY, MIN_REORDER_DELAY, REPAIR_ALLOWANCE, TICK_INTERVAL,
 };
 
 const NEAR_SOURCE_COUNT: usize = 2;
@@ -85,9 +85,9 @@ impl Dissemination {
         }
         let capacity = env.identity.context.parameters.get_capacity();
         let is_near = self.relays.get_near_peers().contains(sender);
-        let is_backlogged = self.backlog.get_backlogged_peers().contains(sender);
+        let is_backlogged = self.get_queue_delay(sender) > BACKLOGGED_LINK_DELAY;
         let now = env.now.monotonic;
-        let min_interval = self.backlog.get_queue_delay(sender) + REPAIR_ALLOWANCE;
+        let min_interval = self.get_queue_delay(sender) + REPAIR_ALLOWANCE;
         for &id in ids {
             let Some(stored) = self.store.get_chunk_mut(id) else { continue };
             let is_own = id.owner == env.identity.index;
@@ -103,9 +103,6 @@ impl Dissemination {
                 return;
             }
             stored.served_at.insert(sender, now);
-            if is_own {
-                self.backlog.record_request(env.now.monotonic, sender);
-            }
             if self.verify_stored(env, id) {
                 send_message(env, sender, StreamMessage::ForwardedChunk(chunk));
             }
@@ -210,7 +207,7 @@ impl Dissemination {
     ) -> Option<(ValidatorIndex, Duration)> {
         let (round, step) = (attempt / ROUND_ATTEMPT_COUNT, attempt % ROUND_ATTEMPT_COUNT);
         let owner_round_trip = env.peers.get_round_trip(id.owner).min(MAX_AWAITED_ROUND_TRIP);
-        let queue_delay = self.backlog.get_queue_delay(id.owner).min(MAX_AWAITED_ROUND_TRIP);
+        let queue_delay = self.get_queue_delay(id.owner).min(MAX_AWAITED_ROUND_TRIP);
         if step + 1 == ROUND_ATTEMPT_COUNT {
             let allowance = queue_delay + REPAIR_ALLOWANCE * (2 << round.min(8));
             return Some((id.owner, owner_round_trip + allowance));
@@ -224,7 +221,7 @@ impl Dissemination {
             let source = ranking[round.checked_rem(ranking.len())?];
             let is_faster = env.peers.get_round_trip(source) + REPAIR_ALLOWANCE < owner_round_trip;
             // Its answer duplicates the owner's, which a link with a queue cannot afford.
-            let is_idle = self.backlog.get_queue_delay(source) < BUSY_QUEUE_DELAY;
+            let is_idle = self.get_queue_delay(source) < BUSY_QUEUE_DELAY;
             return (is_idle && (is_faster || round > 0)).then_some((source, Duration::ZERO));
         }
         let mut ranking = rank_validators(id, self.relays.get_accepted_relays(id.owner));

@@ -14,6 +14,7 @@ use super::{
     BatchEnd, Chunk, ChunkId, StreamKind, StreamMessage, get_chunk_lifetime, send_message,
 };
 use crate::Environment;
+use crate::flow_control::ChunkOutput;
 use crate::timing::{EARLY_LAST_CHUNK_DELAY, LAST_CHUNK_DELAY};
 
 const MIN_DATAGRAM_BYTES: usize = LinkStatus::MIN_DATAGRAM_BYTES;
@@ -23,6 +24,8 @@ pub(super) const MIN_COPY_LIMIT: usize = 18;
 /// An owner uses relays only above this multiple of the median rate. If all owners are equally busy,
 /// each would forward as much as it saves.
 const HEAVY_OWNER_FACTOR: u64 = 3;
+/// What each batch adds to its payload on a link: its end, one more packet, and an announcement.
+const BATCH_OVERHEAD_BYTES: u64 = 600;
 /// A process numbers its chunks from its clock times this, which is above its predecessor's numbers.
 const SEQUENCES_PER_MILLISECOND: u64 = 1024;
 
@@ -71,6 +74,8 @@ pub(super) struct ChunkSender {
     rate: RateEstimate,
     /// The median over the stake of all owners' rates.
     pub median_bytes_per_s: u64,
+    /// The payload that flow control has not counted yet.
+    pub output: ChunkOutput,
 }
 
 impl ChunkSender {
@@ -85,6 +90,7 @@ impl ChunkSender {
             open_batch: OpenBatch::default(),
             rate: RateEstimate::default(),
             median_bytes_per_s: 0,
+            output: ChunkOutput::default(),
         }
     }
 
@@ -106,6 +112,7 @@ impl ChunkSender {
         bytes: &[u8],
         burst_chunk_count: usize,
     ) {
+        self.output.released_bytes += bytes.len() as u64;
         self.open_batch.unsent.extend_from_slice(bytes);
         if self.open_batch.unsent.len() >= burst_chunk_count * self.payload_bytes {
             let mut open = std::mem::take(&mut self.open_batch);
@@ -131,6 +138,8 @@ impl ChunkSender {
         };
         let open = (kind == StreamKind::Regular).then(|| std::mem::take(&mut self.open_batch));
         let mut open = open.filter(is_usable).unwrap_or_default();
+        self.output.released_bytes += BATCH_OVERHEAD_BYTES
+            + batch.payload.len().saturating_sub(open.sent_bytes + open.unsent.len()) as u64;
         (open.unsent, open.is_urgent) = (batch.payload[open.sent_bytes..].to_vec(), has_due_bids);
         self.send_full_chunks(env, store, kind, &mut open);
         let mut tail = std::mem::take(&mut open.unsent);
@@ -206,6 +215,8 @@ impl ChunkSender {
             && (is_heavy || self.egress_budget_bytes_per_s == 0)
             && affordable_count < recipients.get_count();
         open.sent_bytes += payload.len();
+        self.output.sent_bytes += payload.len() as u64;
+        self.output.direct_chunk_count += usize::from(!uses_relays);
         open.chunk_count += 1;
         open.first_sent_at.get_or_insert(env.now.monotonic);
         open.is_relayed |= uses_relays;

@@ -56,6 +56,8 @@ pub struct Stream {
     /// How much longer than usual a gap must last before its first request.
     pub reorder_delay: Duration,
     pub repair_budget: RepairBudget,
+    /// An exponential average over the stored chunks.
+    mean_payload_bytes: usize,
     /// Each stored or missing sequence number, in order of insertion.
     expiry_queue: VecDeque<(MonotonicTime, u64)>,
 }
@@ -74,6 +76,7 @@ impl Stream {
 
     pub fn insert_chunk(&mut self, now: MonotonicTime, stored: StoredChunk) {
         let sequence = stored.chunk.id.sequence;
+        self.mean_payload_bytes = (7 * self.mean_payload_bytes + stored.chunk.payload.len()) / 8;
         match self.missing.remove(&sequence) {
             Some(repair) => {
                 self.repaired.extend(repair.expected_sender.map(|_| (sequence, repair)))
@@ -171,6 +174,13 @@ impl ChunkStore {
             served_at: Default::default(),
         };
         self.get_stream_mut(id).insert_chunk(now, stored);
+    }
+
+    /// Returns the size of the gaps in the streams of `owner`, if each chunk is like the recent ones.
+    pub fn estimate_missing_bytes(&self, owner: ValidatorIndex) -> u32 {
+        let streams = self.0.get(owner.to_usize()).into_iter().flatten();
+        let size_bytes: usize = streams.map(|it| it.missing.len() * it.mean_payload_bytes).sum();
+        size_bytes.try_into().unwrap_or(u32::MAX)
     }
 
     pub fn remove_owner(&mut self, owner: ValidatorIndex) {

@@ -5,8 +5,7 @@
 
 use std::time::Duration;
 
-use dalton_availability::BatchReceipt;
-use dalton_types::{Application, MonotonicTime, ValidatorIndex};
+use dalton_types::{Application, MonotonicTime};
 
 use super::Replica;
 
@@ -25,24 +24,8 @@ impl<A: Application> Replica<A> {
         self.batches.get_admission_allowance_bytes()
     }
 
-    /// Returns what the next heartbeat to `owner` says about its batches.
-    pub fn take_receipt(&mut self, owner: ValidatorIndex) -> BatchReceipt {
-        self.accept_arrivals();
-        self.batches.take_receipt(&self.env, owner)
-    }
-
-    pub fn handle_receipt(
-        &mut self,
-        sender: ValidatorIndex,
-        receipt: BatchReceipt,
-        received_at: MonotonicTime,
-    ) {
-        self.batches.delivery.handle_receipt(&self.env, sender, receipt, received_at);
-    }
-
     pub(super) fn update_admission_limit(&mut self) {
         let now = self.env.now.monotonic;
-        self.batches.update_link_limits(&mut self.env);
         let get_age = |since: Option<_>| now.get_duration_since(since.unwrap_or(now));
         if self.chain.tree.pending.is_empty() {
             self.backlog.execution_delay = Duration::ZERO;
@@ -57,11 +40,8 @@ impl<A: Application> Replica<A> {
 
         let majority_delay = self.env.peers.find_majority_queue_delay(self.env.queue_delay);
         let queue_delay = self.env.queue_delay.max(majority_delay);
-        // A batch that is late for its close has waited for the network.
-        let network_delay =
-            self.batches.builder.get_inclusion_delay().saturating_sub(self.batches.flush_leads[0]);
         let was_limited = self.get_admission_allowance_bytes().is_some();
-        self.batches.builder.rate_limiter.update_limit(now, queue_delay.max(network_delay));
+        self.batches.update_flow_control(&mut self.env, queue_delay);
         let is_limited = self.get_admission_allowance_bytes().is_some();
         match (was_limited, is_limited) {
             (false, true) => tracing::info!(
@@ -70,7 +50,6 @@ impl<A: Application> Replica<A> {
                 input_ms = input_delay.as_millis(),
                 sync_ms = sync_delay.as_millis(),
                 majority_ms = majority_delay.as_millis(),
-                network_ms = network_delay.as_millis(),
                 "limiting admission because of a backlog"
             ),
             (true, false) => tracing::info!("admission is no longer limited"),

@@ -326,7 +326,15 @@ impl CongestionController {
         let may_retain_queue = !self.windows[1].is_limiting
             && now >= self.base_interval_started_at + FULL_DRAIN_PERIOD;
         let previous_datagram_bytes = self.windows[1].size_bytes;
+        let has_loss = self.has_loss_within(now, LOSS_MEMORY);
         for window in &mut self.windows {
+            if window.settings.requires_loss && !has_loss && window.size_bytes <= window.floor_bytes
+            {
+                window.size_bytes = window.floor_bytes.min(2.0 * window.size_bytes);
+                if has_queue || window.size_bytes < window.floor_bytes {
+                    continue;
+                }
+            }
             let is_queue_long =
                 queue_delay > window.settings.max_queue_delay || mean_queue_delay > max_mean_delay;
             let factor = if has_heavy_loss {

@@ -12,12 +12,14 @@ pub(super) const BULK_SETTINGS: WindowSettings = WindowSettings {
     retained_queue_delay: Duration::from_millis(12),
     slow_round_count: 20,
     is_restored_when_idle: false,
+    requires_loss: false,
 };
 const DATAGRAM_SETTINGS: WindowSettings = WindowSettings {
     max_queue_delay: LONG_QUEUE_DELAY,
     retained_queue_delay: Duration::ZERO,
     slow_round_count: 8,
     is_restored_when_idle: true,
+    requires_loss: true,
 };
 const PACKET_BYTES: f64 = MIN_PACKET_BYTES as f64;
 pub(super) const MIN_WINDOW_BYTES: f64 = 2.0 * PACKET_BYTES;
@@ -41,6 +43,9 @@ pub(super) struct WindowSettings {
     /// Whether growth is fast in any round in which the window holds nothing back and
     /// the queue is short.
     pub is_restored_when_idle: bool,
+    /// Whether a delay counts only after a recent loss, because it may be jitter. The owner of the
+    /// chunks has its own flow control, which keeps a queue without loss short.
+    pub requires_loss: bool,
 }
 
 #[derive(Clone, Copy, Default)]

@@ -344,12 +344,7 @@ fn a_light_load_of_bids_keeps_its_reliable_copy_on_links_that_seem_saturated() {
     fixture.commit_blocks_until(2900);
     fixture.submit_bids(5, LONG_LIFETIME_MS);
     fixture.commit_blocks_until(3450);
-    let (env, delivery) = (&fixture.harness.env, &mut fixture.batches.delivery);
-    for peer in (1..4).map(ValidatorIndex) {
-        delivery.handle_receipt(env, peer, BatchReceipt::default(), MonotonicTime(0));
-    }
-    delivery.update_limits(env, 0, 0);
-    assert!(delivery.is_limiting_bids());
+    fixture.batches.flow.force_saturation(fixture.harness.env.now.monotonic);
     assert_eq!(fixture.submit_bids(1, LONG_LIFETIME_MS), 1);
     fixture.batches.handle_bid_timer(&mut fixture.harness.env, &fixture.harness.chain);
     let messages = fixture.harness.take_messages();

@@ -1,16 +1,12 @@
-//! The limit on the rate at which this validator admits ordinary transactions.
+//! The rate at which the validators verify, execute and store this owner's batches.
 //!
-//! The input is a queue delay: how long admitted work waits for a resource. There is no limit until
-//! it exceeds a target. Then the limit is the rate at which this validator's batches commit, which
-//! under a backlog is its share of the capacity, times a gain that is 1 at the target and falls as
-//! the delay grows. The target keeps the bottleneck busy, and the gain drains anything beyond it.
-//! See `journal/overload-control.md`.
+//! There is no limit until work waits for longer than a target. Then it is the rate at which the
+//! batches commit, which under a backlog is this owner's share of the machines, times a gain that is
+//! 1 at the target and falls as the wait grows. See `journal/overload-control.md`.
 
 use std::time::Duration;
 
-use dalton_types::{ChainContext, MAX_TRANSACTION_BYTES, MonotonicTime};
-
-use crate::account_shares::Headroom;
+use dalton_types::{ChainContext, MonotonicTime};
 
 /// Batches arrive together once per block interval, so a delay of one interval is no backlog. The
 /// target exceeds that by this margin, in which batches accumulate for verification.
@@ -27,93 +23,60 @@ const MAX_RELEASE_FACTOR: u32 = 6;
 /// Divided among the validators and added to each limit, so that their shares converge.
 const MIN_CLUSTER_BYTES_PER_S: f64 = 256_000.0;
 
-#[derive(Debug)]
-struct Limit {
-    started_at: MonotonicTime,
-    /// When the delay was last above half of the target.
-    backlogged_at: MonotonicTime,
-    burst_bytes: f64,
-    /// Negative after transactions that the limit does not apply to.
-    token_bytes: f64,
-}
-
 #[derive(Debug, Default)]
-pub struct RateLimiter {
-    target_delay: Duration,
-    min_bytes_per_s: f64,
+pub struct ProcessingRate {
+    /// Since the last update.
+    committed_bytes: u64,
     committed_bytes_per_s: f64,
     was_above_target: bool,
     updated_at: MonotonicTime,
-    limit: Option<Limit>,
+    /// When the backlog started, and when the delay was last above half of the target.
+    backlog: Option<(MonotonicTime, MonotonicTime)>,
+    limit_bytes_per_s: f64,
 }
 
-impl RateLimiter {
-    pub fn set_context(&mut self, context: &ChainContext) {
-        let interval = Duration::from_millis(context.parameters.block_interval_ms);
-        self.target_delay = MIN_TARGET_DELAY.max(interval + TARGET_MARGIN);
-        self.min_bytes_per_s = MIN_CLUSTER_BYTES_PER_S / context.validators.get_count() as f64;
-    }
-
-    /// Returns the bytes that may be admitted now, or `None` if there is no limit.
-    pub fn get_allowance_bytes(&self) -> Option<u64> {
-        self.limit.as_ref().map(|limit| limit.token_bytes as u64)
-    }
-
-    /// Returns `None` if there is no limit.
-    pub fn get_headroom(&self) -> Option<Headroom> {
-        let Limit { token_bytes, burst_bytes, .. } = *self.limit.as_ref()?;
-        Some(Headroom { free_bytes: token_bytes as u64, capacity_bytes: burst_bytes as u64 })
-    }
-
-    pub fn record_admission(&mut self, size_bytes: u64) {
-        if let Some(limit) = &mut self.limit {
-            limit.token_bytes -= size_bytes as f64;
-        }
+impl ProcessingRate {
+    /// Returns `None` without a backlog.
+    pub fn get_limit_bytes_per_s(&self) -> Option<f64> {
+        self.backlog.map(|_| self.limit_bytes_per_s)
     }
 
     /// Records that an own batch was committed.
     pub fn record_commit(&mut self, size_bytes: u64) {
-        self.committed_bytes_per_s += size_bytes as f64 / self.get_averaging_time_s();
+        self.committed_bytes += size_bytes;
     }
 
-    /// Must be called several times per target delay.
-    pub fn update_limit(&mut self, now: MonotonicTime, queue_delay: Duration) {
-        let (target_delay, target_s) = (self.target_delay, self.target_delay.as_secs_f64());
-        let updated_at = std::mem::replace(&mut self.updated_at, now);
-        let elapsed_s = now.get_duration_since(updated_at).as_secs_f64();
-        self.committed_bytes_per_s /= 1.0 + elapsed_s / self.get_averaging_time_s();
+    /// Call this at each tick. `work_delay` is how long work waits for a thread or a disk.
+    pub fn update_limit(
+        &mut self,
+        context: &ChainContext,
+        now: MonotonicTime,
+        work_delay: Duration,
+    ) {
+        let interval = Duration::from_millis(context.parameters.block_interval_ms);
+        let target = MIN_TARGET_DELAY.max(interval + TARGET_MARGIN);
+        let elapsed = now.get_duration_since(std::mem::replace(&mut self.updated_at, now));
+        let averaging_s = AVERAGING_FACTOR * target.as_secs_f64();
+        self.committed_bytes_per_s = (self.committed_bytes_per_s * averaging_s
+            + std::mem::take(&mut self.committed_bytes) as f64)
+            / (averaging_s + elapsed.as_secs_f64());
+        let gain =
+            (ZERO_GAIN_FACTOR - work_delay.div_duration_f64(target)) / (ZERO_GAIN_FACTOR - 1.0);
+        self.limit_bytes_per_s = self.committed_bytes_per_s * gain.max(0.0)
+            + MIN_CLUSTER_BYTES_PER_S / context.validators.get_count() as f64;
 
         // A single sample above the target can result from a pause of the process.
-        let is_above_target = queue_delay > target_delay;
+        let is_above_target = work_delay > target;
         if std::mem::replace(&mut self.was_above_target, is_above_target) && is_above_target {
-            self.limit.get_or_insert(Limit {
-                started_at: now,
-                backlogged_at: now,
-                burst_bytes: 0.0,
-                // A full bucket, so that a short backlog causes no refusal.
-                token_bytes: f64::INFINITY,
-            });
+            self.backlog.get_or_insert((now, now));
         }
-        let Some(limit) = &mut self.limit else { return };
-        if queue_delay > target_delay / 2 {
-            limit.backlogged_at = now;
-        }
-        let gain =
-            (ZERO_GAIN_FACTOR - queue_delay.as_secs_f64() / target_s) / (ZERO_GAIN_FACTOR - 1.0);
-        let bytes_per_s = self.min_bytes_per_s + self.committed_bytes_per_s * gain.max(0.0);
-        let burst_bytes = bytes_per_s * target_s + MAX_TRANSACTION_BYTES as f64;
-        limit.burst_bytes = burst_bytes;
-        limit.token_bytes =
-            (limit.token_bytes + bytes_per_s * elapsed_s).clamp(-burst_bytes, burst_bytes);
-
-        let backlog_duration = limit.backlogged_at.get_duration_since(limit.started_at);
-        if now > limit.backlogged_at + backlog_duration.min(MAX_RELEASE_FACTOR * target_delay) {
-            self.limit = None;
-        }
-    }
-
-    fn get_averaging_time_s(&self) -> f64 {
-        AVERAGING_FACTOR * self.target_delay.as_secs_f64()
+        self.backlog.take_if(|(started_at, delayed_at)| {
+            if work_delay > target / 2 {
+                *delayed_at = now;
+            }
+            now > *delayed_at
+                + delayed_at.get_duration_since(*started_at).min(MAX_RELEASE_FACTOR * target)
+        });
     }
 }
 
@@ -122,9 +85,9 @@ mod tests {
     use std::collections::VecDeque;
     use std::ops::Range;
 
-    use dalton_types::testing::TestChain;
-
     use super::*;
+    use crate::flow_control::{ChunkOutput, FlowController};
+    use crate::testing::Harness;
 
     const CAPACITY_BYTES_PER_MS: u64 = 10_000;
     const END_MS: u64 = 30_000;
@@ -149,17 +112,28 @@ mod tests {
         outage_ms: Range<u64>,
         pause_ms: Range<u64>,
     ) -> Trace {
-        let (mut limiter, mut trace, mut unflushed_bytes) =
-            (RateLimiter::default(), Trace::default(), 0);
-        limiter.set_context(&TestChain::new(&[1; 4], 1).context);
+        let (mut harness, mut flow) = (Harness::new(4), FlowController::default());
+        // No peer receives chunks, so the links set no limit.
+        (1..4).for_each(|peer| harness.change_status(peer, |it| it.is_catching_up = true));
+        let (mut trace, mut waiting_bytes, mut unflushed_bytes) = (Trace::default(), 0, 0);
         // The arrival time, size and unprocessed size, and the commit time and size, of each batch.
         let mut queue = VecDeque::<(u64, u64, u64)>::new();
         let mut commits = VecDeque::<(u64, u64)>::new();
         for now_ms in 0..END_MS {
             let offered_bytes = CAPACITY_BYTES_PER_MS * get_load_percent(now_ms) / 100;
-            let admitted_bytes = offered_bytes.min(limiter.get_allowance_bytes().unwrap_or(!0));
-            limiter.record_admission(admitted_bytes);
-            unflushed_bytes += admitted_bytes;
+            harness.set_time(now_ms);
+            let (now, env) = (harness.env.now.monotonic, &mut harness.env);
+            let admitted_bytes =
+                offered_bytes.min(flow.get_queue_limit(waiting_bytes, 0).free_bytes);
+            waiting_bytes += admitted_bytes;
+            let sent_bytes = waiting_bytes.min(flow.get_free_bytes(now));
+            (waiting_bytes, unflushed_bytes) =
+                (waiting_bytes - sent_bytes, unflushed_bytes + sent_bytes);
+            flow.record_output(
+                env,
+                ChunkOutput { released_bytes: sent_bytes, sent_bytes, direct_chunk_count: 0 },
+            );
+            flow.handle_link_statuses(env, &[]);
             if now_ms % 150 == 0 {
                 queue.push_back((
                     now_ms + 100,
@@ -182,12 +156,15 @@ mod tests {
             while let Some((_, size_bytes)) =
                 commits.pop_front_if(|commit| commit.0 <= now_ms && !outage_ms.contains(&now_ms))
             {
-                limiter.record_commit(size_bytes);
+                flow.processing.record_commit(size_bytes);
             }
             let delay_ms = queue.front().map_or(0, |batch| now_ms.saturating_sub(batch.0));
             if now_ms % 50 == 0 {
-                let now = MonotonicTime(now_ms * 1_000_000);
-                limiter.update_limit(now, Duration::from_millis(delay_ms));
+                flow.processing.update_limit(
+                    &env.identity.context,
+                    now,
+                    Duration::from_millis(delay_ms),
+                );
             }
             trace.processed_bytes.push(processed_bytes);
             trace.refused_bytes.push(offered_bytes - admitted_bytes);
