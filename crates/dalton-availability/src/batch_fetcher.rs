@@ -45,6 +45,11 @@ const MAX_EXTENSION: Duration = Duration::from_secs(1);
 const FAILURE_PENALTY: Duration = Duration::from_secs(1);
 /// Later blocks can wait for a retry, so they also try the sources that have failed.
 const URGENT_BLOCK_COUNT: usize = 8;
+/// A block that lacks a batch asks for it at each tick.
+const DEMAND_LIFETIME: Duration = TICK_INTERVAL.saturating_mul(2);
+/// A catch-up keeps this many batches requested from each source. With fewer, the link idles between
+/// answers, and neither its congestion window nor the window of the source grows.
+const MIN_BACKGROUND_BATCH_COUNT: u64 = 3;
 /// Finding the missing batches of a long backlog takes milliseconds, so answers share that work.
 const MIN_REFILL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -102,6 +107,8 @@ struct Request {
     /// Whether the first request for the batch was at or above `first_live_height`.
     is_live: bool,
     failure_count: u32,
+    /// The lowest height for which the batch is needed, and when it last was.
+    demand: (Height, MonotonicTime),
 }
 
 impl Request {
@@ -311,8 +318,14 @@ impl BatchFetcher {
                 messages.entry((block.height, source)).or_default().push(id);
             }
             for id in block.ids.iter().filter(|id| !self.work_stealing.contains_batch(id)) {
+                if let Some(Request { demand, .. }) = self.requests.get_mut(id)
+                    && (block.height <= demand.0 || demand.1 + DEMAND_LIFETIME < now)
+                {
+                    *demand = (block.height, now);
+                }
                 let previous = self.requests.get(id);
-                if previous.is_some_and(|request| !request.sources.is_empty()) {
+                // A source finds a stored batch only by its block's height, which a prefetch guesses.
+                if previous.is_some_and(|it| !it.sources.is_empty() || it.demand.0 < block.height) {
                     continue;
                 }
                 // Copies that silent sources owe must not keep a retry from the leader.
@@ -355,8 +368,13 @@ impl BatchFetcher {
                 let (mut queued_bytes, mut transfer_time) = (0, Duration::ZERO);
                 planned_bytes += size_bytes;
                 if let Some(&source) = sources.first() {
-                    let is_full =
-                        source_bytes[source.to_usize()] >= windows[source.to_usize()].size_bytes;
+                    let min_bytes = if self.is_background {
+                        MIN_BACKGROUND_BATCH_COUNT * size_bytes
+                    } else {
+                        0
+                    };
+                    let is_full = source_bytes[source.to_usize()]
+                        >= windows[source.to_usize()].size_bytes.max(min_bytes);
                     source_bytes[source.to_usize()] += size_bytes;
                     if is_full && block_index > 0 {
                         self.deferred_at = Some(now);
@@ -409,6 +427,7 @@ impl BatchFetcher {
                         deadline,
                         background_timeout,
                         is_live,
+                        demand: (block.height, now),
                         failure_count,
                     },
                 );

@@ -100,6 +100,42 @@ fn a_hedged_request_doubles_after_the_timeout_of_its_holders() {
     }
 }
 
+#[test]
+fn a_prefetch_does_not_keep_a_batch_from_being_requested_at_its_height() {
+    let mut peers = Peers::new(TestChain::new(&[1; 4], 1).context, ValidatorIndex(0));
+    let status = Status { committed_height: Height(200), ..Status::default() };
+    peers.record_status(ValidatorIndex(1), status, MonotonicTime(0));
+    let id = BatchId {
+        owner: ValidatorIndex(2),
+        flush_ms: Timestamp(0),
+        size_bytes: 100,
+        digest: Digest::ZERO,
+    };
+    let (mut fetcher, mut outbox) = (BatchFetcher::default(), Outbox::<Message>::default());
+    for now in (0..40).map(|tick| MonotonicTime(0) + TICK_INTERVAL * tick) {
+        for height in [104, 41].map(Height) {
+            let blocks =
+                [MissingBatches { height, time_votes: &TimeVoteSet::pack([]), ids: vec![id] }];
+            fetcher.request_batches(
+                now,
+                blocks.into_iter(),
+                None,
+                FetchMode::Normal,
+                &mut peers,
+                &mut outbox,
+            );
+        }
+    }
+    let mut heights = Vec::new();
+    while let Some(Action::Send { message: Message::BatchRequest { height, .. }, .. }) =
+        outbox.pop_action()
+    {
+        heights.push(height.0);
+    }
+    heights.dedup();
+    assert_eq!(heights, [104, 41]);
+}
+
 /// The full load is about 8 MB/s.
 #[test]
 fn byzantine_validators_that_answer_as_late_as_they_can_leave_several_times_the_full_load() {
