@@ -1,4 +1,4 @@
-# Before a cutoff, one account's burst delayed others' transfers (partly open)
+# Before a cutoff, one account's burst delayed others' transfers
 
 **Found by** an independent model tester. The slow start that protects bids on saturated links introduced it.
 
@@ -40,3 +40,5 @@ The two links look the same until the bucket is empty, and each faster rule then
 
 **Tests.** `a_burst_of_one_account_does_not_delay_another_in_slow_start` covers the fix.
 `transfer-burst-before-cutoff.toml` (1,165 ms) and `repaired-links-before-cutoff.toml` (1,350 ms) expect the failures. No scenario covers the late bids, because the emulated links have no token bucket setting.
+
+**Later.** [One flow controller](flow-control.md) replaced slow start, and both scenarios pass.

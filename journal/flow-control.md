@@ -35,7 +35,7 @@ All figures are simulated unless they say otherwise. A range covers two to four 
 ## Costs and limits
 
 - A step from no load takes a round trip per factor of three or four, from 32 KiB. With 100 ms of jitter, a step to 1 MB/s filled the bucket, and some transfers were refused after 1.2 s.
-- A Byzantine peer that claims to catch up takes a quarter of the throughput at a bottleneck.
+- `catch-up-spare-bandwidth-4-mbit` pauses commits for 2.8 to 4.3 s, and did for 1.4 to 1.6 s. Probably the old throttles left room for the catch-up: its p99 was 7 to 9 s, and is 4 to 5 s.
 - `saturated-links` leaves a validator unconfirmed in 5 seeds of 14, and 4 before. Its p99 fell from 3.8-4.5 s to 1.4-1.8 s.
 - `overload-network` still misses its 7,200 tx/s.
 - [Very slow links](bug-burst-on-very-slow-links.md) still collapse. Their busiest validator uses 96% of its 1 Mbit/s with almost no load, and the loss continues while no chunk is sent. So that is the transport's to fix.

@@ -58,6 +58,16 @@ fn known_issue_a_catch_up_on_loaded_links_pauses_commits_in_some_seeds() {
 }
 
 #[test]
+#[should_panic(expected = "commits paused")]
+fn known_issue_a_distant_validator_needs_over_2_s_after_slow_links_in_some_seeds() {
+    let path = Path::new("tests/scenarios/quorum-needs-distant-validator-after-slow-links.toml");
+    let reports = simulate_seeds(&read_scenario(path), 101..104);
+    assert_only_allowed_failures(&reports, &["fair_capacity", "max_commit_gap_ms"]);
+    let gaps_ms = check_commit_gaps(&reports, 3200.0, 3200.0);
+    assert!(gaps_ms.iter().all(|&gap_ms| gap_ms <= 2000.0), "commits paused for {gaps_ms:?} ms");
+}
+
+#[test]
 fn loss_of_half_the_packets_causes_only_its_expected_failures_in_other_seeds() {
     let scenario = read_scenario(Path::new("tests/scenarios/backlog-after-heavy-loss.toml"));
     let reports = simulate_seeds(&scenario, 2..14);
