@@ -121,3 +121,25 @@ A recording with 2% loss at 80 ms, at normal priority beside the test suites, fa
 two had not been accepted by the safe lead, and the result names the third one's validator as unconfirmed. A repeat on the otherwise idle host, with other random faults, passed 40 of 42 verdicts.
 In the repeat one recovery took 2,089 ms, and one bid with a lead of 587 ms was late. In both recordings the slow recovery followed `restore_disk:all`. They are the only ones with these settings
 in which a restarted validator repeats its last prepare vote, and the only ones at normal priority. The cause is not isolated.
+
+## Skips, flow control and recovery leaders
+
+Random scenarios combined repeated short pauses and partitions, crashes, clock steps, slow disks and slow links, half of them with `f` validators down.
+Each failing simulation was repeated on the code before skips and the flow controller. No scenario halted a chain or broke agreement or durability.
+
+| Finding | Evidence | Result |
+| --- | --- | --- |
+| A leader panicked on a selection of pinned votes | 1 of 1,300 simulations | Fixed; none in 800 more |
+| Alternating pauses let blocks commit without a simultaneous quorum | 22 blocks in 3.6 s on processes | A documented limit, in `alternating-pauses.toml` |
+| Timely bids are late if another validator resumes just before the cutoff, on links of 20 Mbit/s | 9 of 40 seeds, with up to 8 missed bids. In 0.4.0, 2 of 40 violate `timely_inclusion`, but 5 miss 397 to 1,206 bids | Open, in `bids-after-pause-on-slow-links.toml` |
+| A bare quorum recovers slowly from 1.3 s of slow links if they have jitter | The next table | Open, in `jitter-after-slow-links.toml` |
+
+Five seeds of the last scenario gave these ranges. Without the slow period, no bid is missed.
+
+| Jitter | Longest commit gap, 0.4.0 | Now | Missed bids, 0.4.0 | Now |
+| --- | --- | --- | --- | --- |
+| 1 ms | 1.3 to 1.6 s | 0.9 to 1.8 s | 0 to 2,243 | 0 |
+| 5 ms | 1.0 to 1.8 s | 1.2 to 1.9 s | 2,154 to 2,238 | 0 |
+| 15 ms | 2.3 to 3.1 s | 1.6 to 5.0 s | 2,211 to 4,406 | 27 to 95 |
+
+The cause is not isolated. The dependence on jitter suggests that a window which reacts to delay treats it as a queue, and grows back slowly.
