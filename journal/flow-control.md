@@ -32,10 +32,28 @@ All figures are simulated unless they say otherwise. A range covers two to four 
 - **Reserving 25% of a bottleneck for a lagging peer was removed.** It ended the pause of `catch-up-spare-bandwidth-4-mbit` in four seeds of six, but raised the p99 of `catch-up-spare-bandwidth` from 0.4 s to 19-26 s.
 - **`network-uplink-limit` failed in up to 3 seeds of 14.** Fewer receipts and a higher minimum rate did not help. Refusing transfers before a cutoff while a bottleneck has a queue did: 0 of 14, as before.
 
+## A catch-up that the quorum needs
+
+The controller raised the median commit gap of `catch-up-spare-bandwidth-4-mbit` above its bound of 3 s. The first guess, that chunks starve the fetch, was wrong:
+a lagging peer gets no chunks, and it fetches about 9 blocks per second, which fills its three links. The chain grows by 6.7.
+
+- When the quorum needed the peer, it was 9 to 18 blocks behind in three traced seeds. Its lag had grown for 3 to 5 s after the restart. In one trace its first fetch began 0.8 s after it connected,
+  and in two the distant source was slow for 6 s. The slow growth of the `Bulk` window after an overflow is the suspect. **This is open.**
+- With the scenario's own seed, 0.4.0 was 11 blocks behind, but fetched them in 1 s with few requests. Its clients had resent 8,500 times against 3,500, so its throttles had probably emptied those blocks.
+- Owners kept sending into the pause. Transfers stopped only after 300 ms without a commit, and resumed whenever the fetch's queue emptied. The peer then had to fetch those batches too.
+
+Behind a bottleneck, transfers now wait from when the quorum needs a peer that reports a catch-up until commits resume. They could not commit earlier anyway.
+Unlike a fetch's queue, that report excludes a repair of history. Byzantine peers gain nothing by it, since peers that the quorum needs can also withhold their votes.
+
+| Seeds 2 to 13 | Commit gap, s | Its median, s | p99, s |
+| --- | --- | --- | --- |
+| Before | 2.3-5.3 | 3.4 | 3.0-6.2 |
+| After | 1.8-4.5 | 2.4 | 4.4-6.4 |
+
 ## Costs and limits
 
 - A step from no load takes a round trip per factor of three or four, from 32 KiB. With 100 ms of jitter, a step to 1 MB/s filled the bucket, and some transfers were refused after 1.2 s.
-- `catch-up-spare-bandwidth-4-mbit` pauses commits for 2.8 to 4.3 s, and did for 1.4 to 1.6 s. Probably the old throttles left room for the catch-up: its p99 was 7 to 9 s, and is 4 to 5 s.
+- `catch-up-spare-bandwidth-4-mbit` pauses commits for 1.8 to 4.5 s, and did for 1.4 to 1.6 s. Its p99 was 7 to 9 s, and is 4.4 to 6.4 s.
 - `saturated-links` leaves a validator unconfirmed in 5 seeds of 14, and 4 before. Its p99 fell from 3.8-4.5 s to 1.4-1.8 s.
 - `overload-network` still misses its 7,200 tx/s.
 - [Very slow links](bug-burst-on-very-slow-links.md) still collapse. Their busiest validator uses 96% of its 1 Mbit/s with almost no load, and the loss continues while no chunk is sent. So that is the transport's to fix.

@@ -103,6 +103,9 @@ pub struct FlowController {
     bottleneck_bytes_per_s: Option<u32>,
     /// Whether commits wait for a fetch, with which transfers would compete.
     is_fetch_awaited: bool,
+    /// Whether that fetch is a catch-up behind a bottleneck. It stays set until commits resume,
+    /// because the peer fetches its last blocks after it has stopped reporting the catch-up.
+    is_catch_up_awaited: bool,
     /// The rate for bids in bytes per second, and their one-way delay.
     bid_path: Option<(f64, Duration)>,
     bids_drained_at: MonotonicTime,
@@ -208,7 +211,7 @@ impl FlowController {
     }
 
     pub fn handle_link_statuses(&mut self, env: &mut Environment, links: &[LinkStatus]) {
-        let (now, validators) = (env.now.monotonic, &env.identity.context.validators);
+        let now = env.now.monotonic;
         self.window.handle_tick(now);
         self.links = links.iter().map(|link| (link.peer, *link)).collect();
         let has_unsent_chunks = |link: &&LinkStatus| {
@@ -219,13 +222,7 @@ impl FlowController {
         let queued: ValidatorMask =
             links.iter().filter(has_unsent_chunks).map(|link| link.peer).collect();
         self.queued_peers = [queued, queued - (queued - self.queued_peers[0])];
-        let has_no_fetch = |peer: &_| {
-            self.links.get(peer).is_none_or(|link| link.bulk_queue_delay <= BACKLOGGED_LINK_DELAY)
-        };
-        self.is_fetch_awaited = env.recovery.are_commits_paused(now)
-            && env.is_quorum_reachable
-            && validators.sum_stake(env.peers.iter_reachable().filter(has_no_fetch))
-                < validators.get_quorum_stake();
+        self.update_awaited_fetch(env);
         self.base_round_trip =
             self.find_deciding_value(env, |peer| self.get_round_trip(peer)).unwrap_or_default();
         self.bid_path = self.find_bid_path(env);
@@ -249,6 +246,21 @@ impl FlowController {
         }
         // The receivers may have changed.
         self.acknowledge_requests(env);
+    }
+
+    fn update_awaited_fetch(&mut self, env: &Environment) {
+        let are_commits_paused = env.recovery.are_commits_paused(env.now.monotonic);
+        // A lagging peer gets no new batches, so each one would add to what it must fetch.
+        let is_lagging = |peer| env.peers.get_status(peer).is_catching_up;
+        self.is_catch_up_awaited = match does_quorum_need_any(env, is_lagging) {
+            true => self.is_catch_up_awaited || self.has_bottleneck(env),
+            false => self.is_catch_up_awaited && are_commits_paused && env.is_quorum_reachable,
+        };
+        let is_fetching = |peer| {
+            self.links.get(&peer).is_some_and(|link| link.bulk_queue_delay > BACKLOGGED_LINK_DELAY)
+        };
+        self.is_fetch_awaited = self.is_catch_up_awaited
+            || (are_commits_paused && does_quorum_need_any(env, is_fetching));
     }
 
     /// Advances the window to the newest request that enough stake has answered.
@@ -341,6 +353,13 @@ impl FlowController {
     fn get_round_trip(&self, peer: ValidatorIndex) -> Duration {
         self.links.get(&peer).map_or(Duration::ZERO, |link| link.round_trip)
     }
+}
+
+/// Returns whether a quorum is reachable, but not without the peers for which `is_selected` holds.
+fn does_quorum_need_any(env: &Environment, is_selected: impl Fn(ValidatorIndex) -> bool) -> bool {
+    let validators = &env.identity.context.validators;
+    let others = env.peers.iter_reachable().filter(|&peer| !is_selected(peer));
+    env.is_quorum_reachable && validators.sum_stake(others) < validators.get_quorum_stake()
 }
 
 fn get_usable_rate(bottleneck_bytes_per_s: Option<u32>) -> f64 {

@@ -233,6 +233,31 @@ fn a_stopped_peer_counts_as_a_slow_link() {
 }
 
 #[test]
+fn transfers_at_a_bottleneck_wait_while_the_quorum_needs_a_catch_up() {
+    for (slow_count, is_peer_stopped, is_wait_expected) in
+        [(6, true, true), (6, false, false), (0, true, false)]
+    {
+        let mut fixture = Fixture::new(slow_count);
+        let are_transfers_waiting = |fixture: &mut Fixture| fixture.offer_load(500, 250_000) == 0;
+        fixture.offer_load(2000, 250_000);
+        for peer in [4, 5] {
+            fixture.harness.change_status(peer, |status| status.is_catching_up = true);
+        }
+        if is_peer_stopped {
+            fixture.harness.env.peers.record_disconnection(ValidatorIndex(6));
+        }
+        assert_eq!(are_transfers_waiting(&mut fixture), is_wait_expected);
+
+        fixture.harness.change_status(4, |status| status.is_catching_up = false);
+        assert_eq!(are_transfers_waiting(&mut fixture), is_wait_expected);
+
+        let now = fixture.harness.env.now.monotonic;
+        fixture.harness.env.recovery.handle_commit(now);
+        assert!(!are_transfers_waiting(&mut fixture));
+    }
+}
+
+#[test]
 fn silent_byzantine_peers_and_one_slow_link_do_not_prolong_a_saturation() {
     let mut fixture = Fixture::new(6);
     fixture.offer_load(2000, 2_500_000);
