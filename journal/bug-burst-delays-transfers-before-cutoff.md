@@ -41,4 +41,6 @@ The two links look the same until the bucket is empty, and each faster rule then
 **Tests.** `a_burst_of_one_account_does_not_delay_another_in_slow_start` covers the fix.
 `transfer-burst-before-cutoff.toml` (1,165 ms) and `repaired-links-before-cutoff.toml` (1,350 ms) expect the failures. No scenario covers the late bids, because the emulated links have no token bucket setting.
 
-**Later.** [One flow controller](flow-control.md) replaced slow start, and both scenarios pass.
+**Later.** [One flow controller](flow-control.md) replaced slow start, and both scenarios pass with their own seeds.
+With 4 of the seeds 95 to 114, the slowest transfer of `repaired-links-before-cutoff.toml` still takes 1.1 to 1.4 s. The cause is not traced.
+`known_issue_briefly_congested_links_delay_transfers_in_some_seeds` expects that.

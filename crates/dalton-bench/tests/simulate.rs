@@ -68,6 +68,18 @@ fn known_issue_a_distant_validator_needs_over_2_s_after_slow_links_in_some_seeds
 }
 
 #[test]
+#[should_panic(expected = "transfers took")]
+fn known_issue_briefly_congested_links_delay_transfers_in_some_seeds() {
+    let scenario = read_scenario(Path::new("tests/scenarios/repaired-links-before-cutoff.toml"));
+    let reports = simulate_seeds(&scenario, 95..115);
+    assert_only_allowed_failures(&reports, &["latency_max_ms"]);
+    let max_ms = reports.iter().map(|report| report.latency_max_ms.unwrap()).fold(0.0, f64::max);
+    // A transfer that is held until the cutoff takes at least 2.8 s.
+    assert!(max_ms <= 2000.0, "latency_max_ms is {max_ms}, which exceeds 2000");
+    assert!(max_ms <= 1000.0, "transfers took up to {max_ms} ms");
+}
+
+#[test]
 fn loss_of_half_the_packets_causes_only_its_expected_failures_in_other_seeds() {
     let scenario = read_scenario(Path::new("tests/scenarios/backlog-after-heavy-loss.toml"));
     let reports = simulate_seeds(&scenario, 2..14);
