@@ -19,7 +19,7 @@ Secrecy needed no new rule. Validators release shares only for queued auctions, 
 It shares its code and its event with the outage rule `extend`, so a program that follows `auction_extended` stays right. The maturity moves too, because bids are priced for a term.
 The total is limited to 31 days. Otherwise a defaulter could keep an escrow from its lenders forever.
 
-## A loan that waits for a later cutoff
+## A loan that waits for a later cutoff: built and removed
 
 Until now every event waited only for earlier ones, which ruled out deadlock. Here the loan waits for the auction, and the auction for its pending borrower. I built only the last option.
 
@@ -36,7 +36,25 @@ When no earlier auction is unfinished and no round can proceed, whatever remains
 The limit is an hour from the maturity to the new cutoff. It is also the price: any auctioneer can defer its own default by that long, without interest, by postponing an auction of its own. An outage of over an hour still defaults the roll-over under `extend`.
 Loans of rules version 1 do not wait. If over 512 of those are due while a cutoff is moved, an auction can be cleared before all are collected.
 
-## Checks
+### Why it was removed
+
+It conserved money and never deadlocked in 3,000 random histories, but ledger tests found two wrong results.
+
+1. **A borrower could void its auction after the cutoff.** Only the first queued auction stopped waiting. The limits of a later one stayed provisional, even after its key had committed. If the borrower then ended the wait,
+   its default took effect at the maturity, before that cutoff. A cancellation, a postponement beyond the hour and a withdrawal each voided an auction that settled if the wait continued.
+2. **Auction ids decided a default.** Two borrowers rolled over 1 s apart, and the first repayment funded the second auction's bid. One outage extended both to the same cutoff, which lost their order.
+   A loan defaulted in 11 of 16 runs with different ids, and none under the rule `close`.
+
+| Repair of the first, none built | Judgement |
+| --- | --- |
+| Refuse those transactions while limits are provisional | A bid in force must stay withdrawable |
+| Finalize every queued auction when a wait ends | It drops the corrections from earlier auctions |
+| Store each wait, and keep it until the auctions that closed during it have final limits | Preferred. It needs snapshot state. A cancelled auction's escrow must not be dated before those cutoffs, and a new bid must not start a wait behind them |
+
+The second needs moved auctions to be cleared in the order of their original cutoffs. Without the wait, a cutoff that moves past a maturity defaults the roll-over, as in 0.4.0, and every event again waits only for earlier ones.
+Both cases remain in `tests/ledger/market/collection/moved_cutoffs.rs`.
+
+## Checks, with the wait
 
 | Removed part | Failures among the 15 new ledger tests |
 | --- | --- |

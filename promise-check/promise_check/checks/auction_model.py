@@ -42,7 +42,6 @@ from .verdict import Verdict
 GUARD_MS = 25
 MIN_NOTICE_MS = 2000
 MAX_NOTICE_MS = 31 * 86_400_000
-MAX_ROLLOVER_WAIT_MS = 3_600_000
 MIN_OPENING_BLOCKS = 320
 MAX_BACKLOG_BLOCKS = 576
 AUCTIONS_PER_CORRECTION_STEP = 64
@@ -147,21 +146,6 @@ class Auction:
         self.terms = replace(self.terms, cutoff_ms=cutoff_ms, maturity_ms=maturity_ms)
         self.book.cutoff_ms = cutoff_ms
 
-    def get_waiting_maturities(self) -> range:
-        """Return the maturities that wait for the auction although they precede its cutoff."""
-        cutoff_ms = self.terms.cutoff_ms
-        first_ms = max(self.original_cutoff_ms or cutoff_ms, cutoff_ms - MAX_ROLLOVER_WAIT_MS)
-        return range(first_ms, cutoff_ms)
-
-    def can_pay(self, account: bytes) -> bool:
-        return account == self.auctioneer or (
-            self.terms.is_auctioneer_lending
-            and account not in self.unopened_bidders
-            and any(
-                key[0] == account and bid.payload is not None for key, bid in self.book.bids.items()
-            )
-        )
-
     def get_credit_key(self, bidder: bytes) -> CreditKey:
         return self.auctioneer, self.terms.bidder_list, bidder
 
@@ -229,29 +213,6 @@ class AuctionModel:
     def is_party(self, account: bytes, last_ms: int) -> bool:
         auctions = (item for item in self.queue if item.terms.cutoff_ms <= last_ms)
         return any(account in {item.auctioneer, *item.list_funded_bidders()} for item in auctions)
-
-    def list_moved_auctions(self) -> list[Auction]:
-        return [item for item in self.open_auctions + self.queue if item.original_cutoff_ms]
-
-    def count_moved_auctions(self) -> int:
-        return len(self.list_moved_auctions())
-
-    def is_awaited(self, account: bytes, time_ms: int) -> bool:
-        is_awaited = any(
-            time_ms in item.get_waiting_maturities() and item.can_pay(account)
-            for item in self.list_moved_auctions()
-        )
-        self.loans.counts["shortfalls before a moved cutoff"] += is_awaited
-        return is_awaited
-
-    def get_payment_time(self, auction: Auction, account: bytes, time_ms: int) -> int:
-        """Return the effective time of what `auction` pays to `account` at `time_ms`."""
-        maturity_ms = min(self.collection.sum_payables(account, time_ms), default=time_ms)
-        return min(time_ms, max(maturity_ms, auction.get_waiting_maturities().start))
-
-    def credit_party(self, auction: Auction, account: bytes, cents: int, time_ms: int) -> None:
-        time_ms = self.get_payment_time(auction, account, time_ms)
-        self.collection.credit_account(account, cents, time_ms)
 
     def may_pay_before(self, account: bytes, time_ms: int) -> bool:
         return any(
@@ -371,7 +332,6 @@ class AuctionModel:
         if certified_result == Result.CUTOFF_CONFLICT:
             return Result.CUTOFF_CONFLICT
         auction.move_cutoff(postponement.cutoff_ms)
-        self.collection.needs_retry = True
         self.lifecycle_counts["postpone"] += 1
         self.compare_auction(
             event.auction if isinstance(event, AuctionChange) else None, auction, None
@@ -382,7 +342,7 @@ class AuctionModel:
         cancelled = [item for item in self.open_auctions if item.is_cancelled]
         for auction in sorted(cancelled, key=lambda item: item.id):
             self.lifecycle_counts["cancel"] += 1
-            self.credit_party(auction, auction.auctioneer, auction.escrow_cents, parent_time_ms)
+            self.collection.credit_account(auction.auctioneer, auction.escrow_cents, parent_time_ms)
             self.open_auctions.remove(auction)
             auction.book.is_finished = self.collection.needs_retry = True
             event = events.pop(0) if events else None
@@ -437,10 +397,6 @@ class AuctionModel:
                 self.collection.is_pending(account, auction.terms.cutoff_ms)
                 for account in auction.provisional_arrears
             )
-        if self.queue and self.queue[0].is_waiting:
-            cutoff_ms, moved = self.queue[0].terms.cutoff_ms, self.list_moved_auctions()
-            if any(item.get_waiting_maturities().start < cutoff_ms for item in moved):
-                self.queue[0].is_waiting = self.collection.is_collecting_before(cutoff_ms)
         for auction in [item for item in self.queue if not item.is_waiting]:
             if auction.provisional_arrears.get(auction.auctioneer):
                 self.lifecycle_counts["auctioneer in arrears"] += 1
@@ -489,8 +445,8 @@ class AuctionModel:
     def finish_auction(self, auction: Auction) -> None:
         self.queue.remove(auction)
         auction.book.is_finished = self.collection.needs_retry = True
-        self.credit_party(
-            auction, auction.auctioneer, auction.escrow_cents, auction.terms.cutoff_ms
+        self.collection.credit_account(
+            auction.auctioneer, auction.escrow_cents, auction.terms.cutoff_ms
         )
         for bidder in auction.limits:
             self.update_hold(bidder, self.held[bidder])
@@ -561,13 +517,11 @@ class AuctionModel:
                 if actual and 0 < actual.terms.cutoff_ms - cutoff_ms <= MAX_CUTOFF_SHIFT_MS:
                     cutoff_ms = actual.terms.cutoff_ms
                 auction.move_cutoff(cutoff_ms)
-                self.collection.needs_retry = True
             elif rule == OutageRule.VOID:
                 auction.book.closing_height = header.height
                 self.open_auctions.remove(auction)
                 self.queue.append(auction)
-                time_ms = self.get_payment_time(auction, auction.auctioneer, terms.cutoff_ms)
-                refunds.append((auction.auctioneer, auction.escrow_cents, time_ms))
+                refunds.append((auction.auctioneer, auction.escrow_cents, terms.cutoff_ms))
                 auction.escrow_cents = 0
                 self.finish_auction(auction)
             else:
@@ -633,7 +587,7 @@ class AuctionModel:
         )
         awards = [bid.award for bid in settlement.bids if bid.award]
         total_cents = sum(award.amount_cents for award in awards)
-        self.credit_party(auction, borrower, total_cents, terms.cutoff_ms)
+        self.collection.credit_account(borrower, total_cents, terms.cutoff_ms)
         for index, award in enumerate(awards, start=settlement.first_loan_index):
             loan = Loan(
                 LoanId(auction.id, index),

@@ -28,8 +28,6 @@ class ClosedAuctions(Protocol):
     def count_auctions(self) -> int: ...
     def count_correction_steps(self, time_ms: int) -> int: ...
     def is_party(self, account: bytes, last_ms: int) -> bool: ...
-    def count_moved_auctions(self) -> int: ...
-    def is_awaited(self, account: bytes, time_ms: int) -> bool: ...
     def may_pay_before(self, account: bytes, time_ms: int) -> bool: ...
     def list_cutoffs(self) -> list[int]: ...
     def list_undecided_times(self) -> list[int]: ...
@@ -198,15 +196,6 @@ class CollectionModel:
         times_ms = {debt.loan.maturity_ms for debt in debts}.union(*self.receipts.values())
         return {item for item in times_ms if self.last_round_ms < item <= self.pass_start_ms}
 
-    def is_collecting_before(self, time_ms: int) -> bool:
-        debts = self.loans.list_debts(LoanStatus.ACTIVE, time_ms)
-        times_ms = {debt.loan.maturity_ms for debt in debts}.union(*self.receipts.values())
-        return (
-            self.needs_retry
-            or (bool(self.round_accounts) and self.last_round_ms < time_ms)
-            or any(self.last_round_ms < item < time_ms for item in times_ms)
-        )
-
     def run_pass(self) -> Iterator[int]:
         if self.needs_retry:
             self.needs_retry, self.last_round_ms = False, 0
@@ -261,16 +250,8 @@ class Round:
             network.indebted.add(index)
         if may_wait := is_short or index in network.indebted:
             step_count += self.auctions.count_auctions() // 8
-            step_count += self.auctions.count_moved_auctions() // 8
-            awaits_moved_cutoff = (
-                is_short
-                and self.auctions.is_awaited(account, time_ms)
-                and model.sum_payables(account, time_ms)
-            )
-            if (
-                awaits_moved_cutoff
-                or model.has_round_before(account, time_ms)
-                or self.auctions.is_party(account, time_ms if is_short else time_ms - 1)
+            if model.has_round_before(account, time_ms) or self.auctions.is_party(
+                account, time_ms if is_short else time_ms - 1
             ):
                 network.waiting.add(index)
                 cash_cents = 0 if index in network.indebted else cash_cents

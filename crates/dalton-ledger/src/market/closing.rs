@@ -156,8 +156,7 @@ impl MarketExecution<'_> {
                 OutageRule::Void | OutageRule::Extend { .. } => {
                     self.edit_auction(id).summary = closed_summary;
                     if self.has_timeline() {
-                        let time_ms = self.market.get_payment_time(id, auctioneer, cutoff_ms);
-                        refunds.push((auctioneer, book.escrow_cents, time_ms));
+                        refunds.push((auctioneer, book.escrow_cents, cutoff_ms));
                     } else {
                         self.credit_account(auctioneer, book.escrow_cents, cutoff_ms, balances);
                     }
@@ -168,8 +167,8 @@ impl MarketExecution<'_> {
             self.visit_or_defer_book((cutoff_ms, id), book, pending, balances);
         }
         // An escrow returns at the cutoff, so it must not fund the bids of these books.
-        for (auctioneer, escrow_cents, time_ms) in refunds {
-            self.credit_account(auctioneer, escrow_cents, time_ms, balances);
+        for (auctioneer, escrow_cents, cutoff_ms) in refunds {
+            self.credit_account(auctioneer, escrow_cents, cutoff_ms, balances);
         }
     }
 
@@ -192,13 +191,7 @@ impl MarketExecution<'_> {
         let closed = Arc::make_mut(&mut self.market.queue).remove(queue_index);
         let closed = closed.expect("the caller found the auction");
         let cutoff_ms = self.market.auctions[&closed.id].summary.cutoff_ms;
-        self.credit_party(
-            closed.id,
-            closed.auctioneer.index,
-            closed.escrow_cents,
-            cutoff_ms,
-            balances,
-        );
+        self.credit_account(closed.auctioneer.index, closed.escrow_cents, cutoff_ms, balances);
         for participant in closed.book.participants.iter() {
             let account = participant.account_index;
             self.market.usage.release_bidder(closed.id, account, &participant.bidder);

@@ -78,13 +78,7 @@ impl MarketExecution<'_> {
         while let Some((id, ())) = self.market.cancelled_ids.pop_first() {
             let key = (self.market.auctions[&id].summary.cutoff_ms, id);
             let book = self.market.open_books.remove(&key).expect("a cancelled auction is open");
-            self.credit_party(
-                id,
-                book.auctioneer.index,
-                book.escrow_cents,
-                parent_time_ms,
-                balances,
-            );
+            self.credit_account(book.auctioneer.index, book.escrow_cents, parent_time_ms, balances);
             self.record_voiding(id, VoidReason::Cancelled);
             self.market.extensions.remove(&id);
             let mut pending = PendingAccounts::new(self, parent_time_ms);

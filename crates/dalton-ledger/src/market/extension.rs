@@ -81,8 +81,6 @@ impl MarketExecution<'_> {
         if self.rules_version >= RulesVersion::V4 {
             let previous_ms = market.auctions[&id].summary.cutoff_ms;
             market.original_cutoffs.entry(id).or_insert(previous_ms);
-            // The new cutoff may be too late for a loan that waits.
-            market.collection.needs_retry = true;
         }
         let auction = self.edit_auction(id);
         let delay_ms = cutoff_ms.get_ms_since(auction.summary.cutoff_ms);

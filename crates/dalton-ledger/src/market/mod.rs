@@ -64,7 +64,6 @@ pub use self::loans::{MAX_LOANS, MAX_LOANS_PER_AUCTIONEER};
 pub use self::maturity::{DEFAULTED_LOAN_RETENTION_MS, LOANS_PER_BLOCK, REPAID_LOAN_RETENTION_MS};
 pub use self::opening_job::OpeningJob;
 pub use self::settlement_order::SETTLED_BIDDERS_PER_BLOCK;
-pub use self::timeline::MAX_ROLLOVER_WAIT_MS;
 use self::timeline::PendingIndex;
 pub(crate) use self::timeline::{ReceiptAmounts, Timeline};
 use self::usage::Usage;

@@ -137,31 +137,19 @@ impl MarketExecution<'_> {
                 *proceeds_cents.get_or_insert(0) += awarded_cents;
             } else if awarded_cents > 0 {
                 closed.escrow_cents -= awarded_cents;
-                self.credit_party(
-                    closed.id,
-                    next.account_index,
-                    awarded_cents,
-                    cutoff_ms,
-                    balances,
-                );
+                self.credit_account(next.account_index, awarded_cents, cutoff_ms, balances);
                 budget.charge_corrections(correction_step_count);
             }
         }
         budget.charge_corrections(correction_step_count);
         if let Some(cents) = proceeds_cents {
-            self.credit_party(closed.id, closed.auctioneer.index, cents, cutoff_ms, balances);
+            self.credit_account(closed.auctioneer.index, cents, cutoff_ms, balances);
         }
         if (settlement.settled_bidder_count as usize) < closed.book.participants.len() {
             closed.settlement = Some(settlement);
             return Arc::make_mut(&mut self.market.queue).insert(queue_index, closed);
         }
-        self.credit_party(
-            closed.id,
-            closed.auctioneer.index,
-            closed.escrow_cents,
-            cutoff_ms,
-            balances,
-        );
+        self.credit_account(closed.auctioneer.index, closed.escrow_cents, cutoff_ms, balances);
         self.market.schedule_first_visit(closed.id);
         let (height, time_ms, result) = (self.height, self.time_ms, settlement.result);
         self.finish_auction(closed.id, AuctionPhase::Settled { height, time_ms, result });

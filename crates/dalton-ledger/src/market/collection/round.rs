@@ -282,13 +282,12 @@ impl MarketExecution<'_> {
         // An earlier debt that ends in a default shares in all that the account has at this time.
         let has_other_debts = self.may_owe_before(account, time_ms);
         let can_wait = (is_short || has_other_debts) && {
-            step_count += queue_step_count + market.original_cutoffs.len() / 8;
+            step_count += queue_step_count;
             round.phase = Phase::for_next_defaulter(debts, account, 0);
             debts.has_active_loan(account, earlier_ms)
                 || market.timeline.receipts.has_receipt_before(account, time_ms)
                 || market.version_1_loans.has_loan_until(account, time_ms)
                 || market.is_auction_party(account, if is_short { time_ms } else { earlier_ms })
-                || (is_short && market.awaits_moved_cutoff(account, time_ms))
         };
         let is_deferred = self.pending_index.deferred.has_bid_until(market, account, time_ms);
         if (can_wait && has_other_debts) || is_deferred {

@@ -13,11 +13,9 @@
 //! - The closing block gives such accounts [`provisional_limits`], which the earlier events correct.
 //!   The auction is cleared once none of them is [`pending`].
 //!
-//! An event waits only for earlier ones, so the earliest always finishes. [`moved_cutoffs`] has
-//! the exception.
+//! An event waits only for earlier ones, so the earliest always finishes.
 
 mod deferred_bidders;
-mod moved_cutoffs;
 mod pending;
 mod provisional_limits;
 mod receipts;
@@ -25,7 +23,6 @@ mod receipts;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{LoanStatus, RulesVersion, Timestamp};
 
-pub use self::moved_cutoffs::MAX_ROLLOVER_WAIT_MS;
 pub(super) use self::pending::{PendingAccounts, PendingIndex};
 pub(super) use self::provisional_limits::Correction;
 use self::provisional_limits::ProvisionalLimits;

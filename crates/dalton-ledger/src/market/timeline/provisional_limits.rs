@@ -262,9 +262,7 @@ impl MarketExecution<'_> {
                     && accounts
                         .keys()
                         .any(|&account| deferred.has_bid_before(&self.market, account, key)));
-            !is_deferred
-                && (self.must_precede_pending_loans(key)
-                    || !accounts.keys().any(|&account| pending.is_pending(self, account)))
+            !is_deferred && !accounts.keys().any(|&account| pending.is_pending(self, account))
         };
         limits.waiting_keys.keys().copied().filter(is_decided).collect()
     }

@@ -8,6 +8,7 @@ use dalton_types::*;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 
+use super::control::{create_cancellation, create_postponement};
 use super::harness::*;
 use super::opening::check_replay;
 use crate::fixture::*;
@@ -20,6 +21,8 @@ enum Step {
     Transfer { sender: usize, recipient: usize, amount_cents: u64 },
     Repay { auction: Index, index: u32, sender: usize, principal_cents: Option<u64> },
     SubmitKey { auction: Index },
+    Cancel { auction: Index },
+    Postpone { auction: Index, delay_ms: u64 },
     CloseNext,
     Commit { duration_ms: u64 },
 }
@@ -51,6 +54,17 @@ fn generate_step() -> impl Strategy<Value = Step> {
         3 => any::<Index>().prop_map(|auction| Step::SubmitKey { auction }),
         2 => Just(Step::CloseNext),
         3 => select(&[1, 150, 150, 1000]).prop_map(|duration_ms| Step::Commit { duration_ms }),
+    ]
+}
+
+fn generate_step_with_controls() -> impl Strategy<Value = Step> {
+    prop_oneof![
+        35 => generate_step(),
+        2 => Just(Step::CloseNext),
+        1 => any::<Index>().prop_map(|auction| Step::Cancel { auction }),
+        3 => (any::<Index>(), select(&[100, 3000, 20_000, 3_600_000]))
+            .prop_map(|(auction, delay_ms)| Step::Postpone { auction, delay_ms }),
+        1 => Just(Step::Commit { duration_ms: 6000 }),
     ]
 }
 
@@ -93,6 +107,14 @@ fn apply_step(harness: &mut Harness, ids: &mut Vec<AuctionId>, step: Step) {
             if !awaiting.is_empty() {
                 harness.queue_opening_key(auction.get(&awaiting).0);
             }
+        }
+        Step::Cancel { auction } => {
+            harness.queue_operation(AUCTIONEER, create_cancellation(*auction.get(recent_ids)));
+        }
+        Step::Postpone { auction, delay_ms } => {
+            let id = *auction.get(recent_ids);
+            let cutoff_ms = harness.get_auction(id).summary.cutoff_ms.add_ms(delay_ms);
+            harness.queue_operation(AUCTIONEER, create_postponement(id, cutoff_ms));
         }
         Step::CloseNext => {
             let after_ms = harness.fixture.get_time_after(CUTOFF_GUARD_MS);
@@ -282,5 +304,41 @@ proptest! {
         prop_assert_eq!(harness.fixture.ledger.sum_auction_held_cents(), 0);
         prop_assert_eq!(replay_funds(&harness), harness.list_balances());
         check_replay(&harness, ancestor_count, true, worker_steps);
+    }
+
+    /// The harness checks the money supply after each block, and audits each auction.
+    #[test]
+    fn every_auction_finishes_despite_cancellations_postponements_and_outages(
+        steps in prop::collection::vec(generate_step_with_controls(), 0..300),
+        ancestor_count in 0..6usize,
+    ) {
+        let mut harness = Harness::new();
+        (1..4).for_each(|bidder| harness.set_credit_limit(bidder, 900_000));
+        let mut ids = vec![harness.create_auction(harness.create_terms())];
+        steps.into_iter().for_each(|step| apply_step(&mut harness, &mut ids, step));
+        // An auction can be extended once more, and each one in the queue can wait for the previous one.
+        for _ in 0..=ids.len() {
+            apply_step(&mut harness, &mut ids, Step::CloseNext);
+            let awaiting = harness.fixture.ledger.list_auctions_awaiting_key();
+            awaiting.into_iter().for_each(|(id, _)| harness.queue_opening_key(id));
+            for block_count in 0.. {
+                let mut auctions = ids.iter().map(|&id| harness.get_auction(id));
+                if auctions.all(|it| it.is_finished() || it.phase == AuctionPhase::Open) {
+                    break;
+                }
+                prop_assert!(block_count < 4 * ids.len(), "queued after {block_count} blocks");
+                harness.commit_after(1);
+            }
+        }
+        harness.commit_after(11 * DAY_MS);
+        (0..SNAPSHOT_DISTANCE_BLOCKS).for_each(|_| drop(harness.commit_after(INTERVAL_MS)));
+
+        for auction_id in ids {
+            prop_assert!(harness.get_auction(auction_id).is_finished());
+            let mut loans = (0..9).filter_map(|index| harness.get_loan(LoanId { auction_id, index }));
+            prop_assert!(loans.all(|loan| loan.status != LoanStatus::Active));
+        }
+        prop_assert_eq!(harness.fixture.ledger.sum_auction_held_cents(), 0);
+        check_replay(&harness, ancestor_count, true, 0);
     }
 }
