@@ -23,7 +23,31 @@ bounds the hedges that it was built for. Bids are no evidence, because they have
 I expected the last two options to remove the rest, since slow blocks raise the proof timeout to about 3 s. They gained nothing: honest validators were throttling themselves
 in those seconds, so newer transactions were slow too. Neither was kept.
 
-**What remains.** With the final policy every transaction is certified. The slowest takes 1,074 ms in the plain attack, 1,799 with packet loss, 3,940 with paused validators
+**What remains.** With that policy and the old throttles, every transaction is certified. The slowest takes 1,074 ms in the plain attack, 1,799 with packet loss, 3,940 with paused validators
 and 4,142 with delayed ones, where the target is 3 s. I did not trace the paused case, or repeat any on 64 validators.
 
 **Tests.** `cutoff-attack-busy-clients.toml`, and `dropped_transactions_do_not_wait_for_an_exhausted_hedge_budget`, which takes 49 s of virtual time without the fix.
+
+## The canary waited for two proof timeouts
+
+**Symptom.** With the new [close rule](close-rule.md) and [flow controller](flow-control.md), the slowest transaction of `cutoff-attack-busy-clients` took 4,434 ms in seed 1. Seeds 2 to 8 gave 1,745 to 2,078.
+
+**Cause.** I logged the sends and timeouts of each slow transaction. Only two took over 2,632 ms, and both were *canaries*: the one transaction that a client leaves with a validator
+for a second proof timeout, to learn whether it is only slow. Slow commits had raised the timeout to 1,815 ms when the liars were excluded. The slowest waited
+1,849 ms, then 1,820 ms as the canary, and committed 765 ms after its hedge.
+
+| Option | The slowest in seed 1, ms | Resends in seeds 1 to 4 |
+| --- | --- | --- |
+| Before | 4,434 | 76,974 |
+| An overtaken send times out after 1 s | 3,599 | Not run |
+| The same, and a canary waits at most 500 ms | 2,286 | 81,040 |
+| A canary does not wait | 2,236 | 83,268 |
+| **A canary is resent at the age of 2 s, unless a validator is overloaded** | 2,702 | 76,974 |
+
+The age limit adds no resend, and leaves the slowest transaction and the resends of seeds 2 to 8 unchanged. On a first send it acts only above a proof timeout of about 1 s.
+The two faster options also shorten the wait of canaries that would detect congestion.
+
+**What remains.** A dropped transaction still costs one proof timeout and one commit, so it exceeds 3 s if the timeout is above about 2.2 s. I did not trace the commit that raised the timeout in seed 1,
+or repeat the paused and delayed attacks at this load.
+
+**Test.** `discarding_entry_costs_one_proof_timeout_after_slow_blocks`.

@@ -23,6 +23,9 @@ const BACKLOG_AGE: Duration = Duration::from_secs(2);
 /// With this many sends to a validator, a proof timeout leaves the oldest with it for another
 /// timeout. A proof for that one shows that the validator is only slow.
 const MIN_SEND_COUNT_FOR_CANARY: usize = 64;
+/// A canary is resent at this age of its transaction at the latest, unless a validator is
+/// overloaded. Otherwise it would wait twice for a proof timeout that slow blocks have raised.
+const MAX_CANARY_AGE: Duration = Duration::from_secs(2);
 const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The order in which resends get the budget. Within a priority, the oldest is first, except
@@ -232,8 +235,13 @@ impl Submitter {
                 submission.stop_awaiting(validator);
                 submission.needs_hedge = true;
                 submission.timed_out_send = has_timed_out.then_some(sent_at);
-                if !submission.request.is_bid && std::mem::take(&mut needs_canary) {
-                    submission.resend_at = Some(now + self.progress.get_proof_timeout());
+                let mut canary_deadline = now + self.progress.get_proof_timeout();
+                if !self.selector.has_recent_overload(now) {
+                    canary_deadline = canary_deadline.min(submission.created_at + MAX_CANARY_AGE);
+                }
+                if needs_canary && !submission.request.is_bid && now < canary_deadline {
+                    needs_canary = false;
+                    submission.resend_at = Some(canary_deadline);
                     self.reschedule_timer(request_id);
                 } else {
                     self.queue_resend(now, request_id);

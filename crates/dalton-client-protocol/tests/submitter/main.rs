@@ -92,6 +92,32 @@ fn dropped_transactions_do_not_wait_for_an_exhausted_hedge_budget() {
 }
 
 #[test]
+fn discarding_entry_costs_one_proof_timeout_after_slow_blocks() {
+    for max_queue_delay_ms in [1400, 2000] {
+        let mut network = create_warm_network();
+        // Each step is within the proof timeout's margin, so the timeout rises without a resend.
+        while network.queue_delay_ms < max_queue_delay_ms {
+            network.queue_delay_ms += 20;
+            network.run_load(500);
+        }
+        network.wait_until_idle();
+        assert_eq!(network.submitter.get_statistics(), SubmitterStatistics::default());
+
+        let start_ms = network.now_ms;
+        network.queue_delay_ms = 0;
+        network.behaviours[0] = Behaviour::Discard;
+        network.run_load(500);
+        network.wait_until_idle();
+        let proof_timeout_ms = (COMMIT_LATENCY_MS + max_queue_delay_ms) * 11 / 10;
+        let latency_ms = get_max_latency(&network, start_ms);
+        assert!(
+            latency_ms <= proof_timeout_ms + NORMAL_LATENCY_MS + 200,
+            "latency_ms is {latency_ms} with proof_timeout_ms {proof_timeout_ms}"
+        );
+    }
+}
+
+#[test]
 fn entry_is_used_again_after_a_successful_trial() {
     for behaviour in [Behaviour::Discard, Behaviour::Refuse(Refusal::Unavailable)] {
         let mut network = create_warm_network();
