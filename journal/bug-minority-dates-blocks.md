@@ -39,6 +39,27 @@ It compares such a block with the median of the honest cutoff votes, by the same
 No promise requires these blocks, because the cutoff's close is `missed`. They exist so that [accepted bids count](bug-abandoned-closes-drop-bid.md). The leader cannot avoid only the failing ones:
 with the two liars among the paused validators instead, the scenario counts the same bids and passes.
 
+### A restart between the proposal and the commit
+
+An independent model tester's random schedule, now `restart-before-pinned-block-commits.toml`, fails with the [window rule](close-rule.md) and meets `median_accuracy` on 0.4.0. It looked like a regression, but the cause is older.
+All seven validators are honest. The error was 5.4 s on the tester's build, and 4.7 s on the traced one:
+
+| Time, s | Event |
+| --- | --- |
+| 5.9 | Validators 0 and 6 crash. By 6.8 s, validators 1 and 2 have stopped voting |
+| 7.15 to 7.25 | Validators 3, 4 and 5 vote at three closes. The cutoff close at 8.455 s is then missed, and those votes are pinned |
+| 12.3 | The leader proposes the three blocks, because their voters are three of the five reachable validators |
+| 12.5 | A partition ends the quorum before they commit |
+| 37.9 | Validator 0 has restarted and reads its clock |
+| 38.3 | The blocks commit. Only three of six honest readings are at their times, so the median is the one at 11.8 s |
+
+With the partition 2 s later, the error is under 1 ms. Seeds 1 to 6 stay under 17 ms.
+
+Release 0.4.0 has the same fault. In `bid-after-quorum-loss.toml`, restart validator 3 at 9 s, and kill the leader, validator 2, about 1 ms after its first pinned proposal.
+The error is 5.4 s on 0.4.0, with the kill at 8.401 s, and 5.3 s now, with the kill at 8.303 s.
+
+The leader cannot know who restarts before the commit. Requiring over half of the *total* stake would prevent this, but only two of four validators vote for the bids of `bid-after-quorum-loss.toml`, which would be late. That was not run.
+
 ## Late votes
 
 An honest leader takes the earliest close at which [late votes](bug-late-timers-halt-quorum.md) complete a quorum, however much later they are. Two changes of that selection were built and not kept.
@@ -67,4 +88,4 @@ because those validators read their clocks again before it committed. The promis
 A substituted vote is within 25 ms of the block's time and counts at the reference time of its reading, so a wrong clock still fails.
 The other checks of block time, and `no_backdating`, use the same votes as before. The scenarios that expect `median_accuracy` to fail still do, as do 5 of the first 150 chaos seeds.
 
-**Expected to fail:** `late-votes-miss-median.toml` and `liars-complete-pinned-close.toml`. [Windows](close-rule.md) have since replaced late votes.
+**Expected to fail:** `late-votes-miss-median.toml`, `liars-complete-pinned-close.toml` and `restart-before-pinned-block-commits.toml`. [Windows](close-rule.md) have since replaced late votes.

@@ -93,5 +93,7 @@ which alone took the recovery of `chaos-seed-310000533` from 2,003 to 1,660 ms.
 ## What remains
 
 - `f` liars and one late validator [can skip a close](bug-liars-abandon-close.md), and repeatedly late timers [cost accuracy](bug-late-timers-halt-quorum.md). Both pages prove that.
+- Two random schedules that violate `median_accuracy` were suspected to be regressions, but 0.4.0 has both causes. One is a [restart before a pinned block commits](bug-minority-dates-blocks.md#a-restart-between-the-proposal-and-the-commit).
+  In the other, the quorum needs a timer that is repeatedly 51 ms late, and the fourth validator resumes before the commit, which makes that reading the median. On 0.4.0, the same block has the same error.
 - Skips could thin the [backlog after a disk stall](bug-backlog-after-disk-stall.md) to one close per second, which loses no batch. That is not built: the outage rule `extend` recognizes a backlog by its consecutive blocks.
 - The field `previous_close_ms` keeps its name, because it is in the JSON of every block.
