@@ -21,6 +21,7 @@ def find_complete_auction(recording: Evidence) -> AuctionChange:
         AuctionChange,
         lambda item: (
             item.auction.summary.close_status == CloseStatus.COMPLETE
+            and item.auction.id in times
             and item.auction.terms.cutoff_ms == times[item.auction.id].cutoff_ms
         ),
     )
@@ -49,7 +50,9 @@ def accept_late_bid(
     submissions = [replace(item, accepted_ms=None) for item in recording.submissions]
     for position in recording.positions:
         match recording.transactions.get(position.entry.id), position.entry.result:
-            case Transaction(_, _, Bid(auction_id)) as bid, Result.BID_LATE:
+            case Transaction(_, _, Bid(auction_id)) as bid, Result.BID_LATE if (
+                auction_id in auctions
+            ):
                 cutoff_ms = auctions[auction_id].cutoff_ms
                 if statuses.get(cutoff_ms) == status:
                     confirmed = cutoffs.map_confirmed_validators(recording)[cutoff_ms]
