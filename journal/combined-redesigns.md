@@ -32,7 +32,7 @@ Seeds 770000 to 770999 of `chaos.toml`, which guided no fix, on 0.4.0 and on 0af
 | `timely_inclusion` | 1 | 1 |
 
 The first row is no gain of the system: [that check is narrower](bug-minority-dates-blocks.md#the-narrower-check) now. The recoveries are slightly worse. Seeds 770184, 770427 and 770786 fail only now,
-by 130 to 260 ms. Seeds 770240 (4.1 s), 770869 (5.3 s) and 770492 (a late bid) fail on both builds. None of these is traced.
+by 130 to 260 ms. Seeds 770240 (4.1 s), 770869 (5.3 s) and 770492 (an auction's creation gets `sealing_key_unavailable`) fail on both builds. None of these is traced.
 
 ## Tests that replay one seed
 

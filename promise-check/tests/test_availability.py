@@ -90,10 +90,15 @@ def test_stall_until_the_end_of_the_recording(recording: Evidence) -> None:
 
 
 def test_late_bid_that_was_sent_by_the_safe_lead(recording: Evidence) -> None:
-    transaction = recording.transactions[find_position(recording, Bid, Result.BID_LATE).entry.id]
-    assert isinstance(transaction.operation, Bid)
-    auction_id = transaction.operation.auction_id
-    times = availability.list_auction_times(recording)[auction_id]
+    auctions = availability.list_auction_times(recording)
+    transaction, times = next(
+        (bid, auctions[bid.operation.auction_id])
+        for position in recording.positions
+        if position.entry.result == Result.BID_LATE
+        and (bid := recording.transactions.get(position.entry.id))
+        and isinstance(bid.operation, Bid)
+        and bid.operation.auction_id in auctions
+    )
     for refusal in (None, Refusal.OVERLOADED, Refusal.UNAVAILABLE):
         submission = Submission(0, times.cutoff_ms - 250, transaction, refusal=refusal)
         tampered = replace(recording, faults=[], submissions=[submission, *recording.submissions])
