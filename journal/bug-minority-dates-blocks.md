@@ -60,6 +60,12 @@ The error is 5.4 s on 0.4.0, with the kill at 8.401 s, and 5.3 s now, with the k
 
 The leader cannot know who restarts before the commit. Requiring over half of the *total* stake would prevent this, but only two of four validators vote for the bids of `bid-after-quorum-loss.toml`, which would be late. That was not run.
 
+### A pinned voter that has crashed (fixed)
+
+In `repeated-outages-across-cutoffs.toml`, validators 0 and 2 of four pinned their votes, and 2 then crashed. The leader compared those two voters with the three reachable validators, as 0.4.0 does, and found a majority.
+But all four had readings, so three blocks were 4.5 s before the median. The leader now compares the voters with the union of the voters and the reachable validators.
+The scenario's error fell from 4,573 ms to 0.4 ms, and it misses 25 accepted bids with either rule. In another schedule, a bid that only such a block would take is now late.
+
 ## Late votes
 
 An honest leader takes the earliest close at which [late votes](bug-late-timers-halt-quorum.md) complete a quorum, however much later they are. Two changes of that selection were built and not kept.

@@ -10,7 +10,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use dalton_types::{
-    BatchId, ChainContext, PackedTimeVote, SlotKind, Stake, TimeReading, TimeVoteSet, Timestamp,
+    BatchId, ChainContext, PackedTimeVote, SlotKind, TimeReading, TimeVoteSet, Timestamp,
     ValidatorIndex, ValidatorMask, get_encoded_size,
 };
 
@@ -132,8 +132,9 @@ pub struct Preferences<'a> {
     pub may_use_wide_windows: bool,
     /// The first cutoff close after the parent, if it is missed and the votes before it are pinned.
     pub pinned_until_ms: Option<Timestamp>,
-    /// A pinned close needs over half of this, or most validators' readings for its block are later.
-    pub reachable_stake: Stake,
+    /// The voters of a pinned close need more stake than the rest of these, or the median reading for
+    /// its block is later.
+    pub reachable_validators: ValidatorMask,
 }
 
 #[derive(Debug)]
@@ -282,8 +283,9 @@ impl TimeVoteCollector {
         if selection.as_ref().is_some_and(is_before_cutoff) {
             return selection;
         }
-        let list_pinned_votes =
-            |votes| self.list_pinned_votes(votes, period, until_ms, preferences.reachable_stake);
+        let list_pinned_votes = |votes| {
+            self.list_pinned_votes(votes, period, until_ms, preferences.reachable_validators)
+        };
         self.select_among(period, now_ms, preferences, &is_known, list_pinned_votes)
             .filter(is_before_cutoff)
             .or(selection)
@@ -347,7 +349,7 @@ impl TimeVoteCollector {
         votes: Vec<&'a CollectedVote>,
         period: Period,
         cutoff_close_ms: Timestamp,
-        reachable_stake: Stake,
+        reachable_validators: ValidatorMask,
     ) -> Option<Vec<&'a CollectedVote>> {
         let validators = &self.context.validators;
         let (mut earlier, later): (Vec<_>, Vec<_>) = votes
@@ -367,7 +369,9 @@ impl TimeVoteCollector {
             let mut stake = validators.sum_stake(voters.iter_indexes());
             let max_stake = stake + validators.get_max_faulty_stake();
             let doubled_stake = stake + stake;
-            if doubled_stake <= reachable_stake.max(validators.get_quorum_stake()) {
+            // A voter that is no longer reachable has a reading too.
+            let reader_stake = validators.sum_stake((reachable_validators | voters).iter_indexes());
+            if doubled_stake <= reader_stake.max(validators.get_quorum_stake()) {
                 return None;
             }
             let mut votes = punctual.to_vec();

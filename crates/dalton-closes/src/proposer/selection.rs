@@ -122,7 +122,7 @@ impl Proposer {
             may_exceed_budget,
             may_use_wide_windows: may_exceed_budget && env.now.monotonic >= resend_deadline,
             pinned_until_ms: self.leadership.as_ref()?.pinned_until_ms,
-            reachable_stake: env.peers.get_reachable_stake(),
+            reachable_validators: env.peers.iter_reachable().collect(),
             ..Preferences::default()
         };
         let create_selection = |preferences: Preferences<'_>| {

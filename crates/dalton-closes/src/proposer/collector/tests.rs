@@ -251,9 +251,12 @@ fn a_pinned_close_precedes_a_later_quorum_only_if_it_has_the_median() {
         assert_eq!([525, 1025].map(find_required_ms), expected);
     }
     assert_eq!(select_timestamps(&collector, 900), Some(vec![900; 7]));
-    let preferences = Preferences { reachable_stake: Stake(6), ..preferences };
-    let votes = collector.select_votes(PERIOD, Timestamp(900), preferences, |_| true);
-    assert_eq!(votes.unwrap().find_median_ms(&chain.context), Some(Timestamp(900)));
+    for (reachable_indexes, expected_ms) in [(0..5, 150), (0..6, 900), (1..6, 900)] {
+        let reachable_validators = reachable_indexes.map(ValidatorIndex).collect();
+        let preferences = Preferences { reachable_validators, ..preferences };
+        let votes = collector.select_votes(PERIOD, Timestamp(900), preferences, |_| true);
+        assert_eq!(votes.unwrap().find_median_ms(&chain.context), Some(Timestamp(expected_ms)));
+    }
 }
 
 #[test]
