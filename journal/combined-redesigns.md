@@ -38,3 +38,8 @@ by 130 to 260 ms. Seeds 770240 (4.1 s), 770869 (5.3 s) and 770492 (an auction's 
 
 One more message at a connection's start moves every later random packet loss. So each of these changes turned some replayed seeds red and others green, without any relation to their subject, and
 several expected failures passed by chance. A known issue is better tested as a rate over a few seeds, as `simulate.rs` does for saturated links.
+
+## An attacker's tactic that no longer occurs
+
+Under the new close rule, the attacking leader uses later readings only if they would date the block. That occurs in the paused and the untimely attacks, whose `-later-readings` variants change views 7 and 3 times.
+Under packet loss it does not: `cutoff-attack-busy-clients-later-readings` has the figures of the plain scenario. The 64-validator variants have not run since the rule changed.

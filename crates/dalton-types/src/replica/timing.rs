@@ -23,7 +23,7 @@ pub const SLOT_RESERVATION_MS: u64 = 1000;
 pub const BID_SLOT_RESERVATION_MS: u64 = 30_000;
 /// If no vote has renewed the reservation for this long, a log entry is written only for it.
 pub const RESERVATION_RENEWAL_MS: u64 = 350;
-/// For this long before a cutoff, transfers get no burst capacity, so that queues can drain.
+/// For this long before a cutoff, saturated links drain their queues and the leader is not moved.
 pub const CUTOFF_QUIET_PERIOD_MS: u64 = 2000;
 
 // Selecting time votes
