@@ -192,12 +192,15 @@ pub struct Resources {
     /// See [`dalton_client::SubmitterStatistics`]. These include the warm-up.
     pub client_resend_count: Option<u64>,
     pub client_diverted_count: Option<u64>,
+    pub refusal_delay_max_ms: Option<f64>,
 }
 
 impl Resources {
     pub fn set_client_statistics(&mut self, statistics: dalton_client::SubmitterStatistics) {
         self.client_resend_count = Some(statistics.resend_count);
         self.client_diverted_count = Some(statistics.diverted_count);
+        self.refusal_delay_max_ms =
+            statistics.max_refusal_delay.map(|delay| delay.as_secs_f64() * 1e3);
     }
 }
 

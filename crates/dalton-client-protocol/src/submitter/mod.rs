@@ -122,6 +122,8 @@ pub struct SubmitterStatistics {
     pub diverted_count: u64,
     /// The copies that were sent after a transaction's first send.
     pub resend_count: u64,
+    /// The longest time from a send to its refusal, less the round trip to that validator.
+    pub max_refusal_delay: Option<Duration>,
 }
 
 impl std::iter::Sum for SubmitterStatistics {
@@ -129,6 +131,7 @@ impl std::iter::Sum for SubmitterStatistics {
         all.fold(Self::default(), |sum, next| Self {
             diverted_count: sum.diverted_count + next.diverted_count,
             resend_count: sum.resend_count + next.resend_count,
+            max_refusal_delay: sum.max_refusal_delay.max(next.max_refusal_delay),
         })
     }
 }
@@ -289,6 +292,10 @@ impl Submitter {
             return;
         };
         submission.possible_holders = submission.possible_holders - validator.into();
+        let round_trip = self.selector.get_round_trip(validator).unwrap_or_default();
+        let sent_at = submission.find_send_time(validator);
+        let delay = sent_at.map(|sent_at| now.get_duration_since(sent_at + round_trip));
+        self.statistics.max_refusal_delay = self.statistics.max_refusal_delay.max(delay);
         if submission.stop_awaiting(validator) {
             submission.schedule_retry(&mut self.selector, now);
         }

@@ -38,3 +38,18 @@ fn witness_stake_decides_no_refusal_while_an_earlier_copy_may_commit() {
         assert_eq!(is_refused, !holds_first_copy);
     }
 }
+
+#[test]
+fn refusal_delay_excludes_the_round_trip() {
+    let (validator, start) = (ValidatorIndex(0), MonotonicTime(0));
+    let stakes = vec![(validator, Stake(1))];
+    let members = Members { stakes, witness_stake: Stake(1), quorum_stake: Stake(1) };
+    let mut submitter = Submitter::new(SubmitterConfig::default(), members, 1);
+    submitter.selector.record_round_trip(validator, Duration::from_millis(40));
+    let request = SubmissionRequest { lifetime: Duration::from_secs(60), ..<_>::default() };
+    let request_id = submitter.start_submission(start, request);
+    assert_eq!(submitter.get_statistics().max_refusal_delay, None);
+    let now = start + Duration::from_millis(70);
+    submitter.handle_refusal(now, validator, request_id, Refusal::Overloaded);
+    assert_eq!(submitter.get_statistics().max_refusal_delay, Some(Duration::from_millis(30)));
+}
