@@ -41,7 +41,7 @@ def test_summary_without_its_bids(recording: Evidence) -> None:
     position = find_position(recording, Bid, Result.BID_LATE)
     bid, height = recording.transactions[position.entry.id].operation, position.header.height
     assert isinstance(bid, Bid)
-    summary = AuctionSummary(0, 0, bid.auction_id, None, height, frozenset())
+    summary = AuctionSummary(0, 0, bid.auction_id, None, height, frozenset(), frozenset())
     reply = forge_statement(AuctionStatement(bid.auction_id, height, summary))
     tampered = add_answer(recording, AuctionQuery(bid.auction_id, height), reply, 0)
     assert_detected(ledger.check_auction_summaries, recording, tampered, "event_count=0")

@@ -2,17 +2,21 @@
 //!
 //! The vote names the last bid slot that those bids need. The certificate then shows whether all of
 //! this validator's bid slots up to that one are supported, and otherwise the auction's result names
-//! this validator: see [`dalton_types::CutoffCertificate::list_unconfirmed_validators`].
+//! this validator: see [`dalton_types::CutoffCertificate::list_unconfirmed_validators`]. The vote also says
+//! whether this validator refused such a bid for overload.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use dalton_types::{
     BID_SLOT_WINDOW_MS, Timestamp, TransactionId, ValidatorIndex, is_bid_slot_of_cutoff,
 };
 
-use crate::Environment;
 use crate::timing::{MAX_OBSERVED_SLOT_LEAD_MS, TIMELY_BID_MARGIN_MS};
+use crate::{Environment, UNKNOWN_CUTOFF_MS};
+
+/// A refused bid of an unknown auction counts for every cutoff that follows within this time.
+const UNATTRIBUTED_REFUSAL_PERIOD_MS: u64 = 30_000;
 
 #[derive(Debug, Default)]
 pub struct TimelyBids {
@@ -20,6 +24,10 @@ pub struct TimelyBids {
     recent_bids: VecDeque<(Timestamp, TransactionId)>,
     /// The shortest ever measured, so that congestion cannot lengthen the lead.
     min_round_trips: BTreeMap<ValidatorIndex, Duration>,
+    /// The future cutoffs for which a timely bid was refused.
+    refused_cutoffs: BTreeSet<Timestamp>,
+    /// When refused bids of unknown auctions arrived, within [`UNATTRIBUTED_REFUSAL_PERIOD_MS`].
+    unattributed_refusals: BTreeSet<Timestamp>,
 }
 
 impl TimelyBids {
@@ -27,6 +35,30 @@ impl TimelyBids {
         let first_ms = now_ms.subtract_ms(BID_SLOT_WINDOW_MS);
         while self.recent_bids.pop_front_if(|(admitted_ms, _)| *admitted_ms < first_ms).is_some() {}
         self.recent_bids.push_back((now_ms, id));
+    }
+
+    /// Records that a bid for `cutoff_ms`, which arrived `age` ago, was refused for overload.
+    pub fn record_refusal(&mut self, env: &Environment, cutoff_ms: Timestamp, age: Duration) {
+        let received_ms = env.now.to_timestamp().subtract_ms(age.as_millis() as u64);
+        if cutoff_ms == UNKNOWN_CUTOFF_MS {
+            let first_ms = received_ms.subtract_ms(UNATTRIBUTED_REFUSAL_PERIOD_MS);
+            self.unattributed_refusals = self.unattributed_refusals.split_off(&first_ms);
+            self.unattributed_refusals.insert(received_ms);
+        } else if !self.refused_cutoffs.contains(&cutoff_ms)
+            && received_ms.add_ms(self.get_lead_ms(env)) <= cutoff_ms
+        {
+            self.refused_cutoffs = self.refused_cutoffs.split_off(&received_ms);
+            self.refused_cutoffs.insert(cutoff_ms);
+        }
+    }
+
+    /// Returns [`dalton_types::BidStatement::is_overloaded`] for the own vote before `cutoff_ms`.
+    pub fn has_refusal(&self, env: &Environment, cutoff_ms: Timestamp) -> bool {
+        let first_ms = cutoff_ms.subtract_ms(UNATTRIBUTED_REFUSAL_PERIOD_MS);
+        let is_timely =
+            |received_ms: &Timestamp| received_ms.add_ms(self.get_lead_ms(env)) <= cutoff_ms;
+        self.refused_cutoffs.contains(&cutoff_ms)
+            || self.unattributed_refusals.range(first_ms..).next().is_some_and(is_timely)
     }
 
     pub fn record_round_trip(&mut self, peer: ValidatorIndex, round_trip: Duration) {

@@ -63,6 +63,7 @@ function listFields({ summary, terms, phase }) {
     const status = summary.close_status ?? (summary.is_cutoff_close_observed ? "observed" : "missed");
     fields["Cutoff close"] = createBadge(formatName(status), CLOSE_CLASSES[status]);
     if (summary.unconfirmed_validators) fields["Unconfirmed validators"] = summary.unconfirmed_validators.join(", ");
+    if (summary.overloaded_validators) fields["Overloaded validators"] = summary.overloaded_validators.join(", ");
   }
   if (phase.kind === "settled") {
     const { stop_out_rate_ppm, total_awarded_cents, valid_bid_cents } = phase.result;

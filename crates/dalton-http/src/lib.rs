@@ -51,6 +51,8 @@ pub enum GatewayRequest {
     Query { query: Query, reply_sender: oneshot::Sender<Result<Reply, QueryError>> },
     /// The host must serve the client protocol on it.
     Connection(DuplexStream),
+    /// The gateway has refused a body with a bid for overload, without parsing it.
+    BidRefused,
 }
 
 pub type GatewayRequests = mpsc::Receiver<(GatewayRequest, Origin)>;

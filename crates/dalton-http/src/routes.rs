@@ -96,7 +96,8 @@ impl Routes {
                 let message = "a POST has no query parameters; its options are fields of the body";
                 return Err(ErrorCode::InvalidRequest.with_message(message));
             }
-            let _permit = gateway.admit_submission(bytes.len(), has_bid).await?;
+            let admission = gateway.admit_submission(bytes.len(), has_bid).await;
+            let _permit = gateway.report_refused_bid(admission, has_bid).await?;
             if bytes.len() <= MAX_SMALL_BODY_BYTES {
                 gateway.origin.yield_thread(Resource::SmallBodyParser).await;
                 let output = handle(gateway.clone(), gateway.parse_or_penalize(bytes)?).await?;
@@ -211,6 +212,20 @@ impl Gateway {
         self.admit_body(resource, body_bytes).await
     }
 
+    /// Returns `admission`, after telling the host if it refuses a bid.
+    async fn report_refused_bid<T>(
+        &self,
+        admission: Result<T, ApiError>,
+        has_bid: bool,
+    ) -> Result<T, ApiError> {
+        if has_bid && admission.is_err() {
+            // The receiver is gone only while the host stops.
+            let _ =
+                self.requests.send((crate::GatewayRequest::BidRefused, self.origin.clone())).await;
+        }
+        admission
+    }
+
     async fn admit_body(
         &self,
         resource: Resource,
@@ -277,9 +292,11 @@ impl Gateway {
                 let chunk = chunk.map_err(|error| ErrorCode::InvalidRequest.with_message(error))?;
                 check_size(bytes.len() + chunk.len())?;
                 drop(permit);
-                permit = self.memory.reserve_bytes(bytes.len() + chunk.len())?;
                 bytes.extend_from_slice(&chunk);
                 has_bid = has_bid || contains_bid(&bytes, bytes.len() - chunk.len());
+                permit = self
+                    .report_refused_bid(self.memory.reserve_bytes(bytes.len()), has_bid)
+                    .await?;
             }
             Ok(RequestBody { bytes, _reservation: permit, has_bid })
         };

@@ -322,6 +322,9 @@ pub(crate) fn record_cutoff_close(
         is_cutoff_close_observed: true,
         close_status,
         unconfirmed_validators,
+        overloaded_validators: close
+            .map(|close| close.overloaded_validators)
+            .filter(|mask| !mask.is_empty()),
         ..*summary
     })
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dalton_network::InboundPermit;
-use dalton_types::{LinkStatus, ValidatorIndex, ValidatorStatus};
+use dalton_types::{AuctionId, LinkStatus, ValidatorIndex, ValidatorStatus};
 use dalton_validator::{Event, Validator};
 
 use crate::admission::{Submission, VerifiedQueue};
@@ -27,6 +27,8 @@ const MAX_QUEUED_REPAIRS_PER_PEER: usize = 128;
 /// After a round with a deferrable message, the next round starts within this time, and until then
 /// such messages do not wake the thread.
 const MAX_DEFERRAL: Duration = Duration::from_millis(2);
+/// Refused bids are unverified, so they can name any number of auctions. Further ones count as unknown.
+const MAX_REFUSED_AUCTIONS: usize = 256;
 
 type QueuedEvent = (Event, Option<InboundPermit>);
 
@@ -63,6 +65,8 @@ struct State {
     submissions: VerifiedQueue,
     /// Only the latest are kept.
     link_statuses: Option<Vec<LinkStatus>>,
+    /// The first arrival of a refused bid of each auction, since the last round.
+    refused_bids: BTreeMap<Option<AuctionId>, Instant>,
     backlogs: BTreeMap<BacklogKey, PeerBacklog>,
     /// See [`MAX_DEFERRAL`].
     next_round_at: Option<Instant>,
@@ -90,6 +94,11 @@ impl State {
         self.queues.events.extend(
             self.link_statuses.take().map(|statuses| (Event::LinkStatuses(statuses), None)),
         );
+        // They must precede a queued close.
+        for (auction_id, received_at) in std::mem::take(&mut self.refused_bids) {
+            let event = Event::BidRefused { auction_id, age: received_at.elapsed() };
+            self.queues.events.push_front((event, None));
+        }
         let event_count = move_items(&mut self.queues.events, round, MAX_ROUND_EVENTS);
         for key in round.iter().filter_map(|(event, _)| find_backlog_key(event)) {
             let backlog = self.backlogs.entry(key).or_default();
@@ -138,6 +147,15 @@ impl Inbox {
 
     pub fn push_link_statuses(&self, statuses: Vec<LinkStatus>) {
         self.0.update_state(|state| state.link_statuses = Some(statuses));
+    }
+
+    /// Reports a bid that was refused for overload before it reached the protocol thread.
+    pub fn push_refused_bid(&self, auction_id: Option<AuctionId>, received_at: Instant) {
+        self.0.update_and_wake_if(|State { refused_bids, .. }| {
+            let auction_id = auction_id.filter(|_| refused_bids.len() < MAX_REFUSED_AUCTIONS);
+            refused_bids.entry(auction_id).or_insert(received_at);
+            false
+        });
     }
 
     pub fn push_submissions(&self, submissions: Vec<Submission>) {

@@ -120,6 +120,7 @@ impl BlockVotes {
             close_ms: certificate.close_ms,
             status: certificate.get_status(context, self.rules_version),
             unconfirmed_validators: certificate.list_unconfirmed_validators(context),
+            overloaded_validators: certificate.list_overloaded_validators(),
         })
     }
 }

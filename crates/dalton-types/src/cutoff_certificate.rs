@@ -19,13 +19,14 @@
 //! certificate has its vote and supports those batches. A false statement affects only its signer.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{
-    BatchId, CUTOFF_GUARD_MS, ChainContext, Citations, CutoffReport, CutoffReportContent,
-    CutoffVoteContent, ListDigest, MAX_VALIDATOR_COUNT, MissingContent, MissingStatement,
-    PackedTimeVote, QuorumError, RulesVersion, SignedBatchId, SignedCutoffVote, Stake, TimeReading,
-    TimeVoteError, TimeVoteSet, Timestamp, ValidatorIndex, ValidatorMask, is_bid_slot_of_cutoff,
+    BatchId, BidStatement, CUTOFF_GUARD_MS, ChainContext, Citations, CutoffReport,
+    CutoffReportContent, CutoffVoteContent, ListDigest, MAX_VALIDATOR_COUNT, MissingContent,
+    MissingStatement, PackedTimeVote, QuorumError, RulesVersion, SignedBatchId, SignedCutoffVote,
+    Stake, TimeReading, TimeVoteError, TimeVoteSet, Timestamp, ValidatorIndex, ValidatorMask,
+    is_bid_slot_of_cutoff,
 };
 
 /// What the votes of a cutoff's close show about timely bids.
@@ -53,6 +54,7 @@ pub struct CutoffClose {
     pub close_ms: Timestamp,
     pub status: CloseStatus,
     pub unconfirmed_validators: ValidatorMask,
+    pub overloaded_validators: ValidatorMask,
 }
 
 /// Two statements that no honest validator signs both of.
@@ -102,16 +104,38 @@ pub struct CutoffCertificate {
     pub votes: TimeVoteSet,
     /// For each vote, the lists that its bitmap leaves out, by ascending owner.
     pub omitted_lists: Vec<Vec<ListDigest>>,
-    /// For each vote, the signer's statement that every bid that it accepted by the safe lead has
-    /// committed, or is in a batch that it lists in one of this cutoff's bid slots, up to this one.
-    /// Zero if it needs no slot, and `None` if it cannot state that.
-    pub last_bid_slots_ms: Vec<Option<Timestamp>>,
+    /// One for each vote.
+    #[serde(flatten, serialize_with = "BidStatementColumns::serialize_statements")]
+    #[cfg_attr(feature = "schema", schemars(with = "BidStatementColumns"))]
+    pub bid_statements: Vec<BidStatement>,
     /// By ascending signer.
     pub equivocations: Vec<CutoffEquivocation>,
     /// The batches that the leader could not fetch, in ascending order.
     pub unfetched_batches: Vec<BatchId>,
     /// About `unfetched_batches`: a quorum, or none.
     pub missing_statements: Vec<MissingStatement>,
+}
+
+/// The JSON form of the votes' statements about their signers' timely bids.
+#[derive(Serialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+struct BidStatementColumns {
+    /// For each vote, the last bid slot that its signer's timely bids need. Zero if they need no
+    /// slot, and null if it cannot state that.
+    last_bid_slots_ms: Vec<Option<Timestamp>>,
+    /// For each vote, whether its signer refused a timely bid for overload.
+    overload_flags: Vec<bool>,
+}
+
+impl BidStatementColumns {
+    fn serialize_statements<S: Serializer>(
+        statements: &[BidStatement],
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        let (last_bid_slots_ms, overload_flags) =
+            statements.iter().map(|it| (it.last_slot_ms, it.is_overloaded)).unzip();
+        Self { last_bid_slots_ms, overload_flags }.serialize(serializer)
+    }
 }
 
 impl TimeReading {
@@ -190,10 +214,17 @@ impl CutoffCertificate {
             let last_listed_ms = needed.clone().next_back().map(|index| dictionary[index].flush_ms);
             last_listed_ms.unwrap_or_default() == last_slot_ms && needed.all(is_supported)
         };
-        let confirmed = (votes.iter().zip(&self.last_bid_slots_ms))
-            .filter(|(vote, slot_ms)| slot_ms.is_some_and(|slot_ms| is_confirmed(vote, slot_ms)));
+        let confirmed = (votes.iter().zip(&self.bid_statements)).filter(|(vote, it)| {
+            it.last_slot_ms.is_some_and(|slot_ms| is_confirmed(vote, slot_ms))
+        });
         Citations::cite_everyone(validators).voters
             - confirmed.map(|(vote, _)| vote.reading.validator).collect()
+    }
+
+    /// Returns the voters that say that they refused timely bids for overload.
+    pub fn list_overloaded_validators(&self) -> ValidatorMask {
+        let votes = self.votes.iter_readings().zip(&self.bid_statements);
+        votes.filter(|(_, it)| it.is_overloaded).map(|(reading, _)| reading.validator).collect()
     }
 
     /// Returns whether more than `f` stake lists the id at `index` of the dictionary.
@@ -246,8 +277,7 @@ impl CutoffCertificate {
             let batches = self.votes.unpack_vote(vote).batches;
             let shown = ListDigest::iter_lists(&batches).map(|(digest, _)| digest);
             let lists = shown.chain(self.omitted_lists[index].iter().copied());
-            let content =
-                CutoffVoteContent::new(vote.reading, lists, self.last_bid_slots_ms[index]);
+            let content = CutoffVoteContent::new(vote.reading, lists, self.bid_statements[index]);
             (vote.reading.validator, content, vote.signature)
         });
         Ok(context.verify_signers(signed_votes, Stake(0))?)
@@ -262,7 +292,7 @@ impl CutoffCertificate {
         self.votes.votes.len() <= MAX_VALIDATOR_COUNT
             && self.votes.iter_readings().all(|reading| reading.is_cutoff_vote(self.close_ms))
             && self.omitted_lists.len() == self.votes.votes.len()
-            && self.last_bid_slots_ms.len() == self.votes.votes.len()
+            && self.bid_statements.len() == self.votes.votes.len()
             && self.omitted_lists.iter().all(are_owners_valid)
             && self.reports.len() <= MAX_VALIDATOR_COUNT
             && self.reports.iter().all(|report| report.citations.is_well_formed())

@@ -38,6 +38,24 @@ impl ListDigest {
     }
 }
 
+/// What a cutoff vote says about the bids that its signer received by the safe lead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BidStatement {
+    /// Every such bid that it accepted has committed, or is in a batch that it lists in one of this
+    /// cutoff's bid slots, up to this one. Zero if it needs no slot, and `None` if it cannot state that.
+    pub last_slot_ms: Option<Timestamp>,
+    /// Whether it refused such a bid for overload.
+    pub is_overloaded: bool,
+}
+
+crate::implement_borsh! { BidStatement { last_slot_ms | is_overloaded } }
+
+impl BidStatement {
+    pub fn from_last_slot(last_slot_ms: Timestamp) -> Self {
+        Self { last_slot_ms: Some(last_slot_ms), is_overloaded: false }
+    }
+}
+
 /// What the signature of a cutoff vote covers. It has the reading of the validator's
 /// time vote, but commits to each owner's list separately, so that a certificate can
 /// leave out a list that no reporter could verify.
@@ -46,7 +64,7 @@ impl ListDigest {
 pub struct CutoffVoteContent {
     pub reading: TimeReading,
     /// The BLAKE3 hash of the encoded list of [`ListDigest`], in ascending order, followed by the
-    /// vote's element of [`crate::CutoffCertificate::last_bid_slots_ms`].
+    /// vote's [`BidStatement`].
     pub lists_hash: Digest,
 }
 
@@ -54,11 +72,11 @@ impl CutoffVoteContent {
     pub fn new(
         reading: TimeReading,
         lists: impl IntoIterator<Item = ListDigest>,
-        last_bid_slot_ms: Option<Timestamp>,
+        bid_statement: BidStatement,
     ) -> Self {
         let mut lists: Vec<_> = lists.into_iter().collect();
         lists.sort_unstable();
-        Self { reading, lists_hash: Digest::hash_bulk(&encode(&(lists, last_bid_slot_ms))) }
+        Self { reading, lists_hash: Digest::hash_bulk(&encode(&(lists, bid_statement))) }
     }
 }
 

@@ -32,17 +32,20 @@ impl<Released: BorshDeserialize, Added: BorshDeserialize> BorshDeserialize
     }
 }
 
-/// Implements Borsh for a structure from its fields in order. `a | b` is a [`SharedTag`].
+/// Implements Borsh for a structure from its fields in order. `a | b` is a [`SharedTag`], and
+/// `a | b | c` nests a second one in it.
 #[macro_export]
 macro_rules! implement_borsh {
     (@group $field:tt) => { $field };
-    (@group $released:tt $added:tt) => { $crate::SharedTag($released, $added) };
-    ($name:ident { $($field:ident $(| $added:ident)?),+ $(,)? }) => {
+    (@group $released:tt $($added:tt)+) => {
+        $crate::SharedTag($released, $crate::implement_borsh!(@group $($added)+))
+    };
+    ($name:ident { $($field:ident $(| $added:ident)*),+ $(,)? }) => {
         impl borsh::BorshSerialize for $name {
             fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-                let Self { $($field, $($added,)?)+ } = self;
+                let Self { $($field, $($added,)*)+ } = self;
                 $(borsh::BorshSerialize::serialize(
-                    &$crate::implement_borsh!(@group $field $($added)?),
+                    &$crate::implement_borsh!(@group $field $($added)*),
                     writer,
                 )?;)+
                 Ok(())
@@ -51,9 +54,9 @@ macro_rules! implement_borsh {
 
         impl borsh::BorshDeserialize for $name {
             fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-                $(let $crate::implement_borsh!(@group $field $($added)?) =
+                $(let $crate::implement_borsh!(@group $field $($added)*) =
                     borsh::BorshDeserialize::deserialize_reader(reader)?;)+
-                Ok(Self { $($field, $($added,)?)+ })
+                Ok(Self { $($field, $($added,)*)+ })
             }
         }
     };

@@ -46,12 +46,17 @@ pub struct AuctionSummary {
     /// final once that block exists, and means nothing if the close is missed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unconfirmed_validators: Option<ValidatorMask>,
+    /// The validators whose cutoff votes say that they refused timely bids for overload, if there is
+    /// any. It affects neither `close_status` nor the outage rule.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub overloaded_validators: Option<ValidatorMask>,
 }
 
 crate::implement_borsh! {
     AuctionSummary {
         id, auctioneer, open_ms, cutoff_ms, bid_count, event_count, events_hash,
-        is_cutoff_close_observed | close_status, closing | unconfirmed_validators,
+        is_cutoff_close_observed | close_status,
+        closing | unconfirmed_validators | overloaded_validators,
     }
 }
 
@@ -87,6 +92,7 @@ impl AuctionSummary {
             close_status: None,
             closing: None,
             unconfirmed_validators: None,
+            overloaded_validators: None,
         }
     }
 

@@ -1,13 +1,14 @@
 //! The contract between a validator and its driver.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use dalton_clock::Calibration;
 use dalton_ledger::{Ledger, OpeningJob, Snapshot};
 use dalton_sealing::{Job, Outcome};
 use dalton_types::{
-    BlockRecord, CheckedBatch, ClockReading, ConfigurationProof, Height, LinkStatus, MonotonicTime,
-    Refusal, Transaction, ValidatorIndex,
+    AuctionId, BlockRecord, CheckedBatch, ClockReading, ConfigurationProof, Height, LinkStatus,
+    MonotonicTime, Refusal, Transaction, ValidatorIndex,
 };
 
 use crate::{PeerMessage, Validator};
@@ -38,6 +39,12 @@ pub enum Event {
     Restore(RestoredState),
     /// The store holds every committed block from this height on.
     HistoryStart(Height),
+    /// The driver has refused a bid for overload, without submitting it. It arrived `age` ago.
+    /// `auction_id` is `None` if it was not decoded.
+    BidRefused {
+        auction_id: Option<AuctionId>,
+        age: Duration,
+    },
     SealingJobDone(Box<Outcome>),
     OpeningJobDone(Box<OpeningJob>),
     /// The driver will exit, preferably once [`Validator::is_ready_to_stop`].

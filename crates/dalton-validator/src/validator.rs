@@ -13,7 +13,7 @@ use dalton_ledger::{Ledger, Snapshot};
 use dalton_sealing::Coordinator;
 use dalton_sync::Progress;
 use dalton_types::{
-    Application, BatchId, ClockReading, MonotonicTime, RecoveredState, Refusal,
+    Application, AuctionId, BatchId, ClockReading, MonotonicTime, RecoveredState, Refusal,
     SNAPSHOT_DISTANCE_BLOCKS, TimeReading, Timestamp, Transaction, ValidatorIndex, ValidatorStatus,
 };
 
@@ -418,6 +418,11 @@ impl Validator {
         }
         self.replica.submit_transaction(transaction, AdmissionClass::Ordinary, cutoff_ms)
     }
+
+    fn record_refused_bid(&mut self, auction_id: Option<AuctionId>, age: Duration) {
+        let cutoff_ms = auction_id.and_then(|id| self.get_ledger().find_auction_cutoff(&id));
+        self.replica.record_refused_bid(cutoff_ms.unwrap_or(UNKNOWN_CUTOFF_MS), age);
+    }
 }
 
 impl StateMachine for Validator {
@@ -453,6 +458,7 @@ impl StateMachine for Validator {
             Event::SealingJobDone(outcome) => self.handle_sealing_outcome(now, *outcome),
             Event::OpeningJobDone(job) => self.handle_opening_job(now, &job),
             Event::LinkStatuses(links) => self.replica.handle_link_statuses(&links),
+            Event::BidRefused { auction_id, age } => self.record_refused_bid(auction_id, age),
             Event::HistoryStart(height) => self.replica.set_history_start(height),
             Event::Configurations(proofs) => self.replica.set_configuration_proofs(proofs),
         }
@@ -469,7 +475,11 @@ impl StateMachine for Validator {
         transaction: Transaction,
     ) -> Result<(), Refusal> {
         self.update_clock(now);
+        let auction_id = transaction.get_body().operation.get_bid_auction();
         let result = self.admit_transaction(now, transaction);
+        if auction_id.is_some() && result == Err(Refusal::Overloaded) {
+            self.record_refused_bid(auction_id, Duration::ZERO);
+        }
         self.collect_actions();
         result
     }

@@ -28,7 +28,11 @@ from ..formats.auctions import (
 )
 from ..formats.borsh import encode_integer
 from ..formats.certificates import Header
-from ..formats.cutoff_certificates import compute_close_status, list_unconfirmed_validators
+from ..formats.cutoff_certificates import (
+    compute_close_status,
+    list_overloaded_validators,
+    list_unconfirmed_validators,
+)
 from ..formats.events import AuctionChange, Event
 from ..formats.genesis import Genesis
 from ..formats.responses import Block
@@ -64,6 +68,7 @@ class Book:
     # None unless the cutoff close has a block.
     close_status: CloseStatus | None = None
     unconfirmed_validators: frozenset[int] = frozenset()
+    overloaded_validators: frozenset[int] = frozenset()
     closing_height: int | None = None
     is_finished: bool = False
 
@@ -77,6 +82,7 @@ class Book:
             close_status,
             self.closing_height,
             self.unconfirmed_validators,
+            self.overloaded_validators,
         )
 
     def observe_close(self, genesis: Genesis, block: Block) -> None:
@@ -85,6 +91,7 @@ class Book:
             if certificate.close_ms == self.cutoff_ms - GUARD_MS and status != CloseStatus.MISSED:
                 self.close_status = status
                 self.unconfirmed_validators = list_unconfirmed_validators(genesis, certificate)
+                self.overloaded_validators = list_overloaded_validators(certificate)
 
     def execute_bid(
         self, transaction: Transaction, bid: Bid, time_ms: int, is_eligible: bool

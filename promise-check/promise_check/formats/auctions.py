@@ -95,6 +95,7 @@ class AuctionSummary:
     close_status: int | None
     closing_height: int | None
     unconfirmed_validators: frozenset[int]
+    overloaded_validators: frozenset[int]
 
 
 @dataclass(frozen=True)
@@ -178,13 +179,6 @@ def share_tag(first: bytes, second: bytes) -> bytes:
     return bytes([first[0] | second[0] << 1]) + first[1:] + second[1:]
 
 
-def read_shared_tag(reader: Reader) -> tuple[bool, bool]:
-    tag = reader.read_integer(1)
-    if tag > 3:
-        raise FormatError(f"shared tag is {tag}, expected 0 to 3")
-    return bool(tag & 1), bool(tag & 2)
-
-
 def encode_terms(terms: Terms) -> bytes:
     encoding = struct.pack("<QQI", terms.offering_cents, terms.lot_cents, terms.rate_tick_ppm)
     encoding += bytes([terms.is_auctioneer_lending, terms.is_multiple_pricing, terms.proration])
@@ -213,12 +207,12 @@ def read_terms(reader: Reader) -> Terms:
         is_multiple_pricing=reader.read_bool(),
         proration=reader.read_integer(1),
         reserve_rate_ppm=reader.read_fields("i")[0]
-        if (tags := read_shared_tag(reader))[0]
+        if (tags := reader.read_shared_tag())[0]
         else None,
         accepts_any_rate=tags[1],
         award_cap_cents=reader.read_option("Q"),
         noncompetitive_limit_cents=reader.read_integer(8)
-        if (tags := read_shared_tag(reader))[0]
+        if (tags := reader.read_shared_tag())[0]
         else None,
         noncompetitive_total_cents=reader.read_integer(8) if tags[1] else None,
         max_bids_per_bidder=reader.read_integer(4),
@@ -239,23 +233,24 @@ def read_auction_summary(reader: Reader) -> tuple[bytes, AuctionSummary]:
     reader.read_array(32 + 8 + 8)  # auctioneer, open_ms, cutoff_ms
     bid_count, event_count = reader.read_integer(4), reader.read_integer(8)
     events_hash = reader.read_array(32)
-    _, has_close_status = read_shared_tag(reader)  # is_cutoff_close_observed
+    _, has_close_status = reader.read_shared_tag()  # is_cutoff_close_observed
     close_status = reader.read_integer(1) if has_close_status else None
     closing_height = None
-    has_closing, has_unconfirmed = read_shared_tag(reader)
+    has_closing, has_unconfirmed, has_overloaded = reader.read_shared_tag(3)
     if has_closing:
         closing_height = reader.read_integer(8)
         reader.read_array(8)  # last_close_ms
     unconfirmed = read_mask(reader) if has_unconfirmed else frozenset()
+    overloaded = read_mask(reader) if has_overloaded else frozenset()
     return auction_id, AuctionSummary(
-        bid_count, event_count, events_hash, close_status, closing_height, unconfirmed
+        bid_count, event_count, events_hash, close_status, closing_height, unconfirmed, overloaded
     )
 
 
 def read_sealed_auction(reader: Reader) -> SealedAuction:
     auction_id, summary = read_auction_summary(reader)
     terms, sealing_key = read_terms(reader), reader.read_array(48)
-    opening_key = reader.read_array(96) if read_shared_tag(reader)[0] else None
+    opening_key = reader.read_array(96) if reader.read_shared_tag()[0] else None
     phase, result, reason = reader.read_integer(1), None, None
     if phase > Phase.VOIDED:
         raise FormatError(f"unknown auction phase {phase}")

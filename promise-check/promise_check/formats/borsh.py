@@ -48,6 +48,12 @@ class Reader:
     def read_integer(self, size_bytes: int) -> int:
         return int.from_bytes(self.read_array(size_bytes), "little")
 
+    def read_shared_tag(self, field_count: int = 2) -> tuple[bool, ...]:
+        tag = self.read_integer(1)
+        if tag >> field_count:
+            raise FormatError(f"shared tag is {tag}, expected 0 to {2**field_count - 1}")
+        return tuple(bool(tag >> index & 1) for index in range(field_count))
+
     def read_bool(self) -> bool:
         value = self.read_integer(1)
         require_condition(value <= 1, f"bool has value {value}")

@@ -41,12 +41,19 @@ class MissingStatement:
 
 
 @dataclass(frozen=True)
+class BidStatement:
+    encoding: bytes
+    last_slot_ms: int | None
+    is_overloaded: bool
+
+
+@dataclass(frozen=True)
 class CutoffCertificate:
     close_ms: int
     reports: tuple[Report, ...]
     votes: TimeVoteSet
     omitted_lists: tuple[tuple[bytes, ...], ...]
-    last_bid_slots_ms: tuple[int | None, ...]
+    bid_statements: tuple[BidStatement, ...]
     equivocations: tuple[Equivocation, ...]
     unfetched_batches: tuple[bytes, ...]
     missing_statements: tuple[MissingStatement, ...]
@@ -89,13 +96,20 @@ def read_list_digests(reader: Reader) -> tuple[bytes, ...]:
     return reader.read_list(lambda item: item.read_array(LIST_DIGEST_BYTES))
 
 
+def read_bid_statement(reader: Reader) -> BidStatement:
+    start = reader.offset
+    has_last_slot, is_overloaded = reader.read_shared_tag()
+    last_slot_ms = reader.read_integer(8) if has_last_slot else None
+    return BidStatement(reader.data[start : reader.offset], last_slot_ms, is_overloaded)
+
+
 def read_cutoff_certificate(reader: Reader, rules_version: int) -> CutoffCertificate:
     return CutoffCertificate(
         reader.read_integer(8),
         reader.read_list(read_report),
         read_time_vote_set(reader),
         reader.read_list(read_list_digests),
-        reader.read_list(lambda item: item.read_option("Q")),
+        reader.read_list(read_bid_statement),
         reader.read_list(read_equivocation),
         reader.read_list(lambda item: item.read_array(BATCH_ID_BYTES)),
         reader.read_list(read_missing_statement),
@@ -143,7 +157,8 @@ def list_unconfirmed_validators(genesis: Genesis, certificate: CutoffCertificate
         genesis, certificate
     )
     unconfirmed = {index for index, stake in enumerate(genesis.stakes) if stake}
-    for vote, last_slot_ms in zip(votes.votes, certificate.last_bid_slots_ms, strict=True):
+    for vote, statement in zip(votes.votes, certificate.bid_statements, strict=True):
+        last_slot_ms = statement.last_slot_ms
         needed = {
             slot_ms: batch_id
             for batch_id in votes.list_batches(vote)
@@ -155,6 +170,11 @@ def list_unconfirmed_validators(genesis: Genesis, certificate: CutoffCertificate
         if max(needed, default=0) == last_slot_ms and included.issuperset(needed.values()):
             unconfirmed.discard(vote.validator)
     return frozenset(unconfirmed)
+
+
+def list_overloaded_validators(certificate: CutoffCertificate) -> frozenset[int]:
+    votes = zip(certificate.votes.votes, certificate.bid_statements, strict=True)
+    return frozenset(vote.validator for vote, statement in votes if statement.is_overloaded)
 
 
 def compute_close_status(genesis: Genesis, certificate: CutoffCertificate) -> str:
@@ -210,10 +230,10 @@ def verify_cutoff_certificate(
         require_condition((len(contents), len(slots)) == (2, 1), "statements do not conflict")
         for content, signature in proof.signed_contents:
             genesis.verify_signature(get_validator_index(content), domain, content, signature)
-    for vote, omitted, last_slot_ms in zip(
+    for vote, omitted, bid_statement in zip(
         certificate.votes.votes,
         certificate.omitted_lists,
-        certificate.last_bid_slots_ms,
+        certificate.bid_statements,
         strict=True,
     ):
         require_condition(
@@ -223,7 +243,6 @@ def verify_cutoff_certificate(
         lists = groupby(certificate.votes.list_batches(vote), key=lambda item: item[:2])
         digests = [owner + hash_blake3(encode_list(list(ids))) for owner, ids in lists]
         encoded_lists = encode_list(sorted([*digests, *omitted], key=get_validator_index))
-        encoded_slot = b"\0" if last_slot_ms is None else b"\1" + encode_integer(last_slot_ms, 8)
-        lists_hash = hash_blake3(encoded_lists + encoded_slot)
+        lists_hash = hash_blake3(encoded_lists + bid_statement.encoding)
         content = vote.encode_reading() + lists_hash
         genesis.verify_signature(vote.validator, "close", content, vote.signature)

@@ -95,6 +95,7 @@ class AuctionSummary:
     close_status: CloseStatus | None = field(default=None, kw_only=True)
     closing: AuctionClosing | None
     unconfirmed_validators: ValidatorMask | None = field(default=None, kw_only=True)
+    overloaded_validators: ValidatorMask | None = field(default=None, kw_only=True)
 
 
 @dataclass(frozen=True)

@@ -79,7 +79,7 @@ impl BatchExchange {
         self.inherited_bid_slot_ms = slot_ms;
     }
 
-    /// Returns [`dalton_types::CutoffCertificate::last_bid_slots_ms`] for the own vote at `close_ms`.
+    /// Returns [`dalton_types::BidStatement::last_slot_ms`] for the own vote at `close_ms`.
     pub fn find_last_bid_slot(
         &self,
         env: &Environment,

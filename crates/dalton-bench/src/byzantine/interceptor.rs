@@ -6,9 +6,9 @@ use std::time::Duration;
 use dalton_consensus::Message;
 use dalton_consensus::cutoff::{CompactVote, CutoffMessage};
 use dalton_types::{
-    Batch, BatchId, ChainContext, Citations, ClockReading, CorrectedReading, CutoffReport,
-    CutoffReportContent, MissingContent, MissingStatement, MonotonicTime, Nonce, Operation,
-    PublicKey, Signer, SlotKind, TRANSACTION_VERSION, TimeReading, TimeVote, Timestamp,
+    Batch, BatchId, BidStatement, ChainContext, Citations, ClockReading, CorrectedReading,
+    CutoffReport, CutoffReportContent, MissingContent, MissingStatement, MonotonicTime, Nonce,
+    Operation, PublicKey, Signer, SlotKind, TRANSACTION_VERSION, TimeReading, TimeVote, Timestamp,
     Transaction, TransactionBody, ValidatorIndex, Vote, VoteContent,
 };
 use dalton_validator::{Action, Event, PeerMessage, Validator};
@@ -135,7 +135,7 @@ impl<'a> Context<'a> {
             self.get_key(reading.validator),
             reading,
             batches,
-            Some(Timestamp(0)),
+            BidStatement::from_last_slot(Timestamp(0)),
         )
     }
 

@@ -2,9 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    BatchId, ChainContext, CutoffCertificate, CutoffEquivocation, CutoffReport, CutoffVoteContent,
-    ListDigest, MAX_FLUSH_LEAD_MS, MAX_LISTED_BATCHES_PER_OWNER, MissingStatement, Signature,
-    SignedBatchId, SignedCutoffVote, Signer, TimeReading, Timestamp, ValidatorIndex, ValidatorMask,
+    BatchId, BidStatement, ChainContext, CutoffCertificate, CutoffEquivocation, CutoffReport,
+    CutoffVoteContent, ListDigest, MAX_FLUSH_LEAD_MS, MAX_LISTED_BATCHES_PER_OWNER,
+    MissingStatement, Signature, SignedBatchId, SignedCutoffVote, Signer, TimeReading, Timestamp,
+    ValidatorIndex, ValidatorMask,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -57,8 +58,7 @@ pub struct CompactVote {
     pub reading: TimeReading,
     /// By ascending owner.
     pub lists: Vec<CompactList>,
-    /// See [`CutoffCertificate::last_bid_slots_ms`].
-    pub last_bid_slot_ms: Option<Timestamp>,
+    pub bid_statement: BidStatement,
     pub signature: Signature,
 }
 
@@ -87,19 +87,19 @@ impl CompactVote {
         signer: &dyn Signer,
         reading: TimeReading,
         batches: &[BatchId],
-        last_bid_slot_ms: Option<Timestamp>,
+        bid_statement: BidStatement,
     ) -> Self {
         let lists: Vec<_> = ListDigest::iter_lists(batches)
             .map(|(digest, ids)| CompactList::new(digest, ids, reading.close_ms))
             .collect();
         let content =
-            CutoffVoteContent::new(reading, lists.iter().map(|list| list.digest), last_bid_slot_ms);
-        Self { reading, lists, last_bid_slot_ms, signature: context.sign_message(signer, &content) }
+            CutoffVoteContent::new(reading, lists.iter().map(|list| list.digest), bid_statement);
+        Self { reading, lists, bid_statement, signature: context.sign_message(signer, &content) }
     }
 
     pub fn to_signed_vote(&self) -> SignedCutoffVote {
         let digests = self.lists.iter().map(|list| list.digest);
-        let content = CutoffVoteContent::new(self.reading, digests, self.last_bid_slot_ms);
+        let content = CutoffVoteContent::new(self.reading, digests, self.bid_statement);
         SignedCutoffVote { content, signature: self.signature }
     }
 

@@ -24,8 +24,9 @@ use std::sync::Arc;
 use dalton_types::replica::schedule::iter_cutoff_closes;
 use dalton_types::replica::{BatchSource, ChainView, Identity, OwnedEnvironment, Timer};
 use dalton_types::{
-    BatchId, ChainContext, CutoffCertificate, MAX_CUTOFF_CERTIFICATES_PER_BLOCK, MissingContent,
-    MissingStatement, SignedBatchId, TimeReading, Timestamp, ValidatorIndex, ValidatorMask,
+    BatchId, BidStatement, ChainContext, CutoffCertificate, MAX_CUTOFF_CERTIFICATES_PER_BLOCK,
+    MissingContent, MissingStatement, SignedBatchId, TimeReading, Timestamp, ValidatorIndex,
+    ValidatorMask,
 };
 
 use self::assembler::Assembler;
@@ -179,7 +180,7 @@ impl CutoffCertifier {
         context: &mut CutoffContext<'_>,
         reading: TimeReading,
         batches: &[BatchId],
-        last_bid_slot_ms: Option<Timestamp>,
+        bid_statement: BidStatement,
     ) {
         let close_ms = reading.close_ms;
         let Identity { context: chain, signer, index, .. } = &context.env.identity.clone();
@@ -187,8 +188,7 @@ impl CutoffCertifier {
             && reading.is_cutoff_vote(close_ms)
             && close.store.get_vote(*index).is_none()
         {
-            let vote =
-                CompactVote::sign(chain, signer.as_ref(), reading, batches, last_bid_slot_ms);
+            let vote = CompactVote::sign(chain, signer.as_ref(), reading, batches, bid_statement);
             context.broadcast_message(close_ms, CutoffMessage::Vote(vote.clone()));
             close.store.insert_vote(chain, vote, VoteOrigin::Voter, context.find_signed_id);
             close.reporter.direct_voters |= (*index).into();

@@ -118,7 +118,8 @@ impl Cluster {
             let last_slot_ms =
                 batches.iter().rfind(is_own_bid).map_or(Timestamp(0), |id| id.flush_ms);
             self.call_certifier(voter, |certifier, context| {
-                certifier.cast_vote(context, create_reading(voter), &batches, Some(last_slot_ms))
+                let statement = BidStatement::from_last_slot(last_slot_ms);
+                certifier.cast_vote(context, create_reading(voter), &batches, statement)
             });
         }
     }
@@ -145,7 +146,7 @@ impl Cluster {
             key,
             create_reading(voter),
             batches,
-            Some(Timestamp(0)),
+            BidStatement::from_last_slot(Timestamp(0)),
         );
         assert_eq!(self.deliver_message(voter, recipient, CutoffMessage::Vote(vote)), None);
     }
@@ -217,8 +218,11 @@ fn an_owner_is_unconfirmed_if_its_bid_reached_at_most_f_stake() {
             (cluster.run_exchange(10).unwrap(), &cluster.chain.context);
         assert_eq!(certificate.get_status(context, RulesVersion::CURRENT), status);
         assert_eq!(certificate.list_unconfirmed_validators(context), unconfirmed);
-        certificate.last_bid_slots_ms[1] = Some(Timestamp(0));
-        assert!(certificate.verify(context).is_err(), "the leader cannot change the statement");
+        let flagged = BidStatement { is_overloaded: true, ..certificate.bid_statements[1] };
+        for statement in [flagged, BidStatement::from_last_slot(Timestamp(0))] {
+            certificate.bid_statements[1] = statement;
+            assert!(certificate.verify(context).is_err(), "the leader cannot change the statement");
+        }
     }
 }
 

@@ -255,10 +255,10 @@ impl VoteStore {
     ) -> CutoffCertificate {
         let validators = &context.validators;
         let stake = validators.sum_stake(self.votes.keys().copied());
-        let (mut votes, mut omitted_lists, mut last_bid_slots_ms) =
+        let (mut votes, mut omitted_lists, mut bid_statements) =
             (Vec::new(), Vec::new(), Vec::new());
         for stored in self.votes.values().filter(|_| stake >= validators.get_witness_stake()) {
-            let CompactVote { reading, ref lists, last_bid_slot_ms, signature } = stored.vote;
+            let CompactVote { reading, ref lists, bid_statement, signature } = stored.vote;
             let (mut batches, mut omitted) = (Vec::new(), Vec::new());
             for CompactList { digest, .. } in lists {
                 match self.resolved_lists.get(digest) {
@@ -270,14 +270,14 @@ impl VoteStore {
             }
             votes.push(TimeVote { reading, batches, signature });
             omitted_lists.push(omitted);
-            last_bid_slots_ms.push(last_bid_slot_ms);
+            bid_statements.push(bid_statement);
         }
         CutoffCertificate {
             close_ms: self.close_ms,
             reports,
             votes: TimeVoteSet::pack(&votes),
             omitted_lists,
-            last_bid_slots_ms,
+            bid_statements,
             equivocations: self.equivocations.values().copied().collect(),
             ..CutoffCertificate::default()
         }

@@ -104,12 +104,12 @@ fn create_certificate(
     }
     votes.extend(byzantine_vote.map(|(delay_ms, ids)| create_vote(BYZANTINE, delay_ms, ids)));
     omitted_lists.resize(votes.len(), Vec::new());
-    let get_last_bid_slot = |vote: &TimeVote| {
+    let get_bid_statement = |vote: &TimeVote| {
         let has_own_bid =
             vote.reading.validator == BID.owner && statements.votes[0] == Vote::ListsBid;
-        Some(if has_own_bid { BID.flush_ms } else { Timestamp(0) })
+        BidStatement::from_last_slot(if has_own_bid { BID.flush_ms } else { Timestamp(0) })
     };
-    let last_bid_slots_ms = votes.iter().map(get_last_bid_slot).collect();
+    let bid_statements = votes.iter().map(get_bid_statement).collect();
     let votes = TimeVoteSet::pack(&votes);
     let is_listed = votes.dictionary.contains(&BID);
     let signers = iter_honest(statements.missing).filter(|&(_, is_signed)| is_signed && is_listed);
@@ -120,7 +120,7 @@ fn create_certificate(
         reports: reports.filter_map(|(index, cited)| Some(create_report(index, cited?))).collect(),
         votes,
         omitted_lists,
-        last_bid_slots_ms,
+        bid_statements,
         equivocations: Vec::new(),
         unfetched_batches: Vec::from_iter(missing_statements.first().map(|_| BID)),
         missing_statements,

@@ -38,6 +38,11 @@ impl<A: Application> Replica<A> {
         self.batches.admit_transaction(&mut self.env, &self.chain, transaction, class, cutoff_ms)
     }
 
+    /// Records for the cutoff vote that a bid, which arrived `age` ago, was refused for overload.
+    pub fn record_refused_bid(&mut self, cutoff_ms: Timestamp, age: std::time::Duration) {
+        self.batches.timely_bids.record_refusal(&self.env, cutoff_ms, age);
+    }
+
     /// Returns whether this validator has admitted the transaction and awaits its commit.
     pub fn holds_transaction(&self, id: &TransactionId) -> bool {
         self.batches.holds_transaction(id)

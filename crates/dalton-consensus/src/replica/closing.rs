@@ -7,8 +7,8 @@ use dalton_availability::{BatchPool, VoteKind};
 use dalton_closes::CloseMessage;
 use dalton_types::replica::{ChainView, Timer};
 use dalton_types::{
-    Application, CorrectedReading, MonotonicTime, TimeReading, TimeVoteSet, Timestamp,
-    ValidatorIndex,
+    Application, BidStatement, CUTOFF_GUARD_MS, CorrectedReading, MonotonicTime, TimeReading,
+    TimeVoteSet, Timestamp, ValidatorIndex,
 };
 
 use super::Replica;
@@ -60,10 +60,13 @@ impl<A: Application> Replica<A> {
         )?;
         let (time_reading, votes) = (vote.reading, TimeVoteSet::pack([vote]));
         if let Some(batches) = cutoff_batches.filter(|_| time_reading.is_cutoff_vote(close_ms)) {
-            let last_bid_slot_ms =
-                self.batches.find_last_bid_slot(&self.env, &self.chain, close_ms);
+            let cutoff_ms = close_ms.add_ms(CUTOFF_GUARD_MS);
+            let statement = BidStatement {
+                last_slot_ms: self.batches.find_last_bid_slot(&self.env, &self.chain, close_ms),
+                is_overloaded: self.batches.timely_bids.has_refusal(&self.env, cutoff_ms),
+            };
             self.call_certifier(|cutoffs, context| {
-                cutoffs.cast_vote(context, time_reading, &batches, last_bid_slot_ms)
+                cutoffs.cast_vote(context, time_reading, &batches, statement)
             });
         }
         self.send_time_votes(votes);

@@ -73,7 +73,12 @@ impl TestBlock {
     pub fn with_close_status(mut self, status: CloseStatus) -> Self {
         let unconfirmed_validators =
             ValidatorMask::from_count((status == CloseStatus::Partial).into());
-        let close = CutoffClose { close_ms: self.time_ms, status, unconfirmed_validators };
+        let close = CutoffClose {
+            close_ms: self.time_ms,
+            status,
+            unconfirmed_validators,
+            overloaded_validators: ValidatorMask::EMPTY,
+        };
         self.cutoff_close = (self.rules_version >= RulesVersion::V2).then_some(close);
         self
     }

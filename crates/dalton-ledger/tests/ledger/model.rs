@@ -115,6 +115,7 @@ impl Model {
             is_cutoff_close_observed: false,
             close_status: None,
             unconfirmed_validators: None,
+            overloaded_validators: None,
             closing: None,
         };
         self.auctions.insert(id, summary);

@@ -75,7 +75,12 @@ impl RandomChain {
                     3..=4 => CloseStatus::Degraded,
                     _ => CloseStatus::Complete,
                 };
-                Some(CutoffClose { close_ms, status, unconfirmed_validators: ValidatorMask::EMPTY })
+                Some(CutoffClose {
+                    close_ms,
+                    status,
+                    unconfirmed_validators: ValidatorMask::EMPTY,
+                    overloaded_validators: ValidatorMask::EMPTY,
+                })
             });
         TestBlock { cutoff_close, ..TestBlock::new(height, time_ms, &self.transactions[start..]) }
     }

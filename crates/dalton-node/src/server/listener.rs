@@ -65,6 +65,9 @@ pub trait Service: 'static {
         requests: impl Iterator<Item = Result<Request, ProtocolError>>,
     ) -> Result<usize, ProtocolError>;
 
+    /// See [`GatewayRequest::BidRefused`].
+    fn report_refused_bid(&self) {}
+
     fn evict_stalled_readers(&self) {
         self.get_connections().evict_stalled_readers();
     }
@@ -128,6 +131,10 @@ pub trait Service: 'static {
     async fn serve_gateway(self: Rc<Self>, mut requests: GatewayRequests) {
         while let Some((request, origin)) = requests.recv().await {
             match request {
+                GatewayRequest::BidRefused => {
+                    self.report_refused_bid();
+                    continue;
+                }
                 GatewayRequest::Connection(stream) => {
                     spawn_local(self.clone().serve_connection(stream, origin, None, false))
                 }
@@ -270,6 +277,10 @@ pub trait Service: 'static {
 }
 
 impl Service for Server {
+    fn report_refused_bid(&self) {
+        self.backend.inbox.push_refused_bid(None, std::time::Instant::now());
+    }
+
     async fn answer_query(
         &self,
         connection: &Connection,

@@ -12,7 +12,7 @@ use std::time::Instant;
 
 use dalton_admission::{Penalty, RequestGuard, Reservation, SharedBudget};
 use dalton_client_protocol::{MAX_AWAITED_TRANSACTIONS, RequestId, Response, decode_submission};
-use dalton_types::{CommittedBlock, Height, Refusal, Timestamp, TransactionId};
+use dalton_types::{CommittedBlock, Height, Refusal, Timestamp, Transaction, TransactionId};
 use foldhash::HashMap;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::{unconstrained, yield_now};
@@ -141,6 +141,7 @@ impl Server {
         if self.submissions.waiter_count.get() >= max_waiter_count
             || connection.awaited_count.get() >= MAX_AWAITED_TRANSACTIONS
         {
+            self.report_overload(&transaction, received_at);
             return Err(Refusal::Overloaded);
         }
         let transaction_id = transaction.get_id();
@@ -155,13 +156,20 @@ impl Server {
     }
 
     pub fn queue_submissions(&self, submissions: Vec<Submission>) {
-        for Submission { submission_context: evicted, .. } in
+        for Submission { submission_context: evicted, transaction, received_at, .. } in
             self.backend.admission.queue_submissions(submissions)
         {
+            self.report_overload(&transaction, received_at);
             self.submissions.cancel_request(&evicted);
             if let Some(connection) = self.find_connection(evicted.connection_id) {
                 connection.send_refusal(evicted.request_id, Refusal::Overloaded);
             }
+        }
+    }
+
+    fn report_overload(&self, refused: &Transaction, received_at: Instant) {
+        if let Some(auction_id) = refused.get_body().operation.get_bid_auction() {
+            self.backend.inbox.push_refused_bid(Some(auction_id), received_at);
         }
     }
 

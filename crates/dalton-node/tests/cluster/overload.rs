@@ -5,7 +5,9 @@ use std::collections::HashSet;
 use dalton_client::protocol::{
     MAX_PENDING_QUERIES, Query, QueryError, Reply, Request, Response, encode_frame,
 };
-use dalton_types::{AuctionId, Capacity, Height, Operation, Refusal, Transaction};
+use dalton_types::{
+    AuctionId, Capacity, CloseStatus, Height, Operation, Refusal, Transaction, ValidatorIndex,
+};
 use tokio::io::AsyncWriteExt;
 
 use crate::harness::{
@@ -73,6 +75,59 @@ async fn submissions_beyond_max_pending_submissions_are_refused() {
     cluster.configs[0].limits.max_pending_submissions = 10;
     cluster.start_nodes(0..1).await;
     check_burst(&cluster, 500, 0).await;
+}
+
+/// Sends 500 bids of 1 KB in the first of two auctions, and checks the summaries of both.
+async fn check_overload_flag(cluster: &Cluster) {
+    let (client, open_ms) = (cluster.create_client(), get_unix_time_ms());
+    let sign_operation =
+        |operation| cluster.chain.sign_operation(0, open_ms.add_ms(60_000), operation);
+    let mut auction_ids = Vec::new();
+    for cutoff_ms in [5000, 5500].map(|delay_ms| open_ms.add_ms(delay_ms)) {
+        let announcement = sign_operation(Operation::AnnounceAuction { open_ms, cutoff_ms });
+        auction_ids.push(AuctionId::from(announcement.get_id()));
+        commit_transaction(&client, announcement).await;
+    }
+    let frames = (0..500).flat_map(|bid_id| {
+        let bid = Operation::Bid {
+            auction_id: auction_ids[0],
+            bid_id,
+            version: 1,
+            payload: vec![7; 1000],
+        };
+        encode_submission(bid_id.into(), &sign_operation(bid))
+    });
+    let mut connection = cluster.open_connection(0).await;
+    connection.send_bytes(&frames.collect::<Vec<_>>()).await;
+    while !matches!(connection.read_outcome().await, Err((_, Refusal::Overloaded))) {}
+    for (id, expected) in auction_ids.into_iter().zip([Some(ValidatorIndex(0).into()), None]) {
+        let summary = loop {
+            cluster.commit_transfers(1).await;
+            let summary = client.get_auction(id).await.unwrap().value.unwrap();
+            if summary.closing.is_some() {
+                break summary;
+            }
+        };
+        // A busy host can miss the close, and then no vote carries the flag.
+        let expected = expected.filter(|_| summary.close_status != Some(CloseStatus::Missed));
+        assert_eq!(summary.overloaded_validators, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_bid_beyond_the_capacity_flags_only_its_own_cutoff() {
+    let mut cluster =
+        Cluster::create(1, |genesis| genesis.parameters.capacity = Some(MIN_CAPACITY));
+    cluster.start_nodes(0..1).await;
+    check_overload_flag(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_bid_beyond_max_pending_submissions_flags_only_its_own_cutoff() {
+    let mut cluster = Cluster::create(1, |_| {});
+    cluster.configs[0].limits.max_pending_submissions = 10;
+    cluster.start_nodes(0..1).await;
+    check_overload_flag(&cluster).await;
 }
 
 #[tokio::test]

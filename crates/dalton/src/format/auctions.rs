@@ -139,9 +139,13 @@ pub fn format_close_status(auction: &AuctionSummary) -> String {
         Some(CloseStatus::Missed) | None => "MISSED: timely bids may be absent",
     };
     let mut text = format_field("Cutoff close", status);
-    if let Some(validators) = auction.unconfirmed_validators {
+    for (label, validators, explanation) in [
+        ("Unconfirmed", auction.unconfirmed_validators, ""),
+        ("Overloaded", auction.overloaded_validators, " refused timely bids"),
+    ] {
+        let Some(validators) = validators else { continue };
         let indexes: Vec<_> = validators.iter_indexes().map(|index| index.to_string()).collect();
-        text += &format_field("Unconfirmed", format!("validators {}", indexes.join(", ")));
+        text += &format_field(label, format!("validators {}{explanation}", indexes.join(", ")));
     }
     text
 }

@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 use dalton_consensus::block_rule::Derivation;
 use dalton_consensus::cutoff::{CutoffMessage, VoteOrigin, VoteStore};
 use dalton_types::{
-    BatchId, BlockVotes, Citations, CutoffCertificate, CutoffEquivocation, CutoffReport,
-    ListDigest, MissingStatement, Signature, SignedBatchId, TimeReading, TimeVote, TimeVoteSet,
-    Timestamp, ValidatorIndex, ValidatorMask,
+    BatchId, BidStatement, BlockVotes, Citations, CutoffCertificate, CutoffEquivocation,
+    CutoffReport, ListDigest, MissingStatement, Signature, SignedBatchId, TimeReading, TimeVote,
+    TimeVoteSet, Timestamp, ValidatorIndex, ValidatorMask,
 };
 
 use super::batch_index::BatchIndex;
@@ -276,18 +276,19 @@ fn add_votes(
         omitted.extend(digests.filter(|digest| !owners.contains(digest.owner)));
         omitted.sort_unstable();
         vote.batches.retain(|id| owners.contains(id.owner));
-        votes.insert(vote.reading.validator, (vote, omitted, complete.last_bid_slots_ms[index]));
+        votes.insert(vote.reading.validator, (vote, omitted, complete.bid_statements[index]));
     }
-    votes.extend(
-        forged_votes
-            .iter()
-            .map(|vote| (vote.reading.validator, (vote.clone(), Vec::new(), Some(Timestamp(0))))),
-    );
-    let (votes, omitted_lists, last_bid_slots_ms): (Vec<_>, _, _) = votes.into_values().collect();
+    votes.extend(forged_votes.iter().map(|vote| {
+        (
+            vote.reading.validator,
+            (vote.clone(), Vec::new(), BidStatement::from_last_slot(Timestamp(0))),
+        )
+    }));
+    let (votes, omitted_lists, bid_statements): (Vec<_>, _, _) = votes.into_values().collect();
     CutoffCertificate {
         votes: TimeVoteSet::pack(&votes),
         omitted_lists,
-        last_bid_slots_ms,
+        bid_statements,
         ..base.clone()
     }
 }

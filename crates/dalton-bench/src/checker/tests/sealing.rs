@@ -25,6 +25,7 @@ pub(super) fn create_auction_state(height: u64, phase: AuctionPhase) -> SealedAu
         events_hash: Digest::ZERO,
         is_cutoff_close_observed: true,
         unconfirmed_validators: None,
+        overloaded_validators: None,
         close_status: Some(dalton_types::CloseStatus::Complete),
         closing: None,
     };
