@@ -133,6 +133,7 @@ impl Plan {
                 .unwrap_or(defaults.batch_quota_bytes),
             capacity: self.scenario.capacity,
             recovery_leaders: self.scenario.validators.recovery_leaders.clone(),
+            ..defaults
         }
     }
 

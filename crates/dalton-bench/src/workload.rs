@@ -251,6 +251,7 @@ impl<S: Signer> Accounts<S> {
             roles: Roles {
                 operator: index == AUCTIONEER,
                 auctioneer: index == AUCTIONEER || Some(index) == self.sealed_auctioneer,
+                ..Roles::NONE
             },
         };
         (0..).zip(&self.keys).map(create_account).collect()

@@ -122,7 +122,7 @@ fn create_defaulter(chain: &TestChain, ledger: &mut Ledger) {
     for (index, operation) in sealing_key.list_operations(4) {
         commit_operation(1, &validators[index], operation);
     }
-    let roles = Roles { auctioneer: true, operator: false };
+    let roles = Roles { auctioneer: true, ..Roles::NONE };
     commit_operation(
         1,
         lender,

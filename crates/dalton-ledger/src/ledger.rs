@@ -1,5 +1,6 @@
 //! The state machine's interface: loading, execution, replay and queries.
 
+mod accounts;
 mod market;
 
 use std::io::Read;

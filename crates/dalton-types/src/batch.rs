@@ -197,17 +197,20 @@ impl Operation {
     /// Returns the first rules under which this encoding exists.
     fn get_first_rules_version(&self) -> RulesVersion {
         let sets_capacity = |change: &_| matches!(change, ConfigurationChange::SetCapacity { .. });
-        let sets_recovery_leaders =
-            |change: &_| matches!(change, ConfigurationChange::SetRecoveryLeaders { .. });
+        let is_of_version_4 = |change: &_| {
+            use ConfigurationChange::{SetOperatorControls, SetRecoveryLeaders};
+            matches!(change, SetRecoveryLeaders { .. } | SetOperatorControls { .. })
+        };
         match self {
             Self::ConfirmArchiveIndexes { .. }
             | Self::CancelAuction { .. }
             | Self::PostponeAuction { .. } => RulesVersion::V4,
             Self::UpdateConfiguration { update, .. }
-                if update.changes.iter().any(sets_recovery_leaders) =>
+                if update.changes.iter().any(is_of_version_4) =>
             {
                 RulesVersion::V4
             }
+            Self::RegisterAccount { roles, .. } if roles.has_added_role() => RulesVersion::V4,
             Self::ConfirmArchiveRanges { .. } => RulesVersion::V3,
             Self::ReportBidKeys { .. }
             | Self::SubmitEvidence { evidence: Evidence::ConflictingBatches(_) } => {

@@ -35,12 +35,34 @@ pub struct Parameters {
     /// the recovery time depends on them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub recovery_leaders: Vec<ValidatorIndex>,
+    /// `None` on a chain of an earlier release, until its validators approve the controls.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub operator_controls: Option<OperatorControls>,
+}
+
+/// Its presence lets operators freeze accounts, change roles and halt the market.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+#[serde(deny_unknown_fields)]
+pub struct OperatorControls {
+    /// The time from a request to recover an account to the replacement of its keys.
+    pub recovery_delay_ms: u64,
+}
+
+impl Default for OperatorControls {
+    fn default() -> Self {
+        Self { recovery_delay_ms: 86_400_000 }
+    }
 }
 
 /// Precedes a capacity. Parameters without one start with `block_interval_ms`, as released.
 const CAPACITY_TAG: u64 = u64::MAX;
-/// Precedes a nonempty list of recovery leaders, which precedes all other fields.
+/// Precedes a nonempty list of recovery leaders, which precedes the capacity.
 const RECOVERY_LEADERS_TAG: u64 = u64::MAX - 1;
+/// Precedes the operator controls, which precede all other fields.
+const OPERATOR_CONTROLS_TAG: u64 = u64::MAX - 2;
 
 impl BorshSerialize for Parameters {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -50,7 +72,11 @@ impl BorshSerialize for Parameters {
             snapshot_interval_blocks,
             capacity,
             recovery_leaders,
+            operator_controls,
         } = self;
+        if let Some(controls) = operator_controls {
+            BorshSerialize::serialize(&(OPERATOR_CONTROLS_TAG, controls), writer)?;
+        }
         if !recovery_leaders.is_empty() {
             BorshSerialize::serialize(&(RECOVERY_LEADERS_TAG, recovery_leaders), writer)?;
         }
@@ -65,6 +91,11 @@ impl BorshSerialize for Parameters {
 impl BorshDeserialize for Parameters {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (mut recovery_leaders, mut tag) = (Vec::new(), u64::deserialize_reader(reader)?);
+        let mut operator_controls = None;
+        if tag == OPERATOR_CONTROLS_TAG {
+            operator_controls = Some(OperatorControls::deserialize_reader(reader)?);
+            tag = u64::deserialize_reader(reader)?;
+        }
         if tag == RECOVERY_LEADERS_TAG {
             (recovery_leaders, tag) = BorshDeserialize::deserialize_reader(reader)?;
             if recovery_leaders.is_empty() {
@@ -86,6 +117,7 @@ impl BorshDeserialize for Parameters {
             snapshot_interval_blocks,
             capacity,
             recovery_leaders,
+            operator_controls,
         })
     }
 }
@@ -100,6 +132,7 @@ impl Parameters {
             snapshot_interval_blocks: 1024,
             capacity: None,
             recovery_leaders: Vec::new(),
+            operator_controls: None,
         }
     }
 
@@ -142,6 +175,8 @@ impl Parameters {
         let Capacity { sustained_bytes_per_s, burst_bytes_per_s } = self.get_capacity();
         check_range("burst_bytes_per_s", burst_bytes_per_s, 100_000, 500_000_000)?;
         check_range("sustained_bytes_per_s", sustained_bytes_per_s, 100_000, burst_bytes_per_s)?;
+        let OperatorControls { recovery_delay_ms } = self.operator_controls.unwrap_or_default();
+        check_range("recovery_delay_ms", recovery_delay_ms, 1000, 31 * 86_400_000)?;
         check_range("snapshot_interval_blocks", self.snapshot_interval_blocks, 8, 1 << 20)
     }
 }
@@ -255,6 +290,10 @@ pub enum ConfigurationChange {
     SetRecoveryLeaders {
         indexes: Vec<ValidatorIndex>,
     },
+    /// Enables the controls, or changes their settings.
+    SetOperatorControls {
+        controls: OperatorControls,
+    },
 }
 
 /// Changes that apply together. It is what a quorum of stake must sign to approve them.
@@ -349,6 +388,9 @@ impl Configuration {
                 }
                 ConfigurationChange::SetRecoveryLeaders { indexes } => {
                     next.parameters.recovery_leaders = indexes
+                }
+                ConfigurationChange::SetOperatorControls { controls } => {
+                    next.parameters.operator_controls = Some(controls)
                 }
                 ConfigurationChange::SetArchive { address, .. } if !is_valid_address(&address) => {
                     Err(ValidatorSetError::InvalidAddress(address))?

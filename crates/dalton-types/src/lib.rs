@@ -35,6 +35,7 @@ mod penalty;
 mod recovery;
 #[cfg(feature = "replica")]
 pub mod replica;
+mod roles;
 mod sealed_auction;
 mod sealing;
 mod share_allocation;
@@ -80,6 +81,7 @@ pub use merkle::*;
 pub use operation::*;
 pub use penalty::*;
 pub use recovery::*;
+pub use roles::*;
 pub use sealed_auction::*;
 pub use sealing::*;
 pub use share_allocation::*;

@@ -10,8 +10,8 @@ use crate::{
     Approval, AuctionTerms, BidKey, ClockReport, ConfigurationChange, ConfigurationUpdate,
     CreditLimit, Evidence, KeyGenerationStep, LoanId, MAX_BID_KEYS_PER_REPORT,
     MAX_CHANGES_PER_UPDATE, MAX_CREDIT_LIMITS_PER_TRANSACTION, MAX_DEALER_LOG_BYTES,
-    MAX_SHARING_BYTES, MAX_VALIDATOR_COUNT, Nonce, OpeningKey, PublicKey, Refusal, Timestamp,
-    TransactionId,
+    MAX_SHARING_BYTES, MAX_VALIDATOR_COUNT, Nonce, OpeningKey, PublicKey, Refusal, Roles,
+    Timestamp, TransactionId,
 };
 
 /// A cutoff's extra close is this long before it.
@@ -35,27 +35,6 @@ impl From<TransactionId> for AuctionId {
     fn from(announcement: TransactionId) -> Self {
         Self(announcement.get_body_hash().0)
     }
-}
-
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
-#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
-#[serde(default, deny_unknown_fields)]
-pub struct Roles {
-    /// May register accounts.
-    pub operator: bool,
-    /// May announce auctions.
-    pub auctioneer: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -366,6 +345,8 @@ pub enum TransactionResult {
     /// The auction's cutoff is past, or less than [`MIN_CUTOFF_NOTICE_MS`] after the block's time.
     CutoffTooNear,
     AuctionAlreadyCancelled,
+    /// The chain has no [`crate::OperatorControls`].
+    ControlsNotEnabled,
 }
 
 impl TransactionResult {

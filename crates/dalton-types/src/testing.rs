@@ -54,7 +54,7 @@ impl TestChain {
         let accounts = account_keys.iter().enumerate().map(|(index, key)| GenesisAccount {
             public_key: key.get_public_key(),
             balance_cents: INITIAL_BALANCE_CENTS,
-            roles: Roles { operator: index == 0, auctioneer: index == 0 },
+            roles: Roles { operator: index == 0, auctioneer: index == 0, ..Roles::NONE },
         });
         let mut genesis = Genesis {
             version: GENESIS_VERSION,

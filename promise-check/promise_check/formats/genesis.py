@@ -12,6 +12,7 @@ from .signatures import create_message, hash_sha256, is_signature_valid
 Endpoints = dict[int, str]
 # Registering an archive changes only the configuration's number.
 CONFIGURATION_COUNT = 17
+ROLE_BITS = ("operator", "issuer", "recovery", "auditor")
 
 
 @dataclass(frozen=True)
@@ -59,6 +60,9 @@ def load_genesis(path: Path) -> Genesis:
     if leaders := document["parameters"].get("recovery_leaders"):
         prefix = encode_integer(2**64 - 2, 8) + encode_integer(len(leaders), 4)
         parameters = prefix + b"".join(encode_integer(index, 2) for index in leaders) + parameters
+    if controls := document["parameters"].get("operator_controls"):
+        delay = encode_integer(controls["recovery_delay_ms"], 8)
+        parameters = encode_integer(2**64 - 3, 8) + delay + parameters
     encoding = bytearray([document["version"]]) + encode_bytes(document["chain_name"].encode())
     encoding += encode_integer(document["time_ms"], 8) + parameters
     configuration = parameters
@@ -72,7 +76,9 @@ def load_genesis(path: Path) -> Genesis:
     for account in accounts:
         encoding += bytes.fromhex(account["public_key"])
         encoding += encode_integer(account["balance_cents"], 8)
-        encoding += bytes([account["roles"]["operator"], account["roles"]["auctioneer"]])
+        roles = account["roles"]
+        role_bits = sum(roles.get(name, False) << bit for bit, name in enumerate(ROLE_BITS))
+        encoding += bytes([role_bits, roles["auctioneer"]])
     table = document["account_table"]
     encoding += b"\0" if table is None else b"\1" + bytes.fromhex(table["digest"])
     return Genesis(

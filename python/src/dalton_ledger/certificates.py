@@ -46,6 +46,7 @@ TransactionResult = Literal[
     "loan_in_collection",
     "cutoff_too_near",
     "auction_already_cancelled",
+    "controls_not_enabled",
 ]
 
 

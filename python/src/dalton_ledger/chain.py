@@ -10,6 +10,9 @@ from .codec import U8, U16, U32, U64, Bytes32, Bytes64
 class Roles:
     operator: bool = False
     auctioneer: bool = False
+    issuer: bool = False
+    recovery: bool = False
+    auditor: bool = False
 
 
 @dataclass(frozen=True)
@@ -25,12 +28,18 @@ class Capacity:
 
 
 @dataclass(frozen=True)
+class OperatorControls:
+    recovery_delay_ms: U64
+
+
+@dataclass(frozen=True)
 class Parameters:
     block_interval_ms: U64
     batch_quota_bytes: U32
     snapshot_interval_blocks: U64
     capacity: Capacity | None = None
     recovery_leaders: tuple[U16, ...] = ()
+    operator_controls: OperatorControls | None = None
 
 
 @dataclass(frozen=True)

@@ -124,7 +124,7 @@ fn version_1_limits_open_auctions_and_removes_the_oldest_closed_ones() {
     fixture.commit_transactions(oldest.cutoff_ms, &[]);
     let auctioneers = 10..10 + MAX_OPEN_AUCTIONS / MAX_OPEN_AUCTIONS_PER_AUCTIONEER;
     for auctioneer in auctioneers {
-        let roles = Roles { operator: false, auctioneer: true };
+        let roles = Roles { auctioneer: true, ..Roles::NONE };
         fixture.commit_operation(0, create_registration(auctioneer, roles));
         let entries =
             announce_auctions(&mut fixture, auctioneer, MAX_OPEN_AUCTIONS_PER_AUCTIONEER + 1);

@@ -100,7 +100,7 @@ impl RandomChain {
         let operation = match rng.random_range(0..10) {
             0 => Operation::RegisterAccount {
                 public_key: target,
-                roles: Roles { operator: rng.random(), auctioneer: rng.random() },
+                roles: Roles { operator: rng.random(), auctioneer: rng.random(), ..Roles::NONE },
             },
             1 => Operation::AnnounceAuction {
                 open_ms: time_ms.add_ms(rng.random_range(0..1000)),

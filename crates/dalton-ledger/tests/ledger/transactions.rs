@@ -83,7 +83,7 @@ fn failed_transfer_has_a_position_and_no_effect() {
 #[test]
 fn only_an_operator_registers_and_only_a_new_key_of_large_order() {
     let mut fixture = Fixture::new();
-    let roles = Roles { operator: false, auctioneer: true };
+    let roles = Roles { auctioneer: true, ..Roles::NONE };
     let small_order = Operation::RegisterAccount { public_key: PublicKey::ZERO, roles };
     for (sender, operation, expected) in [
         (1, create_registration(9, roles), MissingRole),

@@ -15,6 +15,7 @@ pub fn create_chain() -> TestChain {
             snapshot_interval_blocks: 1024,
             capacity: None,
             recovery_leaders: Vec::new(),
+            operator_controls: None,
         };
     })
 }
@@ -33,7 +34,7 @@ pub fn create_body(chain: &TestChain, operation: Operation) -> TransactionBody {
 /// Returns one transaction per operation that an account can send.
 pub fn create_transactions(chain: &TestChain) -> [Transaction; 4] {
     let other = chain.account_keys[1].get_public_key();
-    let roles = Roles { operator: false, auctioneer: true };
+    let roles = Roles { auctioneer: true, ..Roles::NONE };
     let (open_ms, cutoff_ms) = (GENESIS_TIME_MS, GENESIS_TIME_MS.add_ms(5000));
     [
         Operation::Transfer { recipient: other, amount_cents: 250, memo: b"rent".to_vec() },

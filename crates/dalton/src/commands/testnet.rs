@@ -18,9 +18,9 @@ const ARCHIVE_WINDOW_MS: u64 = 2000;
 const BALANCE_CENTS: u64 = 100_000_000;
 /// The funded accounts, in the order of the genesis file.
 const ACCOUNTS: [(&str, Roles); 3] = [
-    ("operator", Roles { operator: true, auctioneer: true }),
-    ("alice", Roles { operator: false, auctioneer: false }),
-    ("bob", Roles { operator: false, auctioneer: false }),
+    ("operator", Roles { operator: true, auctioneer: true, ..Roles::NONE }),
+    ("alice", Roles::NONE),
+    ("bob", Roles::NONE),
 ];
 
 #[derive(clap::Subcommand)]

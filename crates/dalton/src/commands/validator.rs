@@ -8,8 +8,8 @@ use dalton_client::Client;
 use dalton_client::files::{self, PROPOSAL_FILE_VERSION, ProposalFile};
 use dalton_types::{
     Approval, Capacity, ChainContext, ConfigurationChain, ConfigurationChange, ConfigurationUpdate,
-    MAX_CHANGES_PER_UPDATE, Operation, ReplicationStatus, ShareAllocation, Signer, Stake,
-    ValidatorAddresses, ValidatorEntry, ValidatorIndex, ValidatorState,
+    MAX_CHANGES_PER_UPDATE, Operation, OperatorControls, ReplicationStatus, ShareAllocation,
+    Signer, Stake, ValidatorAddresses, ValidatorEntry, ValidatorIndex, ValidatorState,
 };
 use serde_json::json;
 
@@ -95,6 +95,10 @@ pub struct ChangeArguments {
     /// value, clear the list
     #[arg(long, num_args = 0..=1, value_name = "INDEXES", value_delimiter = ',')]
     recovery_leaders: Option<Vec<u16>>,
+    /// Let operators freeze accounts, set roles and halt the market, and set the delay of
+    /// `account recover` [default: a day]
+    #[arg(long, value_name = "RECOVERY_DELAY_MS")]
+    operator_controls: Option<Option<u64>>,
     /// Register an archive node, or change the HOST:PORT at which clients reach it
     #[arg(long, num_args = 2, value_names = ["KEY", "CLIENT_ADDRESS"])]
     set_archive: Vec<String>,
@@ -214,6 +218,10 @@ impl ChangeArguments {
         changes.extend(self.recovery_leaders.iter().map(|indexes| SetRecoveryLeaders {
             indexes: indexes.iter().copied().map(ValidatorIndex).collect(),
         }));
+        if let Some(delay_ms) = self.operator_controls {
+            let controls = delay_ms.map(|recovery_delay_ms| OperatorControls { recovery_delay_ms });
+            changes.push(SetOperatorControls { controls: controls.unwrap_or_default() });
+        }
         for key in &self.remove_archive {
             changes.push(RemoveArchive { public_key: parse_public_key(key)? });
         }

@@ -70,13 +70,11 @@ pub fn format_bytes(bytes: &[u8]) -> String {
     }
 }
 
-pub fn format_roles(roles: Roles) -> &'static str {
-    match (roles.operator, roles.auctioneer) {
-        (false, false) => "none",
-        (true, false) => "operator",
-        (false, true) => "auctioneer",
-        (true, true) => "operator, auctioneer",
-    }
+pub fn format_roles(Roles { operator, auctioneer, issuer, recovery, auditor }: Roles) -> String {
+    let names = ["operator", "auctioneer", "issuer", "recovery", "auditor"].into_iter();
+    let held = names.zip([operator, auctioneer, issuer, recovery, auditor]);
+    let names: Vec<_> = held.filter_map(|(name, is_held)| is_held.then_some(name)).collect();
+    if names.is_empty() { "none".to_owned() } else { names.join(", ") }
 }
 
 pub fn format_sealing(validators: &ValidatorSet) -> String {
@@ -142,6 +140,9 @@ pub fn format_result(result: TransactionResult) -> String {
             "the cutoff is past or less than {MIN_CUTOFF_NOTICE_MS} ms after the block time; the auction is unchanged"
         ),
         AuctionAlreadyCancelled => "an earlier transaction has cancelled the auction",
+        ControlsNotEnabled => {
+            "the validators have not approved these powers; see `validator propose --operator-controls`"
+        }
         MissingReserveRate => "the auction needs --reserve-rate or --no-reserve-rate",
         InvalidAuctionAmounts => "the offering is not a positive multiple of the lot",
         AuctionTermOutOfRange => "a term of the auction is outside its documented range",
@@ -271,6 +272,11 @@ pub fn format_changes(changes: &[ConfigurationChange]) -> String {
         SetRecoveryLeaders { indexes } => {
             format!("set the recovery leaders to {}", format_recovery_leaders(indexes))
         }
+        SetOperatorControls { controls } => format!(
+            "let operators freeze accounts, halt the market and set roles, including those that \
+             issue money and read everything; account recovery takes {} ms",
+            controls.recovery_delay_ms
+        ),
         SetBatchQuota { batch_quota_bytes } => {
             format!("set the batch quota to {batch_quota_bytes} bytes")
         }

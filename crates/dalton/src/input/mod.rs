@@ -63,8 +63,13 @@ pub fn parse_roles(text: &str) -> Result<Roles> {
         match name.to_lowercase().as_str() {
             "operator" => roles.operator = true,
             "auctioneer" => roles.auctioneer = true,
+            "issuer" => roles.issuer = true,
+            "recovery" => roles.recovery = true,
+            "auditor" => roles.auditor = true,
             "" | "none" => {}
-            _ => bail!("unknown role {name:?}; the roles are operator and auctioneer"),
+            _ => bail!(
+                "unknown role {name:?}; the roles are operator, auctioneer, issuer, recovery and auditor"
+            ),
         }
     }
     Ok(roles)

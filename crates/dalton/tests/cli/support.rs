@@ -106,7 +106,7 @@ impl Workspace {
         for (name, has_roles) in [("operator.key", true), ("alice.key", false)] {
             let key = PrivateKey::generate();
             files::save_private_key(&self.get_path(name), &key).unwrap();
-            let roles = Roles { operator: has_roles, auctioneer: has_roles };
+            let roles = Roles { operator: has_roles, auctioneer: has_roles, ..Roles::NONE };
             let public_key = key.get_public_key();
             spec.accounts.push(GenesisAccount { public_key, balance_cents: 10_000, roles });
         }

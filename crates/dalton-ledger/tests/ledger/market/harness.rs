@@ -17,7 +17,7 @@ pub const DAY_MS: u64 = 86_400_000;
 pub const INTERVAL_MS: u64 = 150;
 /// The account that creates every auction.
 pub const AUCTIONEER: usize = 0;
-pub const AUCTIONEER_ROLES: Roles = Roles { auctioneer: true, operator: false };
+pub const AUCTIONEER_ROLES: Roles = Roles { auctioneer: true, ..Roles::NONE };
 
 pub struct Harness {
     pub fixture: Fixture,

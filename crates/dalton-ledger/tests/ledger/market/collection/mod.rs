@@ -64,7 +64,7 @@ impl Scenario {
         balances_cents: [u64; 5],
     ) -> Self {
         for member in MEMBERS {
-            let roles = Roles { auctioneer: true, operator: false };
+            let roles = Roles { auctioneer: true, ..Roles::NONE };
             harness.queue_operation(0, create_registration(member, roles));
         }
         (2..4).for_each(|sender| {

@@ -19,7 +19,7 @@ fn create_scenario(
     for member in MEMBERS {
         harness.queue_operation(
             0,
-            create_registration(member, Roles { auctioneer: true, operator: false }),
+            create_registration(member, Roles { auctioneer: true, ..Roles::NONE }),
         );
     }
     harness.account_count = harness.account_count.max(MEMBERS[4] + 1);
