@@ -1,4 +1,4 @@
-//! Checks of a node's files, links, clock and disk. They change nothing, so the node may run.
+//! Checks of a node's files, links, clock, processor and disk. They change nothing, so the node may run.
 
 use std::collections::HashSet;
 use std::fmt::Display;
@@ -7,7 +7,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use dalton_client::tls::{ClientTls, load_acceptor};
 use dalton_client::{Client, ClientConfig, files};
@@ -24,6 +24,7 @@ use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::capacity_check::{WRITTEN_MIB, check_cpu_capacity, check_disk_capacity, measure_median_duration};
 use crate::certificate_check::CertificateCheck;
 use crate::clock_error_bound::read_error_bound;
 use crate::membership::{Membership, list_endpoints};
@@ -58,7 +59,7 @@ impl Severity {
         Finding { check: check.to_string(), severity: self, message: message.to_string() }
     }
 
-    fn unless(self, is_ok: bool) -> Self {
+    pub(crate) fn unless(self, is_ok: bool) -> Self {
         if is_ok { Self::Ok } else { self }
     }
 }
@@ -98,7 +99,9 @@ pub async fn diagnose_node(
     let client_config =
         ClientConfig { lookup_timeout: STATUS_TIMEOUT, tls, ..ClientConfig::new(endpoints) };
     findings.push(check_clock_offset(&membership.linked_context, client_config).await);
-    findings.extend(check_disk(config).unwrap_or_else(|error| {
+    let latest_context = &membership.linked_context;
+    findings.push(check_cpu_capacity(latest_context, config.limits.verification_thread_count));
+    findings.extend(check_disk(config, latest_context).unwrap_or_else(|error| {
         let message = format!("cannot use {}: {error}", config.data_directory.display());
         vec![Severity::Error.create_finding("disk", message)]
     }));
@@ -296,7 +299,7 @@ async fn measure_offset(client: Client, validator: ValidatorIndex) -> Option<(f6
     Some((sent_ms + error_ms - 1.0 - status.cluster_time_ms.0 as f64, error_ms))
 }
 
-fn check_disk(config: &NodeConfig) -> io::Result<Vec<Finding>> {
+fn check_disk(config: &NodeConfig, context: &ChainContext) -> io::Result<Vec<Finding>> {
     let path = std::path::absolute(&config.data_directory)?;
     let directory = path.ancestors().find(|path| path.exists()).unwrap_or(Path::new("/"));
     let free_mib = dalton_storage::read_free_bytes(directory).map_err(io::Error::other)? >> 20;
@@ -305,21 +308,21 @@ fn check_disk(config: &NodeConfig) -> io::Result<Vec<Finding>> {
 
     // The file has no name, so a running validator never sees it.
     let file = tempfile::tempfile_in(directory)?;
-    let measure_sync = |_| {
-        let start = Instant::now();
-        file.write_all_at(&[1; 4096], 0).and_then(|()| file.sync_data()).map(|()| start.elapsed())
-    };
-    let mut durations = (0..SYNC_SAMPLE_COUNT).map(measure_sync).collect::<io::Result<Vec<_>>>()?;
-    durations.sort();
-    let median = durations[SYNC_SAMPLE_COUNT / 2];
+    let median = measure_median_duration(SYNC_SAMPLE_COUNT, || {
+        file.write_all_at(&[1; 4096], 0).and_then(|()| file.sync_data())
+    })?;
+    // The sample must not fill the disk of a running validator.
+    let has_space = free_mib >= min_free_mib + WRITTEN_MIB;
+    let capacity = has_space.then(|| check_disk_capacity(context, &file)).transpose()?;
     rustix::fs::fcntl_setfl(&file, OFlags::DIRECT)
         .map_err(|error| io::Error::other(format!("O_DIRECT is not supported: {error}")))?;
     let sync =
         format!("the median sync takes {median:.1?}; expected at most {MAX_SYNC_DURATION:?}");
-    Ok(vec![
+    let findings = [
         Severity::Error.unless(free_mib >= min_free_mib).create_finding("disk_space", space),
         Severity::Warning.unless(median <= MAX_SYNC_DURATION).create_finding("disk_sync", sync),
-    ])
+    ];
+    Ok(findings.into_iter().chain(capacity).collect())
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@
 mod account_limits;
 mod admission;
 mod archive;
+mod capacity_check;
 mod catch_up;
 mod certificate_check;
 mod clock;

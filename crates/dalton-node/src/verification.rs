@@ -16,12 +16,14 @@ use crate::inbox::Inbox;
 use crate::mailbox::Mailbox;
 use crate::threads::{ThreadGroup, ThreadPriority};
 
-/// Returns a thread count that is enough for about 800,000 signatures per second.
-fn get_max_default_thread_count() -> usize {
-    match Ed25519Backend::detect_fastest() {
+/// The default is one per core, up to what about 800,000 signatures per second need.
+pub fn get_verification_thread_count(configured_count: Option<u32>) -> usize {
+    let max_default_count = match Ed25519Backend::detect_fastest() {
         Ed25519Backend::Commonware => 4,
         Ed25519Backend::Dalek => 12,
-    }
+    };
+    let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+    configured_count.map_or(core_count.min(max_default_count), |count| count as usize)
 }
 
 pub struct Verification {
@@ -36,10 +38,8 @@ impl Verification {
         context: &Arc<ChainContext>,
         inbox: &Inbox,
     ) -> Result<Self, NodeError> {
-        let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-        let default_count = core_count.min(get_max_default_thread_count());
         let groups = threads.create_mailbox::<VecDeque<Vec<Arc<Batch>>>>();
-        for _ in 0..thread_count.map_or(default_count, |count| count as usize) {
+        for _ in 0..get_verification_thread_count(thread_count) {
             let (groups, context, inbox) = (groups.clone(), context.clone(), inbox.clone());
             threads.spawn_thread("verification", ThreadPriority::Low, move || {
                 while let Some(group) = groups.wait_for_work(|groups| groups.pop_front().into()) {

@@ -301,6 +301,19 @@ async fn the_doctor_refuses_files_that_the_start_refuses() {
 }
 
 #[tokio::test]
+async fn the_doctor_warns_of_a_capacity_that_one_verification_thread_does_not_carry() {
+    let cluster = create_cluster();
+    let mut config = cluster.configs[0].clone();
+    let mut genesis = dalton_client::files::load_genesis(&config.genesis_file).unwrap().0;
+    genesis.parameters.capacity.get_or_insert_default().burst_bytes_per_s = 500_000_000;
+    std::fs::write(&config.genesis_file, serde_json::to_vec(&genesis).unwrap()).unwrap();
+    config.data_directory.set_file_name("unused");
+    config.limits.verification_thread_count = Some(1);
+    assert_eq!(run_check(&config, "cpu_capacity").await.severity, Severity::Warning);
+    assert!(run_check(&config, "disk_capacity").await.message.ends_with("MB/s needs 666.7"));
+}
+
+#[tokio::test]
 async fn the_doctor_finds_wrong_addresses_a_skewed_clock_and_a_full_disk() {
     let mut cluster = create_cluster();
     // The system clock is an hour behind the cluster.
