@@ -25,8 +25,7 @@ use dalton_types::{
 
 use crate::timing::{
     DRAIN_ALLOWANCE, FETCH_ALLOWANCE, LEADER_TERM, LONG_ROUND_TRIP, MAX_QUEUE_DELAY,
-    OVERLOAD_DRAIN_ALLOWANCE, PROCESSING_ALLOWANCE, SLOW_SYNC_MARGIN, VIEW_START_ALLOWANCE,
-    VOTING_ALLOWANCE,
+    PROCESSING_ALLOWANCE, SLOW_SYNC_MARGIN, VIEW_START_ALLOWANCE, VOTING_ALLOWANCE,
 };
 
 /// A view's first commit takes five one-way delays.
@@ -280,9 +279,8 @@ impl Pacemaker {
             (FETCH_ALLOWANCE + 2 * self.quorum_round_trip) * self.is_cutoff_in_backlog.into();
         let doubling_count = view_count.saturating_sub(1).min(MAX_GROWTH_STEP_COUNT);
         let ready_at = next_close_at.max(self.reports_due_at);
-        let drain_origin = ready_at.max(self.backlog_origin)
-            + DRAIN_ALLOWANCE * (1 << doubling_count)
-            + OVERLOAD_DRAIN_ALLOWANCE * self.is_overloaded.into();
+        let drain_origin =
+            ready_at.max(self.backlog_origin) + DRAIN_ALLOWANCE * (1 << doubling_count);
         let origin = ready_at.max(self.commit_origin).min(drain_origin);
         let queue_delay = if self.is_overloaded { MAX_QUEUE_DELAY } else { self.queue_delay };
         let SlowSyncs { max_delay, reported_at } = self.slow_syncs;
@@ -349,8 +347,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the slow leader keeps its view")]
-    fn known_issue_an_overload_delays_the_replacement_of_a_slow_leader() {
+    fn a_slow_leader_is_replaced_in_an_overload_too() {
         assert!(!is_leader_kept(1000, false));
         assert!(!is_leader_kept(1000, true), "the slow leader keeps its view");
     }

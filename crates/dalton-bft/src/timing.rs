@@ -17,11 +17,6 @@ pub const DRAIN_ALLOWANCE: Duration = Duration::from_secs(2);
 /// Leaders rotate even if they never fail.
 pub const LEADER_TERM: Duration = Duration::from_secs(600);
 
-// Overload
-
-/// Added to [`DRAIN_ALLOWANCE`] in an overload, which Byzantine validators may have caused.
-pub const OVERLOAD_DRAIN_ALLOWANCE: Duration = Duration::from_secs(30);
-
 // Suspicions of the leader
 
 /// Three keepalives. A leader can stall for 100 ms without being suspected.

@@ -85,7 +85,8 @@ pub fn check_disk_capacity(context: &ChainContext, mut file: &File) -> io::Resul
 }
 
 fn judge_rate(check: &str, subject: &str, bytes_per_s: f64, capacity_bytes_per_s: u64) -> Finding {
-    let [mb_per_s, capacity_mb_per_s] = [bytes_per_s, capacity_bytes_per_s as f64].map(|it| it / 1e6);
+    let [mb_per_s, capacity_mb_per_s] =
+        [bytes_per_s, capacity_bytes_per_s as f64].map(|it| it / 1e6);
     let required_mb_per_s = capacity_mb_per_s * HEADROOM_FACTOR;
     let message = format!(
         "{subject} {mb_per_s:.1} MB/s; the chain's capacity of {capacity_mb_per_s:.1} MB/s needs \

@@ -24,7 +24,9 @@ use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::capacity_check::{WRITTEN_MIB, check_cpu_capacity, check_disk_capacity, measure_median_duration};
+use crate::capacity_check::{
+    WRITTEN_MIB, check_cpu_capacity, check_disk_capacity, measure_median_duration,
+};
 use crate::certificate_check::CertificateCheck;
 use crate::clock_error_bound::read_error_bound;
 use crate::membership::{Membership, list_endpoints};
