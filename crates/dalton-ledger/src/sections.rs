@@ -12,7 +12,7 @@ use crate::archives::Archives;
 use crate::collections::PersistentMap;
 use crate::departure::Departure;
 use crate::market::{
-    Collection, DeferredBooks, Extension, KeySource, Market, ReceiptAmounts, Timeline,
+    Collection, DeferredBooks, Extension, Grace, KeySource, Market, ReceiptAmounts, Timeline,
 };
 use crate::penalties::DriftStarts;
 use crate::state::Head;
@@ -114,6 +114,7 @@ pub(crate) struct Version5Sections {
     accusation_starts: BTreeMap<ValidatorIndex, Timestamp>,
     cancelled_ids: PersistentMap<AuctionId, ()>,
     original_cutoffs: PersistentMap<AuctionId, Timestamp>,
+    grace: Grace,
 }
 
 impl Version5Sections {
@@ -122,6 +123,7 @@ impl Version5Sections {
             accusation_starts: head.penalties.accusation_starts.clone(),
             cancelled_ids: head.market.cancelled_ids.clone(),
             original_cutoffs: head.market.original_cutoffs.clone(),
+            grace: head.market.grace.clone(),
         }
     }
 
@@ -130,6 +132,7 @@ impl Version5Sections {
         Arc::make_mut(&mut head.penalties).accusation_starts = self.accusation_starts;
         head.market.cancelled_ids = self.cancelled_ids;
         head.market.original_cutoffs = self.original_cutoffs;
+        head.market.grace = self.grace;
     }
 }
 

@@ -61,17 +61,40 @@ impl MarketExecution<'_> {
         extension: Extension,
         announced: &Auctions,
     ) {
-        let mut cutoff_ms = self.time_ms.add_ms(extension.delay_ms);
-        while let Some(other_ms) = find_conflicting_cutoff(announced, &self.market, cutoff_ms) {
-            let is_later = other_ms > cutoff_ms;
-            cutoff_ms = if is_later { other_ms } else { other_ms.add_ms(MIN_CUTOFF_SPACING_MS) };
-        }
+        let previous_ms = self.market.auctions[&id].summary.cutoff_ms;
+        let cutoff_ms = self.select_extended_cutoff(previous_ms, extension.delay_ms, announced);
         if self.rules_version >= RulesVersion::V3 {
             self.market.extensions.insert(id, extension);
         }
         let is_new_outage = extension.first_height == self.height;
         self.edit_auction(id).extension_count += u32::from(is_new_outage);
         self.move_cutoff(id, book, cutoff_ms);
+        if self.rules_version >= RulesVersion::V4 {
+            self.market.offer_grace_for_extension(id, previous_ms, extension.delay_ms);
+        }
+    }
+
+    /// Must be called in ascending order of `previous_ms`. Under rules version 4, cutoffs with the same
+    /// `delay_ms` keep that order, because one auction's award can fund a bid in the next.
+    pub(super) fn select_extended_cutoff(
+        &mut self,
+        previous_ms: Timestamp,
+        delay_ms: u64,
+        announced: &Auctions,
+    ) -> Timestamp {
+        let mut cutoff_ms = match self.last_extensions.get(&delay_ms) {
+            Some(&(from_ms, to_ms)) if from_ms == previous_ms => to_ms,
+            Some(&(_, to_ms)) => to_ms.add_ms(MIN_CUTOFF_SPACING_MS),
+            None => self.time_ms.add_ms(delay_ms),
+        };
+        while let Some(other_ms) = find_conflicting_cutoff(announced, &self.market, cutoff_ms) {
+            let is_later = other_ms > cutoff_ms;
+            cutoff_ms = if is_later { other_ms } else { other_ms.add_ms(MIN_CUTOFF_SPACING_MS) };
+        }
+        if self.rules_version >= RulesVersion::V4 {
+            self.last_extensions.insert(delay_ms, (previous_ms, cutoff_ms));
+        }
+        cutoff_ms
     }
 
     /// The caller has removed `book` from the open books.

@@ -352,6 +352,7 @@ impl MarketExecution<'_> {
             failure => return Err(failure),
         }
         self.market.collection.debts.update_active_loan(&previous, &loan);
+        self.market.end_paid_period(sender_index);
         // Rounds may have postponed other payments for this loan.
         self.market.collection.needs_retry |=
             self.has_timeline() && loan.terms.maturity_ms <= self.time_ms;

@@ -47,9 +47,9 @@ pub use self::bidding::{EVENTS_PER_BID_ID, MAX_UNBACKED_EVENTS, SPARE_BID_IDS};
 use self::book::OpenBook;
 use self::closing::ClosedAuction;
 pub use self::closing::MIN_OPENING_TIMEOUT_BLOCKS;
-pub(crate) use self::collection::Collection;
 use self::collection::Version1Loans;
-pub use self::collection::{COLLECTION_STEPS_PER_BLOCK, MAX_SUMMED_DEBTS};
+pub use self::collection::{COLLECTION_STEPS_PER_BLOCK, MAX_GRACE_MS, MAX_SUMMED_DEBTS};
+pub(crate) use self::collection::{Collection, Grace};
 use self::credit::CreditLines;
 pub use self::credit::{MAX_CREDIT_LINES, MAX_CREDIT_LINES_PER_AUCTIONEER};
 pub use self::deferred_books::CLOSED_BIDDERS_PER_BLOCK;
@@ -133,6 +133,9 @@ pub(crate) struct Market {
     /// Of the unfinished auctions whose cutoff has moved. In [`crate::sections::Version5Sections`].
     #[borsh(skip)]
     pub original_cutoffs: PersistentMap<AuctionId, Timestamp>,
+    /// In [`crate::sections::Version5Sections`].
+    #[borsh(skip)]
+    pub grace: Grace,
 }
 
 impl Market {
@@ -201,6 +204,8 @@ pub(crate) struct MarketExecution<'a> {
     pending_index: PendingIndex,
     /// The spent part of [`CLOSED_BIDDERS_PER_BLOCK`].
     closed_bidder_count: usize,
+    /// By delay, the previous and the new cutoff of the last auction that the block has extended.
+    last_extensions: BTreeMap<u64, (Timestamp, Timestamp)>,
 }
 
 impl<'a> MarketExecution<'a> {
@@ -223,12 +228,14 @@ impl<'a> MarketExecution<'a> {
             rejected_validators: BTreeSet::new(),
             pending_index: PendingIndex::default(),
             closed_bidder_count: 0,
+            last_extensions: BTreeMap::new(),
         };
         if execution.has_timeline() && parent.rules_version < RulesVersion::V3 {
             execution.schedule_funded_defaulters(parent.time_ms, balances);
         }
         execution.update_pending_index();
         execution.void_cancelled_auctions(parent.time_ms, balances);
+        execution.market.offer_grace_for_postponements(input.time_ms);
         execution.apply_cutoffs(&parent.auctions, parent.time_ms, input, balances);
         execution.visit_deferred_books(balances);
         let queued_count = execution.market.queue.len();
@@ -243,6 +250,7 @@ impl<'a> MarketExecution<'a> {
         if execution.finalize_limits(balances) {
             execution.update_pending_index();
         }
+        execution.market.remove_expired_offers(input.time_ms);
         execution
     }
 

@@ -39,7 +39,7 @@ pub(in crate::market) struct Debts {
     payable_cents: Totals,
     /// The numbers of lenders' active loans.
     receivable_counts: Totals,
-    /// By borrower, with the interest that has been paid.
+    /// By borrower, with the interest that has been paid. Includes the loans in a grace period.
     defaulted_ids: PersistentMap<(u32, LoanId), u128>,
     /// The numbers of defaulted loans, by lender and borrower. No value is 0.
     defaulted_counts: PersistentMap<(u32, u32), u32>,
@@ -151,6 +151,11 @@ impl Debts {
         self.iter_payable_cents(account, last_ms).chain(receivables).next().is_some()
     }
 
+    /// Returns whether the round of the loan's maturity has yet to decide it.
+    pub fn is_awaiting_maturity(&self, loan: &AccruedLoan) -> bool {
+        self.active_ids.contains_key(&(loan.terms.maturity_ms, loan.id))
+    }
+
     pub fn add_active_loan(&mut self, loan: &AccruedLoan) {
         let ((lender, borrower), maturity_ms) = (loan.get_parties(), loan.terms.maturity_ms);
         self.active_ids.insert((maturity_ms, loan.id), ());
@@ -162,7 +167,7 @@ impl Debts {
     /// Records a repayment by transaction. It ignores a loan that is not in the index of active loans.
     pub fn update_active_loan(&mut self, previous: &AccruedLoan, loan: &AccruedLoan) {
         let (borrower, maturity_ms) = (loan.get_parties().1.index, loan.terms.maturity_ms);
-        if self.active_ids.contains_key(&(maturity_ms, loan.id)) {
+        if self.is_awaiting_maturity(loan) {
             self.add_payable(borrower, maturity_ms, -i128::from(previous.get_maturity_cents()));
             match loan.record.status {
                 LoanStatus::Repaid => self.remove_active_loan(loan),

@@ -17,6 +17,7 @@ mod debts;
 mod direct_solution;
 mod fixed_point;
 mod flow_rounding;
+mod grace;
 mod linear_system;
 mod network;
 mod round;
@@ -27,9 +28,11 @@ use dalton_types::{AuctionId, LoanId, LoanStatus, Operation, RulesVersion, Times
 
 use self::debts::Debts;
 pub(super) use self::debts::FIRST_LOAN_ID;
+pub(crate) use self::grace::Grace;
+pub use self::grace::MAX_GRACE_MS;
 use self::round::Round;
 pub(super) use self::version_1::Version1Loans;
-use super::loans::{AccruedLoan, Loans};
+use super::loans::AccruedLoan;
 use super::{LOANS_PER_BLOCK, Market, MarketExecution};
 use crate::balances::Balances;
 use crate::collections::PersistentMap;
@@ -87,16 +90,6 @@ impl Collection {
             && self.is_in_round_before(account, time_ms.add_ms(1))
     }
 
-    /// Returns whether the account's defaulted loans owe anything at `time_ms`, or number more than
-    /// [`MAX_SUMMED_DEBTS`]. A negative rate can reduce what one owes to 0 without any collection.
-    pub(super) fn owes_arrears_at(&self, loans: &Loans, account: u32, time_ms: Timestamp) -> bool {
-        let is_owed =
-            |id| loans.find_loan(id, time_ms).is_some_and(|loan| loan.get_due_cents() > 0);
-        self.debts.is_in_arrears(account)
-            && (self.debts.iter_defaulted_ids(account, None).enumerate())
-                .any(|(index, id)| index == MAX_SUMMED_DEBTS || is_owed(id))
-    }
-
     /// Makes a pass reach `time_ms`, even if one has been there.
     pub(super) fn schedule_round(&mut self, time_ms: Timestamp) {
         self.needs_retry |= time_ms < self.next_maturity_ms;
@@ -130,6 +123,18 @@ impl Collection {
 }
 
 impl Market {
+    /// Returns whether the account's defaulted loans owe anything at `time_ms`, or number more than
+    /// [`MAX_SUMMED_DEBTS`]. A negative rate can reduce what one owes to 0 without any collection.
+    pub(super) fn owes_arrears_at(&self, account: u32, time_ms: Timestamp) -> bool {
+        let debts = &self.collection.debts;
+        let is_owed =
+            |id| self.loans.find_loan(id, time_ms).is_some_and(|loan| loan.get_due_cents() > 0);
+        debts.is_in_arrears(account)
+            && !self.grace.has_period(account)
+            && (debts.iter_defaulted_ids(account, None).enumerate())
+                .any(|(index, id)| index == MAX_SUMMED_DEBTS || is_owed(id))
+    }
+
     /// Returns the first maturity or time of a receipt, from `first_ms` on.
     pub(super) fn find_round_time(&self, first_ms: Timestamp) -> Option<Timestamp> {
         let maturity_ms = self.collection.debts.find_maturity(first_ms);
@@ -212,10 +217,9 @@ impl Market {
 
 impl MarketExecution<'_> {
     pub(super) fn has_arrears_at_cutoff(&self, account: u32, cutoff_ms: Timestamp) -> bool {
-        let Market { collection, loans, .. } = &self.market;
         match self.has_timeline() {
-            true => collection.owes_arrears_at(loans, account, cutoff_ms),
-            false => collection.debts.is_in_arrears(account),
+            true => self.market.owes_arrears_at(account, cutoff_ms),
+            false => self.market.collection.debts.is_in_arrears(account),
         }
     }
 

@@ -36,6 +36,10 @@ enum Phase {
     PayLoans,
     ReleaseAccounts,
     Finished,
+    /// Follows `Solve` if a grace period is offered at the round's time.
+    GrantGrace {
+        next_account: u32,
+    },
 }
 
 impl Phase {
@@ -110,12 +114,15 @@ impl Round {
         }
     }
 
-    fn load_loan(&mut self, market: &Market, id: LoanId) {
+    fn load_loan(&mut self, market: &Market, id: LoanId, is_maturing: bool) {
         let loan = self.read_loan(market, id);
+        // A later round has begun its grace period.
+        if loan.record.status == LoanStatus::Active && loan.terms.maturity_ms > self.start_ms {
+            return;
+        }
         let (lender, borrower) = loan.get_parties();
         self.add_account(lender.index);
         self.add_account(borrower.index);
-        let is_maturing = loan.record.status == LoanStatus::Active;
         self.network.add_debt(borrower.index, lender.index, loan.get_due_cents(), is_maturing);
         self.loan_ids.insert(id, ());
     }
@@ -170,7 +177,7 @@ impl MarketExecution<'_> {
             Phase::LoadLoans { after } => {
                 match round.maturity_ms.and_then(|time_ms| debts.find_active_id(time_ms, after)) {
                     Some(id) => {
-                        round.load_loan(&self.market, id);
+                        round.load_loan(&self.market, id, true);
                         Phase::LoadLoans { after: Some(id) }
                     }
                     None => Phase::LoadAccounts { arrears: None },
@@ -188,6 +195,19 @@ impl MarketExecution<'_> {
                 Phase::for_next_defaulter(debts, lender, borrower + 1)
             }
             Phase::Solve if round.network.advance_solution(self.rules_version) => Phase::Solve,
+            Phase::Solve if self.market.grace.has_offer_at(round.get_effective_time()) => {
+                Phase::GrantGrace { next_account: 0 }
+            }
+            Phase::GrantGrace { mut next_account } => {
+                let time_ms = round.get_effective_time();
+                match self.market.advance_grace(&round.network, time_ms, &mut next_account) {
+                    Some(step_count) => {
+                        round.phase = Phase::GrantGrace { next_account };
+                        return step_count;
+                    }
+                    None => Phase::PayLoans,
+                }
+            }
             Phase::Solve | Phase::PayLoans => match round.loan_ids.pop_first() {
                 Some((id, ())) => {
                     round.phase = Phase::PayLoans;
@@ -218,7 +238,7 @@ impl MarketExecution<'_> {
         let (market, debts) = (&self.market, &self.market.collection.debts);
         if let Some(id) = debts.iter_defaulted_ids(account, after).next() {
             if !self.has_reached_zero(id, round.start_ms) {
-                round.load_loan(market, id);
+                round.load_loan(market, id, false);
             }
             round.phase = Phase::LoadAccounts { arrears: Some((account, id)) };
             return 1;
@@ -306,9 +326,12 @@ impl MarketExecution<'_> {
         let ((lender, borrower), due_cents) = (loan.get_parties(), loan.get_due_cents());
         let paid_cents = round.network.allocate_payment(borrower.index, lender.index, due_cents);
         let Some(payment) = paid_cents.map(|cents| loan.split_payment(cents)) else { return 1 };
-        let (is_maturing, has_payment) =
-            (loan.record.status == LoanStatus::Active, payment.paid_cents > 0 || payment.is_final);
+        let has_payment = payment.paid_cents > 0 || payment.is_final;
+        let is_default = loan.record.status == LoanStatus::Active
+            && !payment.is_final
+            && !self.market.grace.has_period_after(borrower.index, round.get_effective_time());
         let debts = &mut self.market.collection.debts;
+        let is_maturing = debts.is_awaiting_maturity(&loan);
         if is_maturing {
             debts.remove_active_loan(&loan);
         }
@@ -318,10 +341,15 @@ impl MarketExecution<'_> {
         if has_payment {
             self.record_payment(&mut loan, payment, round.get_effective_time());
         }
-        if is_maturing && !payment.is_final {
+        if is_default {
+            self.market.grace.remove_period(borrower.index);
+            // Otherwise the loan's zero time could precede cutoffs that have not waited for it.
+            if !is_maturing && loan.to_view().rate_ppm < 0 {
+                loan.record.accrued_until_ms = round.get_effective_time();
+            }
             self.record_default(&mut loan);
         }
-        if !is_maturing && !has_payment {
+        if !is_default && !has_payment {
             return 1;
         }
         self.market.correct_credit(&loan, payment.principal_cents, round.get_effective_time());
@@ -349,6 +377,7 @@ impl MarketExecution<'_> {
             let time_ms = round.get_effective_time();
             self.market.correct_funds(account, payout_cents.into(), time_ms, balances);
             self.update_receipt(account, node, time_ms, balances);
+            self.market.end_paid_period(account);
         } else if round.maturity_ms.is_some() || payout_cents > 0 {
             // A round of arrears that has moved nothing of the account must not schedule another.
             self.market.collection.record_balances([(account, *balance_cents)].into_iter());

@@ -124,7 +124,7 @@ impl MarketExecution<'_> {
             .filter_map(|debts| debts.find_first_payable(account, self.time_ms))
             .min();
         let find_receipt = || {
-            let last_ms = self.market.timeline.receipts.find_last_time(account);
+            let last_ms = self.market.timeline.receipts.find_last_time(account, self.time_ms);
             last_ms.filter(|&time_ms| !self.market.collection.is_in_round_at(account, time_ms))
         };
         maturity_ms.or_else(find_receipt).unwrap_or(self.time_ms)

@@ -124,11 +124,11 @@ impl Market {
         principal_cents: u64,
         time_ms: Timestamp,
     ) {
-        let (limits, borrower) = (&mut self.timeline.limits, loan.get_parties().1.index);
+        let borrower = loan.get_parties().1.index;
+        let mut limits = std::mem::take(&mut self.timeline.limits);
         limits.edit_corrections(borrower, time_ms, |id, correction| {
             let cutoff_ms = self.auctions[&id].summary.cutoff_ms;
-            correction.is_in_arrears =
-                self.collection.owes_arrears_at(&self.loans, borrower, cutoff_ms);
+            correction.is_in_arrears = self.owes_arrears_at(borrower, cutoff_ms);
         });
         limits.edit_corrections(loan.record.bidder.index, time_ms, |id, correction| {
             let (auction, auctioneer) = (&self.auctions[&id], loan.terms.auctioneer);
@@ -138,6 +138,7 @@ impl Market {
                 correction.credit_cents += i128::from(principal_cents);
             }
         });
+        self.timeline.limits = limits;
     }
 
     /// Returns the participant's limits, without regard to its hold.

@@ -13,7 +13,7 @@ pub(crate) type ReceiptAmounts = PersistentMap<(u32, Timestamp), u64>;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Receipts {
-    /// A value of 0 only schedules the round.
+    /// A value of 0 only schedules the round. Only the end of a grace period is after the block's time.
     amounts_cents: ReceiptAmounts,
     /// The keys of `amounts_cents`, by time.
     accounts: PersistentMap<Timestamp, PersistentMap<u32, ()>>,
@@ -53,8 +53,9 @@ impl Receipts {
         self.iter_receipts(account, Timestamp(0)).next().is_some_and(|first| first.0 < time_ms)
     }
 
-    pub fn find_last_time(&self, account: u32) -> Option<Timestamp> {
-        self.iter_receipts(account, Timestamp(0)).next_back().map(|(time_ms, _)| time_ms)
+    pub fn find_last_time(&self, account: u32, last_ms: Timestamp) -> Option<Timestamp> {
+        let mut entries = self.amounts_cents.range((account, Timestamp(0))..=(account, last_ms));
+        entries.next_back().map(|(key, _)| key.1)
     }
 
     /// Returns the first time of any account's receipt, from `first_ms` on.

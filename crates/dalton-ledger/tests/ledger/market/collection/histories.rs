@@ -1,6 +1,8 @@
 //! Seeded histories of maturities, cutoffs and transfers, executed with different block times and
 //! delays of the opening keys.
 
+mod moved_cutoffs;
+
 use std::collections::BTreeMap;
 
 use rand::rngs::Xoshiro256PlusPlus as Generator;
@@ -38,6 +40,9 @@ pub struct History {
     pub auctions: Vec<Auction>,
     /// By tick, the recipient and amount of a transfer from the treasury, half a tick later.
     pub transfers: BTreeMap<u64, (usize, u64)>,
+    outage_rule: OutageRule,
+    /// Changes the ids of the auctions, and nothing that they compute.
+    id_salt: u64,
 }
 
 /// The vectors have one element per debt, and then one per bid.
@@ -110,7 +115,14 @@ impl History {
             (tick, (generator.random_range(0..5), generate_cents(generator)))
         };
         let transfers = (0..3 * (seed % 2)).map(generate_transfer).collect();
-        Self { debts, balances_cents, auctions, transfers }
+        Self {
+            debts,
+            balances_cents,
+            auctions,
+            transfers,
+            outage_rule: OutageRule::Close,
+            id_salt: 0,
+        }
     }
 
     /// The upgrade from rules version 1 follows a random debt or, with `has_old_auctions`, auction.
@@ -154,6 +166,8 @@ impl History {
                 scenario.create_terms(direction, start_ms.add_ms(auction.cutoff_tick * TICK_MS));
             terms.maturity_ms = start_ms.add_ms(auction.maturity_tick * TICK_MS);
             (terms.bidder_list, terms.clearing.offering_cents) = (Some(0), auction.offering_cents);
+            terms.outage_rule = self.outage_rule;
+            terms.opening_timeout_ms += self.id_salt;
             let id = scenario.create_auction(MEMBERS[auction.auctioneer], terms);
             for &(bidder, cents) in &auction.bids {
                 scenario.harness.queue_bid(id, MEMBERS[bidder], 0, cents, 0);

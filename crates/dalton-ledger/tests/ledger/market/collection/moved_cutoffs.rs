@@ -1,5 +1,6 @@
 //! Roll-overs by auctions that are postponed, extended or cancelled.
 
+use dalton_ledger::MAX_GRACE_MS;
 use dalton_types::Direction::*;
 use dalton_types::LoanStatus::*;
 use proptest::prelude::*;
@@ -15,17 +16,86 @@ impl Scenario {
 }
 
 #[test]
-#[should_panic(expected = "the roll-over ends as [Defaulted]")]
-fn known_issue_postponement_past_the_maturity_defaults_a_rollover() {
+fn postponement_past_the_maturity_defaults_neither_a_rollover_nor_its_lenders() {
+    let [a, b, c, d, e] = MEMBERS;
+    for direction in [LowestRateFirst, HighestRateFirst] {
+        let later_debt = Debt { delay_ms: 1000, ..create_debt(a, d, 500) };
+        let debts =
+            [create_debt(c, b, 500), create_debt(b, a, 500), later_debt, create_debt(e, d, 7)];
+        let mut scenario = Scenario::new(&debts, [0, 0, 100, 0, 0]);
+        let id = scenario.create_financing(c, 400, direction, scenario.maturity_ms);
+        scenario.postpone_past_maturity(id, 10_000);
+        scenario.harness.commit_at(scenario.maturity_ms.add_ms(5000));
+        assert_eq!(scenario.list_statuses(), [Active, Active, Active, Defaulted]);
+        assert_eq!(scenario.list_balances(), [0, 0, 0, 100, 0]);
+        scenario.harness.close_auction(id);
+        scenario.harness.settle_auction(id);
+        assert_eq!(scenario.list_statuses(), [Repaid, Repaid, Repaid, Defaulted]);
+        assert_eq!((scenario.list_balances(), scenario.count_defaults()), ([0, 0, 0, 500, 0], 1));
+        scenario.check_replay();
+    }
+}
+
+#[test]
+fn postponements_delay_a_default_by_at_most_an_hour() {
     let [a, b, ..] = MEMBERS;
+    for (delay_ms, expected) in [(MAX_GRACE_MS, Repaid), (MAX_GRACE_MS + 1, Defaulted)] {
+        let mut scenario = Scenario::new(&[create_debt(a, b, 500)], [0; 5]);
+        let id = scenario.create_financing(a, 500, LowestRateFirst, scenario.maturity_ms);
+        scenario.postpone_past_maturity(id, delay_ms);
+        scenario.harness.close_auction(id);
+        scenario.harness.queue_opening_key(id);
+        scenario.commit_blocks(3);
+        assert_eq!(scenario.list_statuses(), [expected]);
+    }
     let mut scenario = Scenario::new(&[create_debt(a, b, 500)], [0; 5]);
     let id = scenario.create_financing(a, 500, LowestRateFirst, scenario.maturity_ms);
-    scenario.postpone_past_maturity(id, 10_000);
+    for elapsed_ms in [0, 2_000_000, MAX_GRACE_MS - 2] {
+        scenario.postpone_past_maturity(id, elapsed_ms + 2_100_000);
+        scenario.harness.commit_at(scenario.maturity_ms.add_ms(elapsed_ms));
+        assert_eq!(scenario.list_statuses(), [Active]);
+    }
+    scenario.harness.commit_after(2);
+    assert_eq!(scenario.list_statuses(), [Defaulted]);
+}
+
+#[test]
+fn outage_of_a_day_defaults_no_rollover() {
+    let [a, b, ..] = MEMBERS;
+    let mut scenario = Scenario::new(&[create_debt(a, b, 500)], [0; 5]);
+    scenario.harness.set_credit_limit(a, 500);
+    let mut terms = scenario.create_terms(HighestRateFirst, scenario.maturity_ms);
+    terms.outage_rule = OutageRule::Extend { extension_ms: 5000 };
+    let id = scenario.create_auction(AUCTIONEER, terms);
+    // The outage delays the bid too.
+    scenario.harness.queue_bid(id, a, 0, 500, 0);
+    scenario.harness.commit_at(scenario.maturity_ms.add_ms(DAY_MS));
     scenario.harness.close_auction(id);
-    scenario.harness.queue_opening_key(id);
-    scenario.commit_blocks(3);
-    let statuses = scenario.list_statuses();
-    assert!(statuses == [Repaid], "the roll-over ends as {statuses:?}");
+    scenario.harness.settle_auction(id);
+    assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid], 0));
+}
+
+/// At 360% a year, 240,000 cents accrue 100 an hour.
+#[test]
+fn cancelled_rollover_defaults_at_the_end_of_its_grace_period_with_interest_from_the_maturity() {
+    let [a, b, ..] = MEMBERS;
+    for (rate_ppm, expected_cents) in [(3_600_000, 100), (-3_600_000, 0)] {
+        let mut scenario =
+            Scenario::new(&[Debt { rate_ppm, ..create_debt(a, b, 240_000) }], [0; 5]);
+        let id = scenario.create_financing(a, 500, LowestRateFirst, scenario.maturity_ms);
+        scenario.postpone_past_maturity(id, MAX_GRACE_MS);
+        scenario.commit_maturity();
+        let owed_cents = scenario.list_owed_cents()[0];
+        assert_eq!(scenario.harness.commit_operation(a, create_cancellation(id)), Applied);
+        scenario.harness.commit_at(scenario.maturity_ms.add_ms(MAX_GRACE_MS - 1));
+        assert_eq!(
+            (scenario.list_statuses(), scenario.list_owed_cents()[0]),
+            (vec![Active], owed_cents)
+        );
+        scenario.harness.commit_after(1);
+        assert_eq!(scenario.list_statuses(), [Defaulted]);
+        assert_eq!(scenario.list_owed_cents(), [owed_cents + expected_cents]);
+    }
 }
 
 #[test]
@@ -226,10 +296,9 @@ fn outage_defaults_no_dependent_rollover_under_the_rule_close() {
     assert_eq!(count_defaults_of_dependent_rollovers([OutageRule::Close; 2]), 0);
 }
 
-/// Both auctions get the same cutoff. `extension_ms` varies their ids, and so their order.
+/// `extension_ms` varies the ids of the auctions.
 #[test]
-#[should_panic(expected = "default_counts=")]
-fn known_issue_extension_past_the_maturities_defaults_dependent_rollovers() {
+fn extension_past_the_maturities_defaults_no_dependent_rollover() {
     let default_counts = Vec::from_iter((5000..5016).map(|extension_ms| {
         count_defaults_of_dependent_rollovers([OutageRule::Extend { extension_ms }; 2])
     }));
