@@ -14,7 +14,7 @@ use crate::departure::Departure;
 use crate::market::{
     Collection, DeferredBooks, Extension, Grace, KeySource, Market, ReceiptAmounts, Timeline,
 };
-use crate::penalties::DriftStarts;
+use crate::penalties::{AccusationHistory, DriftStarts};
 use crate::state::Head;
 use crate::unusable_keys::UnusableKeys;
 
@@ -111,7 +111,7 @@ impl Version4Sections {
 /// The state that only rules version 4 has. The other encodings skip it.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Version5Sections {
-    accusation_starts: BTreeMap<ValidatorIndex, Timestamp>,
+    accusations: BTreeMap<ValidatorIndex, AccusationHistory>,
     cancelled_ids: PersistentMap<AuctionId, ()>,
     original_cutoffs: PersistentMap<AuctionId, Timestamp>,
     grace: Grace,
@@ -120,7 +120,7 @@ pub(crate) struct Version5Sections {
 impl Version5Sections {
     pub fn from_head(head: &Head) -> Self {
         Self {
-            accusation_starts: head.penalties.accusation_starts.clone(),
+            accusations: head.penalties.accusations.clone(),
             cancelled_ids: head.market.cancelled_ids.clone(),
             original_cutoffs: head.market.original_cutoffs.clone(),
             grace: head.market.grace.clone(),
@@ -129,7 +129,7 @@ impl Version5Sections {
 
     pub fn move_into_head(self, head: &mut Head) {
         head.rules_version = RulesVersion::V4;
-        Arc::make_mut(&mut head.penalties).accusation_starts = self.accusation_starts;
+        Arc::make_mut(&mut head.penalties).accusations = self.accusations;
         head.market.cancelled_ids = self.cancelled_ids;
         head.market.original_cutoffs = self.original_cutoffs;
         head.market.grace = self.grace;

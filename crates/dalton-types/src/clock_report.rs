@@ -71,7 +71,7 @@ pub const ACCUSATION_RESPONSE_MS: u64 = 30_000;
 /// A committed proof of skew that becomes a penalty if it lasts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Accusation {
-    /// The time of the last block without it.
+    /// The time of the last block without it, less the time that earlier accusations carry over.
     pub start_ms: Timestamp,
     /// The skew that more than `f` attesting stake proves in one direction, or 0.
     pub proven_ms: i16,

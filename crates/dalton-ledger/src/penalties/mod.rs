@@ -19,6 +19,7 @@ use dalton_types::{
     Standing, StandingState, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
+pub(crate) use self::accusations::AccusationHistory;
 pub use self::evidence::EVIDENCE_WINDOW_BLOCKS;
 use self::evidence::{FutureVotes, Silence};
 use self::rejoins::RejoinLimit;
@@ -54,7 +55,7 @@ pub(crate) struct Penalties {
     pub drift_starts: Option<DriftStarts>,
     /// In [`crate::sections::Version5Sections`].
     #[borsh(skip)]
-    pub accusation_starts: BTreeMap<ValidatorIndex, Timestamp>,
+    pub accusations: BTreeMap<ValidatorIndex, AccusationHistory>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -110,7 +111,7 @@ impl Penalties {
             suspension_end_ms: Timestamp(0),
             future_votes: VecDeque::new(),
             drift_starts: None,
-            accusation_starts: BTreeMap::new(),
+            accusations: BTreeMap::new(),
         }
     }
 
@@ -138,7 +139,7 @@ impl Penalties {
                 ..Record::new(bond_cents.unwrap_or(0), time_ms)
             });
             self.forget_reports_about(index);
-            self.accusation_starts.remove(&index);
+            self.accusations.remove(&index);
         }
         // Commit votes of the previous set cannot be verified any more.
         self.future_votes.clear();

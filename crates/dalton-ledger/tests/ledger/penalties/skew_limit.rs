@@ -134,16 +134,43 @@ fn an_accusation_needs_an_attesting_quorum_and_1_s_of_skew_and_survives_a_restar
     }
 }
 
+/// Commits a round of reports, in which 3 attesters prove validator 3 `proven_ms` off.
+fn commit_proofs(fixture: &mut Fixture, proven_ms: i16) {
+    fixture.commit_reports(0..3, |reporter, report| {
+        report.skews[3].proven_ms = proven_ms;
+        report.skews[reporter] = Skew::ACCURACY_ATTESTATION;
+    });
+}
+
 #[test]
-#[should_panic(expected = "an intermittent skew of 2 s is not penalized")]
-fn known_issue_skew_that_pauses_every_minute_escapes_a_grown_skew_limit() {
+fn intermittent_skew_is_penalized_despite_a_grown_skew_limit() {
+    for (period, skewed_count, is_expected) in
+        [(15, 14, true), (3, 2, true), (10, 1, true), (1000, 9, false)]
+    {
+        let mut fixture = Fixture::with_stakes(&[1; 4]);
+        (0..3600).for_each(|_| fixture.commit_accusations(3, 0));
+        let is_penalized = (0..10_000).any(|round| {
+            commit_proofs(&mut fixture, if round % period < skewed_count { 2000 } else { 0 });
+            fixture.list_penalized() == [3]
+        });
+        assert_eq!(is_penalized, is_expected, "{skewed_count} of {period} reports");
+    }
+}
+
+/// The validator loses each correction, as in a restart loop. Proofs outlast its signing by 21 s.
+#[test]
+fn validator_that_stops_signing_in_time_survives_repeated_accusations() {
     let mut fixture = Fixture::with_stakes(&[1; 4]);
     (0..3600).for_each(|_| fixture.commit_accusations(3, 0));
-    for round in 0..200 {
-        fixture.commit_reports(0..3, |reporter, report| {
-            report.skews[3].proven_ms = if round % 15 == 0 { 0 } else { 2000 };
-            report.skews[reporter] = Skew::ACCURACY_ATTESTATION;
-        });
+    let (mut proof_count, mut pause_count) = (0_u32, 0);
+    for round in 0..3000 {
+        let state = fixture.ledger.get_clock_state(ValidatorIndex(3));
+        let start_ms = state.accusation.map_or(state.time_ms, |accusation| accusation.start_ms);
+        let is_signing = state.time_ms < start_ms.add_ms(ACCUSATION_RESPONSE_MS);
+        pause_count += u32::from(!is_signing);
+        proof_count = if is_signing && round % 10 == 0 { 7 } else { proof_count.saturating_sub(1) };
+        commit_proofs(&mut fixture, if proof_count > 0 { 2000 } else { 0 });
+        assert_eq!(fixture.list_penalized(), [0; 0]);
     }
-    assert_eq!(fixture.list_penalized(), [3], "an intermittent skew of 2 s is not penalized");
+    assert!(pause_count > 0);
 }
