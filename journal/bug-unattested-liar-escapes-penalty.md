@@ -75,7 +75,7 @@ I first wanted to convict only validators that keep reporting, which needs no ru
 The tests that broke the earlier attempts pass unchanged. In the simulator, four validators with one undisciplined source ran for 77 minutes, and then had a restart, a disk replacement and a joint crash, each with another validator down.
 The longest recovery was 944 ms, against 947 ms with release 0.4.0.
 
-**What remains.** A liar ends an accusation by showing no skew for one report in every 55 s. Convicting on repeated accusations would also convict an honest validator whose accusers
+**What remained.** A liar ended an accusation by showing no skew for one report in every 55 s. Convicting on repeated accusations would also convict an honest validator whose accusers
 disagree on the direction, since it can only pause. That is no proof that no rule exists. A lag of over 32.7 s saturates a report, and supports no accusation.
 
 **Counting only accusations that prove a direction** looks safe, because the honest validator then steps, and drift needs hours to add another second. I read the clock's code for it and built nothing.
@@ -87,4 +87,16 @@ Drift is not the only way to a second accusation:
 The ledger could keep the last proof, but a late step on it is wrong if the source was repaired meanwhile, or if an earlier process has stepped already. A safe count therefore needs a durable correction that survives a disk
 replacement, or a rule that an accused validator signs nothing until its source is disciplined. The latter costs a bare quorum its commits, for which both earlier attempts were undone.
 
-**Expected to fail:** `known_issue_skew_that_pauses_every_minute_escapes_a_grown_skew_limit`.
+## Fix: accumulate the accused time
+
+The safety of the first rule never rested on the step, only on the end of signing. That rule can cover a total too. The ledger sums the accused time, forgives 1% of the time between accusations, and reports
+the excess over 120 s as an accusation that began so much earlier. The clock's code is unchanged: it stops signing at a total of 150 s, proofs outlast that by 25 s plus its lag, and the ledger convicts at 208 s.
+
+| Option | Judgement |
+| --- | --- |
+| Remember an accusation for an hour, and exempt a process that has stepped | Not built. Liars can draw the clock back toward its source, so the exemption convicts an honest validator |
+| Accumulate from the first second | Not built. One slow correction would stop a healthy validator's signing for many minutes |
+| Accumulate beyond 120 s | Chosen. Only a validator that was provably over 1 s off for 2 minutes signs less than before |
+
+A bare quorum keeps its commits for the same reason as before: without a quorum of attesters the totals are cleared. A total needs no streak of three reports, or hiding every third would escape.
+A liar can still show skew within the grown limit for under 1% of the time, as an honest validator with hidden drift does.

@@ -54,7 +54,27 @@ It conserved money and never deadlocked in 3,000 random histories, but ledger te
 The second needs moved auctions to be cleared in the order of their original cutoffs. Without the wait, a cutoff that moves past a maturity defaults the roll-over, as in 0.4.0, and every event again waits only for earlier ones.
 Both cases remain in `tests/ledger/market/collection/moved_cutoffs.rs`.
 
-## Checks, with the wait
+## Grace periods
+
+Both wrong results came from one cause: the default took effect at the maturity, but was decided later. So the default must take effect when it is decided.
+
+| Option | Judgement |
+| --- | --- |
+| Store each wait, as above | Not built. It keeps a wait for a later event, and a rule that breaks the deadlock |
+| Move the short borrower's loans to the round at the new cutoff | Not built. Its cash is then free for later loans and bids, and reserving it needs a history of reservations for provisional limits |
+| Collect the rest as arrears, and declare the default only at the new cutoff | Chosen. Rounds, reservations and pending accounts are unchanged, and no wait is new |
+
+I had rejected "default, but keep the borrower eligible" because its lenders default in turn. Offering them the same period solves that. The offer is stored, because a lender's round can be postponed until its borrower has paid.
+A cancellation does not shorten a period, because a round that runs late must give the same end as a timely one.
+
+The hour now limits only postponements. An outage of a day defaults nothing under `close`, so it must not under the default rule.
+
+**What no rule can give.** An auction that closes before a moved cutoff cannot count the repayment that the moved auction funds, or later bids there would change its awards.
+So extensions in one block keep their order. A backlog that extends two cutoffs in different blocks, or unequal `extension_ms`, can still reverse them.
+
+Three seeded properties run on 150 histories each: block times and late keys change nothing, later input changes no award, and ids change no outcome of an outage. Each also checks that nothing is left waiting.
+
+## Checks, with the removed wait
 
 | Removed part | Failures among the 15 new ledger tests |
 | --- | --- |

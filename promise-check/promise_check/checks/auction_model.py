@@ -40,6 +40,7 @@ from ..formats.signatures import hash_sha256
 from ..formats.transactions import Bid, Postponement, Result, Transaction
 from .clearing import clear_auction, get_max_award_cents, get_status
 from .collection_model import CollectionModel
+from .grace_model import MAX_GRACE_MS, End, Offer
 from .loan_model import CreditKey, Debt, LoanModel
 from .verdict import Verdict
 
@@ -146,6 +147,8 @@ class Auction:
     is_cancelled: bool = False
     # None unless the cutoff has moved.
     original_cutoff_ms: int | None = None
+    # The first cutoff that a postponement has replaced, until a block reaches it.
+    replaced_cutoff_ms: int | None = None
 
     def move_cutoff(self, cutoff_ms: int) -> None:
         self.original_cutoff_ms = self.original_cutoff_ms or self.terms.cutoff_ms
@@ -238,7 +241,8 @@ class AuctionModel:
         return [item.terms.cutoff_ms for item in self.queue]
 
     def is_in_arrears(self, account: bytes, auction: Auction) -> bool:
-        return self.loans.owes_arrears(account, auction.terms.cutoff_ms)
+        has_grace = account in self.collection.grace.periods
+        return not has_grace and self.loans.owes_arrears(account, auction.terms.cutoff_ms)
 
     def list_undecided_times(self) -> list[int]:
         cutoffs_ms = [item.terms.cutoff_ms for item in self.queue if item.is_waiting]
@@ -338,6 +342,7 @@ class AuctionModel:
             return Result.INVALID_AUCTION_TIMES
         if certified_result == Result.CUTOFF_CONFLICT:
             return Result.CUTOFF_CONFLICT
+        auction.replaced_cutoff_ms = auction.replaced_cutoff_ms or auction.terms.cutoff_ms
         auction.move_cutoff(postponement.cutoff_ms)
         self.lifecycle_counts["postpone"] += 1
         self.compare_auction(
@@ -349,12 +354,33 @@ class AuctionModel:
         cancelled = [item for item in self.open_auctions if item.is_cancelled]
         for auction in sorted(cancelled, key=lambda item: item.id):
             self.lifecycle_counts["cancel"] += 1
+            self.collection.grace.record_cancellation(auction.id, parent_time_ms)
             self.collection.credit_account(auction.auctioneer, auction.escrow_cents, parent_time_ms)
             self.open_auctions.remove(auction)
             auction.book.is_finished = self.collection.needs_retry = True
             event = events.pop(0) if events else None
             actual = event.auction if isinstance(event, AuctionChange) else None
             self.compare_auction(actual, auction, VoidReason.CANCELLED)
+
+    def offer_grace_for_postponements(self, time_ms: int) -> None:
+        for auction in self.open_auctions:
+            if (replaced_ms := auction.replaced_cutoff_ms) and replaced_ms <= time_ms:
+                cutoff_ms, accounts = auction.terms.cutoff_ms, {auction.auctioneer}
+                if auction.terms.is_auctioneer_lending:
+                    bids = auction.book.bids.items()
+                    accounts |= {key[0] for key, bid in bids if bid.payload is not None}
+                first_ms, end = max(replaced_ms, cutoff_ms - MAX_GRACE_MS), End(cutoff_ms, True)
+                offer = Offer(auction.id, first_ms, cutoff_ms - 1, end, accounts)
+                self.collection.grace.offers.append(offer)
+                auction.replaced_cutoff_ms = None
+
+    def extend_auction(self, auction: Auction, cutoff_ms: int) -> None:
+        """The workload's extensions are shorter than MAX_GRACE_MS."""
+        accounts = None if auction.terms.is_auctioneer_lending else {auction.auctioneer}
+        end = End(cutoff_ms, False)
+        offer = Offer(auction.id, auction.terms.cutoff_ms, cutoff_ms - 1, end, accounts)
+        self.collection.grace.offers.append(offer)
+        auction.move_cutoff(cutoff_ms)
 
     def update_hold(self, bidder: bytes, available_cents: int) -> None:
         """Hold what the bidder's closed auctions can award it, up to `available_cents`."""
@@ -474,6 +500,7 @@ class AuctionModel:
         parent_time_ms, self.collection.time_ms = self.collection.time_ms, header.time_ms
         self.update_debt_times()
         self.void_cancelled_auctions(parent_time_ms, events)
+        self.offer_grace_for_postponements(header.time_ms)
         auctions = sorted(self.open_auctions, key=lambda item: (item.book.cutoff_ms, item.id))
         for _, group in groupby(auctions, key=lambda item: item.book.cutoff_ms):
             self.reach_cutoff(list(group), genesis, block, parent_time_ms, events)
@@ -523,7 +550,7 @@ class AuctionModel:
                 cutoff_ms = header.time_ms + auction.record_miss(genesis, block, parent_time_ms)
                 if actual and 0 < actual.terms.cutoff_ms - cutoff_ms <= MAX_CUTOFF_SHIFT_MS:
                     cutoff_ms = actual.terms.cutoff_ms
-                auction.move_cutoff(cutoff_ms)
+                self.extend_auction(auction, cutoff_ms)
             elif rule == OutageRule.VOID:
                 auction.book.closing_height = header.height
                 self.open_auctions.remove(auction)

@@ -10,6 +10,7 @@ from typing import Protocol
 from ..formats.auctions import LoanId, LoanStatus
 from ..formats.events import Event, LoanDefault
 from .debt_network import DebtNetwork
+from .grace_model import GraceModel
 from .loan_model import Debt, LoanModel
 
 STEPS_PER_BLOCK = 4096
@@ -44,6 +45,7 @@ class CollectionModel:
         self.loans, self.balances, self.auctions = loans, loans.balances, auctions
         self.time_ms = self.pass_start_ms = self.last_round_ms = 0
         self.needs_retry = False
+        self.grace = GraceModel()
         # What accounts with overdue debts have received, by effective time.
         self.receipts: dict[bytes, Counter[int]] = defaultdict(Counter)
         self.steps: Iterator[int] = iter(())
@@ -56,7 +58,7 @@ class CollectionModel:
     def sum_payables(self, account: bytes, last_ms: int) -> Counter[int]:
         """Return what the account owes at each maturity up to `last_ms`."""
         payables: Counter[int] = Counter()
-        for debt in self.loans.list_debts(LoanStatus.ACTIVE, last_ms):
+        for debt in self.loans.list_maturing_debts(last_ms):
             if debt.loan.borrower == account:
                 payables[debt.loan.maturity_ms] += debt.accrue_interest(last_ms).get_due_cents()
         return +payables
@@ -83,7 +85,7 @@ class CollectionModel:
         )
 
     def has_round_before(self, account: bytes, time_ms: int) -> bool:
-        earlier = self.loans.list_debts(LoanStatus.ACTIVE, time_ms - 1)
+        earlier = self.loans.list_maturing_debts(time_ms - 1)
         return (
             any(account in (debt.loan.borrower, debt.loan.lender) for debt in earlier)
             or any(receipt_ms < time_ms for receipt_ms in self.receipts[account])
@@ -98,7 +100,7 @@ class CollectionModel:
         )
 
     def list_defaulters(self, lender: bytes) -> set[bytes]:
-        debts = self.loans.list_debts(LoanStatus.DEFAULTED, math.inf)
+        debts = self.loans.list_all_arrears()
         return {debt.loan.borrower for debt in debts if debt.loan.lender == lender}
 
     def is_pending(self, account: bytes, time_ms: int) -> bool:
@@ -108,7 +110,7 @@ class CollectionModel:
         return any(self.has_event_before(payer, time_ms) for payer in payers)
 
     def get_last_undecided_time(self) -> int:
-        debts = self.loans.list_debts(LoanStatus.ACTIVE, self.time_ms)
+        debts = self.loans.list_maturing_debts(self.time_ms)
         times_ms = [debt.loan.maturity_ms for debt in debts] + self.auctions.list_undecided_times()
         return max(times_ms, default=0)
 
@@ -120,6 +122,11 @@ class CollectionModel:
             self.has_event_before(loan.borrower, time_ms)
             or bool(self.list_defaulters(loan.borrower))
         )
+
+    def end_paid_period(self, account: bytes) -> None:
+        periods = self.grace.periods
+        if account in periods.keys() - self.round_accounts and not self.loans.list_arrears(account):
+            del periods[account]
 
     def schedule_receipt(self, account: bytes, cents: int, time_ms: int) -> None:
         self.receipts[account][time_ms] += cents
@@ -136,13 +143,17 @@ class CollectionModel:
             self.auctions.resize_hold(account)
 
     def record_transfers(self, previous_balances: dict[bytes, int]) -> None:
+        for account in list(self.grace.periods):
+            self.end_paid_period(account)
         for account, balance_cents in self.balances.items() - previous_balances.items():
             if not self.may_owe_before(account, self.time_ms + 1):
                 continue
             cents, receipts = balance_cents - previous_balances[account], self.receipts[account]
             if cents > 0:
                 payables = self.sum_payables(account, self.time_ms)
-                last_ms = max(receipts, default=self.time_ms)
+                last_ms = max(
+                    (item for item in receipts if item <= self.time_ms), default=self.time_ms
+                )
                 is_in_round = account in self.round_accounts and last_ms == self.last_round_ms
                 time_ms = min(payables, default=self.time_ms if is_in_round else last_ms)
                 self.schedule_receipt(account, cents, max(time_ms, self.get_last_undecided_time()))
@@ -155,7 +166,7 @@ class CollectionModel:
         return [*self.run_rounds(), *self.end_zero_arrears()]
 
     def end_zero_arrears(self) -> Iterator[Event]:
-        active = self.loans.list_debts(LoanStatus.ACTIVE, self.time_ms)
+        active = self.loans.list_maturing_debts(self.time_ms)
         last_ms = min(
             [self.last_round_ms if self.round_accounts else self.time_ms]
             + [cutoff_ms - 1 for cutoff_ms in self.auctions.list_cutoffs()]
@@ -164,7 +175,7 @@ class CollectionModel:
         )
         keys = [
             (zero_ms, debt.loan.id)
-            for debt in self.loans.list_debts(LoanStatus.DEFAULTED, math.inf)
+            for debt in self.loans.list_all_arrears()
             if (zero_ms := debt.find_zero_time_ms()) is not None and zero_ms <= last_ms
         ]
         visit_count = 0
@@ -192,7 +203,7 @@ class CollectionModel:
         return self.events
 
     def list_round_times(self) -> set[int]:
-        debts = self.loans.list_debts(LoanStatus.ACTIVE, self.pass_start_ms)
+        debts = self.loans.list_maturing_debts(self.pass_start_ms)
         times_ms = {debt.loan.maturity_ms for debt in debts}.union(*self.receipts.values())
         return {item for item in times_ms if self.last_round_ms < item <= self.pass_start_ms}
 
@@ -220,7 +231,10 @@ class Round:
     def load_debts(self, debts: list[Debt]) -> Iterator[int]:
         for loan_id in sorted(debt.loan.id for debt in debts):
             debt = self.loans.debts[loan_id].accrue_interest(self.time_ms)
-            if self.loans.debts[loan_id].has_reached_zero(self.time_ms):
+            is_later = (
+                debt.loan.status == LoanStatus.ACTIVE and debt.loan.maturity_ms > self.time_ms
+            )
+            if is_later or self.loans.debts[loan_id].has_reached_zero(self.time_ms):
                 yield 1
             elif debt.loan.status != LoanStatus.REPAID:
                 borrower, lender = debt.loan.borrower, debt.loan.lender
@@ -267,6 +281,35 @@ class Round:
             self.accounts.add(borrower)
             yield 1
 
+    def grant_grace(self) -> Iterator[int]:
+        """Give a period to each short account that is offered one, and offer it to its lenders."""
+        grace, network, accounts = self.model.grace, self.network, list(self.indexes)
+        visited: set[bytes] = set()
+
+        def visit_account(account: bytes, last_index: int) -> Iterator[int]:
+            index = self.indexes[account]
+            is_short = network.losses[index].total() and index not in network.postponed
+            has_default = account not in grace.periods and self.loans.list_arrears(account)
+            if account in visited or not is_short or has_default:
+                return
+            if not grace.has_period_after(account, self.time_ms):
+                if (end_ms := grace.start_period(account, self.time_ms)) is None:
+                    return
+                self.loans.counts["grace periods"] += 1
+                self.model.receipts[account][end_ms] += 0
+            visited.add(account)
+            lenders = [accounts[lender] for lender in sorted(network.claims[index])]
+            for lender in grace.offer_to_lenders(account, lenders, self.time_ms):
+                yield 1
+                if self.indexes[lender] <= last_index:
+                    yield from visit_account(lender, last_index)
+            yield 1
+
+        for account in sorted(self.accounts, key=self.indexes.__getitem__):
+            yield 1
+            yield from visit_account(account, self.indexes[account])
+        yield 1
+
     def pay_debt(self, debt: Debt) -> int:
         loan, due_cents, network = debt.loan, debt.get_due_cents(), self.network
         borrower, lender = key = self.indexes[loan.borrower], self.indexes[loan.lender]
@@ -282,12 +325,19 @@ class Round:
         )
         self.allocated_cents[key] += due_cents
         paid_cents, events = due_cents - after_cents + before_cents, self.model.events
-        event_count, is_maturing = len(events), loan.status == LoanStatus.ACTIVE
+        event_count, is_maturing = len(events), not debt.is_in_arrears
+        debt = replace(debt, is_in_arrears=True)
+        if is_maturing:
+            self.loans.debts[loan.id] = debt
         if paid_cents or not due_cents:
             self.loans.counts["collections" if is_maturing else "collections of arrears"] += 1
             events.append(self.loans.pay_loan(debt, paid_cents))
             debt = self.loans.debts[loan.id]
-        if is_maturing and paid_cents < due_cents:
+        has_grace = self.model.grace.has_period_after(loan.borrower, self.time_ms)
+        if debt.loan.status == LoanStatus.ACTIVE and not has_grace:
+            self.model.grace.periods.pop(loan.borrower, None)
+            if loan.rate_ppm < 0:
+                debt = replace(debt, loan=replace(debt.loan, accrued_until_ms=self.time_ms))
             self.loans.counts["defaults"] += 1
             debt = replace(debt, loan=replace(debt.loan, status=LoanStatus.DEFAULTED))
             self.loans.debts[loan.id] = debt
@@ -305,6 +355,7 @@ class Round:
         model.held_cents -= payout_cents
         del model.uncovered_cents[account]
         self.accounts.remove(account)
+        model.end_paid_period(account)
         if self.auctions.correct_funds(account, payout_cents, time_ms):
             self.auctions.resize_hold(account)
         previous_cents = receipts.pop(time_ms, None)
@@ -320,7 +371,7 @@ class Round:
         return step_count
 
     def run_steps(self) -> Iterator[int]:
-        due = self.loans.list_debts(LoanStatus.ACTIVE, self.time_ms)
+        due = self.loans.list_maturing_debts(self.time_ms)
         yield from self.load_debts([debt for debt in due if debt.loan.maturity_ms == self.time_ms])
         yield 1
         while unfunded := self.accounts - self.model.uncovered_cents.keys():
@@ -329,6 +380,9 @@ class Round:
             yield from self.take_cash(account)
         yield 1
         yield from self.network.solve_payments()
+        if self.model.grace.has_offer_at(self.time_ms):
+            yield 1
+            yield from self.grant_grace()
         yield from (self.pay_debt(self.debts[loan_id]) for loan_id in sorted(self.debts))
         yield 1
         yield from map(self.release_account, sorted(self.accounts, key=self.indexes.__getitem__))

@@ -23,6 +23,8 @@ class Debt:
     credit_key: CreditKey
     interest: Fraction = Fraction(0)
     paid_interest_cents: int = 0
+    # Whether the round of its maturity left it unpaid. In a grace period it is still active.
+    is_in_arrears: bool = False
 
     def accrue_interest(self, time_ms: int) -> "Debt":
         loan = self.loan
@@ -71,12 +73,15 @@ class LoanModel:
         self.outstanding[credit_key] += loan.principal_cents
         self.unpaid_ids.add(loan.id)
 
-    def list_debts(self, status: LoanStatus, last_maturity_ms: float) -> list[Debt]:
+    def list_all_arrears(self) -> list[Debt]:
+        return [debt for debt in map(self.debts.__getitem__, self.unpaid_ids) if debt.is_in_arrears]
+
+    def list_maturing_debts(self, last_maturity_ms: int) -> list[Debt]:
         debts = map(self.debts.__getitem__, self.unpaid_ids)
         return [
             debt
             for debt in debts
-            if debt.loan.status == status and debt.loan.maturity_ms <= last_maturity_ms
+            if not debt.is_in_arrears and debt.loan.maturity_ms <= last_maturity_ms
         ]
 
     def has_unpaid_loan(self, account: bytes, last_maturity_ms: int) -> bool:
@@ -87,7 +92,7 @@ class LoanModel:
         )
 
     def list_arrears(self, borrower: bytes) -> list[Debt]:
-        debts = self.list_debts(LoanStatus.DEFAULTED, math.inf)
+        debts = self.list_all_arrears()
         return [debt for debt in debts if debt.loan.borrower == borrower]
 
     def owes_arrears(self, borrower: bytes, time_ms: int) -> bool:
