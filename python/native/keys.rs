@@ -51,7 +51,7 @@ pub fn decode_transaction(encoding: &[u8]) -> PyResult<([u8; 40], String)> {
     let transaction = decode_submission(encoding).map_err(to_format_error)?;
     let body = transaction.get_body();
     transaction.check_format(body.chain_id).map_err(to_format_error)?;
-    if !dalton_types::Ed25519.verify_all(&[transaction.get_signature_check()]) {
+    if !dalton_types::Ed25519.verify_all(&Vec::from_iter(transaction.iter_signature_checks())) {
         let message = format!("the signature of sender {} is invalid", body.sender);
         return Err(to_verification_error(message));
     }

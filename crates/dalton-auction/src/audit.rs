@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use dalton_sealing::{SealedBid, verify_opening_key};
 use dalton_types::{
-    AuctionPhase, AuctionResult, AuctionSummary, BidAward, BidContent, BidOutcome,
+    AuctionPhase, AuctionResult, AuctionSummary, BidAward, BidContent, BidOutcome, BidRevocation,
     BidderSettlement, BlockEntry, ChainId, EventStatus, Operation, PublicKey, SealedAuction,
     TermsError, Timestamp, Transaction, TransactionId, TransactionResult,
 };
@@ -61,13 +61,14 @@ pub enum AuditError {
 /// Checks that `events` are all of the auction's events in ledger order, decrypts and clears them,
 /// and compares the result and every bidder's settlement.
 ///
-/// The caller must have verified that `auction` and `settlements` are certified. The bidders'
-/// limits are taken from `settlements`.
+/// The caller must have verified that `auction`, `settlements` and `revocations` are certified.
+/// The bidders' limits are taken from `settlements`.
 pub fn audit_auction(
     chain_id: ChainId,
     auction: &SealedAuction,
     events: &[RecordedEvent],
     settlements: &[BidderSettlement],
+    revocations: &[BidRevocation],
 ) -> Result<AuctionAudit, AuditError> {
     if !auction.is_finished() {
         return Err(AuditError::NotFinished);
@@ -77,7 +78,10 @@ pub fn audit_auction(
     let parse = |event| parse_event(auction, event);
     let (headers, bids): (Vec<_>, Vec<_>) = events.iter().map(parse).collect::<Result<_, _>>()?;
     let senders: Vec<_> = headers.iter().map(|header| header.key.0).collect();
-    let statuses = resolve_events(&auction.terms.clearing, headers.into_iter());
+    let revoked_bids = revocations.iter().flat_map(|revocation| {
+        revocation.bid_ids.iter().map(|&id| (revocation.event_count, (revocation.bidder, id)))
+    });
+    let statuses = resolve_events(&auction.terms.clearing, headers.into_iter(), revoked_bids);
     events.iter().zip(&statuses).try_for_each(|(event, &status)| check_result(event, status))?;
     let create_event = |&status| AuditedEvent { status, content: None, award: None };
     let mut audited: Vec<_> = statuses.iter().map(create_event).collect();

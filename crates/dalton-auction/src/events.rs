@@ -15,13 +15,26 @@ pub(crate) struct EventHeader<Key> {
 }
 
 /// Returns the status of each event. The final versions of the bids are `Valid`.
+///
+/// Each of `revocations` erases a bid after that many events. They are in ascending order.
 pub(crate) fn resolve_events<Key: Ord>(
     terms: &ClearingTerms,
-    events: impl Iterator<Item = EventHeader<Key>>,
+    mut events: impl Iterator<Item = EventHeader<Key>>,
+    revocations: impl Iterator<Item = (u64, Key)>,
 ) -> Vec<EventStatus> {
     let mut statuses = Vec::new();
     let mut latest = BTreeMap::<Key, (u32, usize)>::new();
-    for event in events {
+    let mut revocations = revocations.peekable();
+    loop {
+        while let Some((_, key)) = revocations.next_if(|(count, _)| *count <= statuses.len() as u64)
+        {
+            if let Some((_, index)) = latest.remove(&key)
+                && statuses[index] == EventStatus::Valid
+            {
+                statuses[index] = EventStatus::Revoked;
+            }
+        }
+        let Some(event) = events.next() else { return statuses };
         let status = if let Some(status) = event.preset_status {
             status
         } else if event.block_time_ms < terms.open_ms {
@@ -44,7 +57,6 @@ pub(crate) fn resolve_events<Key: Ord>(
         };
         statuses.push(status);
     }
-    statuses
 }
 
 /// Returns the indexes of the final versions of the bids.

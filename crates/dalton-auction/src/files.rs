@@ -111,7 +111,7 @@ pub fn clear_auction(file: &AuctionFile) -> Result<AuctionOutput, FileError> {
         preset_status: (!transaction_ids.insert(&event.transaction_id))
             .then_some(EventStatus::Duplicate),
     });
-    let mut event_statuses = resolve_events(terms, headers);
+    let mut event_statuses = resolve_events(terms, headers, std::iter::empty());
 
     let final_indexes = list_final_indexes(&event_statuses);
     let mut bidder_indexes = BTreeMap::new();

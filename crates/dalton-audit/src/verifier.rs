@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use dalton_auction::{RecordedEvent, audit_auction};
 use dalton_types::{
-    AuctionId, BidderSettlement, BlockContent, ChainContext, ConfigurationChain, ContentError,
-    Height, InclusionProof, LedgerEvent, SealedAuction, Transaction,
+    AuctionId, BidRevocation, BidderSettlement, BlockContent, ChainContext, ConfigurationChain,
+    ContentError, Height, InclusionProof, LedgerEvent, SealedAuction, Transaction,
 };
 
 use crate::{Audit, AuditFileError, BookEntry, FileHeader, RefusedBid};
@@ -27,6 +27,7 @@ struct History {
     positions: Vec<(Height, u32)>,
     events: Vec<RecordedEvent>,
     settlements: Vec<BidderSettlement>,
+    revocations: Vec<BidRevocation>,
     block_count: usize,
     signed_timestamp_count: usize,
 }
@@ -67,6 +68,8 @@ impl<'a> Verifier<'a> {
         }
         let found = block.get_events().iter().filter_map(LedgerEvent::get_settlement);
         history.settlements.extend(found.filter(|found| found.auction_id == auction_id).cloned());
+        let found = block.get_events().iter().filter_map(LedgerEvent::get_revocation);
+        history.revocations.extend(found.filter(|found| found.auction_id == auction_id).cloned());
         history.auction = block.find_finished_auction(auction_id).copied();
         history.block_count += 1;
         history.signed_timestamp_count += block.time_votes.iter_all_readings().count();
@@ -74,14 +77,22 @@ impl<'a> Verifier<'a> {
     }
 
     pub fn finish_audit(self) -> Result<Audit, AuditFileError> {
-        let History { positions, events, settlements, block_count, signed_timestamp_count, .. } =
-            self.history;
+        let History {
+            positions,
+            events,
+            settlements,
+            revocations,
+            block_count,
+            signed_timestamp_count,
+            ..
+        } = self.history;
         let auction = self.history.auction.ok_or(AuditFileError::MissingResult)?;
         if let Some(bid) = self.remaining_refusals.first() {
             return Err(AuditFileError::MisplacedRefusal(bid.height));
         }
         let chain_id = self.chain.get_latest().chain_id;
-        let outcomes = audit_auction(chain_id, &auction, &events, &settlements)?.events;
+        let outcomes =
+            audit_auction(chain_id, &auction, &events, &settlements, &revocations)?.events;
         let create_entry =
             |(((height, index), recorded), outcome)| BookEntry { height, index, recorded, outcome };
         let book = positions.into_iter().zip(events).zip(outcomes).map(create_entry).collect();

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use dalton_types::{
     Account, AuctionId, AuctionSummary, BlockContent, BlockEntry, BlockRecord, BlockVotes,
     CertifiedHeader, ChainContext, ClockStatus, ConfigurationProof, Domain, Height, InclusionProof,
-    MAX_TRANSACTION_BYTES, PublicKey, Refusal, Signable, Signature, Signer, TRANSACTION_VERSION,
-    Transaction, TransactionCertificate, TransactionId, ValidatorStatus,
+    MAX_TRANSACTION_BYTES, PublicKey, Refusal, Signable, Signature, Signer, Transaction,
+    TransactionCertificate, TransactionId, ValidatorStatus,
 };
 
 use super::{StateAnswer, StateQuery};
@@ -41,15 +41,11 @@ pub enum Request {
 
 /// Decodes the bytes of a [`Request::Submit`]. It checks neither chain id nor signature.
 pub fn decode_submission(bytes: &[u8]) -> Result<Transaction, Refusal> {
-    match bytes.first() {
-        _ if bytes.len() > MAX_TRANSACTION_BYTES => {
-            Err(Refusal::Oversized { size_bytes: bytes.len() as u64 })
-        }
-        Some(&version) if version != TRANSACTION_VERSION => {
-            Err(Refusal::UnsupportedVersion { version })
-        }
-        _ => dalton_types::decode(bytes).map_err(|error| Refusal::Malformed { detail: error.0 }),
+    if bytes.len() > MAX_TRANSACTION_BYTES {
+        return Err(Refusal::Oversized { size_bytes: bytes.len() as u64 });
     }
+    bytes.first().map_or(Ok(()), |&version| dalton_types::check_transaction_version(version))?;
+    dalton_types::decode(bytes).map_err(|error| Refusal::Malformed { detail: error.0 })
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

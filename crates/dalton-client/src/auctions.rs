@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use dalton_sealing::{BidSealer, InvalidSealingKey};
+use dalton_sealing::{BidSealer, SealingError};
 use dalton_types::{
-    AuctionId, BidContent, ChainId, Height, Loan, LoanId, OpenBid, Operation, PrivateKey,
-    PublicKey, SealedAuction,
+    AuctionId, BidContent, BidSigner, ChainId, Height, Loan, LoanId, OpenBid, Operation, PublicKey,
+    SealedAuction,
 };
 use tokio::time::Instant;
 
@@ -29,11 +29,11 @@ pub struct Bid {
 ///
 /// An operation does not expire, but its transaction does: seal at any time, and sign when sending.
 pub fn seal_bids(
-    bidder: &PrivateKey,
+    bidder: &dyn BidSigner,
     chain_id: ChainId,
     auction: &SealedAuction,
     bids: &[Bid],
-) -> Result<Vec<Operation>, InvalidSealingKey> {
+) -> Result<Vec<Operation>, SealingError> {
     let auction_id = auction.summary.id;
     let sealer = BidSealer::new(bidder, chain_id, auction_id, &auction.sealing_key)?;
     let seal_bid = |&Bid { bid_id, version, content }: &Bid| {
@@ -52,7 +52,7 @@ pub struct Page<T> {
 }
 
 impl<T> Page<T> {
-    fn into_state(mut self) -> StateAtHeight<T> {
+    pub(crate) fn into_state(mut self) -> StateAtHeight<T> {
         StateAtHeight { height: self.height, value: self.items.pop() }
     }
 }
@@ -205,7 +205,7 @@ impl Client {
         .await
     }
 
-    async fn query_state<T>(
+    pub(crate) async fn query_state<T>(
         &self,
         query: StateQuery,
         unwrap_answer: fn(StateAnswer) -> Option<Vec<T>>,

@@ -38,7 +38,8 @@ pub enum UndeterminedCause {
     NotRetained,
     #[error("the client was dropped")]
     ClientDropped,
-    /// [`Refusal::UnknownSender`] or [`Refusal::ExpiryTooFar`] from more than `f` stake, or
+    /// [`Refusal::UnknownSender`], [`Refusal::Unauthorized`] or [`Refusal::ExpiryTooFar`] from
+    /// more than `f` stake, or
     /// [`Refusal::Overloaded`] after [`crate::ClientConfig::overload_timeout`]. Each condition can
     /// end before the expiry, and any validator that holds the bytes can then commit them.
     #[error("validators do not accept it at present: {0}")]

@@ -5,8 +5,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use dalton_types::{
-    ChainContext, Digest, Nonce, Operation, PublicKey, Refusal, Signer, TRANSACTION_VERSION,
-    Timestamp, Transaction, TransactionBody, ValidatorIndex,
+    ChainContext, Digest, Nonce, Operation, PublicKey, Refusal, Signer, Timestamp, Transaction,
+    TransactionBody, ValidatorIndex,
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,8 @@ pub enum PreparedFileError {
     WrongChain,
     #[error("it was prepared by account {found}, but the key is that of {expected}")]
     WrongSender { found: PublicKey, expected: PublicKey },
+    #[error("transactions[{0}] was prepared with another key")]
+    WrongSigner(usize),
     #[error("transactions[{0}] is neither a bid nor a withdrawal")]
     UnexpectedOperation(usize),
     #[error("transactions[{0}] has a nonzero expiry_ms, so it was not prepared")]
@@ -67,14 +69,7 @@ impl PreparedFile {
         let chain_id = client.get_context().chain_id;
         let nonce = derive_nonce(cutoff_ms, &operations);
         let sign_operation = |operation| {
-            let body = TransactionBody {
-                version: TRANSACTION_VERSION,
-                chain_id,
-                sender: sender.get_public_key(),
-                nonce,
-                expiry_ms: Timestamp(0),
-                operation,
-            };
+            let body = TransactionBody::new(sender, chain_id, nonce, Timestamp(0), operation);
             Transaction::sign(sender, body)
         };
         let convert_round_trip = |(validator, round_trip): (ValidatorIndex, Duration)| {
@@ -117,13 +112,15 @@ impl PreparedFile {
             return Err(PreparedFileError::InvalidCount(self.transactions.len()));
         }
         let verify_operation = |(index, transaction): (usize, &Transaction)| {
-            let (body, expected) = (transaction.get_body(), sender.get_public_key());
+            let (body, expected) = (transaction.get_body(), sender.get_account());
             if body.chain_id != context.chain_id {
                 Err(PreparedFileError::WrongChain)
             } else if let Err(refusal) = transaction.verify(context) {
                 Err(PreparedFileError::InvalidTransaction { index, refusal })
             } else if body.sender != expected {
                 Err(PreparedFileError::WrongSender { found: body.sender, expected })
+            } else if !transaction.iter_signers().eq([sender.get_public_key()]) {
+                Err(PreparedFileError::WrongSigner(index))
             } else if !body.operation.is_bid() {
                 Err(PreparedFileError::UnexpectedOperation(index))
             } else if body.expiry_ms != Timestamp(0) {

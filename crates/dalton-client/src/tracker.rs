@@ -174,8 +174,10 @@ impl Tracker {
                 self.timer_changed.notify_one();
             }
             match refusal {
-                Refusal::UnknownSender | Refusal::ExpiryTooFar { .. } | Refusal::Expired { .. } => {
-                }
+                Refusal::UnknownSender
+                | Refusal::Unauthorized { .. }
+                | Refusal::ExpiryTooFar { .. }
+                | Refusal::Expired { .. } => {}
                 Refusal::Overloaded | Refusal::Unavailable | Refusal::RateLimited { .. } => {
                     self.validators.get_link(validator).record_failure(&refusal);
                 }

@@ -31,6 +31,7 @@ pub enum ErrorCode {
     WrongChain,
     InvalidSignature,
     UnknownSender,
+    Unauthorized,
     Expired,
     ExpiryTooFar,
     RateLimited,
@@ -75,6 +76,7 @@ impl ErrorCode {
             | Self::WrongChain
             | Self::InvalidSignature
             | Self::UnknownSender
+            | Self::Unauthorized
             | Self::Expired
             | Self::ExpiryTooFar => StatusCode::UNPROCESSABLE_ENTITY,
             Self::RateLimited => StatusCode::TOO_MANY_REQUESTS,
@@ -92,6 +94,7 @@ impl From<Refusal> for ApiError {
             Refusal::WrongChain { .. } => ErrorCode::WrongChain,
             Refusal::InvalidSignature => ErrorCode::InvalidSignature,
             Refusal::UnknownSender => ErrorCode::UnknownSender,
+            Refusal::Unauthorized { .. } => ErrorCode::Unauthorized,
             Refusal::Expired { .. } => ErrorCode::Expired,
             Refusal::ExpiryTooFar { .. } => ErrorCode::ExpiryTooFar,
             Refusal::Overloaded => ErrorCode::Overloaded,

@@ -125,6 +125,10 @@ impl Accounts {
         self.balances_cents.get_length()
     }
 
+    pub fn sum_balances_cents(&self) -> u64 {
+        self.balances_cents.iter().sum()
+    }
+
     pub fn count_holders(&self) -> HolderCounts {
         self.holders
     }
@@ -169,6 +173,7 @@ pub(crate) struct Handle(u32);
 #[derive(Clone, Copy)]
 pub(crate) struct WorkingAccount {
     pub index: u32,
+    /// As registered. [`crate::registry::Registry`] has later changes.
     pub roles: Roles,
     pub balance_cents: u64,
     parent_balance_cents: u64,

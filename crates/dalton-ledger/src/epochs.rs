@@ -15,14 +15,19 @@ use crate::penalties::{BlockPosition, Penalties};
 /// Bounds the approvals that one block verifies.
 pub const MAX_UPDATE_ATTEMPTS_PER_BLOCK: u32 = 4;
 
-/// Returns the accounts that the updates among `transactions` would pay bonds to.
-pub(crate) fn list_bond_recipients(transactions: &[&Transaction]) -> Vec<PublicKey> {
+/// Returns the accounts that the updates among `transactions` name.
+pub(crate) fn list_named_accounts(transactions: &[&Transaction]) -> Vec<PublicKey> {
     let updates =
         transactions.iter().filter_map(|transaction| match &transaction.get_body().operation {
             Operation::UpdateConfiguration { update, .. } => Some(update),
             _ => None,
         });
-    updates.flat_map(iter_removals).map(|(_, recipient)| recipient).collect()
+    let find_account = |change: &ConfigurationChange| match *change {
+        ConfigurationChange::RemoveValidator { bond_recipient: account, .. }
+        | ConfigurationChange::SetRecoveryRole { account, .. } => Some(account),
+        _ => None,
+    };
+    updates.flat_map(|update| &update.changes).filter_map(find_account).collect()
 }
 
 pub(crate) fn iter_removals(
@@ -47,7 +52,7 @@ fn iter_added_bonds(update: &ConfigurationUpdate) -> impl Iterator<Item = u64> {
 pub(crate) struct EpochExecution<'a> {
     /// Every transaction of the block runs in this context, also after an update.
     pub context: &'a ChainContext,
-    bond_recipients: HashMap<PublicKey, Handle>,
+    pub named_accounts: HashMap<PublicKey, Handle>,
     attempt_count: u32,
     has_rejoin: bool,
     pub refund_events: Vec<LedgerEvent>,
@@ -56,10 +61,10 @@ pub(crate) struct EpochExecution<'a> {
 }
 
 impl<'a> EpochExecution<'a> {
-    pub fn new(context: &'a ChainContext, bond_recipients: HashMap<PublicKey, Handle>) -> Self {
+    pub fn new(context: &'a ChainContext, named_accounts: HashMap<PublicKey, Handle>) -> Self {
         Self {
             context,
-            bond_recipients,
+            named_accounts,
             attempt_count: 0,
             has_rejoin: false,
             refund_events: Vec::new(),
@@ -121,7 +126,7 @@ impl<'a> EpochExecution<'a> {
             return TransactionResult::InvalidConfiguration;
         };
         if iter_removals(update)
-            .any(|(_, key)| accounts.get_account(self.bond_recipients[&key]).is_none())
+            .any(|(_, key)| accounts.get_account(self.named_accounts[&key]).is_none())
         {
             return TransactionResult::UnknownRecipient;
         }
@@ -131,7 +136,7 @@ impl<'a> EpochExecution<'a> {
         }
         for (validator, recipient) in iter_removals(update) {
             let amount_cents = penalties.take_bond(validator);
-            accounts.deposit_funds(self.bond_recipients[&recipient], amount_cents);
+            accounts.deposit_funds(self.named_accounts[&recipient], amount_cents);
             if amount_cents > 0 {
                 self.refund_events.push(LedgerEvent::BondRefunded {
                     validator,

@@ -3,6 +3,8 @@
 //! Everything that the block reads from the large tables is loaded first, in passes whose cache
 //! misses overlap. The transactions then run in order on that working set.
 
+mod accounts;
+
 use std::sync::Arc;
 
 use dalton_types::{
@@ -16,10 +18,12 @@ use crate::archives::Archives;
 use crate::auctions::{AuctionExecution, check_auction_times};
 use crate::balances::Balances;
 use crate::departure::Departure;
-use crate::epochs::{EpochExecution, list_bond_recipients};
+use crate::epochs::{EpochExecution, list_named_accounts};
 use crate::market::{BidRequest, MarketExecution, Party};
+use crate::money::Money;
 use crate::penalties::{BlockPosition, Penalties};
 use crate::positions::ShortId;
+use crate::registry::RegistryExecution;
 use crate::sealing::SealingExecution;
 use crate::state::{Head, Overlay, State};
 use crate::unusable_keys::UnusableKeys;
@@ -42,6 +46,8 @@ struct BlockState<'a> {
     epochs: EpochExecution<'a>,
     sealing: SealingExecution,
     market: MarketExecution<'a>,
+    registry: RegistryExecution<'a>,
+    money: Money,
     /// `None` under rules version 1, which does not check keys.
     unusable_keys: Option<&'a UnusableKeys>,
 }
@@ -57,7 +63,8 @@ pub(crate) fn execute_block(
     assert_eq!(input.height, expected_height, "ancestors must reach the committed block");
 
     let mut balances = Balances::new(&state.accounts, ancestors);
-    let market = MarketExecution::begin_block(parent, context, input, &mut balances);
+    let mut market = MarketExecution::begin_block(parent, context, input, &mut balances);
+    let registry = RegistryExecution::begin_block(parent, input.time_ms, &mut market);
     let market_changes = balances.list_changes();
 
     let transactions: Vec<&Transaction> = iter_transactions(input.batches).collect();
@@ -67,8 +74,8 @@ pub(crate) fn execute_block(
         keys.extend([transaction.get_body().sender, get_target_key(transaction, &market)]);
         ids.push(ShortId::from(transaction.get_id()));
     }
-    let bond_recipients = list_bond_recipients(&transactions);
-    keys.extend(&bond_recipients);
+    let named_accounts = list_named_accounts(&transactions);
+    keys.extend(&named_accounts);
     let ancestor_ids = ancestors.iter().map(|overlay| &overlay.ids[..]);
     let mut duplicates = state.positions.load_ids(ancestor_ids, &ids);
     let ancestor_accounts =
@@ -83,9 +90,9 @@ pub(crate) fn execute_block(
         &context.validators,
         market.holders,
     );
-    let recipient_handles = handles[2 * transactions.len()..].iter().copied();
+    let named_handles = handles[2 * transactions.len()..].iter().copied();
     let epochs =
-        EpochExecution::new(context, bond_recipients.into_iter().zip(recipient_handles).collect());
+        EpochExecution::new(context, named_accounts.into_iter().zip(named_handles).collect());
     let sealing = SealingExecution::new(parent, input.time_ms, input.rules_version);
     let mut block = BlockState {
         rules_version: input.rules_version,
@@ -96,6 +103,8 @@ pub(crate) fn execute_block(
         epochs,
         sealing,
         market,
+        registry,
+        money: parent.money.clone(),
         unusable_keys: (input.rules_version >= RulesVersion::V2).then_some(&parent.unusable_keys),
     };
     block.penalties.begin_block(context, parent.time_ms, input);
@@ -120,23 +129,20 @@ pub(crate) fn execute_block(
         }
         let account = block.accounts.get_account(sender)?;
         // Duplicates are dropped last, so that a copy dropped for another reason does not count.
-        let is_first = duplicates.claim_position(index);
-        is_first.then(|| {
-            // Taking the reserved funds out for the operation covers every way to spend them.
-            let operation = &transaction.get_body().operation;
-            let withheld_cents = block
-                .market
-                .get_withheld_cents(account.index, operation)
-                .min(account.balance_cents);
-            let is_withheld =
-                withheld_cents > 0 && block.accounts.withdraw_funds(sender, withheld_cents);
-            let result =
-                block.execute_operation(transaction, account, sender, target, input.time_ms);
-            if is_withheld {
-                block.accounts.deposit_funds(sender, withheld_cents);
-            }
-            result
-        })
+        let mut claim_position = || duplicates.claim_position(index);
+        if block.registry.registry.has_initial_authority(transaction, account.index) {
+            return claim_position().then(|| {
+                block.execute_with_free_funds(transaction, account, sender, target, input.time_ms)
+            });
+        }
+        block.execute_if_authorized(
+            transaction,
+            account,
+            sender,
+            target,
+            input.time_ms,
+            claim_position,
+        )
     };
     let results: Vec<_> = (0..transactions.len()).map(execute_transaction).collect();
     let mut is_positioned = results.iter().map(Option::is_some);
@@ -150,6 +156,8 @@ pub(crate) fn execute_block(
         mut epochs,
         mut market,
         sealing,
+        registry,
+        money,
         ..
     } = block;
     let position = BlockPosition { height: input.height, time_ms: input.time_ms };
@@ -162,7 +170,7 @@ pub(crate) fn execute_block(
         auctions.record_departure(departure);
         market.record_departure(departure);
     }
-    let holders = market.holders;
+    let holders = balances.count_holders();
     let mut accounts = accounts.into_changes();
     market.record_transfers(&accounts.balances_cents, &mut balances);
     let (market, mut events) = market.end_block();
@@ -179,6 +187,10 @@ pub(crate) fn execute_block(
     changes.extend(sealing_hash.iter().flat_map(|hash| hash.0));
     if archives != parent.archives {
         changes.extend(encode(&("archives", &archives)));
+    }
+    let registry = registry.end_block(&mut changes);
+    if money.get_supply() != parent.money.get_supply() {
+        changes.extend(encode(&("money", money.get_supply())));
     }
     let (state_changes_hash, events) =
         BlockEvents::commit_events(Digest::hash_bulk(&changes), events);
@@ -212,6 +224,8 @@ pub(crate) fn execute_block(
         penalties,
         sealing,
         market,
+        registry,
+        money,
         departure: departure.filter(|departure| departure.is_retained_after(input)),
         rules_version: input.rules_version,
     };
@@ -225,10 +239,8 @@ pub(crate) fn execute_block(
 fn get_target_key(transaction: &Transaction, market: &MarketExecution<'_>) -> PublicKey {
     let body = transaction.get_body();
     match body.operation {
-        Operation::Transfer { recipient, .. } => recipient,
-        Operation::RegisterAccount { public_key, .. } => public_key,
         Operation::RepayLoan { loan_id, .. } => market.find_lender(loan_id).unwrap_or(body.sender),
-        _ => body.sender,
+        _ => body.operation.get_target_account().unwrap_or(body.sender),
     }
 }
 
@@ -287,6 +299,27 @@ impl BlockState<'_> {
         }
     }
 
+    /// Taking the reserved funds out for the operation covers every way to spend them.
+    fn execute_with_free_funds(
+        &mut self,
+        transaction: &Transaction,
+        account: WorkingAccount,
+        sender: Handle,
+        target: Handle,
+        time_ms: Timestamp,
+    ) -> TransactionResult {
+        let operation = &transaction.get_body().operation;
+        let withheld_cents =
+            self.market.get_withheld_cents(account.index, operation).min(account.balance_cents);
+        let is_withheld =
+            withheld_cents > 0 && self.accounts.withdraw_funds(sender, withheld_cents);
+        let result = self.execute_operation(transaction, account, sender, target, time_ms);
+        if is_withheld {
+            self.accounts.deposit_funds(sender, withheld_cents);
+        }
+        result
+    }
+
     /// `account` is the account of `sender`, and `target` the handle of [`get_target_key`].
     fn execute_operation(
         &mut self,
@@ -318,7 +351,20 @@ impl BlockState<'_> {
                 self.accounts.transfer_funds(sender, target, amount_cents)
             }
             Operation::RegisterAccount { public_key, roles } if account.roles.operator => {
-                self.accounts.register_account(target, public_key, roles)
+                self.register_account(target, public_key, roles)
+            }
+            Operation::AddKey { .. }
+            | Operation::RemoveKey { .. }
+            | Operation::RotateKey { .. }
+            | Operation::SetThreshold { .. }
+            | Operation::FreezeAccount { .. }
+            | Operation::UnfreezeAccount { .. }
+            | Operation::SetRoles { .. }
+            | Operation::SetAccountName { .. }
+            | Operation::RecoverAccount { .. }
+            | Operation::IssueMoney { .. }
+            | Operation::RedeemMoney { .. } => {
+                to_result(self.execute_account_operation(body, account, sender, target))
             }
             Operation::AnnounceAuction { open_ms, cutoff_ms } if account.roles.auctioneer => {
                 let (announced, market) = (&self.auctions.auctions, &self.market.market);
@@ -370,6 +416,9 @@ impl BlockState<'_> {
             Operation::UpdateConfiguration { ref update, ref approvals }
                 if account.roles.operator =>
             {
+                if self.names_unknown_account(update) {
+                    return TransactionResult::UnknownAccount;
+                }
                 let Self { epochs, accounts, penalties, archives, sealing, market, .. } = self;
                 let is_key_needed = |key: &_| market.market.is_sealing_key_needed(key);
                 let (context, checks_tolerance) =
@@ -397,7 +446,12 @@ impl BlockState<'_> {
                 {
                     return TransactionResult::SealingSharesInUse;
                 }
-                epochs.execute_update(accounts, penalties, archives, sender, update, next)
+                let result =
+                    epochs.execute_update(accounts, penalties, archives, sender, update, next);
+                if result.is_success() {
+                    self.apply_role_changes(update);
+                }
+                result
             }
             Operation::RegisterAccount { .. }
             | Operation::UpdateConfiguration { .. }

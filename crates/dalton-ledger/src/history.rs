@@ -62,7 +62,7 @@ impl History {
         let latest = state.accounts.get_account(index);
         Ok(Some(Account {
             balance_cents: replaced_cents.unwrap_or(latest.balance_cents),
-            ..latest
+            roles: self.get_head_at(state, height)?.registry.get_roles(index, latest.roles),
         }))
     }
 

@@ -9,12 +9,12 @@ use std::sync::Arc;
 use dalton_types::{
     Account, Anchor, Application, AuctionId, AuctionSummary, BlockInput, BlockOutput, ChainContext,
     CommittedBlock, CommittedClockState, Evidence, Genesis, Height, OwnerBudgets, PublicKey,
-    Refusal, SealingState, Standing, Timestamp, Transaction, TransactionId, ValidatorIndex,
+    SealingState, Standing, Timestamp, TransactionId, ValidatorIndex,
 };
 
 use crate::accounts::AccountTableError;
 use crate::auctions::find_next_cutoff;
-use crate::execution::{ExecutedBlock, execute_block, find_sending_validator};
+use crate::execution::{ExecutedBlock, execute_block};
 use crate::history::{HeightUnavailable, History};
 use crate::penalties::BlockPosition;
 use crate::snapshot::{Snapshot, SnapshotError, SnapshotSchedule, read_snapshot};
@@ -112,17 +112,6 @@ impl Ledger {
 
     pub fn get_time_ms(&self) -> Timestamp {
         self.state.head.time_ms
-    }
-
-    /// Refuses a transaction that a block would drop because of its sender.
-    pub fn check_sender(&self, transaction: &Transaction) -> Result<(), Refusal> {
-        if find_sending_validator(&self.state.context, transaction).is_some()
-            || self.state.head.archives.find_confirmation(transaction).is_some()
-        {
-            return Ok(());
-        }
-        let index = self.state.accounts.find_index(&transaction.get_body().sender);
-        index.map(|_| ()).ok_or(Refusal::UnknownSender)
     }
 
     /// Returns the height and index of a committed transaction.

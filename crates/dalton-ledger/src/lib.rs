@@ -15,8 +15,10 @@ mod execution;
 mod history;
 mod ledger;
 mod market;
+mod money;
 mod penalties;
 mod positions;
+mod registry;
 mod sealing;
 mod sections;
 mod shared_limit;
@@ -41,6 +43,7 @@ pub use market::{
     SETTLED_BIDDERS_PER_BLOCK, SPARE_BID_IDS,
 };
 pub use penalties::{EVIDENCE_WINDOW_BLOCKS, PENALTY_DURATION_MS};
+pub use registry::MAX_KEY_ADDITIONS_PER_DAY;
 pub use sealing::{MAX_SEALING_KEYS, ROUND_RESTART_AGE_MS};
 pub use snapshot::{Snapshot, SnapshotError};
 pub use state::Overlay;

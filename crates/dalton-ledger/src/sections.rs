@@ -12,9 +12,12 @@ use crate::archives::Archives;
 use crate::collections::PersistentMap;
 use crate::departure::Departure;
 use crate::market::{
-    Collection, DeferredBooks, Extension, Grace, KeySource, Market, ReceiptAmounts, Timeline,
+    BidSigners, Collection, DeferredBooks, Extension, Grace, KeySource, Market, ReceiptAmounts,
+    Timeline,
 };
+use crate::money::Money;
 use crate::penalties::{AccusationHistory, DriftStarts};
+use crate::registry::Registry;
 use crate::state::Head;
 use crate::unusable_keys::UnusableKeys;
 
@@ -114,6 +117,9 @@ pub(crate) struct Version5Sections {
     accusations: BTreeMap<ValidatorIndex, AccusationHistory>,
     cancelled_ids: PersistentMap<AuctionId, ()>,
     original_cutoffs: PersistentMap<AuctionId, Timestamp>,
+    bid_signers: BidSigners,
+    registry: Registry,
+    money: Money,
     grace: Grace,
 }
 
@@ -123,6 +129,9 @@ impl Version5Sections {
             accusations: head.penalties.accusations.clone(),
             cancelled_ids: head.market.cancelled_ids.clone(),
             original_cutoffs: head.market.original_cutoffs.clone(),
+            bid_signers: head.market.bid_signers.clone(),
+            registry: head.registry.clone(),
+            money: head.money.clone(),
             grace: head.market.grace.clone(),
         }
     }
@@ -132,6 +141,9 @@ impl Version5Sections {
         Arc::make_mut(&mut head.penalties).accusations = self.accusations;
         head.market.cancelled_ids = self.cancelled_ids;
         head.market.original_cutoffs = self.original_cutoffs;
+        head.market.bid_signers = self.bid_signers;
+        head.registry = self.registry;
+        head.money = self.money;
         head.market.grace = self.grace;
     }
 }

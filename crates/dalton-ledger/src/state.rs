@@ -14,8 +14,10 @@ use crate::auctions::Auctions;
 use crate::bids::{Bids, BidsImage};
 use crate::departure::Departure;
 use crate::market::Market;
+use crate::money::Money;
 use crate::penalties::Penalties;
 use crate::positions::{Positions, PositionsImage, ShortId};
+use crate::registry::Registry;
 use crate::shared_limit::HolderCounts;
 use crate::snapshot::SnapshotError;
 use crate::unusable_keys::UnusableKeys;
@@ -34,6 +36,10 @@ pub(crate) struct Head {
     #[borsh(skip)]
     pub market: Market,
     #[borsh(skip)]
+    pub registry: Registry,
+    #[borsh(skip)]
+    pub money: Money,
+    #[borsh(skip)]
     pub owner_budgets: Arc<OwnerBudgets>,
     #[borsh(skip)]
     pub unusable_keys: UnusableKeys,
@@ -42,6 +48,15 @@ pub(crate) struct Head {
     /// Of the block at `height`. A snapshot's version implies it.
     #[borsh(skip)]
     pub rules_version: RulesVersion,
+}
+
+impl Head {
+    /// Computes the fields that follow from the accounts, which have checked that the supply fits.
+    fn restore_from_accounts(&mut self, accounts: &Accounts) {
+        let held_cents = self.penalties.sum_held_cents() + self.market.sum_held_cents();
+        self.money.total_cents = accounts.sum_balances_cents() + held_cents as u64;
+        self.registry.restore_operators(accounts);
+    }
 }
 
 /// The uncommitted state changes of one block.
@@ -95,7 +110,7 @@ impl State {
         let auctions = Auctions::default();
         let mut unusable_keys = UnusableKeys::default();
         unusable_keys.check_accounts(&context, accounts.iter_keys());
-        let head = Head {
+        let mut head = Head {
             height: Height(0),
             time_ms: genesis.time_ms,
             auctions,
@@ -103,11 +118,14 @@ impl State {
             sealing: Arc::default(),
             archives: Archives::default(),
             market: Market::default(),
+            registry: Registry::default(),
+            money: Money::default(),
             owner_budgets: Arc::default(),
             unusable_keys,
             departure: None,
             rules_version: RulesVersion::V1,
         };
+        head.restore_from_accounts(&accounts);
         Ok(Self { context, head, accounts, bids: Bids::default(), positions: Positions::default() })
     }
 
@@ -126,6 +144,7 @@ impl State {
         if head.rules_version == RulesVersion::V1 {
             head.unusable_keys.check_accounts(&context, accounts.iter_keys());
         }
+        head.restore_from_accounts(&accounts);
         head.market.restore_version_1_loans();
         head.market.restore_zero_times();
         let bids = Bids::from_image(bids).ok_or_else(|| create_error("a bid is repeated"))?;

@@ -51,13 +51,22 @@ impl UnusableKeys {
         }
     }
 
+    pub fn contains(&self, key: &PublicKey) -> bool {
+        self.0.contains(key)
+    }
+
     /// Returns whether `operation` would pay a listed account, or add an unusable key.
     pub fn is_named_by(&self, context: &ChainContext, operation: &Operation) -> bool {
         let adds_unusable_key =
             || operation.list_new_keys().iter().any(|key| !context.scheme.is_usable_key(key));
         match operation {
-            Operation::Transfer { recipient, .. } => self.0.contains(recipient),
-            Operation::RegisterAccount { .. } => adds_unusable_key(),
+            Operation::Transfer { recipient, .. } | Operation::IssueMoney { recipient, .. } => {
+                self.0.contains(recipient)
+            }
+            Operation::RegisterAccount { .. }
+            | Operation::AddKey { .. }
+            | Operation::RotateKey { .. }
+            | Operation::RecoverAccount { .. } => adds_unusable_key(),
             Operation::UpdateConfiguration { update, .. } => {
                 adds_unusable_key() || iter_removals(update).any(|(_, key)| self.0.contains(&key))
             }

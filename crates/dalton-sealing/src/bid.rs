@@ -17,7 +17,7 @@ use commonware_cryptography::bls12381::primitives::variant::MinPk;
 use commonware_cryptography::bls12381::tle;
 pub use dalton_types::MAX_TIMELOCKED_KEYS_PER_BIDDER;
 use dalton_types::{
-    AuctionId, BidKey, ChainId, OpeningKey, PrivateKey, PublicKey, SealingKey, Signer, encode,
+    AuctionId, BidKey, BidSigner, ChainId, OpeningKey, PublicKey, SealingKey, encode,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -35,9 +35,13 @@ const TAG_BYTES: usize = 16;
 
 pub type BidPlaintext = [u8; BID_PLAINTEXT_BYTES];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("sealing key {0} is not a valid BLS12-381 public key")]
-pub struct InvalidSealingKey(pub SealingKey);
+#[derive(Debug, thiserror::Error)]
+pub enum SealingError {
+    #[error("sealing key {0} is not a valid BLS12-381 public key")]
+    InvalidSealingKey(SealingKey),
+    #[error("cannot derive the sealing secret: {0}")]
+    SecretUnavailable(#[from] std::io::Error),
+}
 
 /// Seals one bidder's bids in one auction. Creating it costs a pairing.
 pub struct BidSealer {
@@ -50,27 +54,28 @@ pub struct BidSealer {
 
 impl BidSealer {
     pub fn new(
-        bidder: &PrivateKey,
+        bidder: &dyn BidSigner,
         chain_id: ChainId,
         auction_id: AuctionId,
         sealing_key: &SealingKey,
-    ) -> Result<Self, InvalidSealingKey> {
-        let error = InvalidSealingKey(*sealing_key);
-        let material =
-            Zeroizing::new(encode(&(bidder.get_seed(), chain_id, auction_id, sealing_key)));
+    ) -> Result<Self, SealingError> {
+        let create_error = || SealingError::InvalidSealingKey(*sealing_key);
+        let context = encode(&(chain_id, auction_id, sealing_key));
+        let secret = bidder.derive_sealing_secret(&context)?;
+        let material = Zeroizing::new([&secret[..], &context].concat());
         let mut rng = ChaCha20Rng::from_seed(blake3::derive_key("dalton/1/bid-key", &material));
         let bid_key = Zeroizing::new(rng.random::<[u8; 32]>());
         let ciphertext = tle::encrypt::<_, MinPk>(
             &mut rng,
-            decode_value(&sealing_key.0).ok_or(error)?,
+            decode_value(&sealing_key.0).ok_or_else(create_error)?,
             (TIMELOCK_NAMESPACE, &get_identity(chain_id, auction_id)),
             &tle::Block::new(*bid_key),
         );
         Ok(Self {
             chain_id,
             auction_id,
-            bidder: bidder.get_public_key(),
-            timelocked_key: encode_array(&ciphertext.map_err(|_| error)?),
+            bidder: bidder.get_account(),
+            timelocked_key: encode_array(&ciphertext.map_err(|_| create_error())?),
             cipher: XChaCha20Poly1305::new((&*bid_key).into()),
         })
     }
@@ -120,6 +125,18 @@ pub fn is_sealed_payload(payload: &[u8]) -> bool {
 /// Returns the length of the result of [`unlock_bid_keys`], which takes at most a pairing each.
 pub fn count_pairings(bids: &[SealedBid<'_>]) -> usize {
     list_timelocked_keys(bids).len()
+}
+
+/// Returns whether `bid` could not open after `others`, the bidder's other bids in force, because
+/// they use up [`MAX_TIMELOCKED_KEYS_PER_BIDDER`].
+pub fn exceeds_key_limit<'a>(
+    bid: SealedBid<'_>,
+    others: impl Iterator<Item = SealedBid<'a>>,
+) -> bool {
+    let Some((new_key, ..)) = bid.split_payload() else { return false };
+    let has_other_key = |other: &SealedBid<'_>| !other.payload.starts_with(new_key);
+    count_pairings(&Vec::from_iter(others.take_while(has_other_key)))
+        == MAX_TIMELOCKED_KEYS_PER_BIDDER
 }
 
 /// Opens the final bids of one bidder, which must be in ledger order. `None` is a malformed bid.

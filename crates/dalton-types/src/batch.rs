@@ -144,9 +144,13 @@ impl CheckedBatch {
         })
     }
 
+    /// Also restricts it to the only transaction version before rules version 4.
     fn restrict_to_operations(self, is_decodable: impl Fn(&Operation) -> bool) -> Self {
         let transactions = self.transactions.filter(|all| {
-            all.iter().all(|transaction| is_decodable(&transaction.get_body().operation))
+            let mut bodies = all.iter().map(Transaction::get_body);
+            bodies.all(|body| {
+                body.version == crate::TRANSACTION_VERSION && is_decodable(&body.operation)
+            })
         });
         Self { transactions, ..self }
     }
@@ -198,11 +202,25 @@ impl Operation {
     fn get_first_rules_version(&self) -> RulesVersion {
         let sets_capacity = |change: &_| matches!(change, ConfigurationChange::SetCapacity { .. });
         let is_of_version_4 = |change: &_| {
-            use ConfigurationChange::{SetOperatorControls, SetRecoveryLeaders};
-            matches!(change, SetRecoveryLeaders { .. } | SetOperatorControls { .. })
+            use ConfigurationChange::{SetOperatorControls, SetRecoveryLeaders, SetRecoveryRole};
+            matches!(
+                change,
+                SetRecoveryLeaders { .. } | SetOperatorControls { .. } | SetRecoveryRole { .. }
+            )
         };
         match self {
             Self::ConfirmArchiveIndexes { .. }
+            | Self::AddKey { .. }
+            | Self::RemoveKey { .. }
+            | Self::RotateKey { .. }
+            | Self::SetThreshold { .. }
+            | Self::FreezeAccount { .. }
+            | Self::UnfreezeAccount { .. }
+            | Self::SetRoles { .. }
+            | Self::SetAccountName { .. }
+            | Self::RecoverAccount { .. }
+            | Self::IssueMoney { .. }
+            | Self::RedeemMoney { .. }
             | Self::CancelAuction { .. }
             | Self::PostponeAuction { .. } => RulesVersion::V4,
             Self::UpdateConfiguration { update, .. }
@@ -260,7 +278,8 @@ pub fn decode_and_check_batches(
 pub fn check_batches(context: &ChainContext, mut batches: Vec<CheckedBatch>) -> Vec<CheckedBatch> {
     let are_signatures_valid = |batches: &[CheckedBatch]| {
         let transactions = batches.iter().filter_map(|batch| batch.transactions.as_deref());
-        let checks: Vec<_> = transactions.flatten().map(Transaction::get_signature_check).collect();
+        let checks: Vec<_> =
+            transactions.flatten().flat_map(Transaction::iter_signature_checks).collect();
         context.scheme.verify_all(&checks)
     };
     if !are_signatures_valid(&batches) {

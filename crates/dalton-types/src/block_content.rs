@@ -167,7 +167,7 @@ impl BlockContent {
         let checks: Vec<_> = self
             .transactions
             .iter()
-            .map(|proven| proven.transaction.get_signature_check())
+            .flat_map(|proven| proven.transaction.iter_signature_checks())
             .collect();
         let are_signed = checks.is_empty() || context.scheme.verify_all(&checks);
         are_signed.then_some(()).ok_or(ContentError::InvalidSignature)

@@ -294,6 +294,11 @@ pub enum ConfigurationChange {
     SetOperatorControls {
         controls: OperatorControls,
     },
+    /// Grants or revokes the role `recovery`, which is ledger state.
+    SetRecoveryRole {
+        account: PublicKey,
+        is_granted: bool,
+    },
 }
 
 /// Changes that apply together. It is what a quorum of stake must sign to approve them.
@@ -401,7 +406,8 @@ impl Configuration {
                     return Err(ConfigurationError::SmallOrderArchiveKey(public_key));
                 }
                 ConfigurationChange::SetArchive { .. }
-                | ConfigurationChange::RemoveArchive { .. } => {}
+                | ConfigurationChange::RemoveArchive { .. }
+                | ConfigurationChange::SetRecoveryRole { .. } => {}
             }
         }
         Ok(next)

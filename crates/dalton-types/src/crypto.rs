@@ -3,6 +3,8 @@
 //! The signed bytes are always the length of the domain's name as one byte, that name, and a
 //! SHA-256 digest. A name has at most 14 bytes, so that verification hashes one SHA-512 block.
 
+use std::sync::Arc;
+
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography_curve25519::signing;
 use curve25519_dalek::edwards::CompressedEdwardsY;
@@ -75,6 +77,8 @@ pub enum Domain {
     MissingBatches,
     Chunk,
     Skip,
+    /// An owner's approval of a [`crate::OperationProposal`].
+    Proposal,
     RetiredKey,
 }
 
@@ -98,6 +102,7 @@ impl Domain {
             Self::MissingBatches => b"dalton/1/miss",
             Self::Chunk => b"dalton/1/chunk",
             Self::Skip => b"dalton/1/skip",
+            Self::Proposal => b"dalton/1/owner",
             Self::RetiredKey => b"dalton/1/exit",
         }
     }
@@ -126,6 +131,45 @@ pub trait SignatureScheme: Send + Sync {
 pub trait Signer: Send + Sync {
     fn get_public_key(&self) -> PublicKey;
     fn sign_digest(&self, domain: Domain, digest: &Digest) -> Signature;
+
+    /// Returns the account for which it acts.
+    fn get_account(&self) -> PublicKey {
+        self.get_public_key()
+    }
+}
+
+/// A signer that can also seal bids.
+pub trait BidSigner: Signer {
+    /// Returns the secret from which the bid key derives. It depends only on the key and `context`,
+    /// which names the auction.
+    fn derive_sealing_secret(&self, context: &[u8]) -> std::io::Result<Zeroizing<[u8; 32]>>;
+}
+
+/// A key that acts for `account`, whose id may be another key.
+#[derive(Clone)]
+pub struct AccountSigner {
+    pub account: PublicKey,
+    pub key: Arc<dyn BidSigner>,
+}
+
+impl Signer for AccountSigner {
+    fn get_public_key(&self) -> PublicKey {
+        self.key.get_public_key()
+    }
+
+    fn sign_digest(&self, domain: Domain, digest: &Digest) -> Signature {
+        self.key.sign_digest(domain, digest)
+    }
+
+    fn get_account(&self) -> PublicKey {
+        self.account
+    }
+}
+
+impl BidSigner for AccountSigner {
+    fn derive_sealing_secret(&self, context: &[u8]) -> std::io::Result<Zeroizing<[u8; 32]>> {
+        self.key.derive_sealing_secret(context)
+    }
 }
 
 /// Verifies with [`Ed25519Backend::detect_fastest`].
@@ -181,6 +225,12 @@ impl Signer for PrivateKey {
     fn sign_digest(&self, domain: Domain, digest: &Digest) -> Signature {
         let signature = self.key.sign(domain.get_name(), &digest.0);
         Signature(signature.as_ref().try_into().expect("a signature has 64 bytes"))
+    }
+}
+
+impl BidSigner for PrivateKey {
+    fn derive_sealing_secret(&self, _: &[u8]) -> std::io::Result<Zeroizing<[u8; 32]>> {
+        Ok(self.seed.clone())
     }
 }
 

@@ -5,7 +5,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AuctionId, BidderSettlement, Height, Loan, PublicKey, SealedAuction, ValidatorIndex};
+use crate::{
+    AuctionId, BidRevocation, BidderSettlement, Height, Loan, PublicKey, SealedAuction,
+    ValidatorIndex,
+};
 
 /// An event with an `auction` or a `loan` holds its state just after the event.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -62,6 +65,9 @@ pub enum LedgerEvent {
         recipient: PublicKey,
         amount_cents: u64,
     },
+    BidsRevoked {
+        revocation: BidRevocation,
+    },
 }
 
 impl LedgerEvent {
@@ -78,6 +84,7 @@ impl LedgerEvent {
             Self::LoanPayment { loan, .. }
             | Self::LoanDefaulted { loan }
             | Self::LoanWrittenOff { loan } => [Some(loan.lender), Some(loan.borrower)],
+            Self::BidsRevoked { revocation } => [Some(revocation.bidder), None],
             Self::BondRefunded { recipient, .. } => [Some(*recipient), None],
         }
     }
@@ -108,6 +115,13 @@ impl LedgerEvent {
         }
     }
 
+    pub fn get_revocation(&self) -> Option<&BidRevocation> {
+        match self {
+            Self::BidsRevoked { revocation } => Some(revocation),
+            _ => None,
+        }
+    }
+
     /// Returns the auction that the event belongs to.
     pub fn get_auction_id(&self) -> Option<AuctionId> {
         Some(match self {
@@ -116,6 +130,7 @@ impl LedgerEvent {
             | Self::AuctionExtended { auction }
             | Self::AuctionClosed { auction }
             | Self::AuctionFinished { auction } => auction.summary.id,
+            Self::BidsRevoked { revocation } => revocation.auction_id,
             Self::BidderSettled { settlement } => settlement.auction_id,
             Self::LoanPayment { loan, .. }
             | Self::LoanDefaulted { loan }

@@ -4,8 +4,10 @@
 
 mod macros;
 
+mod account_keys;
 mod archives;
 mod auction_terms;
+mod authorization;
 mod batch;
 mod batch_slot;
 mod block;
@@ -30,6 +32,7 @@ mod ledger_event;
 mod link;
 mod loan;
 mod merkle;
+mod money;
 mod operation;
 mod penalty;
 mod recovery;
@@ -52,8 +55,10 @@ mod validator_mask;
 mod validator_set;
 mod vote;
 
+pub use account_keys::*;
 pub use archives::*;
 pub use auction_terms::*;
+pub use authorization::*;
 pub use batch::*;
 pub use batch_slot::*;
 pub use block::*;
@@ -78,6 +83,7 @@ pub use ledger_event::*;
 pub use link::*;
 pub use loan::*;
 pub use merkle::*;
+pub use money::*;
 pub use operation::*;
 pub use penalty::*;
 pub use recovery::*;

@@ -7,11 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::macros::define_byte_array;
 use crate::{
-    Approval, AuctionTerms, BidKey, ClockReport, ConfigurationChange, ConfigurationUpdate,
-    CreditLimit, Evidence, KeyGenerationStep, LoanId, MAX_BID_KEYS_PER_REPORT,
-    MAX_CHANGES_PER_UPDATE, MAX_CREDIT_LIMITS_PER_TRANSACTION, MAX_DEALER_LOG_BYTES,
-    MAX_SHARING_BYTES, MAX_VALIDATOR_COUNT, Nonce, OpeningKey, PublicKey, Refusal, Roles,
-    Timestamp, TransactionId,
+    AccountKey, Approval, AuctionTerms, BidKey, ClockReport, ConfigurationChange,
+    ConfigurationUpdate, CreditLimit, Evidence, KeyGenerationStep, LoanId, MAX_ACCOUNT_NAME_BYTES,
+    MAX_BID_KEYS_PER_REPORT, MAX_CHANGES_PER_UPDATE, MAX_COUNTERPARTIES_PER_KEY,
+    MAX_CREDIT_LIMITS_PER_TRANSACTION, MAX_DEALER_LOG_BYTES, MAX_SHARING_BYTES,
+    MAX_VALIDATOR_COUNT, Nonce, OpeningKey, PublicKey, Refusal, Roles, Timestamp, TransactionId,
+    check_payment_reference,
 };
 
 /// A cutoff's extra close is this long before it.
@@ -157,6 +158,58 @@ pub enum Operation {
         auction_id: AuctionId,
         cutoff_ms: Timestamp,
     },
+    /// Adds a key to the sender's account. Only its owners may send this and the next three.
+    AddKey {
+        key: AccountKey,
+    },
+    /// Also revokes the key's bids in open sealed auctions.
+    RemoveKey {
+        public_key: PublicKey,
+    },
+    /// Removes `old_key`, and adds `new_key` with the same scopes.
+    RotateKey {
+        old_key: PublicKey,
+        new_key: PublicKey,
+    },
+    SetThreshold {
+        threshold: u8,
+    },
+    /// Stops all that the account sends but repayments, and revokes its bids whose cutoff is at
+    /// least [`MIN_CUTOFF_NOTICE_MS`] away. Only an operator may send this and the next three.
+    FreezeAccount {
+        account: PublicKey,
+    },
+    UnfreezeAccount {
+        account: PublicKey,
+        /// Must be set if a recovery is pending. The account then keeps its old keys.
+        cancels_recovery: bool,
+    },
+    /// Replaces all roles. `roles.recovery` must keep its value.
+    SetRoles {
+        account: PublicKey,
+        roles: Roles,
+    },
+    SetAccountName {
+        account: PublicKey,
+        name: String,
+    },
+    /// Makes `public_key` the only key of a frozen account, after the chain's `recovery_delay_ms`.
+    /// Only the role `recovery` may send this.
+    RecoverAccount {
+        account: PublicKey,
+        public_key: PublicKey,
+    },
+    /// Creates money. Only an issuer may send this, and each `reference` applies once per chain.
+    IssueMoney {
+        recipient: PublicKey,
+        amount_cents: u64,
+        reference: String,
+    },
+    /// Destroys money in the issuer's own balance. References are shared with [`Self::IssueMoney`].
+    RedeemMoney {
+        amount_cents: u64,
+        reference: String,
+    },
 }
 
 impl Operation {
@@ -185,7 +238,33 @@ impl Operation {
         )
     }
 
-    /// Returns the keys that the operation makes an account, a validator, an archive or a bidder.
+    pub fn is_for_archives(&self) -> bool {
+        matches!(
+            self,
+            Self::ConfirmArchive { .. }
+                | Self::ConfirmArchiveRanges { .. }
+                | Self::ConfirmArchiveIndexes { .. }
+        )
+    }
+
+    /// Returns the account, besides the sender, that the operation names and changes.
+    #[inline]
+    pub fn get_target_account(&self) -> Option<PublicKey> {
+        match *self {
+            Self::Transfer { recipient, .. } | Self::IssueMoney { recipient, .. } => {
+                Some(recipient)
+            }
+            Self::RegisterAccount { public_key: account, .. }
+            | Self::FreezeAccount { account }
+            | Self::UnfreezeAccount { account, .. }
+            | Self::SetRoles { account, .. }
+            | Self::SetAccountName { account, .. }
+            | Self::RecoverAccount { account, .. } => Some(account),
+            _ => None,
+        }
+    }
+
+    /// Returns the keys that the operation makes an account or its key, a validator, an archive or a bidder.
     pub fn list_new_keys(&self) -> Vec<PublicKey> {
         let find_key = |change: &ConfigurationChange| match change {
             ConfigurationChange::AddValidator { validator, .. } => Some(validator.public_key),
@@ -194,7 +273,10 @@ impl Operation {
             _ => None,
         };
         match self {
-            Self::RegisterAccount { public_key, .. } => vec![*public_key],
+            Self::RegisterAccount { public_key, .. }
+            | Self::AddKey { key: AccountKey { public_key, .. } }
+            | Self::RotateKey { new_key: public_key, .. }
+            | Self::RecoverAccount { public_key, .. } => vec![*public_key],
             Self::UpdateConfiguration { update, .. } => {
                 update.changes.iter().filter_map(find_key).collect()
             }
@@ -248,7 +330,24 @@ impl Operation {
                 check_length("index_roots", "entries", index_roots.len(), max_count)?;
                 check_length("ranges", "entries", ranges.len(), crate::MAX_RANGES_PER_CONFIRMATION)
             }
+            Self::AddKey { key } => {
+                let count = key.scopes.as_ref().map_or(0, |scopes| scopes.counterparties.len());
+                check_length("counterparties", "entries", count, MAX_COUNTERPARTIES_PER_KEY)
+            }
+            Self::SetAccountName { name, .. } => {
+                check_length("name", "bytes", name.len(), MAX_ACCOUNT_NAME_BYTES)
+            }
+            Self::IssueMoney { reference, .. } | Self::RedeemMoney { reference, .. } => {
+                check_payment_reference(reference)
+            }
             Self::RegisterAccount { .. }
+            | Self::RemoveKey { .. }
+            | Self::RotateKey { .. }
+            | Self::SetThreshold { .. }
+            | Self::FreezeAccount { .. }
+            | Self::UnfreezeAccount { .. }
+            | Self::SetRoles { .. }
+            | Self::RecoverAccount { .. }
             | Self::CreateAuction { .. }
             | Self::CancelAuction { .. }
             | Self::PostponeAuction { .. }
@@ -347,6 +446,23 @@ pub enum TransactionResult {
     AuctionAlreadyCancelled,
     /// The chain has no [`crate::OperatorControls`].
     ControlsNotEnabled,
+    /// The account already has the key.
+    KeyExists,
+    /// The account does not have the key.
+    UnknownKey,
+    /// The threshold would be 0 or exceed the number of owner keys.
+    InvalidThreshold,
+    /// The amount exceeds what is left of the scoped key's limit for the day.
+    TransferLimitExceeded,
+    /// An earlier transaction has executed the proposal, successfully or not.
+    ProposalAlreadyExecuted,
+    UnknownAccount,
+    /// No other operator is unfrozen and has a usable key.
+    LastOperator,
+    AccountNotFrozen,
+    RecoveryPending,
+    /// An earlier issue or redemption has this reference.
+    PaymentAlreadyApplied,
 }
 
 impl TransactionResult {

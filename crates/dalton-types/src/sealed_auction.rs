@@ -49,6 +49,19 @@ pub struct OpenBid {
     pub is_withdrawn: bool,
 }
 
+/// The removal of a key or a freeze has erased the latest versions of these bids, withdrawals
+/// included. Their ids are unused again.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+#[serde(deny_unknown_fields)]
+pub struct BidRevocation {
+    pub auction_id: AuctionId,
+    pub bidder: PublicKey,
+    /// The number of the auction's events that precede it.
+    pub event_count: u64,
+    pub bid_ids: Vec<u32>,
+}
+
 /// What came of one bid or withdrawal.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -76,6 +89,8 @@ pub enum EventStatus {
     CreditLimitExceeded,
     /// The ledger did not record the event: the bidder was not eligible, or a limit was reached.
     Rejected,
+    /// A [`BidRevocation`] has removed the bid.
+    Revoked,
 }
 
 #[derive(

@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::macros::define_byte_array;
 use crate::{
-    ChainContext, ChainId, Digest, Domain, Operation, PublicKey, Signature, SignatureCheck, Signer,
-    Timestamp, encode,
+    APPROVED_TRANSACTION_VERSION, AuthorityError, Authorization, ChainContext, ChainId, Digest,
+    Domain, KEYED_TRANSACTION_VERSION, KeySignature, Operation, PublicKey, Signature,
+    SignatureCheck, Signer, TRANSACTION_VERSION, Timestamp, encode, get_encoded_size,
 };
 
-pub const TRANSACTION_VERSION: u8 = 1;
 /// The limit on a transaction's encoding, signature included.
 pub const MAX_TRANSACTION_BYTES: usize = 16 << 10;
 /// The fields other than the operation.
@@ -90,7 +90,9 @@ pub enum Refusal {
     Malformed { detail: String },
     #[error("the transaction has {size_bytes} bytes; the limit is {MAX_TRANSACTION_BYTES}")]
     Oversized { size_bytes: u64 },
-    #[error("the transaction has version {version}; the supported one is {TRANSACTION_VERSION}")]
+    #[error(
+        "the transaction has version {version}; the supported ones are 1 to {APPROVED_TRANSACTION_VERSION}"
+    )]
     UnsupportedVersion { version: u8 },
     #[error("the transaction is for another chain; this chain's id is {expected}")]
     WrongChain { expected: ChainId },
@@ -111,25 +113,56 @@ pub enum Refusal {
     Unavailable,
     #[error("the sender exceeds this validator's limit of {per_second} transactions per second")]
     RateLimited { per_second: u32 },
+    #[error("the transaction lacks authority: {cause}")]
+    Unauthorized { cause: AuthorityError },
 }
 
-/// A body and its signature. The id always matches the body.
+pub fn check_transaction_version(version: u8) -> Result<(), Refusal> {
+    let is_supported = (TRANSACTION_VERSION..=APPROVED_TRANSACTION_VERSION).contains(&version);
+    is_supported.then_some(()).ok_or(Refusal::UnsupportedVersion { version })
+}
+
+/// A body and its signatures. The id always matches the body.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
-#[serde(from = "SignedBody", into = "SignedBody")]
+#[serde(try_from = "SignedBody", into = "SignedBody")]
 pub struct Transaction {
     id: TransactionId,
     size_bytes: usize,
     body: TransactionBody,
-    signature: Signature,
+    authorization: Authorization,
 }
 
-#[derive(BorshDeserialize, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]
 struct SignedBody {
     body: TransactionBody,
-    signature: Signature,
+    /// Only in version 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    signature: Option<Signature>,
+    /// Only in version 3.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    proposal_expiry_ms: Option<Timestamp>,
+    /// Only in versions 2 and 3.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    signatures: Option<Arc<[KeySignature]>>,
+}
+
+impl TransactionBody {
+    /// Returns a body for the account of `signer`, in the shortest version that it can sign.
+    pub fn new(
+        signer: &dyn Signer,
+        chain_id: ChainId,
+        nonce: Nonce,
+        expiry_ms: Timestamp,
+        operation: Operation,
+    ) -> Self {
+        let sender = signer.get_account();
+        let is_first_key = sender == signer.get_public_key();
+        let version = if is_first_key { TRANSACTION_VERSION } else { KEYED_TRANSACTION_VERSION };
+        Self { version, chain_id, sender, nonce, expiry_ms, operation }
+    }
 }
 
 impl Transaction {
@@ -140,24 +173,37 @@ impl Transaction {
         expiry_ms: Timestamp,
         operation: Operation,
     ) -> Self {
-        let (version, sender) = (TRANSACTION_VERSION, signer.get_public_key());
         let nonce = Nonce(rand::random());
-        Self::sign(
-            signer,
-            TransactionBody { version, chain_id, sender, nonce, expiry_ms, operation },
-        )
+        Self::sign(signer, TransactionBody::new(signer, chain_id, nonce, expiry_ms, operation))
     }
 
     pub fn sign(signer: &dyn Signer, body: TransactionBody) -> Self {
-        let mut transaction = Self::from_parts(body, Signature::ZERO);
-        transaction.signature =
-            signer.sign_digest(Domain::Transaction, &transaction.id.get_body_hash());
-        transaction
+        if body.version == KEYED_TRANSACTION_VERSION {
+            return Self::sign_jointly(&[signer], body);
+        }
+        let transaction = Self::from_parts(body, Signature::ZERO);
+        let signature = signer.sign_digest(Domain::Transaction, &transaction.id.get_body_hash());
+        Self { authorization: Authorization::FirstKey(signature), ..transaction }
+    }
+
+    /// Sets the version of `body` to the one that names its signers.
+    pub fn sign_jointly(signers: &[&dyn Signer], body: TransactionBody) -> Self {
+        let body = TransactionBody { version: KEYED_TRANSACTION_VERSION, ..body };
+        let digest = Digest::hash_value(&body);
+        let signatures =
+            signers.iter().map(|&signer| KeySignature::sign(signer, Domain::Transaction, &digest));
+        Self::new(body, Authorization::Keys(signatures.collect()))
     }
 
     pub fn from_parts(body: TransactionBody, signature: Signature) -> Self {
+        Self::new(body, Authorization::FirstKey(signature))
+    }
+
+    pub fn new(body: TransactionBody, authorization: Authorization) -> Self {
         let body_bytes = encode(&body);
-        Self::from_hashed_body(body, body_bytes.len(), Digest::hash_bytes(&body_bytes), signature)
+        let id = TransactionId::new(body.expiry_ms, Digest::hash_bytes(&body_bytes));
+        let size_bytes = body_bytes.len() + get_encoded_size(&authorization);
+        Self { id, size_bytes, body, authorization }
     }
 
     /// Decodes the concatenated transactions in `bytes`.
@@ -169,26 +215,20 @@ impl Transaction {
             (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
         while !bytes.is_empty() {
             let start = bytes;
-            let signed = <SignedBody as BorshDeserialize>::deserialize(&mut bytes)?;
-            encodings.push(&start[..start.len() - bytes.len() - size_of::<Signature>()]);
-            parts.push(signed);
+            let body = <TransactionBody as BorshDeserialize>::deserialize(&mut bytes)?;
+            encodings.push(&start[..start.len() - bytes.len()]);
+            let authorization = Authorization::read_from(&mut bytes, body.version)?;
+            parts.push((body, authorization, start.len() - bytes.len()));
         }
-        let hashed = parts.into_iter().zip(Digest::hash_each(&encodings)).zip(encodings);
+        let hashed = parts.into_iter().zip(Digest::hash_each(&encodings));
         Ok(hashed
-            .map(|((signed, hash), encoding)| {
-                Self::from_hashed_body(signed.body, encoding.len(), hash, signed.signature)
+            .map(|((body, authorization, size_bytes), hash)| Self {
+                id: TransactionId::new(body.expiry_ms, hash),
+                size_bytes,
+                body,
+                authorization,
             })
             .collect())
-    }
-
-    fn from_hashed_body(
-        body: TransactionBody,
-        body_size_bytes: usize,
-        body_hash: Digest,
-        signature: Signature,
-    ) -> Self {
-        let id = TransactionId::new(body.expiry_ms, body_hash);
-        Self { id, size_bytes: body_size_bytes + signature.0.len(), body, signature }
     }
 
     pub fn get_id(&self) -> TransactionId {
@@ -206,65 +246,127 @@ impl Transaction {
     /// Returns the accounts in whose statements it is. Archive indexes depend on it, so it must not
     /// change. A failed transaction names no second account, so that a sender cannot choose index keys.
     pub fn list_accounts(&self, result: crate::TransactionResult) -> [Option<PublicKey>; 2] {
-        let body = &self.body;
-        let target = match body.operation {
-            Operation::Transfer { recipient, .. } => Some(recipient),
-            Operation::RegisterAccount { public_key, .. } => Some(public_key),
-            _ => None,
-        };
-        [Some(body.sender), target.filter(|_| result.is_success())]
+        let target = self.body.operation.get_target_account();
+        [Some(self.body.sender), target.filter(|_| result.is_success())]
     }
 
-    pub fn get_signature_check(&self) -> SignatureCheck {
-        SignatureCheck {
-            domain: Domain::Transaction,
-            digest: self.id.get_body_hash(),
-            public_key: self.body.sender,
-            signature: self.signature,
-        }
+    /// A certificate does not prove these: any copy with the same body has the same id.
+    pub fn iter_signatures(&self) -> impl ExactSizeIterator<Item = KeySignature> {
+        use Authorization::{Approvals, FirstKey, Keys};
+        let count = match &self.authorization {
+            FirstKey(_) => 1,
+            Keys(signatures) | Approvals { signatures, .. } => signatures.len(),
+        };
+        (0..count).map(|index| match &self.authorization {
+            &FirstKey(signature) => KeySignature { public_key: self.body.sender, signature },
+            Keys(signatures) | Approvals { signatures, .. } => signatures[index],
+        })
+    }
+
+    pub fn iter_signers(&self) -> impl ExactSizeIterator<Item = PublicKey> {
+        self.iter_signatures().map(|signature| signature.public_key)
+    }
+
+    /// Returns the expiry and digest of the [`crate::OperationProposal`] that it executes.
+    pub fn find_proposal(&self) -> Option<(Timestamp, Digest)> {
+        let Authorization::Approvals { proposal_expiry_ms, .. } = self.authorization else {
+            return None;
+        };
+        let TransactionBody { chain_id, sender, nonce, operation, .. } = &self.body;
+        let digest = Digest::hash_value(&(chain_id, sender, nonce, proposal_expiry_ms, operation));
+        Some((proposal_expiry_ms, digest))
+    }
+
+    pub fn iter_signature_checks(&self) -> impl Iterator<Item = SignatureCheck> {
+        let (domain, digest) = match self.find_proposal() {
+            Some((_, digest)) => (Domain::Proposal, digest),
+            None => (Domain::Transaction, self.id.get_body_hash()),
+        };
+        self.iter_signatures().map(move |KeySignature { public_key, signature }| SignatureCheck {
+            domain,
+            digest,
+            public_key,
+            signature,
+        })
+    }
+
+    /// Returns a hash of all its bytes. Unlike the id, it covers the signers and signatures.
+    pub fn hash_with_signatures(&self) -> Digest {
+        Digest::hash_value(&(self.id.get_body_hash(), &self.authorization))
     }
 
     /// Checks everything that depends on neither the signature, the ledger state nor the time.
     pub fn check_format(&self, chain_id: ChainId) -> Result<(), Refusal> {
-        if self.body.version != TRANSACTION_VERSION {
-            Err(Refusal::UnsupportedVersion { version: self.body.version })
-        } else if self.size_bytes > MAX_TRANSACTION_BYTES {
+        check_transaction_version(self.body.version)?;
+        if self.size_bytes > MAX_TRANSACTION_BYTES {
             Err(Refusal::Oversized { size_bytes: self.size_bytes as u64 })
         } else if self.body.chain_id != chain_id {
             Err(Refusal::WrongChain { expected: chain_id })
         } else {
+            self.authorization
+                .check_format(&self.body)
+                .map_err(|detail| Refusal::Malformed { detail })?;
             self.body.operation.check_format()
         }
     }
 
-    /// Checks the format and the signature.
+    /// Checks the format and the signatures, but not that the signers are keys of the sender.
     pub fn verify(&self, context: &ChainContext) -> Result<(), Refusal> {
         self.check_format(context.chain_id)?;
-        let is_valid = context.scheme.verify_all(&[self.get_signature_check()]);
+        let is_valid = context.scheme.verify_all(&Vec::from_iter(self.iter_signature_checks()));
         is_valid.then_some(()).ok_or(Refusal::InvalidSignature)
     }
 }
 
 impl BorshSerialize for Transaction {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        BorshSerialize::serialize(&(&self.body, &self.signature), writer)
+        BorshSerialize::serialize(&(&self.body, &self.authorization), writer)
     }
 }
 
 impl BorshDeserialize for Transaction {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        SignedBody::deserialize_reader(reader).map(Self::from)
+        let body = TransactionBody::deserialize_reader(reader)?;
+        let authorization = Authorization::read_from(reader, body.version)?;
+        Ok(Self::new(body, authorization))
     }
 }
 
-impl From<SignedBody> for Transaction {
-    fn from(signed: SignedBody) -> Self {
-        Self::from_parts(signed.body, signed.signature)
+impl TryFrom<SignedBody> for Transaction {
+    type Error = &'static str;
+
+    fn try_from(signed: SignedBody) -> Result<Self, Self::Error> {
+        let SignedBody { body, signature, proposal_expiry_ms, signatures } = signed;
+        let names_signers =
+            matches!(body.version, KEYED_TRANSACTION_VERSION | APPROVED_TRANSACTION_VERSION);
+        let authorization = match (body.version, signature, proposal_expiry_ms, signatures) {
+            (_, Some(signature), None, None) if !names_signers => {
+                Authorization::FirstKey(signature)
+            }
+            (KEYED_TRANSACTION_VERSION, None, None, Some(signatures)) => {
+                Authorization::Keys(signatures)
+            }
+            (APPROVED_TRANSACTION_VERSION, None, Some(proposal_expiry_ms), Some(signatures)) => {
+                Authorization::Approvals { proposal_expiry_ms, signatures }
+            }
+            _ => {
+                return Err("beside `body`, version 1 has only `signature`, version 2 only \
+                            `signatures`, and version 3 `signatures` and `proposal_expiry_ms`");
+            }
+        };
+        Ok(Self::new(body, authorization))
     }
 }
 
 impl From<Transaction> for SignedBody {
-    fn from(transaction: Transaction) -> Self {
-        Self { body: transaction.body, signature: transaction.signature }
+    fn from(Transaction { body, authorization, .. }: Transaction) -> Self {
+        let (signature, proposal_expiry_ms, signatures) = match authorization {
+            Authorization::FirstKey(signature) => (Some(signature), None, None),
+            Authorization::Keys(signatures) => (None, None, Some(signatures)),
+            Authorization::Approvals { proposal_expiry_ms, signatures } => {
+                (None, Some(proposal_expiry_ms), Some(signatures))
+            }
+        };
+        Self { body, signature, proposal_expiry_ms, signatures }
     }
 }

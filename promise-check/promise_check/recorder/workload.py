@@ -97,7 +97,7 @@ class Workload:
             client.sign_operation(Transfer(transfer.recipient, 1, bytes(MAX_MEMO_BYTES + 1))),
             client.sign_operation(transfer, lifetime_ms=-60_000),
             client.sign_operation(transfer, lifetime_ms=1000 * MAX_EXPIRY_MS),
-            sign_transaction(client.key, client.chain_id, expiry_ms, transfer, version=2),
+            sign_transaction(client.key, client.chain_id, expiry_ms, transfer, version=4),
             sign_transaction(client.key, os.urandom(32), expiry_ms, transfer),
             sign_transaction(Ed25519PrivateKey.generate(), client.chain_id, expiry_ms, transfer),
         ]

@@ -26,6 +26,7 @@ BidStatus = Literal[
     "insufficient_funds",
     "credit_limit_exceeded",
     "rejected",
+    "revoked",
 ]
 
 

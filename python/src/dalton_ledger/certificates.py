@@ -47,6 +47,16 @@ TransactionResult = Literal[
     "cutoff_too_near",
     "auction_already_cancelled",
     "controls_not_enabled",
+    "key_exists",
+    "unknown_key",
+    "invalid_threshold",
+    "transfer_limit_exceeded",
+    "proposal_already_executed",
+    "unknown_account",
+    "last_operator",
+    "account_not_frozen",
+    "recovery_pending",
+    "payment_already_applied",
 ]
 
 

@@ -74,6 +74,20 @@ class BondRefunded:
     amount_cents: U64
 
 
+@dataclass(frozen=True)
+class BidRevocation:
+    auction_id: Bytes32
+    bidder: Bytes32
+    event_count: U64
+    bid_ids: tuple[U32, ...]
+
+
+@dataclass(frozen=True)
+class BidsRevoked:
+    KIND: ClassVar = "bids_revoked"
+    revocation: BidRevocation
+
+
 LedgerEvent = (
     AuctionActivity
     | AuctionCreated
@@ -85,4 +99,5 @@ LedgerEvent = (
     | LoanDefaulted
     | LoanWrittenOff
     | BondRefunded
+    | BidsRevoked
 )

@@ -29,7 +29,10 @@ impl Interceptor for InvalidClientSignatures {
         {
             let nonce = Nonce(context.rng.random());
             let body = TransactionBody { nonce, ..first.get_body().clone() };
-            let forged = Transaction::from_parts(body, first.get_signature_check().signature);
+            let forged = Transaction::from_parts(
+                body,
+                first.iter_signatures().next().expect("a transaction has a signature").signature,
+            );
             context.record_attack(Attack::ForgedTransaction(forged.get_id().into()));
             context.publish_batch(batch.id.flush_ms, &[&copies[..], &[forged]].concat());
         }

@@ -300,7 +300,9 @@ impl Submitter {
             submission.schedule_retry(&mut self.selector, now);
         }
         match refusal {
-            Refusal::UnknownSender | Refusal::ExpiryTooFar { .. } => {
+            Refusal::UnknownSender
+            | Refusal::Unauthorized { .. }
+            | Refusal::ExpiryTooFar { .. } => {
                 if submission.add_refuser(&self.selector, validator, &refusal) {
                     self.finish_submission(now, request_id);
                     self.actions.push_back(Action::Refuse { request_id, refusal });

@@ -41,7 +41,7 @@ pub(super) struct Submission {
     was_resent_to_holder: bool,
     /// Sent to these in the current pass over the validators.
     tried: ValidatorMask,
-    refused_as_unknown_sender: ValidatorMask,
+    refused_for_sender: ValidatorMask,
     refused_as_too_far: ValidatorMask,
     pub refused_as_expired: ValidatorMask,
     /// The calls of [`Self::select_recipients`].
@@ -232,11 +232,11 @@ impl Submission {
 
     /// Returns the validators whose refusal a commit would prove false.
     pub fn get_refusers(&self) -> ValidatorMask {
-        self.refused_as_unknown_sender | self.refused_as_too_far
+        self.refused_for_sender | self.refused_as_too_far
     }
 
-    /// Records [`Refusal::UnknownSender`] or [`Refusal::ExpiryTooFar`], and returns whether it is
-    /// now the outcome.
+    /// Records [`Refusal::UnknownSender`], [`Refusal::Unauthorized`] or [`Refusal::ExpiryTooFar`],
+    /// and returns whether it is now the outcome.
     pub fn add_refuser(
         &mut self,
         selector: &Selector,
@@ -244,7 +244,7 @@ impl Submission {
         refusal: &Refusal,
     ) -> bool {
         let refusers = match refusal {
-            Refusal::UnknownSender => &mut self.refused_as_unknown_sender,
+            Refusal::UnknownSender | Refusal::Unauthorized { .. } => &mut self.refused_for_sender,
             _ => &mut self.refused_as_too_far,
         };
         *refusers |= validator.into();

@@ -1,13 +1,59 @@
-//! Queries of accounts' keys and roles.
+//! Queries of accounts' keys and roles, and of the money supply.
 
-use dalton_types::{PublicKey, Roles};
+use dalton_types::{AccountProfile, Height, MoneySupply, PublicKey, Refusal, Roles, Transaction};
 
 use super::Ledger;
+use crate::HeightUnavailable;
+use crate::execution::find_sending_validator;
+use crate::market::Party;
+use crate::state::State;
 
 impl Ledger {
+    /// Refuses a transaction that a block would drop because of its sender or its signers.
+    pub fn check_sender(&self, transaction: &Transaction) -> Result<(), Refusal> {
+        let State { context, head, accounts, .. } = &self.state;
+        if find_sending_validator(context, transaction).is_some()
+            || head.archives.find_confirmation(transaction).is_some()
+        {
+            return Ok(());
+        }
+        let index =
+            accounts.find_index(&transaction.get_body().sender).ok_or(Refusal::UnknownSender)?;
+        if head.registry.has_initial_authority(transaction, index) {
+            return Ok(());
+        }
+        let sender = (index, accounts.get_account(index).roles);
+        let authority = head.registry.check_authority(
+            transaction,
+            sender,
+            head.time_ms,
+            &head.auctions,
+            &head.market,
+        );
+        authority.map(drop).map_err(|cause| Refusal::Unauthorized { cause })
+    }
+
     /// Returns the roles of `account` if `key` may read its data.
     pub fn get_read_access(&self, account: &PublicKey, key: &PublicKey) -> Option<Roles> {
-        let index = self.state.accounts.find_index(account)?;
-        (key == account).then(|| self.state.accounts.get_account(index).roles)
+        let State { head, accounts, .. } = &self.state;
+        let index = accounts.find_index(account)?;
+        let is_permitted = head.registry.permits_read(Party { key: *account, index }, key);
+        is_permitted.then(|| head.registry.get_roles(index, accounts.get_account(index).roles))
+    }
+
+    /// Returns `None` if the account was not registered after the block at `height`.
+    pub fn get_profile_at(
+        &self,
+        account: &PublicKey,
+        height: Height,
+    ) -> Result<Option<AccountProfile>, HeightUnavailable> {
+        let registry = &self.get_head_at(height)?.registry;
+        let index =
+            self.get_account_at(account, height)?.and(self.state.accounts.find_index(account));
+        Ok(index.map(|index| registry.get_profile(Party { key: *account, index })))
+    }
+
+    pub fn get_money_supply_at(&self, height: Height) -> Result<MoneySupply, HeightUnavailable> {
+        Ok(self.get_head_at(height)?.money.get_supply())
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dalton_sealing::SEALED_BID_BYTES;
+use dalton_sealing::{SEALED_BID_BYTES, SealedBid, exceeds_key_limit};
 use dalton_types::{
     AuctionId, AuctionPhase, AuctionSummary, AuctionTerms, BlockEntry, LedgerEvent, RulesVersion,
     SealedAuction, SealingKey, TermsError, TransactionId, TransactionResult,
@@ -121,7 +121,8 @@ impl MarketExecution<'_> {
         let BidRequest { auction_id, bid_id, version, payload } = *request;
         let (market, SealedAuction { summary, terms, .. }) = (&self.market, auction);
         let book = &market.open_books[&(summary.cutoff_ms, auction_id)];
-        let versions = book.bidders.get(&bidder.index).map_or(&[][..], |own| &own.versions);
+        let own = book.bidders.get(&bidder.index);
+        let versions = own.map_or(&[][..], |own| &own.versions);
         let latest = versions.iter().find(|latest| latest.bid_id == bid_id);
         let is_eligible = bidder.index != book.auctioneer.index
             && ListId::from_terms(book.auctioneer, terms)
@@ -141,6 +142,14 @@ impl MarketExecution<'_> {
         };
         if !has_room || (latest.is_none() && versions.len() as u32 >= get_max_bid_ids(terms)) {
             return Err(TransactionResult::LimitExceeded);
+        }
+        if let Some((payload, own)) = payload.zip(own)
+            && self.rules_version >= RulesVersion::V4
+        {
+            let others = own.iter_bids().map(|(_, bid)| bid).filter(|bid| bid.bid_id != bid_id);
+            if exceeds_key_limit(SealedBid { bid_id, version, payload }, others) {
+                return Err(TransactionResult::LimitExceeded);
+            }
         }
         let earlier = latest.and_then(|latest| latest.history).unwrap_or_default();
         let history = auction.has_rules_version_2.then_some(BidHistory {

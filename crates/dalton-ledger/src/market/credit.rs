@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{AuctionTerms, CreditLimit, PublicKey, TransactionResult};
 
-use super::{MarketExecution, Party};
+use super::{Market, MarketExecution, Party};
 use crate::collections::PersistentMap;
 use crate::shared_limit::SharedLimit;
 
@@ -77,6 +77,21 @@ impl CreditLines {
     /// The bidder must have an award or outstanding principal.
     pub fn edit_line(&mut self, list: ListId, bidder: PublicKey) -> &mut CreditLine {
         self.lines.get_mut(&(list, bidder)).expect("a line that is in use is not removed")
+    }
+}
+
+impl Market {
+    /// Returns whether `terms` name a bidder list with no entry outside of `permitted`.
+    pub fn admits_only(
+        &self,
+        auctioneer: Party,
+        terms: &AuctionTerms,
+        permitted: &[PublicKey],
+    ) -> bool {
+        ListId::from_terms(auctioneer, terms).is_some_and(|list| {
+            let lines = self.credit_lines.lines.range((list, PublicKey::ZERO)..);
+            lines.take_while(|(key, _)| key.0 == list).all(|(key, _)| permitted.contains(&key.1))
+        })
     }
 }
 

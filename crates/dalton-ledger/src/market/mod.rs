@@ -27,6 +27,7 @@ mod opening;
 mod opening_deadlines;
 mod opening_job;
 mod participants;
+mod revocation;
 mod settlement;
 mod settlement_order;
 mod timeline;
@@ -63,6 +64,7 @@ use self::loans::Loans;
 pub use self::loans::{MAX_LOANS, MAX_LOANS_PER_AUCTIONEER};
 pub use self::maturity::{DEFAULTED_LOAN_RETENTION_MS, LOANS_PER_BLOCK, REPAID_LOAN_RETENTION_MS};
 pub use self::opening_job::OpeningJob;
+pub(crate) use self::revocation::BidSigners;
 pub use self::settlement_order::SETTLED_BIDDERS_PER_BLOCK;
 use self::timeline::PendingIndex;
 pub(crate) use self::timeline::{ReceiptAmounts, Timeline};
@@ -136,6 +138,9 @@ pub(crate) struct Market {
     /// In [`crate::sections::Version5Sections`].
     #[borsh(skip)]
     pub grace: Grace,
+    /// In [`crate::sections::Version5Sections`].
+    #[borsh(skip)]
+    pub bid_signers: BidSigners,
 }
 
 impl Market {
@@ -221,7 +226,7 @@ impl<'a> MarketExecution<'a> {
             rules_version: input.rules_version,
             height: input.height,
             time_ms: input.time_ms,
-            holders: balances.count_holders(),
+            holders: parent.registry.apply_role_changes(balances.count_holders()),
             market: parent.market.clone(),
             events: Vec::new(),
             activities: BTreeMap::new(),
@@ -288,6 +293,7 @@ impl<'a> MarketExecution<'a> {
         self.market
             .release_slots(auction.summary.auctioneer, auction.summary.bid_count - loan_count);
         self.market.usage.record_finish(&auction);
+        self.market.bid_signers.remove_auction(id);
         self.market.original_cutoffs.remove(&id);
         self.market.timeline.limits.remove_auction((auction.summary.cutoff_ms, id));
         self.events.push(LedgerEvent::AuctionFinished { auction });

@@ -130,6 +130,23 @@ impl Usage {
         self.bidder_bids.add_count(account, -i64::from(bidder.count_bids()));
     }
 
+    /// Releases `revoked`, a part of the account's entry in an open book. `is_last` if nothing remains.
+    pub fn release_versions(
+        &mut self,
+        auction: &SealedAuction,
+        account: u32,
+        revoked: &Bidder,
+        is_last: bool,
+    ) {
+        let change = -i64::from(revoked.count_bids());
+        self.auctioneer_bids.add_count(get_auctioneer_key(auction), change);
+        self.bidder_bids.add_count(account, change);
+        self.add_early_withdrawals(account, -i64::from(revoked.count_early_withdrawals()));
+        if is_last {
+            self.book_ids.remove(&(account, auction.summary.id));
+        }
+    }
+
     pub fn record_finish(&mut self, auction: &SealedAuction) {
         let bid_count = i64::from(auction.summary.bid_count);
         self.auctioneer_bids.add_count(get_auctioneer_key(auction), -bid_count);

@@ -9,9 +9,26 @@ use dalton_types::*;
 /// Accounts from this index on are not in the genesis file. Account 0 has every role.
 pub const GENESIS_ACCOUNT_COUNT: usize = 4;
 pub const SNAPSHOT_INTERVAL_BLOCKS: u64 = 8;
+pub const RECOVERY_DELAY_MS: u64 = 3000;
 
 pub fn get_key(account: usize) -> PublicKey {
     derive_key("account", account).get_public_key()
+}
+
+pub fn create_signatures(signers: impl IntoIterator<Item = PublicKey>) -> Arc<[KeySignature]> {
+    signers
+        .into_iter()
+        .map(|public_key| KeySignature { public_key, signature: Signature::ZERO })
+        .collect()
+}
+
+/// Returns `body` as a transaction that names the keys with the indexes `signers`.
+pub fn name_signers(body: &TransactionBody, signers: &[usize]) -> Transaction {
+    let body = TransactionBody { version: KEYED_TRANSACTION_VERSION, ..body.clone() };
+    Transaction::new(
+        body,
+        Authorization::Keys(create_signatures(signers.iter().copied().map(get_key))),
+    )
 }
 
 pub fn create_transfer(recipient: usize, amount_cents: u64) -> Operation {
@@ -116,12 +133,40 @@ impl Fixture {
     }
 
     pub fn with_snapshot_interval(stakes: &[u64], interval_blocks: u64) -> Self {
-        let chain = TestChain::with_genesis_change(stakes, GENESIS_ACCOUNT_COUNT, |genesis| {
-            genesis.parameters.snapshot_interval_blocks = interval_blocks;
-        });
+        Self::with_genesis_change(stakes, |genesis| {
+            genesis.parameters.snapshot_interval_blocks = interval_blocks
+        })
+    }
+
+    /// The chain has operator controls, and account 0 also has the roles issuer and recovery.
+    pub fn with_controls() -> Self {
+        Self::with_genesis_change(&[1; 6], |genesis| {
+            genesis.parameters.snapshot_interval_blocks = SNAPSHOT_INTERVAL_BLOCKS;
+            genesis.parameters.operator_controls =
+                Some(OperatorControls { recovery_delay_ms: RECOVERY_DELAY_MS });
+            let roles = &mut genesis.accounts[0].roles;
+            (roles.issuer, roles.recovery) = (true, true);
+        })
+    }
+
+    pub fn with_genesis_change(stakes: &[u64], change_genesis: impl FnOnce(&mut Genesis)) -> Self {
+        let chain = TestChain::with_genesis_change(stakes, GENESIS_ACCOUNT_COUNT, change_genesis);
         let ledger =
             Ledger::from_genesis(Arc::clone(&chain.context), &chain.genesis, None).unwrap();
         Self { chain, ledger, rules_version: RulesVersion::CURRENT, transaction_count: 0 }
+    }
+
+    /// Continues from the snapshot of the last block, if it has one.
+    pub fn reload_from_snapshot(&mut self) {
+        let height = self.ledger.get_height();
+        if let Some(snapshot) =
+            self.ledger.take_pending_snapshot().filter(|it| it.get_height() == height)
+        {
+            let mut bytes = Vec::new();
+            snapshot.write_to(&mut bytes).unwrap();
+            self.ledger =
+                Ledger::from_snapshot(Arc::clone(&self.chain.context), &bytes[..]).unwrap();
+        }
     }
 
     pub fn get_time_after(&self, duration_ms: u64) -> Timestamp {

@@ -2,6 +2,7 @@
 
 mod archives;
 mod auctions;
+mod authority;
 mod epochs;
 mod fixture;
 mod genesis;

@@ -90,7 +90,7 @@ impl Verifier {
     /// Returns whether all signatures are valid, and records them if so.
     fn verify_batch(&mut self, batch: &[Candidate]) -> bool {
         let checks =
-            batch.iter().map(|(submission, _)| submission.transaction.get_signature_check());
+            batch.iter().flat_map(|(submission, _)| submission.transaction.iter_signature_checks());
         let is_valid = self.scheme.verify_all(&checks.collect::<Vec<_>>());
         for (submission, key) in batch.iter().filter(|_| is_valid) {
             submission.origin.record_valid_signature();
@@ -114,6 +114,5 @@ impl Verifier {
 
 /// The id alone is not enough, because it does not cover the signature.
 fn compute_cache_key(submission: &Submission) -> Digest {
-    let check = submission.transaction.get_signature_check();
-    Digest::hash_value(&(check.digest, check.signature))
+    submission.transaction.hash_with_signatures()
 }

@@ -239,7 +239,7 @@ impl Server {
                 }
                 AdmissionResult::Refused(refusal) => {
                     // Anyone can produce these, with no account and at any rate.
-                    if refusal == Refusal::UnknownSender {
+                    if matches!(refusal, Refusal::UnknownSender | Refusal::Unauthorized { .. }) {
                         connection.origin.add_penalty(Penalty::WastedVerification, Instant::now());
                     }
                     Err(refusal)

@@ -49,7 +49,7 @@ fn format_check_names_the_cause() {
         (create_transfer(MAX_MEMO_BYTES + 1), "memo has 4097 bytes; the limit is 4096"),
         (create_bid(MAX_BID_PAYLOAD_BYTES + 1), "payload has 8193 bytes; the limit is 8192"),
         (create_transfer(MAX_TRANSACTION_BYTES), "has 16582 bytes; the limit is 16384"),
-        (TransactionBody { version: 2, ..create_bid(0) }, "has version 2"),
+        (TransactionBody { version: 4, ..create_bid(0) }, "has version 4"),
         (TransactionBody { chain_id: ChainId::ZERO, ..create_bid(0) }, "another chain"),
     ] {
         let message = check(body).unwrap_err().to_string();

@@ -1,5 +1,6 @@
 //! Tests of the signed formats and their verification.
 
+mod authorization;
 mod batches;
 mod certificates;
 mod configurations;

@@ -250,6 +250,10 @@ pub fn format_event(event: &LedgerEvent) -> String {
             let payment = format!("{paid}: principal {principal}, interest {interest}");
             format_field("Paid", payment) + &format_loan(loan)
         }
+        LedgerEvent::BidsRevoked { revocation } => {
+            let bids = format!("{:?} of {}", revocation.bid_ids, revocation.bidder);
+            format_field("Auction", revocation.auction_id) + &format_field("Revoked bids", bids)
+        }
         LedgerEvent::BondRefunded { validator, recipient, amount_cents } => {
             let amount = format_amount(*amount_cents);
             format_field("Bond refund", format!("{amount} of validator {validator} to {recipient}"))

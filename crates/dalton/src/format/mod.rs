@@ -1,5 +1,6 @@
 //! Ledger values as text.
 
+mod accounts;
 mod auctions;
 
 use std::path::Path;
@@ -12,6 +13,7 @@ use dalton_types::{
 };
 use serde_json::json;
 
+pub use self::accounts::*;
 pub use self::auctions::*;
 use crate::output::{Report, format_field};
 
@@ -116,7 +118,7 @@ pub fn format_result(result: TransactionResult) -> String {
         InsufficientFunds => "the sender's balance, less any overdue loans, is below the amount",
         UnknownRecipient => "the recipient is not a registered account",
         MissingRole => {
-            "the sender is not an operator, an auctioneer or the loan's borrower, whichever this operation needs"
+            "the sender lacks the role that this operation needs, or is not the loan's borrower; only validators change the role recovery"
         }
         AccountExists => "the account is already registered",
         InvalidPublicKey => {
@@ -143,6 +145,20 @@ pub fn format_result(result: TransactionResult) -> String {
         ControlsNotEnabled => {
             "the validators have not approved these powers; see `validator propose --operator-controls`"
         }
+        KeyExists => "the account already has this key",
+        UnknownKey => "the account does not have this key",
+        InvalidThreshold => "the threshold must stay from 1 to the number of owner keys",
+        TransferLimitExceeded => "the amount exceeds the rest of the key's limit for this UTC day",
+        ProposalAlreadyExecuted => {
+            "an earlier transaction has executed the proposal; the account's statement has its result"
+        }
+        UnknownAccount => "the account is not registered",
+        LastOperator => "the chain would have no usable operator left",
+        AccountNotFrozen => "the account is not frozen",
+        RecoveryPending => {
+            "the account still has its old keys; wait for the recovery, or add --cancel-recovery"
+        }
+        PaymentAlreadyApplied => "an earlier issue or redemption has this reference",
         MissingReserveRate => "the auction needs --reserve-rate or --no-reserve-rate",
         InvalidAuctionAmounts => "the offering is not a positive multiple of the lot",
         AuctionTermOutOfRange => "a term of the auction is outside its documented range",
@@ -277,6 +293,12 @@ pub fn format_changes(changes: &[ConfigurationChange]) -> String {
              issue money and read everything; account recovery takes {} ms",
             controls.recovery_delay_ms
         ),
+        SetRecoveryRole { account, is_granted: true } => {
+            format!("let account {account} replace the keys of any frozen account")
+        }
+        SetRecoveryRole { account, is_granted: false } => {
+            format!("revoke the role recovery of account {account}")
+        }
         SetBatchQuota { batch_quota_bytes } => {
             format!("set the batch quota to {batch_quota_bytes} bytes")
         }
@@ -290,7 +312,11 @@ pub fn format_changes(changes: &[ConfigurationChange]) -> String {
 
 fn format_transaction(transaction: &Transaction) -> String {
     let body = transaction.get_body();
-    let operation = match &body.operation {
+    format_field("Sender", body.sender) + &format_operation(&body.operation)
+}
+
+pub fn format_operation(operation: &Operation) -> String {
+    match operation {
         Operation::Transfer { recipient, amount_cents, memo } => [
             format_field("Recipient", recipient),
             format_field("Amount", format_amount(*amount_cents)),
@@ -346,8 +372,38 @@ fn format_transaction(transaction: &Transaction) -> String {
         }
         Operation::GenerateKey { .. } => format_field("Operation", "a step of key generation"),
         Operation::UpdateConfiguration { update, .. } => format_changes(&update.changes),
-    };
-    format_field("Sender", body.sender) + &operation
+        Operation::AddKey { key } => format_field("Add key", format_account_key(key)),
+        Operation::RemoveKey { public_key } => {
+            format_field("Remove key", format!("{public_key}, and its open bids"))
+        }
+        Operation::RotateKey { old_key, new_key } => {
+            format_operation(&Operation::RemoveKey { public_key: *old_key })
+                + &format_field("New key", new_key)
+        }
+        Operation::SetThreshold { threshold } => format_field("Threshold", threshold),
+        Operation::FreezeAccount { account } => format_field("Freeze", account),
+        Operation::UnfreezeAccount { account, cancels_recovery } => {
+            let suffix = if *cancels_recovery { ", and cancel its recovery" } else { "" };
+            format_field("Unfreeze", format!("{account}{suffix}"))
+        }
+        Operation::SetRoles { account, roles } => {
+            format_field("Account", account) + &format_field("Roles", format_roles(*roles))
+        }
+        Operation::SetAccountName { account, name } => {
+            format_field("Account", account) + &format_field("Name", format!("{name:?}"))
+        }
+        Operation::RecoverAccount { account, public_key } => {
+            format_field("Recover", account) + &format_field("New key", public_key)
+        }
+        Operation::IssueMoney { recipient, amount_cents, reference } => {
+            format_field("Issue", format!("{} to {recipient}", format_amount(*amount_cents)))
+                + &format_field("Reference", format!("{reference:?}"))
+        }
+        Operation::RedeemMoney { amount_cents, reference } => {
+            format_field("Redeem", format_amount(*amount_cents))
+                + &format_field("Reference", format!("{reference:?}"))
+        }
+    }
 }
 
 #[cfg(test)]

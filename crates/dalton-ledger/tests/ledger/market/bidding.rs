@@ -149,7 +149,7 @@ fn audit_rejects_each_kind_of_change() {
         let events = harness.recorded_events[&id].clone();
         let mut input = (harness.get_auction(id), events, harness.list_settlements(id));
         change(&mut input);
-        audit_auction(harness.get_chain_id(), &input.0, &input.1, &input.2)
+        audit_auction(harness.get_chain_id(), &input.0, &input.1, &input.2, &[])
     };
     let statuses: Vec<_> = audit(|_| {}).unwrap().events.iter().map(|event| event.status).collect();
     use EventStatus::{BeforeOpen, Rejected, StaleVersion, Superseded, Valid, Withdrawn};

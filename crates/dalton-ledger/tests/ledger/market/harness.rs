@@ -49,6 +49,11 @@ impl Harness {
         Self { fixture, ..Self::without_sealing_key() }.generate_sealing_key()
     }
 
+    pub fn with_controls() -> Self {
+        Self { fixture: Fixture::with_controls(), ..Self::without_sealing_key() }
+            .generate_sealing_key()
+    }
+
     fn generate_sealing_key(mut self) -> Self {
         for (validator, operation) in self.sealing_key.list_operations(6) {
             self.queue_from_validator(validator, operation);
@@ -101,6 +106,11 @@ impl Harness {
 
     pub fn queue_operation(&mut self, sender: usize, operation: Operation) {
         self.queue_from_key(get_key(sender), operation);
+    }
+
+    pub fn queue_with_signers(&mut self, sender: usize, signers: &[usize], operation: Operation) {
+        let transaction = self.fixture.create_transaction(get_key(sender), Timestamp(0), operation);
+        self.pending.push(name_signers(transaction.get_body(), signers));
     }
 
     pub fn queue_from_validator(&mut self, validator: usize, operation: Operation) {
@@ -157,7 +167,13 @@ impl Harness {
         let set_expiry = |transaction: Transaction| {
             let body =
                 TransactionBody { expiry_ms: time_ms.add_ms(1), ..transaction.get_body().clone() };
-            Transaction::from_parts(body, Signature::ZERO)
+            match body.version {
+                TRANSACTION_VERSION => Transaction::from_parts(body, Signature::ZERO),
+                _ => Transaction::new(
+                    body,
+                    Authorization::Keys(create_signatures(transaction.iter_signers())),
+                ),
+            }
         };
         let transactions: Vec<_> = self.pending.drain(..).map(set_expiry).collect();
         let block = self.fixture.create_child(time_ms, &transactions).with_closes(&[time_ms; 6]);
@@ -171,8 +187,18 @@ impl Harness {
             if let LedgerEvent::AuctionFinished { auction } = event {
                 let id = auction.summary.id;
                 let events = self.recorded_events.get(&id).map_or(&[][..], Vec::as_slice);
-                audit_auction(self.get_chain_id(), auction, events, &self.list_settlements(id))
-                    .unwrap();
+                let revocations =
+                    self.iter_events().filter_map(|(_, event)| event.get_revocation());
+                let revocations =
+                    Vec::from_iter(revocations.filter(|it| it.auction_id == id).cloned());
+                audit_auction(
+                    self.get_chain_id(),
+                    auction,
+                    events,
+                    &self.list_settlements(id),
+                    &revocations,
+                )
+                .unwrap();
             }
         }
         let mut entries = Vec::new();

@@ -13,5 +13,6 @@ mod loans;
 mod opening;
 mod outages;
 mod random;
+mod revocation;
 mod scheduling;
 mod terms;

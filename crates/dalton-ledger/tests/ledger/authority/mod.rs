@@ -1,0 +1,105 @@
+//! Key sets, proposals, operator controls and the money supply.
+
+mod model;
+mod random;
+
+use dalton_ledger::MAX_KEY_ADDITIONS_PER_DAY;
+use dalton_types::TransactionResult::*;
+use dalton_types::*;
+
+use crate::fixture::*;
+
+pub fn add_key(key: usize, scopes: Option<Scopes>) -> Operation {
+    Operation::AddKey { key: AccountKey { public_key: get_key(key), scopes } }
+}
+
+pub fn remove_key(key: usize) -> Operation {
+    Operation::RemoveKey { public_key: get_key(key) }
+}
+
+pub fn freeze_account(account: usize) -> Operation {
+    Operation::FreezeAccount { account: get_key(account) }
+}
+
+fn commit_update(fixture: &mut Fixture, change: ConfigurationChange) -> TransactionResult {
+    let context = fixture.ledger.get_context().clone();
+    let update = ConfigurationUpdate {
+        configuration_hash: context.configuration_hash,
+        changes: vec![change],
+    };
+    let create_approval = |(key, index): (&PrivateKey, u16)| Approval {
+        validator: ValidatorIndex(index),
+        signature: context.sign_message(key, &&update),
+    };
+    let approvals = fixture.chain.validator_keys.iter().zip(0..).map(create_approval).collect();
+    fixture.commit_operation(0, Operation::UpdateConfiguration { update, approvals }).result
+}
+
+#[test]
+fn operators_of_an_existing_chain_get_new_powers_only_from_the_validators() {
+    let mut fixture = Fixture::new();
+    let (issuer, auditor) =
+        (Roles { issuer: true, ..Roles::NONE }, Roles { auditor: true, ..Roles::NONE });
+    let operations = [
+        freeze_account(1),
+        Operation::SetRoles { account: get_key(2), roles: issuer },
+        create_registration(4, issuer),
+        create_registration(5, auditor),
+    ];
+    for operation in operations.clone() {
+        assert_eq!(fixture.commit_operation(0, operation).result, ControlsNotEnabled);
+    }
+    let change = ConfigurationChange::SetOperatorControls { controls: OperatorControls::default() };
+    assert_eq!(commit_update(&mut fixture, change), Applied);
+    for operation in operations {
+        assert_eq!(fixture.commit_operation(0, operation).result, Applied);
+    }
+
+    let roles = Roles { recovery: true, ..Roles::NONE };
+    assert_eq!(fixture.commit_operation(0, create_registration(6, roles)).result, MissingRole);
+    let create_change = |account, is_granted| ConfigurationChange::SetRecoveryRole {
+        account: get_key(account),
+        is_granted,
+    };
+    assert_eq!(commit_update(&mut fixture, create_change(9, true)), UnknownAccount);
+    for (is_granted, expected) in [(true, Applied), (false, MissingRole)] {
+        assert_eq!(commit_update(&mut fixture, create_change(3, is_granted)), Applied);
+        let recovery = Operation::RecoverAccount { account: get_key(1), public_key: get_key(7) };
+        assert_eq!(fixture.commit_operation(3, recovery).result, expected);
+    }
+}
+
+#[test]
+fn an_operator_without_a_usable_key_does_not_replace_the_last_one() {
+    let mut keys = (0..=255).map(|byte| PublicKey([byte; 32]));
+    let public_key =
+        keys.find(|key| matches!(key.check_usable(), Err(UnusableKey::OffCurve(_)))).unwrap();
+    let roles = Roles { operator: true, ..Roles::NONE };
+    let mut fixture = Fixture::with_genesis_change(&[1], |genesis| {
+        genesis.parameters.operator_controls = Some(OperatorControls::default());
+        genesis.accounts.push(GenesisAccount { public_key, balance_cents: 0, roles });
+    });
+    let rotation = Operation::RotateKey { old_key: get_key(0), new_key: public_key };
+    let operations =
+        [rotation, freeze_account(0), create_registration(5, roles), freeze_account(0)];
+    let entries = fixture.commit_operations(fixture.get_time_after(1), 0, operations);
+    let results = Vec::from_iter(entries.iter().map(|entry| entry.result));
+    assert_eq!(results, [InvalidPublicKey, LastOperator, Applied, Applied]);
+}
+
+#[test]
+fn key_limits_refuse_additions_but_no_removal() {
+    let mut fixture = Fixture::new();
+    let mut commit_operation = |operation| fixture.commit_operation(1, operation).result;
+    for key in 101..100 + MAX_KEYS_PER_ACCOUNT {
+        assert_eq!(commit_operation(add_key(key, None)), Applied);
+    }
+    assert_eq!(commit_operation(add_key(100, None)), LimitExceeded);
+    for addition_count in MAX_KEYS_PER_ACCOUNT as u64 - 1..=MAX_KEY_ADDITIONS_PER_DAY {
+        assert_eq!(commit_operation(remove_key(101)), Applied);
+        let expected =
+            if addition_count < MAX_KEY_ADDITIONS_PER_DAY { Applied } else { LimitExceeded };
+        assert_eq!(commit_operation(add_key(101, None)), expected);
+    }
+    assert_eq!(commit_operation(remove_key(102)), Applied);
+}
