@@ -1,13 +1,14 @@
 //! The genesis ceremony. Each organization publishes a signed contribution, and the genesis file is
 //! a function of the set of contributions, so each can build it and nobody has to be trusted to.
 
+use std::io::{self, Write};
 use std::path::Path;
 
 use borsh::BorshSerialize;
 use dalton_types::{
     Digest, Domain, Ed25519, GENESIS_VERSION, Genesis, GenesisAccount, GenesisError,
     GenesisValidator, Parameters, Signature, SignatureCheck, SignatureScheme, Signer, Timestamp,
-    ValidatorAddresses,
+    ValidatorAddresses, ValidatorIndex,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,15 @@ pub struct Contribution {
     pub validator: GenesisValidator,
     pub addresses: ValidatorAddresses,
     pub accounts: Vec<GenesisAccount>,
+    /// Validator names, because no index is known before all contributions are.
+    #[borsh(serialize_with = "serialize_unless_empty")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub recovery_leaders: Vec<String>,
+}
+
+/// Keeps the signatures of files without the field valid.
+fn serialize_unless_empty(names: &[String], writer: &mut impl Write) -> io::Result<()> {
+    if names.is_empty() { Ok(()) } else { BorshSerialize::serialize(names, writer) }
 }
 
 /// The signature proves possession of the validator key, and binds the rest to that key.
@@ -49,6 +59,12 @@ pub enum CeremonyError {
     DuplicateName(String),
     #[error("the contributions of {0:?} and {1:?} differ in chain_name or block_interval_ms: {2}")]
     Disagreement(String, String, String),
+    #[error(
+        "the contributions of {0:?} and {1:?} differ in recovery_leaders: {2:?}, against {3:?}"
+    )]
+    RecoveryLeaderDisagreement(String, String, Vec<String>, Vec<String>),
+    #[error("recovery_leaders has {0:?}, which is not the name of a contribution")]
+    UnknownRecoveryLeader(String),
     #[error(transparent)]
     InvalidGenesis(#[from] GenesisError),
 }
@@ -109,10 +125,14 @@ pub fn assemble_genesis(
                 .map(|entry| format!("{:?} and {} ms", entry.chain_name, entry.block_interval_ms));
             return Err(CeremonyError::Disagreement(names.0, names.1, values.join(", against ")));
         }
+        if left.recovery_leaders != right.recovery_leaders {
+            let [left, right] = [left, right].map(|entry| entry.recovery_leaders.clone());
+            return Err(CeremonyError::RecoveryLeaderDisagreement(names.0, names.1, left, right));
+        }
     }
     let latest =
         contributions.iter().max_by_key(|entry| entry.created_ms).ok_or(CeremonyError::Empty)?;
-    let genesis = Genesis {
+    let mut genesis = Genesis {
         version: GENESIS_VERSION,
         chain_name: latest.chain_name.clone(),
         time_ms: latest.created_ms,
@@ -125,5 +145,13 @@ pub fn assemble_genesis(
         account_table: None,
     };
     genesis.create_context()?;
+    // This is the last check, because a subset of valid contributions can fail it.
+    for name in &latest.recovery_leaders {
+        let mut indexed = (0..).map(ValidatorIndex).zip(&genesis.validators);
+        let (index, _) = (indexed.find(|(_, validator)| validator.name == *name))
+            .ok_or_else(|| CeremonyError::UnknownRecoveryLeader(name.clone()))?;
+        genesis.parameters.recovery_leaders.push(index);
+    }
+    genesis.parameters.check_recovery_leaders(|_| true).map_err(GenesisError::from)?;
     Ok((genesis, contributions))
 }

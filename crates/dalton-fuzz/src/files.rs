@@ -46,6 +46,7 @@ pub fn create_json_files() -> Vec<Vec<u8>> {
         validator: CHAIN.genesis.validators[0].clone(),
         addresses: ValidatorAddresses { peer: "localhost:1".into(), client: "localhost:2".into() },
         accounts: CHAIN.genesis.accounts.clone(),
+        recovery_leaders: vec![CHAIN.genesis.validators[0].name.clone()],
     };
     let prepared = PreparedFile {
         version: PREPARED_FILE_VERSION,

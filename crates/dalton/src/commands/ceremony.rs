@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use dalton_client::ceremony::{Contribution, ContributionFile, assemble_genesis};
+use dalton_client::ceremony::{CeremonyError, Contribution, ContributionFile, assemble_genesis};
 use dalton_client::{Endpoint, files};
 use dalton_testnet::read_system_time_ms;
 use dalton_types::{Genesis, GenesisValidator, Signer, Stake, ValidatorAddresses, ValidatorIndex};
@@ -37,6 +37,9 @@ pub struct ContributeArguments {
     /// Where clients reach this validator
     #[arg(long, value_name = "HOST:PORT")]
     client_address: String,
+    /// The organizations whose validators lead first after an outage or a failed view
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    recovery_leaders: Vec<String>,
     #[command(flatten)]
     chain: ChainArguments,
     /// The public file to create; it must not exist
@@ -66,10 +69,14 @@ impl ContributeArguments {
             created_ms: read_system_time_ms(),
             validator: GenesisValidator { name: self.name, public_key, stake, bond_cents },
             addresses: ValidatorAddresses { peer: self.peer_address, client: self.client_address },
+            recovery_leaders: self.recovery_leaders,
         };
         let file = ContributionFile::sign(&key, contribution);
         // The others should not be the first to find a mistake.
-        assemble_genesis(vec![file.clone()])?;
+        match assemble_genesis(vec![file.clone()]) {
+            Ok(_) | Err(CeremonyError::UnknownRecoveryLeader(_)) => {}
+            Err(error) => return Err(error.into()),
+        }
         file.save(&self.output)?;
         let (mut report, path) = (Report::new("", json!({})), format_path(&self.output));
         report.add_field("Contribution", &path, "contribution_file", &path);

@@ -10,7 +10,7 @@ use dalton_types::{
 use serde_json::json;
 
 use super::ceremony::{CeremonyArguments, ContributeArguments};
-use crate::format::{format_amount, format_path, format_sealing};
+use crate::format::{format_amount, format_path, format_recovery_leaders, format_sealing};
 use crate::input::amount::{parse_amount, parse_whole_number};
 use crate::input::columns::{Column, ColumnKind, Substitutes};
 use crate::input::records::parse_records;
@@ -38,7 +38,7 @@ pub enum Command {
     Create(CreateArguments),
     /// Write one organization's signed public file for a genesis ceremony
     ///
-    /// All organizations must give the same --chain-name and --block-interval-ms.
+    /// All organizations must give the same --chain-name, --block-interval-ms and --recovery-leaders.
     Contribute(ContributeArguments),
     /// Write the genesis file, and endpoints.json beside it, from all contributions
     ///
@@ -158,6 +158,8 @@ pub fn describe_genesis(path: &Path, genesis: &Genesis) -> Result<Report> {
         "sealing_tolerated_stake",
         tolerated,
     );
+    let leaders = &genesis.parameters.recovery_leaders;
+    report.add_field("Recovery", format_recovery_leaders(leaders), "recovery_leaders", leaders);
     report.add_field("Accounts", account_count, "account_count", account_count);
     let total = format_amount(total_cents);
     report.add_field("Total balance", total, "total_balance_cents", total_cents);

@@ -65,3 +65,20 @@ fn changed_and_conflicting_files_are_refused_with_the_cause() {
         workspace.write_file(name, content);
     }
 }
+
+#[test]
+fn recovery_leaders_are_signed_names_on_which_all_contributions_agree() {
+    let workspace = Workspace::new();
+    for (port, name, leaders) in
+        [(7100, "a", "c,a"), (7101, "b", "c,a"), (7102, "c", "c,a"), (7103, "d", "d")]
+    {
+        contribute(&workspace, name, port, &format!("--name {name} --recovery-leaders {leaders}"));
+    }
+    workspace.assert_error(1, "genesis assemble a.json d.json", "differ in recovery_leaders");
+    workspace.assert_error(1, "genesis assemble a.json b.json", "recovery_leaders has \"c\"");
+    let report = workspace.run_json(0, &format!("genesis assemble {ALL_FILES}"));
+    assert_eq!(report["recovery_leaders"], serde_json::json!([2, 0]));
+
+    workspace.write_file("b.json", workspace.read_file("b.json").replace("\"c\"", "\"b\""));
+    workspace.assert_error(1, &format!("genesis verify {ALL_FILES}"), "changed after signing");
+}
