@@ -8,6 +8,7 @@ use std::process::Command;
 use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
+use dalton_bench::report::Guarantee;
 use rayon::prelude::*;
 use serde_json::Value;
 
@@ -18,6 +19,8 @@ const PROGRESS_SEED_COUNT: u64 = 1000;
 struct Summary {
     seed_count: u64,
     failure_count: u64,
+    /// The part of `failure_count` that has only recoveries with successive Byzantine leaders.
+    successive_leader_count: u64,
     /// The `recovery_net_max_ms` of each seed that has one, with that seed.
     recoveries_ms: Vec<(u64, u64)>,
 }
@@ -36,7 +39,16 @@ impl Summary {
                  p99.9 {p999}, max {max} (seed {seed})"
             )?;
         }
-        Ok(writeln!(output, "{} of {} seeds failed", self.failure_count, self.seed_count)?)
+        let Self { failure_count, seed_count, successive_leader_count, .. } = *self;
+        if successive_leader_count > 0 {
+            writeln!(
+                output,
+                "{successive_leader_count} seeds failed only in recoveries with two or more \
+                 Byzantine leaders in a row, and {} otherwise",
+                failure_count - successive_leader_count
+            )?;
+        }
+        Ok(writeln!(output, "{failure_count} of {seed_count} seeds failed")?)
     }
 }
 
@@ -65,6 +77,7 @@ pub fn simulate_seeds(scenario: &Path, seeds: Range<u64>) -> Result<bool> {
         }
         if !output.status.success() {
             summary.failure_count += 1;
+            summary.successive_leader_count += u64::from(has_only_successive_leaders(&report));
             let errors = String::from_utf8_lossy(&output.stderr).trim().replace('\n', " ");
             let cause = find_cause(&report).unwrap_or(format!("{}: {errors}", output.status));
             writeln!(std::io::stdout(), "seed {seed}: {cause}")?;
@@ -75,6 +88,13 @@ pub fn simulate_seeds(scenario: &Path, seeds: Range<u64>) -> Result<bool> {
         Ok(())
     })?;
     Ok(summary.into_inner().expect("no holder of the lock panics").failure_count == 0)
+}
+
+fn has_only_successive_leaders(report: &Value) -> bool {
+    let violations = report["violations"].as_array().into_iter().flatten();
+    let details = violations.filter_map(|violation| violation["detail"].as_str());
+    let noted_count = details.filter(|it| it.ends_with(Guarantee::SUCCESSIVE_LEADERS_NOTE)).count();
+    report["violation_count"] == noted_count && report["failures"][0].is_null()
 }
 
 fn find_cause(report: &Value) -> Option<String> {

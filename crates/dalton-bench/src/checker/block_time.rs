@@ -205,6 +205,7 @@ impl BlockTimeChecker {
                  reading"
             );
             let period = time.min(median_read_at)..time.max(median_read_at);
+            self.log_readings(commit);
             report.add_timing_violation(Guarantee::MedianAccuracy, period, detail);
         }
 
@@ -244,6 +245,21 @@ impl BlockTimeChecker {
         }
         let first_read_at = votes.iter().map(|vote| vote.read_at).min()?;
         Some(BlockClose { close_ms, read_at, first_read_at })
+    }
+
+    /// Logs the readings of `commit`, and the first honest ones, relative to its time.
+    fn log_readings(&self, commit: &CommitObservation) {
+        let format_reading = |reading: &TimeReading| {
+            let [window_ms, close_ms, timestamp_ms] =
+                [reading.previous_close_ms, reading.close_ms, reading.timestamp_ms]
+                    .map(|time_ms| i128::from(time_ms.0) - i128::from(commit.time_ms.0));
+            format!("{}: {window_ms}..{timestamp_ms} for {close_ms}", reading.validator)
+        };
+        let used = Vec::from_iter(commit.readings.iter().map(format_reading));
+        let first_votes = self.list_block_votes(&[]);
+        let first = Vec::from_iter(first_votes.iter().map(|vote| format_reading(&vote.reading)));
+        let CommitObservation { height, time_ms, .. } = commit;
+        tracing::info!(%height, %time_ms, ?used, ?first, "a block misses the median reading");
     }
 
     /// Returns the median of the honest cutoff votes, if `commit` is a cutoff's block for which at least

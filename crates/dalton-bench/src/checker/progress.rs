@@ -47,6 +47,8 @@ struct CommitWait {
     leader_allowance_ms: f64,
     /// The last view that counts in `leader_allowance_ms`.
     extended_view: Option<(Epoch, View)>,
+    /// The reachable Byzantine leaders since the last honest one. It is kept once it has two.
+    successive_liars: ValidatorMask,
 }
 
 impl CommitWait {
@@ -173,8 +175,18 @@ impl ProgressChecker {
         self.extend_wait(context, at);
     }
 
-    /// Adds one view timeout, once per view, if the leader is Byzantine and reachable.
+    /// Records a reachable Byzantine leader. Outside a recovery, it adds one view timeout per view.
     fn extend_wait(&mut self, context: &Context, at: ReferenceTime) {
+        if let Some(wait) = &mut self.wait
+            && wait.is_recovery
+            && wait.successive_liars.get_count() < 2
+            && at <= wait.compute_deadline(context)
+        {
+            wait.successive_liars = match (self.leader & context.plan.byzantine).is_empty() {
+                true => ValidatorMask::EMPTY,
+                false => wait.successive_liars | (self.leader & self.reachable),
+            };
+        }
         if let Some(wait) = &mut self.wait
             && !wait.is_recovery
             && !(self.leader & context.plan.byzantine & self.reachable).is_empty()
@@ -241,6 +253,7 @@ impl ProgressChecker {
             view_count: 1,
             leader_allowance_ms: 0.0,
             extended_view: None,
+            successive_liars: ValidatorMask::EMPTY,
         });
         self.extend_wait(context, since);
     }
@@ -259,9 +272,11 @@ impl ProgressChecker {
         }
         context.report.cases.add_judged(guarantee);
         if waited_ms > limit_ms {
+            let has_successive_liars = wait.successive_liars.get_count() > 1;
+            let note = if has_successive_liars { Guarantee::SUCCESSIVE_LEADERS_NOTE } else { "" };
             let detail = format_args!(
                 "from {since_s:.3} s, a connected quorum committed no new block for \
-                 {waited_ms:.0} ms; the limit is {limit_ms:.0} ms"
+                 {waited_ms:.0} ms; the limit is {limit_ms:.0} ms{note}"
             );
             context.report.add_timing_violation(guarantee, wait.since..at, detail);
         }

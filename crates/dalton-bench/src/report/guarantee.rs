@@ -48,6 +48,9 @@ const GUARANTEE_NAMES: [&str; Guarantee::NoFalsePenalty as usize + 1] = [
 ];
 
 impl Guarantee {
+    /// Ends the detail of a `recovery` violation with two or more reachable Byzantine leaders in a row.
+    pub const SUCCESSIVE_LEADERS_NOTE: &str = ", with successive Byzantine leaders";
+
     pub fn get_name(self) -> &'static str {
         GUARANTEE_NAMES[self as usize]
     }

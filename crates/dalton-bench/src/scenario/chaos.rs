@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use dalton_emulation::MAX_LOSS_PERCENT;
 use dalton_testnet::Topology;
-use dalton_types::Capacity;
+use dalton_types::{Capacity, ValidatorIndex};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use serde::Deserialize;
@@ -38,6 +38,9 @@ pub struct ChaosConfig {
     max_sealing_validator_count: Option<u8>,
     /// If set, a seed also draws the MTU, and reordering and loss between regions for the whole run.
     max_loss_percent: Option<f64>,
+    /// This many honest validators are the chain's recovery leaders.
+    #[serde(default)]
+    recovery_leader_count: u8,
 }
 
 #[derive(Clone, Copy)]
@@ -97,7 +100,14 @@ impl ChaosConfig {
             generator.draw_network(percent);
         }
         let stake_sets = generator.draw_restakes();
-        generator.draw_faulty_validators(&stake_sets, &self.behaviours);
+        let byzantine = generator.draw_faulty_validators(&stake_sets, &self.behaviours);
+        let honest = (0..count.into()).filter(|index| !byzantine.contains(index));
+        let mut rng = create_rng(generator.scenario.seed, "recovery leaders");
+        generator
+            .scenario
+            .validators
+            .recovery_leaders
+            .extend(honest.map(ValidatorIndex).sample(&mut rng, self.recovery_leader_count.into()));
         generator.draw_bursts(self.max_burst_count);
         Ok(())
     }
@@ -157,7 +167,12 @@ impl Generator<'_> {
         stake_sets
     }
 
-    fn draw_faulty_validators(&mut self, stake_sets: &[Vec<u64>], behaviours: &[Behaviour]) {
+    /// Returns the Byzantine validators.
+    fn draw_faulty_validators(
+        &mut self,
+        stake_sets: &[Vec<u64>],
+        behaviours: &[Behaviour],
+    ) -> Vec<u16> {
         let mut candidates: Vec<u16> = (0..self.scenario.validators.count as u16).collect();
         candidates.shuffle(&mut self.rng);
         let byzantine_share = [0.0, 0.6, 1.0, 1.0][self.rng.random_range(0..4)];
@@ -179,7 +194,7 @@ impl Generator<'_> {
             }
         }
         if byzantine.is_empty() {
-            return;
+            return byzantine;
         }
         let behaviour_count = self.rng.random_range(1..=3);
         for behaviour in behaviours.iter().cloned().sample(&mut self.rng, behaviour_count) {
@@ -191,6 +206,7 @@ impl Generator<'_> {
             self.scenario.byzantine.push(config);
         }
         self.scenario.validators.byzantine_leader_count = self.rng.random_range(0..=1);
+        byzantine
     }
 
     /// Draws a fault that counts toward `f`.
