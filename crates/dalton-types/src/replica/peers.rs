@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::timing::{
     DEMOTION_DURATION, FETCH_ALLOWANCE, FIRST_STATUS_TIMEOUT, MAX_AWAITED_ROUND_TRIP,
-    MAX_ROUND_TRIP, ROUND_TRIP_STEP_MS, SILENCE_TIMEOUT, SUSPICION_LIFETIME,
+    MAX_CONTACT_AGE, MAX_ROUND_TRIP, ROUND_TRIP_STEP_MS, SILENCE_TIMEOUT, SUSPICION_LIFETIME,
 };
 use super::{Hello, NewViewContent, Status, Suspicion};
 use crate::{
@@ -17,6 +17,8 @@ use crate::{
 
 /// With one probe per tick and per close, an echo may take over 20 s.
 const MAX_PENDING_PROBE_COUNT: usize = 1024;
+/// After this many ticks without contact, a validator is isolated. Ticks do not count its own stalls.
+const ISOLATION_TICK_COUNT: u32 = 3;
 
 #[derive(Clone, Debug, Default)]
 struct Peer {
@@ -47,6 +49,8 @@ pub struct Peers {
     confirmed_probe_at: Option<MonotonicTime>,
     /// By the send time of each later probe, the validators that have echoed it.
     pending_probes: BTreeMap<MonotonicTime, ValidatorMask>,
+    /// The successive ticks at which at most `f` stake had been heard within [`MAX_CONTACT_AGE`].
+    isolated_tick_count: u32,
 }
 
 impl Peers {
@@ -61,6 +65,7 @@ impl Peers {
             peers,
             confirmed_probe_at: None,
             pending_probes: BTreeMap::new(),
+            isolated_tick_count: 0,
         }
     }
 
@@ -97,10 +102,16 @@ impl Peers {
         self.peers[index.to_usize()].awaits_status = false;
     }
 
+    /// Call this once per tick.
     pub fn expire_silent_peers(&mut self, now: MonotonicTime) {
         for peer in &mut self.peers {
             peer.last_heard_at.take_if(|heard_at| *heard_at + SILENCE_TIMEOUT <= now);
         }
+        let since = now.add_ns(-(MAX_CONTACT_AGE.as_nanos() as i64));
+        self.isolated_tick_count = match self.has_witness_stake(self.iter_heard(since)) {
+            true => 0,
+            false => self.isolated_tick_count.saturating_add(1),
+        };
     }
 
     pub fn set_round_trip(&mut self, index: ValidatorIndex, round_trip: Option<Duration>) {
@@ -207,11 +218,16 @@ impl Peers {
 
     /// Returns whether this validator and the peers that it has heard from `since` on are a quorum.
     pub fn has_heard_quorum(&self, since: MonotonicTime) -> bool {
-        let heard = self
-            .iter_peers()
-            .filter(|(index, peer)| *index == self.own_index || peer.last_heard_at >= Some(since));
         let validators = &self.context.validators;
-        validators.sum_stake(heard.map(|(index, _)| index)) >= validators.get_quorum_stake()
+        validators.sum_stake(self.iter_heard(since)) >= validators.get_quorum_stake()
+    }
+
+    fn iter_heard(&self, since: MonotonicTime) -> impl Iterator<Item = ValidatorIndex> {
+        self.iter_peers()
+            .filter(move |(index, peer)| {
+                *index == self.own_index || peer.last_heard_at >= Some(since)
+            })
+            .map(|(index, _)| index)
     }
 
     pub fn record_probe(&mut self, sent_at: MonotonicTime) {
@@ -278,13 +294,16 @@ impl Peers {
 
     /// Returns whether peers with more than `f` stake, and so an honest one, say that they receive
     /// this validator's messages. One whose own stake exceeds `f` needs no peer to list its batches.
+    ///
+    /// An isolated validator does not wait for those statuses to expire, because its clients wait too.
     pub fn reaches_witness_stake(&self) -> bool {
         let (validators, own_index) = (&self.context.validators, self.own_index);
         let receivers = self.iter_reachable().filter(|&index| {
             index != own_index && !self.get_status(index).silent_peers.contains(own_index)
         });
-        validators.sum_stake(receivers).max(validators.get_stake(own_index))
-            >= validators.get_witness_stake()
+        self.isolated_tick_count < ISOLATION_TICK_COUNT
+            && validators.sum_stake(receivers).max(validators.get_stake(own_index))
+                >= validators.get_witness_stake()
     }
 
     /// Returns whether `indexes`, which are distinct, include an honest validator.
