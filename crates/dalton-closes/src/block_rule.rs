@@ -21,7 +21,7 @@
 //! cutoff close `C` has its own:
 //!
 //! 4. The block needs a [`dalton_types::CutoffCertificate`] for each `C` after `P` and up to the
-//!    median, in ascending order, until one whose votes exceed `f` stake. The others are missed.
+//!    median, in ascending order, until one with votes of `S - 2f` stake. The others are missed.
 //! 5. If there is such a certificate, its votes replace the quorum's in rule 3, without the batches
 //!    that a quorum calls missing. The block's time is the earlier of the median and the timestamp
 //!    at which those votes exceed `f` stake.
@@ -151,7 +151,7 @@ pub fn find_required_close(
     let previous = votes.cutoff_certificates[..count].last();
     if votes.rules_version == RulesVersion::V1
         || count == MAX_CUTOFF_CERTIFICATES_PER_BLOCK
-        || previous.is_some_and(|certificate| !certificate.is_missed(context))
+        || previous.is_some_and(|certificate| certificate.has_block(context, votes.rules_version))
     {
         return None;
     }

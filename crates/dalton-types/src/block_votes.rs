@@ -78,7 +78,7 @@ impl BlockVotes {
         self.skip_certificate.verify(context)?;
         let certificates = &self.cutoff_certificates;
         let is_ordered = certificates.is_sorted_by(|earlier, later| {
-            earlier.close_ms < later.close_ms && earlier.is_missed(context)
+            earlier.close_ms < later.close_ms && !earlier.has_block(context, self.rules_version)
         });
         if certificates.len() > MAX_CUTOFF_CERTIFICATES_PER_BLOCK
             || !is_ordered
@@ -91,7 +91,7 @@ impl BlockVotes {
 
     /// Returns the certificate that gives the block's batches instead of the quorum, if any.
     pub fn find_deciding_certificate(&self, context: &ChainContext) -> Option<&CutoffCertificate> {
-        self.cutoff_certificates.last().filter(|certificate| !certificate.is_missed(context))
+        self.cutoff_certificates.last().filter(|last| last.has_block(context, self.rules_version))
     }
 
     /// Returns the votes whose lists give the block's batches.
@@ -109,8 +109,8 @@ impl BlockVotes {
     /// Returns the time of a block with these votes, or `None` if there is no vote.
     pub fn find_time_ms(&self, context: &ChainContext) -> Option<Timestamp> {
         let median_ms = self.quorum.find_median_ms(context)?;
-        let last_certificate = self.cutoff_certificates.last();
-        let cutoff_time_ms = last_certificate.and_then(|last| last.find_time_ms(context));
+        let certificate = self.find_deciding_certificate(context);
+        let cutoff_time_ms = certificate.and_then(|certificate| certificate.find_time_ms(context));
         Some(cutoff_time_ms.map_or(median_ms, |time_ms| time_ms.min(median_ms)))
     }
 

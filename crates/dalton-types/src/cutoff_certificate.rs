@@ -1,7 +1,7 @@
 //! The certificate that takes the choice of votes at a cutoff away from the leader.
 //!
 //! It holds a cutoff vote from every validator with stake, or a quorum of reports and every vote
-//! and list that they cite. Suppose that honest validators with more than `f` stake list a batch,
+//! and list that they cite. Suppose that honest validators with `S - 2f` stake list a batch,
 //! and that each of those lists is cited by honest validators with more than `f` stake. Every
 //! quorum of reports includes one of the latter, so every certificate shows more than `f` stake
 //! for the batch. No quorum calls it missing, because its holders never sign that.
@@ -41,7 +41,7 @@ pub enum CloseStatus {
     Complete,
     /// The close has a block, but its votes cannot show that every timely bid is in it.
     Degraded,
-    /// At most `f` stake voted, so the close has no block.
+    /// Too little stake voted, so the close has no block.
     Missed,
     /// Like `Complete`, except for bids that only unconfirmed validators accepted.
     Partial,
@@ -100,7 +100,7 @@ pub struct CutoffCertificate {
     pub close_ms: Timestamp,
     /// A quorum, or none if every validator with stake has a vote.
     pub reports: Vec<CutoffReport>,
-    /// Signed as [`CutoffVoteContent`]. It may be empty if the reports cite at most `f` stake.
+    /// Signed as [`CutoffVoteContent`]. It may be empty if the reports cite under `S - 2f` stake.
     pub votes: TimeVoteSet,
     /// For each vote, the lists that its bitmap leaves out, by ascending owner.
     pub omitted_lists: Vec<Vec<ListDigest>>,
@@ -159,9 +159,25 @@ impl CutoffCertificate {
         context.validators.sum_stake(voters.iter_indexes()) < context.validators.get_witness_stake()
     }
 
+    /// Returns `S - 2f`, which is what `f` Byzantine and `f` late stake leave.
+    pub fn get_min_vote_stake(context: &ChainContext) -> Stake {
+        Stake(context.validators.get_quorum_stake().0 - context.validators.get_max_faulty_stake().0)
+    }
+
+    /// Returns whether the votes hold [`Self::get_min_vote_stake`], or `f + 1` up to rules version 3.
+    pub fn has_block(&self, context: &ChainContext, rules_version: RulesVersion) -> bool {
+        let validators = &context.validators;
+        let min_stake = match rules_version < RulesVersion::V4 {
+            true => validators.get_witness_stake(),
+            false => Self::get_min_vote_stake(context),
+        };
+        let voters: ValidatorMask = self.votes.iter_readings().map(|vote| vote.validator).collect();
+        validators.sum_stake(voters.iter_indexes()) >= min_stake
+    }
+
     /// The certificate must be verified.
     pub fn get_status(&self, context: &ChainContext, rules_version: RulesVersion) -> CloseStatus {
-        if self.is_missed(context) {
+        if !self.has_block(context, rules_version) {
             return CloseStatus::Missed;
         }
         let validators = &context.validators;
@@ -323,7 +339,7 @@ impl CutoffCertificate {
         uncovered = uncovered - equivocators;
         // With the cited votes the close would be missed all the same.
         let is_missed_anyway = self.votes.votes.is_empty()
-            && validators.sum_stake(uncovered.iter_indexes()) < validators.get_witness_stake();
+            && validators.sum_stake(uncovered.iter_indexes()) < Self::get_min_vote_stake(context);
         if is_missed_anyway { ValidatorMask::EMPTY } else { uncovered }
     }
 

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from .borsh import Reader
-from .cutoff_certificates import CutoffCertificate, read_cutoff_certificate
+from .cutoff_certificates import CutoffCertificate, is_close_missed, read_cutoff_certificate
 from .genesis import Genesis
 from .skips import Skip, read_skip
 from .time_votes import TimeVoteSet, compute_median_ms, find_quantile_ms, read_time_vote_set
@@ -36,6 +36,6 @@ def compute_block_time_ms(genesis: Genesis, votes: BlockVotes) -> int:
     median_ms = compute_median_ms(genesis, votes.quorum.votes)
     for certificate in votes.cutoff_certificates:
         time_ms = find_quantile_ms(genesis, certificate.votes.votes, genesis.get_max_faulty_stake())
-        if time_ms is not None:
+        if time_ms is not None and not is_close_missed(genesis, certificate):
             return min(time_ms, median_ms)
     return median_ms

@@ -2,6 +2,7 @@
 
 import struct
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import groupby
 
@@ -177,9 +178,19 @@ def list_overloaded_validators(certificate: CutoffCertificate) -> frozenset[int]
     return frozenset(vote.validator for vote, statement in votes if statement.is_overloaded)
 
 
+def is_close_missed(
+    genesis: Genesis, certificate: CutoffCertificate, omitted_voters: Iterable[int] = ()
+) -> bool:
+    voters = [vote.validator for vote in certificate.votes.votes]
+    stake = genesis.sum_stake([*voters, *omitted_voters])
+    if certificate.rules_version < 4:
+        return stake <= genesis.get_max_faulty_stake()
+    return stake < sum(genesis.stakes) - 2 * genesis.get_max_faulty_stake()
+
+
 def compute_close_status(genesis: Genesis, certificate: CutoffCertificate) -> str:
     omitted, max_faulty_stake = map_omitted_owners(certificate), genesis.get_max_faulty_stake()
-    if genesis.sum_stake(omitted) <= max_faulty_stake:
+    if is_close_missed(genesis, certificate):
         return "missed"
     has_enough_lists = all(
         genesis.sum_stake(voter for voter in omitted if owner not in omitted[voter])
@@ -203,7 +214,7 @@ def verify_coverage(genesis: Genesis, certificate: CutoffCertificate) -> None:
     uncovered = {
         voter for voter, uncited in cited if voter not in omitted or omitted[voter] - uncited
     } - list_equivocators(certificate)
-    is_missed = not omitted and genesis.sum_stake(uncovered) <= genesis.get_max_faulty_stake()
+    is_missed = not omitted and is_close_missed(genesis, certificate, uncovered)
     require_condition(is_missed or not uncovered, f"cited cutoff votes are omitted: {uncovered}")
 
 

@@ -255,9 +255,10 @@ impl VoteStore {
     ) -> CutoffCertificate {
         let validators = &context.validators;
         let stake = validators.sum_stake(self.votes.keys().copied());
+        let min_stake = CutoffCertificate::get_min_vote_stake(context);
         let (mut votes, mut omitted_lists, mut bid_statements) =
             (Vec::new(), Vec::new(), Vec::new());
-        for stored in self.votes.values().filter(|_| stake >= validators.get_witness_stake()) {
+        for stored in self.votes.values().filter(|_| stake >= min_stake) {
             let CompactVote { reading, ref lists, bid_statement, signature } = stored.vote;
             let (mut batches, mut omitted) = (Vec::new(), Vec::new());
             for CompactList { digest, .. } in lists {

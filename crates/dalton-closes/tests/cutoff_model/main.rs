@@ -13,14 +13,22 @@ use dalton_types::CloseStatus;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::proposals::{Block, Proposals};
-use crate::validators::{Action, State};
+use crate::validators::{Action, HONEST_COUNT, State};
 
 const TIMELY_INCLUSION: &str = "a timely bid counts with one honest validator late";
 const TRUE_STATUS: &str = "a complete close has a bid that every honest vote lists";
 const TRUE_CONFIRMATION: &str = "a block without an accepted bid names its owner as unconfirmed";
 const NO_BACKDATING: &str = "a batch that only the Byzantine validator lists is in no block";
 const HONEST_TIME: &str = "block time is within the honest timestamps";
+const MINORITY_TIME: &str =
+    "a cutoff's block has as many votes as one liar and one late validator leave";
 const PROGRESS: &str = "an honest leader can build the block once the validators are idle";
+
+/// By validator. The last is Byzantine.
+type Stakes = [u64; HONEST_COUNT + 1];
+const EQUAL_STAKES: Stakes = [1; 4];
+/// Validator 0 alone exceeds `f`, but holds less than `S - 2f`.
+const UNEVEN_STAKES: Stakes = [4, 3, 3, 2];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Defect {
@@ -32,6 +40,7 @@ enum Defect {
     AbsentVoterIsConfirmed,
     OneListingSuffices,
     TimeIgnoresMedian,
+    WitnessStakeDatesBlock,
     HolderSignsMissing,
     MissingIsSignedBeforeClose,
     MissingIsNeverSigned,
@@ -46,8 +55,8 @@ struct Cluster {
 }
 
 impl Cluster {
-    fn new(defect: Option<Defect>) -> Self {
-        Self { defect, proposals: Proposals::new(defect) }
+    fn new(stakes: Stakes, defect: Option<Defect>) -> Self {
+        Self { defect, proposals: Proposals::new(stakes, defect) }
     }
 
     fn has_valid_block(&self, state: &State, is_match: impl Fn(&Block) -> bool) -> bool {
@@ -100,6 +109,9 @@ impl Model for Cluster {
             Property::<Self>::always(HONEST_TIME, |model, state| {
                 !model.has_valid_block(state, |block| !block.is_time_honest)
             }),
+            Property::<Self>::always(MINORITY_TIME, |model, state| {
+                !model.has_valid_block(state, |block| block.voter_count < 2)
+            }),
             Property::<Self>::always(PROGRESS, |model, state| {
                 !state.list_protocol_actions(model.defect).is_empty()
                     || model.proposals.can_honest_leader_propose(state)
@@ -126,7 +138,17 @@ impl Model for Cluster {
 
 #[test]
 fn the_cutoff_rule_holds() {
-    let checker = Cluster::new(None).checker().finish_when(HasDiscoveries::AnyFailures);
+    check_properties(EQUAL_STAKES);
+}
+
+#[test]
+#[ignore = "takes as long as the search with equal stakes"]
+fn the_cutoff_rule_holds_with_uneven_stakes() {
+    check_properties(UNEVEN_STAKES);
+}
+
+fn check_properties(stakes: Stakes) {
+    let checker = Cluster::new(stakes, None).checker().finish_when(HasDiscoveries::AnyFailures);
     let checker = checker.spawn_dfs().join();
     println!("{} states, {} transitions", checker.unique_state_count(), checker.state_count());
     checker.assert_properties();
@@ -145,13 +167,16 @@ fn every_planted_defect_is_found() {
         (Defect::AbsentVoterIsConfirmed, TRUE_CONFIRMATION),
         (Defect::OneListingSuffices, NO_BACKDATING),
         (Defect::TimeIgnoresMedian, HONEST_TIME),
+        (Defect::WitnessStakeDatesBlock, MINORITY_TIME),
         (Defect::MissingIsNeverSigned, PROGRESS),
         (Defect::NoReportAfterRestart, PROGRESS),
         (Defect::NoReportAfterViewChange, PROGRESS),
         (Defect::NoReportInNewConfiguration, PROGRESS),
     ] {
         let is_found = HasDiscoveries::AllOf(BTreeSet::from([property]));
-        let checker = Cluster::new(Some(defect)).checker().finish_when(is_found).spawn_dfs().join();
+        let stakes = if property == MINORITY_TIME { UNEVEN_STAKES } else { EQUAL_STAKES };
+        let checker =
+            Cluster::new(stakes, Some(defect)).checker().finish_when(is_found).spawn_dfs().join();
         let path = checker.discovery(property).unwrap_or_else(|| panic!("{defect:?} is not found"));
         println!("{defect:?} violates \"{property}\": {:?}", path.into_actions());
     }

@@ -7,8 +7,8 @@ use dalton_closes::block_rule::{Derivation, can_follow_parent};
 use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
 use dalton_types::*;
 
-use crate::Defect;
 use crate::validators::{Coverage, Coverages, HONEST_COUNT, State, Vote, combine_coverages};
+use crate::{Defect, Stakes};
 
 const CLOSE_MS: Timestamp = GENESIS_TIME_MS.add_ms(100);
 const CUTOFF_MS: Timestamp = CLOSE_MS.add_ms(CUTOFF_GUARD_MS);
@@ -37,6 +37,8 @@ pub struct Block {
     pub is_time_honest: bool,
     pub status: CloseStatus,
     pub confirms_owner: bool,
+    /// Of the votes that give its time and batches.
+    pub voter_count: usize,
 }
 
 /// The honest statements that one proposal draws on.
@@ -128,8 +130,8 @@ fn create_certificate(
 }
 
 impl Proposals {
-    pub fn new(defect: Option<Defect>) -> Self {
-        let chain = ChainContext::clone(&TestChain::new(&[1; HONEST_COUNT + 1], 1).context);
+    pub fn new(stakes: Stakes, defect: Option<Defect>) -> Self {
+        let chain = ChainContext::clone(&TestChain::new(&stakes, 1).context);
         let context = ChainContext { scheme: Arc::new(AcceptingScheme), ..chain };
         Self { context, defect, valid_blocks: Mutex::default() }
     }
@@ -176,8 +178,12 @@ impl Proposals {
         let is_missing = state.validators.iter().all(|validator| validator.has_signed_missing);
         let votes = state.validators.map(|validator| validator.vote);
         let statements = Statements { votes, reports, missing: [is_missing; HONEST_COUNT] };
-        let quorum: Vec<_> =
-            (0..HONEST_COUNT).map(|it| create_honest_vote(it, votes[it])).collect();
+        // A leader replaces a time vote whose batch it cannot fetch with the voter's next one.
+        let get_vote = |index: usize| match state.validators[index].has_restarted {
+            true => create_honest_vote(index, Vote::Late),
+            false => create_honest_vote(index, votes[index]),
+        };
+        let quorum: Vec<_> = (0..HONEST_COUNT).map(get_vote).collect();
         let is_held = state.validators.iter().any(|validator| validator.holds_bid);
         [None, Some((0, &[BID][..]))].into_iter().all(|vote| {
             let certificate = create_certificate(&statements, shown, vote);
@@ -252,6 +258,10 @@ impl Proposals {
         let (context, has_defect) = (&self.context, |defect| self.defect == Some(defect));
         quorum.verify_quorum(context).ok()?;
         let votes = BlockVotes {
+            rules_version: match has_defect(Defect::WitnessStakeDatesBlock) {
+                true => RulesVersion::V3,
+                false => RulesVersion::CURRENT,
+            },
             cutoff_certificates: Vec::from_iter(certificate),
             ..quorum.clone().into()
         };
@@ -299,6 +309,7 @@ impl Proposals {
             is_time_honest: (iter_honest_times().min()?..=iter_honest_times().max()?)
                 .contains(&time_ms),
             confirms_owner,
+            voter_count: votes.get_listing_votes(context).votes.len(),
             status: status.unwrap_or(CloseStatus::Missed),
         })
     }
