@@ -28,6 +28,7 @@ impl ViewSynchronizer {
         let view = chain.rules.get_view();
         let Some(leader) = chain.leader else { return Some(ViewChangeReason::NoLeader) };
         self.extend_timeout_for_cutoff(env, chain);
+        self.track_proposals(env, chain);
         // After an outage the timeout has passed already, so the others' suspicions are not awaited.
         let is_stalled = chain.get_lag_blocks() == 0 && self.is_stalled(env, chain);
         if is_stalled && self.is_recovery_leader_due(env, chain) {
@@ -78,8 +79,9 @@ impl ViewSynchronizer {
         env: &Environment,
         chain: &ChainState<impl Application>,
     ) -> MonotonicTime {
-        self.pacemaker
-            .find_deadline(self.find_next_close_time(env, chain), self.has_proposal(env, chain))
+        let deadline = (self.pacemaker)
+            .find_deadline(self.find_next_close_time(env, chain), self.has_proposal(env, chain));
+        self.find_resumption_deadline(env, chain).map_or(deadline, |due_at| due_at.min(deadline))
     }
 
     /// Returns whether the next block has been due for the base timeout, without any commit.
@@ -243,6 +245,8 @@ impl ViewSynchronizer {
         }
         if reason == ViewChangeReason::CommitOverdue {
             avoided |= list_inactive_voters(env, chain);
+            let reachable = env.peers.iter_reachable();
+            avoided |= reachable.filter(|&index| self.has_slow_disk(env, chain, index)).collect();
         }
         // Any view but an epoch's first costs two more message delays.
         let is_late_epoch_start = chain.leader.is_none()

@@ -8,6 +8,7 @@
 
 mod connectivity;
 mod leader_choice;
+mod outage;
 mod recovery_leaders;
 mod silence;
 mod slowness;
@@ -24,6 +25,7 @@ use dalton_types::{
     ValidatorMask, View,
 };
 
+use self::outage::Resumption;
 use self::silence::SilenceDetector;
 use self::slowness::SlownessDetector;
 use self::view_start::NewViews;
@@ -102,6 +104,10 @@ pub struct ViewSynchronizer {
     slowness: SlownessDetector,
     suspicion: Option<Suspicion>,
     majority_sync_delay: Duration,
+    /// The wait in the validators' queues or for their disks.
+    queue_delay: Duration,
+    /// Set from the end of an outage until a block commits on time.
+    resumption: Option<Resumption>,
     /// Blocks before this time say nothing about their leader's placement.
     cutoff_delay_end_ms: Timestamp,
     new_views: NewViews,
@@ -121,6 +127,8 @@ impl ViewSynchronizer {
             slowness: SlownessDetector::default(),
             suspicion: None,
             majority_sync_delay: Duration::ZERO,
+            queue_delay: Duration::ZERO,
+            resumption: None,
             cutoff_delay_end_ms: Timestamp(0),
             new_views: NewViews::default(),
         }
@@ -212,11 +220,11 @@ impl ViewSynchronizer {
     ) {
         let interval_ms = env.identity.context.parameters.block_interval_ms;
         let covered = Duration::from_millis(time_ms.get_ms_since(parent_time_ms).min(interval_ms));
-        self.pacemaker.handle_commit(
-            env.now.monotonic,
-            env.now.get_monotonic_time_at(time_ms),
-            covered,
-        );
+        let closed_at = env.now.get_monotonic_time_at(time_ms);
+        self.pacemaker.handle_commit(env.now.monotonic, closed_at, covered);
+        if !self.pacemaker.has_backlog(env.now.monotonic, closed_at) {
+            self.resumption.take_if(|resumption| resumption.precedes_block(time_ms));
+        }
     }
 
     /// Extends the timeout by a wait in the validators' queues or for a block's two log syncs, which
@@ -237,6 +245,7 @@ impl ViewSynchronizer {
         let delays = self.pacemaker.ready_voters.iter_indexes().map(get_delay);
         let quorum_delay =
             validators.find_weighted_quantile(delays.clone(), validators.get_quorum_stake());
+        self.queue_delay = queue_delay.max(2 * sync_delay.max(quorum_delay.unwrap_or_default()));
         self.pacemaker.record_sync_delays(
             env.now.monotonic,
             quorum_delay.unwrap_or_default(),
@@ -248,6 +257,7 @@ impl ViewSynchronizer {
     pub fn handle_clock_change(&mut self, env: &mut Environment) {
         self.pacemaker.restart_deadline(env.now.monotonic);
         env.recovery.handle_clock_change(env.now.monotonic);
+        self.resumption = Some(Resumption::new(env));
         // A suspended validator notices no loss of the quorum. It must request the same successor as
         // the peers that did, which ignore placement.
         self.placement.handle_disruption(env.now.monotonic);
@@ -277,6 +287,7 @@ impl ViewSynchronizer {
         }
         if voter_round_trip.is_none() {
             self.pacemaker.postpone_deadline(env.now.monotonic);
+            self.resumption = Some(Resumption::new(env));
         }
 
         let has_changed = env.is_quorum_reachable != round_trip.is_some();
@@ -286,6 +297,7 @@ impl ViewSynchronizer {
                 tracing::info!("a quorum is reachable");
                 self.pacemaker.restart_deadline(env.now.monotonic);
                 env.recovery.handle_quorum_reachable(env.now.monotonic);
+                self.resumption = Some(Resumption::new(env));
                 self.placement.handle_disruption(env.now.monotonic);
                 self.restart_silence_timeout(env, chain);
             } else {
@@ -411,6 +423,9 @@ impl ViewSynchronizer {
         self.echo_deadline = None;
         self.pacemaker.handle_view_entered(env.now.monotonic);
         env.recovery.handle_view_entered(env.now.monotonic);
+        if let Some(resumption) = &mut self.resumption {
+            resumption.restart_deadline(env.now.monotonic);
+        }
         if self.continued.is_none_or(|continued| continued.view != view) {
             self.pacemaker.start_term(env.now.monotonic);
             self.slowness.handle_view_entered();
