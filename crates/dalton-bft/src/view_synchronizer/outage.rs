@@ -4,8 +4,6 @@
 //! would use up the recovery time. Until a block commits on time, the first leaders must therefore extend
 //! their chain whenever they can. Later ones have only the commit timeout, so liveness does not depend on this.
 
-use std::time::Duration;
-
 use dalton_types::replica::ChainView;
 use dalton_types::replica::schedule::iter_cutoff_closes;
 use dalton_types::{Application, Height, MonotonicTime, Timestamp};

@@ -199,7 +199,8 @@ fn byzantine_leader_does_not_extend_the_recovery_limit() {
     let mut history = create_recovery(12_001);
     history.observe(10_000, leader.0, Observation::Started);
     history.observe(10_500, 0, Observation::ViewEntered { epoch, view: View(2), leader });
-    history.assert_violations(&[Guarantee::Recovery]);
+    let report = history.assert_violations(&[Guarantee::Recovery]);
+    assert!(!report.violations[0].detail.ends_with(Guarantee::SUCCESSIVE_LEADERS_NOTE));
 }
 
 /// Asserts that `limit_ms` is the longest permitted gap after the commit at 3,100 ms.
