@@ -110,29 +110,44 @@ crate::implement_borsh! {
 
 /// What happens at the cutoff if its close was missed.
 #[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
 pub enum OutageRule {
     /// The auction closes, and its result records the miss.
-    #[default]
     Close,
     Void,
     /// The cutoff moves to `extension_ms` after the first block at or past it, and the maturity
-    /// moves as far.
+    /// moves as far. After [`MAX_EXTENSION_COUNT`] extensions, another miss voids the auction.
     Extend {
         extension_ms: u64,
     },
+    /// Like [`Self::Extend`], but after `max_extension_count` extensions the auction closes.
+    ExtendThenClose {
+        extension_ms: u64,
+        max_extension_count: u32,
+        /// Whether a degraded close extends too. Liars can cause one while an honest validator is down.
+        extends_degraded_close: bool,
+    },
+}
+
+pub const MAX_EXTENSION_COUNT: u32 = 64;
+pub const DEFAULT_MAX_EXTENSION_COUNT: u32 = 2;
+pub const DEFAULT_EXTENSION_MS: u64 = 30_000;
+
+impl OutageRule {
+    /// Returns the default rule with another `extension_ms`.
+    pub fn from_extension(extension_ms: u64) -> Self {
+        let max_extension_count = DEFAULT_MAX_EXTENSION_COUNT;
+        Self::ExtendThenClose { extension_ms, max_extension_count, extends_degraded_close: false }
+    }
+}
+
+impl Default for OutageRule {
+    fn default() -> Self {
+        Self::from_extension(DEFAULT_EXTENSION_MS)
+    }
 }
 
 /// All terms of a sealed auction on the ledger.
@@ -148,6 +163,7 @@ pub struct AuctionTerms {
     /// The number of the auctioneer's list of eligible bidders and their credit limits. `None`
     /// admits every account, and is allowed only if the auctioneer borrows.
     pub bidder_list: Option<u32>,
+    #[serde(default)]
     pub outage_rule: OutageRule,
     /// The auction is voided if its opening key has not committed this long after its closing block.
     pub opening_timeout_ms: u64,
@@ -260,7 +276,12 @@ impl AuctionTerms {
             MIN_OPENING_TIMEOUT_MS,
             MAX_OPENING_TIMEOUT_MS,
         )?;
-        if let OutageRule::Extend { extension_ms } = self.outage_rule {
+        if let OutageRule::ExtendThenClose { max_extension_count: count, .. } = self.outage_rule {
+            check_range("max_extension_count", count.into(), 1, MAX_EXTENSION_COUNT.into())?;
+        }
+        if let OutageRule::Extend { extension_ms }
+        | OutageRule::ExtendThenClose { extension_ms, .. } = self.outage_rule
+        {
             check_range("extension_ms", extension_ms, MIN_CUTOFF_NOTICE_MS, MAX_CUTOFF_NOTICE_MS)?;
         }
         let (minimum, maximum) = match clearing.proration {
@@ -288,6 +309,10 @@ impl AuctionTerms {
             }
         }
         Ok(self)
+    }
+
+    pub(crate) fn needs_rules_version_4(&self) -> bool {
+        matches!(self.outage_rule, OutageRule::ExtendThenClose { .. })
     }
 
     /// Returns the most that the awards can total.

@@ -229,6 +229,7 @@ impl Operation {
                 RulesVersion::V4
             }
             Self::RegisterAccount { roles, .. } if roles.has_added_role() => RulesVersion::V4,
+            Self::CreateAuction { terms } if terms.needs_rules_version_4() => RulesVersion::V4,
             Self::ConfirmArchiveRanges { .. } => RulesVersion::V3,
             Self::ReportBidKeys { .. }
             | Self::SubmitEvidence { evidence: Evidence::ConflictingBatches(_) } => {

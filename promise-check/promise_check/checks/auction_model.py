@@ -91,7 +91,7 @@ class Book:
             status = CloseStatus[compute_close_status(genesis, certificate).upper()]
             if certificate.close_ms == self.cutoff_ms - GUARD_MS and status != CloseStatus.MISSED:
                 self.close_status = status
-                self.unconfirmed_validators = list_unconfirmed_validators(genesis, certificate)
+                self.unconfirmed_validators |= list_unconfirmed_validators(genesis, certificate)
                 self.overloaded_validators = list_overloaded_validators(certificate)
 
     def execute_bid(
@@ -142,6 +142,7 @@ class Auction:
     # The block of the last outage's first miss, and whether a backlog can have set the cutoff.
     first_miss_height: int | None = None
     may_be_in_backlog: bool = False
+    extension_count: int = 0
     escrow_cents: int = 0
     result: AuctionResult | None = None
     is_cancelled: bool = False
@@ -154,7 +155,7 @@ class Auction:
         self.original_cutoff_ms = self.original_cutoff_ms or self.terms.cutoff_ms
         maturity_ms = self.terms.maturity_ms + cutoff_ms - self.terms.cutoff_ms
         self.terms = replace(self.terms, cutoff_ms=cutoff_ms, maturity_ms=maturity_ms)
-        self.book.cutoff_ms = cutoff_ms
+        self.book.cutoff_ms, self.book.close_status = cutoff_ms, None
 
     def get_credit_key(self, bidder: bytes) -> CreditKey:
         return self.auctioneer, self.terms.bidder_list, bidder
@@ -170,8 +171,19 @@ class Auction:
             funds, credit = (None if item is None else item + cents for item in self.limits[bidder])
             self.limits[bidder] = funds, credit
 
-    def record_miss(self, genesis: Genesis, block: Block, parent_time_ms: int) -> int:
-        """Return the time from `block` to the extended cutoff."""
+    def select_rule(self, is_extended: bool) -> OutageRule:
+        """No auction of the workload reaches 64 extensions."""
+        is_void = self.book.close_status is None and self.terms.outage_rule == OutageRule.VOID
+        return (
+            OutageRule.EXTEND if is_extended else OutageRule.VOID if is_void else OutageRule.CLOSE
+        )
+
+    def plan_extension(self, genesis: Genesis, block: Block, parent_time_ms: int) -> int:
+        """Return the time from `block` to the extended cutoff, or 0 without an extension."""
+        terms, status = self.terms, self.book.close_status
+        is_degraded = terms.extends_degraded_close and status == CloseStatus.DEGRADED
+        if terms.outage_rule < OutageRule.EXTEND or not (status is None or is_degraded):
+            return 0
         header, interval_ms = block.certified.header, genesis.block_interval_ms
         is_consecutive = header.time_ms - parent_time_ms <= 2 * interval_ms
         may_be_in_backlog = is_consecutive or any(
@@ -180,10 +192,14 @@ class Auction:
         )
         if (
             self.first_miss_height is None
+            or is_degraded
             or header.height > self.first_miss_height + MAX_BACKLOG_BLOCKS
             or not (may_be_in_backlog or self.may_be_in_backlog)
         ):
+            if 0 < terms.max_extension_count == self.extension_count:
+                return 0
             self.first_miss_height = header.height
+            self.extension_count += 1
         self.may_be_in_backlog = may_be_in_backlog
         backlog_ms = (header.height - self.first_miss_height) * interval_ms
         return max(self.terms.extension_ms, backlog_ms if is_consecutive else 0)
@@ -521,11 +537,8 @@ class AuctionModel:
             if header.time_ms < terms.cutoff_ms:
                 auction.book.observe_close(genesis, block)
                 continue
-            rule = (
-                OutageRule.CLOSE
-                if auction.book.close_status is not None
-                else OutageRule(terms.outage_rule)
-            )
+            delay_ms = auction.plan_extension(genesis, block, parent_time_ms)
+            rule = auction.select_rule(delay_ms > 0)
             reason = VoidReason.MISSED_CUTOFF_CLOSE if rule == OutageRule.VOID else None
             is_borrowing = rule == OutageRule.CLOSE and not terms.is_auctioneer_lending
             if (
@@ -547,7 +560,7 @@ class AuctionModel:
             events[:] = [item for item in events if item not in changes]
             actual = changes[-1].auction if changes else None
             if rule == OutageRule.EXTEND:
-                cutoff_ms = header.time_ms + auction.record_miss(genesis, block, parent_time_ms)
+                cutoff_ms = header.time_ms + delay_ms
                 if actual and 0 < actual.terms.cutoff_ms - cutoff_ms <= MAX_CUTOFF_SHIFT_MS:
                     cutoff_ms = actual.terms.cutoff_ms
                 self.extend_auction(auction, cutoff_ms)

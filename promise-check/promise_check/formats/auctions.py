@@ -20,6 +20,7 @@ class OutageRule(IntEnum):
     CLOSE = 0
     VOID = 1
     EXTEND = 2
+    EXTEND_THEN_CLOSE = 3
 
 
 class Phase(IntEnum):
@@ -83,6 +84,8 @@ class Terms:
     bidder_list: int | None
     outage_rule: int
     extension_ms: int
+    max_extension_count: int
+    extends_degraded_close: bool
     opening_timeout_ms: int
     overallotment_limit_cents: int
 
@@ -193,8 +196,10 @@ def encode_terms(terms: Terms) -> bytes:
     encoding += struct.pack("<IQQ", terms.max_bids_per_bidder, terms.open_ms, terms.cutoff_ms)
     encoding += struct.pack("<Q?", terms.maturity_ms, terms.is_basis_365)
     encoding += encode_option(terms.bidder_list, "I") + bytes([terms.outage_rule])
-    if terms.outage_rule == OutageRule.EXTEND:
+    if terms.outage_rule >= OutageRule.EXTEND:
         encoding += encode_integer(terms.extension_ms, 8)
+    if terms.outage_rule == OutageRule.EXTEND_THEN_CLOSE:
+        encoding += struct.pack("<I?", terms.max_extension_count, terms.extends_degraded_close)
     return encoding + struct.pack("<QQ", terms.opening_timeout_ms, terms.overallotment_limit_cents)
 
 
@@ -222,7 +227,9 @@ def read_terms(reader: Reader) -> Terms:
         is_basis_365=reader.read_bool(),
         bidder_list=reader.read_option("I"),
         outage_rule=(outage_rule := reader.read_integer(1)),
-        extension_ms=reader.read_integer(8) if outage_rule == OutageRule.EXTEND else 0,
+        extension_ms=reader.read_integer(8) if outage_rule >= OutageRule.EXTEND else 0,
+        max_extension_count=reader.read_integer(4) if outage_rule > OutageRule.EXTEND else 0,
+        extends_degraded_close=outage_rule > OutageRule.EXTEND and reader.read_bool(),
         opening_timeout_ms=reader.read_integer(8),
         overallotment_limit_cents=reader.read_integer(8),
     )

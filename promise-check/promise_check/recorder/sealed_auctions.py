@@ -78,7 +78,9 @@ def choose_terms() -> Terms:
         is_basis_365=random.random() < 0.5,
         bidder_list=BIDDER_LIST if is_lending else None,
         outage_rule=outage_rule,
-        extension_ms=2000 if outage_rule == OutageRule.EXTEND else 0,
+        extension_ms=2000 if outage_rule >= OutageRule.EXTEND else 0,
+        max_extension_count=random.choice((1, 2)) if outage_rule > OutageRule.EXTEND else 0,
+        extends_degraded_close=outage_rule > OutageRule.EXTEND and random.random() < 0.5,
         opening_timeout_ms=30_000,
         overallotment_limit_cents=overallotment_cents if proration else 0,
     )

@@ -66,13 +66,24 @@ class ExtendOnOutage:
     extension_ms: U64
 
 
+@dataclass(frozen=True)
+class ExtendThenCloseOnOutage:
+    KIND: ClassVar = "extend_then_close"
+    extension_ms: U64 = 30_000
+    max_extension_count: U32 = 2
+    extends_degraded_close: bool = False
+
+
+OutageRule = CloseOnOutage | VoidOnOutage | ExtendOnOutage | ExtendThenCloseOnOutage
+
+
 @dataclass(frozen=True, kw_only=True)
 class AuctionTerms:
     clearing: ClearingTerms
     maturity_ms: U64
     day_count_basis: DayCountBasis = 360
     bidder_list: U32 | None = None
-    outage_rule: CloseOnOutage | VoidOnOutage | ExtendOnOutage = CloseOnOutage()
+    outage_rule: OutageRule = ExtendThenCloseOnOutage()
     opening_timeout_ms: U64 = 60_000
     overallotment_limit_cents: U64 = 0
 

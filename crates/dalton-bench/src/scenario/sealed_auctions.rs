@@ -15,8 +15,8 @@ pub struct SealedAuctionConfig {
     pub auction_count: u32,
     pub bidder_count: u32,
     pub bids_per_bidder: u32,
-    /// Selects the outage rule `extend` instead of `close`.
-    pub extension_ms: Option<u64>,
+    /// Of the default outage rule. 0 selects the rule `close`.
+    pub extension_ms: u64,
     /// One sealed probe bid per region is created at each of these times before the cutoff.
     pub leads_ms: Vec<i32>,
     /// The share of the book that is sent or amended between 1 s and the safe lead before the cutoff.
@@ -36,7 +36,7 @@ impl Default for SealedAuctionConfig {
             auction_count: 1,
             bidder_count: 2,
             bids_per_bidder: 2,
-            extension_ms: None,
+            extension_ms: MIN_CUTOFF_NOTICE_MS,
             leads_ms: Vec::new(),
             last_second_percent: 0.0,
             gateway_percent: 0.0,
@@ -53,7 +53,8 @@ impl SealedAuctionConfig {
     pub(super) fn validate(&self, scenario: &Scenario) -> Result<(), ScenarioError> {
         let (max_notice_s, account_count) =
             (scenario.warm_up_s + self.cutoff_s, scenario.load.account_count);
-        let extension_ms = self.extension_ms.unwrap_or(MIN_CUTOFF_NOTICE_MS) as f64;
+        let extension_ms =
+            if self.extension_ms == 0 { MIN_CUTOFF_NOTICE_MS } else { self.extension_ms } as f64;
         check_range("sealed_auctions.cutoff_s", self.cutoff_s, 0.0, scenario.duration_s)?;
         check_range("sealed_auctions.notice_s", self.notice_s, 3.0, max_notice_s)?;
         check_range("sealed_auctions.auction_count", self.auction_count.into(), 1.0, 256.0)?;

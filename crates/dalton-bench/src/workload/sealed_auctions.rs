@@ -124,9 +124,10 @@ impl SealedAuctionFactory {
             maturity_ms: cutoff_ms.add_ms(LOAN_TERM_MS),
             day_count_basis: DayCountBasis::Days360,
             bidder_list: None,
-            outage_rule: config
-                .extension_ms
-                .map_or(OutageRule::Close, |extension_ms| OutageRule::Extend { extension_ms }),
+            outage_rule: match config.extension_ms {
+                0 => OutageRule::Close,
+                extension_ms => OutageRule::from_extension(extension_ms),
+            },
             opening_timeout_ms: DEFAULT_OPENING_TIMEOUT_MS,
             overallotment_limit_cents: 0,
         };

@@ -120,6 +120,10 @@ impl MarketExecution<'_> {
                 continue;
             }
             let book = self.market.open_books.remove(&(cutoff_ms, id)).expect("the key was listed");
+            if let Some(extension) = self.plan_extension(id, parent_time_ms, input) {
+                self.extend_auction(id, book, extension, announced);
+                continue;
+            }
             let pending = cache.get_or_insert_with(|| PendingAccounts::new(self, cutoff_ms));
             let (auction, auctioneer) = (&self.market.auctions[&id], book.auctioneer.index);
             let is_excludable = auction.has_rules_version_2
@@ -131,11 +135,11 @@ impl MarketExecution<'_> {
             let closed_summary = record_closing(&auction.summary, input, parent_time_ms);
             let is_observed = auction.summary.is_cutoff_close_observed;
             match if is_observed { OutageRule::Close } else { auction.terms.outage_rule } {
-                OutageRule::Close if is_ineligible => {
+                OutageRule::Close | OutageRule::ExtendThenClose { .. } if is_ineligible => {
                     auction.summary = closed_summary;
                     self.record_voiding(id, VoidReason::AuctioneerInArrears);
                 }
-                OutageRule::Close => {
+                OutageRule::Close | OutageRule::ExtendThenClose { .. } => {
                     (auction.summary, auction.phase) = (closed_summary, AuctionPhase::Closed);
                     let auction = Box::new(*auction);
                     if is_pending {
@@ -145,13 +149,6 @@ impl MarketExecution<'_> {
                     }
                     self.queue_auction(id, &book);
                     self.events.push(LedgerEvent::AuctionClosed { auction });
-                }
-                OutageRule::Extend { extension_ms }
-                    if let Some(extension) =
-                        self.plan_extension(id, extension_ms, parent_time_ms, input) =>
-                {
-                    self.extend_auction(id, book, extension, announced);
-                    continue;
                 }
                 OutageRule::Void | OutageRule::Extend { .. } => {
                     self.edit_auction(id).summary = closed_summary;

@@ -1,4 +1,4 @@
-//! The outage rule `extend`.
+//! The outage rules that extend.
 //!
 //! A stall is followed by a *backlog*: the blocks of the time votes that validators retained during
 //! it. A cutoff that such a block sets can be in the past when it commits, and is then missed again.
@@ -7,15 +7,14 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    AuctionId, BlockInput, Height, LedgerEvent, MIN_CUTOFF_SPACING_MS, RulesVersion, Timestamp,
+    AuctionId, BlockInput, CloseStatus, Height, LedgerEvent, MAX_EXTENSION_COUNT,
+    MIN_CUTOFF_SPACING_MS, OutageRule, RulesVersion, Timestamp,
 };
 
 use super::MarketExecution;
 use super::book::OpenBook;
 use crate::auctions::{Auctions, find_conflicting_cutoff};
 
-/// After this many extensions, another outage at the cutoff close voids the auction.
-pub const MAX_EXTENSION_COUNT: u32 = 64;
 /// A validator retains 256 regular time votes and 256 for cutoff closes.
 pub const MAX_BACKLOG_BLOCKS: u64 = 2 * 256 + 64;
 
@@ -31,27 +30,44 @@ pub(crate) struct Extension {
 }
 
 impl MarketExecution<'_> {
-    /// Returns the extension for a miss in this block, or `None` if the auction has none left.
+    /// Returns the extension that the outage rule gives an auction whose cutoff this block reaches.
     pub(super) fn plan_extension(
         &self,
         id: AuctionId,
-        extension_ms: u64,
         parent_time_ms: Timestamp,
         input: &BlockInput<'_>,
     ) -> Option<Extension> {
+        let auction = &self.market.auctions[&id];
+        let is_missed = !auction.summary.is_cutoff_close_observed;
+        let is_degraded = auction.summary.close_status == Some(CloseStatus::Degraded);
+        let (extension_ms, max_count) = match auction.terms.outage_rule {
+            OutageRule::Extend { extension_ms } if is_missed => (extension_ms, MAX_EXTENSION_COUNT),
+            OutageRule::ExtendThenClose {
+                extension_ms,
+                max_extension_count,
+                extends_degraded_close,
+            } if is_missed || (is_degraded && extends_degraded_close) => {
+                (extension_ms, max_extension_count)
+            }
+            _ => return None,
+        };
         let interval_ms = self.context.parameters.block_interval_ms;
         let is_consecutive = self.time_ms.get_ms_since(parent_time_ms) <= 2 * interval_ms;
         let may_be_in_backlog = is_consecutive || input.cutoff_close.is_some();
         let previous = self.market.extensions.get(&id).filter(|previous| {
-            (previous.may_be_in_backlog || may_be_in_backlog)
+            is_missed
+                && (previous.may_be_in_backlog || may_be_in_backlog)
                 && self.height <= previous.first_height.add_blocks(MAX_BACKLOG_BLOCKS)
         });
         let first_height = previous.map_or(self.height, |previous| previous.first_height);
         let backlog_ms =
             if is_consecutive { (self.height.0 - first_height.0) * interval_ms } else { 0 };
         let delay_ms = extension_ms.max(backlog_ms);
-        (previous.is_some() || self.market.auctions[&id].extension_count < MAX_EXTENSION_COUNT)
-            .then_some(Extension { first_height, may_be_in_backlog, delay_ms })
+        (previous.is_some() || auction.extension_count < max_count).then_some(Extension {
+            first_height,
+            may_be_in_backlog,
+            delay_ms,
+        })
     }
 
     pub(super) fn extend_auction(
@@ -109,6 +125,10 @@ impl MarketExecution<'_> {
         let delay_ms = cutoff_ms.get_ms_since(auction.summary.cutoff_ms);
         auction.terms.maturity_ms = auction.terms.maturity_ms.add_ms(delay_ms);
         (auction.summary.cutoff_ms, auction.terms.clearing.cutoff_ms) = (cutoff_ms, cutoff_ms);
+        // The unconfirmed validators stay, because they include those that have departed.
+        let summary = &mut auction.summary;
+        summary.is_cutoff_close_observed = false;
+        (summary.close_status, summary.overloaded_validators) = (None, None);
         let auction = Box::new(*auction);
         self.events.push(LedgerEvent::AuctionExtended { auction });
     }

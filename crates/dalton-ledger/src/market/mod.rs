@@ -56,7 +56,7 @@ pub use self::credit::{MAX_CREDIT_LINES, MAX_CREDIT_LINES_PER_AUCTIONEER};
 pub use self::deferred_books::CLOSED_BIDDERS_PER_BLOCK;
 pub(crate) use self::deferred_books::DeferredBooks;
 pub(crate) use self::extension::Extension;
-pub use self::extension::{MAX_BACKLOG_BLOCKS, MAX_EXTENSION_COUNT};
+pub use self::extension::MAX_BACKLOG_BLOCKS;
 use self::holds::Holds;
 pub(crate) use self::key_reports::KeySource;
 pub use self::key_reports::MAX_EXECUTED_PAIRINGS;

@@ -282,7 +282,7 @@ fn create_terms(open_ms: Timestamp, notice_ms: u64) -> AuctionTerms {
         maturity_ms: cutoff_ms.add_ms(LOAN_TERM_MS),
         day_count_basis: DayCountBasis::Days360,
         bidder_list: None,
-        outage_rule: OutageRule::Close,
+        outage_rule: OutageRule::default(),
         opening_timeout_ms: DEFAULT_OPENING_TIMEOUT_MS,
         overallotment_limit_cents: 0,
     }

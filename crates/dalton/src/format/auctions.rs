@@ -83,6 +83,15 @@ pub fn format_terms(terms: &AuctionTerms) -> String {
         OutageRule::Extend { extension_ms } => {
             format!("extend by {}", format_duration(extension_ms))
         }
+        OutageRule::ExtendThenClose {
+            extension_ms,
+            max_extension_count,
+            extends_degraded_close,
+        } => {
+            let duration = format_duration(extension_ms);
+            let condition = if extends_degraded_close { ", also if degraded" } else { "" };
+            format!("extend by {duration}{condition}; close after extension {max_extension_count}")
+        }
     };
     let opening_timeout = format_duration(terms.opening_timeout_ms);
     let day_count = u32::from(terms.day_count_basis);

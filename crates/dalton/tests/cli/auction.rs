@@ -26,7 +26,8 @@ fn sealed_auction_runs_from_creation_to_repayment_and_audit() {
         "\u{feff}Our bids\r\n\r\nAmount;Rate\r\n40,00;4,215%\r\n40;4,100%\r\n10;5%\r\n",
     );
     let create = format!(
-        "auction create {TERMS} --cutoff +1h --direction lend --bidder-list 3 --no-reserve-rate"
+        "auction create {TERMS} --cutoff +1h --direction lend --bidder-list 3 --no-reserve-rate \
+         --outage-rule close"
     );
     let id = get_text(&workspace.run_json(0, &create)["auction_id"]);
     let bid = format!("auction bid --key alice.key --auction {id}");

@@ -213,3 +213,45 @@ fn the_opening_timeout_outlasts_a_backlog_with_other_cutoff_closes() {
         assert_eq!(get_void_reason(&harness, id).is_some(), is_voided);
     }
 }
+
+#[test]
+fn default_rule_extends_twice_and_then_closes() {
+    let mut harness = Harness::new();
+    harness.close_status = CloseStatus::Missed;
+    let id = miss_cutoff_close(&mut harness, OutageRule::default());
+    for extension_count in [1, 2] {
+        let auction = harness.get_auction(id);
+        assert_eq!((auction.phase, auction.extension_count), (AuctionPhase::Open, extension_count));
+        assert_eq!(auction.summary.cutoff_ms, harness.fixture.get_time_after(30_000));
+        harness.commit_after(60_000);
+    }
+    assert_eq!(harness.settle_auction(id).total_awarded_cents, 3000);
+    assert_eq!(harness.get_auction(id).summary.close_status, Some(CloseStatus::Missed));
+}
+
+#[test]
+fn degraded_close_extends_only_if_the_terms_opt_in() {
+    use CloseStatus::*;
+    for (extends_degraded_close, statuses) in [
+        (false, &[Degraded][..]),
+        (true, &[Partial]),
+        (true, &[Degraded, Complete]),
+        (true, &[Degraded, Degraded, Degraded]),
+    ] {
+        let mut harness = Harness::new();
+        let outage_rule = OutageRule::ExtendThenClose {
+            extension_ms: 3000,
+            max_extension_count: 2,
+            extends_degraded_close,
+        };
+        let id = harness.create_auction(AuctionTerms { outage_rule, ..harness.create_terms() });
+        for &status in statuses {
+            assert_eq!(harness.get_auction(id).summary.close_status, None);
+            assert_eq!(harness.fixture.ledger.list_auctions_awaiting_key(), []);
+            harness.close_status = status;
+            harness.close_auction(id);
+        }
+        harness.settle_auction(id);
+        assert_eq!(harness.get_auction(id).summary.close_status, statuses.last().copied());
+    }
+}

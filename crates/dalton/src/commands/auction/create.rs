@@ -83,9 +83,15 @@ struct TermsArguments {
     /// Admit only the bidders in this list of `auction credit`; required with --direction lend
     #[arg(long, value_name = "NUMBER")]
     bidder_list: Option<u32>,
-    /// If an outage spans the cutoff: close, void, or extend=DURATION
-    #[arg(long, value_name = "RULE", value_parser = parse_outage_rule, default_value = "close")]
+    /// If an outage spans the cutoff: extend by 30s, extend=DURATION, close or void
+    #[arg(long, value_name = "RULE", value_parser = parse_outage_rule, default_value = "extend")]
     outage_rule: OutageRule,
+    /// After this many extensions the auction closes [default: 2]
+    #[arg(long, value_name = "COUNT")]
+    max_extensions: Option<u32>,
+    /// Extend also after a degraded close, which cannot prove that every timely bid counts
+    #[arg(long)]
+    extend_degraded: bool,
     /// Void the auction if its bids cannot be opened within this time [default: 1m]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration_ms)]
     opening_timeout: Option<u64>,
@@ -99,7 +105,7 @@ impl Arguments {
             let now_ms = session.get_cluster_time().await?;
             let open_ms = self.open.map_or(now_ms, |open| open.resolve(now_ms));
             let cutoff_ms = self.cutoff.resolve(now_ms);
-            let terms = self.terms.create_terms(now_ms, open_ms, cutoff_ms);
+            let terms = self.terms.create_terms(now_ms, open_ms, cutoff_ms)?;
             terms.validate().map_err(|error| ExitStatus::Usage.create_error(error))?;
             let operation = Operation::CreateAuction { terms: Box::new(terms) };
             let submission = session.send_operation(operation).await?;
@@ -116,17 +122,31 @@ impl Arguments {
 }
 
 impl TermsArguments {
+    fn create_outage_rule(&self) -> Result<OutageRule> {
+        let mut rule = self.outage_rule;
+        if let OutageRule::ExtendThenClose { max_extension_count, extends_degraded_close, .. } =
+            &mut rule
+        {
+            *max_extension_count = self.max_extensions.unwrap_or(*max_extension_count);
+            *extends_degraded_close = self.extend_degraded;
+        } else if self.max_extensions.is_some() || self.extend_degraded {
+            let message = "--max-extensions and --extend-degraded need --outage-rule extend";
+            return Err(ExitStatus::Usage.create_error(message));
+        }
+        Ok(rule)
+    }
+
     fn create_terms(
         &self,
         now_ms: Timestamp,
         open_ms: Timestamp,
         cutoff_ms: Timestamp,
-    ) -> AuctionTerms {
+    ) -> Result<AuctionTerms> {
         let default_overallotment_cents = match self.proration {
             Proration::LargestRemainder => 0,
             _ => (self.offering / 20).saturating_add(self.lot.saturating_mul(100)),
         };
-        AuctionTerms {
+        Ok(AuctionTerms {
             clearing: ClearingTerms {
                 offering_cents: self.offering,
                 lot_cents: self.lot,
@@ -146,12 +166,12 @@ impl TermsArguments {
             maturity_ms: self.maturity.resolve(now_ms),
             day_count_basis: self.day_count_basis,
             bidder_list: self.bidder_list,
-            outage_rule: self.outage_rule,
+            outage_rule: self.create_outage_rule()?,
             opening_timeout_ms: self.opening_timeout.unwrap_or(DEFAULT_OPENING_TIMEOUT_MS),
             overallotment_limit_cents: self
                 .overallotment_limit
                 .unwrap_or(default_overallotment_cents),
-        }
+        })
     }
 }
 
@@ -172,7 +192,8 @@ fn parse_outage_rule(text: &str) -> Result<OutageRule> {
     Ok(match (text.as_str(), text.strip_prefix("extend=")) {
         ("close", _) => OutageRule::Close,
         ("void", _) => OutageRule::Void,
-        (_, Some(duration)) => OutageRule::Extend { extension_ms: parse_duration_ms(duration)? },
-        _ => bail!("expected close, void, or an extension such as extend=5m"),
+        ("extend", _) => OutageRule::default(),
+        (_, Some(duration)) => OutageRule::from_extension(parse_duration_ms(duration)?),
+        _ => bail!("expected close, void, extend, or an extension such as extend=5m"),
     })
 }
