@@ -7,9 +7,9 @@ use std::io::Read;
 use std::sync::Arc;
 
 use dalton_types::{
-    Account, Anchor, Application, AuctionId, AuctionSummary, BlockInput, BlockOutput, ChainContext,
-    CommittedBlock, CommittedClockState, Evidence, Genesis, Height, OwnerBudgets, PublicKey,
-    SealingState, Standing, Timestamp, TransactionId, ValidatorIndex,
+    Account, Anchor, Application, AuctionId, AuctionPhase, AuctionSummary, BlockInput, BlockOutput,
+    ChainContext, CommittedBlock, CommittedClockState, Evidence, Genesis, Height, OwnerBudgets,
+    PublicKey, SealingState, Standing, Timestamp, TransactionId, ValidatorIndex, VoidReason,
 };
 
 use crate::accounts::AccountTableError;
@@ -239,7 +239,11 @@ impl Application for Ledger {
     }
 
     fn find_auction_cutoff(&self, id: &AuctionId) -> Option<Timestamp> {
-        Some(self.get_auction_at(id, self.get_height()).ok()??.cutoff_ms)
+        match self.state.head.market.get_auction(id).map(|auction| auction.phase) {
+            // No bid can count any more, so none needs priority.
+            Some(AuctionPhase::Voided { reason: VoidReason::Cancelled, .. }) => Some(Timestamp(0)),
+            _ => Some(self.get_auction_at(id, self.get_height()).ok()??.cutoff_ms),
+        }
     }
 
     fn list_open_auctions(&self) -> Vec<AuctionId> {

@@ -199,3 +199,16 @@ fn postponed_auction_keeps_its_bids_sealed_until_the_new_cutoff() {
         check_replay_with_snapshots(harness);
     }
 }
+
+#[test]
+fn bids_of_a_cancelled_auction_race_no_cutoff() {
+    let mut harness = Harness::new();
+    let id = harness.create_auction(harness.create_terms());
+    let has_future_cutoff = |Harness { fixture, .. }: &Harness| {
+        fixture.ledger.find_auction_cutoff(&id).unwrap() > fixture.get_time_after(0)
+    };
+    assert!(has_future_cutoff(&harness));
+    harness.commit_operation(AUCTIONEER, create_cancellation(id));
+    harness.commit_after(1);
+    assert!(!has_future_cutoff(&harness));
+}
