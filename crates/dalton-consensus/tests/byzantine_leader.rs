@@ -13,6 +13,8 @@ struct Fixture {
     chain: TestChain,
     replica: Replica<StubApplication>,
     logged_state: VotingState,
+    /// While this is set, execution jobs wait in it.
+    held_jobs: Option<Vec<dalton_types::replica::ExecutionJob>>,
 }
 
 impl Fixture {
@@ -43,7 +45,7 @@ impl Fixture {
         for peer in chain.context.validators.iter_indexes().skip(1) {
             replica.handle_message(peer, Message::Hello(Box::default()), NOW);
         }
-        Self { chain, replica, logged_state }
+        Self { chain, replica, logged_state, held_jobs: None }
     }
 
     /// Yields the views that another validator leads, and their leaders.
@@ -56,6 +58,17 @@ impl Fixture {
     /// Returns what the replica sends in response.
     fn deliver_message(&mut self, sender: ValidatorIndex, message: Message) -> Vec<Message> {
         self.replica.handle_message(sender, message, NOW);
+        self.perform_actions()
+    }
+
+    /// Runs the held job, and returns what the replica then sends.
+    fn finish_execution(&mut self) -> Vec<Message> {
+        self.held_jobs.take().unwrap().pop().unwrap().run_job();
+        self.replica.handle_executed();
+        self.perform_actions()
+    }
+
+    fn perform_actions(&mut self) -> Vec<Message> {
         self.replica.handle_timers();
         let mut messages = Vec::new();
         while let Some(action) = self.replica.poll_action() {
@@ -69,6 +82,13 @@ impl Fixture {
                     self.replica.handle_checked_batches(checked);
                     self.replica.handle_timers();
                 }
+                Action::Execute(job) => match &mut self.held_jobs {
+                    Some(jobs) => jobs.push(job),
+                    None => {
+                        job.run_job();
+                        self.replica.handle_executed();
+                    }
+                },
                 Action::Halt { reason } => panic!("{reason}"),
                 Action::Send { message, .. } | Action::Broadcast(message) => messages.push(message),
                 _ => {}
@@ -89,8 +109,29 @@ impl Fixture {
         find_vote(self.deliver_message(leader, message)).unwrap()
     }
 
+    /// Leaves the execution of the child of `parent` running.
+    fn start_second_block(&mut self, parent: VoteTarget, leader: ValidatorIndex) {
+        let votes = self.chain.sign_time_votes(
+            GENESIS_TIME_MS.add_ms(150),
+            GENESIS_TIME_MS.add_ms(300),
+            &[],
+        );
+        let proposal = Proposal {
+            height: Height(2),
+            parent_hash: parent.header_hash,
+            time_votes: Arc::new(TimeVoteSet::pack(&votes).into()),
+        };
+        self.held_jobs = Some(Vec::new());
+        let message = Message::Proposal { epoch: Epoch(0), view: parent.view, proposal };
+        assert_eq!(find_vote(self.deliver_message(leader, message)), None);
+    }
+
     fn sign_prepare(&self, peer: ValidatorIndex, target: VoteTarget) -> Message {
-        let content = VoteContent { phase: Phase::Prepare, target, timestamp_ms: GENESIS_TIME_MS };
+        self.sign_vote(peer, Phase::Prepare, target)
+    }
+
+    fn sign_vote(&self, peer: ValidatorIndex, phase: Phase, target: VoteTarget) -> Message {
+        let content = VoteContent { phase, target, timestamp_ms: GENESIS_TIME_MS };
         let key = &self.chain.validator_keys[peer.to_usize()];
         let vote = Vote::sign(&self.chain.context, key, peer, content);
         Message::Vote(vote)
@@ -117,6 +158,36 @@ fn find_vote(messages: Vec<Message>) -> Option<VoteTarget> {
         Message::Vote(vote) => Some(vote.target),
         _ => None,
     })
+}
+
+#[test]
+fn a_commit_waits_for_the_running_execution_of_its_child() {
+    let mut fixture = Fixture::new(4);
+    let (view, leader) = fixture.iter_views().next().unwrap();
+    fixture.start_view(view, None);
+    let parent = fixture.propose_first_block(view, leader);
+    fixture.start_second_block(parent, leader);
+    for peer in (1..4).map(ValidatorIndex) {
+        fixture.deliver_message(peer, fixture.sign_vote(peer, Phase::Commit, parent));
+    }
+    assert_eq!(fixture.replica.get_committed_header().height, Height(0));
+    assert_eq!(find_vote(fixture.finish_execution()).unwrap().height, Height(2));
+    assert_eq!(fixture.replica.get_committed_header().height, Height(1));
+}
+
+#[test]
+fn a_view_change_discards_the_result_of_a_running_execution() {
+    let mut fixture = Fixture::new(4);
+    let mut views = fixture.iter_views();
+    let (view, leader) = views.next().unwrap();
+    fixture.start_view(view, None);
+    let parent = fixture.propose_first_block(view, leader);
+    fixture.start_second_block(parent, leader);
+    let (view, leader) = views.next().unwrap();
+    fixture.start_view(view, None);
+    assert_eq!(find_vote(fixture.finish_execution()), None);
+    assert_eq!(Arc::strong_count(&fixture.replica.get_application().overlay) - 1, 1);
+    assert_eq!(fixture.propose_first_block(view, leader), VoteTarget { view, ..parent });
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use dalton_ledger::{Ledger, Overlay};
+use dalton_ledger::Ledger;
 use dalton_sealing::BidSealer;
 use dalton_sealing::testing::TestSealingKey;
 use dalton_types::testing::{TestChain, create_auction_terms, derive_key};
@@ -201,7 +201,7 @@ fn main() {
         rng: StdRng::seed_from_u64(1),
     };
     let mut eviction_buffer = vec![0_u8; EVICTION_BYTES];
-    let mut overlays = VecDeque::<Overlay>::new();
+    let mut overlays = VecDeque::new();
     let (mut execute_durations, mut commit_durations) = (Vec::new(), Vec::new());
     for height in (first_height.0..=blocks).map(Height) {
         let is_measured = height.0 > blocks / 2;

@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use dalton_types::{
     Account, Anchor, Application, AuctionId, AuctionPhase, AuctionSummary, BlockInput, BlockOutput,
-    ChainContext, CommittedBlock, CommittedClockState, Evidence, Genesis, Height, OwnerBudgets,
-    PublicKey, SealingState, Standing, Timestamp, TransactionId, ValidatorIndex, VoidReason,
+    ChainContext, CommittedBlock, CommittedClockState, Evidence, Executor, Genesis, Height,
+    OwnerBudgets, PublicKey, SealingState, Standing, Timestamp, TransactionId, ValidatorIndex,
+    VoidReason,
 };
 
 use crate::accounts::AccountTableError;
@@ -30,7 +31,8 @@ pub enum ReplayError {
 
 /// The committed state of one chain. Every query answers from committed blocks only.
 pub struct Ledger {
-    state: State,
+    /// Shared only with an [`Executor`].
+    state: Arc<State>,
     history: History,
     snapshots: SnapshotSchedule,
 }
@@ -45,7 +47,7 @@ impl Ledger {
     ) -> Result<Self, AccountTableError> {
         let snapshots = SnapshotSchedule::from_genesis(&context);
         let state = State::from_genesis(context, genesis, account_table)?;
-        Ok(Self { state, history: History::default(), snapshots })
+        Ok(Self { state: Arc::new(state), history: History::default(), snapshots })
     }
 
     /// Reads what [`Snapshot::write_to`] wrote. `context` is any context of the chain, and
@@ -57,7 +59,7 @@ impl Ledger {
         reader: impl Read,
     ) -> Result<Self, SnapshotError> {
         let (state, snapshots) = read_snapshot(&context, reader)?;
-        Ok(Self { state, history: History::default(), snapshots })
+        Ok(Self { state: Arc::new(state), history: History::default(), snapshots })
     }
 
     /// Executes and commits the next stored block. After an error the ledger is unchanged.
@@ -203,22 +205,26 @@ impl Ledger {
 }
 
 impl Application for Ledger {
-    type Overlay = Overlay;
+    type Overlay = Arc<Overlay>;
 
-    fn execute_block(
-        &self,
-        ancestors: &[&Overlay],
-        input: &BlockInput<'_>,
-    ) -> (BlockOutput, Overlay) {
-        let ExecutedBlock { results, state_changes_hash, events, next_context, overlay } =
-            execute_block(&self.state, ancestors, input);
-        let snapshot = self.snapshots.get_header_id(input.height);
-        (BlockOutput { results, state_changes_hash, events, snapshot, next_context }, overlay)
+    fn create_executor(&self, height: Height) -> Executor<Arc<Overlay>> {
+        let (state, snapshot_id) = (Arc::clone(&self.state), self.snapshots.get_header_id(height));
+        Box::new(move |ancestors, input| {
+            let ancestors: Vec<&Overlay> = ancestors.iter().map(|&overlay| &**overlay).collect();
+            let ExecutedBlock { results, state_changes_hash, events, next_context, overlay } =
+                execute_block(&state, &ancestors, input);
+            let snapshot = snapshot_id.resolve_id();
+            let output =
+                BlockOutput { results, state_changes_hash, events, snapshot, next_context };
+            (output, Arc::new(overlay))
+        })
     }
 
-    fn commit_block(&mut self, overlay: Overlay) {
+    fn commit_block(&mut self, overlay: Arc<Overlay>) {
+        let (state, overlay) = (Arc::get_mut(&mut self.state).zip(Arc::into_inner(overlay)))
+            .expect("no block executes during a commit");
         let transaction_count = overlay.ids.len();
-        self.history.apply_overlay(&mut self.state, overlay);
+        self.history.apply_overlay(state, overlay);
         self.snapshots.handle_commit(&self.state, transaction_count);
     }
 
@@ -230,11 +236,11 @@ impl Application for Ledger {
         find_next_cutoff(&self.state.head.auctions, &self.state.head.market, after_ms)
     }
 
-    fn find_next_cutoff_in(overlay: &Overlay, after_ms: Timestamp) -> Option<Timestamp> {
+    fn find_next_cutoff_in(overlay: &Arc<Overlay>, after_ms: Timestamp) -> Option<Timestamp> {
         find_next_cutoff(&overlay.head.auctions, &overlay.head.market, after_ms)
     }
 
-    fn get_owner_budgets<'a>(&'a self, overlay: Option<&'a Overlay>) -> &'a OwnerBudgets {
+    fn get_owner_budgets<'a>(&'a self, overlay: Option<&'a Arc<Overlay>>) -> &'a OwnerBudgets {
         &overlay.map_or(&self.state.head, |overlay| &overlay.head).owner_budgets
     }
 

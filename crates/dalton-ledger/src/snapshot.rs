@@ -65,7 +65,7 @@ struct Content {
 }
 
 /// A snapshot id whose digest is computed on first use.
-struct LazyId {
+pub(crate) struct LazyId {
     height: Height,
     digest: OnceLock<Digest>,
     /// Released once `digest` is set, so that an id does not keep an old state in memory.
@@ -137,7 +137,8 @@ impl LazyId {
         Arc::new(Self { height, digest: digest.into(), content: Mutex::new(None) })
     }
 
-    fn resolve_id(&self) -> SnapshotId {
+    /// Hashes the snapshot if nothing else has.
+    pub fn resolve_id(&self) -> SnapshotId {
         self.initialize_digest(|| {
             let content = self.lock_content().clone().expect("an id without a digest has content");
             content.write_encoding(io::sink()).expect("a sink accepts all writes")
@@ -186,12 +187,11 @@ impl SnapshotSchedule {
         }
     }
 
-    /// Returns the id for the header at `height`, and hashes that snapshot if nothing else has.
-    pub fn get_header_id(&self, height: Height) -> SnapshotId {
+    /// Returns the id for the header at `height`.
+    pub fn get_header_id(&self, height: Height) -> Arc<LazyId> {
         let carried_height = self.get_carried_height(height);
         let id = self.ids.iter().find(|id| id.height == carried_height);
-        id.expect("a block has fewer than SNAPSHOT_DISTANCE_BLOCKS uncommitted ancestors")
-            .resolve_id()
+        id.expect("a block has fewer than SNAPSHOT_DISTANCE_BLOCKS uncommitted ancestors").clone()
     }
 
     /// Must be called after each commit.

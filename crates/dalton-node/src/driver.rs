@@ -11,6 +11,7 @@ use crate::account_limits::AccountLimits;
 use crate::admission::{AdmissionResult, AdmissionResultSender, Allowance, FlushDeadline};
 use crate::catch_up::{CatchUpRequest, CatchUpServer};
 use crate::clock::CloseTimer;
+use crate::execution::ExecutionWorker;
 use crate::health::{HealthMonitor, get_history_start};
 use crate::inbox::{Inbox, Queues};
 use crate::membership::Membership;
@@ -33,6 +34,7 @@ pub struct Driver {
     pub inbox: Inbox,
     pub close_timer: CloseTimer,
     pub verification: Verification,
+    pub execution: ExecutionWorker,
     pub catch_up: CatchUpServer,
     pub state_writer: StateWriter,
     pub sealing: SealingWorkers,
@@ -205,6 +207,7 @@ impl Driver {
                 }
                 Action::Broadcast(message) => send_message(&self.sender, None, &message),
                 Action::CheckBatches(group) => self.verification.queue_group(group),
+                Action::Execute(job) => self.execution.start_job(job),
                 Action::StoreBatch(batch) => self.storage.store_batch(batch),
                 Action::Persist { sequence, entry, .. } => {
                     self.storage.persist_entry_after(sequence, entry, data_sync)

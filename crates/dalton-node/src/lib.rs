@@ -17,6 +17,7 @@ mod descriptors;
 mod doctor;
 mod driver;
 mod error;
+mod execution;
 mod health;
 mod http;
 mod inbox;

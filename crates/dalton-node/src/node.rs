@@ -20,6 +20,7 @@ use crate::clock::CloseTimer;
 use crate::descriptors::ConnectionLimits;
 use crate::driver::Driver;
 
+use crate::execution::ExecutionWorker;
 use crate::health::HealthMonitor;
 use crate::http::start_gateway;
 use crate::inbox::Inbox;
@@ -276,6 +277,7 @@ impl Node {
             account_limits: AccountLimits::new(config.limits.max_account_transactions_per_second),
             close_timer: CloseTimer::start(&mut threads, &clock, inbox.clone())?,
             verification: Verification::start(&mut threads, thread_count, context, &inbox)?,
+            execution: ExecutionWorker::start(&mut threads, inbox.clone())?,
             catch_up: CatchUpServer::start(
                 &mut threads,
                 storage.get_reader(),

@@ -60,10 +60,17 @@ pub struct BlockOutput {
     pub next_context: Option<Arc<ChainContext>>,
 }
 
+/// Shares the committed state of an [`Application`] until it is called or dropped.
+pub type Executor<Overlay> =
+    Box<dyn FnOnce(&[&Overlay], &BlockInput<'_>) -> (BlockOutput, Overlay) + Send>;
+
 /// A deterministic state machine with speculative execution.
 pub trait Application {
-    /// The uncommitted state changes of one block.
-    type Overlay;
+    /// The uncommitted state changes of one block. Cloning it copies a pointer.
+    type Overlay: Clone + Send + 'static;
+
+    /// Returns [`Self::execute_block`] for one block at `height`, which another thread can call.
+    fn create_executor(&self, height: Height) -> Executor<Self::Overlay>;
 
     /// Executes a block on the committed state plus `ancestors`, the overlays of the block's
     /// uncommitted ancestors from oldest to newest.
@@ -73,9 +80,12 @@ pub trait Application {
         &self,
         ancestors: &[&Self::Overlay],
         input: &BlockInput<'_>,
-    ) -> (BlockOutput, Self::Overlay);
+    ) -> (BlockOutput, Self::Overlay) {
+        self.create_executor(input.height)(ancestors, input)
+    }
 
-    /// Applies the overlay of a child of the last committed block.
+    /// Applies the overlay of a child of the last committed block. No executor and no clone of
+    /// `overlay` may exist.
     fn commit_block(&mut self, overlay: Self::Overlay);
 
     /// Returns the context of a child of the last committed block.

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use crate::{
     Application, Approval, AuctionTerms, Batch, BatchId, BlockBody, BlockEvents, BlockHeader,
-    BlockInput, BlockOutput, BlockRecord, BlockVotes, ChainContext, CheckedBatch, ClearingTerms,
-    CommitProof, CommittedBlock, ConfigurationUpdate, DEFAULT_OPENING_TIMEOUT_MS, DayCountBasis,
-    Digest, Direction, GENESIS_VERSION, Genesis, GenesisAccount, GenesisValidator, LedgerEvent,
-    Operation, OutageRule, OwnerBudgets, Parameters, Phase, Pricing, PrivateKey, Proration,
-    PublicKey, QuorumCertificate, Roles, SignedBatchId, Signer, Stake, TimeReading, TimeVote,
-    TimeVoteSet, Timestamp, Transaction, TransactionResult, ValidatorIndex, View, Vote,
-    VoteContent, VoteTarget, iter_transactions,
+    BlockOutput, BlockRecord, BlockVotes, ChainContext, CheckedBatch, ClearingTerms, CommitProof,
+    CommittedBlock, ConfigurationUpdate, DEFAULT_OPENING_TIMEOUT_MS, DayCountBasis, Digest,
+    Direction, GENESIS_VERSION, Genesis, GenesisAccount, GenesisValidator, LedgerEvent, Operation,
+    OutageRule, OwnerBudgets, Parameters, Phase, Pricing, PrivateKey, Proration, PublicKey,
+    QuorumCertificate, Roles, SignedBatchId, Signer, Stake, TimeReading, TimeVote, TimeVoteSet,
+    Timestamp, Transaction, TransactionResult, ValidatorIndex, View, Vote, VoteContent, VoteTarget,
+    iter_transactions,
 };
 
 /// A multiple of the default block interval.
@@ -298,18 +298,21 @@ impl StubApplication {
 impl Application for StubApplication {
     type Overlay = Arc<()>;
 
-    fn execute_block(&self, _: &[&Arc<()>], input: &BlockInput<'_>) -> (BlockOutput, Arc<()>) {
-        let output = BlockOutput {
-            results: vec![
-                Some(TransactionResult::Applied);
-                iter_transactions(input.batches).count()
-            ],
-            state_changes_hash: Digest::ZERO,
-            events: None,
-            snapshot: self.context.genesis_header.snapshot,
-            next_context: None,
-        };
-        (output, Arc::clone(&self.overlay))
+    fn create_executor(&self, _: crate::Height) -> crate::Executor<Arc<()>> {
+        let (snapshot, overlay) = (self.context.genesis_header.snapshot, Arc::clone(&self.overlay));
+        Box::new(move |_, input| {
+            let output = BlockOutput {
+                results: vec![
+                    Some(TransactionResult::Applied);
+                    iter_transactions(input.batches).count()
+                ],
+                state_changes_hash: Digest::ZERO,
+                events: None,
+                snapshot,
+                next_context: None,
+            };
+            (output, overlay)
+        })
     }
 
     fn commit_block(&mut self, _: Arc<()>) {}

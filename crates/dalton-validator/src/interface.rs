@@ -31,6 +31,8 @@ pub enum Event {
     /// [`StateMachine::get_timer_deadline`] has passed.
     Timer,
     BatchesChecked(Vec<CheckedBatch>),
+    /// The job of the last [`Action::Execute`] has run.
+    Executed,
     /// This and every earlier [`Action::Persist`] is durable.
     Persisted {
         sequence: u64,

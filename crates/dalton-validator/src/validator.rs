@@ -453,6 +453,7 @@ impl StateMachine for Validator {
             Event::Timer => self.handle_timer(now),
             Event::Stopping => self.replica.begin_stop(),
             Event::BatchesChecked(batches) => self.replica.handle_checked_batches(batches),
+            Event::Executed => self.replica.handle_executed(),
             Event::Persisted { sequence } => self.replica.handle_persisted(sequence),
             Event::Restore(restored) => self.restore_ledger(&restored),
             Event::SealingJobDone(outcome) => self.handle_sealing_outcome(now, *outcome),

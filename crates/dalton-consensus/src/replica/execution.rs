@@ -9,12 +9,12 @@ use dalton_bft::{
 use dalton_closes::block_rule::can_follow_parent;
 use dalton_types::replica::{ChainView, MAX_EXECUTION_DEPTH, Timer, log_invalid_message};
 use dalton_types::{
-    Application, BlockBody, BlockHeader, BlockInput, BlockRecord, CommitProof, CommittedBlock,
-    Digest, HEADER_VERSION, Proposal, QuorumCertificate, RulesVersion, ValidatorIndex, View,
-    get_encoded_size, restrict_batches,
+    Application, BlockRecord, CommitProof, CommittedBlock, Digest, Proposal, QuorumCertificate,
+    RulesVersion, ValidatorIndex, View, get_encoded_size,
 };
 
 use super::Replica;
+use super::execution_job::{ExecutionResult, RunningExecution};
 use crate::{Action, StoredBlock};
 
 impl<A: Application> Replica<A> {
@@ -104,8 +104,11 @@ impl<A: Application> Replica<A> {
         self.chain.tree.evict_blocks(tips.into_iter());
     }
 
-    /// Executes at most one block, so that a backlog does not hold up votes and timers.
+    /// Starts the execution of the lowest executable block, unless one is running.
     pub(super) fn execute_next_block(&mut self) {
+        if self.execution.is_some() {
+            return;
+        }
         let max_height = self.chain.get_committed_height().add_blocks(MAX_EXECUTION_DEPTH);
         let ids: Vec<_> = self
             .chain
@@ -116,13 +119,7 @@ impl<A: Application> Replica<A> {
             .copied()
             .collect();
         if let Some(id) = ids.into_iter().find(|id| self.is_executable(id)) {
-            self.execute_block(id);
-            self.commit_blocks();
-            self.prepare_blocks();
-            self.propose_block();
-            if !self.chain.tree.pending.is_empty() {
-                self.env.timers.schedule(Timer::Execute, self.env.now.monotonic);
-            }
+            self.start_execution(id);
         } else {
             self.backlog.execution_idle_at = self.env.now.monotonic;
             self.backlog.execution_delay = Duration::ZERO;
@@ -181,62 +178,42 @@ impl<A: Application> Replica<A> {
         deadline.is_none()
     }
 
-    fn execute_block(&mut self, id: ProposalId) {
-        let pending = self.chain.tree.pending.remove(&id).expect("an executable block is pending");
-        let now = self.env.now.monotonic;
-        let ready_at = pending.proposed_at.unwrap_or(now).max(self.backlog.execution_idle_at);
+    fn start_execution(&mut self, id: ProposalId) {
+        let (now, proposed_at) = (self.env.now.monotonic, self.chain.tree.pending[&id].proposed_at);
+        let ready_at = proposed_at.unwrap_or(now).max(self.backlog.execution_idle_at);
         self.backlog.execution_delay = now.get_duration_since(ready_at);
-        let get_batch = |id| {
-            let pooled = self.batches.pool.get_batch(id)?;
-            let decoded = pooled.load_decoded(self.env.identity.context.chain_id).clone();
-            Some((Arc::clone(&pooled.batch), decoded))
-        };
-        let batches: Option<(Vec<_>, Vec<_>)> =
-            pending.batch_ids.iter().flatten().map(get_batch).collect();
-        let (batches, checked) = batches.expect("an executable block's batches are in the pool");
-        let checked = restrict_batches(
-            checked,
-            pending.derivation.rules_version,
-            pending.certified_batches_hash,
-        );
+        let (job, execution) = self.create_execution_job(id);
+        self.execution = Some(execution);
+        self.env.outbox.push_action(Action::Execute(job));
+    }
 
-        let ancestors = self.chain.tree.list_chain(id.height.subtract_blocks(1), id.parent_hash);
-        let overlays: Vec<_> =
-            ancestors.iter().map(|id| &self.chain.tree.executed[id].overlay).collect();
-        let time_ms = pending.derivation.time_ms;
-        let time_votes = &pending.proposal.time_votes;
-        let input = BlockInput::from_votes(
-            &self.env.identity.context,
-            id.height,
-            time_ms,
-            time_votes,
-            &checked,
-        );
-        let (output, overlay) = self.chain.application.execute_block(&overlays, &input);
+    /// Handles the completion of the last [`Action::Execute`].
+    pub fn handle_executed(&mut self) {
+        let RunningExecution { id, result, is_obsolete } =
+            self.execution.take().expect("an execution job was started");
+        let result = result.try_recv().expect("the execution job has run");
+        if !is_obsolete {
+            self.insert_executed_block(id, result);
+        }
+        // A vote that follows a commit waits for the sync of that block too.
+        if self.chain.commit_certificates.range(id.height..).next().is_none() {
+            self.prepare_blocks();
+        }
+        self.commit_blocks();
+        self.prepare_blocks();
+        self.propose_block();
+        if !self.chain.tree.pending.is_empty() {
+            self.env.timers.schedule(Timer::Execute, self.env.now.monotonic);
+        }
+    }
 
-        let body = BlockBody::new(checked, &output.results);
-        let context = &self.env.identity.context;
-        let header = BlockHeader {
-            version: HEADER_VERSION,
-            epoch: context.epoch,
-            height: id.height,
-            parent_hash: id.parent_hash,
-            time_ms,
-            time_votes_hash: id.time_votes_hash,
-            batches_hash: Digest::hash_value(&body.list_batches()),
-            transaction_count: u32::try_from(body.entries.len())
-                .expect("the capacity bounds a block's size"),
-            transactions_root: body.tree.get_root(),
-            state_changes_hash: output.state_changes_hash,
-            snapshot: output.snapshot,
-            configuration_hash: context.configuration_hash,
-            next_configuration_hash: output
-                .next_context
-                .as_ref()
-                .unwrap_or(context)
-                .configuration_hash,
-            ends_epoch: output.next_context.is_some(),
-        };
+    /// Drops `result` if a view change has meanwhile discarded the block or evicted its parent.
+    fn insert_executed_block(&mut self, id: ProposalId, result: ExecutionResult<A::Overlay>) {
+        if self.chain.tree.find_header(id.height.subtract_blocks(1), id.parent_hash).is_none() {
+            return;
+        }
+        let Some(pending) = self.chain.tree.pending.remove(&id) else { return };
+        let ExecutionResult { header, batches, body, output, overlay } = result;
         if pending.certified_hash.is_none() && self.chain.is_beyond_term(&header) {
             return;
         }
@@ -275,8 +252,12 @@ impl<A: Application> Replica<A> {
         }
     }
 
-    /// Commits every executed block that has a commit certificate, with its ancestors.
+    /// Commits every executed block that has a commit certificate, with its ancestors. A running
+    /// execution defers that until its end.
     pub(super) fn commit_blocks(&mut self) {
+        if self.execution.is_some() {
+            return;
+        }
         let (first_height, first_epoch) =
             (self.chain.get_committed_height(), self.env.identity.context.epoch);
         while let Some((chain, votes)) = self.find_committable_chain() {
@@ -402,7 +383,6 @@ impl<A: Application> Replica<A> {
             &self.skips,
         ) {
             self.accept_proposal(proposal);
-            // The proposal leaves before the leader spends time on executing it.
             self.env.timers.schedule(Timer::Execute, self.env.now.monotonic);
         }
     }

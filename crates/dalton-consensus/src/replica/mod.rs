@@ -6,6 +6,7 @@ mod closing;
 mod cutoffs;
 mod epochs;
 mod execution;
+mod execution_job;
 mod handover;
 mod load;
 mod omitted_batches;
@@ -31,6 +32,7 @@ use dalton_types::{
     ValidatorIndex, Vote, VoteTarget,
 };
 
+use self::execution_job::RunningExecution;
 use self::load::Backlog;
 use crate::block_fetcher::{BlockFetcher, handle_block_request};
 use crate::timing::TICK_INTERVAL;
@@ -49,6 +51,7 @@ pub struct Replica<A: Application> {
     cutoffs: CutoffCertifier,
     views: ViewSynchronizer,
     block_fetcher: BlockFetcher,
+    execution: Option<RunningExecution<A::Overlay>>,
     backlog: Backlog,
     processes: ProcessRegistry,
 
@@ -97,6 +100,7 @@ impl<A: Application> Replica<A> {
             views: ViewSynchronizer::new(now.monotonic),
             block_fetcher: BlockFetcher::default(),
             cutoffs: CutoffCertifier::default(),
+            execution: None,
             backlog: Backlog::default(),
             processes: ProcessRegistry::default(),
             time_voter: TimeVoter::new(

@@ -19,6 +19,7 @@ impl<A: Application> Replica<A> {
         let Some(last_record) = recent_blocks.last().filter(is_ahead) else { return false };
         let (height, time_ms) = (last_record.header.height, last_record.header.time_ms);
         self.chain.application = application;
+        self.execution.iter_mut().for_each(|execution| execution.is_obsolete = true);
         let context = Arc::clone(self.chain.application.get_context());
         self.batches.skip_blocks(Arc::clone(&context), recent_blocks);
         self.time_voter.handle_commit(time_ms);

@@ -213,6 +213,10 @@ impl Cluster {
                     let event = Event::BatchesChecked(decode_and_check_batches(context, &group));
                     self.events.push_back((index, event));
                 }
+                Action::Execute(job) => {
+                    job.run_job();
+                    self.events.push_back((index, Event::Executed));
+                }
                 Action::Persist { sequence, .. } => {
                     self.events.push_back((index, Event::Persisted { sequence }))
                 }

@@ -11,7 +11,7 @@ use crate::state::State;
 impl Ledger {
     /// Refuses a transaction that a block would drop because of its sender or its signers.
     pub fn check_sender(&self, transaction: &Transaction) -> Result<(), Refusal> {
-        let State { context, head, accounts, .. } = &self.state;
+        let State { context, head, accounts, .. } = &*self.state;
         if find_sending_validator(context, transaction).is_some()
             || head.archives.find_confirmation(transaction).is_some()
         {
@@ -35,7 +35,7 @@ impl Ledger {
 
     /// Returns the roles of `account` if `key` may read its data.
     pub fn get_read_access(&self, account: &PublicKey, key: &PublicKey) -> Option<Roles> {
-        let State { head, accounts, .. } = &self.state;
+        let State { head, accounts, .. } = &*self.state;
         let index = accounts.find_index(account)?;
         let is_permitted = head.registry.permits_read(Party { key: *account, index }, key);
         is_permitted.then(|| head.registry.get_roles(index, accounts.get_account(index).roles))

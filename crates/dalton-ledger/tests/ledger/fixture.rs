@@ -100,7 +100,11 @@ impl TestBlock {
         self
     }
 
-    pub fn execute_on(&self, ledger: &Ledger, ancestors: &[&Overlay]) -> (BlockOutput, Overlay) {
+    pub fn execute_on(
+        &self,
+        ledger: &Ledger,
+        ancestors: &[&Arc<Overlay>],
+    ) -> (BlockOutput, Arc<Overlay>) {
         let Self { height, time_ms, ref time_votes, ref batches, rules_version, cutoff_close } =
             *self;
         let input = BlockInput::new(height, time_ms, time_votes, batches);

@@ -3,7 +3,7 @@
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 
-use dalton_ledger::{HISTORY_BLOCKS, Ledger, Overlay};
+use dalton_ledger::{HISTORY_BLOCKS, Ledger};
 use dalton_types::testing::INITIAL_BALANCE_CENTS;
 use dalton_types::*;
 use proptest::prelude::{ProptestConfig, any, proptest};
@@ -124,7 +124,7 @@ impl RandomChain {
     /// Executes every block with up to `max_ancestors` uncommitted, restarting from random snapshots.
     fn execute_speculatively(&mut self, max_ancestors: usize) -> Vec<BlockOutput> {
         let mut ledger = Fixture::new().ledger;
-        let mut overlays = VecDeque::<Overlay>::new();
+        let mut overlays = VecDeque::new();
         let mut outputs = Vec::new();
         let mut oldest_height = Height(0);
         for block in &self.blocks {

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::ExecutionJob;
 use crate::{Batch, BatchId, CommittedBlock, Height, LogEntry, ValidatorIndex};
 
 /// Each state machine supplies its own message type `M` and task type `T`.
@@ -17,6 +18,8 @@ pub enum Action<M, T = Infallible> {
     Broadcast(M),
     /// Run [`crate::decode_and_check_batches`], then deliver its result.
     CheckBatches(Vec<Arc<Batch>>),
+    /// Call [`ExecutionJob::run_job`], then report that. One job runs at a time.
+    Execute(ExecutionJob),
     /// Append to storage; no sync is needed yet.
     StoreBatch(Arc<Batch>),
     /// Sync to the log, then acknowledge `sequence`. Votes are withheld until then.
@@ -61,6 +64,7 @@ impl<Inner> Action<Inner> {
             }
             Self::Broadcast(message) => Action::Broadcast(message.into()),
             Self::CheckBatches(batches) => Action::CheckBatches(batches),
+            Self::Execute(job) => Action::Execute(job),
             Self::StoreBatch(batch) => Action::StoreBatch(batch),
             Self::Persist { sequence, entry, batch_ids } => {
                 Action::Persist { sequence, entry, batch_ids }

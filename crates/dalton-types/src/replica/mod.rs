@@ -8,6 +8,7 @@ mod action;
 mod batch_source;
 mod chain_view;
 mod environment;
+mod execution_job;
 mod identity;
 mod input_delay;
 mod outbox;
@@ -27,6 +28,7 @@ pub use chain_view::{
     ChainView, MAX_EXECUTION_DEPTH, MAX_LAG_BLOCKS, MAX_PIPELINE_DEPTH, PendingBlock,
 };
 pub use environment::{Environment, OwnedEnvironment, log_invalid_message};
+pub use execution_job::ExecutionJob;
 pub use identity::Identity;
 pub use input_delay::InputDelays;
 pub use outbox::{Outbox, Output};

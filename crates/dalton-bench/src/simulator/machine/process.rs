@@ -359,6 +359,10 @@ impl Process {
                 let checked = LocalInput::Checked(batches);
                 scheduled.push(self.create_local_input(at, hardware, checked));
             }
+            Action::Execute(job) => {
+                job.run_job();
+                self.deliver_event(hardware.clock.read(now), Event::Executed, hardware);
+            }
             Action::StoreBatch(batch) => disk.store_batch(batch),
             Action::Persist { sequence, entry, .. } => {
                 disk.append_entry(sequence, entry, early_count);
