@@ -65,6 +65,7 @@ pub struct Archive {
     pub(crate) window_ms: u64,
     /// `None` if lookups trust the store's indexes.
     pub(crate) index_roots: Option<Arc<IndexRoots>>,
+    pub(crate) auction_catalog: Arc<Mutex<crate::auction_catalog::AuctionCatalog>>,
     extent: Arc<RwLock<Option<Extent>>>,
     configurations: Arc<RwLock<Arc<ConfigurationChain>>>,
     suspect_windows: Arc<Mutex<SuspectWindows>>,
@@ -117,6 +118,7 @@ impl Archive {
             store_id,
             window_ms,
             index_roots: None,
+            auction_catalog: Arc::default(),
             extent,
             configurations,
             suspect_windows,

@@ -11,6 +11,7 @@
 //! Every function needs a Tokio runtime. Verification runs on the global Rayon pool.
 
 mod archive;
+mod auction_catalog;
 mod block_check;
 mod diagnosis;
 mod error;
@@ -51,7 +52,7 @@ pub use keys::{is_account_event, select_account_transactions};
 pub use location::StoreLocation;
 pub use lookup::{BlockStream, TransactionLookup};
 pub use range_check::RangeCheck;
-pub use repair::WindowRepair;
+pub use repair::{WindowRepair, rebuild_through_window};
 pub use scrub::{Scrub, ScrubEvent, ScrubSummary};
 pub use snapshots::ArchivedSnapshot;
 pub use staging_files::MIN_STAGING_FILE_AGE;

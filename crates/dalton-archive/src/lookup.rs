@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use dalton_types::{
-    AuctionId, BlockHeader, CertifiedHeader, CommittedBlock, DEFAULT_EXPIRY_MS, Height,
-    MAX_EXPIRY_MS, PublicKey, Timestamp, TransactionCertificate, TransactionId,
+    BlockHeader, CertifiedHeader, CommittedBlock, DEFAULT_EXPIRY_MS, Height, MAX_EXPIRY_MS,
+    PublicKey, Timestamp, TransactionCertificate, TransactionId,
 };
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
@@ -13,7 +13,7 @@ use object_store::path::Path;
 
 use crate::archive::ignore_damage;
 use crate::keys::IndexKey;
-use crate::layout::{POINTER_INTERVAL_BLOCKS, get_auction_pointer_path, get_height_pointer_path};
+use crate::layout::{POINTER_INTERVAL_BLOCKS, get_height_pointer_path};
 use crate::search::HeightSearch;
 use crate::segment::decode_block;
 use crate::store::{REQUEST_CONCURRENCY, run_blocking};
@@ -277,14 +277,6 @@ impl Archive {
         };
         let blocks = stream::once(open_stream).try_flatten();
         Ok(blocks.try_filter(move |block| std::future::ready(key.is_in_block(block))).boxed())
-    }
-
-    /// Returns the height of the block that settled or voided a sealed auction.
-    pub async fn find_auction_end(&self, id: AuctionId) -> Result<Height> {
-        match self.store.read_value(&get_auction_pointer_path(id)).await {
-            Err(ArchiveError::Missing(_)) => Err(ArchiveError::UnknownAuction(id)),
-            result => result,
-        }
     }
 
     fn stream_period(&self, period: Range<Timestamp>, key: Option<IndexKey>) -> BlockStream {

@@ -11,6 +11,7 @@ use futures_util::StreamExt;
 
 use crate::archive::ignore_damage;
 use crate::block_check::verify_block;
+use crate::layout::get_index_path;
 use crate::lookup::BlockStream;
 use crate::segment_scan::SegmentReader;
 use crate::window::Window;
@@ -75,6 +76,10 @@ impl WindowRepair {
         verify_block(&configurations, self.builder.get_last_header(), &block.record)
             .map_err(|source| ArchiveError::InvalidBlock { height: header.height, source })?;
         let number = self.archive.get_window_number(header.time_ms);
+        if number < self.number {
+            let detail = format!("it omits block {}", header.height);
+            return Err(ArchiveError::from_damage(&get_index_path(number), detail));
+        }
         if number == self.number {
             self.builder.add_block(block).await?;
             let extent = self.archive.get_extent().filter(|extent| extent.last_header == header);
@@ -95,6 +100,9 @@ impl WindowRepair {
         let window = archive.read_window(number).await?;
         match window.table.last_header.height {
             Height(0) => archive.set_first_window(next_window).await?,
+            _ if number < archive.list_all_windows().start => {
+                archive.set_first_window(number).await?
+            }
             _ => archive.record_window(number, &window.table),
         }
         let verified = archive.verify_stored_blocks(number, Checks::default()).await?;
@@ -103,6 +111,27 @@ impl WindowRepair {
         }
         delete_unreferenced_segments(&archive, &window).await?;
         Ok(verified)
+    }
+}
+
+/// Rebuilds the window `last_number`. An index without its last blocks verifies by itself, and only
+/// the next rebuild exposes it. So after damage in an earlier window, this continues from there.
+pub async fn rebuild_through_window<T, E, F: Future<Output = Result<T, E>>>(
+    last_number: WindowNumber,
+    rebuild_window: impl Fn(WindowNumber) -> F,
+    find_damaged_window: impl Fn(&E) -> Option<WindowNumber>,
+) -> Result<T, E> {
+    let (mut number, mut first_number) = (last_number, last_number);
+    loop {
+        number = match rebuild_window(number).await {
+            Ok(window) if number == last_number => return Ok(window),
+            Ok(_) => number + 1,
+            Err(error) => {
+                let earlier = find_damaged_window(&error).filter(|&found| found < first_number);
+                first_number = earlier.ok_or(error)?;
+                first_number
+            }
+        };
     }
 }
 
@@ -172,7 +201,9 @@ impl Archive {
             return Ok(verified);
         }
         self.restore_locked_objects(number).await?;
-        let result = self.rebuild_window(number, sources).await;
+        let rebuild_window = |number| self.rebuild_window(number, sources);
+        let result =
+            rebuild_through_window(number, rebuild_window, ArchiveError::find_damaged_window).await;
         if result.is_err() {
             let mut writer = FragmentWriter::open(self, number).await?;
             for source in sources {

@@ -105,6 +105,7 @@ impl Archive {
                 check_parent(&last_header, &verified.header).map_err(|error| {
                     create_block_error(&window.path, verified.header.height, error)
                 })?;
+                self.record_auctions(window.number, &verified.pointers);
                 for (path, expected) in verified.pointers {
                     self.verify_pointer(&path, expected).await?;
                     pointers.push((path, expected));

@@ -267,6 +267,7 @@ impl WindowBuilder {
         let buckets = run_blocking(move || encode_buckets(entries)).await;
         self.wait_for_uploads(0).await?;
         let Self { archive, mut table, pointers, .. } = self;
+        archive.record_auctions(self.number, &pointers);
         let write_pointer = |(path, value): (Path, u64)| {
             let store = archive.store.clone();
             async move { store.write_value(&path, &value).await }

@@ -117,6 +117,15 @@ async fn a_forged_index_or_root_hides_no_transaction() {
             assert_eq!(denials, [true; 2], "{omission:?} hides nothing even without proofs");
             let denials = fixture.list_denials(&fixture.open_archive().await, hidden_index).await;
             assert_eq!(denials, [false; 2], "{omission:?}, confirmer_index={confirmer_index:?}");
+
+            let source_store = TestStore::new();
+            let source = fixture.history.write_archive(&source_store.store, WINDOW_MS).await;
+            let (summary, errors) = run_scrub(&unproven, vec![source.unwrap()]).await;
+            assert_eq!(summary.damaged_count, 0, "{omission:?}: {errors:?}");
+            // Only the ledger shows that a store is truncated.
+            if !matches!(omission, LastBlockOfArchive) {
+                fixture.history.assert_complete(&fixture.store).await;
+            }
         }
     }
 }
