@@ -29,9 +29,6 @@ A rebuild alone is not enough. `a_forged_index_or_root_hides_no_transaction` has
 | The store's `root` names a later first window | That window's parent must be genesis |
 | The archive's last block is dropped | Nothing follows it, so without a proof answers end at the last listed block |
 
-A deleted auction pointer still gives "unknown", which has always been documented as no proof. An index without its last block is detected,
-but its repair needs the operator to delete it.
-
 ## Damage before pruning
 
 A validator could read all prunable blocks back, which is 10 MB/s per validator and archive at 40,000 tx/s. It instead looks up one transaction in each of 8
@@ -61,3 +58,12 @@ A node that restarts on a truncated store lowers its confirmation and refills th
 
 Errors quoted the whole location, and the body of S3's response, which repeats the access key id, token and signature. Masking known secrets
 would miss mistyped ones. So output has only a location's bucket and prefix, URLs with user information are refused, and of a response only the code and the masked message pass.
+
+## Auction pointers, truncated indexes and read errors
+
+An auction's id has no time in it, so only a pointer leads to its window, and a deleted one gave "unknown". Searching every index would cost 262,800 reads per year of history, and old index roots have no such key.
+The node instead keeps its own copy of the pointers, from the blocks that it writes or verifies. An auction is hidden only if that file is lost too, until the scrub reaches its window.
+
+An index without its last block verifies by itself, so the next window was blamed and its repair never ended. A repair that meets a certified block of an earlier window now rebuilds from that window.
+
+Failed reads were saved every 100 ms. A lookup now saves its own before it answers.

@@ -15,7 +15,8 @@ use tokio::sync::broadcast::{self, error::TryRecvError};
 use tokio::time::{sleep, timeout};
 
 use crate::encoding::{format_json, parse_json};
-use crate::errors::{NotFoundError, UnavailableError, to_format_error};
+use crate::errors::{AccessError, NotFoundError, UnavailableError, to_format_error};
+use crate::keys::SigningKey;
 use crate::lookups::Lookup;
 use crate::runtime::Runtime;
 use crate::submissions::format_results;
@@ -111,6 +112,10 @@ impl Client {
         py.detach(|| self.0.runtime.close());
     }
 
+    fn set_default_reader(&self, key: &SigningKey) {
+        self.0.client.set_default_reader(Arc::new(key.0.clone()));
+    }
+
     /// Returns a verifier that shares the client's configurations.
     fn create_verifier(&self) -> Verifier {
         let genesis_context = self.0.client.get_context().clone();
@@ -196,6 +201,7 @@ impl Client {
             Ok(Err(error @ LookupError::NotRetained)) => {
                 Err(UnavailableError::new_err(format!("{error}{pruning_hint}")))
             }
+            Ok(Err(error @ LookupError::Denied(_))) => Err(AccessError::new_err(error.to_string())),
             Ok(Err(error)) => Err(UnavailableError::new_err(error.to_string())),
         }
     }

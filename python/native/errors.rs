@@ -2,6 +2,7 @@
 
 use pyo3::{PyErr, import_exception};
 
+import_exception!(dalton_ledger.errors, AccessError);
 import_exception!(dalton_ledger.errors, DaltonError);
 import_exception!(dalton_ledger.errors, FormatError);
 import_exception!(dalton_ledger.errors, NotFoundError);

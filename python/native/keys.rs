@@ -10,7 +10,7 @@ use crate::encoding::{format_json, parse_json};
 use crate::errors::{to_format_error, to_verification_error};
 
 #[pyclass(frozen)]
-pub struct SigningKey(PrivateKey);
+pub struct SigningKey(pub PrivateKey);
 
 #[pymethods]
 impl SigningKey {

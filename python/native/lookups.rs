@@ -39,7 +39,7 @@ impl Lookup {
                 format_json(client.read_clock(MAX_SAMPLE_AGE, MAX_SAMPLE_DURATION).await?)
             }
             Self::EstimatedTime => format_json(client.estimate_cluster_time().await?),
-            Self::Height => format_json(client.get_account(PublicKey::ZERO).await?.height),
+            Self::Height => format_json(client.get_auction(AuctionId::ZERO).await?.height),
             Self::Transaction { id } => format_json(client.get_transaction(id).await?),
             Self::Account { public_key } => {
                 format_json(client.get_account(public_key).await?.value)

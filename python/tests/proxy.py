@@ -22,12 +22,15 @@ QUERY_KINDS = {
     1: "transaction",
     2: "block",
     3: "account",
+    4: "auction",
     6: "configurations",
     7: "state",
     8: "content",
     9: "history",
     10: "archives",
     11: "block_at",
+    15: "transaction",
+    16: "history",
 }
 HISTORY_KINDS = ("transaction", "block", "content", "history", "block_at", "stream")
 HEADER_TAG, INCLUDED_TAG, REFUSED_TAG, REPLY_TAG, ACCEPTED_TAG = b"\0", b"\1", b"\2", b"\3", b"\5"

@@ -363,7 +363,7 @@ def test_statement_of_another_validator_is_refused(cluster: Cluster) -> None:
         return replace(request, upstream=cluster.endpoints[1]).forward()
 
     with (
-        connect_to_byzantine_validator(cluster, "account", relay, 1) as client,
+        connect_to_byzantine_validator(cluster, "auction", relay, 1) as client,
         pytest.raises(UnavailableError, match="statement's signature is invalid"),
     ):
         client.get_height()
@@ -411,7 +411,7 @@ def test_settlement_survives_a_byzantine_validator(
             return request.create_reply(NOT_RETAINED)
         return request.create_reply(request.fetch_reply().replace(*replacements[lie]))
 
-    with connect_to_byzantine_validator(cluster, "content", misreport) as client:
+    with connect_to_byzantine_validator(cluster, "history", misreport) as client:
         settlement = client.get_settlement(settled_auction[0], bidder)
     assert settlement
     assert settlement.value.bidder == bidder

@@ -74,7 +74,7 @@ def test_archived_blocks_decide_a_settlement(cluster: Cluster, client: Client) -
         return request.create_reply(NOT_RETAINED) if is_history else request.forward()
 
     with (
-        start_proxy(cluster.endpoints[0], "content", Request.forward) as node,
+        start_proxy(cluster.endpoints[0], "history", Request.forward) as node,
         connect_through_proxies(cluster, deny_history, Endpoint(None, node.address)) as late_client,
     ):
         assert late_client.get_settlement(auction_id, cluster.bob.public_key) is None

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use dalton_types::{
-    Batch, BlockRecord, CertifiedHeader, Domain, EventCertificate, Height, HeightRange, PublicKey,
-    Signable, Signature, StoreId, Timestamp, ValidatorIndex,
+    Batch, BlockRecord, CertifiedHeader, EventCertificate, Height, HeightRange, PublicKey, StoreId,
+    Timestamp, ValidatorIndex,
 };
 
 use super::{CommittedTransaction, QueryError};
@@ -42,25 +42,6 @@ pub enum DataSelection {
     IntactBlocks { start_ms: Timestamp, end_ms: Timestamp },
     /// One [`DataPart::PrunableRanges`], from a validator.
     PrunableRanges,
-}
-
-/// A request for stored data. A validator serves it only to a registered archive.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct DataRequest {
-    pub archive: PublicKey,
-    /// Keeps the node that gets the request from replaying it to others.
-    pub server: ValidatorIndex,
-    pub selection: DataSelection,
-}
-
-impl Signable for DataRequest {
-    const DOMAIN: Domain = Domain::DataRequest;
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SignedDataRequest {
-    pub request: DataRequest,
-    pub signature: Signature,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dalton_types::{AuctionId, BlockContent, CommittedBlock, Height, get_encoded_size};
+use dalton_types::{AuctionId, BlockContent, CommittedBlock, Height, PublicKey, get_encoded_size};
 
 use super::QueryError;
 
@@ -49,24 +49,49 @@ pub async fn read_auction_history<F: Future<Output = Result<Arc<CommittedBlock>,
     Ok(blocks)
 }
 
+/// Returns the reply to [`super::Query::AuctionOutcome`].
+pub async fn read_auction_outcome<F: Future<Output = Result<BlockContent, QueryError>>>(
+    id: AuctionId,
+    final_height: Height,
+    bidder: Option<PublicKey>,
+    load_block: impl Fn(Height) -> F,
+) -> Result<Vec<BlockContent>, QueryError> {
+    let select_outcome = |block: &BlockContent, bidder| {
+        let mut block = block.clone();
+        block.retain_events(|event| event.is_outcome_of(id, bidder));
+        (!block.get_events().is_empty()).then(|| vec![block])
+    };
+    let final_block = load_block(final_height).await?;
+    let result = select_outcome(&final_block, None).ok_or(QueryError::NotRetained)?;
+    if bidder.is_none() {
+        return Ok(result);
+    }
+    let blocks = read_settlement_blocks(id, final_block, load_block).await?;
+    let blocks = blocks.ok_or(QueryError::Unavailable)?;
+    Ok(blocks.iter().find_map(|block| select_outcome(block, bidder)).unwrap_or(result))
+}
+
 /// Returns the blocks that hold the auction's settlements, oldest first. `final_block`, the one in
-/// which the auction finished, is the last.
+/// which the auction finished, is the last. Returns `None` if the blocks omit a settlement.
 pub async fn read_settlement_blocks<E, F: Future<Output = Result<BlockContent, E>>>(
     id: AuctionId,
     final_block: BlockContent,
     load_block: impl Fn(Height) -> F,
-) -> Result<Vec<BlockContent>, E> {
-    let result = final_block.find_finished_auction(id).and_then(|auction| auction.get_result());
+) -> Result<Option<Vec<BlockContent>>, E> {
+    let auction = final_block.find_finished_auction(id);
+    let closing_height = auction.and_then(|auction| Some(auction.summary.closing?.height));
+    let result = auction.and_then(|auction| auction.get_result());
     let mut missing_count = result.map_or(0, |result| result.bidder_count as usize);
     let (mut blocks, mut block) = (Vec::new(), final_block);
     loop {
         let settlements = block.get_events().iter().filter(|event| event.is_settlement_of(id));
         missing_count = missing_count.saturating_sub(settlements.count());
-        let previous_height = block.find_previous_height(id).filter(|_| missing_count > 0);
+        let previous_height = (block.find_previous_height(id))
+            .filter(|&height| missing_count > 0 && Some(height) >= closing_height);
         blocks.push(block);
         let Some(height) = previous_height else { break };
         block = load_block(height).await?;
     }
     blocks.reverse();
-    Ok(blocks)
+    Ok((missing_count == 0).then_some(blocks))
 }

@@ -13,7 +13,7 @@ const ACCEPTED_TAG: u8 = 5;
 
 impl Request {
     pub fn is_submission(&self) -> bool {
-        !self.is_stream() && !matches!(self, Self::Query { .. })
+        matches!(self, Self::Submit { .. } | Self::SubmitAcknowledged { .. })
     }
 
     pub fn is_stream(&self) -> bool {

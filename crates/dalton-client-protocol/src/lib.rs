@@ -8,6 +8,7 @@
 //!
 //! A variant's position is its encoding: add variants only at the end.
 
+mod access;
 mod archive;
 mod frame;
 mod handshake;
@@ -17,7 +18,9 @@ mod message;
 mod misdirection;
 mod state;
 pub mod submitter;
+mod token;
 
+pub use access::*;
 pub use archive::*;
 pub use frame::*;
 pub use handshake::*;
@@ -26,6 +29,7 @@ pub use http::*;
 pub use message::*;
 pub use misdirection::Misdirection;
 pub use state::*;
+pub use token::*;
 
 /// The limit on the payload of a client's frame. It exceeds the transaction limit, so that an
 /// oversized transaction gets a refusal instead of a closed connection.
@@ -48,6 +52,8 @@ pub enum ProtocolError {
     Closed,
     #[error("this port requires TLS")]
     TlsRequired,
+    #[error(transparent)]
+    Token(#[from] TokenError),
     #[error("a frame has {size_bytes} bytes; the limit is {limit_bytes}")]
     OversizedFrame { size_bytes: usize, limit_bytes: usize },
     #[error(transparent)]

@@ -36,7 +36,10 @@ pub enum Request {
     SubmitAcknowledged { request_id: RequestId, transaction: Bytes },
     /// Answered by [`Reply::Data`] frames, until a [`Reply::Failed`] ends the stream. A connection
     /// has at most one stream of either kind.
-    StreamData { request_id: RequestId, signed: super::SignedDataRequest },
+    StreamData { request_id: RequestId, selection: super::DataSelection },
+    /// Names the reader of the later requests, once per TLS connection. It has no response, and an
+    /// invalid token closes the connection.
+    Authenticate(Box<super::ReadToken>),
 }
 
 /// Decodes the bytes of a [`Request::Submit`]. It checks neither chain id nor signature.
@@ -87,6 +90,18 @@ pub enum Query {
     },
     /// Answered by a validator with [`Reply::ReplicationStatus`], also while it is unavailable.
     ReplicationStatus,
+    /// As [`Self::Transaction`], for any reader with [`super::compute_possession_proof`].
+    HeldTransaction { id: TransactionId, proof: dalton_types::Digest },
+    /// Answered by [`Reply::BlockContents`] with one block and one event: the settlement of `bidder`,
+    /// or the result for `None`. A bidder without a settlement gets the result too.
+    /// `final_height` is that of the result, which the node finds for `None`.
+    AuctionOutcome {
+        auction_id: AuctionId,
+        final_height: Option<Height>,
+        bidder: Option<PublicKey>,
+    },
+    /// Answered by a validator with [`Reply::Clearance`], as of `min_height` or later.
+    Clearance { reader: super::Reader, min_height: Height },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -138,6 +153,7 @@ pub enum Reply {
     Data(super::DataPart),
     AccountStatement(super::StatementPage),
     ReplicationStatus(dalton_types::ReplicationStatus),
+    Clearance(super::Clearance),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
@@ -178,9 +194,10 @@ pub enum QueryError {
         "the validator is starting, catching up, has no recent commit or cannot read its storage"
     )]
     Unavailable,
-    /// Only a [`Request::StreamData`] gets this.
-    #[error("the request is not signed by a registered archive")]
-    UnknownArchive,
+    #[error(transparent)]
+    Denied(#[from] super::Denial),
+    #[error("the node cannot check the reader's key, because too few validators answer it")]
+    ClearanceUnavailable,
 }
 
 /// A fact about the committed chain that has no certificate. It stays true, so a replay is

@@ -74,6 +74,7 @@ async fn main() {
         let create_endpoint =
             |index| Endpoint { validator: ValidatorIndex(index), address: address.clone() };
         let mut config = ClientConfig::new((0..VALIDATOR_COUNT).map(create_endpoint).collect());
+        config.is_plaintext = true;
         // The server acknowledges nothing, which must not cause a resend.
         config.round_trips = (0..VALIDATOR_COUNT)
             .map(|index| (ValidatorIndex(index), Duration::from_secs(1)))

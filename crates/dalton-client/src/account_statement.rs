@@ -90,16 +90,17 @@ impl Validators {
                 answer
             });
         }
-        let (mut pages, mut has_failure) = (Vec::new(), false);
+        let (mut pages, mut has_failure, mut error) = (Vec::new(), false, LookupError::NotRetained);
         for answer in reads.join_all().await {
             match answer {
                 ArchiveAnswer::Verified(page) => pages.push(page),
                 ArchiveAnswer::NotHeld => {}
+                ArchiveAnswer::Denied(denial) => error = LookupError::Denied(denial),
                 ArchiveAnswer::Unknown => has_failure = true,
             }
         }
         // Archives that end at or before `start` say nothing about the blocks after it.
-        let page = merge_pages(pages, start).ok_or(LookupError::NotRetained);
+        let page = merge_pages(pages, start).ok_or(error);
         let has_advanced =
             page.as_ref().is_ok_and(|page| page.next > start || start.time_ms >= end_ms);
         (has_advanced || !has_failure).then_some(page)
@@ -148,6 +149,7 @@ impl Validators {
                     let next = next.time_ms.min(period.end).into();
                     return ArchiveAnswer::Verified(StatementPage { entries, next, is_last });
                 }
+                Ok(ArchiveAnswer::Denied(denial)) => return ArchiveAnswer::Denied(denial),
                 Ok(ArchiveAnswer::NotHeld) => return ArchiveAnswer::NotHeld,
                 Ok(ArchiveAnswer::Unknown) => return ArchiveAnswer::Unknown,
                 Err(_) => {

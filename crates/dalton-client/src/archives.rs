@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use dalton_types::{ArchiveEntry, BlockHeader, Signer, Timestamp, ValidatorMask};
+use dalton_types::{ArchiveEntry, BlockHeader, Height, Timestamp, ValidatorMask};
 use rand::seq::SliceRandom;
 
 use tokio::time::{Instant, timeout};
@@ -15,7 +15,8 @@ use crate::connection::{Connection, ConnectionError, Transport, read_until_silen
 use crate::link::lock_mutex;
 use crate::lookup::{Attempt, UNEXPECTED_REPLY};
 use crate::protocol::{
-    ArchiveStatus, Block, DataSelection, Query, QueryError, Reply, Request, Response,
+    ArchiveStatus, Block, Clearance, DataSelection, Denial, Query, QueryError, Reader, Reply,
+    Request, Response,
 };
 use crate::validators::Validators;
 use crate::verifier::{VerifyError, require_condition};
@@ -74,6 +75,8 @@ pub(crate) enum ArchiveAnswer<T> {
     /// None is registered, or each says that it does not hold the data. For a transaction one
     /// suffices, because [`Validators::scan_blocks`] then checks the claim.
     NotHeld,
+    /// No archive has failed, and one has denied the read.
+    Denied(Denial),
     /// One that may hold the data has failed.
     Unknown,
 }
@@ -107,6 +110,26 @@ impl Client {
         Err(LookupError::ArchiveFailed { address: endpoint.redact_address(), detail })
     }
 
+    /// Returns the clearance of `reader` at `min_height` or later, on which more than `f` stake
+    /// agrees. It is for a node that holds no ledger, and needs that node's credential.
+    pub async fn get_clearance(
+        &self,
+        reader: Reader,
+        min_height: Height,
+    ) -> Result<Clearance, LookupError> {
+        let (validators, query) = (&self.0.validators, Query::Clearance { reader, min_height });
+        self.retry_lookup(|| {
+            let mut answers = Vec::new();
+            validators.query_validators(query, false, move |index, reply| {
+                let Reply::Clearance(clearance) = reply else { return Err(UNEXPECTED_REPLY) };
+                answers.push((index, clearance));
+                let senders = answers.iter().filter(|it| it.1 == clearance).map(|it| it.0);
+                Ok(validators.has_witness_stake(senders.collect()).then_some(clearance))
+            })
+        })
+        .await
+    }
+
     /// Returns where an archive node can read new blocks: the validators' addresses.
     pub fn list_validator_endpoints(&self) -> Vec<Endpoint> {
         let validators = &self.0.validators;
@@ -118,14 +141,14 @@ impl Client {
         self.0.validators.configurations.clone()
     }
 
-    /// Requests stored data from one validator or archive node, with the key of an archive.
+    /// Requests stored data from one validator or archive node. A validator serves it only to a
+    /// client with a node's credential.
     pub async fn open_data_stream(
         &self,
         endpoint: Endpoint,
-        signer: &dyn Signer,
         selection: DataSelection,
     ) -> Result<DataStream, DataStreamError> {
-        DataStream::open(self.0.validators.clone(), endpoint, signer, selection).await
+        DataStream::open(self.0.validators.clone(), endpoint, selection).await
     }
 }
 
@@ -169,7 +192,11 @@ impl Validators {
             *senders |= ValidatorMask::from(index);
             Ok(self.has_witness_stake(*senders).then(|| known.clone()))
         };
-        self.query_validators(Query::Archives, false, verify_reply).await
+        let result = self.query_validators(Query::Archives, false, verify_reply).await?;
+        Some(result.inspect(|entries| {
+            let keys = entries.iter().map(|entry| (entry.address.clone(), entry.public_key));
+            *lock_mutex(&self.authenticator.archive_keys) = keys.collect();
+        }))
     }
 
     /// Returns the archives in random order, so that a slow one does not delay every lookup.
@@ -204,7 +231,8 @@ impl Validators {
         Some(self.archives.configured_addresses.clone())
     }
 
-    /// Asks one archive after another, until one has an answer.
+    /// Asks one archive after another, until one has an answer. A selection for which `verify_reply`
+    /// returns `None` counts as [`ArchiveAnswer::NotHeld`].
     pub async fn query_archives<T>(
         self: &Arc<Self>,
         query: Query,
@@ -213,17 +241,21 @@ impl Validators {
         let Some(endpoints) = self.list_archive_endpoints().await else {
             return ArchiveAnswer::Unknown;
         };
-        let (mut has_denial, mut has_failure) = (false, false);
+        let (mut has_denial, mut has_failure, mut access_denial) = (false, false, None);
         for endpoint in endpoints {
             match self.ask_archive(&endpoint, query, &mut verify_reply).await {
                 ArchiveAnswer::NotHeld => has_denial = true,
                 ArchiveAnswer::Unknown => has_failure = true,
+                ArchiveAnswer::Denied(denial) => access_denial = Some(denial),
                 verified => return verified,
             }
         }
-        let is_denial_checked = has_denial && matches!(query, Query::Transaction(_));
+        let is_denial_checked =
+            has_denial && matches!(query, Query::Transaction(_) | Query::HeldTransaction { .. });
         if has_failure && !is_denial_checked {
             ArchiveAnswer::Unknown
+        } else if let Some(denial) = access_denial.filter(|_| !is_denial_checked) {
+            ArchiveAnswer::Denied(denial)
         } else {
             ArchiveAnswer::NotHeld
         }
@@ -238,12 +270,14 @@ impl Validators {
     ) -> ArchiveAnswer<T> {
         let failure = match self.query_archive(endpoint, query).await {
             Ok(Reply::Failed(QueryError::NotRetained)) => return ArchiveAnswer::NotHeld,
+            Ok(Reply::Failed(QueryError::Denied(denial))) => return ArchiveAnswer::Denied(denial),
             Ok(Reply::Failed(error)) => error.describe_for_archive(),
             Ok(Reply::Pending | Reply::Signed(_) | Reply::Status(_)) => {
                 UNEXPECTED_REPLY.to_string()
             }
             Ok(reply) => match verify_reply(reply) {
                 Ok(Some(value)) => return ArchiveAnswer::Verified(value),
+                Ok(None) if is_selection(query) => return ArchiveAnswer::NotHeld,
                 Ok(None) => UNEXPECTED_REPLY.to_string(),
                 Err(error) => error.to_string(),
             },
@@ -309,6 +343,11 @@ impl Validators {
         };
         self.gather_replies(Query::BlockAt { time_ms }, verify_reply).await
     }
+}
+
+/// Returns whether a valid reply to `query` can omit events or transactions.
+fn is_selection(query: Query) -> bool {
+    matches!(query, Query::BlockContent { .. } | Query::AuctionOutcome { .. })
 }
 
 /// `header` must be verified. Height 1 is the first block at any time before its own.

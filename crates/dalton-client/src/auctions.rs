@@ -119,16 +119,18 @@ impl Client {
                 .look_up_signed_statement(Query::State { query, height })
                 .await?
             {
-                Ok(Statement::State { answer, .. }) => Some(answer),
-                _ => None,
+                Ok(Statement::State { answer, .. }) => Some(Ok(answer)),
+                result => result.err().map(Err),
             };
             match tokio::join!(
                 look_up_answer(StateQuery::SealedAuction(auction_id)),
                 look_up_answer(StateQuery::OpenBids { auction_id, bidder })
             ) {
-                (Some(StateAnswer::SealedAuctions(items)), Some(StateAnswer::OpenBids(bids))) => {
-                    Some(Ok((Page { height, items }.into_state(), bids)))
-                }
+                (_, Some(Err(error))) => Some(Err(error)),
+                (
+                    Some(Ok(StateAnswer::SealedAuctions(items))),
+                    Some(Ok(StateAnswer::OpenBids(bids))),
+                ) => Some(Ok((Page { height, items }.into_state(), bids))),
                 _ => None,
             }
         })
@@ -212,7 +214,10 @@ impl Client {
     ) -> Result<Page<T>, LookupError> {
         self.retry_state_lookup(|| async {
             let create_query = |height| Query::State { query, height };
-            let statement = self.get_validators().look_up_state(create_query).await?.ok()?;
+            let statement = match self.get_validators().look_up_state(create_query).await? {
+                Ok(statement) => statement,
+                Err(error) => return Some(Err(error)),
+            };
             let Statement::State { height, answer, .. } = statement else { return None };
             Some(Ok(Page { height, items: unwrap_answer(answer)? }))
         })

@@ -1,8 +1,8 @@
 //! Submits a list of any length without overloading the client's own link.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Mutex;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use dalton_types::{Timestamp, Transaction, TransactionId};
 use foldhash::HashMap;
@@ -12,6 +12,7 @@ use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::link::lock_mutex;
+use crate::protocol::compute_possession_proof;
 use crate::{
     Client, Outcome, SubmitOptions, SubmitResult, TransactionState, Undetermined, UndeterminedCause,
 };
@@ -80,9 +81,7 @@ impl Client {
 
     /// Makes no lookup. A wrong time costs lookups later, and changes no outcome.
     fn guess_time(&self) -> Timestamp {
-        self.extrapolate_cluster_time().unwrap_or_else(|| {
-            Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
-        })
+        self.extrapolate_cluster_time().unwrap_or_else(crate::read_system_time_ms)
     }
 }
 
@@ -129,7 +128,7 @@ impl BulkSubmission<'_> {
         while !expired.is_empty() {
             let group = Vec::from_iter(expired.drain(..expired.len().min(MAX_CONCURRENT_LOOKUPS)));
             let lookups =
-                Vec::from_iter(group.iter().map(|it| self.client.get_transaction(it.1.get_id())));
+                Vec::from_iter(group.iter().map(|it| self.client.get_held_transaction(&it.1)));
             let states = join_all(lookups).await;
             for ((index, transaction), state) in group.into_iter().zip(states) {
                 let outcome = match state {
@@ -158,7 +157,9 @@ impl BulkSubmission<'_> {
             }
         };
         let mut indexes = HashMap::<TransactionId, Vec<usize>>::default();
+        let mut proofs = BTreeMap::new();
         for (index, transaction) in overdue.drain(..pruned_count) {
+            proofs.insert(transaction.get_id(), compute_possession_proof(&transaction));
             indexes.entry(transaction.get_id()).or_default().push(index);
         }
         let set_result = |id, result: SubmitResult| {
@@ -170,7 +171,7 @@ impl BulkSubmission<'_> {
         while pruned_count > 0 && validators.list_archive_endpoints().await.is_none() {
             sleep(RETRY_DELAY).await;
         }
-        validators.fetch_archived_certificates(&mut undecided, report_outcome).await;
+        validators.fetch_archived_certificates(proofs, &mut undecided, report_outcome).await;
         while !undecided.is_empty()
             && validators.scan_blocks(&mut undecided, report_outcome).await.is_none()
         {

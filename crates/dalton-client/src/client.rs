@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::clock::{ClusterClock, MAX_COARSE_SAMPLE_AGE, MAX_SAMPLE_AGE};
 use crate::dispatch::run_links;
 use crate::lookup::Attempt;
-use crate::protocol::{Block, Query, Reply, Statement};
+use crate::protocol::{Block, Query, Reply, Statement, compute_possession_proof};
 use crate::tracker::{Tracker, Waiter};
 use crate::validators::{Validators, compute_backoff};
 use crate::{
@@ -82,6 +82,11 @@ impl Client {
             clock,
             _tasks: tasks,
         })))
+    }
+
+    /// Reads with `reader` from now on, unless the client has one already.
+    pub fn set_default_reader(&self, reader: Arc<dyn Signer>) {
+        self.0.validators.authenticator.reader.get_or_init(|| reader);
     }
 
     /// Returns the genesis context, against which certificates verify.
@@ -311,7 +316,16 @@ impl Client {
         &self,
         id: TransactionId,
     ) -> Result<TransactionState, LookupError> {
-        self.retry_lookup(|| self.0.validators.look_up_transaction(id)).await
+        self.retry_lookup(|| self.0.validators.look_up_transaction(id, None)).await
+    }
+
+    /// As [`Self::get_transaction`], but it needs no credential.
+    pub async fn get_held_transaction(
+        &self,
+        transaction: &Transaction,
+    ) -> Result<TransactionState, LookupError> {
+        let (id, proof) = (transaction.get_id(), compute_possession_proof(transaction));
+        self.retry_lookup(|| self.0.validators.look_up_transaction(id, Some(proof))).await
     }
 
     /// Returns the verified block at `height`, or a recent one for `None`.

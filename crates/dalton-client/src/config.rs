@@ -1,9 +1,10 @@
 //! The settings of a client and of one submission.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dalton_types::{ChainContext, MAX_VALIDATOR_COUNT, Stake, ValidatorIndex};
+use dalton_types::{ChainContext, MAX_VALIDATOR_COUNT, Signer, Stake, ValidatorIndex};
 
 use crate::protocol::MAX_AWAITED_TRANSACTIONS;
 use crate::protocol::submitter::SubmitterConfig;
@@ -34,8 +35,13 @@ pub struct ClientConfig {
     /// Reports [`crate::LookupError::UnknownAuction`] only if every validator says so, because one
     /// may hold a result that the others have pruned. The lookup then times out while one is down.
     pub requires_unanimous_denial: bool,
-    /// Encrypts and authenticates every connection to a `HOST:PORT`. A validator without TLS is then
-    /// unreachable. For an `https://` URL it replaces the system's certificate authorities.
+    /// The key with which the client reads. Without one, nodes with private reads answer only
+    /// what is public.
+    pub reader: Option<Arc<dyn Signer>>,
+    /// Connects to a `HOST:PORT` without TLS, which only nodes with public reads accept.
+    pub is_plaintext: bool,
+    /// Authenticates a `HOST:PORT` by its certificate instead of its key in the ledger. For an
+    /// `https://` URL it replaces the system's certificate authorities.
     pub tls: Option<ClientTls>,
     /// The round trips that the client uses instead of measuring them. With one for every endpoint
     /// it connects only on demand, and with equal ones it keeps the order of `endpoints`.
@@ -82,6 +88,8 @@ impl ClientConfig {
             initial_resend_timeout: SubmitterConfig::default().initial_resend_timeout,
             overload_timeout: None,
             requires_unanimous_denial: false,
+            reader: None,
+            is_plaintext: false,
             tls: None,
             round_trips: HashMap::new(),
             emulated_delays: HashMap::new(),

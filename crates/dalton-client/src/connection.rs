@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use dalton_types::ChainId;
+use dalton_types::{ChainId, PublicKey};
 use hyper_util::client::legacy::connect::HttpConnector;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -12,13 +12,14 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tower_service::Service;
 
+use crate::authentication::Authenticator;
 use crate::http::{self, HttpReader, HttpWriter, describe_error_chain};
 use crate::protocol::{
     FrameReader, HandshakeError, Hello, MAX_RESPONSE_BYTES, ProtocolError, Request, Response,
     encode_frame,
 };
 use crate::resolver::Resolver;
-use crate::tls::ClientTls;
+use crate::tls::{ClientTls, export_session_id, start_node_key_session};
 use crate::tls_verifier::find_certificate_error;
 use crate::verifier::VerifyError;
 use crate::{Endpoint, InvalidAddress};
@@ -39,7 +40,11 @@ pub(crate) enum Reader {
 }
 
 pub(crate) enum Writer {
-    Tcp(Sink),
+    Tcp {
+        sink: Sink,
+        /// The id of a TLS session on which no token has been sent yet.
+        anonymous_session: Option<([u8; 32], Arc<Authenticator>)>,
+    },
     Http(HttpWriter),
 }
 
@@ -54,6 +59,8 @@ pub(crate) enum ConnectionError {
     Address(#[from] InvalidAddress),
     #[error("HTTP status {0}")]
     HttpStatus(reqwest::StatusCode),
+    #[error("it presents the key {0}, which is not its key in the ledger")]
+    WrongKey(PublicKey),
     #[error("it has left the validator set")]
     Removed,
     #[error("its address on the ledger has changed")]
@@ -93,6 +100,10 @@ impl ConnectionError {
 #[derive(Clone, Default)]
 pub(crate) struct Transport {
     pub tls: Option<ClientTls>,
+    /// Unless `tls` is set, whether a `HOST:PORT` gets TLS with the node's key or none.
+    pub uses_node_key: bool,
+    /// Without one, any node key is accepted and no token is sent.
+    pub authenticator: Option<Arc<Authenticator>>,
     pub emulated_delay: Option<Duration>,
     /// For URLs, unless `tls` is set.
     pub system_tls: Arc<OnceLock<ClientTls>>,
@@ -102,6 +113,30 @@ pub(crate) struct Transport {
 }
 
 impl Transport {
+    pub fn uses_tls(&self, endpoint: &Endpoint) -> bool {
+        match endpoint.is_url() {
+            true => endpoint.address.starts_with("https:"),
+            false => self.tls.is_some() || self.uses_node_key,
+        }
+    }
+
+    async fn start_session(
+        &self,
+        endpoint: &Endpoint,
+        socket: TcpStream,
+    ) -> Result<tokio_rustls::client::TlsStream<TcpStream>, ConnectionError> {
+        if let Some(tls) = &self.tls {
+            let session = tls.start_session(&endpoint.address, socket);
+            return limit_duration(HANDSHAKE_TIMEOUT, session).await;
+        }
+        let (stream, key) =
+            limit_duration(HANDSHAKE_TIMEOUT, start_node_key_session(socket)).await?;
+        if let Some(authenticator) = &self.authenticator {
+            authenticator.check_node_key(endpoint, self, key).await?;
+        }
+        Ok(stream)
+    }
+
     /// Tries each address of the host, and both address families concurrently.
     pub async fn connect_tcp(&self, endpoint: &Endpoint) -> Result<TcpStream, ConnectionError> {
         let (host, port) = endpoint.split_host_port()?;
@@ -127,7 +162,15 @@ async fn write_and_flush(
 impl Writer {
     pub async fn write_frames(&mut self, frames: &[u8]) -> std::io::Result<()> {
         match self {
-            Self::Tcp(sink) => write_and_flush(sink, frames).await?,
+            Self::Tcp { sink, anonymous_session } => {
+                if let Some((session_id, authenticator)) = anonymous_session
+                    && let Some(token) = authenticator.sign_session_token(*session_id)
+                {
+                    sink.write_all(&encode_frame(&Request::Authenticate(token.into()))).await?;
+                    *anonymous_session = None;
+                }
+                write_and_flush(sink, frames).await?
+            }
             Self::Http(writer) => writer.write_frames(frames).await,
         }
         Ok(())
@@ -235,38 +278,27 @@ impl Connection {
         transport: &Transport,
     ) -> Result<Self, ConnectionError> {
         if endpoint.is_url() {
-            let (reader, writer) = http::open_connection(*hello, endpoint.parse_url()?, transport)?;
+            let (reader, writer) = http::open_connection(*hello, endpoint, transport)?;
             let (reader, writer) = (Reader::Http(reader), Writer::Http(writer));
             return Ok(Self { reader, writer, _relays: JoinSet::new() });
         }
-        let mut connection = Self::connect_socket(endpoint, transport).await?;
-        connection.writer.write_frames(&encode_frame(hello)).await?;
-        Ok(connection)
-    }
-
-    async fn connect_socket(
-        endpoint: &Endpoint,
-        transport: &Transport,
-    ) -> Result<Self, ConnectionError> {
         let socket = transport.connect_tcp(endpoint).await?;
-        let (socket_reader, socket_writer): (Source, Sink) = match &transport.tls {
-            None => {
-                let (reader, writer) = socket.into_split();
-                (Box::new(reader), Box::new(writer))
-            }
-            Some(tls) => {
-                let session = tls.start_session(&endpoint.address, socket);
-                let (reader, writer) =
-                    tokio::io::split(limit_duration(HANDSHAKE_TIMEOUT, session).await?);
-                (Box::new(reader), Box::new(writer))
-            }
+        let mut session_id = None;
+        let (socket_reader, socket_writer): (Source, Sink) = if transport.uses_tls(endpoint) {
+            let stream = Box::pin(transport.start_session(endpoint, socket)).await?;
+            session_id = Some(export_session_id(stream.get_ref().1)?);
+            let (reader, writer) = tokio::io::split(stream);
+            (Box::new(reader), Box::new(writer))
+        } else {
+            let (reader, writer) = socket.into_split();
+            (Box::new(reader), Box::new(writer))
         };
         let mut relays = JoinSet::new();
-        let (source, writer): (Source, Sink) = match transport.emulated_delay {
+        let (source, mut sink): (Source, Sink) = match transport.emulated_delay {
             None => (socket_reader, socket_writer),
             Some(delay) => {
-                // The round trip of the TCP handshake.
-                sleep(delay.saturating_mul(2)).await;
+                // The round trips of the TCP and TLS handshakes.
+                sleep(delay.saturating_mul(if session_id.is_some() { 4 } else { 2 })).await;
                 let (source, inbound) = tokio::io::duplex(DELAY_CHUNK_BYTES);
                 let (outbound, writer) = tokio::io::duplex(DELAY_CHUNK_BYTES);
                 relays.spawn(relay_with_delay(socket_reader, inbound, delay));
@@ -275,7 +307,9 @@ impl Connection {
             }
         };
         let reader = Reader::Tcp(FrameReader::new(source, MAX_RESPONSE_BYTES));
-        Ok(Self { reader, writer: Writer::Tcp(writer), _relays: relays })
+        write_and_flush(&mut sink, &encode_frame(hello)).await?;
+        let anonymous_session = session_id.zip(transport.authenticator.clone());
+        Ok(Self { reader, writer: Writer::Tcp { sink, anonymous_session }, _relays: relays })
     }
 }
 

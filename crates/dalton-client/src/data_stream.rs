@@ -5,15 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dalton_types::{Batch, BatchId, BlockRecord, HeightRange, Signer, ValidatorIndex};
+use dalton_types::{Batch, BatchId, BlockRecord, HeightRange, ValidatorIndex};
 
 use tokio::time::timeout;
 
 use crate::Endpoint;
 use crate::connection::{Connection, ConnectionError};
-use crate::protocol::{
-    DataPart, DataRequest, DataSelection, QueryError, Reply, Request, Response, SignedDataRequest,
-};
+use crate::protocol::{DataPart, DataSelection, QueryError, Reply, Request, Response};
 use crate::validators::Validators;
 
 const PART_TIMEOUT: Duration = Duration::from_secs(10);
@@ -45,15 +43,10 @@ impl DataStream {
     pub(crate) async fn open(
         validators: Arc<Validators>,
         endpoint: Endpoint,
-        signer: &dyn Signer,
         selection: DataSelection,
     ) -> Result<Self, DataStreamError> {
         let context = &validators.genesis_context;
-        let (archive, server) = (signer.get_public_key(), endpoint.validator);
-        let request = DataRequest { archive, server, selection };
-        let signed =
-            SignedDataRequest { request, signature: context.sign_message(signer, &request) };
-        let request = Request::StreamData { request_id: 0, signed };
+        let request = Request::StreamData { request_id: 0, selection };
         let connection = Connection::open_with_request(
             context.chain_id,
             &endpoint,

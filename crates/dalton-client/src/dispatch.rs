@@ -101,12 +101,7 @@ async fn run_connection(
     monitor.suspend_checks();
     let read_frames = async {
         run_unless_moved(tracker, &endpoint, connection.reader.read_hello(&hello)).await?;
-        let round_trip_count =
-            if link.transport.tls.is_some() || endpoint.address.starts_with("https:") {
-                3
-            } else {
-                2
-            };
+        let round_trip_count = if link.transport.uses_tls(&endpoint) { 3 } else { 2 };
         tracker.update_submitter(|submitter, now| submitter.handle_handshake(now, link.validator));
         record_frame(tracker, link, Some(started_at.elapsed() / round_trip_count));
         link.clear_failure();

@@ -15,7 +15,7 @@ const PREFETCHED_BLOCK_COUNT: usize = 8;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EventBlock {
     pub certified: Arc<CertifiedHeader>,
-    /// All events of the block, in order.
+    /// The block's events that the client may read, in order.
     pub events: Vec<EventCertificate>,
 }
 

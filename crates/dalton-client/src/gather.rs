@@ -50,19 +50,26 @@ impl Validators {
                 return attempt;
             }
         }
+        let mut error = LookupError::NotRetained;
         // A reply with a certificate does not depend on the link that it came from.
         let may_be_archived =
             match self.query_archives(query, |reply| verify_reply(ARCHIVE_INDEX, reply)).await {
                 ArchiveAnswer::Verified(answer) => return Some(Ok(answer)),
                 ArchiveAnswer::NotHeld => false,
+                ArchiveAnswer::Denied(denial) => {
+                    error = LookupError::Denied(denial);
+                    false
+                }
                 ArchiveAnswer::Unknown => true,
             };
         let attempt = match self.archives.are_sole_source() {
             true => Some(Err(LookupError::NotRetained)),
             false => self.query_validators(query, false, verify_reply).await,
         };
-        attempt
-            .filter(|result| !(may_be_archived && matches!(result, Err(LookupError::NotRetained))))
+        match attempt? {
+            Err(LookupError::NotRetained) => (!may_be_archived).then_some(Err(error)),
+            result => Some(result),
+        }
     }
 
     /// Passes replies to `verify_reply` until it returns the answer, asking each validator once,
@@ -77,8 +84,8 @@ impl Validators {
         self.start_survey();
         let configuration_number = self.get_context().configuration_number;
         let mut replies = JoinSet::new();
-        let [mut asked, mut answered, mut not_retained, mut not_reached] =
-            [ValidatorMask::EMPTY; 4];
+        let [mut asked, mut answered, mut not_retained, mut not_reached, mut denied] =
+            [ValidatorMask::EMPTY; 5];
         let mut final_deadline = None;
         let bulk_source = lock_mutex(&self.bulk_source).filter(|_| has_large_reply(query));
         let mut sources = ValidatorMask::EMPTY;
@@ -110,6 +117,8 @@ impl Validators {
         let mut is_one_enough = matches!(
             query,
             Query::Transaction(_)
+                | Query::HeldTransaction { .. }
+                | Query::AuctionOutcome { .. }
                 | Query::Block { .. }
                 | Query::BlockAt { .. }
                 | Query::BlockContent { .. }
@@ -180,9 +189,15 @@ impl Validators {
                             QueryError::HeightNotReached { .. } => {
                                 not_reached |= ValidatorMask::from(index)
                             }
+                            QueryError::Denied(denial) => {
+                                denied |= ValidatorMask::from(index);
+                                if self.has_witness_stake(denied) {
+                                    return Some(Err(LookupError::Denied(denial)));
+                                }
+                            }
                             QueryError::Overloaded
                             | QueryError::Unavailable
-                            | QueryError::UnknownArchive => {}
+                            | QueryError::ClearanceUnavailable => {}
                         }
                         self.get_link(index).record_failure(error);
                     }
@@ -212,6 +227,7 @@ impl Validators {
         }
         match query {
             Query::AuctionHistory { last_height: None, .. }
+            | Query::AuctionOutcome { final_height: None, .. }
                 if self.requires_unanimous_denial && not_retained != sources =>
             {
                 None
@@ -284,7 +300,13 @@ fn has_large_reply(query: Query) -> bool {
 }
 
 fn is_state_query(query: Query) -> bool {
-    matches!(query, Query::Account { .. } | Query::Auction { .. } | Query::State { .. })
+    matches!(
+        query,
+        Query::Account { .. }
+            | Query::Auction { .. }
+            | Query::State { .. }
+            | Query::Clearance { .. }
+    )
 }
 
 /// Returns whether a validator answers `query` from memory, with a small reply.

@@ -1,19 +1,22 @@
 //! Ledger events, auction results and auction histories, from certified blocks.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_types::{
     AuctionId, BlockContent, ContentError, EventCertificate, Height, LedgerEvent,
-    ProvenTransaction, PublicKey,
+    ProvenTransaction, PublicKey, ValidatorMask,
 };
 use tokio::time::{sleep, timeout};
 
 use crate::lookup::{Attempt, UNEXPECTED_REPLY};
-use crate::protocol::{MAX_TRANSACTIONS_PER_REPLY, Query, Reply, read_settlement_blocks};
+use crate::protocol::{
+    ARCHIVE_INDEX, Denial, MAX_TRANSACTIONS_PER_REPLY, Query, Reply, read_settlement_blocks,
+};
 use crate::validators::Validators;
-use crate::verifier::require_condition;
+use crate::verifier::{VerifyError, require_condition};
 use crate::{Client, LookupError, StateAtHeight};
 
 /// How long before the cutoff a client that waits for the result starts to follow blocks.
@@ -27,7 +30,7 @@ const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Client {
     /// Returns the verified block at `height` with all its events and, if `include_transactions`
-    /// is set, all its transactions.
+    /// is set, all its transactions, as far as the client may read them.
     pub async fn get_block_content(
         &self,
         height: Height,
@@ -58,9 +61,7 @@ impl Client {
 
     /// Returns the certificate of the auction's [`LedgerEvent::AuctionFinished`].
     pub async fn get_auction_result(&self, id: AuctionId) -> Result<EventCertificate, LookupError> {
-        let block = self.fetch_final_block(id).await?;
-        let mut certificates = self.certify_events(&block, |event| event.is_result_of(id));
-        certificates.pop().ok_or(LookupError::UnfinishedAuction(id))
+        self.fetch_outcome(id, None).await?.ok_or(LookupError::UnfinishedAuction(id))
     }
 
     /// As [`Self::get_auction_result`], but waits until the auction is settled or voided, however
@@ -79,13 +80,17 @@ impl Client {
                 0 => break height,
                 delay_ms => {
                     let delay = Duration::from_millis(delay_ms);
-                    if timeout(delay, self.wait_for_cancellation(id)).await.is_ok() {
+                    // The caller may have cancelled the auction itself, one block before the result.
+                    let cancellation = self.poll_until_finished(id, FIRST_CANCELLATION_CHECK_DELAY);
+                    if timeout(delay, cancellation).await.is_ok() {
                         return self.get_auction_result(id).await;
                     }
                 }
             }
         };
         let mut stream = self.stream_blocks(open_height.add_blocks(1), false);
+        // One validator's selection of a block's events can omit the result.
+        let mut has_finished = pin!(self.poll_until_finished(id, CANCELLATION_CHECK_INTERVAL));
         loop {
             let poll_state = async {
                 loop {
@@ -97,16 +102,18 @@ impl Client {
             };
             let certified = tokio::select! {
                 block = stream.read_block() => block?.certified,
+                () = &mut has_finished => return self.get_auction_result(id).await,
                 result = poll_state => {
                     result?;
                     return self.get_auction_result(id).await;
                 }
             };
+            let query = Query::BlockContent { height: certified.header.height, first_index: None };
+            let look_up_events = || self.get_validators().gather_selections(query, |_| Ok(true));
             if certified.header.has_events()
-                && let Some(certificate) = self
-                    .get_events(certified.header.height, |event| event.is_result_of(id))
-                    .await?
-                    .pop()
+                && let block = self.retry_lookup(look_up_events).await?
+                && let Some(certificate) =
+                    self.certify_events(&block, |it| it.is_result_of(id)).pop()
             {
                 return Ok(certificate);
             }
@@ -114,9 +121,7 @@ impl Client {
     }
 
     /// Ignores failed lookups, because an outage before the cutoff does not delay the result.
-    async fn wait_for_cancellation(&self, id: AuctionId) {
-        // The caller may have cancelled the auction itself, one block before the result.
-        let mut interval = FIRST_CANCELLATION_CHECK_DELAY;
+    async fn poll_until_finished(&self, id: AuctionId, mut interval: Duration) {
         loop {
             sleep(interval).await;
             interval = (2 * interval).min(CANCELLATION_CHECK_INTERVAL);
@@ -129,14 +134,16 @@ impl Client {
     }
 
     /// Returns the certificate of every [`LedgerEvent::BidderSettled`] of a finished auction, in
-    /// ledger order. A voided auction has none.
+    /// ledger order. A voided auction has none. It is denied unless the client may read them all.
     pub async fn list_settlements(
         &self,
         id: AuctionId,
     ) -> Result<Vec<EventCertificate>, LookupError> {
         let load_block = |height| self.get_block_content(height, false);
-        let blocks =
-            read_settlement_blocks(id, self.fetch_final_block(id).await?, load_block).await?;
+        let result = self.get_auction_result(id).await?;
+        let final_block = load_block(result.block.header.height).await?;
+        let blocks = read_settlement_blocks(id, final_block, load_block).await?;
+        let blocks = blocks.ok_or(LookupError::Denied(Denial::Forbidden))?;
         let certify_block = |block| self.certify_events(block, |event| event.is_settlement_of(id));
         Ok(blocks.iter().flat_map(certify_block).collect())
     }
@@ -148,10 +155,7 @@ impl Client {
         id: AuctionId,
         bidder: PublicKey,
     ) -> Result<Option<EventCertificate>, LookupError> {
-        let is_of_bidder = |certificate: &EventCertificate| {
-            certificate.get_event().get_settlement().is_some_and(|found| found.bidder == bidder)
-        };
-        Ok(self.list_settlements(id).await?.into_iter().find(is_of_bidder))
+        self.fetch_outcome(id, Some(bidder)).await
     }
 
     /// Returns every block of a finished auction, oldest first, with its bids and withdrawals.
@@ -167,8 +171,8 @@ impl Client {
     }
 
     /// Passes the blocks of [`Self::get_auction_history`] to `add_block`, newest first, and holds
-    /// only one reply in memory. If their events do not match the result's hash, it starts again
-    /// once, with a new state from `create_state`.
+    /// only one reply in memory. If their events or settlements do not match the result, it starts
+    /// again once, with a new state from `create_state`.
     pub async fn fold_auction_history<State, Error: From<LookupError>>(
         &self,
         id: AuctionId,
@@ -178,18 +182,24 @@ impl Client {
         let final_height = self.find_final_height(id).await?;
         let is_refusal =
             |proven: &ProvenTransaction| !proven.inclusion.entry.result.is_accepted_in_auction();
-        let mut refetches_refusals = false;
+        let mut is_second_pass = false;
         loop {
             let (mut state, mut events, mut auction) = (create_state()?, Vec::new(), None);
-            let mut next_height = final_height;
+            let (mut next_height, mut settlement_count) = (final_height, 0);
             loop {
                 for mut block in self.fetch_history_page(id, next_height).await? {
                     if block.check_auction_selection(id).is_err()
-                        || (refetches_refusals && block.transactions.iter().any(is_refusal))
+                        || (is_second_pass && block.transactions.iter().any(is_refusal))
                     {
                         block = self.get_block_content(block.get_header().height, true).await?;
                         block.retain_auction_transactions(id);
+                    } else if is_second_pass && !block.has_all_events() {
+                        let height = block.get_header().height;
+                        block.merge_selection(self.get_block_content(height, false).await?);
                     }
+                    let settlements =
+                        block.get_events().iter().filter(|it| it.is_settlement_of(id));
+                    settlement_count += settlements.count() as u32;
                     let entries = block.transactions.iter().map(|proven| proven.inclusion.entry);
                     events.extend(entries.rev().map(|entry| (entry, block.get_header().time_ms)));
                     auction = auction.or_else(|| block.find_finished_auction(id).copied());
@@ -201,13 +211,16 @@ impl Client {
                 }
             }
             let events = events.into_iter().rev();
-            if refetches_refusals
-                || auction.is_some_and(|auction| auction.summary.matches_events(events))
+            if is_second_pass
+                || auction.is_some_and(|auction| {
+                    auction.summary.matches_events(events)
+                        && auction.get_result().is_none_or(|it| it.bidder_count == settlement_count)
+                })
             {
                 return Ok(state);
             }
-            // A server has replaced an event by a refusal that the auction did not record.
-            refetches_refusals = true;
+            // A server has omitted a settlement, or replaced an event by an unrecorded refusal.
+            is_second_pass = true;
         }
     }
 
@@ -222,10 +235,27 @@ impl Client {
         }
     }
 
-    async fn fetch_final_block(&self, id: AuctionId) -> Result<BlockContent, LookupError> {
-        match self.find_final_height(id).await? {
-            Some(height) => self.get_block_content(height, false).await,
-            None => Ok(self.fetch_history_page(id, None).await?.swap_remove(0)),
+    /// Returns the settlement of `bidder`, or the result for `None`.
+    async fn fetch_outcome(
+        &self,
+        auction_id: AuctionId,
+        bidder: Option<PublicKey>,
+    ) -> Result<Option<EventCertificate>, LookupError> {
+        let final_height = self.find_final_height(auction_id).await?;
+        let query = Query::AuctionOutcome { auction_id, final_height, bidder };
+        let is_outcome = |event: &LedgerEvent| event.is_outcome_of(auction_id, bidder);
+        let check_content = |content: &BlockContent| {
+            let is_found = content.get_events().iter().any(is_outcome);
+            let is_finished = content.find_finished_auction(auction_id).is_some();
+            require_condition(is_found || is_finished, "the block lacks the auction's outcome")?;
+            Ok(is_found)
+        };
+        let look_up = || self.get_validators().gather_selections(query, check_content);
+        match self.retry_lookup(look_up).await {
+            Err(LookupError::NotRetained) if final_height.is_none() => {
+                Err(LookupError::UnknownAuction(auction_id))
+            }
+            result => Ok(self.certify_events(&result?, is_outcome).pop()),
         }
     }
 
@@ -259,21 +289,53 @@ impl Validators {
         height: Height,
         first_index: Option<u32>,
     ) -> Attempt<BlockContent> {
-        let verify_reply = |_, reply| {
+        let check_content = |content: &BlockContent| {
+            let header = content.get_header();
+            let expected_indexes = first_index.map_or(0..0, |first| {
+                first
+                    ..header.transaction_count.min(first.saturating_add(MAX_TRANSACTIONS_PER_REPLY))
+            });
+            let is_expected =
+                |it: &ProvenTransaction| expected_indexes.contains(&it.inclusion.index);
+            let is_requested =
+                header.height == height && content.transactions.iter().all(is_expected);
+            require_condition(is_requested, "the block or its transactions are not as requested")?;
+            Ok(content.has_all_events() && content.transactions.len() == expected_indexes.len())
+        };
+        self.gather_selections(Query::BlockContent { height, first_index }, check_content).await
+    }
+
+    /// Returns the first block for which `check_content` is true. No proof shows that a selection
+    /// is all that the reader may see, so otherwise it returns the union of the selections of more
+    /// than `f` stake, or of all archives that hold the block.
+    async fn gather_selections(
+        self: &Arc<Self>,
+        query: Query,
+        check_content: impl Fn(&BlockContent) -> Result<bool, VerifyError>,
+    ) -> Attempt<BlockContent> {
+        let (mut union, mut senders) = (None::<BlockContent>, ValidatorMask::EMPTY);
+        let mut is_archived = false;
+        let verify_reply = |index, reply| {
             let Reply::BlockContents(contents) = reply else { return Err(UNEXPECTED_REPLY) };
             let [content]: [_; 1] = contents.try_into().map_err(|_| UNEXPECTED_REPLY)?;
-            let content = self.verifier.verify_content(content)?;
-            let header = content.get_header();
-            let expected_indexes = first_index.into_iter().flat_map(|first_index| {
-                (first_index..header.transaction_count).take(MAX_TRANSACTIONS_PER_REPLY as usize)
-            });
-            let get_index = |proven: &ProvenTransaction| proven.inclusion.index;
-            let is_requested = header.height == height
-                && content.transactions.iter().map(get_index).eq(expected_indexes);
-            require_condition(is_requested, "the block or its transactions are not as requested")?;
-            Ok(Some(content))
+            let mut content = self.verifier.verify_content(content)?;
+            if check_content(&content)? {
+                return Ok(Some(content));
+            }
+            if let Some(earlier) = union.take() {
+                content.merge_selection(earlier);
+            }
+            union = Some(content);
+            match index {
+                ARCHIVE_INDEX => is_archived = true,
+                _ => senders |= ValidatorMask::from(index),
+            }
+            Ok(union.take_if(|_| self.has_witness_stake(senders)))
         };
-        self.gather_replies(Query::BlockContent { height, first_index }, verify_reply).await
+        match self.gather_replies(query, verify_reply).await {
+            Some(Err(LookupError::NotRetained)) if is_archived => union.map(Ok),
+            attempt => attempt,
+        }
     }
 
     async fn look_up_history(

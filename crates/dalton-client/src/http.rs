@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use bytes::Bytes;
 use dalton_types::CertifiedHeader;
 use futures_util::{FutureExt, TryStreamExt};
 use reqwest::{StatusCode, Url, header, redirect};
@@ -16,14 +15,14 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::io::StreamReader;
 
+use crate::Endpoint;
 use crate::connection::{ConnectionError, PROGRESS_POLL_INTERVAL, Transport};
 use crate::link::lock_mutex;
 use crate::protocol::{
     FrameReader, HTTP_QUERY_PATH, HTTP_SUBMISSION_PATH, Hello, MAX_HTTP_BODY_BYTES,
-    MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, ProtocolError, Request, Response, append_frame,
-    encode_frame,
+    MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, NODE_KEY_HEADER, NODE_TIME_HEADER, ProtocolError,
+    Request, Requirement, Response, TOKEN_HEADER, append_frame, encode_frame,
 };
-use crate::resolver::Resolver;
 use crate::tls::ClientTls;
 use crate::tls_verifier::find_certificate_error;
 
@@ -76,9 +75,10 @@ fn create_pool(transport: &Transport) -> io::Result<reqwest::Client> {
 
 pub(crate) fn open_connection(
     hello: Hello,
-    url: Url,
+    endpoint: &Endpoint,
     transport: &Transport,
-) -> io::Result<(HttpReader, HttpWriter)> {
+) -> Result<(HttpReader, HttpWriter), ConnectionError> {
+    let url = endpoint.parse_url()?;
     let shared_pool = transport.shared_pool.as_ref();
     let pool = match shared_pool.and_then(|pool| pool.get()) {
         Some(pool) => pool.clone(),
@@ -90,7 +90,8 @@ pub(crate) fn open_connection(
         hello,
         url,
         pool,
-        resolver: transport.resolver.clone(),
+        endpoint: endpoint.clone(),
+        transport: transport.clone(),
         deliveries,
         incomplete_bytes: AtomicUsize::new(0),
         latest_answered_start: watch::Sender::new(Instant::now()),
@@ -109,7 +110,8 @@ struct Target {
     hello: Hello,
     url: Url,
     pool: reqwest::Client,
-    resolver: Resolver,
+    endpoint: Endpoint,
+    transport: Transport,
     /// An empty list reports a valid `Hello`.
     deliveries: mpsc::Sender<Result<Vec<Response>, ConnectionError>>,
     /// The received bytes of the frames that are incomplete.
@@ -143,11 +145,18 @@ struct RequestGroup {
     frames: Vec<u8>,
     request_count: usize,
     has_stream: bool,
+    needs_token: bool,
 }
 
 impl RequestGroup {
     fn new(hello: &Hello, is_submission: bool) -> Self {
-        Self { is_submission, frames: encode_frame(hello), request_count: 0, has_stream: false }
+        Self {
+            is_submission,
+            frames: encode_frame(hello),
+            request_count: 0,
+            has_stream: false,
+            needs_token: false,
+        }
     }
 
     /// Returns `false`, and adds nothing, if the group is full.
@@ -161,6 +170,7 @@ impl RequestGroup {
         }
         self.request_count += 1;
         self.has_stream |= request.is_stream();
+        self.needs_token |= request.get_requirement() != Requirement::Public;
         true
     }
 }
@@ -249,8 +259,8 @@ impl Target {
     }
 
     async fn run_exchange(&self, group: RequestGroup) -> Result<(), ConnectionError> {
-        let RequestGroup { is_submission, frames, request_count, has_stream } = group;
-        let body = self.send_hedged_request(is_submission, frames.into()).await?.bytes_stream();
+        let RequestGroup { is_submission, request_count, has_stream, .. } = group;
+        let body = self.send_hedged_request(&group).await?.bytes_stream();
         let body = StreamReader::new(body.map_err(convert_error));
         let mut reader = FrameReader::new(body, MAX_RESPONSE_BYTES);
         reader.read_hello(&self.hello).await?;
@@ -284,20 +294,19 @@ impl Target {
     /// slow proxy, so both copies of the request continue.
     async fn send_hedged_request(
         &self,
-        is_submission: bool,
-        frames: Bytes,
+        group: &RequestGroup,
     ) -> Result<reqwest::Response, ConnectionError> {
         let started_at = Instant::now();
         let send_copy = async {
             let mut answered_starts = self.latest_answered_start.subscribe();
             let is_overtaken = |&start: &Instant| start > started_at + MIN_REORDERING;
             answered_starts.wait_for(is_overtaken).map(drop).await;
-            self.send_request(is_submission, frames.clone()).await
+            self.send_request(group).await
         };
         let response = tokio::select! {
             biased;
-            response = self.send_request(is_submission, frames.clone()) => response?,
-            response = send_copy, if frames.len() <= MAX_REPEATED_BYTES => response?,
+            response = self.send_request(group) => response?,
+            response = send_copy, if group.frames.len() <= MAX_REPEATED_BYTES => response?,
         };
         self.latest_answered_start.send_modify(|start| *start = started_at.max(*start));
         Ok(response)
@@ -305,24 +314,17 @@ impl Target {
 
     async fn send_request(
         &self,
-        is_submission: bool,
-        frames: Bytes,
+        group: &RequestGroup,
     ) -> Result<reqwest::Response, ConnectionError> {
-        let (mut url, prefix) = (self.url.clone(), self.url.path().trim_end_matches('/'));
-        let request = if is_submission {
-            url.set_path(&format!("{prefix}{HTTP_SUBMISSION_PATH}"));
-            self.pool
-                .post(url)
-                .header(header::CONTENT_TYPE, "application/octet-stream")
-                .body(frames)
-        } else {
-            url.set_path(&format!("{prefix}{HTTP_QUERY_PATH}"));
-            url.set_query(Some(&format!("requests={}", hex::encode(frames))));
-            self.pool.get(url)
-        };
-        let response = request.send().await.map_err(convert_error)?;
-        if let Some((host, address)) = self.url.host_str().zip(response.remote_addr()) {
-            self.resolver.record_connection(host, address.ip());
+        let mut response = self.send_once(group).await?;
+        // The local clock is wrong, or the node's key is not known yet.
+        if let Some(authenticator) = &self.transport.authenticator
+            && let Some(node_key) = parse_header(&response, NODE_KEY_HEADER)
+            && let Some(time_ms) = parse_header(&response, NODE_TIME_HEADER)
+        {
+            authenticator.check_node_key(&self.endpoint, &self.transport, node_key).await?;
+            authenticator.correct_http_port(&self.endpoint, node_key, time_ms);
+            response = self.send_once(group).await?;
         }
         // The body of an error is omitted, because a proxy's page can quote the credential.
         match response.status() {
@@ -330,6 +332,34 @@ impl Target {
             status => Err(ConnectionError::HttpStatus(status)),
         }
     }
+
+    async fn send_once(&self, group: &RequestGroup) -> io::Result<reqwest::Response> {
+        let (mut url, prefix) = (self.url.clone(), self.url.path().trim_end_matches('/'));
+        let mut request = if group.is_submission {
+            url.set_path(&format!("{prefix}{HTTP_SUBMISSION_PATH}"));
+            self.pool
+                .post(url)
+                .header(header::CONTENT_TYPE, "application/octet-stream")
+                .body(group.frames.clone())
+        } else {
+            url.set_path(&format!("{prefix}{HTTP_QUERY_PATH}"));
+            url.set_query(Some(&format!("requests={}", hex::encode(&group.frames))));
+            self.pool.get(url)
+        };
+        let authenticator = self.transport.authenticator.as_ref().filter(|_| group.needs_token);
+        if let Some(token) = authenticator.and_then(|it| it.get_http_token(&self.endpoint)) {
+            request = request.header(TOKEN_HEADER, token.to_string());
+        }
+        let response = request.send().await.map_err(convert_error)?;
+        if let Some((host, address)) = self.url.host_str().zip(response.remote_addr()) {
+            self.transport.resolver.record_connection(host, address.ip());
+        }
+        Ok(response)
+    }
+}
+
+fn parse_header<T: std::str::FromStr>(response: &reqwest::Response, name: &str) -> Option<T> {
+    response.headers().get(name)?.to_str().ok()?.parse().ok()
 }
 
 /// A proof refers to the last header of its own response, and other responses may have delivered

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use dalton_types::{
-    ChainContext, Height, TransactionId, ValidatorIndex, ValidatorMask, ValidatorStatus,
+    ChainContext, Digest, Height, TransactionId, ValidatorIndex, ValidatorMask, ValidatorStatus,
 };
 
 use crate::protocol::{Block, Query, Reply, SignedStatement, Statement};
@@ -59,9 +59,11 @@ impl StatementTally {
 }
 
 impl Validators {
+    /// With a `possession_proof` it needs no credential.
     pub async fn look_up_transaction(
         self: &Arc<Self>,
         id: TransactionId,
+        possession_proof: Option<Digest>,
     ) -> Attempt<TransactionState> {
         if self.scans.is_known_expired(id) {
             return Some(Ok(TransactionState::Expired));
@@ -83,7 +85,9 @@ impl Validators {
             }
             _ => Err(UNEXPECTED_REPLY),
         };
-        match self.gather_replies(query, verify_reply).await {
+        let sent_query =
+            possession_proof.map_or(query, |proof| Query::HeldTransaction { id, proof });
+        match self.gather_replies(sent_query, verify_reply).await {
             Some(Err(LookupError::NotRetained)) => self.scan_for_transaction(id).await,
             Some(Ok(TransactionState::Expired)) => {
                 self.scans.save_position(id, id.get_expiry_ms());
@@ -131,7 +135,8 @@ impl Validators {
             _ => Err(UNEXPECTED_REPLY),
         };
         // A height that is no longer retained only means that this attempt was slow.
-        self.query_validators(query, false, verify_reply).await.filter(Result::is_ok)
+        let attempt = self.query_validators(query, false, verify_reply).await;
+        attempt.filter(|result| matches!(result, Ok(_) | Err(LookupError::Denied(_))))
     }
 
     /// Returns a range that holds an honest validator's committed height, raised to the highest

@@ -81,6 +81,9 @@ pub enum LookupError {
     TimedOut { timeout: Duration, detail: String },
     #[error("neither the validators nor a registered archive hold the requested history")]
     NotRetained,
+    /// More than `f` stake, or every archive that may hold the data, has denied the read.
+    #[error("access is denied: {0}")]
+    Denied(crate::protocol::Denial),
     #[error("height {0} is not committed yet")]
     HeightNotReached(Height),
     #[error("height 0 is the genesis block, which has no certificate; blocks start at height 1")]

@@ -19,7 +19,7 @@ pub async fn probe_endpoint(
     endpoint: &Endpoint,
     tls: Option<ClientTls>,
 ) -> Result<Option<ValidatorStatus>, LookupError> {
-    let transport = Transport { tls, ..Transport::default() };
+    let transport = Transport { tls, uses_node_key: true, ..Transport::default() };
     if !endpoint.is_url() && transport.connect_tcp(endpoint).await.is_err() {
         return Ok(None);
     }

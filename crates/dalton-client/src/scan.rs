@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use dalton_types::{
-    CERTIFICATE_VERSION, InclusionProof, MAX_EXPIRY_MS, MerkleTree, Timestamp,
+    CERTIFICATE_VERSION, Digest, InclusionProof, MAX_EXPIRY_MS, MerkleTree, Timestamp,
     TransactionCertificate, TransactionId,
 };
 use futures_util::{StreamExt, stream};
@@ -15,7 +15,7 @@ use futures_util::{StreamExt, stream};
 use crate::archives::ArchiveAnswer;
 use crate::link::lock_mutex;
 use crate::lookup::{Attempt, UNEXPECTED_REPLY};
-use crate::protocol::{Block, CommittedTransaction, Query, Reply};
+use crate::protocol::{Block, CommittedTransaction, Denial, Query, Reply};
 use crate::validators::Validators;
 use crate::{BlockStream, LookupError, Outcome, TransactionState};
 
@@ -86,17 +86,18 @@ impl Validators {
     /// archives fail.
     pub async fn fetch_archived_certificates(
         self: &Arc<Self>,
+        possession_proofs: BTreeMap<TransactionId, Digest>,
         undecided: &mut BTreeSet<TransactionId>,
         mut report_outcome: impl FnMut(TransactionId, Outcome),
     ) {
-        let fetch_certificate = |id| async move {
+        let fetch_certificate = |(id, proof)| async move {
             let verify_reply = |reply| match reply {
                 Reply::Committed(found) => self.verifier.verify_transaction(id, found).map(Some),
                 _ => Err(UNEXPECTED_REPLY),
             };
-            (id, self.query_archives(Query::Transaction(id), verify_reply).await)
+            (id, self.query_archives(Query::HeldTransaction { id, proof }, verify_reply).await)
         };
-        let lookups = stream::iter(undecided.clone()).map(fetch_certificate);
+        let lookups = stream::iter(possession_proofs).map(fetch_certificate);
         let mut answers = lookups.buffer_unordered(MAX_CONCURRENT_LOOKUPS);
         while let Some((id, answer)) = answers.next().await {
             match answer {
@@ -105,7 +106,7 @@ impl Validators {
                     report_outcome(id, Outcome::Committed(committed.certificate));
                 }
                 ArchiveAnswer::NotHeld => {}
-                ArchiveAnswer::Unknown => return,
+                ArchiveAnswer::Unknown | ArchiveAnswer::Denied(_) => return,
             }
         }
     }
@@ -124,9 +125,12 @@ impl Validators {
             return Some(Ok(TransactionState::Expired));
         };
         let (height, index) = (certificate.block.header.height, certificate.inclusion.index);
-        Some(self.look_up_content(height, Some(index)).await?.map(|mut content| {
-            let transaction = content.transactions.swap_remove(0).transaction;
-            TransactionState::Committed(Box::new(CommittedTransaction { certificate, transaction }))
+        Some(self.look_up_content(height, Some(index)).await?.and_then(|content| {
+            let proven = content.transactions.into_iter().find(|it| it.inclusion.index == index);
+            let transaction = proven.ok_or(LookupError::Denied(Denial::Forbidden))?.transaction;
+            Ok(TransactionState::Committed(
+                CommittedTransaction { certificate, transaction }.into(),
+            ))
         }))
     }
 

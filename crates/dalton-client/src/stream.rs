@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::connection::{Connection, ConnectionError, Transport};
-use crate::protocol::{Block, QueryError, Reply, Request, Response};
+use crate::protocol::{Block, Denial, QueryError, Reply, Request, Response};
 use crate::validators::{Validators, compute_backoff};
 use crate::verifier::{VerifyError, require_condition};
 use crate::{Endpoint, LookupError};
@@ -24,7 +24,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Blocks in height order, on a connection of their own. Dropping the stream closes it.
 pub struct BlockStream {
-    blocks: mpsc::Receiver<Block>,
+    blocks: mpsc::Receiver<Result<Block, Denial>>,
     _task: JoinSet<()>,
 }
 
@@ -39,15 +39,19 @@ impl BlockStream {
         let parent =
             (next_height == Height(1)).then(|| validators.genesis_context.genesis_header.clone());
         let mut task = JoinSet::new();
-        task.spawn(Follower { validators, include_entries, next_height, parent, sender }.run());
+        task.spawn(
+            Follower { validators, include_entries, next_height, parent, sender, denial: None }
+                .run(),
+        );
         Self { blocks, _task: task }
     }
 
     /// Waits for the next block, for as long as the cluster is unreachable. Cancel safe.
     ///
-    /// The only error is [`LookupError::NotRetained`], which ends the stream.
+    /// The only errors are [`LookupError::NotRetained`] and [`LookupError::Denied`], which end
+    /// the stream.
     pub async fn read_block(&mut self) -> Result<Block, LookupError> {
-        self.blocks.recv().await.ok_or(LookupError::NotRetained)
+        self.blocks.recv().await.ok_or(LookupError::NotRetained)?.map_err(LookupError::Denied)
     }
 }
 
@@ -71,11 +75,14 @@ struct Follower {
     next_height: Height,
     /// The header before `next_height`, if it is known.
     parent: Option<BlockHeader>,
-    sender: mpsc::Sender<Block>,
+    sender: mpsc::Sender<Result<Block, Denial>>,
+    /// The last denial in the current pass over the nodes.
+    denial: Option<Denial>,
 }
 
 impl Follower {
-    /// Returns only if no validator or archive serves the next block and an honest one no longer holds it.
+    /// Returns only if no validator or archive serves the next block and an honest one no longer
+    /// holds it or denies it.
     async fn run(mut self) {
         let validators = self.validators.clone();
         // The passes over all validators since the last block.
@@ -83,6 +90,8 @@ impl Follower {
         let mut address_probes = JoinSet::new();
         loop {
             let (pass_height, mut not_retained) = (self.next_height, ValidatorMask::EMPTY);
+            let mut denied = ValidatorMask::EMPTY;
+            self.denial = None;
             let lag_limit = compute_backoff(MIN_LAG_LIMIT, pass_count, MAX_LAG_LIMIT);
             let is_archive_only = validators.archives.are_sole_source();
             let mut may_be_archived = is_archive_only && self.follow_archives(lag_limit).await;
@@ -94,6 +103,8 @@ impl Follower {
                 link.record_failure(&error);
                 if matches!(error, StreamError::Connection(_)) {
                     validators.handle_failed_endpoint(endpoint, &mut address_probes);
+                } else if let StreamError::Query(QueryError::Denied(denial)) = error {
+                    (denied, self.denial) = (denied | index.into(), Some(denial));
                 } else if matches!(error, StreamError::Query(QueryError::NotRetained)) {
                     not_retained |= ValidatorMask::from(index);
                     if not_retained.get_count() == 1 {
@@ -103,9 +114,12 @@ impl Follower {
             }
             if self.next_height > pass_height {
                 pass_count = 0;
-            } else if (is_archive_only || validators.has_witness_stake(not_retained))
+            } else if (is_archive_only || validators.has_witness_stake(not_retained | denied))
                 && !may_be_archived
             {
+                if let Some(denial) = self.denial {
+                    let _ = self.sender.send(Err(denial)).await;
+                }
                 return;
             } else {
                 pass_count = pass_count.saturating_add(1);
@@ -123,7 +137,9 @@ impl Follower {
             let Err(error) =
                 self.follow_endpoint(&endpoint, &validators.transport, lag_limit).await;
             tracing::debug!(%endpoint, %error, "block stream failed");
-            if !matches!(error, StreamError::Query(QueryError::NotRetained)) {
+            if let StreamError::Query(QueryError::Denied(denial)) = error {
+                self.denial = Some(denial);
+            } else if !matches!(error, StreamError::Query(QueryError::NotRetained)) {
                 validators.record_archive_failure(&endpoint, &error.to_string());
                 has_failure = true;
             }
@@ -172,7 +188,7 @@ impl Follower {
             self.next_height = self.next_height.add_blocks(1);
             self.parent = Some(header.clone());
             // The receiver is dropped only together with this task.
-            let _ = self.sender.send(block).await;
+            let _ = self.sender.send(Ok(block)).await;
         }
     }
 }

@@ -1,25 +1,29 @@
-//! TLS with X.509 certificates, for both ends of a client connection. A node requires TLS 1.3, and a
-//! client also accepts 1.2 from a proxy.
+//! TLS for both ends of a client connection, with the node's key in the ledger or with an X.509
+//! certificate. A node requires TLS 1.3, and a client also accepts 1.2 from a proxy.
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::SystemTime;
 
+use dalton_transport::{TlsIdentity, create_stream_client_config, decode_spki};
+use dalton_types::{ChainId, PrivateKey, PublicKey};
 use rustls::client::WantsClientCert;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::aws_lc_rs::default_provider;
 pub use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::{Acceptor, CertificateType};
 pub use rustls::{CertificateError, Error as VerificationError};
-use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, ConfigBuilder, ConnectionCommon, RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
 pub use tokio_rustls::TlsAcceptor;
-use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector, server};
 
 use crate::files::{FileError, read_private_file};
+use crate::protocol::TLS_EXPORTER_LABEL;
 use crate::tls_verifier::CertificateVerifier;
 
 #[derive(Debug, thiserror::Error)]
@@ -102,6 +106,59 @@ impl ClientTls {
         let since_epoch = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let (name, time) = (parse_server_name(address)?, UnixTime::since_unix_epoch(since_epoch));
         self.verifier.verify_server_cert(certificate, intermediates, &name, &[], time).map(drop)
+    }
+}
+
+/// Returns the key that the node has proven to hold, which the caller must check.
+pub(crate) async fn start_node_key_session(
+    socket: TcpStream,
+) -> io::Result<(TlsStream<TcpStream>, PublicKey)> {
+    static CONNECTOR: LazyLock<TlsConnector> = LazyLock::new(|| {
+        Arc::new(create_stream_client_config().expect("the provider has TLS 1.3")).into()
+    });
+    let stream = CONNECTOR.connect(socket.peer_addr()?.ip().into(), socket).await?;
+    let presented = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    let key = presented.and_then(|spki| decode_spki(spki));
+    Ok((stream, key.ok_or_else(|| io::Error::other("the node presents no Ed25519 key"))?))
+}
+
+/// Returns a value that the two ends of this session share with no other session.
+pub(crate) fn export_session_id<Side>(session: &ConnectionCommon<Side>) -> io::Result<[u8; 32]> {
+    session.export_keying_material([0; 32], TLS_EXPORTER_LABEL, None).map_err(io::Error::other)
+}
+
+/// The TLS of a node's binary port.
+#[derive(Clone)]
+pub struct ServerTls {
+    node_key: Arc<ServerConfig>,
+    certificate: Option<TlsAcceptor>,
+}
+
+impl ServerTls {
+    pub fn new(key: &PrivateKey, chain_id: ChainId, certificate: Option<TlsAcceptor>) -> Self {
+        let config =
+            TlsIdentity::new(key, chain_id).and_then(|it| it.create_stream_server_config());
+        Self { node_key: config.expect("the provider has Ed25519 and TLS 1.3").into(), certificate }
+    }
+
+    pub fn has_certificate(&self) -> bool {
+        self.certificate.is_some()
+    }
+
+    /// Presents the certificate only to a client that does not ask for the key. Returns the session
+    /// and its id.
+    pub async fn accept_session(
+        &self,
+        socket: TcpStream,
+    ) -> io::Result<(server::TlsStream<TcpStream>, [u8; 32])> {
+        let handshake = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        let requests_key = (handshake.client_hello().server_cert_types())
+            .is_some_and(|types| types.contains(&CertificateType::RawPublicKey));
+        let certificate = self.certificate.as_ref().filter(|_| !requests_key);
+        let config = certificate.map_or(&self.node_key, TlsAcceptor::config);
+        let stream = handshake.into_stream(config.clone()).await?;
+        let session_id = export_session_id(stream.get_ref().1)?;
+        Ok((stream, session_id))
     }
 }
 

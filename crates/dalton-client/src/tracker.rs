@@ -261,12 +261,17 @@ impl Tracker {
     }
 
     async fn resolve_expiry(self: Arc<Self>, id: TransactionId) {
-        let result = match self.validators.look_up_transaction(id).await {
+        let proof = {
+            let table = lock_mutex(&self.table);
+            let entry = table.request_ids.get(&id).and_then(|key| table.entries.get(key));
+            entry.map(|entry| crate::protocol::compute_possession_proof(&entry.transaction))
+        };
+        let result = match self.validators.look_up_transaction(id, proof).await {
             Some(Ok(TransactionState::Committed(committed))) => {
                 Some(Ok(Outcome::Committed(committed.certificate)))
             }
             Some(Ok(TransactionState::Expired)) => Some(Ok(Outcome::Expired)),
-            Some(Err(LookupError::NotRetained)) => {
+            Some(Err(LookupError::NotRetained | LookupError::Denied(_))) => {
                 Some(Err(Undetermined { id, cause: UndeterminedCause::NotRetained }))
             }
             // The next resend queues another lookup.

@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::archives::Archives;
+use crate::authentication::Authenticator;
 use crate::connection::{Connection, ConnectionError, Transport};
 use crate::link::{Link, lock_mutex};
 use crate::protocol::Response;
@@ -39,6 +40,7 @@ pub(crate) struct Validators {
     created_at: Instant,
     survey: Once,
     pub verifier: Verifier,
+    pub authenticator: Arc<Authenticator>,
     pub archives: Archives,
     pub scans: Scans,
     pub failures: broadcast::Sender<String>,
@@ -65,7 +67,15 @@ impl Validators {
     /// `config` must have passed its check.
     pub fn new(context: Arc<ChainContext>, config: &ClientConfig) -> Self {
         let all = ValidatorMask::from_count(MAX_VALIDATOR_COUNT);
-        let transport = Transport { tls: config.tls.clone(), ..Transport::default() };
+        let configurations = SharedConfigurations::new(context.clone());
+        let authenticator =
+            Arc::new(Authenticator::new(configurations.clone(), config.reader.clone()));
+        let transport = Transport {
+            tls: config.tls.clone(),
+            uses_node_key: !config.is_plaintext,
+            authenticator: Some(authenticator.clone()),
+            ..Transport::default()
+        };
         let failures = broadcast::Sender::new(MAX_UNREAD_FAILURES);
         let create_link = |index| Link::new(index, config, &transport, failures.clone());
         let links: Vec<_> = all.iter_indexes().map(create_link).collect();
@@ -82,11 +92,11 @@ impl Validators {
         {
             submitter.selector.record_round_trip(validator, round_trip);
         }
-        let configurations = SharedConfigurations::new(context.clone());
         Self {
             genesis_context: context,
             verifier: Verifier::new(configurations.clone()),
             configurations,
+            authenticator,
             links,
             preference,
             submitter: Mutex::new(submitter),

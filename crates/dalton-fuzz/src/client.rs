@@ -40,12 +40,9 @@ fn read_frames<T: BorshDeserialize>(input: &[u8], limit_bytes: usize) -> Vec<T> 
 pub fn create_requests() -> Vec<Vec<u8>> {
     let (transactions, height) = (create_transactions(), Height(1));
     let (archive, time_ms) = (transactions[0].get_body().sender, BLOCKS[0].record.header.time_ms);
-    let request = DataRequest {
-        archive,
-        server: ValidatorIndex(0),
-        selection: DataSelection::Blocks { first_height: height },
-    };
-    let signed = SignedDataRequest { request, signature: dalton_types::Signature::ZERO };
+    let selection = DataSelection::Blocks { first_height: height };
+    let token =
+        ReadToken::sign(&CHAIN.context, &CHAIN.account_keys[0], Audience::TlsSession([0; 32]));
     let queries = [
         Query::Status,
         Query::Transaction(transactions[0].get_id()),
@@ -67,7 +64,11 @@ pub fn create_requests() -> Vec<Vec<u8>> {
     let queries = queries.map(|query| Request::Query { request_id: 3, query });
     submissions
         .chain(queries)
-        .chain([stream, Request::StreamData { request_id: 4, signed }])
+        .chain([
+            stream,
+            Request::StreamData { request_id: 4, selection },
+            Request::Authenticate(token.into()),
+        ])
         .map(encode_connection)
         .collect()
 }

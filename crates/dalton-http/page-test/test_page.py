@@ -370,3 +370,27 @@ def test_every_auction_is_reachable_and_the_next_comes_first(page: Page, cluster
     expect(page.locator("#auction-list button")).to_have_count(auction_count)
     page.locator("#auction-list button").nth(1).click()
     expect(page.locator("#auction code")).to_have_text(open_ids[1])
+
+
+def test_private_data_needs_a_token(browser: Browser, tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path)
+    try:
+        cluster.run_command("testnet start --validators 1")
+        cluster.run_command("testnet stop")
+        config = tmp_path / "testnet/validator-0/config.toml"
+        config.write_text(config.read_text().replace('read_access = "public"', ""))
+        url = cluster.run_command("testnet start")["validators"][0]["http_url"]
+        command = "transfer --key testnet/alice.key --to testnet/bob.key --amount 12.50"
+        transaction_id = cluster.run_command(command)["transaction_id"]
+        page = browser.new_page()
+        page.goto(url)
+        expect(page.locator("#connection")).to_have_text("Live")
+        look_up_transaction(page, transaction_id)
+        expect(page.locator("#lookup")).to_contain_text("needs a key")
+        page.screenshot(path=SCREENSHOT_DIRECTORY / "private.png")
+        token = cluster.run_command("token --key testnet/bob.key --validator 0")["token"]
+        page.get_by_label("Read token").fill(token)
+        expect(page.locator("#lookup")).to_contain_text("12.50")
+        page.close()
+    finally:
+        cluster.run_command("testnet stop")

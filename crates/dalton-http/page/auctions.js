@@ -2,8 +2,8 @@
 
 import { createDemandChart } from "./demand.js";
 import {
-  createBadge, createElement, createFields, createNote, fetchJson, formatCents, formatCount, formatName, formatRate,
-  formatTime, getElement,
+  createBadge, createElement, createFields, createNote, fetchJson, fetchPrivateJson, formatCents, formatCount,
+  formatName, formatRate, formatTime, getElement,
 } from "./support.js";
 
 const PHASE_CLASSES = { open: "accent", closed: "warning", opening: "warning", settled: "good", voided: "bad" };
@@ -79,7 +79,7 @@ async function createDemand(auction) {
   if (auction.phase.kind !== "settled") {
     return createNote("Bids are sealed, so the demand curve appears only after the auction has settled.");
   }
-  const { levels } = await fetchJson(`auctions/${auction.summary.id}/demand`);
+  const { levels } = await fetchPrivateJson(`auctions/${auction.summary.id}/demand`);
   return levels.length ? createDemandChart(auction, levels) : createNote("No bid was valid.");
 }
 

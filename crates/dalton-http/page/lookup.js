@@ -1,7 +1,7 @@
 // The lookup of a transaction or a loan. The id is in the URL's fragment, so a result can be linked to.
 
 import {
-  createBadge, createElement, createFields, createNote, fetchJson, formatCents, formatCount, formatName, formatTime,
+  createBadge, createElement, createFields, createNote, fetchPrivateJson, formatCents, formatCount, formatName, formatTime,
   formatRate, getElement, trackFreshness,
 } from "./support.js";
 
@@ -45,7 +45,7 @@ function describeCommitted(id, { certificate: { block, inclusion }, transaction:
 
 async function describeTransaction(id) {
   if (!/^[0-9a-f]{80}$/i.test(id)) throw new Error("a transaction id is 80 hexadecimal digits");
-  const answer = await fetchJson(`transactions/${id}`);
+  const answer = await fetchPrivateJson(`transactions/${id}`);
   if (answer.status === "committed") return ["Committed", describeCommitted(id, answer)];
   // An id has no checksum, so the node answers a mistyped one as it does an uncommitted transaction.
   const [status, consequence] = answer.status === "expired"
@@ -58,7 +58,7 @@ async function describeTransaction(id) {
 }
 
 async function describeLoan(id) {
-  const { statement } = await fetchJson(`loans/${id}`);
+  const { statement } = await fetchPrivateJson(`loans/${id}`);
   const [loan] = statement.state.answer.loans;
   if (!loan) return ["Not found", [createNote("The ledger holds no loan with this id. It drops a repaid loan a day after its maturity.")]];
   const owedCents = loan.status === "repaid" ? 0n : BigInt(loan.principal_cents) + BigInt(loan.interest_cents);

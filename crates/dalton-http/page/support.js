@@ -77,11 +77,18 @@ export function createOffsetPlot(marks) {
 }
 
 /** Throws the API's error message. */
-export async function fetchJson(path) {
-  const response = await fetch(`v1/${path}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+export async function fetchJson(path, headers = {}) {
+  const response = await fetch(`v1/${path}`, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   const body = await response.json();
+  if (body.error?.code === "key_required") throw new Error("it is private and needs a key. Enter a read token at the top of the page");
   if (!response.ok) throw new Error(body.error.message);
   return body;
+}
+
+/** Only private data gets the token, so that an expired one leaves the rest of the page working. */
+export function fetchPrivateJson(path) {
+  const token = getElement("token").value.trim();
+  return fetchJson(path, token ? { "Dalton-Token": encodeURIComponent(token) } : {});
 }
 
 /**

@@ -2,7 +2,7 @@
 
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use dalton_client_protocol::{ProtocolError, QueryError};
+use dalton_client_protocol::{Denial, ProtocolError, QueryError};
 use dalton_types::Refusal;
 use schemars::JsonSchema;
 use serde::Serialize;
@@ -17,6 +17,9 @@ const MAX_MESSAGE_BYTES: usize = 1024;
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
     InvalidRequest,
+    KeyRequired,
+    InvalidToken,
+    Forbidden,
     NotFound,
     HeightNotReached,
     MethodNotAllowed,
@@ -63,6 +66,8 @@ impl ErrorCode {
     fn get_status(self) -> StatusCode {
         match self {
             Self::InvalidRequest => StatusCode::BAD_REQUEST,
+            Self::KeyRequired | Self::InvalidToken => StatusCode::UNAUTHORIZED,
+            Self::Forbidden => StatusCode::FORBIDDEN,
             Self::NotFound | Self::HeightNotReached => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
@@ -114,7 +119,14 @@ impl From<QueryError> for ApiError {
                 return ErrorCode::NotRetained.with_message(message);
             }
             QueryError::Overloaded => ErrorCode::Overloaded,
-            QueryError::Unavailable | QueryError::UnknownArchive => ErrorCode::Unavailable,
+            QueryError::Unavailable | QueryError::ClearanceUnavailable => ErrorCode::Unavailable,
+            QueryError::Denied(Denial::KeyRequired) => {
+                let message =
+                    format!("{error}; put the output of `dalton token` in the header Dalton-Token");
+                return ErrorCode::KeyRequired.with_message(message);
+            }
+            QueryError::Denied(Denial::TokenExpired) => ErrorCode::InvalidToken,
+            QueryError::Denied(Denial::UnknownKey | Denial::Forbidden) => ErrorCode::Forbidden,
         };
         code.with_message(error)
     }
@@ -133,6 +145,9 @@ impl IntoResponse for ApiError {
         *response.status_mut() = status;
         if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
             response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+        } else if status == StatusCode::UNAUTHORIZED {
+            let challenge = HeaderValue::from_static("Dalton-Token");
+            response.headers_mut().insert(header::WWW_AUTHENTICATE, challenge);
         }
         response
     }

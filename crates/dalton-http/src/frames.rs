@@ -59,7 +59,10 @@ impl Gateway {
         // The pipe holds all frames, so that the write never waits for the host.
         let (mut stream, host_stream) = tokio::io::duplex(frames.len().max(4 * CHUNK_BYTES));
         stream.write_all(frames).await.map_err(ProtocolError::from)?;
-        let request = (GatewayRequest::Connection(host_stream), self.origin.clone());
+        let request = (
+            GatewayRequest::Connection { stream: host_stream, login: self.login },
+            self.origin.clone(),
+        );
         self.requests.send(request).await.map_err(|_| ProtocolError::Closed)?;
         let state = Some((stream, AnswerCounter::default(), request_guard));
         let chunks = stream::unfold(state, move |state| async move {

@@ -6,6 +6,7 @@
 //! The listener's thread serves sockets and small submissions, such as bids. Queries, streams and
 //! large bodies can take milliseconds of JSON work each, and go to a worker.
 
+mod authentication;
 mod bid_detection;
 mod endpoints;
 mod error;
@@ -24,8 +25,8 @@ use std::sync::Arc;
 use dalton_admission::{Origin, Origins};
 use dalton_client::SharedConfigurations;
 use dalton_client::tls::TlsAcceptor;
-use dalton_client_protocol::{Query, QueryError, Reply};
-use dalton_types::{Genesis, ValidatorIndex};
+use dalton_client_protocol::{Login, Query, QueryError, Reply};
+use dalton_types::{Genesis, PublicKey, ValidatorIndex};
 use tokio::io::DuplexStream;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
@@ -38,6 +39,8 @@ pub struct GatewayConfig {
     pub configurations: SharedConfigurations,
     /// The index in the host's handshake.
     pub validator: ValidatorIndex,
+    /// The host's public key, which a read token must name.
+    pub node_key: PublicKey,
     /// The validators of each region, as labels.
     pub regions: BTreeMap<String, Vec<ValidatorIndex>>,
     pub max_connections: usize,
@@ -48,11 +51,18 @@ pub struct GatewayConfig {
 
 pub enum GatewayRequest {
     /// The host must stop working on it when `reply_sender` is closed.
-    Query { query: Query, reply_sender: oneshot::Sender<Result<Reply, QueryError>> },
+    Query {
+        query: Query,
+        login: Option<Login>,
+        reply_sender: oneshot::Sender<Result<Reply, QueryError>>,
+    },
     /// The host must serve the client protocol on it.
-    Connection(DuplexStream),
     /// The gateway has refused a body with a bid for overload, without parsing it.
     BidRefused,
+    Connection {
+        stream: DuplexStream,
+        login: Option<Login>,
+    },
 }
 
 pub type GatewayRequests = mpsc::Receiver<(GatewayRequest, Origin)>;
@@ -69,12 +79,14 @@ impl GatewayServer {
     }
 }
 
-/// The gateway as one HTTP connection uses it.
+/// The gateway as one HTTP connection uses it. A request with a token gets a copy with its `login`.
+#[derive(Clone)]
 struct Gateway {
     config: Arc<GatewayConfig>,
     requests: mpsc::Sender<(GatewayRequest, Origin)>,
     origin: Origin,
-    memory: MemoryBudget,
+    login: Option<Login>,
+    memory: Arc<MemoryBudget>,
     worker: Handle,
 }
 

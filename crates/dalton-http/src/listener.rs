@@ -22,6 +22,7 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
 
+use crate::authentication::authenticate_request;
 use crate::error::ErrorCode;
 use crate::memory::{BUDGET_BYTES, MAX_LOADED_BLOCK_COUNT, MemoryBudget};
 use crate::{Gateway, GatewayServer, endpoints};
@@ -52,7 +53,8 @@ impl GatewayServer {
         let (max_connections, budget) =
             (self.config.max_connections, SharedBudget::new(BUDGET_BYTES));
         let listener = Listener::new(listener, self.config.origins.clone(), max_connections)?;
-        let router = endpoints::create_routes().create_router().layer(from_fn(serve_request));
+        let router = endpoints::create_routes().create_router();
+        let router = router.layer(from_fn(authenticate_request)).layer(from_fn(serve_request));
         // This builds each route once, instead of for every request.
         let router = router.with_state(());
         let refusing_router = Router::new().fallback(move || async move {
@@ -66,11 +68,12 @@ impl GatewayServer {
                 config: self.config.clone(),
                 requests: self.requests.clone(),
                 origin: permit.origin.clone(),
-                memory: MemoryBudget::new(
+                login: None,
+                memory: Arc::new(MemoryBudget::new(
                     budget.clone(),
                     block_slots.clone(),
                     permit.origin.clone(),
-                ),
+                )),
                 worker: worker.clone(),
             });
             let router = if permit.is_refused { &refusing_router } else { &router }.clone();

@@ -104,7 +104,13 @@ impl Description {
                 "description": "64-bit integers are decimal strings, and bytes are hexadecimal.",
             },
             "paths": self.paths,
-            "components": { "schemas": schemas },
+            "security": [{}, { "token": [] }],
+            "components": {
+                "schemas": schemas,
+                "securitySchemes": {
+                    "token": { "type": "apiKey", "in": "header", "name": "Dalton-Token" },
+                },
+            },
         })
     }
 }

@@ -36,7 +36,8 @@ impl Gateway {
         let (hello, mut writer) =
             (Hello::new(chain_id, self.config.validator), SessionWriter(writer));
         writer.write_frames(&encode_frame(&hello)).await?;
-        self.send_request(GatewayRequest::Connection(host_stream)).await?;
+        self.send_request(GatewayRequest::Connection { stream: host_stream, login: self.login })
+            .await?;
         let frames = FrameReader::new(reader, MAX_RESPONSE_BYTES);
         let host = self.config.validator;
         Ok(Session { reader: SessionReader { frames, expected_hello: Some(hello), host }, writer })
@@ -53,7 +54,7 @@ impl Gateway {
             self.memory.reserve_block().await?;
         }
         let (reply_sender, reply_receiver) = oneshot::channel();
-        self.send_request(GatewayRequest::Query { query, reply_sender }).await?;
+        self.send_request(GatewayRequest::Query { query, login: self.login, reply_sender }).await?;
         let result = reply_receiver.await.map_err(|_| ProtocolError::Closed)?;
         result.map_err(|error| describe_query_error(self.config.validator, error))
     }
@@ -154,6 +155,7 @@ mod tests {
                 genesis,
                 configurations: SharedConfigurations::new(context),
                 validator: ValidatorIndex(0),
+                node_key: dalton_types::PublicKey::ZERO,
                 regions: Default::default(),
                 max_connections: 100,
                 origins: origins.clone(),
@@ -167,7 +169,9 @@ mod tests {
                 let gateway = Gateway {
                     config: config.clone(),
                     requests: requests.clone(),
-                    memory: MemoryBudget::new(SharedBudget::new(0), slots.clone(), origin.clone()),
+                    login: None,
+                    memory: MemoryBudget::new(SharedBudget::new(0), slots.clone(), origin.clone())
+                        .into(),
                     origin,
                     worker: tokio::runtime::Handle::current(),
                 };

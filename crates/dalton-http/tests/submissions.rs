@@ -13,6 +13,7 @@ use tokio::runtime::Handle;
 
 fn start_gateway(chain: &TestChain, origins: &Origins) -> (SocketAddr, GatewayRequests) {
     let (gateway, requests) = GatewayServer::new(GatewayConfig {
+        node_key: dalton_types::PublicKey::ZERO,
         genesis: chain.genesis.clone(),
         configurations: SharedConfigurations::new(chain.context.clone()),
         validator: ValidatorIndex(0),

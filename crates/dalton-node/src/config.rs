@@ -10,8 +10,8 @@ use dalton_types::{ConfigurationChain, PublicKey, ValidatorIndex};
 use dalton_validator::DisseminationConfig;
 use serde::{Deserialize, Serialize};
 
-use crate::SourceClockEmulation;
 use crate::membership::find_last_index;
+use crate::{ReadAccess, SourceClockEmulation};
 
 pub const DEFAULT_PEER_PORT: u16 = 7100;
 pub const DEFAULT_CLIENT_PORT: u16 = 7200;
@@ -24,6 +24,8 @@ pub enum ConfigError {
     Parse { path: PathBuf, cause: Box<toml::de::Error> },
     #[error("the config cannot be written as TOML: {0}")]
     Serialize(#[from] toml::ser::Error),
+    #[error("DALTON_READ_ACCESS is {0:?}; it must be private or public")]
+    InvalidReadAccess(String),
     #[error("config key {name} is {value}; it must be from {minimum} to {maximum}")]
     OutOfRange { name: &'static str, value: f64, minimum: f64, maximum: f64 },
     #[error(
@@ -70,9 +72,11 @@ pub struct NodeConfig {
     /// The validator indexes of each region. They only label the HTTP API and the web page.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub regions: BTreeMap<String, Vec<ValidatorIndex>>,
+    /// See [`ReadAccess::resolve_setting`].
+    pub read_access: Option<ReadAccess>,
     /// Makes both client ports require TLS.
     pub tls: Option<TlsConfig>,
-    /// Read from archives with TLS, and trust the authorities in this PEM file.
+    /// Authenticates archives by certificates of the authorities in this PEM file, not by their keys.
     pub archive_tls_ca_file: Option<PathBuf>,
     #[serde(default)]
     pub limits: Limits,
@@ -189,6 +193,7 @@ impl NodeConfig {
             operator_listen_address: None,
             http_listen_address: None,
             regions: BTreeMap::new(),
+            read_access: None,
             tls: None,
             archive_tls_ca_file: None,
             peers: Vec::new(),

@@ -55,4 +55,5 @@ pub use config::{
 pub use doctor::{Finding, Severity, check_clock_source, diagnose_archive, diagnose_node};
 pub use error::NodeError;
 pub use node::{HookContext, Node, NodeOptions, WrapValidator, init_node, run_node};
+pub use server::ReadAccess;
 pub use signals::{configure_daemon_signals, is_hangup_ignored};

@@ -33,7 +33,7 @@ use crate::pruning::{PrunableRanges, Pruning};
 use crate::recent_blocks::RecentBlocks;
 use crate::recovery::LedgerSource;
 use crate::sealing::{SealingWorkers, load_secrets};
-use crate::server::{Backend, start_server};
+use crate::server::{AccessConfig, Backend, start_server};
 use crate::state_writer::StateWriter;
 use crate::sync::{NodeHost, SyncInbox};
 use crate::threads::{StopSignal, ThreadGroup, ThreadPriority, select_vote_thread_initializer};
@@ -224,7 +224,12 @@ impl Node {
             max_connections: connection_limits.client_count,
             origins: Default::default(),
             prunable_ranges: prunable_ranges.clone(),
-            tls: tls.clone(),
+            access: AccessConfig::new(
+                config.read_access,
+                context.clone(),
+                private_key,
+                tls.clone(),
+            )?,
             admission: Admission::start(
                 &mut threads,
                 context.clone(),
@@ -242,6 +247,7 @@ impl Node {
             genesis: genesis.clone(),
             configurations: backend.configurations.clone(),
             validator: identity.index,
+            node_key: private_key.get_public_key(),
             regions: config.regions.clone(),
             tls: tls.clone(),
             max_connections: connection_limits.http_count,
@@ -293,7 +299,7 @@ impl Node {
             pruning: Pruning::start(
                 &mut threads,
                 config,
-                context,
+                identity,
                 &storage,
                 publish_range,
                 Arc::clone(&prunable_block_count),

@@ -16,8 +16,8 @@ use dalton_ledger::Ledger;
 use dalton_network::NetworkSender;
 use dalton_storage::{BlockPruner, BlockReader, SnapshotStore, Storage, StorageError};
 use dalton_types::{
-    Application, ArchiveEntry, ChainContext, CommittedBlock, Height, HeightRange, Operation,
-    PublicKey, Timestamp, Transaction, ValidatorIndex, ValidatorStatus, find_archived_height,
+    Application, ArchiveEntry, CommittedBlock, Height, HeightRange, Operation, PublicKey,
+    Timestamp, Transaction, ValidatorIndex, ValidatorStatus, find_archived_height,
 };
 use dalton_validator::PeerMessage;
 use parking_lot::Mutex;
@@ -89,7 +89,7 @@ impl Pruning {
     pub fn start(
         threads: &mut ThreadGroup,
         config: &NodeConfig,
-        context: &ChainContext,
+        identity: &dalton_validator::Identity,
         storage: &Storage,
         publish_range: RangePublisher,
         prunable_block_count: Arc<AtomicU64>,
@@ -98,7 +98,7 @@ impl Pruning {
         let pruning = Self { ranges: HashMap::new(), mailbox: mailbox.clone() };
         let mut worker = Worker {
             config: config.pruning,
-            recent_window_ms: context.parameters.get_recent_window_ms(),
+            recent_window_ms: identity.context.parameters.get_recent_window_ms(),
             reader: storage.get_reader(),
             snapshots: storage.get_snapshot_store(),
             pruner: storage.create_pruner(),
@@ -109,7 +109,7 @@ impl Pruning {
             forecast: DiskForecast::default(),
         };
         let (connector, stop_signal) =
-            (Connector::new(config, context.chain_id), threads.stop_signal.clone());
+            (Connector::new(config, identity), threads.stop_signal.clone());
         let mut sampler = Sampler::new(connector, stop_signal)
             .map_err(describe_system_error("start the pruning runtime"))?;
         threads.spawn_thread("pruning", ThreadPriority::Low, move || {

@@ -8,7 +8,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use dalton_client::{Client, Outcome, files};
-use dalton_node::ArchiveConfig;
+use dalton_node::{ArchiveConfig, ReadAccess};
 use dalton_types::{
     Approval, ConfigurationChange, ConfigurationUpdate, MAX_ARCHIVE_COUNT, MAX_VALIDATOR_COUNT,
     Operation, PrivateKey, Signer, ValidatorIndex,
@@ -39,8 +39,12 @@ impl Layout {
         fs::create_dir(&directory).map_err(describe_io("create", &directory))?;
         files::save_private_key(&directory.join(KEY_FILE), &PrivateKey::generate())?;
         let genesis_file = Path::new("..").join(GENESIS_FILE);
-        let config =
-            ArchiveConfig { genesis_file, key_file: KEY_FILE.into(), ..Default::default() };
+        let config = ArchiveConfig {
+            genesis_file,
+            key_file: KEY_FILE.into(),
+            read_access: Some(ReadAccess::Public),
+            ..Default::default()
+        };
         self.write_archive_config(archive, config, adjust_config)?;
         self.write_http_endpoints()
     }

@@ -43,7 +43,7 @@ pub use config::{
 pub use probe::{IdentityMismatch, PROBE_BYTES, Probe};
 pub use quinn_proto;
 pub use retirement_notice::{RetirementNotice, RetirementNotices};
-pub use tls::TlsIdentity;
+pub use tls::{TlsIdentity, create_stream_client_config, decode_spki};
 pub use transport::Transport;
 pub use wire::{FrameLimits, FrameTooLarge, check_frame_length, get_accounted_bytes};
 

@@ -42,18 +42,12 @@ pub struct TlsIdentity {
 
 impl TlsIdentity {
     pub fn new(private_key: &PrivateKey, chain_id: ChainId) -> Result<Self, Error> {
-        // With one key exchange group, a handshake never needs a retry round trip.
-        let provider = CryptoProvider {
-            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
-            kx_groups: vec![aws_lc_rs::kx_group::X25519],
-            ..aws_lc_rs::default_provider()
-        };
         let pkcs8 = Zeroizing::new([PKCS8_PREFIX, private_key.get_seed()].concat());
         let signing_key = aws_lc_rs::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(&pkcs8[..]))?;
         let spki = encode_spki(&private_key.get_public_key());
         let expanded_key = Zeroizing::new(<[u8; 64]>::from(Sha512::digest(private_key.get_seed())));
         Ok(Self {
-            provider: Arc::new(provider),
+            provider: create_provider(),
             key: Arc::new(CertifiedKey::new(vec![spki.into()], signing_key)),
             secret_scalar: Zeroizing::new(std::array::from_fn(|index| expanded_key[index])),
             chain_id,
@@ -62,7 +56,7 @@ impl TlsIdentity {
 
     pub fn create_peer_crypto(&self, peer_key: &PublicKey) -> Result<PeerCrypto, Error> {
         let algorithms = self.provider.signature_verification_algorithms;
-        let verifier = Arc::new(PinnedKey { spki: encode_spki(peer_key), algorithms });
+        let verifier = Arc::new(PinnedKey { spki: Some(encode_spki(peer_key)), algorithms });
 
         let resolver = AlwaysResolvesClientRawPublicKeys::new(self.key.clone());
         let mut client = ClientConfig::builder_with_provider(self.provider.clone())
@@ -90,6 +84,17 @@ impl TlsIdentity {
         })
     }
 
+    /// Returns the configuration of a TCP port that proves this key to anonymous clients.
+    pub fn create_stream_server_config(&self) -> Result<ServerConfig, Error> {
+        let resolver = AlwaysResolvesServerRawPublicKeys::new(self.key.clone());
+        let mut server = ServerConfig::builder_with_provider(self.provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_no_client_auth()
+            .with_cert_resolver(Arc::new(resolver));
+        server.send_tls13_tickets = 0;
+        Ok(server)
+    }
+
     /// Hashes the X25519 secret of the two validator keys. A `peer_key` that is no curve point
     /// gives a public result, but can complete no handshake.
     fn derive_dial_key(&self, peer_key: &PublicKey) -> [u8; 32] {
@@ -99,20 +104,47 @@ impl TlsIdentity {
     }
 }
 
+fn create_provider() -> Arc<CryptoProvider> {
+    // With one key exchange group, a handshake never needs a retry round trip.
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+        kx_groups: vec![aws_lc_rs::kx_group::X25519],
+        ..aws_lc_rs::default_provider()
+    })
+}
+
+/// Returns the client side of [`TlsIdentity::create_stream_server_config`]. A handshake proves only
+/// that the server holds the key that it presents: the caller must check that key before it sends.
+pub fn create_stream_client_config() -> Result<ClientConfig, Error> {
+    let provider = create_provider();
+    let verifier = PinnedKey { spki: None, algorithms: provider.signature_verification_algorithms };
+    let mut client = ClientConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(verifier))
+        .with_no_client_auth();
+    client.resumption = Resumption::disabled();
+    Ok(client)
+}
+
+pub fn decode_spki(spki: &[u8]) -> Option<PublicKey> {
+    spki.strip_prefix(SPKI_PREFIX)?.try_into().ok().map(PublicKey)
+}
+
 fn encode_spki(public_key: &PublicKey) -> Vec<u8> {
     [SPKI_PREFIX, &public_key.0].concat()
 }
 
-/// Accepts exactly one public key.
+/// Accepts exactly one public key, or any if `spki` is `None`.
 #[derive(Debug)]
 struct PinnedKey {
-    spki: Vec<u8>,
+    spki: Option<Vec<u8>>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
 impl PinnedKey {
     fn check_key(&self, presented: &CertificateDer) -> Result<(), Error> {
-        if presented.as_ref() != self.spki {
+        if self.spki.as_deref().is_some_and(|spki| spki != presented.as_ref()) {
             return Err(CertificateError::ApplicationVerificationFailure.into());
         }
         Ok(())
@@ -134,10 +166,11 @@ macro_rules! define_signature_methods {
         fn verify_tls13_signature(
             &self,
             message: &[u8],
-            _: &CertificateDer,
+            presented: &CertificateDer,
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
-            let spki = self.spki.as_slice().into();
+            self.check_key(presented)?;
+            let spki = presented.as_ref().into();
             verify_tls13_signature_with_raw_key(message, &spki, signature, &self.algorithms)
         }
 

@@ -49,7 +49,7 @@ pub struct ProvenTransaction {
 pub struct BlockContent {
     pub certified: Arc<CertifiedHeader>,
     pub time_votes: Arc<BlockVotes>,
-    /// All of them, so that none can be withheld.
+    /// All of them, or those that the reader may see.
     pub events: Option<Arc<BlockEvents>>,
     /// A selection, in block order.
     pub transactions: Vec<ProvenTransaction>,
@@ -122,6 +122,24 @@ impl BlockContent {
         self.events.as_deref().map_or(&[], BlockEvents::get_events)
     }
 
+    pub fn has_all_events(&self) -> bool {
+        self.events.as_deref().is_none_or(BlockEvents::is_complete)
+    }
+
+    pub fn retain_events(&mut self, is_selected: impl Fn(&LedgerEvent) -> bool) {
+        self.events = self.events.as_ref().map(|events| events.select_events(is_selected).into());
+    }
+
+    /// Adds the events and transactions of another verified selection from the same block.
+    pub fn merge_selection(&mut self, other: Self) {
+        if let (Some(events), Some(others)) = (&mut self.events, other.events) {
+            *events = events.merge_selections(&others).into();
+        }
+        self.transactions.extend(other.transactions);
+        self.transactions.sort_by_key(|proven| proven.inclusion.index);
+        self.transactions.dedup_by_key(|proven| proven.inclusion.index);
+    }
+
     /// Returns the height of the auction's block before this one.
     pub fn find_previous_height(&self, auction_id: AuctionId) -> Option<Height> {
         find_activity(self.get_events(), auction_id)?.0
@@ -150,7 +168,7 @@ impl BlockContent {
     pub fn verify_against_header(&self, context: &ChainContext) -> Result<(), ContentError> {
         let header = self.get_header();
         verify_block_time(context, header, &self.time_votes)?;
-        if !BlockEvents::matches_header(self.events.as_deref(), header) {
+        if !BlockEvents::belongs_to_header(self.events.as_deref(), header) {
             return Err(ContentError::EventsMismatch);
         }
         let mut previous_index = None;

@@ -15,6 +15,8 @@ use crate::{
 };
 
 const EVENTS_MARKER: [u8; 6] = *b"events";
+/// Replaces the length of the list in the encoding of a selection.
+const SELECTION_MARKER: u32 = u32::MAX;
 
 fn has_marker(hash: &Digest) -> bool {
     hash.0.starts_with(&EVENTS_MARKER)
@@ -48,12 +50,19 @@ impl EventCommitment {
     }
 }
 
-/// The ledger events of one block, in execution order.
+/// The ledger events of one block in execution order, or a selection of them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BlockEvents {
     commitment: EventCommitment,
     events: Vec<LedgerEvent>,
-    tree: MerkleTree,
+    paths: Paths,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Paths {
+    Complete(MerkleTree),
+    /// The index and the Merkle path of each event.
+    Selection(Vec<(u32, Vec<Digest>)>),
 }
 
 impl BlockEvents {
@@ -72,6 +81,11 @@ impl BlockEvents {
 
     /// Returns whether `events` are exactly those that `header` commits to.
     pub fn matches_header(events: Option<&Self>, header: &BlockHeader) -> bool {
+        events.is_none_or(Self::is_complete) && Self::belongs_to_header(events, header)
+    }
+
+    /// As [`Self::matches_header`], but it also accepts a selection.
+    pub fn belongs_to_header(events: Option<&Self>, header: &BlockHeader) -> bool {
         match events {
             Some(events) => {
                 events.commitment.compute_state_changes_hash() == header.state_changes_hash
@@ -84,16 +98,43 @@ impl BlockEvents {
         &self.events
     }
 
+    pub fn is_complete(&self) -> bool {
+        matches!(self.paths, Paths::Complete(_))
+    }
+
     /// Returns the proofs of the events that `is_selected` accepts, in order.
     pub fn prove_events(&self, is_selected: impl Fn(&LedgerEvent) -> bool) -> Vec<EventProof> {
         let selected = (0..).zip(&self.events).filter(|(_, event)| is_selected(event));
-        let prove_event = |(index, event): (u32, &LedgerEvent)| EventProof {
-            commitment: self.commitment,
-            index,
-            event: event.clone(),
-            path: self.tree.get_path(index),
+        let prove_event = |(offset, event): (u32, &LedgerEvent)| {
+            let (index, path) = match &self.paths {
+                Paths::Complete(tree) => (offset, tree.get_path(offset)),
+                Paths::Selection(paths) => paths[offset as usize].clone(),
+            };
+            EventProof { commitment: self.commitment, index, event: event.clone(), path }
         };
         selected.map(prove_event).collect()
+    }
+
+    pub fn select_events(&self, is_selected: impl Fn(&LedgerEvent) -> bool) -> Self {
+        Self::from_proofs(self.commitment, self.prove_events(is_selected))
+    }
+
+    /// Returns the union of two selections of one block's events.
+    pub fn merge_selections(&self, other: &Self) -> Self {
+        let mut proofs = [self, other].map(|events| events.prove_events(|_| true)).concat();
+        proofs.sort_by_key(|proof| proof.index);
+        proofs.dedup_by_key(|proof| proof.index);
+        Self::from_proofs(self.commitment, proofs)
+    }
+
+    /// `proofs` must be valid for `commitment`, and their indexes must ascend.
+    fn from_proofs(commitment: EventCommitment, proofs: Vec<EventProof>) -> Self {
+        let (events, paths): (Vec<_>, _) =
+            proofs.into_iter().map(|proof| (proof.event, (proof.index, proof.path))).unzip();
+        match events.len() == commitment.event_count as usize {
+            true => Self::new(commitment.changes_hash, events),
+            false => Self { commitment, events, paths: Paths::Selection(paths) },
+        }
     }
 
     fn new(changes_hash: Digest, events: Vec<LedgerEvent>) -> Self {
@@ -101,20 +142,40 @@ impl BlockEvents {
         let event_count = u32::try_from(events.len()).expect("a list has fewer than 2^32 elements");
         let commitment =
             EventCommitment { changes_hash, event_count, events_root: tree.get_root() };
-        Self { commitment, events, tree }
+        Self { commitment, events, paths: Paths::Complete(tree) }
     }
 }
 
 impl BorshSerialize for BlockEvents {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        BorshSerialize::serialize(&(self.commitment.changes_hash, &self.events), writer)
+        let EventCommitment { changes_hash, event_count, events_root } = self.commitment;
+        let Paths::Selection(paths) = &self.paths else {
+            return BorshSerialize::serialize(&(changes_hash, &self.events), writer);
+        };
+        let selected = Vec::from_iter(self.events.iter().zip(paths));
+        let selection = (changes_hash, SELECTION_MARKER, event_count, events_root, selected);
+        BorshSerialize::serialize(&selection, writer)
     }
 }
 
 impl BorshDeserialize for BlockEvents {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-        let (changes_hash, events) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self::new(changes_hash, events))
+        let (changes_hash, length): (_, u32) = BorshDeserialize::deserialize_reader(reader)?;
+        if length != SELECTION_MARKER {
+            let events = (0..length).map(|_| LedgerEvent::deserialize_reader(reader));
+            return Ok(Self::new(changes_hash, events.collect::<Result<_, _>>()?));
+        }
+        let (event_count, events_root, selected): (_, _, Vec<_>) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let commitment = EventCommitment { changes_hash, event_count, events_root };
+        let create_proof = |(event, index, path)| EventProof { commitment, index, event, path };
+        let proofs = Vec::from_iter(selected.into_iter().map(create_proof));
+        let is_valid = proofs.is_sorted_by(|left, right| left.index < right.index)
+            && proofs.len() < event_count as usize
+            && proofs.iter().all(EventProof::matches_root);
+        is_valid.then(|| Self::from_proofs(commitment, proofs)).ok_or_else(|| {
+            std::io::Error::other("a selection of events has an invalid count, order or path")
+        })
     }
 }
 
@@ -131,11 +192,15 @@ pub struct EventProof {
 
 impl EventProof {
     pub fn verify(&self, header: &BlockHeader) -> Result<(), CertificateError> {
+        let is_valid = self.matches_root()
+            && self.commitment.compute_state_changes_hash() == header.state_changes_hash;
+        is_valid.then_some(()).ok_or(CertificateError::InvalidEventProof(self.index))
+    }
+
+    fn matches_root(&self) -> bool {
         let Self { commitment, index, event, path } = self;
-        let root = compute_merkle_root(event, *index, commitment.event_count, path);
-        let is_valid = root == Some(commitment.events_root)
-            && commitment.compute_state_changes_hash() == header.state_changes_hash;
-        is_valid.then_some(()).ok_or(CertificateError::InvalidEventProof(*index))
+        compute_merkle_root(event, *index, commitment.event_count, path)
+            == Some(commitment.events_root)
     }
 }
 

@@ -70,7 +70,7 @@ pub enum Domain {
     /// A player's acknowledgement in key generation.
     Dealing,
     Contribution,
-    DataRequest,
+    ReadToken,
     Batch,
     CutoffVote,
     CutoffReport,
@@ -95,7 +95,7 @@ impl Domain {
             Self::Approval => b"dalton/1/admin",
             Self::Dealing => b"dalton/1/deal",
             Self::Contribution => b"dalton/1/found",
-            Self::DataRequest => b"dalton/1/data",
+            Self::ReadToken => b"dalton/1/read",
             Self::Batch => b"dalton/1/batch",
             Self::CutoffVote => b"dalton/1/close",
             Self::CutoffReport => b"dalton/1/cite",

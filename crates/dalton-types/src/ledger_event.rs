@@ -89,6 +89,23 @@ impl LedgerEvent {
         }
     }
 
+    /// Returns whether only its accounts, its auctioneer and auditors may read it.
+    pub fn is_private(&self) -> bool {
+        match self {
+            Self::AuctionActivity { .. }
+            | Self::AuctionCreated { .. }
+            | Self::AuctionExtended { .. }
+            | Self::AuctionClosed { .. }
+            | Self::AuctionFinished { .. } => false,
+            Self::BidderSettled { .. }
+            | Self::LoanPayment { .. }
+            | Self::LoanDefaulted { .. }
+            | Self::LoanWrittenOff { .. }
+            | Self::BidsRevoked { .. }
+            | Self::BondRefunded { .. } => true,
+        }
+    }
+
     /// Returns the auction's state after an event that changes its phase or its times.
     pub fn get_auction(&self) -> Option<&SealedAuction> {
         match self {
@@ -106,6 +123,14 @@ impl LedgerEvent {
 
     pub fn is_settlement_of(&self, id: AuctionId) -> bool {
         self.get_settlement().is_some_and(|settlement| settlement.auction_id == id)
+    }
+
+    /// Returns whether it is the settlement of `bidder` in the auction, or the result for `None`.
+    pub fn is_outcome_of(&self, id: AuctionId, bidder: Option<PublicKey>) -> bool {
+        match self.get_settlement() {
+            Some(settlement) => (settlement.auction_id, Some(settlement.bidder)) == (id, bidder),
+            None => bidder.is_none() && self.is_result_of(id),
+        }
     }
 
     pub fn get_settlement(&self) -> Option<&BidderSettlement> {

@@ -8,9 +8,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use dalton_client::tls::ClientTls;
 use dalton_client::{Client, ClientConfig, Endpoint, files};
-use dalton_types::{Timestamp, ValidatorIndex};
+use dalton_types::{AccountSigner, PublicKey, Signer, Timestamp, ValidatorIndex};
 
 use crate::format::format_time;
+use crate::input::parse_public_key;
 use crate::input::time::parse_timeout;
 
 #[derive(clap::Args)]
@@ -27,6 +28,9 @@ pub struct ConnectionArguments {
     endpoint: Vec<Endpoint>,
     #[command(flatten)]
     tls: TlsArguments,
+    /// Connect without TLS, which only nodes with public reads accept
+    #[arg(long, env = "DALTON_PLAINTEXT", value_parser = clap::builder::BoolishValueParser::new())]
+    plaintext: bool,
     /// How long to wait for each answer
     #[arg(long, value_name = "DURATION", default_value = "45s", value_parser = parse_timeout)]
     pub timeout: Duration,
@@ -44,16 +48,71 @@ pub struct HistoryArguments {
 
 impl HistoryArguments {
     pub fn create_client(&self) -> Result<Client> {
-        self.connection.create_client_with(self.archive_addresses.clone(), HashMap::new())
+        self.connection.create_client_with(self.list_sole_archives()?, HashMap::new())
+    }
+
+    /// Returns no address if a validator can be asked.
+    pub fn list_sole_archives(&self) -> Result<Vec<String>> {
+        if !self.archive_addresses.is_empty() {
+            return Ok(self.archive_addresses.clone());
+        }
+        let endpoints = self.connection.load_endpoints()?;
+        let has_only_archives = endpoints.iter().all(Endpoint::is_archive);
+        Ok(endpoints.into_iter().filter(|_| has_only_archives).map(|it| it.address).collect())
+    }
+}
+
+/// An account, with its key file if the user named it by that.
+#[derive(Clone)]
+pub struct NamedAccount {
+    pub id: PublicKey,
+    key_file: Option<PathBuf>,
+}
+
+pub fn parse_named_account(text: &str) -> Result<NamedAccount> {
+    let key_file = Some(PathBuf::from(text)).filter(|path| path.is_file());
+    Ok(NamedAccount { id: parse_public_key(text)?, key_file })
+}
+
+/// The options of a command that can read private data.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Reader")]
+pub struct ReaderArguments {
+    /// The reader's key file [default: the key file that names the account, or DALTON_KEY]
+    #[arg(long, value_name = "FILE")]
+    pub key: Option<PathBuf>,
+    /// The account for which the key reads, if the key is not the account's id
+    #[arg(id = "reader_account", long = "account", value_name = "ACCOUNT", value_parser = parse_public_key)]
+    pub account: Option<PublicKey>,
+}
+
+impl ReaderArguments {
+    /// `subject` is the account that the command is about.
+    pub fn authenticate_client(
+        &self,
+        client: &Client,
+        subject: Option<&NamedAccount>,
+    ) -> Result<()> {
+        let named_file = self.key.clone().or_else(|| subject?.key_file.clone());
+        let read_variable =
+            |name| std::env::var(name).ok().filter(|it| named_file.is_none() && !it.is_empty());
+        let default_account =
+            read_variable("DALTON_ACCOUNT").as_deref().map(parse_public_key).transpose()?;
+        if let Some(path) = read_variable("DALTON_KEY").map(PathBuf::from).or(named_file) {
+            let key = Arc::new(files::load_private_key(&path)?);
+            let account = self.account.or(default_account).unwrap_or(key.get_public_key());
+            client.set_default_reader(Arc::new(AccountSigner { account, key }));
+        }
+        Ok(())
     }
 }
 
 #[derive(clap::Args)]
 pub struct TlsArguments {
-    /// Connect with TLS, and trust the system's certificate authorities
+    /// Check nodes' certificates against the system's authorities, not their keys against the ledger
     #[arg(long, env = "DALTON_TLS", value_parser = clap::builder::BoolishValueParser::new())]
     tls: bool,
-    /// Connect with TLS, and trust only the certificate authorities in this PEM file
+    /// As --tls, and trust only the certificate authorities in this PEM file
     #[arg(long, value_name = "FILE", env = "DALTON_TLS_CA")]
     tls_ca: Option<PathBuf>,
 }
@@ -72,25 +131,30 @@ impl ConnectionArguments {
         self.create_client_with(Vec::new(), HashMap::new())
     }
 
+    fn load_endpoints(&self) -> Result<Vec<Endpoint>> {
+        Ok(match (&self.endpoint[..], &self.endpoints) {
+            ([], Some(path)) => files::load_endpoints(path)?,
+            ([], None) => files::load_endpoints(&self.genesis.with_file_name("endpoints.json"))
+                .context("neither --endpoints nor --endpoint is given, and the default failed")?,
+            (endpoints, _) => endpoints.to_vec(),
+        })
+    }
+
     pub fn create_client_with(
         &self,
         archive_addresses: Vec<String>,
         round_trips: HashMap<ValidatorIndex, Duration>,
     ) -> Result<Client> {
         let (_, context) = files::load_genesis(&self.genesis)?;
-        let endpoints = match (&self.endpoint[..], &self.endpoints) {
-            _ if !archive_addresses.is_empty() => Vec::new(),
-            ([], Some(path)) => files::load_endpoints(path)?,
-            ([], None) => files::load_endpoints(&self.genesis.with_file_name("endpoints.json"))
-                .context("neither --endpoints nor --endpoint is given, and the default failed")?,
-            (endpoints, _) => endpoints.to_vec(),
-        };
+        let endpoints =
+            if archive_addresses.is_empty() { self.load_endpoints()? } else { Vec::new() };
         let (tls, lookup_timeout) = (self.tls.load_roots()?, self.timeout);
         let config = ClientConfig {
             archive_addresses,
             lookup_timeout,
             tls,
             round_trips,
+            is_plaintext: self.plaintext,
             ..ClientConfig::new(endpoints)
         };
         Ok(Client::new(Arc::new(context), config)?)

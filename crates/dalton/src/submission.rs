@@ -109,6 +109,7 @@ impl SubmissionArguments {
     ) -> Result<Session> {
         let key = files::load_private_key(&self.key)?;
         let client = self.connection.create_client_with(Vec::new(), round_trips)?;
+        client.set_default_reader(std::sync::Arc::new(key.clone()));
         let interrupts = Interrupts::register()?;
         Ok(Session { key, client, assumed_time_ms: None, arguments: self, output, interrupts })
     }

@@ -97,6 +97,7 @@ class Cluster:
                 'data_directory = "data"',
                 f'peer_listen_address = "127.0.0.1:{peer_ports[validator]}"',
                 f'client_listen_address = "{client_address}"',
+                'read_access = "public"',
                 f"pruning.retained_history_seconds = {MIN_RETAINED_MS // 1000}",
                 f"{OFFSET_KEY} = {SOURCE_OFFSETS_MS[validator] + OLD_CLOCK_OFFSET_MS}",
             ]
@@ -127,7 +128,8 @@ class Cluster:
             address = f"127.0.0.1:{self.reserve_port()}"
             self.run_command("key", "generate", "--output", key)
             options = (f"--config={config}", f"--key={key}", f"--client-listen={address}")
-            self.run_command("archive", "init", genesis, "--store=data/store", *options)
+            settings = ("--store=data/store", "--read-access=public")
+            self.run_command("archive", "init", genesis, *settings, *options)
             line = f"window_ms = {ARCHIVE_WINDOW_MS}"
             config.write_text(re.sub("window_ms = .*", line, config.read_text()))
             changes += ["--set-archive", get_public_key(load_private_key(key)).hex(), address]

@@ -22,7 +22,14 @@ from .certificates import EventCertificate, TransactionCertificate
 from .chain import Account, Genesis, Roles
 from .client import Client
 from .crypto import PrivateKey
-from .errors import DaltonError, FormatError, NotFoundError, UnavailableError, VerificationError
+from .errors import (
+    AccessError,
+    DaltonError,
+    FormatError,
+    NotFoundError,
+    UnavailableError,
+    VerificationError,
+)
 from .files import (
     Endpoint,
     load_endpoints,
@@ -48,6 +55,7 @@ from .transactions import Transaction
 from .verifier import Verifier
 
 __all__ = [
+    "AccessError",
     "Account",
     "AuctionResult",
     "AuctionTerms",

@@ -63,6 +63,7 @@ UNKNOWN_AUCTION_NOTE = "an auction is unknown only if every node says so"
 
 
 class ClientOptions(TypedDict, total=False):
+    key: PrivateKey | None
     timeout_s: float
     tls_context: ssl.SSLContext | None
     tls_ca_file: FilePath | None
@@ -108,6 +109,8 @@ class Client:
     first. It measures each round trip that `round_trips_s` does not give by validator index.
     A lookup raises `UnavailableError` after `timeout_s`. It trusts the certificates in
     `tls_ca_file`, or else the authorities of `tls_context`, or else the system's.
+
+    It reads private data with `key`, or else with the first key that a method signs with.
     """
 
     def __init__(
@@ -115,6 +118,7 @@ class Client:
         genesis: Genesis,
         endpoints: Iterable[Endpoint],
         *,
+        key: PrivateKey | None = None,
         timeout_s: float = 60.0,
         tls_context: ssl.SSLContext | None = None,
         tls_ca_file: FilePath | None = None,
@@ -146,6 +150,8 @@ class Client:
         self._timeout_s = timeout_s
         self._call = CallState()
         self._bids = BidRegistry()
+        if key:
+            self._native.set_default_reader(key._key)
 
     @classmethod
     def from_files(
@@ -182,6 +188,7 @@ class Client:
         """Returns one transaction per operation, which expires after `lifetime_ms`."""
         if not 0 < lifetime_ms <= MAX_LIFETIME_MS:
             raise FormatError(f"lifetime_ms is {lifetime_ms}, expected 1 to {MAX_LIFETIME_MS}")
+        self._native.set_default_reader(key._key)
         operations, chain_id = list(operations), self.verifier.chain_id
         expiry_ms = self._estimate_time_ms() + lifetime_ms
         return [Transaction.sign(key, chain_id, operation, expiry_ms) for operation in operations]
@@ -283,6 +290,7 @@ class Client:
         Each is signed once, and is valid for 115 s from `send_at_ms`. By default it is signed, and
         those 115 s start, when it is first submitted or one of its fields is read.
         """
+        self._native.set_default_reader(key._key)
         chain_id, process_id = self.verifier.chain_id, os.getpid()
         operations = seal_bids(key, chain_id, self._find_terms(auction_id), list(bids))
         if send_at_ms is not None:
@@ -312,6 +320,7 @@ class Client:
         The ledger applies a withdrawal of any id, because it can precede its bid. A bid that this
         client is placing or has sent needs no lookup, and is withdrawn even before it commits.
         """
+        self._native.set_default_reader(key._key)
         bid_key = check_value(auction_id, Bytes32), key.public_key, bid_id
         if not (was_sent := self._bids.was_sent(*bid_key)):
             try:

@@ -17,5 +17,9 @@ class NotFoundError(DaltonError, LookupError):
     """More than f stake signed that the ledger does not hold the object."""
 
 
+class AccessError(DaltonError, PermissionError):
+    """The data is private, and the client's key may not read it."""
+
+
 class UnavailableError(DaltonError, TimeoutError):
     """Too few nodes gave a valid answer before the timeout."""

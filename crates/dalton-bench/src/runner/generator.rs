@@ -226,6 +226,7 @@ fn create_client_config(
 ) -> ClientConfig {
     let routes = list_routes(plan, entry);
     let mut config = ClientConfig::new(endpoints.to_vec());
+    config.is_plaintext = true;
     config.overload_timeout = plan.scenario.load.overload_timeout_ms.map(Duration::from_millis);
     config
         .endpoints

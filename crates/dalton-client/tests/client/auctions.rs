@@ -3,6 +3,7 @@ use std::sync::Arc;
 use dalton_client::protocol::*;
 use dalton_client::*;
 use dalton_types::*;
+use futures_util::FutureExt;
 
 use crate::mock::*;
 
@@ -34,6 +35,12 @@ pub fn answer_query(mock: &Mock, query: Query) -> Option<Reply> {
         }
         Query::AuctionHistory { auction_id, last_height } => {
             BlockContent::from_auction(get_block(last_height?)?, auction_id)
+        }
+        Query::AuctionOutcome { auction_id, final_height, bidder } => {
+            let load_block =
+                async |height| Ok(BlockContent::from_record(&get_block(height).unwrap().record));
+            let outcome = read_auction_outcome(auction_id, final_height?, bidder, load_block);
+            outcome.now_or_never()?.ok()?.pop()?
         }
         _ => return None,
     };
@@ -153,7 +160,8 @@ async fn a_sealing_key_from_one_validator_is_not_used() {
 
 #[tokio::test]
 async fn a_validator_cannot_withhold_a_bid_a_block_or_an_event() {
-    let rewrites: [fn(&mut Vec<BlockContent>); 6] = [
+    let rewrites: [fn(&mut Vec<BlockContent>); 7] = [
+        |contents| contents[0].retain_events(|event| !event.is_private()),
         |contents| contents[0].transactions.clear(),
         |contents| drop(contents[0].transactions.pop()),
         |contents| contents[0].transactions.reverse(),
@@ -176,6 +184,28 @@ async fn a_validator_cannot_withhold_a_bid_a_block_or_an_event() {
         let heights: Vec<_> = settlements.iter().map(|found| found.block.header.height.0).collect();
         assert_eq!(heights, [4, 5]);
         settlements[0].verify(&cluster.ledger.chain.context).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_validator_cannot_deny_a_settlement() {
+    let deny_settlement = Fault::rewrite_replies(|mock, reply| {
+        if let Reply::BlockContents(_) = reply {
+            let (auction_id, final_height) = (AUCTION_ID, Some(Height(6)));
+            *reply = answer_query(
+                mock,
+                Query::AuctionOutcome { auction_id, final_height, bidder: None },
+            )
+            .unwrap();
+        }
+    });
+    let cluster = Cluster::start_with_faulty_entry(deny_settlement).await;
+    open_auction(&cluster);
+    settle_auction(&cluster);
+    for (bidder, expected) in [(0, Some(4)), (1, Some(5)), (2, None)] {
+        let found =
+            cluster.create_client().get_settlement(AUCTION_ID, PublicKey([bidder; 32])).await;
+        assert_eq!(found.unwrap().map(|certificate| certificate.block.header.height.0), expected);
     }
 }
 

@@ -216,19 +216,25 @@ impl Mock {
             Query::Archives => Reply::Archives(Vec::new()),
             Query::BlockAt { .. }
             | Query::ArchiveStatus
+            | Query::Clearance { .. }
             | Query::ReplicationStatus
             | Query::AccountStatement { .. } => Reply::Failed(QueryError::NotRetained),
             Query::ClockStatus => Reply::Failed(QueryError::Unavailable),
-            Query::State { .. } | Query::BlockContent { .. } | Query::AuctionHistory { .. } => {
+            Query::State { .. }
+            | Query::BlockContent { .. }
+            | Query::AuctionHistory { .. }
+            | Query::AuctionOutcome { .. } => {
                 crate::auctions::answer_query(self, query).unwrap_or(not_reached)
             }
-            Query::Transaction(id) => match self.ledger.find_transaction(id) {
-                Some(committed) => Reply::Committed(Box::new(committed)),
-                None if id.is_expired_at(tip.time_ms) => {
-                    self.sign_statement(Statement::Expired(id))
+            Query::Transaction(id) | Query::HeldTransaction { id, .. } => {
+                match self.ledger.find_transaction(id) {
+                    Some(committed) => Reply::Committed(Box::new(committed)),
+                    None if id.is_expired_at(tip.time_ms) => {
+                        self.sign_statement(Statement::Expired(id))
+                    }
+                    None => Reply::Pending,
                 }
-                None => Reply::Pending,
-            },
+            }
             Query::Block { height, include_entries } => {
                 let block = self.ledger.get_block(height.unwrap_or(tip.height), include_entries);
                 block.map_or(not_reached, Reply::Block)
@@ -329,7 +335,9 @@ impl Mock {
                     Request::StreamBlocks { request_id, first_height, include_entries } => {
                         stream = Some((request_id, first_height, include_entries));
                     }
-                    Request::StreamData { .. } => unreachable!("only an archive sends this"),
+                    Request::StreamData { .. } | Request::Authenticate(_) => {
+                        unreachable!("the client has no credential")
+                    }
                 }
                 request = reader.take_buffered_frame()?;
             }
@@ -410,7 +418,15 @@ impl Cluster {
         }
         // Equal round trips keep the order of the endpoints.
         let round_trips = mocks.iter().map(|mock| (mock.index, Duration::ZERO)).collect();
-        Self { ledger, mocks, config: ClientConfig { round_trips, ..ClientConfig::new(endpoints) } }
+        Self {
+            ledger,
+            mocks,
+            config: ClientConfig {
+                round_trips,
+                is_plaintext: true,
+                ..ClientConfig::new(endpoints)
+            },
+        }
     }
 
     /// Starts four validators, of which the client's entry validator has `fault`.

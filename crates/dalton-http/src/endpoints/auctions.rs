@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dalton_client_protocol::{
-    ARCHIVE_INDEX, Query, StateAnswer, StateQuery, Statement, read_settlement_blocks,
+    ARCHIVE_INDEX, Denial, Query, QueryError, StateAnswer, StateQuery, Statement,
+    read_settlement_blocks,
 };
 use dalton_types::{
     AuctionId, BidOutcome, BlockContent, Direction, EventCertificate, EventStatus, LedgerEvent,
@@ -18,7 +19,14 @@ use crate::error::{ApiError, ErrorCode};
 use crate::session::describe_unexpected_response;
 
 impl Gateway {
-    async fn load_final_block(&self, auction_id: AuctionId) -> Result<BlockContent, ApiError> {
+    /// Returns the block with the settlement of `bidder`, or else with the result.
+    async fn load_outcome(
+        &self,
+        auction_id: AuctionId,
+        bidder: Option<PublicKey>,
+    ) -> Result<BlockContent, ApiError> {
+        let create_query =
+            |final_height| Query::AuctionOutcome { auction_id, final_height, bidder };
         let state = self.query_state(StateQuery::SealedAuction(auction_id), None).await;
         let state_error = state.as_ref().err().cloned();
         if let Ok(Statement::State { answer: StateAnswer::SealedAuctions(auctions), .. }) =
@@ -29,13 +37,12 @@ impl Gateway {
                 let message = format!("auction {auction_id} is neither settled nor voided yet");
                 return Err(ErrorCode::AuctionNotFinished.with_message(message));
             }
-            return self.load_events(auction.last_activity_height).await;
+            return self.load_content(create_query(Some(auction.last_activity_height))).await;
         }
         // An archive has no state, but it finds an auction by its id. So does a validator that is
         // not current, if the auction is finished.
-        let query = Query::AuctionHistory { auction_id, last_height: None };
         let is_validator = self.config.validator != ARCHIVE_INDEX;
-        self.load_content(query).await.map_err(|error| match state_error {
+        self.load_content(create_query(None)).await.map_err(|error| match state_error {
             Some(state_error) if is_validator && error.code == ErrorCode::NotRetained => {
                 ErrorCode::Unavailable.with_message(state_error.message)
             }
@@ -44,17 +51,21 @@ impl Gateway {
     }
 
     async fn load_settlement_blocks(&self, id: AuctionId) -> Result<Vec<BlockContent>, ApiError> {
-        let final_block = self.load_final_block(id).await?;
-        read_settlement_blocks(id, final_block, |height| self.load_events(height)).await
+        let final_height = self.load_outcome(id, None).await?.get_header().height;
+        let load_events = |height| self.load_events(height);
+        let blocks =
+            read_settlement_blocks(id, load_events(final_height).await?, load_events).await?;
+        let denial = if self.login.is_some() { Denial::Forbidden } else { Denial::KeyRequired };
+        Ok(blocks.ok_or(QueryError::Denied(denial))?)
     }
 
-    fn certify_event(
+    async fn certify_outcome(
         &self,
-        blocks: &[BlockContent],
-        is_selected: impl Fn(&LedgerEvent) -> bool,
+        id: AuctionId,
+        bidder: Option<PublicKey>,
     ) -> Result<Option<EventCertificate>, ApiError> {
-        let block = blocks.iter().find(|block| block.get_events().iter().any(&is_selected));
-        let Some(block) = block else { return Ok(None) };
+        let block = self.load_outcome(id, bidder).await?;
+        let is_selected = |event: &LedgerEvent| event.is_outcome_of(id, bidder);
         let certificates =
             block.certify_events(&self.config.configurations.get_chain(), is_selected);
         Ok(certificates.map_err(|error| ErrorCode::Unavailable.with_message(error))?.pop())
@@ -77,8 +88,7 @@ pub async fn get_result(
     gateway: Arc<Gateway>,
     ResultParameters { auction_id }: ResultParameters,
 ) -> Result<ResultAnswer, ApiError> {
-    let blocks = [gateway.load_final_block(auction_id).await?];
-    let certificate = gateway.certify_event(&blocks, |event| event.is_result_of(auction_id))?;
+    let certificate = gateway.certify_outcome(auction_id, None).await?;
     Ok(ResultAnswer { certificate: certificate.ok_or_else(describe_unexpected_response)? })
 }
 
@@ -100,12 +110,7 @@ pub async fn get_settlement(
     gateway: Arc<Gateway>,
     SettlementParameters { auction_id, bidder }: SettlementParameters,
 ) -> Result<SettlementAnswer, ApiError> {
-    let is_selected = |event: &LedgerEvent| {
-        event.is_settlement_of(auction_id)
-            && event.get_settlement().is_some_and(|settlement| settlement.bidder == bidder)
-    };
-    let blocks = gateway.load_settlement_blocks(auction_id).await?;
-    Ok(SettlementAnswer { certificate: gateway.certify_event(&blocks, is_selected)? })
+    Ok(SettlementAnswer { certificate: gateway.certify_outcome(auction_id, Some(bidder)).await? })
 }
 
 #[derive(Serialize, JsonSchema)]

@@ -20,13 +20,12 @@ use dalton_archive::{
     ignore_damage,
 };
 use dalton_types::{Digest, Height, HeightRange};
-use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep};
 
 use super::confirmation::{CheckedHeight, RENEWAL_INTERVAL};
 use super::coverage::{Coverage, MIN_CHECKED_WINDOW_COUNT};
-use super::progress::{Progress, ProgressFile, Run, replace_file};
+use super::progress::{Progress, Run, replace_file};
 use super::repair::{RepairError, find_parent, repair_window};
 use super::salvage::{Salvage, salvage_window};
 use super::snapshots::scrub_snapshots;
@@ -67,7 +66,6 @@ struct ReadBackError {
 pub struct Auditor {
     context: Arc<Context>,
     progress: Progress,
-    progress_file: Arc<Mutex<ProgressFile>>,
     inventory_path: PathBuf,
     saved_inventory_digest: Digest,
     coverage: Coverage,
@@ -82,6 +80,14 @@ pub struct Auditor {
     /// The lost window to retry next, because the one before it has just been stored.
     next_lost_window: Option<WindowNumber>,
     next_salvage_window: WindowNumber,
+}
+
+impl Context {
+    /// Returns once the failed reads and the suspect windows so far would survive a crash.
+    pub(super) fn save_failed_reads(&self) {
+        let result = self.progress_file.lock().save_failed_reads();
+        self.record_result(SAVE_ACTIVITY, result);
+    }
 }
 
 /// Keeps a read error that any lookup has met among the failures, until the object is readable or
@@ -127,10 +133,9 @@ impl Auditor {
         let inventory = (std::fs::read(&inventory_path).ok())
             .and_then(|bytes| Inventory::from_bytes(archive.clone(), &bytes).ok())
             .unwrap_or_else(|| Inventory::new(archive.clone()));
-        let progress_file = ProgressFile::load(path, context.get_store_id(), archive.clone());
+        let progress = context.progress_file.lock().get_progress();
         Self {
-            progress: progress_file.get_progress(),
-            progress_file: Arc::new(Mutex::new(progress_file)),
+            progress,
             inventory_path,
             saved_inventory_digest: Digest::ZERO,
             coverage: Coverage::new(archive.clone(), inventory),
@@ -146,11 +151,11 @@ impl Auditor {
     }
 
     pub async fn audit_store(self) -> Infallible {
-        let (context, progress_file) = (self.context.clone(), self.progress_file.clone());
+        let context = self.context.clone();
         // On a failing store, one iteration of the audit can take minutes.
         let save_failed_reads = async {
             loop {
-                context.record_result(SAVE_ACTIVITY, progress_file.lock().save_failed_reads());
+                context.save_failed_reads();
                 sleep(POLL_INTERVAL).await;
             }
         };
@@ -209,7 +214,7 @@ impl Auditor {
                     Instant::now() + period.div_f64(window_count as f64).min(MAX_SCRUB_INTERVAL);
                 context.record_result("scrub", self.scrub_next_window().await);
             }
-            let result = self.progress_file.lock().save_progress(self.progress.clone());
+            let result = context.progress_file.lock().save_progress(self.progress.clone());
             context.record_result(SAVE_ACTIVITY, result);
             if !has_advanced {
                 sleep(POLL_INTERVAL).await;

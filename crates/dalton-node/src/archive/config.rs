@@ -9,7 +9,7 @@ use dalton_client::{ClientConfig, Endpoint};
 use serde::{Deserialize, Serialize};
 
 use crate::config::{check_range, create_file, read_toml};
-use crate::{ConfigError, TlsConfig};
+use crate::{ConfigError, ReadAccess, TlsConfig};
 
 pub const DEFAULT_ARCHIVE_PORT: u16 = 7500;
 
@@ -26,7 +26,9 @@ pub struct ArchiveConfig {
     pub http_listen_address: Option<SocketAddr>,
     /// Serves `/metrics`, `/live` and `/ready`.
     pub operator_listen_address: Option<SocketAddr>,
-    /// Connect with TLS to validators and archives, and trust the authorities in this PEM file.
+    /// See [`ReadAccess::resolve_setting`].
+    pub read_access: Option<ReadAccess>,
+    /// Authenticates other nodes by certificates of the authorities in this PEM file, not by their keys.
     pub tls_ca_file: Option<PathBuf>,
     /// The block time that one index covers. It applies only when the store is created.
     pub window_ms: u64,
@@ -51,6 +53,7 @@ impl Default for ArchiveConfig {
             client_listen_address: (Ipv4Addr::LOCALHOST, DEFAULT_ARCHIVE_PORT).into(),
             http_listen_address: None,
             operator_listen_address: None,
+            read_access: None,
             tls_ca_file: None,
             window_ms: DEFAULT_WINDOW_MS,
             snapshot_interval_blocks: 24_000,

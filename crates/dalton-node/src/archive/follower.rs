@@ -75,6 +75,7 @@ async fn read_blocks(
         let is_lost = denial.zip(missing_since).is_some_and(|(error, since)| error.is_lost(since));
         if let Some(block) = context.record_result("read blocks", result) {
             parent = block.record.header.clone();
+            context.state.lock().received_blocks.record_block(&block);
             // The receiver is dropped only together with this future.
             let _ = sender.send(block).await;
         } else if is_lost && let Some(header) = find_retained_header(context, &parent).await {

@@ -4,6 +4,7 @@
 //! `docs/archive-node.md` describes its configuration and behaviour.
 
 mod auditor;
+mod clearances;
 mod config;
 mod confirmation;
 mod coverage;
@@ -33,6 +34,7 @@ use tokio::time::Instant;
 
 pub use self::config::{ArchiveConfig, DEFAULT_ARCHIVE_PORT};
 use self::confirmation::CONFIRMATION_LIFETIME;
+use self::progress::ProgressFile;
 pub use self::restore::{RestoredRange, restore_validator};
 use crate::NodeError;
 use crate::error::describe_system_error;
@@ -51,6 +53,7 @@ struct Context {
     key: PrivateKey,
     client: Client,
     archive: Archive,
+    progress_file: Mutex<ProgressFile>,
     /// What the ledger should hold as confirmed. `None` until the first check of the store.
     checked_height: watch::Sender<Option<confirmation::CheckedHeight>>,
     started_at: Instant,
@@ -58,6 +61,7 @@ struct Context {
 }
 
 struct State {
+    received_blocks: clearances::ReceivedBlocks,
     followed_header: BlockHeader,
     confirmed_height: Height,
     followed_transaction_count: u64,
@@ -90,6 +94,7 @@ impl ArchiveNode {
         let open_context = async {
             let (chain, store) = (Arc::new(chain), config.store.create_store(&config.directory)?);
             let client = Client::new(chain.clone(), client_config)?;
+            client.set_default_reader(Arc::new(key.clone()));
             let archive = Archive::open_or_create(store, chain, config.window_ms).await?;
             let archive = archive.require_index_proofs(key.get_public_key());
             Ok::<_, NodeError>(Arc::new(Context::new(config.clone(), key, client, archive)))
@@ -145,6 +150,7 @@ impl ArchiveNode {
 impl Context {
     fn new(config: ArchiveConfig, key: PrivateKey, client: Client, archive: Archive) -> Self {
         let state = Mutex::new(State {
+            received_blocks: Default::default(),
             followed_header: archive.get_last_header(),
             confirmed_height: Height(0),
             followed_transaction_count: 0,
@@ -154,7 +160,9 @@ impl Context {
             failures: BTreeMap::new(),
         });
         let (checked_height, started_at) = (watch::Sender::default(), Instant::now());
-        Self { config, key, client, archive, checked_height, started_at, state }
+        let (path, store_id) = (config.resolve_path(&config.progress_file), archive.get_store_id());
+        let progress_file = ProgressFile::load(path, StoreId(store_id.0), archive.clone()).into();
+        Self { config, key, client, archive, progress_file, checked_height, started_at, state }
     }
 
     fn get_store_id(&self) -> StoreId {

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::config::read_toml;
 
 const PROGRESS_VERSION: u8 = 1;
+const CATALOG_EXTENSION: &str = "auctions";
 /// The end of the run of new windows. TOML has no larger integer.
 const OPEN_END: WindowNumber = i64::MAX as u64;
 
@@ -55,6 +56,7 @@ pub struct ProgressFile {
     archive: Archive,
     progress: Progress,
     is_saved: bool,
+    saved_auction_count: usize,
 }
 
 impl ProgressFile {
@@ -63,7 +65,12 @@ impl ProgressFile {
         let progress = Progress::load(&path, store_id, &archive);
         archive.get_store().add_failed_reads(progress.failed_reads.clone());
         progress.suspect_windows.iter().for_each(|&number| archive.report_suspect_window(number));
-        Self { path, archive, progress, is_saved: false }
+        if let Ok(bytes) = std::fs::read(path.with_added_extension(CATALOG_EXTENSION))
+            && let Err(error) = archive.load_auction_catalog(&bytes)
+        {
+            tracing::warn!(%error, "cannot use the auction catalog; the scrub rebuilds it");
+        }
+        Self { path, archive, progress, is_saved: false, saved_auction_count: 0 }
     }
 
     pub fn get_progress(&self) -> Progress {
@@ -74,6 +81,12 @@ impl ProgressFile {
         progress.failed_reads = self.archive.get_store().get_failed_reads();
         // A failed read can become a suspect window, so they are read in this order.
         progress.suspect_windows = self.archive.list_suspect_windows();
+        let auction_count = self.archive.count_cataloged_auctions();
+        if auction_count != self.saved_auction_count {
+            let path = self.path.with_added_extension(CATALOG_EXTENSION);
+            replace_file(&path, &self.archive.encode_auction_catalog())?;
+            self.saved_auction_count = auction_count;
+        }
         if !self.is_saved || progress != self.progress {
             (self.progress, self.is_saved) = (progress, false);
             replace_file(&self.path, toml::to_string(&self.progress)?.as_bytes())?;

@@ -1,6 +1,6 @@
 //! Rewriting a damaged window from its own segments, the validators and the other archives.
 
-use dalton_archive::{ArchiveError, WindowNumber, WindowRepair};
+use dalton_archive::{ArchiveError, WindowNumber, WindowRepair, rebuild_through_window};
 use dalton_types::BlockHeader;
 
 use super::Context;
@@ -36,6 +36,15 @@ pub async fn find_parent(
 }
 
 pub async fn repair_window(context: &Context, number: WindowNumber) -> Result<(), RepairError> {
+    let find_damaged_window = |error: &RepairError| match error {
+        RepairError::Archive(error) => error.find_damaged_window(),
+        _ => None,
+    };
+    rebuild_through_window(number, |number| rebuild_window(context, number), find_damaged_window)
+        .await
+}
+
+async fn rebuild_window(context: &Context, number: WindowNumber) -> Result<(), RepairError> {
     context.archive.restore_locked_objects(number).await?;
     let parent = find_parent(context, number).await?;
     let mut repair = WindowRepair::new(context.archive.clone(), number, parent);

@@ -3,6 +3,8 @@
 //! It answers with certificates only. Whatever it cannot prove, such as a balance or the absence of
 //! a transaction, fails with [`QueryError::NotRetained`].
 
+use std::cell::RefCell;
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::net::TcpListener;
 use std::rc::Rc;
@@ -16,28 +18,29 @@ use dalton_archive::{
 
 use dalton_client::tls::TlsAcceptor;
 use dalton_client_protocol::{
-    ARCHIVE_INDEX, Block, DataSelection, Hello, MAX_STATEMENT_ENTRIES_PER_PAGE, ProtocolError,
-    Query, QueryError, Reply, Request, RequestId, StatementCursor, StatementEntry, StatementPage,
-    read_auction_history, select_transaction_page,
+    ARCHIVE_INDEX, Block, Clearance, DataSelection, Hello, MAX_STATEMENT_ENTRIES_PER_PAGE,
+    ProtocolError, Query, QueryError, Reader, Reply, Request, StatementCursor, StatementEntry,
+    StatementPage, read_auction_history, read_auction_outcome, select_transaction_page,
 };
 use dalton_http::GatewayConfig;
 use dalton_types::{
-    BlockContent, CommittedBlock, EventCertificate, Genesis, Height, PublicKey, Refusal,
-    SNAPSHOT_CHUNK_BYTES, Stake, Timestamp, ValidatorStatus, View,
+    AuctionId, BlockContent, CommittedBlock, EventCertificate, Genesis, Height, PublicKey, Refusal,
+    SNAPSHOT_CHUNK_BYTES, Signer, Stake, Timestamp, ValidatorStatus, View,
 };
 use futures_util::{FutureExt, StreamExt};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::timeout;
 
 use super::Context;
+use super::clearances::Clearances;
 use crate::NodeError;
 use crate::descriptors::ConnectionLimits;
 use crate::error::describe_system_error;
 use crate::http::start_gateway;
 use crate::server::{
-    Connection, Connections, DataSender, Service, certify_header, create_committed_transaction,
-    list_configurations,
+    AccessConfig, Connection, Connections, DataSender, Service, StreamSender, certify_header,
+    create_committed_transaction, list_configurations,
 };
 use crate::threads::{ThreadGroup, ThreadPriority, build_runtime};
 
@@ -46,6 +49,7 @@ const MAX_CONNECTIONS: usize = 2048;
 /// Each reads whole blocks from the store.
 const MAX_CONCURRENT_LOOKUPS: usize = 16;
 const MAX_STREAMS: usize = 32;
+const MAX_CACHED_AUCTIONEERS: usize = 4096;
 /// A query that waits longer for its turn fails as overloaded.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A page of a statement ends after this many windows, or with the block at which this time is up.
@@ -54,7 +58,9 @@ const STATEMENT_DURATION: Duration = Duration::from_secs(2);
 
 struct ArchiveServer {
     context: Arc<Context>,
-    tls: Option<TlsAcceptor>,
+    access: AccessConfig,
+    clearances: Clearances,
+    auctioneers: RefCell<HashMap<AuctionId, PublicKey>>,
     connections: Connections,
     lookup_slots: Semaphore,
     stream_slots: Slots,
@@ -80,6 +86,7 @@ pub fn start_server(
         genesis,
         configurations,
         validator: ARCHIVE_INDEX,
+        node_key: context.key.get_public_key(),
         regions: Default::default(),
         tls: tls.clone(),
         max_connections: limits.http_count,
@@ -87,11 +94,15 @@ pub fn start_server(
     };
     let gateway_requests =
         start_gateway(threads, None, context.config.http_listen_address, gateway_config)?;
+    let genesis_context = context.client.get_context().clone();
+    let access = AccessConfig::new(context.config.read_access, genesis_context, &context.key, tls)?;
     let stop_signal = threads.stop_signal.clone();
     threads.spawn_thread("clients", ThreadPriority::Normal, move || {
         let server = Rc::new(ArchiveServer {
             context,
-            tls,
+            access,
+            clearances: Clearances::default(),
+            auctioneers: RefCell::default(),
             connections: Connections::default(),
             lookup_slots: Semaphore::new(MAX_CONCURRENT_LOOKUPS),
             stream_slots: Slots::for_streams(MAX_STREAMS),
@@ -127,8 +138,35 @@ impl Service for ArchiveServer {
         Hello::new(self.context.client.get_context().chain_id, ARCHIVE_INDEX)
     }
 
-    fn get_tls(&self) -> Option<&TlsAcceptor> {
-        self.tls.as_ref()
+    fn get_access_config(&self) -> &AccessConfig {
+        &self.access
+    }
+
+    async fn find_clearance(
+        &self,
+        connection: &Connection,
+        reader: Reader,
+    ) -> Result<Clearance, QueryError> {
+        self.clearances.find_clearance(&self.context, &connection.origin, reader).await
+    }
+
+    async fn find_auctioneer(
+        &self,
+        connection: &Connection,
+        auction_id: AuctionId,
+    ) -> Result<PublicKey, QueryError> {
+        if let Some(&auctioneer) = self.auctioneers.borrow().get(&auction_id) {
+            return Ok(auctioneer);
+        }
+        let _slot = self.acquire_lookup_slot(connection).await?;
+        let block = self.read_events(self.resolve_last_height(auction_id, None).await?).await?;
+        let auction = block.find_finished_auction(auction_id).ok_or(QueryError::Unavailable)?;
+        let mut auctioneers = self.auctioneers.borrow_mut();
+        if auctioneers.len() == MAX_CACHED_AUCTIONEERS {
+            auctioneers.clear();
+        }
+        auctioneers.insert(auction_id, auction.summary.auctioneer);
+        Ok(auction.summary.auctioneer)
     }
 
     fn handle_requests(
@@ -137,7 +175,9 @@ impl Service for ArchiveServer {
         mut requests: impl Iterator<Item = Result<Request, ProtocolError>>,
     ) -> Result<usize, ProtocolError> {
         let result = requests.try_fold(0, |request_count, request| {
-            match request? {
+            let request = request?;
+            let requirement = request.get_requirement();
+            match request {
                 Request::Submit { request_id, .. }
                 | Request::SubmitAcknowledged { request_id, .. } => {
                     connection.send_refusal(request_id, Refusal::Unavailable);
@@ -146,27 +186,24 @@ impl Service for ArchiveServer {
                     self.start_query(connection, request_id, query);
                 }
                 Request::StreamBlocks { request_id, first_height, include_entries } => {
-                    self.start_stream(connection, request_id, async move |server, client| {
-                        let send_block = async |block: &CommittedBlock| {
-                            client.wait_for_output_space().await;
-                            let reply = Reply::Block(describe_block(block, include_entries));
-                            client.send_reply(request_id, reply);
-                        };
-                        server
-                            .stream_blocks(
-                                client,
-                                server.context.archive.stream_blocks(first_height),
-                                QueryError::Unavailable,
-                                send_block,
-                            )
-                            .await
-                    });
+                    self.start_stream(
+                        connection,
+                        request_id,
+                        requirement,
+                        async move |server, sender| {
+                            server.stream_headers(sender, first_height, include_entries).await
+                        },
+                    );
                 }
-                Request::StreamData { request_id, signed } => {
-                    self.start_stream(connection, request_id, async move |server, client| {
-                        server.stream_data(client, request_id, signed.request.selection).await
-                    });
+                Request::StreamData { request_id, selection } => {
+                    self.start_stream(
+                        connection,
+                        request_id,
+                        requirement,
+                        async move |server, sender| server.stream_data(sender, selection).await,
+                    );
                 }
+                Request::Authenticate(_) => {}
             }
             Ok(request_count + 1)
         });
@@ -189,23 +226,20 @@ impl ArchiveServer {
             _ => {}
         }
         let _turn = connection.acquire_load_turn().await;
-        let acquire_slot = async {
-            let _turn = connection.origin.acquire_turn(Resource::ArchiveStore).await;
-            self.lookup_slots.acquire().await
-        };
-        let _slot =
-            timeout(QUEUE_TIMEOUT, acquire_slot).await.map_err(|_| QueryError::Overloaded)?;
+        let _slot = self.acquire_lookup_slot(connection).await?;
         let archive = &self.context.archive;
         Ok(match query {
             Query::Configurations { after_number } => {
                 list_configurations(&archive.get_configurations(), after_number)
             }
-            Query::Transaction(id) => match self.map_error(archive.find_transaction(id).await)? {
-                TransactionLookup::Found { block, index } => {
-                    Reply::Committed(create_committed_transaction(&block, index))
+            Query::Transaction(id) | Query::HeldTransaction { id, .. } => {
+                match self.map_error(archive.find_transaction(id).await)? {
+                    TransactionLookup::Found { block, index } => {
+                        Reply::Committed(create_committed_transaction(&block, index))
+                    }
+                    _ => Err(QueryError::NotRetained)?,
                 }
-                _ => Err(QueryError::NotRetained)?,
-            },
+            }
             Query::Block { height, include_entries } => {
                 let block =
                     self.read_block(height.unwrap_or(archive.get_end().last_height)).await?;
@@ -226,13 +260,17 @@ impl ArchiveServer {
                 }])
             }
             Query::AuctionHistory { auction_id, last_height } => {
-                let last_height = match last_height {
-                    Some(height) => height,
-                    None => self.map_error(archive.find_auction_end(auction_id).await)?,
-                };
+                let last_height = self.resolve_last_height(auction_id, last_height).await?;
                 let read_block = |height| self.read_block(height);
                 Reply::BlockContents(
                     read_auction_history(auction_id, last_height, read_block).await?,
+                )
+            }
+            Query::AuctionOutcome { auction_id, final_height, bidder } => {
+                let height = self.resolve_last_height(auction_id, final_height).await?;
+                let read_events = |height| self.read_events(height);
+                Reply::BlockContents(
+                    read_auction_outcome(auction_id, height, bidder, read_events).await?,
                 )
             }
             Query::AccountStatement { account, start, end_ms } => Reply::AccountStatement(
@@ -240,6 +278,33 @@ impl ArchiveServer {
             ),
             _ => Err(QueryError::NotRetained)?,
         })
+    }
+
+    async fn acquire_lookup_slot(
+        &self,
+        connection: &Connection,
+    ) -> Result<SemaphorePermit<'_>, QueryError> {
+        let acquire_slot = async {
+            let _turn = connection.origin.acquire_turn(Resource::ArchiveStore).await;
+            self.lookup_slots.acquire().await.expect("the semaphore is never closed")
+        };
+        timeout(QUEUE_TIMEOUT, acquire_slot).await.map_err(|_| QueryError::Overloaded)
+    }
+
+    /// `None` is the height at which the auction finished.
+    async fn resolve_last_height(
+        &self,
+        id: AuctionId,
+        height: Option<Height>,
+    ) -> Result<Height, QueryError> {
+        match height {
+            Some(height) => Ok(height),
+            None => self.map_error(self.context.archive.find_auction_end(id).await),
+        }
+    }
+
+    async fn read_events(&self, height: Height) -> Result<BlockContent, QueryError> {
+        Ok(BlockContent::from_record(&self.read_block(height).await?.record))
     }
 
     /// For the HTTP gateway. An archive never answers about the chain's tip.
@@ -301,13 +366,27 @@ impl ArchiveServer {
         Ok(StatementPage { entries, next, is_last: page_end_ms == end_ms })
     }
 
+    async fn stream_headers(
+        &self,
+        stream: &StreamSender<'_, Self>,
+        first_height: Height,
+        include_entries: bool,
+    ) -> Result<Infallible, QueryError> {
+        let send_block = async |block: &CommittedBlock| {
+            stream.connection.wait_for_output_space().await;
+            stream.send_reply(Reply::Block(describe_block(block, include_entries))).await
+        };
+        let open_stream = self.context.archive.stream_blocks(first_height);
+        self.stream_blocks(stream.connection, open_stream, QueryError::Unavailable, send_block)
+            .await
+    }
+
     async fn stream_data(
         &self,
-        connection: &Connection,
-        request_id: RequestId,
+        stream: &StreamSender<'_, Self>,
         selection: DataSelection,
     ) -> Result<Infallible, QueryError> {
-        let mut sender = DataSender::new(connection, request_id);
+        let (mut sender, connection) = (DataSender::new(stream), stream.connection);
         let archive = &self.context.archive;
         let open_stream = match selection {
             DataSelection::Blocks { first_height } => {
@@ -331,7 +410,7 @@ impl ArchiveServer {
 
     async fn send_snapshot(
         &self,
-        mut sender: DataSender<'_>,
+        mut sender: DataSender<'_, Self>,
         height: Height,
     ) -> Result<Infallible, QueryError> {
         let _slot = self.snapshot_slot.try_acquire().map_err(|_| QueryError::Overloaded)?;
@@ -339,7 +418,7 @@ impl ArchiveServer {
         let mut is_full = true;
         while is_full {
             let chunk = bytes.split_to(SNAPSHOT_CHUNK_BYTES.min(bytes.len()));
-            is_full = sender.send_chunk(chunk).await;
+            is_full = sender.send_chunk(chunk).await?;
         }
         Err(QueryError::NotRetained)
     }
@@ -350,7 +429,7 @@ impl ArchiveServer {
         connection: &Connection,
         open_stream: impl Future<Output = Result<BlockStream, ArchiveError>>,
         damage_error: QueryError,
-        mut send_block: impl AsyncFnMut(&CommittedBlock),
+        mut send_block: impl AsyncFnMut(&CommittedBlock) -> Result<(), QueryError>,
     ) -> Result<Infallible, QueryError> {
         let convert_error = |error: ArchiveError| {
             let query_error = self.handle_error(&error);
@@ -359,8 +438,7 @@ impl ArchiveServer {
         let send_blocks = async {
             let mut blocks = open_stream.await.map_err(convert_error)?;
             while let Some(block) = blocks.next().await {
-                send_block(&*block.map_err(convert_error)?).await;
-                self.evict_stalled_readers();
+                send_block(&*block.map_err(convert_error)?).await?;
             }
             Err(QueryError::NotRetained)
         };
@@ -382,6 +460,7 @@ impl ArchiveServer {
                 if let Some(number) = error.find_damaged_window() {
                     self.context.archive.report_suspect_window(number);
                 }
+                self.context.save_failed_reads();
                 QueryError::Unavailable
             }
         }

@@ -105,7 +105,7 @@ async fn copy_snapshot(
 ) -> Result<(), Box<dyn Error>> {
     let download = async {
         let selection = DataSelection::Snapshot { height: id.height };
-        let mut stream = context.client.open_data_stream(endpoint, &context.key, selection).await?;
+        let mut stream = context.client.open_data_stream(endpoint, selection).await?;
         let mut bytes = Vec::new();
         while bytes.len() < MAX_SNAPSHOT_BYTES {
             let chunk = stream.read_chunk().await?;

@@ -155,12 +155,12 @@ impl<'a> BlockSource<'a> {
         height: Height,
         check_record: impl Fn(&ConfigurationChain, &BlockRecord) -> Result<(), BlockError>,
     ) -> Result<Arc<CommittedBlock>, SourceError> {
-        let Context { client, key, .. } = self.context;
+        let client = &self.context.client;
         let (mut stream, opened_at) = match open {
             Some(open) => (open.stream, open.opened_at),
             None => {
                 let selection = DataSelection::Blocks { first_height: height };
-                (client.open_data_stream(endpoint.clone(), key, selection).await?, Instant::now())
+                (client.open_data_stream(endpoint.clone(), selection).await?, Instant::now())
             }
         };
         let record = stream.read_record().await?;
@@ -225,13 +225,13 @@ impl<'a> IntactBlockReader<'a> {
     }
 
     async fn receive_record(&mut self) -> Result<(BlockRecord, DataStream), SourceError> {
-        let Context { client, key, .. } = self.context;
+        let client = &self.context.client;
         let mut stream = match self.stream.take() {
             Some(stream) => stream,
             None => {
                 let Range { start: start_ms, end: end_ms } = self.unread_period;
                 let selection = DataSelection::IntactBlocks { start_ms, end_ms };
-                client.open_data_stream(self.endpoint.clone(), key, selection).await?
+                client.open_data_stream(self.endpoint.clone(), selection).await?
             }
         };
         let record = stream.read_record().await?;
@@ -342,7 +342,7 @@ impl Context {
     ) -> Vec<(ValidatorIndex, T)> {
         let query_validator = async |endpoint: Endpoint| {
             let index = endpoint.validator;
-            let stream = self.client.open_data_stream(endpoint, &self.key, selection).await;
+            let stream = self.client.open_data_stream(endpoint, selection).await;
             Some((index, read_answer(stream.ok()?).await.ok()?))
         };
         let endpoints = self.client.list_validator_endpoints().into_iter();

@@ -12,16 +12,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_client::tls::ClientTls;
-use dalton_client_protocol::{
-    ARCHIVE_INDEX, FrameReader, Hello, MAX_RESPONSE_BYTES, Query, Reply, Request, Response,
-    encode_frame,
-};
+use dalton_client::{Endpoint, NodeConnection};
+use dalton_client_protocol::{Query, Reply};
 use dalton_storage::{BlockReader, StorageError};
-use dalton_types::{ArchiveEntry, BlockHeader, ChainId, Height, PublicKey, Transaction};
+use dalton_types::{ArchiveEntry, BlockHeader, Height, PublicKey, Transaction};
+use dalton_validator::Identity;
 use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{Instant, timeout};
 
@@ -50,8 +47,7 @@ pub struct Sampler {
 }
 
 pub struct Connector {
-    chain_id: ChainId,
-    has_tls: bool,
+    identity: Identity,
     tls_ca_file: Option<PathBuf>,
 }
 
@@ -116,9 +112,9 @@ fn select_heights(spans: &[Range<u64>]) -> impl Iterator<Item = Height> {
 }
 
 impl Connector {
-    pub fn new(config: &NodeConfig, chain_id: ChainId) -> Self {
+    pub fn new(config: &NodeConfig, identity: &Identity) -> Self {
         let tls_ca_file = config.archive_tls_ca_file.clone();
-        Self { chain_id, has_tls: config.tls.is_some(), tls_ca_file }
+        Self { identity: identity.clone(), tls_ca_file }
     }
 
     /// Sets `current_height` before each lookup.
@@ -128,50 +124,21 @@ impl Connector {
         blocks: &[&SampledBlock],
         current_height: &mut Option<Height>,
     ) -> Result<(), Box<dyn Error>> {
-        let socket = TcpStream::connect(&archive.address).await?;
-        socket.set_nodelay(true)?;
-        let tls = match &self.tls_ca_file {
-            Some(path) => ClientTls::load_roots(path)?,
-            None if self.has_tls => ClientTls::load_system_roots()?,
-            None => return self.compare_blocks(socket, archive, blocks, current_height).await,
-        };
-        let stream = tls.start_session(&archive.address, socket).await;
-        let stream = stream.map_err(|error| format!("TLS: {error}; see archive_tls_ca_file"))?;
-        self.compare_blocks(stream, archive, blocks, current_height).await
-    }
-
-    async fn compare_blocks(
-        &self,
-        stream: impl AsyncRead + AsyncWrite,
-        archive: &ArchiveEntry,
-        blocks: &[&SampledBlock],
-        current_height: &mut Option<Height>,
-    ) -> Result<(), Box<dyn Error>> {
-        let (reader, mut writer) = tokio::io::split(stream);
-        let mut reader = FrameReader::new(reader, MAX_RESPONSE_BYTES);
-        let mut write_frame = async |frame: Vec<u8>| {
-            writer.write_all(&frame).await?;
-            writer.flush().await
-        };
-        let hello = Hello::new(self.chain_id, ARCHIVE_INDEX);
-        write_frame(encode_frame(&hello)).await?;
-        reader.read_hello(&hello).await?;
-        let mut send_query = async |query| -> Result<Reply, Box<dyn Error>> {
-            write_frame(encode_frame(&Request::Query { request_id: 0, query })).await?;
-            match reader.read_frame().await? {
-                Response::Reply { reply, .. } => Ok(reply),
-                _ => Err("the response is not a reply".into()),
-            }
-        };
+        let tls = self.tls_ca_file.as_deref().map(ClientTls::load_roots).transpose()?;
+        let Identity { context, signer, .. } = self.identity.clone();
+        let endpoint = Endpoint::from_archive_address(archive.address.clone());
+        let mut connection =
+            NodeConnection::open(context, &endpoint, Some(archive.public_key), tls, Some(signer))
+                .await?;
         let store_id = archive.confirmation.map(|confirmation| confirmation.store_id);
-        let reply = send_query(Query::ArchiveStatus).await?;
+        let reply = connection.send_query(Query::ArchiveStatus).await?;
         if !matches!(reply, Reply::ArchiveStatus(status) if Some(status.store_id) == store_id) {
             return Err("the address does not serve the confirmed store".into());
         }
         let deadline = Instant::now() + SAMPLE_DURATION;
         for block in blocks {
             let height = *current_height.insert(block.header.height);
-            let result = block.check_reply(send_query(block.create_query()).await?);
+            let result = block.check_reply(connection.send_query(block.create_query()).await?);
             result.map_err(|cause| format!("block {height}: {cause}"))?;
             if Instant::now() >= deadline {
                 break;

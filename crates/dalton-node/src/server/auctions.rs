@@ -4,10 +4,10 @@ use std::cmp::Reverse;
 
 use dalton_client_protocol::{
     AuctionCursor, PAGE_LENGTH, QueryError, Reply, StateAnswer, StateQuery, Statement,
-    read_auction_history, select_transaction_page,
+    read_auction_history, read_auction_outcome, select_transaction_page,
 };
 use dalton_ledger::{HeightUnavailable, Ledger};
-use dalton_types::{AuctionId, Height, SealedAuction};
+use dalton_types::{AuctionId, Height, PublicKey, SealedAuction};
 
 use super::Server;
 use super::blocks::DiskLane;
@@ -50,26 +50,41 @@ impl Server {
         auction_id: AuctionId,
         last_height: Option<Height>,
     ) -> Result<Reply, QueryError> {
-        let last_height = match last_height {
-            Some(height) => height,
-            None => self.find_final_height(connection, auction_id).await?,
-        };
-        let last_height = self.resolve_height(connection, Some(last_height)).await?;
+        let last_height = self.resolve_last_height(connection, auction_id, last_height).await?;
         let _turn = connection.acquire_load_turn().await;
         let load_block = |height| self.blocks.load_block(DiskLane::Queries, height);
         Ok(Reply::BlockContents(read_auction_history(auction_id, last_height, load_block).await?))
     }
 
-    async fn find_final_height(
+    pub(super) async fn load_auction_outcome(
+        &self,
+        connection: &Connection,
+        id: AuctionId,
+        final_height: Option<Height>,
+        bidder: Option<PublicKey>,
+    ) -> Result<Reply, QueryError> {
+        let height = self.resolve_last_height(connection, id, final_height).await?;
+        let _turn = connection.acquire_load_turn().await;
+        let load_block = |height| self.blocks.load_events(height);
+        read_auction_outcome(id, height, bidder, load_block).await.map(Reply::BlockContents)
+    }
+
+    /// Returns a committed height. `None` is the one at which the auction finished.
+    async fn resolve_last_height(
         &self,
         connection: &Connection,
         auction_id: AuctionId,
+        height: Option<Height>,
     ) -> Result<Height, QueryError> {
+        if height.is_some() {
+            return self.resolve_height(connection, height).await;
+        }
         let auction = self.inspect_ledger(connection, move |ledger, _| {
             ledger.get_sealed_auction_at(&auction_id, ledger.get_height()).ok().flatten()
         });
         let auction = auction.await?.filter(SealedAuction::is_finished);
-        auction.map(|auction| auction.last_activity_height).ok_or(QueryError::NotRetained)
+        let height = auction.ok_or(QueryError::NotRetained)?.last_activity_height;
+        self.resolve_height(connection, Some(height)).await
     }
 }
 

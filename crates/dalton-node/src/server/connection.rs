@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use dalton_admission::{Origin, Resource, Slots};
 use dalton_client_protocol::{
-    MAX_PENDING_QUERIES, QueryError, Reply, RequestId, Response, append_frame, encode_frame,
+    Clearance, Login, MAX_PENDING_QUERIES, QueryError, Reply, RequestId, Response, append_frame,
+    encode_frame,
 };
 use dalton_types::{CertifiedHeader, CommittedBlock, Height, Refusal};
 use foldhash::HashMap;
@@ -36,9 +37,9 @@ pub struct Connection {
     /// For a stream of the HTTP gateway, that of its HTTP connection.
     pub origin: Origin,
     pub has_stream: Cell<bool>,
-    /// It is plaintext on a port with TLS. It may still fetch configuration proofs, because other
-    /// validators do so without knowing this one's certificate authority.
-    pub lacks_tls: Cell<bool>,
+    pub(super) login: Cell<Option<Login>>,
+    /// That of `login`, valid while the last committed height is this one.
+    pub(super) clearance: Cell<Option<(Height, Clearance)>>,
     /// Present while a query searches for them.
     pub(super) expired_submissions: RefCell<Option<Vec<ExpiredSubmission>>>,
     queued_output: RefCell<Vec<u8>>,
@@ -85,7 +86,8 @@ impl Connection {
             total_output_bytes,
             awaited_count: Default::default(),
             has_stream: Default::default(),
-            lacks_tls: Default::default(),
+            login: Default::default(),
+            clearance: Default::default(),
             expired_submissions: Default::default(),
             queued_output: Default::default(),
             unsent_bytes: Default::default(),

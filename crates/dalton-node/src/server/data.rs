@@ -4,17 +4,14 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_client_protocol::{
-    DataPart, DataSelection, QueryError, Reply, RequestId, SignedDataRequest,
-};
+use dalton_client_protocol::{DataPart, DataSelection, QueryError, Reply};
 use dalton_types::{
     Batch, BlockRecord, Height, MAX_ARCHIVE_COUNT, SNAPSHOT_CHUNK_BYTES, Timestamp,
 };
 use tokio::time::{Instant, sleep_until};
 
-use super::Server;
 use super::blocks::DiskLane;
-use super::connection::Connection;
+use super::{Server, Service, StreamSender};
 
 /// An archive has one stream of blocks, one of a snapshot, and one for a repair or a survey.
 pub const MAX_DATA_STREAMS: usize = 3 * MAX_ARCHIVE_COUNT;
@@ -24,54 +21,56 @@ const BYTES_PER_SECOND: f64 = 100e6;
 const MAX_BURST: Duration = Duration::from_millis(50);
 
 /// Sends the parts of one stream as fast as the reader and the rate limit allow.
-pub struct DataSender<'a> {
-    connection: &'a Connection,
-    request_id: RequestId,
+pub struct DataSender<'a, S> {
+    stream: &'a StreamSender<'a, S>,
     next_send_at: Instant,
 }
 
-impl<'a> DataSender<'a> {
-    pub fn new(connection: &'a Connection, request_id: RequestId) -> Self {
-        Self { connection, request_id, next_send_at: Instant::now() }
+impl<'a, S: Service> DataSender<'a, S> {
+    pub fn new(stream: &'a StreamSender<'a, S>) -> Self {
+        Self { stream, next_send_at: Instant::now() }
     }
 
-    pub async fn send_block(&mut self, record: BlockRecord, batches: &[Arc<Batch>]) {
-        self.send_part(DataPart::Record(Box::new(record)), 0).await;
+    pub async fn send_block(
+        &mut self,
+        record: BlockRecord,
+        batches: &[Arc<Batch>],
+    ) -> Result<(), QueryError> {
+        self.send_part(DataPart::Record(Box::new(record)), 0).await?;
         for batch in batches {
-            self.send_part(DataPart::Batch(batch.clone()), batch.payload.len()).await;
+            self.send_part(DataPart::Batch(batch.clone()), batch.payload.len()).await?;
         }
+        Ok(())
     }
 
     /// Returns whether `chunk` is full, so that another must follow.
-    pub async fn send_chunk(&mut self, chunk: bytes::Bytes) -> bool {
+    pub async fn send_chunk(&mut self, chunk: bytes::Bytes) -> Result<bool, QueryError> {
         let size_bytes = chunk.len();
-        self.send_part(DataPart::Chunk(chunk), size_bytes).await;
-        size_bytes == SNAPSHOT_CHUNK_BYTES
+        self.send_part(DataPart::Chunk(chunk), size_bytes).await?;
+        Ok(size_bytes == SNAPSHOT_CHUNK_BYTES)
     }
 
-    async fn send_part(&mut self, part: DataPart, payload_bytes: usize) {
-        self.connection.wait_for_output_space().await;
+    async fn send_part(&mut self, part: DataPart, payload_bytes: usize) -> Result<(), QueryError> {
+        self.stream.connection.wait_for_output_space().await;
         let now = Instant::now();
         if self.next_send_at > now + MAX_BURST {
             sleep_until(self.next_send_at).await;
         }
         let duration = Duration::from_secs_f64(payload_bytes as f64 / BYTES_PER_SECOND);
         self.next_send_at = self.next_send_at.max(now) + duration;
-        self.connection.send_reply(self.request_id, Reply::Data(part));
+        self.stream.send_reply(Reply::Data(part)).await
     }
 }
 
 impl Server {
     pub(super) async fn stream_data(
         &self,
-        connection: &Connection,
-        request_id: RequestId,
-        signed: SignedDataRequest,
+        stream: &StreamSender<'_, Self>,
+        selection: DataSelection,
     ) -> Result<Infallible, QueryError> {
-        self.check_archive(connection, signed).await?;
         let _slot = self.data_slots.try_acquire().map_err(|_| QueryError::Overloaded)?;
-        let mut sender = DataSender::new(connection, request_id);
-        match signed.request.selection {
+        let mut sender = DataSender::new(stream);
+        match selection {
             DataSelection::Blocks { first_height } => self.send_blocks(sender, first_height).await,
             DataSelection::Snapshot { height } => self.send_snapshot(sender, height).await,
             DataSelection::FirstRecord => self.send_first_record(sender).await,
@@ -80,35 +79,19 @@ impl Server {
             }
             DataSelection::PrunableRanges => {
                 let ranges = self.backend.prunable_ranges.list_ranges();
-                sender.send_part(DataPart::PrunableRanges(ranges), 0).await;
+                sender.send_part(DataPart::PrunableRanges(ranges), 0).await?;
                 Err(QueryError::NotRetained)
             }
         }
     }
 
-    async fn check_archive(
-        &self,
-        connection: &Connection,
-        signed: SignedDataRequest,
-    ) -> Result<(), QueryError> {
-        let (SignedDataRequest { request, signature }, identity) = (signed, &self.backend.identity);
-        let is_registered = self.inspect_ledger(connection, move |ledger, _| {
-            ledger.list_archives().iter().any(|entry| entry.public_key == request.archive)
-        });
-        let check = identity.context.create_key_check(request.archive, &request, signature);
-        let is_authorized = is_registered.await?
-            && request.server == identity.index
-            && identity.context.scheme.verify_all(&[check]);
-        is_authorized.then_some(()).ok_or(QueryError::UnknownArchive)
-    }
-
     async fn send_blocks(
         &self,
-        mut sender: DataSender<'_>,
+        mut sender: DataSender<'_, Self>,
         mut height: Height,
     ) -> Result<Infallible, QueryError> {
         loop {
-            self.wait_for_block(sender.connection, height).await?;
+            self.wait_for_block(sender.stream.connection, height).await?;
             let (record, batches) = match self.backend.recent_blocks.find_block(height) {
                 Some(block) => (block.record.clone(), block.batches.clone()),
                 // The archive checks the block, so the transactions are not decoded here.
@@ -119,14 +102,14 @@ impl Server {
                     read.await?.ok_or(QueryError::NotRetained)?
                 }
             };
-            sender.send_block(record, &batches).await;
+            sender.send_block(record, &batches).await?;
             height = height.add_blocks(1);
         }
     }
 
     async fn send_intact_blocks(
         &self,
-        mut sender: DataSender<'_>,
+        mut sender: DataSender<'_, Self>,
         mut start_ms: Timestamp,
         end_ms: Timestamp,
     ) -> Result<Infallible, QueryError> {
@@ -146,27 +129,27 @@ impl Server {
             });
             let (record, batches) = read.await?.ok_or(QueryError::NotRetained)?;
             start_ms = record.header.time_ms.add_ms(1);
-            sender.send_block(record, &batches).await;
+            sender.send_block(record, &batches).await?;
         }
     }
 
     async fn send_first_record(
         &self,
-        mut sender: DataSender<'_>,
+        mut sender: DataSender<'_, Self>,
     ) -> Result<Infallible, QueryError> {
         let read = self.blocks.read_disk(DiskLane::Archives, |reader| {
             let gaps = reader.list_gaps(reader.get_last_height());
             let leading_gap = gaps.first().filter(|gap| gap.start == 1);
             reader.read_record(Height(leading_gap.map_or(1, |gap| gap.end)))
         });
-        sender.send_block(read.await?.ok_or(QueryError::NotRetained)?, &[]).await;
+        sender.send_block(read.await?.ok_or(QueryError::NotRetained)?, &[]).await?;
         Err(QueryError::NotRetained)
     }
 
     /// Like every stream, it ends with a failure: there is no chunk after the last.
     async fn send_snapshot(
         &self,
-        mut sender: DataSender<'_>,
+        mut sender: DataSender<'_, Self>,
         height: Height,
     ) -> Result<Infallible, QueryError> {
         for index in 0..u32::MAX {
@@ -175,7 +158,7 @@ impl Server {
                 Ok(snapshots.read_chunk(height, index).ok())
             });
             let Some(chunk) = read.await? else { break };
-            if !sender.send_chunk(chunk.into()).await {
+            if !sender.send_chunk(chunk.into()).await? {
                 break;
             }
         }

@@ -6,12 +6,12 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use dalton_admission::{Listener, Origin, Penalty, Resource};
-use dalton_client::tls::TlsAcceptor;
 use dalton_client_protocol::{
-    FrameReader, Hello, MAX_REQUEST_BYTES, ProtocolError, Query, QueryError, Reply, Request,
-    RequestId, append_frame,
+    Clearance, FrameReader, Hello, Login, MAX_REQUEST_BYTES, ProtocolError, Query, QueryError,
+    Reader, Reply, Request, RequestId, Requirement, TokenError, append_frame,
 };
 use dalton_http::{GatewayRequest, GatewayRequests};
+use dalton_types::{AuctionId, PublicKey};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -20,6 +20,7 @@ use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
 use super::Server;
+use super::access::{AccessConfig, StreamSender, answer_permitted_query};
 use super::connection::{Connection, Connections};
 use crate::throttle::LogThrottle;
 
@@ -43,15 +44,40 @@ fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)
 }
 
+/// What carries a connection.
+#[derive(Clone, Copy)]
+pub enum Channel {
+    /// Where TLS is required, it may still fetch configuration proofs, which name the node's key.
+    Plaintext,
+    Tls {
+        session_id: [u8; 32],
+    },
+    /// The HTTP gateway has verified the token, if there is one.
+    Http(Option<Login>),
+}
+
 /// A server of the client protocol: a validator's or an archive node's.
-pub trait Service: 'static {
+pub trait Service: Sized + 'static {
     fn get_connections(&self) -> &Connections;
 
     fn get_hello(&self) -> Hello;
 
-    fn get_tls(&self) -> Option<&TlsAcceptor>;
+    fn get_access_config(&self) -> &AccessConfig;
 
-    /// Serves the binary protocol and the HTTP gateway alike.
+    /// Returns [`Clearance::Anonymous`] for a key that may not read.
+    async fn find_clearance(
+        &self,
+        connection: &Connection,
+        reader: Reader,
+    ) -> Result<Clearance, QueryError>;
+
+    async fn find_auctioneer(
+        &self,
+        connection: &Connection,
+        auction_id: AuctionId,
+    ) -> Result<PublicKey, QueryError>;
+
+    /// Returns the whole answer, whoever asks. Only [`answer_permitted_query`] may pass it on.
     async fn answer_query(
         &self,
         connection: &Connection,
@@ -82,7 +108,7 @@ pub trait Service: 'static {
         let is_started = connection.spawn_query(async move {
             client.wait_for_query_turn().await;
             // Boxed, so that a query that waits for its turn is small.
-            let reply = Box::pin(server.answer_query(&client, query)).await;
+            let reply = Box::pin(answer_permitted_query(&*server, &client, query)).await;
             client.send_reply(request_id, reply.unwrap_or_else(Reply::Failed));
             server.evict_stalled_readers();
         });
@@ -95,11 +121,18 @@ pub trait Service: 'static {
         self: &Rc<Self>,
         connection: &Rc<Connection>,
         request_id: RequestId,
-        send_replies: impl AsyncFnOnce(&Self, &Connection) -> Result<Infallible, QueryError> + 'static,
+        requirement: Requirement,
+        send_replies: impl AsyncFnOnce(&Self, &StreamSender<Self>) -> Result<Infallible, QueryError>
+        + 'static,
     ) {
         let (server, client) = (self.clone(), connection.clone());
         let run_stream = async move {
-            let Err(error) = send_replies(&server, &client).await;
+            let sender =
+                StreamSender { service: &*server, connection: &client, request_id, requirement };
+            let Err(error) = match sender.check_access().await {
+                Ok(()) => send_replies(&server, &sender).await,
+                Err(error) => Err(error),
+            };
             client.has_stream.set(false);
             client.send_reply(request_id, Reply::Failed(error));
         };
@@ -135,12 +168,12 @@ pub trait Service: 'static {
                     self.report_refused_bid();
                     continue;
                 }
-                GatewayRequest::Connection(stream) => {
-                    spawn_local(self.clone().serve_connection(stream, origin, None, false))
-                }
-                GatewayRequest::Query { query, reply_sender } => {
-                    spawn_local(self.clone().serve_gateway_query(query, origin, reply_sender))
-                }
+                GatewayRequest::Connection { stream, login } => spawn_local(
+                    self.clone().serve_connection(stream, origin, None, Channel::Http(login)),
+                ),
+                GatewayRequest::Query { query, login, reply_sender } => spawn_local(
+                    self.clone().serve_gateway_query(query, login, origin, reply_sender),
+                ),
             };
         }
     }
@@ -148,16 +181,18 @@ pub trait Service: 'static {
     async fn serve_gateway_query(
         self: Rc<Self>,
         query: Query,
+        login: Option<Login>,
         origin: Origin,
         mut reply_sender: oneshot::Sender<Result<Reply, QueryError>>,
     ) {
         let registration = self.get_connections().add_connection(origin);
         let connection = &registration.connection;
+        connection.login.set(login);
         let answer_query = async {
             connection.origin.wait_until_resumed().await;
             let _request = connection.origin.start_request();
             connection.wait_for_query_turn().await;
-            self.answer_query(connection, query).await
+            answer_permitted_query(&*self, connection, query).await
         };
         let reply = tokio::select! {
             reply = answer_query => reply,
@@ -175,17 +210,15 @@ pub trait Service: 'static {
         refusal: Option<String>,
     ) -> io::Result<()> {
         configure_socket(&socket)?;
-        let tls = self.get_tls().cloned();
-        let mut first_byte = [0];
-        if tls.is_some() {
-            timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut first_byte)).await??;
-        }
-        match tls {
-            Some(tls) if first_byte == [TLS_HANDSHAKE_RECORD] => {
-                let stream = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
-                self.serve_connection(stream, origin, refusal, false).await;
-            }
-            _ => self.serve_connection(socket, origin, refusal, tls.is_some()).await,
+        let (tls, mut first_byte) = (&self.get_access_config().tls, [0]);
+        timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut first_byte)).await??;
+        if first_byte == [TLS_HANDSHAKE_RECORD] {
+            origin.yield_thread(Resource::ClientThread).await;
+            let (stream, session_id) =
+                timeout(HANDSHAKE_TIMEOUT, tls.accept_session(socket)).await??;
+            self.serve_connection(stream, origin, refusal, Channel::Tls { session_id }).await;
+        } else {
+            self.serve_connection(socket, origin, refusal, Channel::Plaintext).await;
         }
         Ok(())
     }
@@ -195,18 +228,20 @@ pub trait Service: 'static {
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
         origin: Origin,
         refusal: Option<String>,
-        lacks_tls: bool,
+        channel: Channel,
     ) {
         let registration = self.get_connections().add_connection(origin);
         let (connection, hello) = (registration.connection.clone(), self.get_hello());
-        connection.lacks_tls.set(lacks_tls);
+        if let Channel::Http(login) = channel {
+            connection.login.set(login);
+        }
         connection.append_output(|output| append_frame(output, &hello));
 
         let (mut reader, writer) = tokio::io::split(&mut stream);
         let read_input = async {
             let reason = match refusal {
                 Some(reason) => reason,
-                None => match self.read_requests(&connection, &mut reader, &hello).await {
+                None => match self.read_requests(&connection, &mut reader, &hello, channel).await {
                     Err(ProtocolError::Closed | ProtocolError::Io(_)) => return,
                     Err(error) => {
                         connection.origin.add_penalty(
@@ -236,12 +271,35 @@ pub trait Service: 'static {
         }
     }
 
+    fn admit_request(
+        &self,
+        connection: &Connection,
+        channel: Channel,
+        request: Request,
+    ) -> Result<Request, ProtocolError> {
+        let config = self.get_access_config();
+        match (&request, channel) {
+            (Request::Query { query: Query::Configurations { .. }, .. }, _) => {}
+            (_, Channel::Plaintext) if config.requires_tls() => Err(ProtocolError::TlsRequired)?,
+            (Request::Authenticate(token), Channel::Tls { session_id })
+                if connection.login.get().is_none() =>
+            {
+                let login = token.verify_for_session(&config.genesis_context, session_id)?;
+                connection.login.set(Some(login));
+            }
+            (Request::Authenticate(_), _) => Err(TokenError::WrongAudience)?,
+            _ => {}
+        }
+        Ok(request)
+    }
+
     /// Returns `Ok` only if the handshake times out.
     async fn read_requests(
         self: &Rc<Self>,
         connection: &Rc<Connection>,
         reader: impl AsyncRead + Unpin,
         hello: &Hello,
+        channel: Channel,
     ) -> Result<(), ProtocolError> {
         let mut frames = FrameReader::new(reader, MAX_REQUEST_BYTES);
         let Ok(handshake) = timeout(HANDSHAKE_TIMEOUT, frames.read_hello(hello)).await else {
@@ -259,12 +317,8 @@ pub trait Service: 'static {
             }
             let buffered = std::iter::from_fn(|| frames.take_buffered_frame().transpose());
             let requests = std::iter::once(Ok(first_request)).chain(buffered);
-            let requests = requests.map(|request| match request? {
-                request @ Request::Query { query: Query::Configurations { .. }, .. } => Ok(request),
-                request => (!connection.lacks_tls.get())
-                    .then_some(request)
-                    .ok_or(ProtocolError::TlsRequired),
-            });
+            let requests =
+                requests.map(|request| self.admit_request(connection, channel, request?));
             let request_count =
                 self.handle_requests(connection, requests.take(MAX_REQUESTS_PER_TURN))?;
             turn_request_count += request_count.max(MIN_REQUESTS_PER_READ);
@@ -293,8 +347,27 @@ impl Service for Server {
         &self.connections
     }
 
-    fn get_tls(&self) -> Option<&TlsAcceptor> {
-        self.backend.tls.as_ref()
+    fn get_access_config(&self) -> &AccessConfig {
+        &self.backend.access
+    }
+
+    async fn find_clearance(
+        &self,
+        connection: &Connection,
+        reader: Reader,
+    ) -> Result<Clearance, QueryError> {
+        self.find_login_clearance(connection, reader).await
+    }
+
+    async fn find_auctioneer(
+        &self,
+        connection: &Connection,
+        auction_id: AuctionId,
+    ) -> Result<PublicKey, QueryError> {
+        let auction = self.inspect_ledger(connection, move |ledger, _| {
+            ledger.get_auction_at(&auction_id, ledger.get_height()).ok().flatten()
+        });
+        Ok(auction.await?.ok_or(QueryError::NotRetained)?.auctioneer)
     }
 
     fn get_hello(&self) -> Hello {
@@ -309,6 +382,7 @@ impl Service for Server {
         let mut submissions = Vec::new();
         let result = requests.try_fold(0, |request_count, request| {
             let request = request?;
+            let requirement = request.get_requirement();
             let is_acknowledged = matches!(request, Request::SubmitAcknowledged { .. });
             match request {
                 Request::Submit { request_id, transaction }
@@ -327,17 +401,24 @@ impl Service for Server {
                     self.start_query(connection, request_id, query);
                 }
                 Request::StreamBlocks { request_id, first_height, include_entries } => {
-                    self.start_stream(connection, request_id, async move |server, client| {
-                        server
-                            .stream_blocks(client, request_id, first_height, include_entries)
-                            .await
-                    });
+                    self.start_stream(
+                        connection,
+                        request_id,
+                        requirement,
+                        async move |server, sender| {
+                            server.stream_blocks(sender, first_height, include_entries).await
+                        },
+                    );
                 }
-                Request::StreamData { request_id, signed } => {
-                    self.start_stream(connection, request_id, async move |server, client| {
-                        server.stream_data(client, request_id, signed).await
-                    });
+                Request::StreamData { request_id, selection } => {
+                    self.start_stream(
+                        connection,
+                        request_id,
+                        requirement,
+                        async move |server, sender| server.stream_data(sender, selection).await,
+                    );
                 }
+                Request::Authenticate(_) => {}
             }
             Ok(request_count + 1)
         });
@@ -358,8 +439,8 @@ mod tests {
 
     use super::*;
 
-    #[derive(Default)]
     struct QueryRecorder {
+        access: AccessConfig,
         connections: Connections,
         queries: RefCell<Vec<Query>>,
     }
@@ -373,8 +454,20 @@ mod tests {
             Hello::new(ChainId::ZERO, ValidatorIndex(0))
         }
 
-        fn get_tls(&self) -> Option<&TlsAcceptor> {
-            None
+        fn get_access_config(&self) -> &AccessConfig {
+            &self.access
+        }
+
+        async fn find_clearance(&self, _: &Connection, _: Reader) -> Result<Clearance, QueryError> {
+            Err(QueryError::Unavailable)
+        }
+
+        async fn find_auctioneer(
+            &self,
+            _: &Connection,
+            _: AuctionId,
+        ) -> Result<PublicKey, QueryError> {
+            Err(QueryError::Unavailable)
         }
 
         async fn answer_query(&self, _: &Connection, query: Query) -> Result<Reply, QueryError> {
@@ -397,7 +490,12 @@ mod tests {
 
     #[tokio::test]
     async fn a_query_overtakes_the_backlog_of_another_address() {
-        let (server, origins) = (Rc::new(QueryRecorder::default()), Origins::default());
+        let chain = dalton_types::testing::TestChain::new(&[1], 0);
+        let access =
+            AccessConfig::new(None, chain.context, &chain.validator_keys[0], None).unwrap();
+        let (connections, queries) = Default::default();
+        let (server, origins) =
+            (Rc::new(QueryRecorder { access, connections, queries }), Origins::default());
         let (tasks, mut clients) = (tokio::task::LocalSet::new(), Vec::new());
         for (host, query) in [(1, Query::Status); 200].into_iter().chain([(2, Query::Archives)]) {
             let (mut client, stream) = tokio::io::duplex(1 << 16);
@@ -405,7 +503,12 @@ mod tests {
             client.write_all(&[encode_frame(&server.get_hello()), queries].concat()).await.unwrap();
             clients.push(client);
             let origin = origins.create_origin([127, 0, 0, host].into(), Instant::now());
-            tasks.spawn_local(server.clone().serve_connection(stream, origin, None, false));
+            tasks.spawn_local(server.clone().serve_connection(
+                stream,
+                origin,
+                None,
+                Channel::Http(None),
+            ));
         }
         let wait_for_answers = async {
             while server.queries.borrow().len() < 64 * clients.len() {

@@ -3,6 +3,7 @@
 //! All connections share one thread, so its state needs no locks. Signature verification, ledger
 //! reads and disk reads happen on other threads, behind bounded queues.
 
+mod access;
 mod auctions;
 mod blocks;
 mod connection;
@@ -17,7 +18,6 @@ use std::rc::Rc;
 
 use dalton_admission::{Listener, Origins, Slots};
 use dalton_client::SharedConfigurations;
-use dalton_client::tls::TlsAcceptor;
 use dalton_http::GatewayRequests;
 use dalton_storage::BlockReader;
 use dalton_validator::Identity;
@@ -25,6 +25,7 @@ use dalton_validator::Identity;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{LocalSet, spawn_local};
 
+pub use self::access::{AccessConfig, ReadAccess, StreamSender};
 use self::blocks::Blocks;
 pub use self::connection::{Connection, Connections, certify_header};
 pub use self::data::DataSender;
@@ -47,7 +48,7 @@ pub struct Backend {
     pub max_connections: usize,
     pub origins: Origins,
     pub prunable_ranges: crate::pruning::PrunableRanges,
-    pub tls: Option<TlsAcceptor>,
+    pub access: AccessConfig,
     pub admission: Admission,
     pub inbox: Inbox,
     pub recent_blocks: RecentBlocks,

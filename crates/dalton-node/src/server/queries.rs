@@ -6,12 +6,12 @@
 use std::time::Duration;
 
 use dalton_client_protocol::{
-    CommittedTransaction, MAX_PROOFS_PER_REPLY, Query, QueryError, Reply, RequestId,
+    Clearance, CommittedTransaction, MAX_PROOFS_PER_REPLY, Query, QueryError, Reader, Reply,
     SignedStatement, Statement,
 };
 use dalton_ledger::{HeightUnavailable, Ledger};
 use dalton_types::{
-    CommittedBlock, Height, ReplicationStatus, TransactionCertificate, TransactionId,
+    Application, CommittedBlock, Height, ReplicationStatus, TransactionCertificate, TransactionId,
     ValidatorStatus,
 };
 use dalton_validator::Validator;
@@ -19,7 +19,7 @@ use tokio::time::timeout;
 
 use super::blocks::DiskLane;
 use super::connection::{Connection, certify_header};
-use super::{Server, Service};
+use super::{Server, StreamSender};
 use crate::health::get_replication_status;
 
 /// The limit over all connections. Each stream costs an encoding of every block.
@@ -30,19 +30,18 @@ const STREAM_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 impl Server {
     pub(super) async fn stream_blocks(
         &self,
-        connection: &Connection,
-        request_id: RequestId,
+        sender: &StreamSender<'_, Self>,
         mut height: Height,
         include_entries: bool,
     ) -> Result<std::convert::Infallible, QueryError> {
+        let connection = sender.connection;
         let send_blocks = async {
             loop {
                 self.wait_for_block(connection, height).await?;
                 connection.wait_for_stream_space().await;
                 let _turn = connection.acquire_load_turn().await;
                 let block = self.blocks.load_block_reply(height, include_entries).await?;
-                connection.send_reply(request_id, Reply::Block(block));
-                self.evict_stalled_readers();
+                sender.send_reply(Reply::Block(block)).await?;
                 height = height.add_blocks(1);
             }
         };
@@ -89,7 +88,9 @@ impl Server {
                 self.blocks.find_block_at(time_ms, genesis_header).await
             }
             Query::ArchiveStatus | Query::AccountStatement { .. } => Err(QueryError::NotRetained),
-            Query::Transaction(id) => self.find_transaction(connection, id).await,
+            Query::Transaction(id) | Query::HeldTransaction { id, .. } => {
+                self.find_transaction(connection, id).await
+            }
             Query::Block { height, include_entries } => {
                 let height = self.resolve_height(connection, height).await?;
                 let _turn = connection.acquire_load_turn().await;
@@ -103,6 +104,18 @@ impl Server {
             }
             Query::AuctionHistory { auction_id, last_height } => {
                 self.load_auction_history(connection, auction_id, last_height).await
+            }
+            Query::AuctionOutcome { auction_id, final_height, bidder } => {
+                self.load_auction_outcome(connection, auction_id, final_height, bidder).await
+            }
+            Query::Clearance { reader, min_height } => {
+                self.inspect_ledger(connection, move |ledger, _| match ledger.get_height() {
+                    committed_height if committed_height < min_height => {
+                        Err(QueryError::HeightNotReached { committed_height })
+                    }
+                    _ => Ok(Reply::Clearance(read_clearance(ledger, reader))),
+                })
+                .await?
             }
             Query::Account { public_key, height } => {
                 self.sign_ledger_statement(connection, move |ledger| {
@@ -119,6 +132,25 @@ impl Server {
                 .await
             }
         }
+    }
+
+    /// A validator that is behind may accept a removed key, but holds no data from after the removal.
+    pub(super) async fn find_login_clearance(
+        &self,
+        connection: &Connection,
+        reader: Reader,
+    ) -> Result<Clearance, QueryError> {
+        let height = self.backend.recent_blocks.get_last_height();
+        if let Some((_, clearance)) = connection.clearance.get().filter(|known| known.0 == height) {
+            return Ok(clearance);
+        }
+        let inspect = move |ledger: &Ledger, status| (read_clearance(ledger, reader), status);
+        let (clearance, status) = self.inspect_ledger(connection, inspect).await?;
+        if clearance == Clearance::Anonymous {
+            check_current(&status)?;
+        }
+        connection.clearance.set(Some((height, clearance)));
+        Ok(clearance)
     }
 
     pub(super) async fn wait_for_block(
@@ -243,6 +275,19 @@ impl Server {
             inspect(validator, status)
         };
         self.backend.inbox.inspect_validator(inspect).await.ok_or(QueryError::Overloaded)
+    }
+}
+
+fn read_clearance(ledger: &Ledger, Reader { account, key }: Reader) -> Clearance {
+    if ledger.get_context().validators.find_index(&key).is_some()
+        || ledger.list_archives().iter().any(|archive| archive.public_key == key)
+    {
+        return Clearance::Node;
+    }
+    match ledger.get_read_access(&account, &key) {
+        Some(roles) if roles.auditor => Clearance::Auditor,
+        Some(_) => Clearance::Account(account),
+        None => Clearance::Anonymous,
     }
 }
 

@@ -100,6 +100,7 @@ async fn a_bad_handshake_or_frame_closes_the_connection_with_the_reason() {
     ] {
         let mut connection = cluster.open_socket(0).await;
         connection.send_bytes(&bytes).await;
+        await_with_timeout(connection.frames.read_hello(&hello)).await.unwrap();
         let response = connection.read_response().await;
         let has_reason =
             matches!(&response, Response::Closing { reason } if reason.contains(expected));

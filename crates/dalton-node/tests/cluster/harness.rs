@@ -106,6 +106,7 @@ impl Cluster {
             config.peer_listen_address = peer_sockets[index].local_addr().unwrap();
             config.client_listen_address = client_listeners[index].local_addr().unwrap();
             config.peers = peers.clone().collect();
+            config.read_access = Some(dalton_node::ReadAccess::Public);
             config.limits.min_free_disk_mib = 0;
             // The validators of all concurrent tests share this process.
             config.limits.real_time_threads = false;
@@ -209,15 +210,13 @@ impl Cluster {
         let (reader, writer) = stream.into_split();
         let hello = Hello::new(self.chain.context.chain_id, index);
         let frames = FrameReader::new(reader, MAX_RESPONSE_BYTES);
-        let mut connection = RawConnection {
+        RawConnection {
             hello,
             frames,
             writer,
             configurations: self.configurations.clone(),
             header: None,
-        };
-        await_with_timeout(connection.frames.read_hello(&hello)).await.unwrap();
-        connection
+        }
     }
 
     pub async fn open_connection(&self, index: usize) -> RawConnection {
@@ -228,6 +227,7 @@ impl Cluster {
     pub async fn connect_to(&self, address: SocketAddr, index: ValidatorIndex) -> RawConnection {
         let mut connection = self.open_socket_to(address, index).await;
         connection.send_bytes(&encode_frame(&connection.hello)).await;
+        await_with_timeout(connection.frames.read_hello(&connection.hello)).await.unwrap();
         connection
     }
 

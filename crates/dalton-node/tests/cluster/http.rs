@@ -306,10 +306,15 @@ async fn both_ports_serve_tls_and_refuse_plaintext() {
     cluster.check_certificate(&https.submit_transaction(&transfer, WAIT_MS).await.1, &transfer);
 
     let create_client = |tls| {
-        let config = ClientConfig { tls, ..ClientConfig::new(cluster.list_running_endpoints()) };
+        let config = ClientConfig {
+            tls,
+            is_plaintext: true,
+            ..ClientConfig::new(cluster.list_running_endpoints())
+        };
         Client::new(cluster.chain.context.clone(), config).unwrap()
     };
     commit_transaction(&create_client(Some(tls)), cluster.sign_transfer(1)).await;
+    commit_transaction(&cluster.create_client(), cluster.sign_transfer(1)).await;
     let wrong_roots = ClientTls::load_roots(&untrusted.certificate_file).unwrap();
     for (tls, cause) in [(None, "requires TLS"), (Some(wrong_roots), "invalid peer certificate")] {
         let error = create_client(tls).get_status(ValidatorIndex(0)).await.unwrap_err();

@@ -1,11 +1,11 @@
 use anyhow::Result;
-use dalton_client::StateAtHeight;
+use dalton_client::{Client, StateAtHeight};
 use dalton_types::{Account, Operation, PublicKey, Roles};
 use serde_json::json;
 
-use crate::connection::ConnectionArguments;
+use crate::connection::{ConnectionArguments, NamedAccount, ReaderArguments, parse_named_account};
 use crate::format::{format_amount, format_roles};
-use crate::input::{parse_public_key, parse_roles, parse_usable_key};
+use crate::input::{parse_roles, parse_usable_key};
 use crate::output::{ExitStatus, Output, Report};
 use crate::submission::SubmissionArguments;
 
@@ -25,8 +25,10 @@ pub enum Command {
     /// Show an account's balance and roles, as signed by a third of the stake
     Get {
         /// A public key, or a key file
-        #[arg(value_name = "ACCOUNT", value_parser = parse_public_key)]
-        public_key: PublicKey,
+        #[arg(value_name = "ACCOUNT", value_parser = parse_named_account)]
+        account: NamedAccount,
+        #[command(flatten)]
+        reader: ReaderArguments,
         #[command(flatten)]
         connection: ConnectionArguments,
     },
@@ -42,14 +44,17 @@ impl Command {
                 submission.submit_operation(output, |_| operation).await
             }
             Self::Statement(arguments) => arguments.run().await,
-            Self::Get { public_key, connection } => get_account(public_key, &connection).await,
+            Self::Get { account, reader, connection } => {
+                let client = connection.create_current_client().await?;
+                reader.authenticate_client(&client, Some(&account))?;
+                get_account(&client, account.id).await
+            }
         }
     }
 }
 
-async fn get_account(public_key: PublicKey, connection: &ConnectionArguments) -> Result<Report> {
-    let StateAtHeight { height, value } =
-        connection.create_current_client().await?.get_account(public_key).await?;
+async fn get_account(client: &Client, public_key: PublicKey) -> Result<Report> {
+    let StateAtHeight { height, value } = client.get_account(public_key).await?;
     let Some(Account { balance_cents, roles }) = value else {
         let message = format!("account {public_key} is not registered at height {height}");
         return Err(ExitStatus::NotFound.create_error(message));

@@ -73,6 +73,10 @@ pub struct InitArguments {
     /// The address for /metrics, /live and /ready [default: none]
     #[arg(long, value_name = "IP:PORT")]
     operator_listen: Option<SocketAddr>,
+    /// `public` lets anyone read every balance, bid and loan, also without TLS
+    #[arg(long, value_name = "private|public", env = "DALTON_READ_ACCESS")]
+    #[arg(value_parser = crate::input::parse_variant::<dalton_node::ReadAccess>)]
+    read_access: Option<dalton_node::ReadAccess>,
 }
 
 impl Command {
@@ -126,6 +130,7 @@ impl InitArguments {
             client_listen_address: self.client_listen.unwrap_or(defaults.client_listen_address),
             http_listen_address: self.http_listen,
             operator_listen_address: self.operator_listen,
+            read_access: self.read_access,
             ..defaults
         };
         config.store.check_syntax()?;

@@ -4,7 +4,7 @@ use dalton_client::protocol::Block;
 use dalton_types::{ChainContext, Height, Stake, TimeVoteSet, Timestamp};
 use serde_json::json;
 
-use crate::connection::ConnectionArguments;
+use crate::connection::{ConnectionArguments, ReaderArguments};
 use crate::format::{format_result, format_time};
 use crate::output::{ExitStatus, Report, format_field};
 
@@ -21,14 +21,17 @@ pub enum Command {
         #[arg(long)]
         transactions: bool,
         #[command(flatten)]
+        reader: ReaderArguments,
+        #[command(flatten)]
         connection: ConnectionArguments,
     },
 }
 
 impl Command {
     pub async fn run(self) -> Result<Report> {
-        let Self::Get { mut height, at, transactions, connection } = self;
+        let Self::Get { mut height, at, transactions, reader, connection } = self;
         let client = connection.create_client()?;
+        reader.authenticate_client(&client, None)?;
         if let Some(time_ms) = at {
             height = Some(client.get_block_at(time_ms).await?.certified.header.height.0);
         }

@@ -2,33 +2,37 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use dalton_auction::{LoanFile, compute_interest};
+use dalton_client::protocol::Denial;
 use dalton_client::protocol::PAGE_LENGTH;
-use dalton_client::{Client, StateAtHeight};
+use dalton_client::{Client, LookupError, StateAtHeight};
 use dalton_types::{
     BlockContent, LedgerEvent, Loan, LoanId, Operation, PublicKey, TransactionCertificate,
 };
 use serde_json::json;
 
-use crate::connection::ConnectionArguments;
+use crate::connection::{ConnectionArguments, NamedAccount, ReaderArguments, parse_named_account};
 use crate::format::{
     format_amount, format_event, format_loan, format_name, format_rate, format_signed_amount,
 };
 use crate::input::amount::parse_amount;
-use crate::input::{parse_public_key, read_json};
+use crate::input::read_json;
 use crate::output::{ExitStatus, Output, Report, format_field};
 use crate::submission::SubmissionArguments;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Show a loan with its accrued interest, or list an account's loans
-    #[command(group = clap::ArgGroup::new("subject").required(true).args(["loan", "account"]))]
+    #[command(group = clap::ArgGroup::new("subject").required(true).multiple(true).args(["loan", "account"]))]
     Show {
         /// The id that `auction show --bidder` printed
         #[arg(value_name = "ID")]
         loan: Option<LoanId>,
         /// A lender or borrower: a public key, or a key file
-        #[arg(long, value_name = "ACCOUNT", value_parser = parse_public_key)]
-        account: Option<PublicKey>,
+        #[arg(long, value_name = "ACCOUNT", value_parser = parse_named_account)]
+        account: Option<NamedAccount>,
+        /// The reader's key file [default: the key file that names the account, or DALTON_KEY]
+        #[arg(long, value_name = "FILE")]
+        key: Option<PathBuf>,
         #[command(flatten)]
         connection: ConnectionArguments,
     },
@@ -57,11 +61,26 @@ pub enum Command {
 impl Command {
     pub async fn run(self, output: Output) -> Result<Report> {
         match self {
-            Self::Show { loan, account, connection } => {
-                let client = connection.create_current_client().await?;
-                match account {
-                    Some(account) => list_loans(&client, account).await,
-                    None => show_loan(&client, loan.context("no loan is given")?).await,
+            Self::Show { loan, account, key, connection } => {
+                let read_for = async |reader_account| {
+                    let client = connection.create_current_client().await?;
+                    let reader = ReaderArguments { key: key.clone(), account: reader_account };
+                    reader.authenticate_client(&client, account.as_ref())?;
+                    match loan {
+                        Some(id) => show_loan(&client, id).await,
+                        None => {
+                            list_loans(&client, account.as_ref().context("no loan is given")?.id)
+                                .await
+                        }
+                    }
+                };
+                // The key is one of that account's, or else an auditor's.
+                let unknown_key = LookupError::Denied(Denial::UnknownKey);
+                match read_for(account.as_ref().map(|account| account.id)).await {
+                    Err(error) if error.downcast_ref() == Some(&unknown_key) => {
+                        read_for(None).await
+                    }
+                    result => result,
                 }
             }
             Self::Repay { loan, amount, submission, .. } => {
@@ -145,7 +164,7 @@ pub async fn fetch_payment(
     client: &Client,
     certificate: &TransactionCertificate,
     id: LoanId,
-) -> Result<Option<LedgerEvent>, dalton_client::LookupError> {
+) -> Result<Option<LedgerEvent>, LookupError> {
     let height = certificate.block.header.height;
     let mut block = client.get_block_content(height, false).await?;
     if iter_payments(&block, id).count() > 1 {

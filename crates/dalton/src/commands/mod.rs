@@ -15,6 +15,7 @@ mod loan;
 mod node;
 mod statement;
 mod testnet;
+mod token;
 mod transaction;
 mod transfer;
 mod update_check;
@@ -53,6 +54,8 @@ pub enum Command {
     /// Look up and repay the loans that auctions awarded
     #[command(subcommand)]
     Loan(loan::Command),
+    /// Print a token with which curl or the web page reads private data at one node
+    Token(token::Arguments),
     /// Look up transactions
     #[command(subcommand)]
     Transaction(transaction::Command),
@@ -84,6 +87,7 @@ impl Command {
             Self::Account(command) => block_on(command.run(output)),
             Self::Auction(command) => block_on(command.run(output)),
             Self::Loan(command) => block_on(command.run(output)),
+            Self::Token(arguments) => block_on(arguments.run()),
             Self::Transaction(command) => block_on(command.run()),
             Self::Block(command) => block_on(command.run()),
             Self::Clock(command) => block_on(command.run()),

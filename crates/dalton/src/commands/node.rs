@@ -100,6 +100,10 @@ pub struct InitArguments {
     /// The address for the HTTP API and the web page [default: none]
     #[arg(long, value_name = "IP:PORT", requires = "genesis")]
     http_listen: Option<SocketAddr>,
+    /// `public` lets anyone read every balance, bid and loan, also without TLS
+    #[arg(long, value_name = "private|public", env = "DALTON_READ_ACCESS")]
+    #[arg(value_parser = crate::input::parse_variant::<dalton_node::ReadAccess>)]
+    read_access: Option<dalton_node::ReadAccess>,
     #[command(flatten)]
     tls: TlsArguments,
 }
@@ -140,6 +144,12 @@ impl InitArguments {
             config.save(path)?;
         }
         let config = NodeConfig::load(path)?;
+        ensure!(
+            self.read_access.is_none()
+                || self.read_access
+                    == Some(dalton_node::ReadAccess::resolve_setting(config.read_access)?),
+            "--read-access differs from the existing config file; set read_access there"
+        );
         let create_directory = || {
             if self.new_chain {
                 crate::runtime::block_on(check_chain_is_new(&config, self.tls.load_roots()?))?;
@@ -188,6 +198,7 @@ impl InitArguments {
         config.client_listen_address = self.client_listen.unwrap_or(config.client_listen_address);
         config.operator_listen_address = self.operator_listen;
         config.http_listen_address = self.http_listen;
+        config.read_access = self.read_access;
         config.endpoints.clone_from(&self.endpoint);
         config.peers =
             self.peer.iter().map(|peer| create_peer(&genesis, peer)).collect::<Result<_>>()?;

@@ -8,9 +8,8 @@ use dalton_types::{
 };
 use serde_json::{Value, json};
 
-use crate::connection::HistoryArguments;
+use crate::connection::{HistoryArguments, NamedAccount, ReaderArguments, parse_named_account};
 use crate::format::{format_amount, format_bytes, format_name, format_signed_amount, format_time};
-use crate::input::parse_public_key;
 use crate::input::time::{TimeArgument, parse_time};
 use crate::output::Report;
 
@@ -26,14 +25,16 @@ const OMISSIONS: [(&str, &str); 3] = [
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The account's public key or key file
-    #[arg(value_parser = parse_public_key)]
-    account: PublicKey,
+    #[arg(value_parser = parse_named_account)]
+    account: NamedAccount,
     /// The start of the period, such as 2030-01-01T00:00Z
     #[arg(long, value_name = "TIME", value_parser = parse_instant)]
     from: Timestamp,
     /// The end of the period, which it excludes [default: the end of the archive]
     #[arg(long, value_name = "TIME", value_parser = parse_instant)]
     until: Option<Timestamp>,
+    #[command(flatten)]
+    reader: ReaderArguments,
     #[command(flatten)]
     sources: HistoryArguments,
 }
@@ -49,10 +50,12 @@ pub fn parse_instant(text: &str) -> Result<Timestamp> {
 
 impl Arguments {
     pub async fn run(self) -> Result<Report> {
-        let Self { account, from, until, sources } = self;
+        let Self { account, from, until, reader, sources } = self;
         let end_ms = until.unwrap_or(Timestamp(u64::MAX));
         ensure!(from < end_ms, "--from {} is not before --until", format_time(from));
         let (client, mut cursor) = (sources.create_client()?, StatementCursor::from(from));
+        reader.authenticate_client(&client, Some(&account))?;
+        let account = account.id;
         let (mut text, mut entries) = (format_row("Time", "Block", "Amount", "Entry"), Vec::new());
         loop {
             let page = client.get_statement_page(account, cursor, end_ms).await?;

@@ -6,7 +6,7 @@ use dalton_client::files::CertificateFile;
 use dalton_client::protocol::CommittedTransaction;
 use dalton_types::TransactionId;
 
-use crate::connection::HistoryArguments;
+use crate::connection::{HistoryArguments, ReaderArguments};
 use crate::format::describe_certificate;
 use crate::output::Report;
 use crate::submission::{report_open_outcome, report_uncommitted, save_certificate};
@@ -21,14 +21,17 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         certificate: Option<PathBuf>,
         #[command(flatten)]
+        reader: ReaderArguments,
+        #[command(flatten)]
         sources: HistoryArguments,
     },
 }
 
 impl Command {
     pub async fn run(self) -> Result<Report> {
-        let Self::Get { id, certificate: path, sources } = self;
+        let Self::Get { id, certificate: path, reader, sources } = self;
         let client = sources.create_client()?;
+        reader.authenticate_client(&client, None)?;
         let CommittedTransaction { certificate, transaction } =
             match client.get_transaction(id).await? {
                 TransactionState::Committed(committed) => *committed,

@@ -81,6 +81,10 @@ fn an_archive_alone_serves_an_audit_a_statement_and_a_transaction() {
     let option = format!("--archive {}", get_text(&archive["client_address"]));
     let audit = workspace.run_json(0, &format!("auction audit {id} {option}"));
     assert_eq!((&audit["auction"], &audit["event_count"]), (&expected["auction"], &1.into()));
+    let endpoint = serde_json::json!({ "validator": null, "address": archive["client_address"] });
+    workspace.write_file("archive.json", format!(r#"{{"version": 1, "endpoints": [{endpoint}]}}"#));
+    workspace
+        .run_json(0, &format!("auction audit {id} --endpoints archive.json --output third.bin"));
     let command = format!("account statement testnet/alice.key --from 2000-01-01T00:00Z {option}");
     let entries = workspace.run_json(0, &command)["entries"].take();
     assert_eq!(entries[0]["transaction_id"], bid_id);

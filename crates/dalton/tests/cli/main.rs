@@ -12,6 +12,7 @@ mod descriptors;
 mod files;
 mod node;
 mod prepared;
+mod privacy;
 mod restricted_host;
 mod store_proxy;
 mod support;

@@ -51,7 +51,10 @@ fn interrupted_and_timed_out_transfers_print_their_id() {
     let chain_id = get_text(&genesis["chain_id"]).parse().unwrap();
     let runtime = Runtime::new().unwrap();
     let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
-    let cluster = format!("--genesis genesis.json --endpoint 0={}", listener.local_addr().unwrap());
+    let cluster = format!(
+        "--genesis genesis.json --plaintext --endpoint 0={}",
+        listener.local_addr().unwrap()
+    );
     let arguments = format!("transfer --key a.key --to a.key --amount 1 {cluster}");
     workspace.assert_error(1, &format!("{arguments} --timeout 100ms"), "nothing was submitted");
 

@@ -77,4 +77,18 @@ async fn a_pruned_auction_is_audited_from_the_archives() {
     assert_eq!(file.verify(context).unwrap().book[0].outcome.content, Some(content));
     let unknown = client.get_auction_result(AuctionId::ZERO).await;
     assert_eq!(unknown, Err(LookupError::UnknownAuction(AuctionId::ZERO)));
+
+    fixture.stop_archive(0);
+    let pointer = fixture.get_path(&format!("a/auctions/{:02x}/{auction_id}", auction_id.0[0]));
+    std::fs::remove_file(&pointer).unwrap();
+    let store = fixture.open_store(0).await;
+    store.find_auction_end(auction_id).await.unwrap_err();
+    let catalog = std::fs::read(fixture.get_path("progress-0.auctions")).unwrap();
+    store.load_auction_catalog(&catalog).unwrap();
+    assert_eq!(store.find_auction_end(auction_id).await.unwrap(), height);
+    assert_eq!(store.list_suspect_windows().len(), 1);
+    fixture.start_archive(0);
+    let reply = fixture.cluster.connect_to(address, ARCHIVE_INDEX).await.send_query(query).await;
+    assert!(matches!(reply, Reply::BlockContents(_)), "{reply:?}");
+    wait_until(async || pointer.exists()).await;
 }

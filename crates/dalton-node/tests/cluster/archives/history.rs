@@ -1,7 +1,8 @@
 //! Pruned history, for clients and for new validators.
 
 use dalton_client::protocol::{
-    ARCHIVE_INDEX, FrameReader, Hello, MAX_RESPONSE_BYTES, Response, StatementPage, encode_frame,
+    ARCHIVE_INDEX, FrameReader, Hello, MAX_RESPONSE_BYTES, Request, Response, StatementPage,
+    encode_frame,
 };
 use tokio::io::AsyncWriteExt;
 
@@ -111,22 +112,21 @@ async fn a_validator_without_a_disk_starts_from_peers_or_from_an_archived_snapsh
 #[tokio::test]
 async fn a_validator_streams_whole_blocks_to_registered_archives_only() {
     let fixture = Fixture::start(&["a"], 2000, false).await;
-    let read_record = async |key| {
+    let read_record = async |key: &dalton_types::PrivateKey| {
+        let client = fixture.cluster.create_client();
+        client.set_default_reader(std::sync::Arc::new(key.clone()));
         let endpoint = fixture.cluster.list_running_endpoints().remove(0);
         let selection = DataSelection::Blocks { first_height: Height(1) };
-        fixture.client.open_data_stream(endpoint, key, selection).await?.read_record().await
+        client.open_data_stream(endpoint, selection).await?.read_record().await
     };
     wait_until(async || read_record(&fixture.archives[0].key).await.is_ok()).await;
     let result = read_record(&fixture.cluster.chain.account_keys[0]).await;
-    assert!(
-        matches!(result, Err(DataStreamError::Refused(QueryError::UnknownArchive))),
-        "{result:?}"
-    );
+    assert!(matches!(result, Err(DataStreamError::Refused(QueryError::Denied(_)))), "{result:?}");
 }
 
 /// Serves `listener` with the replies of the archive at `address`, as `rewrite_reply` changes them.
-async fn relay_replies(
-    listener: TcpListener,
+pub async fn relay_replies(
+    (listener, tls): (TcpListener, ServerTls),
     address: String,
     hello: Hello,
     rewrite_reply: fn(&mut Reply),
@@ -135,10 +135,22 @@ async fn relay_replies(
     let (listener, mut relays) =
         (tokio::net::TcpListener::from_std(listener).unwrap(), tokio::task::JoinSet::new());
     loop {
-        let (mut requests, mut client) = listener.accept().await.unwrap().0.into_split();
+        let Ok((stream, _)) = tls.accept_session(listener.accept().await.unwrap().0).await else {
+            continue;
+        };
+        let (requests, mut client) = tokio::io::split(stream);
         let (responses, mut archive) =
             tokio::net::TcpStream::connect(&address).await.unwrap().into_split();
-        relays.spawn(async move { tokio::io::copy(&mut requests, &mut archive).await.is_ok() });
+        relays.spawn(async move {
+            let mut frames = FrameReader::new(requests, MAX_RESPONSE_BYTES);
+            let mut is_open = frames.read_hello(&hello).await.is_ok()
+                && archive.write_all(&encode_frame(&hello)).await.is_ok();
+            while is_open && let Ok(request) = frames.read_frame().await {
+                is_open = matches!(request, Request::Authenticate(_))
+                    || archive.write_all(&encode_frame(&request)).await.is_ok();
+            }
+            is_open
+        });
         relays.spawn(async move {
             let mut frames = FrameReader::new(responses, MAX_RESPONSE_BYTES);
             let mut is_open = frames.read_hello(&hello).await.is_ok()
@@ -150,7 +162,8 @@ async fn relay_replies(
                 is_open = client
                     .write_all(&encode_frame(&Response::Reply { request_id, reply }))
                     .await
-                    .is_ok();
+                    .is_ok()
+                    && client.flush().await.is_ok();
             }
             is_open
         });
@@ -165,8 +178,9 @@ async fn a_lying_archive_delays_an_answer_but_cannot_change_it() {
     (0..2).for_each(|index| fixture.start_archive(index));
     // The archive is honest until the validators have read their samples.
     let hello = Hello::new(fixture.cluster.chain.context.chain_id, ARCHIVE_INDEX);
+    let port = (registered.try_clone().unwrap(), fixture.create_server_tls(0));
     tokio::select! {
-        () = relay_replies(registered.try_clone().unwrap(), fixture.get_address(0), hello, |_| {}) => {}
+        () = relay_replies(port, fixture.get_address(0), hello, |_| {}) => {}
         () = fixture.wait_for_pruning() => {}
     }
     fixture.stop_archive(1);
@@ -176,12 +190,21 @@ async fn a_lying_archive_delays_an_answer_but_cannot_change_it() {
         Reply::AccountStatement(page) => page.entries.reverse(),
         _ => {}
     };
-    let relay =
-        tokio::spawn(relay_replies(registered, fixture.get_address(0), hello, deny_transactions));
+    let relay = tokio::spawn(relay_replies(
+        (registered, fixture.create_server_tls(0)),
+        fixture.get_address(0),
+        hello,
+        deny_transactions,
+    ));
     // The only other archive denies everything at once.
     let denying = fixture.archives[1].listener.try_clone().unwrap();
     let deny_all = |reply: &mut Reply| *reply = Reply::Failed(QueryError::NotRetained);
-    let other_relay = tokio::spawn(relay_replies(denying, fixture.get_address(0), hello, deny_all));
+    let other_relay = tokio::spawn(relay_replies(
+        (denying, fixture.create_server_tls(1)),
+        fixture.get_address(0),
+        hello,
+        deny_all,
+    ));
 
     let (transfer, certificate) = fixture.old_transfers.last().unwrap();
     let (time_ms, client) =
@@ -225,7 +248,8 @@ async fn a_validator_cannot_answer_with_an_empty_statement() {
     };
     let context = fixture.cluster.chain.context.clone();
     let hello = Hello::new(context.chain_id, endpoints[0].validator);
-    let relay = tokio::spawn(relay_replies(listener, address, hello, invent_statement));
+    let tls = ServerTls::new(&fixture.cluster.chain.validator_keys[0], context.chain_id, None);
+    let relay = tokio::spawn(relay_replies((listener, tls), address, hello, invent_statement));
     fixture.assert_statement(&Client::new(context, ClientConfig::new(endpoints)).unwrap()).await;
     relay.abort();
 }
@@ -248,7 +272,12 @@ async fn one_honest_archive_makes_a_statement_complete() {
     let hello = Hello::new(fixture.cluster.chain.context.chain_id, ARCHIVE_INDEX);
     let relays = [(1, omit_entries), (2, end_early)].map(|(index, rewrite_reply)| {
         let listener = fixture.archives[index].listener.try_clone().unwrap();
-        tokio::spawn(relay_replies(listener, fixture.get_address(0), hello, rewrite_reply))
+        tokio::spawn(relay_replies(
+            (listener, fixture.create_server_tls(index)),
+            fixture.get_address(0),
+            hello,
+            rewrite_reply,
+        ))
     });
     // The client asks archives in random order.
     for _ in 0..4 {

@@ -252,9 +252,9 @@ async fn a_read_error_is_reported_across_a_restart() {
         fixture.cluster.connect_to(address, dalton_client::protocol::ARCHIVE_INDEX).await;
     connection.send_query(Query::Block { height: Some(height), include_entries: true }).await;
     let is_reported = |status: &ArchiveStatus| status.failures.concat().contains("read an object");
+    let progress = fs::read_to_string(fixture.get_path("progress-0")).unwrap();
+    assert!(progress.contains(path.file_name().unwrap().to_str().unwrap()), "{progress}");
     fixture.wait_for_archive(0, is_reported).await;
-    // The node saves its progress before it confirms a later height.
-    fixture.wait_for_copies(2).await;
 
     fixture.stop_archive(0);
     fixture.start_archive(0);

@@ -3,7 +3,7 @@
 mod auctions;
 mod faults;
 mod fragments;
-mod history;
+pub mod history;
 mod http;
 mod lost_blocks;
 mod lost_stores;
@@ -19,6 +19,7 @@ use std::time::Duration;
 use dalton_client::protocol::{
     ArchiveStatus, DataSelection, Query, QueryError, Reply, StatementEntry,
 };
+use dalton_client::tls::ServerTls;
 use dalton_client::{Client, ClientConfig, DataStreamError, LookupError, TransactionState, files};
 use dalton_node::{ArchiveConfig, ArchiveNode, restore_validator};
 use dalton_types::testing::derive_key;
@@ -108,6 +109,7 @@ impl Fixture {
                 store: store.to_string().into(),
                 endpoints: cluster.list_running_endpoints(),
                 window_ms,
+                read_access: cluster.configs[0].read_access,
                 snapshot_interval_blocks: 1,
                 directory: directory.path().to_owned(),
                 ..ArchiveConfig::default()
@@ -143,6 +145,10 @@ impl Fixture {
             ..ClientConfig::new(self.cluster.list_running_endpoints())
         };
         Client::new(self.cluster.chain.context.clone(), config).unwrap()
+    }
+
+    fn create_server_tls(&self, index: usize) -> ServerTls {
+        ServerTls::new(&self.archives[index].key, self.cluster.chain.context.chain_id, None)
     }
 
     fn get_address(&self, index: usize) -> String {

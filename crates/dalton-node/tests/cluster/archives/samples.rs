@@ -1,5 +1,6 @@
 //! What neither validators nor lookups take on trust from a store.
 
+use dalton_client::protocol::{ARCHIVE_INDEX, Hello};
 use dalton_types::HeightRange;
 
 use super::*;
@@ -11,6 +12,13 @@ async fn damage_after_the_last_check_stops_pruning_until_it_is_repaired() {
     fixture.archives[1].config.key_file = "unregistered.key".into();
     files::save_private_key(&fixture.get_path("unregistered.key"), &derive_key("archive", 9))
         .unwrap();
+    let hidden = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = (
+        std::mem::replace(&mut fixture.archives[1].listener, hidden),
+        fixture.create_server_tls(1),
+    );
+    let hello = Hello::new(fixture.cluster.chain.context.chain_id, ARCHIVE_INDEX);
+    tokio::spawn(history::relay_replies(port, fixture.get_address(1), hello, |_| {}));
     (0..2).for_each(|index| fixture.start_archive(index));
     fixture.cluster.wait_for_height(0, Height(130)).await;
     let height = fixture.get_tip().await;

@@ -31,7 +31,9 @@ impl Fixture {
         let listener = tokio::net::TcpListener::from_std(listener).unwrap();
         let hello = Hello::new(self.cluster.chain.context.chain_id, ARCHIVE_INDEX);
         loop {
-            let (reader, mut writer) = listener.accept().await.unwrap().0.into_split();
+            let (tls, socket) = (self.create_server_tls(index), listener.accept().await.unwrap().0);
+            let Ok((stream, _)) = tls.accept_session(socket).await else { continue };
+            let (reader, mut writer) = tokio::io::split(stream);
             let mut frames = FrameReader::new(reader, MAX_RESPONSE_BYTES);
             if writer.write_all(&encode_frame(&hello)).await.is_ok()
                 && frames.read_hello(&hello).await.is_ok()
@@ -41,7 +43,7 @@ impl Fixture {
             {
                 let response = Response::Reply { request_id, reply: Reply::AccountStatement(page) };
                 // The client closes the connection at a timeout.
-                let _ = writer.write_all(&encode_frame(&response)).await;
+                let _ = (writer.write_all(&encode_frame(&response)).await, writer.flush().await);
             }
         }
     }

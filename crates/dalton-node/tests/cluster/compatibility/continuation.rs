@@ -1,5 +1,7 @@
 //! Released chains continue under the current rules.
 
+use dalton_client::protocol::{ARCHIVE_INDEX, Hello};
+use dalton_client::tls::ServerTls;
 use dalton_client::{Bid, Client, seal_bids};
 use dalton_node::ArchiveNode;
 use dalton_types::testing::create_auction_terms;
@@ -8,6 +10,7 @@ use dalton_types::{
 };
 
 use super::*;
+use crate::archives::history::relay_replies;
 use crate::harness::{
     assert_same_position, await_with_timeout, commit_transaction, get_unix_time_ms, wait_until,
 };
@@ -79,6 +82,7 @@ impl Fixture {
         let config = ArchiveConfig {
             endpoints: self.cluster.list_running_endpoints(),
             client_listen_address: "127.0.0.1:0".parse().unwrap(),
+            read_access: Some(dalton_node::ReadAccess::Public),
             ..self.load_archive_config()
         };
         ArchiveNode::start(&config, None).unwrap()
@@ -295,7 +299,13 @@ async fn a_confirmation_that_an_earlier_release_can_make_permits_no_pruning() {
     let mut archive_config = fixture.load_archive_config();
     archive_config.endpoints = fixture.cluster.list_running_endpoints();
     archive_config.key_file = fixture.get_path("carol.key");
-    let _archive_node = ArchiveNode::start(&archive_config, Some(listener)).unwrap();
+    archive_config.read_access = Some(dalton_node::ReadAccess::Public);
+    let (hidden, chain_id) =
+        (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), client.get_context().chain_id);
+    let (port, hello) =
+        ((listener, ServerTls::new(&key, chain_id, None)), Hello::new(chain_id, ARCHIVE_INDEX));
+    tokio::spawn(relay_replies(port, hidden.local_addr().unwrap().to_string(), hello, |_| {}));
+    let _archive_node = ArchiveNode::start(&archive_config, Some(hidden)).unwrap();
 
     let confirm_height = async |height| {
         let operation = Operation::ConfirmArchive { store_id, height };

@@ -13,7 +13,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::convert_lookup_error;
-use crate::connection::HistoryArguments;
+use crate::connection::{HistoryArguments, ReaderArguments};
 use crate::format::{format_auction, format_name, format_path, format_time};
 use crate::output::{ExitStatus, Report, format_field};
 use crate::submission::check_creatable;
@@ -33,6 +33,8 @@ pub struct Arguments {
     /// Also write the verified bid book as CSV; the file must not exist
     #[arg(long, value_name = "FILE")]
     csv: Option<PathBuf>,
+    #[command(flatten)]
+    reader: ReaderArguments,
     #[command(flatten)]
     sources: HistoryArguments,
 }
@@ -92,10 +94,11 @@ impl Arguments {
         let default_path = || format!("audit-{}.bin", hex::encode(&id.0[..8])).into();
         let path = self.output.clone().unwrap_or_else(default_path);
         check_creatable(&path).with_context(|| format!("audit file {}", path.display()))?;
-        let client = match self.sources.archive_addresses.is_empty() {
+        let client = match self.sources.list_sole_archives()?.is_empty() {
             true => self.sources.connection.create_current_client().await?,
             false => self.sources.create_client()?,
         };
+        self.reader.authenticate_client(&client, None)?;
         let output_directory = std::path::absolute(&path)?.with_file_name("");
         let describe_spool = || format!("temporary file in {}", output_directory.display());
         let create_spool = || {

@@ -3,18 +3,15 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 use dalton_client::protocol::PAGE_LENGTH;
 use dalton_client::{Client, LookupError, StateAtHeight, files};
-use dalton_types::{
-    AuctionId, AuctionSummary, EventCertificate, Height, OpenBid, PublicKey, SealedAuction,
-};
+use dalton_types::{AuctionId, AuctionSummary, EventCertificate, Height, OpenBid, SealedAuction};
 use serde_json::json;
 
 use super::convert_lookup_error;
-use crate::connection::ConnectionArguments;
+use crate::connection::{ConnectionArguments, NamedAccount, ReaderArguments, parse_named_account};
 use crate::format::{
     describe_event_certificate, format_amount, format_auction, format_close_status, format_closing,
     format_deadline, format_path, format_phase, format_time, format_version,
 };
-use crate::input::parse_public_key;
 use crate::output::{ExitStatus, Report, format_field};
 
 #[derive(clap::Args)]
@@ -26,11 +23,13 @@ pub struct Arguments {
     #[arg(long)]
     wait: bool,
     /// Show this bidder's bids in force, or its awards once there is a result: a public key or key file
-    #[arg(long, value_name = "ACCOUNT", value_parser = parse_public_key)]
-    bidder: Option<PublicKey>,
+    #[arg(long, value_name = "ACCOUNT", value_parser = parse_named_account)]
+    bidder: Option<NamedAccount>,
     /// Save the certificate of the result, or of the bidder's awards; the file must not exist
     #[arg(long, value_name = "FILE")]
     certificate: Option<PathBuf>,
+    #[command(flatten)]
+    reader: ReaderArguments,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -38,9 +37,10 @@ pub struct Arguments {
 impl Arguments {
     pub async fn run(self) -> Result<Report> {
         let (id, client) = (self.auction, self.connection.create_current_client().await?);
+        self.reader.authenticate_client(&client, self.bidder.as_ref())?;
         let needs_result = self.wait || self.certificate.is_some();
-        let (StateAtHeight { height, value }, bids) = match self.bidder {
-            Some(bidder) => client.get_auction_with_bids(id, bidder).await?,
+        let (StateAtHeight { height, value }, bids) = match &self.bidder {
+            Some(bidder) => client.get_auction_with_bids(id, bidder.id).await?,
             None => (client.get_sealed_auction(id).await?, Vec::new()),
         };
         if let Some(auction) = value.filter(|auction| !auction.is_finished() && !needs_result) {
@@ -81,7 +81,7 @@ impl Arguments {
             LookupError::UnfinishedAuction(_) => anyhow::anyhow!("{error}; add --wait"),
             _ => error.into(),
         })?;
-        let Some(bidder) = self.bidder else { return Ok(result) };
+        let Some(NamedAccount { id: bidder, .. }) = self.bidder else { return Ok(result) };
         client.get_settlement(id, bidder).await.map_err(convert_lookup_error)?.ok_or_else(|| {
             let is_voided = result
                 .get_event()

@@ -1,0 +1,252 @@
+//! Who may read what. Every kind of node applies these rules, on every port.
+//!
+//! [`Request::get_requirement`] decides before a request runs, and [`View::restrict_reply`] decides
+//! what depends on the answer. Neither has a wildcard arm, so a new variant needs a decision here.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use dalton_types::{AuctionId, LedgerEvent, Operation, PublicKey, Transaction, TransactionResult};
+
+use crate::{Query, Reply, Request, StateAnswer, StateQuery, Statement, compute_possession_proof};
+
+/// What the ledger permits a reader. Each level includes the earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Clearance {
+    Anonymous,
+    /// A key that may read for this account.
+    Account(PublicKey),
+    Auditor,
+    /// The key of a validator or of a registered archive.
+    Node,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Requirement {
+    /// Everyone gets the same answer.
+    Public,
+    /// Anyone may ask, and the answer depends on the reader.
+    AnyReader,
+    AnyAccount,
+    Account(PublicKey),
+    /// The auctioneer, or else `bidder`.
+    Book {
+        auction_id: AuctionId,
+        bidder: Option<PublicKey>,
+    },
+    /// Whole blocks and snapshots: an auditor at an archive, but only a node at a validator.
+    Follower,
+    Node,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum Denial {
+    #[error("this data is private, and the request proves no key")]
+    KeyRequired,
+    #[error("the key may not read for the account, or the account is not registered")]
+    UnknownKey,
+    #[error("the data does not belong to the reader's account, or does not exist")]
+    Forbidden,
+    #[error("the read token has expired")]
+    TokenExpired,
+}
+
+impl Request {
+    pub fn get_requirement(&self) -> Requirement {
+        match *self {
+            // The bytes of a transaction prove the right to its certificate.
+            Self::Submit { .. } | Self::SubmitAcknowledged { .. } | Self::Authenticate(_) => {
+                Requirement::Public
+            }
+            Self::Query { query, .. } => query.get_requirement(),
+            Self::StreamBlocks { include_entries, .. } => {
+                Query::Block { height: None, include_entries }.get_requirement()
+            }
+            Self::StreamData { .. } => Requirement::Follower,
+        }
+    }
+}
+
+impl Query {
+    pub fn get_requirement(self) -> Requirement {
+        match self {
+            Self::Status
+            | Self::ClockStatus
+            | Self::ReplicationStatus
+            | Self::Configurations { .. }
+            | Self::Archives
+            | Self::ArchiveStatus
+            | Self::Block { include_entries: false, .. }
+            | Self::BlockAt { .. }
+            | Self::Auction { .. }
+            | Self::HeldTransaction { .. }
+            | Self::AuctionOutcome { bidder: None, .. } => Requirement::Public,
+            // A sender needs `Pending` and `Expired` without a key.
+            Self::Transaction(_) | Self::BlockContent { first_index: None, .. } => {
+                Requirement::AnyReader
+            }
+            // Entries name no account, and they prove an expiry after pruning.
+            Self::Block { include_entries: true, .. }
+            | Self::BlockContent { first_index: Some(_), .. } => Requirement::AnyAccount,
+            Self::Account { public_key: account, .. } | Self::AccountStatement { account, .. } => {
+                Requirement::Account(account)
+            }
+            Self::AuctionHistory { auction_id, .. } => {
+                Requirement::Book { auction_id, bidder: None }
+            }
+            Self::AuctionOutcome { auction_id, bidder: bidder @ Some(_), .. } => {
+                Requirement::Book { auction_id, bidder }
+            }
+            Self::Clearance { .. } => Requirement::Node,
+            Self::State { query, .. } => match query {
+                StateQuery::SealedAuction(_) | StateQuery::SealedAuctions { .. } => {
+                    Requirement::Public
+                }
+                StateQuery::Loan(_) => Requirement::AnyAccount,
+                StateQuery::Loans { account, .. } => Requirement::Account(account),
+                StateQuery::OpenBids { auction_id, bidder } => {
+                    Requirement::Book { auction_id, bidder: Some(bidder) }
+                }
+            },
+        }
+    }
+}
+
+impl Clearance {
+    pub fn sees_everything(self) -> bool {
+        matches!(self, Self::Auditor | Self::Node)
+    }
+}
+
+/// The part of the ledger that one reader sees.
+pub struct View {
+    pub clearance: Clearance,
+    /// Of the auctions that the request or reply concerns, those whose auctioneer is the reader.
+    pub own_auctions: BTreeSet<AuctionId>,
+}
+
+impl View {
+    pub fn check_requirement(
+        &self,
+        requirement: Requirement,
+        is_validator: bool,
+    ) -> Result<(), Denial> {
+        let sees_everything = self.clearance.sees_everything();
+        self.permit_if(match requirement {
+            Requirement::Public | Requirement::AnyReader => true,
+            Requirement::AnyAccount => self.clearance != Clearance::Anonymous,
+            Requirement::Account(account) => sees_everything || self.is_among([Some(account)]),
+            Requirement::Book { auction_id, bidder } => {
+                sees_everything || self.is_among([bidder]) || self.owns_book(Some(auction_id))
+            }
+            Requirement::Follower if !is_validator => sees_everything,
+            Requirement::Follower | Requirement::Node => self.clearance == Clearance::Node,
+        })
+    }
+
+    /// Removes from `reply` what belongs to others, or denies it. `query` has met its requirement.
+    pub fn restrict_reply(&self, query: Query, reply: &mut Reply) -> Result<(), Denial> {
+        if self.clearance.sees_everything() {
+            return Ok(());
+        }
+        self.permit_if(match reply {
+            Reply::Committed(found) => {
+                self.sees_transaction(&found.transaction, found.certificate.inclusion.entry.result)
+                    || matches!(query, Query::HeldTransaction { proof, .. }
+                        if proof == compute_possession_proof(&found.transaction))
+            }
+            Reply::BlockContents(contents) => {
+                for content in contents {
+                    content.retain_events(|event| self.sees_event(event));
+                    content.transactions.retain(|proven| {
+                        self.sees_transaction(&proven.transaction, proven.inclusion.entry.result)
+                    });
+                }
+                true
+            }
+            // An absent loan is denied too: only a loan in default stays after its maturity.
+            Reply::Signed(signed) => match &signed.statement {
+                Statement::State {
+                    query: StateQuery::Loan(_),
+                    answer: StateAnswer::Loans(loans),
+                    ..
+                } => loans.iter().any(|loan| self.is_among([loan.lender, loan.borrower].map(Some))),
+                Statement::Expired(_)
+                | Statement::Account { .. }
+                | Statement::Auction { .. }
+                | Statement::State { .. } => true,
+            },
+            Reply::Status(_)
+            | Reply::Pending
+            | Reply::Block(_)
+            | Reply::Failed(_)
+            | Reply::ClockStatus(_)
+            | Reply::Configurations(_)
+            | Reply::Archives(_)
+            | Reply::BlockAt { .. }
+            | Reply::ArchiveStatus(_)
+            | Reply::Data(_)
+            | Reply::AccountStatement(_)
+            | Reply::ReplicationStatus(_)
+            | Reply::Clearance(_) => true,
+        })
+    }
+
+    fn sees_transaction(&self, transaction: &Transaction, result: TransactionResult) -> bool {
+        self.is_among(transaction.list_accounts(result)) || self.owns_book(find_book(transaction))
+    }
+
+    fn sees_event(&self, event: &LedgerEvent) -> bool {
+        !event.is_private()
+            || self.is_among(event.list_accounts())
+            || self.owns_book(event.get_auction_id())
+    }
+
+    fn is_among(&self, accounts: impl IntoIterator<Item = Option<PublicKey>>) -> bool {
+        accounts.into_iter().flatten().any(|account| self.clearance == Clearance::Account(account))
+    }
+
+    fn owns_book(&self, auction_id: Option<AuctionId>) -> bool {
+        auction_id.is_some_and(|id| self.own_auctions.contains(&id))
+    }
+
+    fn permit_if(&self, is_permitted: bool) -> Result<(), Denial> {
+        is_permitted.then_some(()).ok_or(match self.clearance {
+            Clearance::Anonymous => Denial::KeyRequired,
+            _ => Denial::Forbidden,
+        })
+    }
+}
+
+impl Reply {
+    /// Returns the auctions of which it holds a bid, a withdrawal or a settlement.
+    pub fn list_books(&self) -> BTreeSet<AuctionId> {
+        let mut books = BTreeSet::new();
+        if let Self::Committed(found) = self {
+            books.extend(find_book(&found.transaction));
+        } else if let Self::BlockContents(contents) = self {
+            for content in contents {
+                let events = content.get_events().iter().filter(|event| {
+                    matches!(
+                        event,
+                        LedgerEvent::BidderSettled { .. } | LedgerEvent::BidsRevoked { .. }
+                    )
+                });
+                books.extend(events.filter_map(LedgerEvent::get_auction_id));
+                books.extend(
+                    content.transactions.iter().filter_map(|it| find_book(&it.transaction)),
+                );
+            }
+        }
+        books
+    }
+}
+
+fn find_book(transaction: &Transaction) -> Option<AuctionId> {
+    match transaction.get_body().operation {
+        Operation::Bid { auction_id, .. } | Operation::WithdrawBid { auction_id, .. } => {
+            Some(auction_id)
+        }
+        _ => None,
+    }
+}

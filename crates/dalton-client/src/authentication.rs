@@ -1,0 +1,109 @@
+//! How a client checks a node's key, and proves its own.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::SystemTime;
+
+use dalton_types::{PublicKey, Signer, Timestamp};
+use futures_util::future::BoxFuture;
+
+use crate::connection::{ConnectionError, Transport};
+use crate::link::lock_mutex;
+use crate::protocol::{Audience, ReadToken};
+use crate::{Endpoint, SharedConfigurations};
+
+const TOKEN_LIFETIME_MS: u64 = 300_000;
+const TOKEN_RENEWAL_MS: u64 = 60_000;
+
+pub fn read_system_time_ms() -> Timestamp {
+    Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
+}
+
+pub(crate) struct Authenticator {
+    configurations: SharedConfigurations,
+    pub reader: OnceLock<Arc<dyn Signer>>,
+    /// The addresses and keys that the validators last listed.
+    pub archive_keys: Mutex<Vec<(String, PublicKey)>>,
+    /// By URL.
+    http_ports: Mutex<HashMap<String, HttpPort>>,
+}
+
+#[derive(Default)]
+struct HttpPort {
+    /// What the node stated when it last refused a token.
+    node_key: Option<PublicKey>,
+    clock_offset_ms: i64,
+    /// With the local time of its signing.
+    token: Option<(Timestamp, ReadToken)>,
+}
+
+impl Authenticator {
+    pub fn new(configurations: SharedConfigurations, reader: Option<Arc<dyn Signer>>) -> Self {
+        let reader = reader.map_or_else(OnceLock::new, OnceLock::from);
+        let (archive_keys, http_ports) = Default::default();
+        Self { configurations, reader, archive_keys, http_ports }
+    }
+
+    /// Fails if the ledger has another key than `key` for `endpoint`. The ledger has none for an
+    /// archive's address that only the user has given.
+    pub fn check_node_key<'a>(
+        &'a self,
+        endpoint: &'a Endpoint,
+        transport: &'a Transport,
+        key: PublicKey,
+    ) -> BoxFuture<'a, Result<(), ConnectionError>> {
+        Box::pin(async move {
+            if !endpoint.is_archive() && !self.accepts_key(endpoint, key) {
+                // The key may be new. Proofs verify themselves, and every port serves them.
+                let plain = Transport { uses_node_key: false, ..transport.clone() };
+                self.configurations.fetch_proofs(endpoint, &plain).await?;
+            }
+            self.accepts_key(endpoint, key).then_some(()).ok_or(ConnectionError::WrongKey(key))
+        })
+    }
+
+    fn accepts_key(&self, endpoint: &Endpoint, key: PublicKey) -> bool {
+        if !endpoint.is_archive() {
+            let context = self.configurations.get_latest();
+            return context.validators.get_public_key(endpoint.validator) == Some(key);
+        }
+        let archives = lock_mutex(&self.archive_keys);
+        let mut listed = archives.iter().filter(|entry| entry.0 == endpoint.address).peekable();
+        listed.peek().is_none() || listed.any(|entry| entry.1 == key)
+    }
+
+    pub fn sign_session_token(&self, session: [u8; 32]) -> Option<ReadToken> {
+        let reader = self.reader.get()?;
+        Some(ReadToken::sign(
+            &self.configurations.get_latest(),
+            &**reader,
+            Audience::TlsSession(session),
+        ))
+    }
+
+    pub fn get_http_token(&self, endpoint: &Endpoint) -> Option<ReadToken> {
+        let (reader, now_ms) = (self.reader.get()?, read_system_time_ms());
+        let mut ports = lock_mutex(&self.http_ports);
+        let port = ports.entry(endpoint.address.clone()).or_default();
+        port.token.take_if(|(signed_ms, _)| signed_ms.0.abs_diff(now_ms.0) > TOKEN_RENEWAL_MS);
+        let sign_token = || {
+            let (context, index) = (self.configurations.get_latest(), endpoint.validator);
+            let node_key = context.validators.get_public_key(index).or(port.node_key);
+            let node_time_ms = Timestamp(now_ms.0.wrapping_add_signed(port.clock_offset_ms));
+            let audience = Audience::HttpPort {
+                index,
+                node_key: node_key.unwrap_or(PublicKey::ZERO),
+                expiry_ms: node_time_ms.add_ms(TOKEN_LIFETIME_MS),
+            };
+            (now_ms, ReadToken::sign(&context, &**reader, audience))
+        };
+        Some(port.token.get_or_insert_with(sign_token).1)
+    }
+
+    /// `node_key` must have passed [`Self::check_node_key`].
+    pub fn correct_http_port(&self, endpoint: &Endpoint, node_key: PublicKey, time_ms: u64) {
+        let clock_offset_ms = time_ms.wrapping_sub(read_system_time_ms().0) as i64;
+        let port = HttpPort { node_key: Some(node_key), clock_offset_ms, token: None };
+        lock_mutex(&self.http_ports).insert(endpoint.address.clone(), port);
+    }
+}
