@@ -14,6 +14,7 @@ The Byzantine validators sign their votes again with other batches, and distant 
 | Restart the prefetch once per 16 blocks if a block needs a batch that was never requested | 0.74 s | A backlog of 4 s drains in 1.66 s instead of 1.32 s (means of 8 seeds) |
 | Keep the prefetched votes, and propose them if they are complete and for the same close | 0.55 s | Seeds 1 to 4 of the test recover in 2.8, 1.7, 3.5 and 1.7 s instead of 2.7, 1.8, 4.1 and 1.7 s |
 
-The second attempt together with retries of the prefetch requests was not tried.
+**Partial fix.** While its proposal waits for a batch, the leader repeats the prefetch every 100 ms, from the current votes. That also retries the requests.
+Seeds 1 to 8 took 2.4 s on average, 2.1 s with the [one fetcher](one-fetcher.md), and 1.7 to 1.9 s with this too. Prefetching 32 blocks gave 1.8 s. Two of those seeds still exceed 2 s, and five did.
 
-**Test.** `hidden-batches-in-backlog.toml` is expected to fail, with 4.1 s.
+**Tests.** `hidden-batches-in-backlog.toml`, and `known_issue_hidden_batches_slow_a_backlog_in_some_seeds`.

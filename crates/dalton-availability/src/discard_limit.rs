@@ -8,7 +8,7 @@ use std::time::Duration;
 use dalton_types::MonotonicTime;
 
 use crate::allowance::{Allowance, LocalBucket};
-use crate::batch_fetcher::MAX_IN_FLIGHT_BYTES;
+use crate::fetcher::MAX_IN_FLIGHT_BYTES;
 
 /// A smaller batch costs as much, because of its signature.
 const MIN_CHARGE_BYTES: usize = 1024;

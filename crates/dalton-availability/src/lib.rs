@@ -12,11 +12,11 @@ mod allowance;
 mod attestations;
 mod batch_builder;
 mod batch_exchange;
-mod batch_fetcher;
 mod batch_pool;
 mod batch_server;
 mod discard_limit;
 pub mod dissemination;
+pub mod fetcher;
 mod flow_control;
 mod message;
 mod send_queues;
@@ -26,14 +26,13 @@ mod timing;
 use dalton_types::replica::Output;
 
 pub use self::batch_builder::{AdmissionClass, UNKNOWN_CUTOFF_MS};
+pub use self::batch_exchange::fetching::MAX_REQUESTED_BATCH_COUNT;
 pub use self::batch_exchange::{BatchArrival, BatchExchange, ReceivedBatch};
-pub use self::batch_fetcher::{MAX_REQUESTED_BATCH_COUNT, get_fan_out};
 pub use self::batch_pool::{BatchPool, VoteKind};
 pub use self::message::{Message, StoredBlock, get_batch_priority};
 
 /// The shared state, with an output for this crate's messages.
 pub type Environment = dalton_types::replica::Environment<dyn Output<Message>>;
-type Outbox = dyn Output<Message>;
 type Action = dalton_types::replica::Action<Message>;
 
 #[cfg(test)]

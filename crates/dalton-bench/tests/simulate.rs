@@ -73,6 +73,17 @@ fn known_issue_a_distant_validator_needs_over_2_s_after_slow_links_in_some_seeds
 }
 
 #[test]
+#[should_panic(expected = "the recovery took")]
+fn known_issue_hidden_batches_slow_a_backlog_in_some_seeds() {
+    let scenario = read_scenario(Path::new("tests/scenarios/hidden-batches-in-backlog.toml"));
+    let reports = simulate_seeds(&scenario, 4..8);
+    assert_only_allowed_failures(&reports, &["recovery"]);
+    let max_ms = reports.iter().map(|report| report.recovery_max_ms.unwrap()).fold(0.0, f64::max);
+    assert!(max_ms <= 5000.0, "recovery_max_ms is {max_ms}, which exceeds 5000");
+    assert!(max_ms <= 2000.0, "the recovery took up to {max_ms} ms");
+}
+
+#[test]
 #[should_panic(expected = "transfers took")]
 fn known_issue_briefly_congested_links_delay_transfers_in_some_seeds() {
     let scenario = read_scenario(Path::new("tests/scenarios/repaired-links-before-cutoff.toml"));

@@ -6,8 +6,8 @@
 //! reading and the batches that it holds. A proposal is a quorum of those votes, and the block is a
 //! function of them ([`dalton_closes`]). Blocks are then prepared and committed ([`dalton_bft`]).
 
-mod block_fetcher;
 mod message;
+mod missing_blocks;
 mod replica;
 mod timing;
 

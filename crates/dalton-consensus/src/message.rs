@@ -44,9 +44,10 @@ pub enum Message {
     Certificate(Arc<QuorumCertificate>),
     NewView(Box<NewView>),
     StartView(Arc<StartView>),
-    /// Asks for the committed blocks from `first_height`, and for the uncommitted ones up to `tip`.
+    /// Asks for `block_count` committed blocks from `first_height`, and the uncommitted ones up to `tip`.
     BlockRequest {
         first_height: Height,
+        block_count: u32,
         tip: Option<(Height, Digest)>,
     },
     Block(Box<StoredBlock>),

@@ -13,8 +13,3 @@ pub use dalton_types::replica::timing::*;
 pub const CLOSE_DEADLINE_SLACK: Duration = Duration::from_micros(100);
 /// A block is prepared only once the clock is within this of its time.
 pub const FUTURE_BLOCK_TOLERANCE_MS: u64 = 50;
-
-// Peers and fetches
-
-/// The count of a source's failures halves at this interval.
-pub const FAILURE_DECAY_INTERVAL: Duration = Duration::from_secs(30);

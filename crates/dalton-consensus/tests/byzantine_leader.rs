@@ -242,7 +242,11 @@ fn a_prepared_block_of_a_failed_view_loses_its_overlay_and_can_still_start_a_vie
     assert_eq!(overlay_count, 2);
 
     let VoteTarget { view, height, header_hash, .. } = targets[0];
-    let request = Message::BlockRequest { first_height: height, tip: Some((height, header_hash)) };
+    let request = Message::BlockRequest {
+        first_height: height,
+        block_count: 1,
+        tip: Some((height, header_hash)),
+    };
     let Some(Message::Block(block)) = fixture.deliver_message(ValidatorIndex(1), request).pop()
     else {
         panic!("the block of view {view} is not served");

@@ -106,7 +106,7 @@ fn a_selection_whose_batch_is_lost_is_replaced_after_the_fetch_timeout() {
     fixture.select_hidden_batch();
     let batch = fixture.harness.create_batch(4, 1351);
     fixture.deliver_votes(&[2, 3, 4, 5, 6], &[batch.id]);
-    for (elapsed_ms, expected) in [(169, None), (170, Some(vec![0, 2, 3, 4, 5, 6]))] {
+    for (elapsed_ms, expected) in [(170, None), (171, Some(vec![0, 2, 3, 4, 5, 6]))] {
         fixture.harness.set_time(CLOSE_MS + elapsed_ms);
         assert_eq!(fixture.propose_block(), None);
         let (Harness { env, chain, .. }, batch) = (&mut fixture.harness, Arc::clone(&batch));

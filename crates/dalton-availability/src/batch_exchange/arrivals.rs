@@ -79,7 +79,7 @@ impl BatchExchange {
             && !id.is_in_bid_slot()
             && (chain.iter_pending_blocks())
                 .all(|block| block.derivation.supported_batches.binary_search(id).is_err())
-            && !self.fetcher.is_requested(id)
+            && !self.is_fetching(id)
     }
 
     /// Verifies the waiting signatures, and adds their batches to the pool.

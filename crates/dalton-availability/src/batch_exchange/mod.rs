@@ -3,6 +3,7 @@
 
 mod acceptance;
 mod arrivals;
+pub mod fetching;
 mod flushing;
 mod limits;
 mod prediction;
@@ -37,11 +38,11 @@ use self::verification::VerificationGroup;
 use self::verification_speed::VerificationSpeed;
 use crate::allowance::Allowance;
 use crate::batch_builder::{BatchBuilder, NextCutoff};
-use crate::batch_fetcher::BatchFetcher;
 use crate::batch_pool::{BatchPool, VoteKind};
 use crate::batch_server::BatchServer;
 use crate::discard_limit::DiscardLimit;
 use crate::dissemination::Dissemination;
+use crate::fetcher::Fetcher;
 use crate::flow_control::FlowController;
 use crate::send_queues::SendQueues;
 use crate::timely_bids::TimelyBids;
@@ -55,7 +56,8 @@ pub struct BatchExchange {
     pub flush_leads: [Duration; FLUSH_MARGINS.len()],
     pub dissemination: Dissemination,
     pub pool: BatchPool,
-    pub fetcher: BatchFetcher,
+    pub fetcher: Fetcher,
+    fetches: fetching::BatchFetches,
     server: BatchServer,
     send_queues: SendQueues,
     /// By peer, the own batches that wait for space in its send queue.
@@ -86,7 +88,8 @@ impl BatchExchange {
             flush_leads: [Duration::ZERO; FLUSH_MARGINS.len()],
             dissemination: Dissemination::default(),
             pool: BatchPool::new(Arc::clone(&env.identity.context)),
-            fetcher: BatchFetcher::default(),
+            fetcher: Fetcher::default(),
+            fetches: Default::default(),
             server: BatchServer::default(),
             send_queues: SendQueues::default(),
             pending_resends: BTreeMap::new(),

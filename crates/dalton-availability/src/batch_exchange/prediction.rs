@@ -8,7 +8,7 @@ use dalton_types::replica::{ChainView, MAX_EXECUTION_DEPTH};
 use dalton_types::{Application, Height, OwnerBudgets, Timestamp};
 
 use super::BatchExchange;
-use crate::batch_fetcher::MissingBatches;
+use super::fetching::MissingBatches;
 
 /// Blocks beyond the execution depth are included while all earlier ones hold less than this.
 const MAX_PREFETCH_BYTES: u64 = 16 << 20;

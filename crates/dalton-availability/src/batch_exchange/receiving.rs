@@ -2,15 +2,11 @@
 
 use std::sync::Arc;
 
-use dalton_types::replica::{ChainView, MAX_EXECUTION_DEPTH, MAX_LAG_BLOCKS, log_invalid_message};
-use dalton_types::{
-    Batch, BatchId, Height, MonotonicTime, Signature, SignedBatchId, TimeVoteSet, ValidatorIndex,
-    ValidatorMask,
-};
+use dalton_types::replica::{ChainView, MAX_EXECUTION_DEPTH, log_invalid_message};
+use dalton_types::{Batch, MonotonicTime, Signature, SignedBatchId, ValidatorIndex, ValidatorMask};
 
 use super::BatchExchange;
-use crate::batch_fetcher::{FetchMode, MIN_PROPOSAL_FETCH_BYTES, MissingBatches};
-use crate::timing::OVERLOAD_FETCH_DELAY;
+use crate::fetcher::FetchItem;
 use crate::{Action, Environment};
 
 /// Whether a message delivered a batch that a block or a proposal waits for.
@@ -80,8 +76,7 @@ impl BatchExchange {
             && chain.get_lag_blocks() <= MAX_EXECUTION_DEPTH;
         // A batch that was fetched or loaded from the store can be listed once its signature arrives.
         let is_signed = is_timely && self.accept_signed_id(env, chain, id.owner, signed);
-        self.fetcher.is_requested(&id)
-            || (is_signed && self.pool.reserve_capacity(env.now.monotonic, &id))
+        self.is_fetching(&id) || (is_signed && self.pool.reserve_capacity(env.now.monotonic, &id))
     }
 
     pub fn handle_fetched_batch(
@@ -92,9 +87,9 @@ impl BatchExchange {
         batch: Arc<Batch>,
         received_at: MonotonicTime,
     ) -> BatchArrival {
-        self.fetcher.record_arrival(env.now.monotonic, sender, batch.id, &env.peers);
-        if !self.fetcher.is_requested(&batch.id) {
-            if self.fetcher.later_epochs.insert_batch(&batch) {
+        if !self.is_fetching(&batch.id) {
+            self.fetcher.record_answer(env, sender, FetchItem::Batch(batch.id));
+            if self.insert_later_epoch_batch(&batch) {
                 return BatchArrival::NotAwaited;
             }
             return self.discard_batch(env, chain, sender, &batch);
@@ -176,95 +171,9 @@ impl BatchExchange {
         let id = batch.id;
         env.outbox.push_action(Action::StoreBatch(Arc::clone(&batch)));
         self.insert_batch(env, chain, batch, verifiers, received_at);
-        if !self.fetcher.is_requested(&id) {
-            return BatchArrival::NotAwaited;
+        match self.finish_fetch(env, chain, sender, id) {
+            true => BatchArrival::Awaited,
+            false => BatchArrival::NotAwaited,
         }
-        self.fetcher.handle_answer(env.now.monotonic, sender, &id, &mut env.peers);
-        if self.fetcher.begin_refill(env.now.monotonic) {
-            self.request_batches(env, chain);
-        }
-        BatchArrival::Awaited
-    }
-
-    /// Requests what the pending blocks lack, lowest block first, for all of them in parallel.
-    pub fn request_batches(&mut self, env: &mut Environment, chain: &impl ChainView) {
-        let may_be_queued = |id: &BatchId| {
-            !id.is_in_bid_slot()
-                && env.now.monotonic
-                    < env.now.get_monotonic_time_at(id.flush_ms) + OVERLOAD_FETCH_DELAY
-        };
-        self.fetcher.set_background(chain.are_peers_committing() && chain.get_lag_blocks() > 0);
-        self.fetcher.first_live_height = (!chain.is_catching_up())
-            .then(|| chain.get_committed_height().add_blocks(chain.get_lag_blocks() + 1));
-        let is_prefetching =
-            !chain.are_peers_committing() && self.fetcher.begin_prefetch(env.now.monotonic);
-        let mut missing = self.predict_missing_batches(chain, is_prefetching);
-        if chain.get_lag_blocks() > MAX_LAG_BLOCKS / 2 {
-            // The batches of a block above a gap would delay those that are needed first.
-            let mut last_height = chain.get_executed_height();
-            missing.retain(|block| {
-                let is_contiguous = block.height <= last_height.add_blocks(1);
-                if is_contiguous {
-                    last_height = last_height.max(block.height);
-                }
-                is_contiguous
-            });
-        }
-        if env.overload.is_overloaded() && !chain.is_catching_up() {
-            missing.iter_mut().for_each(|block| block.ids.retain(|id| !may_be_queued(id)));
-        }
-        self.fetcher.request_batches(
-            env.now.monotonic,
-            missing.into_iter(),
-            chain.get_leader(),
-            FetchMode::from_environment(env),
-            &mut env.peers,
-            &mut env.outbox,
-        );
-    }
-
-    /// Call this when a proposal arrives. Unless this validator is recovering or behind, it lacks many
-    /// bytes only if their owners have sent them to few, and then most listers may serve nothing.
-    pub fn handle_supported_batches(
-        &mut self,
-        env: &Environment,
-        chain: &impl ChainView,
-        supported: &[BatchId],
-    ) {
-        if !env.recovery.are_commits_paused(env.now.monotonic) && chain.get_lag_blocks() == 0 {
-            self.fetcher.enable_work_stealing(
-                env.now.monotonic,
-                &self.pool.list_prefetchable(supported),
-                MIN_PROPOSAL_FETCH_BYTES,
-            );
-        }
-    }
-
-    pub fn fetch_batches(
-        &mut self,
-        env: &mut Environment,
-        height: Height,
-        time_votes: &TimeVoteSet,
-        ids: Vec<BatchId>,
-    ) {
-        let blocks = [MissingBatches { height, time_votes, ids }].into_iter();
-        self.fetcher.request_batches(
-            env.now.monotonic,
-            blocks,
-            None,
-            FetchMode::from_environment(env),
-            &mut env.peers,
-            &mut env.outbox,
-        );
-    }
-
-    /// Returns whether a request for the batch has timed out.
-    pub fn has_fetch_failed(&self, id: &BatchId) -> bool {
-        self.fetcher.has_failed(id)
-    }
-
-    /// Forgets the requests for batches that have committed or expired.
-    pub fn cancel_obsolete_requests(&mut self) {
-        self.fetcher.retain_requests(|id| self.pool.is_missing(id));
     }
 }

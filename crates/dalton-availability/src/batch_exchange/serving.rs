@@ -7,7 +7,7 @@ use dalton_types::replica::{ChainView, log_invalid_message};
 use dalton_types::{BatchId, Height, ValidatorIndex};
 
 use super::BatchExchange;
-use crate::batch_fetcher::MAX_REQUESTED_BATCH_COUNT;
+use super::fetching::MAX_REQUESTED_BATCH_COUNT;
 use crate::{Action, Environment, Message};
 
 impl BatchExchange {
@@ -24,14 +24,6 @@ impl BatchExchange {
         }
         self.server.queue_requests(env.now.monotonic, sender, height, ids);
         self.serve_batches(env, chain);
-    }
-
-    /// Call this at each tick.
-    pub fn announce_fetched_batches(&mut self, env: &mut Environment) {
-        let slots = self.fetcher.work_stealing.take_announcement();
-        if !slots.is_empty() {
-            env.outbox.broadcast_message(Message::FetchedSlots(slots));
-        }
     }
 
     /// Call this at each tick.

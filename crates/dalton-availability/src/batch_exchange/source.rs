@@ -1,12 +1,11 @@
 //! The interface to the proposer.
 
 use dalton_types::replica::{BatchLookup, BatchSource, ChainView, OwnedEnvironment};
-use dalton_types::{
-    BatchId, BlockHeader, Derivation, Height, MonotonicTime, TimeVoteSet, ValidatorIndex,
-};
+use dalton_types::{BatchId, BlockHeader, Derivation, Height, TimeVoteSet, ValidatorIndex};
 
 use super::BatchExchange;
 use crate::Message;
+use crate::fetcher::FetchItem;
 
 impl BatchLookup for BatchExchange {
     fn is_batch_missing(&self, id: &BatchId) -> bool {
@@ -26,11 +25,11 @@ impl BatchLookup for BatchExchange {
     }
 
     fn has_fetch_failed(&self, id: &BatchId) -> bool {
-        self.has_fetch_failed(id)
+        self.fetcher.has_failed(FetchItem::Batch(*id))
     }
 
     fn has_spare_fetch_capacity(&self) -> bool {
-        self.fetcher.has_spare_capacity()
+        !self.fetches.is_full
     }
 }
 
@@ -55,13 +54,8 @@ impl<M: From<Message> + 'static> BatchSource<M> for BatchExchange {
         self.fetch_batches(env, height, time_votes, ids);
     }
 
-    fn enable_work_stealing(
-        &mut self,
-        now: MonotonicTime,
-        ids: &[BatchId],
-        min_bytes: u64,
-    ) -> bool {
-        self.fetcher.enable_work_stealing(now, ids, min_bytes)
+    fn share_fetch(&mut self, ids: &[BatchId], min_bytes: u64) -> bool {
+        self.share_fetch(ids, min_bytes)
     }
 
     fn request_signatures(

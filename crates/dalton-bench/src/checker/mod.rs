@@ -84,8 +84,8 @@ pub struct Checker {
     stages: StageTimer,
     stalls: StallLog,
     epoch: Epoch,
-    /// By validator, the epoch in which it last started.
-    start_epochs: Vec<Epoch>,
+    /// By damaged validator, the epoch in which it first started. Its `Rejoin` survives a restart.
+    start_epochs: Vec<Option<Epoch>>,
     start_times: Vec<ReferenceTime>,
     /// When each restarted process was launched, until its first commit.
     launch_times: Vec<Option<ReferenceTime>>,
@@ -125,7 +125,7 @@ impl Checker {
             stages: StageTimer::default(),
             stalls: StallLog::default(),
             epoch: Epoch(0),
-            start_epochs: vec![Epoch(0); context.plan.validators.len()],
+            start_epochs: vec![None; context.plan.validators.len()],
             start_times: vec![origin; context.plan.validators.len()],
             launch_times: vec![None; context.plan.validators.len()],
             damaged_at_start: ValidatorMask::EMPTY,
@@ -152,7 +152,9 @@ impl Checker {
                 }
                 context.damaged |= self.damaged_at_start & validator.into();
                 self.damaged_at_start = self.damaged_at_start - validator.into();
-                self.start_epochs[validator.to_usize()] = self.epoch;
+                let start_epoch = &mut self.start_epochs[validator.to_usize()];
+                *start_epoch =
+                    context.damaged.contains(validator).then(|| start_epoch.unwrap_or(self.epoch));
                 self.start_times[validator.to_usize()] = at;
                 self.change_faults(at, FaultEvent::Restart(validator.into()));
             }
@@ -187,7 +189,9 @@ impl Checker {
                 };
                 self.stages.add_boundary(at, validator, target.height, boundary);
                 if context.damaged.contains(validator)
-                    && target.epoch > self.start_epochs[validator.to_usize()]
+                    && self.start_epochs[validator.to_usize()]
+                        .take_if(|it| target.epoch > *it)
+                        .is_some()
                 {
                     context.damaged = context.damaged - validator.into();
                     let duration_ms = at.get_ms_since(self.start_times[validator.to_usize()]);

@@ -18,15 +18,13 @@ use super::CutoffMessage;
 use crate::timing::TICK_INTERVAL;
 use crate::{Environment, Message};
 
-/// The threshold for work stealing. It is low, because the leader's fetch precedes the followers'.
+/// The threshold for a shared fetch. It is low, because the leader's fetch precedes the followers'.
 const MIN_CUTOFF_FETCH_BYTES: u64 = 64 << 10;
 
 #[derive(Debug)]
 pub struct Prefetch {
     certificate: CutoffCertificate,
     derivation: Derivation,
-    /// Whether work stealing was enabled. It is only once, so that timeouts can follow it.
-    is_large: bool,
     is_announced: bool,
     next_request_at: MonotonicTime,
 }
@@ -44,7 +42,6 @@ impl Prefetch {
             certificate,
             derivation,
             is_announced,
-            is_large: false,
             next_request_at: MonotonicTime::default(),
         })
     }
@@ -94,9 +91,7 @@ impl Prefetch {
         let committed = chain.get_committed_header();
         let mut ids = batches.select_batches(env, chain, &self.derivation, committed);
         ids.retain(|id| batches.is_batch_missing(id));
-        self.is_large = self.is_large
-            || batches.enable_work_stealing(env.now.monotonic, &ids, MIN_CUTOFF_FETCH_BYTES);
-        if self.is_large {
+        if batches.share_fetch(&ids, MIN_CUTOFF_FETCH_BYTES) {
             self.announce_certificate(env);
         }
         // No peer has committed the block, whose height is not known yet.

@@ -49,6 +49,7 @@ struct Leadership {
     failed_batches: Vec<BatchId>,
     /// The height and time of the last future block whose batches the leader has requested.
     prefetched_block: (Height, Timestamp),
+    next_prefetch_at: MonotonicTime,
     next_attempt_at: MonotonicTime,
 }
 
@@ -62,6 +63,7 @@ impl Leadership {
             selections: Vec::new(),
             failed_batches: Vec::new(),
             prefetched_block: Default::default(),
+            next_prefetch_at: MonotonicTime::default(),
             next_attempt_at: MonotonicTime::default(),
         }
     }

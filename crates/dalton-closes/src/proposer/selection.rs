@@ -6,6 +6,8 @@
 //! validator that listed a batch may have lost it in a crash, so after each fetch timeout the leader
 //! also keeps a selection without the votes that list the failed batches.
 
+use std::time::Duration;
+
 use dalton_types::Derivation;
 use dalton_types::replica::{BatchLookup, BatchSource, ChainView, OwnedEnvironment, Timer};
 use dalton_types::{
@@ -18,6 +20,7 @@ use crate::timing::VOTE_WAIT_MS;
 use crate::{Environment, Message};
 
 const MAX_PREFETCH_BLOCK_COUNT: u64 = 16;
+const PREFETCH_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
 pub(super) struct Selection {
@@ -63,6 +66,16 @@ impl Proposer {
                 &selection.time_votes,
                 selection.list_missing_batches(batches),
             );
+        }
+        // Later votes change what the backlog needs, and only a repeated demand retries a request.
+        let (now, leadership) = (env.now.monotonic, self.leadership.as_mut()?);
+        if let Some(selection) = leadership.selections.first().filter(|it| !it.is_complete(batches))
+            && now >= leadership.next_prefetch_at
+        {
+            let time_ms = selection.time_ms;
+            leadership.prefetched_block = Default::default();
+            leadership.next_prefetch_at = now + PREFETCH_INTERVAL;
+            self.fetch_backlog_batches(env, batches, height, time_ms, MAX_PREFETCH_BLOCK_COUNT);
         }
         while !self.has_awaited_batches(batches) {
             let selection = self.find_new_selection(env, chain, batches, parent, period)?;
@@ -208,7 +221,7 @@ impl Proposer {
     }
 
     /// Fetches what the blocks after the one at `height` will probably need, so that a backlog does
-    /// not cost one round trip per block. Each of those blocks is derived for this only once.
+    /// not cost one round trip per block. It continues after `prefetched_block`.
     fn fetch_backlog_batches<M: From<Message> + 'static>(
         &mut self,
         env: &mut OwnedEnvironment<M>,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use dalton_availability::{BatchPool, VoteKind};
 use dalton_closes::CloseMessage;
-use dalton_types::replica::{ChainView, Timer};
+use dalton_types::replica::{ChainView, MAX_PIPELINE_DEPTH, Timer};
 use dalton_types::{
     Application, BidStatement, CUTOFF_GUARD_MS, CorrectedReading, MonotonicTime, TimeReading,
     TimeVoteSet, Timestamp, ValidatorIndex,
@@ -13,7 +13,7 @@ use dalton_types::{
 
 use super::Replica;
 use crate::Message;
-use crate::timing::CLOSE_DEADLINE_SLACK;
+use crate::timing::{CLOSE_DEADLINE_SLACK, MAX_QUEUE_DELAY};
 
 impl<A: Application> Replica<A> {
     /// Returns when to read the clock for [`Self::handle_close`]; `None` while voting is paused.
@@ -42,7 +42,9 @@ impl<A: Application> Replica<A> {
         let close_ms =
             self.chain.get_schedule().find_latest_close(handled_close_ms, timestamp_ms)?;
         let is_cutoff_close = self.chain.get_schedule().is_cutoff_close(close_ms);
-        if !is_cutoff_close && self.abstention.is_active(reading.monotonic) {
+        if !is_cutoff_close
+            && (self.abstention.is_active(reading.monotonic) || self.is_backlog_blocked_by_log())
+        {
             self.time_voter.pass_close(close_ms);
             return None;
         }
@@ -71,6 +73,16 @@ impl<A: Application> Replica<A> {
         }
         self.send_time_votes(votes);
         Some(time_reading)
+    }
+
+    /// Returns whether a full pipeline of closes already waits for a stalled log. A time vote needs no
+    /// sync, so each further one would add a block that must commit before the first new one. The
+    /// votes continue while a bid needs a block before its cutoff.
+    fn is_backlog_blocked_by_log(&self) -> bool {
+        let future_ms = self.env.now.to_timestamp()..=Timestamp(u64::MAX);
+        self.env.outbox.get_sync_delay(self.env.now.monotonic) > MAX_QUEUE_DELAY
+            && self.time_voter.iter_closes().count() as u64 >= MAX_PIPELINE_DEPTH
+            && find_bid_cutoff(&self.chain.application, &self.batches.pool, future_ms).is_none()
     }
 
     fn send_time_votes(&mut self, votes: TimeVoteSet) {

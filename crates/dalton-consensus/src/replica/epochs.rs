@@ -118,7 +118,7 @@ impl<A: Application> Replica<A> {
         self.tallies = VoteTallies::new(context);
         self.chain.tree = BlockTree::new(last_record.header.clone());
         self.chain.commit_certificates.clear();
-        self.block_fetcher.handle_epoch_start();
+        self.missing_blocks.handle_epoch_start();
         self.sent_votes.clear();
         self.chain.view_proposals.clear();
 

@@ -15,7 +15,7 @@ use dalton_types::{
 
 use super::Replica;
 use super::execution_job::{ExecutionResult, RunningExecution};
-use crate::{Action, StoredBlock};
+use crate::Action;
 
 impl<A: Application> Replica<A> {
     pub(super) fn handle_proposal(
@@ -241,7 +241,7 @@ impl<A: Application> Replica<A> {
     }
 
     /// Halts if a quorum executed the same proposal to another header.
-    fn check_execution(&mut self, id: &ProposalId, certified_hash: Digest) {
+    pub(super) fn check_execution(&mut self, id: &ProposalId, certified_hash: Digest) {
         let hash = self.chain.tree.executed[id].hash;
         if hash != certified_hash {
             self.halt(format!(
@@ -258,8 +258,7 @@ impl<A: Application> Replica<A> {
         if self.execution.is_some() {
             return;
         }
-        let (first_height, first_epoch) =
-            (self.chain.get_committed_height(), self.env.identity.context.epoch);
+        let first_height = self.chain.get_committed_height();
         while let Some((chain, votes)) = self.find_committable_chain() {
             let mut descendants: Vec<_> =
                 chain.iter().map(|id| self.chain.tree.executed[id].header.clone()).collect();
@@ -272,20 +271,13 @@ impl<A: Application> Replica<A> {
                 );
             }
         }
-        let epoch = self.env.identity.context.epoch;
-        if epoch > first_epoch {
-            let height = self.chain.get_committed_height();
-            for (sender, block) in self.batches.fetcher.later_epochs.take_blocks(epoch, height) {
-                self.insert_fetched_block(sender, block);
-            }
-            self.batches.fetcher.later_epochs.clear_unless_needed(self.chain.witnessed_height);
-        }
         if self.chain.get_committed_height() > first_height {
+            self.verify_held_blocks();
             self.batches.cancel_obsolete_requests();
             self.batches.update_allowances(&mut self.env, &self.chain);
             self.update_close_deadline();
             self.batches.schedule_flush(&mut self.env, &self.chain);
-            self.block_fetcher.request_blocks(&mut self.env, &mut self.chain);
+            self.request_blocks();
             self.propose_block();
             if !self.chain.tree.pending.is_empty() {
                 self.env.timers.schedule(Timer::Execute, self.env.now.monotonic);
@@ -335,43 +327,6 @@ impl<A: Application> Replica<A> {
         } else {
             self.fetch_omitted_batches(&block.record.time_votes.quorum);
         }
-    }
-
-    pub(super) fn handle_block(&mut self, sender: ValidatorIndex, block: StoredBlock) {
-        if block.header.epoch > self.env.identity.context.epoch && block.proof.is_some() {
-            if !self.chain.are_peers_committing && self.block_fetcher.expects_later_epochs(sender) {
-                self.batches.fetcher.later_epochs.insert_block(sender, block, &mut self.env.outbox);
-            }
-        } else if self.insert_fetched_block(sender, block) {
-            self.block_fetcher.request_blocks(&mut self.env, &mut self.chain);
-            self.batches.request_batches(&mut self.env, &self.chain);
-        }
-    }
-
-    /// Returns whether the block is needed and authentic.
-    fn insert_fetched_block(&mut self, sender: ValidatorIndex, block: StoredBlock) -> bool {
-        let Some(block) = self.block_fetcher.accept_block(&self.env, &self.chain, sender, block)
-        else {
-            return false;
-        };
-        match self.chain.tree.insert_proposal(&self.env.identity.context, block.id, block.proposal)
-        {
-            Some(pending) => {
-                pending.certified_hash = Some(block.hash);
-                pending.certified_batches_hash = Some(block.batches_hash);
-                let ids = pending.derivation.supported_batches.iter();
-                let held = ids.filter_map(|id| self.batches.fetcher.later_epochs.take_batch(id));
-                for batch in held.collect::<Vec<_>>() {
-                    self.batches.insert_prefetched_batch(&mut self.env, &self.chain, sender, batch);
-                }
-            }
-            None => self.check_execution(&block.id, block.hash),
-        }
-        if let Some(certificate) = block.commit_certificate {
-            self.accept_certificate(certificate);
-        }
-        self.env.timers.schedule(Timer::Execute, self.env.now.monotonic);
-        true
     }
 
     pub(super) fn propose_block(&mut self) {

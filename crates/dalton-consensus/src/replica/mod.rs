@@ -2,6 +2,7 @@
 //! results of one to the next, and executes, votes for and commits blocks.
 
 mod batches;
+mod catch_up;
 mod closing;
 mod cutoffs;
 mod epochs;
@@ -34,7 +35,7 @@ use dalton_types::{
 
 use self::execution_job::RunningExecution;
 use self::load::Backlog;
-use crate::block_fetcher::{BlockFetcher, handle_block_request};
+use crate::missing_blocks::{MissingBlocks, handle_block_request};
 use crate::timing::TICK_INTERVAL;
 use crate::{Action, Environment, Message};
 
@@ -50,7 +51,7 @@ pub struct Replica<A: Application> {
     own_start_view: Option<Arc<StartView>>,
     cutoffs: CutoffCertifier,
     views: ViewSynchronizer,
-    block_fetcher: BlockFetcher,
+    missing_blocks: MissingBlocks,
     execution: Option<RunningExecution<A::Overlay>>,
     backlog: Backlog,
     processes: ProcessRegistry,
@@ -98,7 +99,7 @@ impl<A: Application> Replica<A> {
             own_start_view: None,
             proposer: Proposer::new(Arc::clone(&context)),
             views: ViewSynchronizer::new(now.monotonic),
-            block_fetcher: BlockFetcher::default(),
+            missing_blocks: MissingBlocks::default(),
             cutoffs: CutoffCertifier::default(),
             execution: None,
             backlog: Backlog::default(),
@@ -229,9 +230,14 @@ impl<A: Application> Replica<A> {
             Message::Certificate(certificate) => self.handle_certificate(sender, certificate),
             Message::NewView(new_view) => self.handle_new_view(sender, *new_view),
             Message::StartView(start_view) => self.handle_start_view(sender, &start_view),
-            Message::BlockRequest { first_height, tip } => {
-                handle_block_request(&mut self.env, &self.chain, sender, first_height, tip)
-            }
+            Message::BlockRequest { first_height, block_count, tip } => handle_block_request(
+                &mut self.env,
+                &self.chain,
+                sender,
+                first_height,
+                block_count,
+                tip,
+            ),
             Message::Block(block) => self.handle_block(sender, *block),
             Message::BatchRequest { height, ids } => {
                 self.proposer.record_batch_request(&self.env, &self.batches, sender, &ids);
@@ -246,9 +252,7 @@ impl<A: Application> Replica<A> {
                 sender,
                 &signed_ids,
             ),
-            Message::FetchedSlots(slots) => {
-                self.batches.fetcher.work_stealing.handle_announcement(sender, &slots)
-            }
+            Message::FetchedSlots(slots) => self.batches.handle_fetched_slots(sender, &slots),
             Message::FetchedBatch(batch) => self.handle_fetched_batch(sender, batch, received_at),
         }
     }
@@ -372,7 +376,7 @@ impl<A: Application> Replica<A> {
         self.update_clean_stops();
         self.update_close_deadline();
         self.reserve_slots();
-        self.block_fetcher.request_blocks(&mut self.env, &mut self.chain);
+        self.request_blocks();
         self.batches.request_batches(&mut self.env, &self.chain);
         self.review_cutoffs();
         self.cutoffs.prefetch_batches(&mut self.env, &self.chain, &mut self.batches);

@@ -53,7 +53,7 @@ impl<A: Application> Replica<A> {
         }
         // The owner's bucket pays as for a pushed batch, so only an id that it signed may be charged.
         ids.retain(|id| {
-            batches.fetcher.is_requested(id)
+            batches.is_fetching(id)
                 || (batches.is_known_batch(id) && batches.pool.reserve_capacity(now, id))
         });
         if !ids.is_empty() {

@@ -8,7 +8,7 @@ use dalton_types::replica::{ChainView, Timer};
 use dalton_types::{Application, BlockRecord, Height, ValidatorIndex};
 
 use super::Replica;
-use crate::block_fetcher::BlockFetcher;
+use crate::missing_blocks::MissingBlocks;
 
 impl<A: Application> Replica<A> {
     /// `application` must be at the last of `recent_blocks`, which are as in
@@ -26,7 +26,7 @@ impl<A: Application> Replica<A> {
         self.proposer.handle_commit(time_ms);
         self.chain.last_commit_certificate = Some(Arc::clone(&last_record.proof.votes));
         self.chain.history_start = recent_blocks[0].header.height;
-        self.block_fetcher = BlockFetcher::default();
+        self.missing_blocks = MissingBlocks::default();
 
         if context.epoch == self.env.identity.context.epoch {
             self.chain.tree.skip_to_block(&context, last_record.header.clone());
@@ -41,7 +41,7 @@ impl<A: Application> Replica<A> {
         }
         self.env.timers.schedule(Timer::Execute, self.env.now.monotonic);
         self.update_close_deadline();
-        self.block_fetcher.request_blocks(&mut self.env, &mut self.chain);
+        self.request_blocks();
         true
     }
 

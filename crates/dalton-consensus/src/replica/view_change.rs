@@ -137,6 +137,6 @@ impl<A: Application> Replica<A> {
             .as_ref()
             .inspect(|certificate| self.chain.rules.record_certificate(certificate));
         self.prepare_blocks();
-        self.block_fetcher.request_blocks(&mut self.env, &mut self.chain);
+        self.request_blocks();
     }
 }

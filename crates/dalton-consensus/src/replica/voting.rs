@@ -11,7 +11,7 @@ use dalton_types::{
 
 use super::Replica;
 use crate::Message;
-use crate::block_fetcher::MAX_WINDOW_BLOCK_COUNT;
+use crate::missing_blocks::MAX_WINDOW_BLOCK_COUNT;
 use crate::timing::FUTURE_BLOCK_TOLERANCE_MS;
 
 /// A validator that is catching up keeps the lowest commit certificates and the newest.
@@ -176,7 +176,7 @@ impl<A: Application> Replica<A> {
         match certificate.verify(&self.env.identity.context) {
             Ok(()) => {
                 self.accept_certificate(certificate);
-                self.block_fetcher.request_blocks(&mut self.env, &mut self.chain);
+                self.request_blocks();
             }
             Err(error) => log_invalid_message(sender, error),
         }

@@ -3,7 +3,7 @@
 use super::{ChainView, OwnedEnvironment};
 use crate::{
     BATCH_ID_BYTES, BatchId, BlockHeader, ChainContext, Derivation, Height,
-    MAX_LISTED_BATCHES_PER_OWNER, MonotonicTime, TimeVoteSet, ValidatorIndex,
+    MAX_LISTED_BATCHES_PER_OWNER, TimeVoteSet, ValidatorIndex,
 };
 
 /// What the honest validators' votes may take of a proposal, which must fit a control frame.
@@ -61,9 +61,8 @@ pub trait BatchSource<M>: BatchLookup {
         ids: Vec<BatchId>,
     );
 
-    /// Spreads the fetch of `ids` over all peers, and returns `true`, if they have at least `min_bytes`.
-    fn enable_work_stealing(&mut self, now: MonotonicTime, ids: &[BatchId], min_bytes: u64)
-    -> bool;
+    /// Lets the validators fetch `ids` from each other, and returns `true`, if they have at least `min_bytes`.
+    fn share_fetch(&mut self, ids: &[BatchId], min_bytes: u64) -> bool;
 
     /// Asks `voter`, which has listed `ids`, for the owners' signatures that this validator lacks.
     fn request_signatures(

@@ -1,0 +1,109 @@
+use super::*;
+
+type Harness = dalton_bft::testing::Harness<Message>;
+
+/// Six peers have committed block 1, and this validator has had no commit for 2 s.
+fn create_lagging_harness() -> Harness {
+    let mut harness = Harness::new(7);
+    harness.set_time(2000);
+    (1..7)
+        .for_each(|peer| harness.change_status(peer, |status| status.committed_height = Height(1)));
+    harness
+}
+
+#[test]
+fn a_request_goes_to_the_nearest_holders_and_to_twice_as_many_after_a_timeout() {
+    let (mut harness, mut fetcher) = (create_lagging_harness(), Fetcher::default());
+    let mut missing = MissingBlocks::default();
+    harness.change_status(1, |status| status.history_start = Height(2));
+    let request = Message::BlockRequest { first_height: Height(1), block_count: 32, tip: None };
+    for (now_ms, sources) in [(2000, &[2, 3][..]), (2200, &[]), (2220, &[2, 4, 5, 6])] {
+        harness.set_time(now_ms);
+        missing.request_blocks(&mut harness.env, &mut harness.chain, &mut fetcher);
+        let expected: Vec<_> =
+            sources.iter().map(|&source| (Some(source), request.clone())).collect();
+        assert_eq!(harness.take_messages(), expected, "at {now_ms} ms");
+    }
+}
+
+#[test]
+fn only_the_next_block_with_its_own_votes_and_a_valid_proof_is_accepted() {
+    let Harness { keys, env, chain } = create_lagging_harness();
+    let create_child = |parent| {
+        let record = keys.commit_block(parent, Vec::new()).record;
+        StoredBlock {
+            header: record.header,
+            time_votes: record.time_votes,
+            proof: Some(record.proof),
+        }
+    };
+    let first = create_child(&keys.context.genesis_header);
+    let second = create_child(&first.header);
+    let mut missing = MissingBlocks::default();
+    for (block, is_accepted) in [
+        (second.clone(), false),
+        (StoredBlock { proof: None, ..first.clone() }, false),
+        (StoredBlock { proof: second.proof.clone(), ..first.clone() }, false),
+        (StoredBlock { time_votes: Arc::clone(&second.time_votes), ..first.clone() }, false),
+        (first.clone(), true),
+        (second, true),
+    ] {
+        let accepted = missing.accept_block(&env, &chain, ValidatorIndex(1), block.clone());
+        assert_eq!(accepted.is_some(), is_accepted, "{block:?}");
+    }
+}
+
+/// Returns the requested heights with their sources.
+fn request_heights(harness: &mut Harness, missing: &mut MissingBlocks) -> Vec<(u64, u16)> {
+    missing.request_blocks(&mut harness.env, &mut harness.chain, &mut Fetcher::default());
+    let list_heights = |(source, message): (Option<u16>, _)| {
+        let Message::BlockRequest { first_height, block_count, .. } = message else {
+            panic!("{message:?} is not a block request")
+        };
+        (first_height.0..).take(block_count as usize).map(move |height| (height, source.unwrap()))
+    };
+    harness.take_messages().into_iter().flat_map(list_heights).collect()
+}
+
+/// The quorum waits for this validator, which is 5,000 blocks behind.
+fn create_halted_harness() -> Harness {
+    let mut harness = Harness::new(7);
+    (1..7).for_each(|peer| {
+        harness.change_status(peer, |it| (it.committed_height, it.is_voter) = (Height(5000), false))
+    });
+    harness.chain.witnessed_height = Height(5000);
+    harness
+}
+
+#[test]
+fn many_small_blocks_are_requested_at_once_but_few_large_ones() {
+    for (size_bytes, expected_height) in [(1000, MAX_WINDOW_BLOCK_COUNT), (1 << 20, 6)] {
+        let mut missing = MissingBlocks::default();
+        missing.sizes_bytes.insert(Height(1), size_bytes);
+        let requests = request_heights(&mut create_halted_harness(), &mut missing);
+        assert_eq!(requests.iter().map(|(height, _)| *height).max(), Some(expected_height));
+    }
+}
+
+#[test]
+fn premature_blocks_are_bounded_and_dropped_with_the_trust_in_their_sender() {
+    let (mut harness, mut missing, sender) =
+        (create_halted_harness(), MissingBlocks::default(), ValidatorIndex(1));
+    let record = harness.keys.commit_block(&harness.keys.context.genesis_header, Vec::new()).record;
+    let mut block = StoredBlock {
+        header: record.header,
+        time_votes: record.time_votes,
+        proof: Some(record.proof),
+    };
+    missing.sizes_bytes.insert(Height(9), MAX_HELD_BYTES - 1);
+    for (height, is_held) in [(2, true), (3, false)] {
+        block.header.height = Height(height);
+        assert_eq!(missing.insert_unverified_block(sender, &block), is_held);
+    }
+    assert_eq!(missing.take_next_block(&harness.chain), None);
+    missing.distrust_sender(sender, Height(1));
+    assert!(!missing.has_unverified_blocks());
+    let requests = request_heights(&mut harness, &mut missing);
+    assert!(requests.iter().any(|&(height, _)| height == 2));
+    assert!(requests.iter().all(|&(height, source)| height == 1 || source != sender.0));
+}
