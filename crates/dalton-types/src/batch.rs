@@ -273,16 +273,19 @@ pub fn decode_and_check_batches(
 }
 
 /// Voids each of the decoded `batches` that holds an invalid signature.
-///
-/// It verifies all in one batch verification, and each batch alone only if that fails. The cost
-/// per signature falls until about 2,000 signatures.
-pub fn check_batches(context: &ChainContext, mut batches: Vec<CheckedBatch>) -> Vec<CheckedBatch> {
-    let are_signatures_valid = |batches: &[CheckedBatch]| {
-        let transactions = batches.iter().filter_map(|batch| batch.transactions.as_deref());
-        let checks: Vec<_> =
-            transactions.flatten().flat_map(Transaction::iter_signature_checks).collect();
-        context.scheme.verify_all(&checks)
-    };
+pub fn check_batches(context: &ChainContext, batches: Vec<CheckedBatch>) -> Vec<CheckedBatch> {
+    void_invalid_batches(batches, |batches| {
+        let checks = crate::iter_transactions(batches).flat_map(Transaction::iter_signature_checks);
+        context.scheme.verify_all(&Vec::from_iter(checks))
+    })
+}
+
+/// Verifies all `batches` together, and each alone only if that fails. The cost per signature
+/// falls until about 2,000 signatures.
+pub fn void_invalid_batches(
+    mut batches: Vec<CheckedBatch>,
+    are_signatures_valid: impl Fn(&[CheckedBatch]) -> bool,
+) -> Vec<CheckedBatch> {
     if !are_signatures_valid(&batches) {
         for batch in &mut batches {
             if !are_signatures_valid(std::slice::from_ref(batch)) {

@@ -10,20 +10,17 @@ use std::time::Instant;
 
 use dalton_admission::Penalty;
 use dalton_types::{Digest, Refusal, SignatureScheme};
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 
 use super::Submission;
-
-/// Each of the cache's two generations then takes 4 MiB.
-const GENERATION_ENTRY_COUNT: usize = 100_000;
+use crate::verification::SignatureCache;
 
 /// A submission and its cache key.
 type Candidate<'a> = (&'a Submission, Digest);
 
 pub struct Verifier {
     scheme: Arc<dyn SignatureScheme>,
-    /// Whether each recent signature is valid: the current generation, then the previous one.
-    cache: [HashMap<Digest, bool>; 2],
+    cache: SignatureCache,
 }
 
 impl Verifier {
@@ -38,10 +35,11 @@ impl Verifier {
         now: Instant,
         mut refuse: impl FnMut(&Submission, Refusal),
     ) -> Vec<Submission> {
-        let keys: Vec<_> = group.iter().map(compute_cache_key).collect();
+        let keys: Vec<_> =
+            group.iter().map(|submission| submission.transaction.hash_with_signatures()).collect();
         let mut batched_keys = HashSet::default();
         let candidates = group.iter().zip(keys.iter().copied()).filter(|(submission, key)| {
-            self.find_validity(key).is_none()
+            self.cache.find_validity(key).is_none()
                 && submission.origin.is_trusted(now)
                 && batched_keys.insert(*key)
         });
@@ -74,13 +72,13 @@ impl Verifier {
 
     fn check_submission(&mut self, candidate: Candidate, now: Instant) -> Result<(), Refusal> {
         let (Submission { origin, .. }, key) = candidate;
-        let is_valid = match self.find_validity(&key) {
+        let is_valid = match self.cache.find_validity(&key) {
             Some(is_valid) => is_valid,
             None if origin.is_paused(now) => return Err(Refusal::Overloaded),
             None => self.verify_batch(&[candidate]),
         };
         // A signature that is sent again stays in the cache.
-        self.record_validity(key, is_valid);
+        self.cache.record_validity(key, is_valid);
         is_valid.then_some(()).ok_or_else(|| {
             origin.add_penalty(Penalty::WastedVerification, now);
             Refusal::InvalidSignature
@@ -94,25 +92,8 @@ impl Verifier {
         let is_valid = self.scheme.verify_all(&checks.collect::<Vec<_>>());
         for (submission, key) in batch.iter().filter(|_| is_valid) {
             submission.origin.record_valid_signature();
-            self.record_validity(*key, true);
+            self.cache.record_validity(*key, true);
         }
         is_valid
     }
-
-    fn find_validity(&self, key: &Digest) -> Option<bool> {
-        self.cache.iter().find_map(|generation| generation.get(key)).copied()
-    }
-
-    fn record_validity(&mut self, key: Digest, is_valid: bool) {
-        if self.cache[0].len() >= GENERATION_ENTRY_COUNT {
-            self.cache.swap(0, 1);
-            self.cache[0].clear();
-        }
-        self.cache[0].insert(key, is_valid);
-    }
-}
-
-/// The id alone is not enough, because it does not cover the signature.
-fn compute_cache_key(submission: &Submission) -> Digest {
-    submission.transaction.hash_with_signatures()
 }
