@@ -82,7 +82,7 @@ impl Driver {
             self.handle_timers()?;
             self.serve_clients(&mut round)?;
             let validator = self.machine.get_validator();
-            self.allowance.publish_bytes(validator.get_admission_allowance_bytes());
+            self.allowance.publish_state(validator);
             let deadline = validator.find_flush_deadline();
             self.flush_deadline.publish_deadline(deadline.map(|at| self.clock.get_wake_time(at)));
         }

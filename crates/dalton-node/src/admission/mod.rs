@@ -4,12 +4,13 @@ mod queue;
 mod verifier;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use dalton_admission::{Origin, QueueItem};
 use dalton_client_protocol::RequestId;
-use dalton_types::{ChainContext, Height, Refusal, Transaction, TransactionId};
+use dalton_types::{Application, ChainContext, Height, Refusal, Transaction, TransactionId};
+use dalton_validator::Validator;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
@@ -25,6 +26,9 @@ use crate::threads::{ThreadGroup, ThreadPriority};
 /// fewer wake-ups and less time per signature; see `journal/cpu-per-transaction.md`.
 const MIN_GROUP_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_GROUP_INTERVAL: Duration = Duration::from_millis(16);
+/// For this long before a cutoff, no other transaction is verified while a bid waits. A bid that is
+/// refused earlier has time to be sent again.
+const STRICT_BID_PRIORITY_MS: u64 = 2000;
 
 pub type ConnectionId = u64;
 
@@ -54,24 +58,33 @@ impl QueueItem for Submission {
     }
 }
 
-/// The bytes that the validator's rate limit would admit now. The protocol thread publishes it, so
-/// that the excess is refused before its signatures are verified.
+/// What the validator would admit now. The protocol thread publishes it, so that the excess is
+/// refused before its signatures are verified.
 #[derive(Clone)]
-pub struct Allowance(Arc<AtomicUsize>);
+pub struct Allowance {
+    size_bytes: Arc<AtomicUsize>,
+    is_cutoff_near: Arc<AtomicBool>,
+}
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self(Arc::new(AtomicUsize::new(usize::MAX)))
+        Self { size_bytes: Arc::new(AtomicUsize::new(usize::MAX)), is_cutoff_near: Arc::default() }
     }
 }
 
 impl Allowance {
     pub fn is_limited(&self) -> bool {
-        self.0.load(Ordering::Relaxed) != usize::MAX
+        self.size_bytes.load(Ordering::Relaxed) != usize::MAX
     }
 
-    pub fn publish_bytes(&self, allowance_bytes: Option<u64>) {
-        self.0.store(allowance_bytes.map_or(usize::MAX, |bytes| bytes as usize), Ordering::Relaxed);
+    pub fn publish_state(&self, validator: &Validator) {
+        let size_bytes = validator.get_admission_allowance_bytes();
+        self.size_bytes.store(size_bytes.map_or(usize::MAX, |it| it as usize), Ordering::Relaxed);
+        let clock = validator.get_clock();
+        let now_ms = clock.read(clock.get_last_reading()).to_timestamp();
+        let cutoff_ms = validator.get_ledger().find_next_cutoff(now_ms);
+        let is_near = cutoff_ms.is_some_and(|it| it <= now_ms.add_ms(STRICT_BID_PRIORITY_MS));
+        self.is_cutoff_near.store(is_near, Ordering::Relaxed);
     }
 }
 
@@ -152,9 +165,11 @@ impl Admission {
     /// be earlier ones of any connection.
     #[must_use]
     pub fn queue_submissions(&self, submissions: Vec<Submission>) -> Vec<Submission> {
-        let (mut evicted, allowance_bytes) = (Vec::new(), self.allowance.0.load(Ordering::Relaxed));
+        let (mut evicted, allowance_bytes) =
+            (Vec::new(), self.allowance.size_bytes.load(Ordering::Relaxed));
         if !submissions.is_empty() {
             self.mailbox.update_and_wake_if(|queue| {
+                queue.is_cutoff_near = self.allowance.is_cutoff_near.load(Ordering::Relaxed);
                 evicted = queue.add_submissions(submissions, allowance_bytes);
                 !queue.is_paused()
             });

@@ -26,15 +26,18 @@ fn get_queue_index(submission: &Submission) -> usize {
     if submission.transaction.get_body().operation.is_bid() { BIDS } else { ORDINARY }
 }
 
-/// Returns each queue's index with the total up to which it is served. Bids come first, but leave
-/// a quarter to other transactions that wait.
-fn list_service_steps(total: usize) -> [(usize, usize); 3] {
-    [(BIDS, total / 4 * 3), (ORDINARY, total), (BIDS, total)]
+/// Returns each queue's index with the total up to which it is served. Bids come first. Unless a
+/// cutoff is near, they leave a quarter to other transactions that wait.
+fn list_service_steps(total: usize, is_cutoff_near: bool) -> [(usize, usize); 3] {
+    [(BIDS, if is_cutoff_near { total } else { total / 4 * 3 }), (ORDINARY, total), (BIDS, total)]
 }
 
 #[derive(Default)]
 pub struct Queue {
     queues: [FairQueue<Submission>; 2],
+    pub is_cutoff_near: bool,
+    /// Of the ordinary submissions between this queue and the protocol thread, as of the last group.
+    in_progress_bytes: usize,
     /// Of the ordinary submissions in the last group, or zero if that emptied their queue.
     longest_delay: Duration,
     /// While this is set, the thread sleeps until then, and a submission does not wake it.
@@ -46,12 +49,13 @@ impl Queue {
         self.paused_until.is_some()
     }
 
-    /// Returns the evicted submissions. `allowance_bytes` limits the ordinary queue.
+    /// Returns the evicted submissions. `allowance_bytes` limits the ordinary ones, queued or in progress.
     pub fn add_submissions(
         &mut self,
         submissions: Vec<Submission>,
         allowance_bytes: usize,
     ) -> Vec<Submission> {
+        let allowance_bytes = allowance_bytes.saturating_sub(self.in_progress_bytes);
         let (ordinary, mut limit_bytes) =
             (&self.queues[ORDINARY], MAX_QUEUE_BYTES.min(allowance_bytes));
         if self.longest_delay > MAX_QUEUE_DELAY && ordinary.get_item_count() > MAX_GROUP_COST {
@@ -82,12 +86,13 @@ impl Queue {
         group_interval: Duration,
         now: Instant,
     ) -> Poll<Vec<Submission>> {
+        self.in_progress_bytes = verified_bytes[ORDINARY];
         self.paused_until.take_if(|paused_until| *paused_until <= now);
         if self.is_paused() || self.is_empty() {
             return Poll::Pending(self.paused_until);
         }
         let (mut group, mut group_cost) = (Vec::new(), 0);
-        for (index, max_cost) in list_service_steps(MAX_GROUP_COST) {
+        for (index, max_cost) in list_service_steps(MAX_GROUP_COST, self.is_cutoff_near) {
             let queue = &mut self.queues[index];
             while group_cost < max_cost
                 && queue.get_item_count() > 0
@@ -105,6 +110,7 @@ impl Queue {
             }
         }
         let ordinary = group.iter().filter(|submission| get_queue_index(submission) == ORDINARY);
+        self.in_progress_bytes += ordinary.clone().map(Submission::get_size_bytes).sum::<usize>();
         if self.queues[ORDINARY].get_item_count() == 0 {
             self.longest_delay = Duration::ZERO;
         } else if let Some(received_at) = ordinary.map(|submission| submission.received_at).min() {
@@ -149,7 +155,8 @@ impl VerifiedQueue {
         round: &mut VecDeque<Submission>,
         max_count: usize,
     ) -> usize {
-        for (index, max_count) in list_service_steps(max_count) {
+        // Before a cutoff, the ordinary queue here gets nothing while bids wait for verification.
+        for (index, max_count) in list_service_steps(max_count, false) {
             while round.len() < max_count
                 && let Some(submission) = self.queues[index].pop_front()
             {

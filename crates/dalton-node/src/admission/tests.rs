@@ -2,22 +2,12 @@ use std::collections::VecDeque;
 
 use dalton_admission::Origins;
 use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
-use dalton_types::{AuctionId, Ed25519, Operation, Signature, SignatureCheck, SignatureScheme};
+use dalton_types::{AuctionId, Operation, Signature};
 
 use super::queue::{MAX_GROUP_COST, MAX_VERIFIED_BYTES};
 use super::*;
 use crate::mailbox::Poll;
-
-/// Records the size of each verification.
-#[derive(Default)]
-struct RecordingScheme(Mutex<Vec<usize>>);
-
-impl SignatureScheme for RecordingScheme {
-    fn verify_all(&self, checks: &[SignatureCheck]) -> bool {
-        self.0.lock().extend((!checks.is_empty()).then_some(checks.len()));
-        Ed25519.verify_all(checks)
-    }
-}
+use crate::verification::tests::RecordingScheme;
 
 /// The admission thread's state, at a constant time.
 struct Fixture {
@@ -176,6 +166,19 @@ fn the_allowance_and_a_long_delay_limit_only_ordinary_transactions() {
 }
 
 #[test]
+fn a_group_counts_against_the_allowance_until_the_protocol_thread_has_taken_it() {
+    let mut fixture = Fixture::new();
+    let (origin, transfer) = (fixture.connect_from(1), fixture.sign_transfers(1));
+    let size_bytes = transfer[0].get_size_bytes();
+    fixture.queue_transactions(&origin, &transfer);
+    for (verified_bytes, evicted_count) in [(0, 1), (size_bytes, 1), (0, 0)] {
+        fixture.take_group([0, verified_bytes]);
+        let submissions = fixture.create_submissions(&origin, &transfer);
+        assert_eq!(fixture.queue.add_submissions(submissions, size_bytes).len(), evicted_count);
+    }
+}
+
+#[test]
 fn a_bid_overtakes_the_transfers_of_its_own_connection_in_both_queues() {
     let (mut fixture, mut verified) = (Fixture::new(), VerifiedQueue::default());
     let (origin, bid) = (fixture.connect_from(1), fixture.sign_bid());
@@ -195,8 +198,9 @@ fn a_bid_overtakes_the_transfers_of_its_own_connection_in_both_queues() {
 }
 
 /// Offers `bid_count` bids and a full group of transfers per verified group, for 2,000 groups.
-fn is_any_bid_evicted(bid_count: usize) -> bool {
+fn is_any_bid_evicted(bid_count: usize, is_cutoff_near: bool) -> bool {
     let mut fixture = Fixture::new();
+    fixture.queue.is_cutoff_near = is_cutoff_near;
     let origin = fixture.connect_from(1);
     let bids = vec![fixture.sign_bid(); bid_count];
     let transfers = vec![fixture.sign_transfers(1).remove(0); MAX_GROUP_COST];
@@ -210,13 +214,12 @@ fn is_any_bid_evicted(bid_count: usize) -> bool {
 
 #[test]
 fn transfers_displace_no_bid_within_three_quarters_of_the_verification_rate() {
-    assert!(!is_any_bid_evicted(MAX_GROUP_COST / 4 * 3));
+    assert!(!is_any_bid_evicted(MAX_GROUP_COST / 4 * 3, false));
 }
 
 #[test]
-#[should_panic(expected = "a bid is refused while transfers are verified")]
-fn known_issue_transfers_displace_bids_that_need_the_whole_verification_rate() {
-    assert!(!is_any_bid_evicted(MAX_GROUP_COST), "a bid is refused while transfers are verified");
+fn transfers_displace_no_bid_before_a_cutoff() {
+    assert!(!is_any_bid_evicted(MAX_GROUP_COST, true));
 }
 
 #[test]

@@ -15,6 +15,7 @@ mod submissions;
 
 use std::net::TcpListener;
 use std::rc::Rc;
+use std::time::{Duration, Instant};
 
 use dalton_admission::{Listener, Origins, Slots};
 use dalton_client::SharedConfigurations;
@@ -32,7 +33,7 @@ pub use self::data::DataSender;
 pub use self::listener::Service;
 pub use self::queries::{create_committed_transaction, list_configurations};
 use self::submissions::Submissions;
-use crate::admission::{Admission, AdmissionResult, ConnectionId, SubmissionContext};
+use crate::admission::{Admission, AdmissionResult, Allowance, ConnectionId, SubmissionContext};
 use crate::error::describe_system_error;
 use crate::inbox::Inbox;
 use crate::recent_blocks::RecentBlocks;
@@ -103,11 +104,28 @@ pub fn start_server(
         builder
             .max_blocking_threads(blocks::DISK_THREAD_COUNT)
             .thread_name("client-reads")
+            .on_thread_park(limit_poll_rate(server.backend.admission.allowance.clone()))
             .on_thread_start(lower_thread_priority);
         let result = build_runtime(&mut builder)
             .and_then(|runtime| LocalSet::new().block_on(&runtime, serve_clients));
         result.map_err(describe_system_error("start the client server"))
     })
+}
+
+/// Returns what the thread calls before it waits for its sockets.
+///
+/// Most of a refusal's cost is the wake-up and the system calls. So while admission is limited,
+/// requests accumulate between polls.
+fn limit_poll_rate(allowance: Allowance) -> impl Fn() {
+    const LIMITED_POLL_INTERVAL: Duration = Duration::from_millis(8);
+    let polled_at = parking_lot::Mutex::new(Instant::now());
+    move || {
+        if allowance.is_limited() {
+            let mut polled_at = polled_at.lock();
+            std::thread::sleep(LIMITED_POLL_INTERVAL.saturating_sub(polled_at.elapsed()));
+            *polled_at = Instant::now();
+        }
+    }
 }
 
 impl Server {
