@@ -1,6 +1,6 @@
 # Validators without enough CPU refuse or delay timely bids
 
-**Found** when four validators [shared two cores under 60,000 tx/s](independent-check.md). It is open.
+**Found** when four validators [shared two cores under 60,000 tx/s](independent-check.md).
 
 We ran four real validators on one core of a busy host, once per row, with the load starting 4 s before a cutoff:
 
@@ -13,11 +13,12 @@ We ran four real validators on one core of a busy host, once per row, with the l
 
 So admission refuses transfers first. Bids have their own queues, and bypass the rate limit in the last 5 s.
 
-**What remains.** Bids that need more CPU than there is cannot all count. Transfers also keep a quarter of the signature verification, so bids that need more than
-three quarters of it wait, and are refused once 8 MiB of them do.
+**Cause.** Bids that need more CPU than there is cannot all count. But transfers also kept a quarter of the signature verification, so bids that needed more than
+three quarters of it waited, and were refused once 8 MiB of them did.
 
 **Failed attempt.** With strict priority for bids, the test below refused none. But under one address's flood of bids, none of 100 groups held another address's single transfer,
 and `a_full_queue_evicts_only_from_its_heaviest_connection` failed. The queue is chosen before any check of the auction, so such a flood could stop a validator's transfers at any time.
-Strict priority only just before a cutoff was not tried.
 
-**Test.** `known_issue_transfers_displace_bids_that_need_the_whole_verification_rate`. `transfers_displace_no_bid_within_three_quarters_of_the_verification_rate` covers the rest.
+**Fix.** The priority is strict in the 2 s before a cutoff. A flood of bids can stop transfers only then.
+
+**Test.** `transfers_displace_no_bid_before_a_cutoff`. `transfers_displace_no_bid_within_three_quarters_of_the_verification_rate` covers the rest.
