@@ -181,6 +181,24 @@ def test_auctions_are_listed_beyond_one_page(cluster: Cluster, client: Client) -
         client.place_bid(cluster.bob, os.urandom(32), Bid(amount_cents=10_000, rate_ppm=0))
 
 
+def test_reference_refinancing_and_halt_reach_the_ledger(cluster: Cluster, client: Client) -> None:
+    terms = replace(
+        create_terms(client.get_time_ms() + 7_000_000),
+        refinances=cluster.create_auction(client, 3_600_000),
+        reference=os.urandom(8).hex(),
+    )
+    auction = client.get_auction(client.create_auction(cluster.operator, terms))
+    assert auction
+    assert auction.terms == terms
+    with pytest.raises(TransactionError, match="auction_already_created"):
+        client.create_auction(cluster.operator, terms)
+    # Other tests share the cluster, so it must not halt.
+    with pytest.raises(TransactionError, match="missing_role"):
+        client.halt_market(cluster.bob)
+    with pytest.raises(TransactionError, match="market_not_halted"):
+        client.resume_market(cluster.operator)
+
+
 def test_auction_is_postponed_and_then_cancelled(cluster: Cluster, client: Client) -> None:
     auction_id = cluster.create_auction(client, 3_600_000)
     client.place_bid(cluster.bob, auction_id, Bid(amount_cents=10_000, rate_ppm=0))

@@ -88,5 +88,7 @@ fn create_terms(direction: Direction) -> AuctionTerms {
         outage_rule: OutageRule::Close,
         opening_timeout_ms: MIN_OPENING_TIMEOUT_MS,
         overallotment_limit_cents: 0,
+        refinances: None,
+        reference: None,
     }
 }

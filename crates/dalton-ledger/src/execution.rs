@@ -336,6 +336,9 @@ impl BlockState<'_> {
                 .is_some_and(|keys| keys.is_named_by(self.epochs.context, &body.operation))
         };
         match body.operation {
+            _ if self.market.market.halt.stops_operation(&body.operation) => {
+                TransactionResult::MarketHalted
+            }
             Operation::Transfer { .. } if names_unusable_key() => {
                 TransactionResult::InvalidPublicKey
             }
@@ -391,6 +394,12 @@ impl BlockState<'_> {
             }
             Operation::SetCreditLimits { bidder_list, ref limits } if account.roles.auctioneer => {
                 to_result(self.market.set_credit_limits(account.index, bidder_list, limits))
+            }
+            Operation::HaltMarket {} if account.roles.operator => {
+                to_result(self.market.halt_market())
+            }
+            Operation::ResumeMarket {} if account.roles.operator => {
+                to_result(self.market.resume_market())
             }
             Operation::CancelAuction { auction_id } => {
                 to_result(self.market.cancel_auction(auction_id, body.sender, account.roles))
@@ -455,6 +464,8 @@ impl BlockState<'_> {
             }
             Operation::RegisterAccount { .. }
             | Operation::UpdateConfiguration { .. }
+            | Operation::HaltMarket {}
+            | Operation::ResumeMarket {}
             | Operation::ConfirmArchive { .. }
             | Operation::ConfirmArchiveRanges { .. }
             | Operation::ConfirmArchiveIndexes { .. }

@@ -12,8 +12,8 @@ use crate::archives::Archives;
 use crate::collections::PersistentMap;
 use crate::departure::Departure;
 use crate::market::{
-    BidSigners, Collection, DeferredBooks, Extension, Grace, KeySource, Market, ReceiptAmounts,
-    Timeline,
+    BidSigners, Collection, DeferredBooks, Extension, Grace, Halt, KeySource, Market,
+    ReceiptAmounts, References, Timeline,
 };
 use crate::money::Money;
 use crate::penalties::{AccusationHistory, DriftStarts};
@@ -121,6 +121,8 @@ pub(crate) struct Version5Sections {
     registry: Registry,
     money: Money,
     grace: Grace,
+    halt: Halt,
+    references: References,
 }
 
 impl Version5Sections {
@@ -133,6 +135,8 @@ impl Version5Sections {
             registry: head.registry.clone(),
             money: head.money.clone(),
             grace: head.market.grace.clone(),
+            halt: head.market.halt.clone(),
+            references: head.market.references.clone(),
         }
     }
 
@@ -145,6 +149,8 @@ impl Version5Sections {
         head.registry = self.registry;
         head.money = self.money;
         head.market.grace = self.grace;
+        head.market.halt = self.halt;
+        head.market.references = self.references;
     }
 }
 

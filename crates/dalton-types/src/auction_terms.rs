@@ -151,9 +151,7 @@ impl Default for OutageRule {
 }
 
 /// All terms of a sealed auction on the ledger.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]
 pub struct AuctionTerms {
@@ -170,6 +168,20 @@ pub struct AuctionTerms {
     /// How far `round_up` or `nearest_lot` may exceed the offering. Beyond it the auction clears
     /// by `largest_remainder`. It must be 0 for `largest_remainder`, and positive otherwise.
     pub overallotment_limit_cents: u64,
+    /// An earlier auction in which the auctioneer also borrowed, with the same `bidder_list`. What it
+    /// owes a bidder from there counts as the bidder's funds, and an award replaces that without cash.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refinances: Option<crate::AuctionId>,
+    /// The auctioneer can create only one auction with this reference, in any letter case.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference: Option<crate::AuctionReference>,
+}
+
+crate::implement_borsh! {
+    AuctionTerms {
+        clearing, maturity_ms, day_count_basis, bidder_list | refinances | reference, outage_rule,
+        opening_timeout_ms, overallotment_limit_cents,
+    }
 }
 
 /// One entry of a bidder list.
@@ -313,6 +325,8 @@ impl AuctionTerms {
 
     pub(crate) fn needs_rules_version_4(&self) -> bool {
         matches!(self.outage_rule, OutageRule::ExtendThenClose { .. })
+            || self.refinances.is_some()
+            || self.reference.is_some()
     }
 
     /// Returns the most that the awards can total.

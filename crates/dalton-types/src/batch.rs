@@ -222,6 +222,8 @@ impl Operation {
             | Self::IssueMoney { .. }
             | Self::RedeemMoney { .. }
             | Self::CancelAuction { .. }
+            | Self::HaltMarket {}
+            | Self::ResumeMarket {}
             | Self::PostponeAuction { .. } => RulesVersion::V4,
             Self::UpdateConfiguration { update, .. }
                 if update.changes.iter().any(is_of_version_4) =>

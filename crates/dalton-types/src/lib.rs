@@ -6,6 +6,7 @@ mod macros;
 
 mod account_keys;
 mod archives;
+mod auction_reference;
 mod auction_terms;
 mod authorization;
 mod batch;
@@ -57,6 +58,7 @@ mod vote;
 
 pub use account_keys::*;
 pub use archives::*;
+pub use auction_reference::*;
 pub use auction_terms::*;
 pub use authorization::*;
 pub use batch::*;

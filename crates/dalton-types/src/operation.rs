@@ -210,6 +210,10 @@ pub enum Operation {
         amount_cents: u64,
         reference: String,
     },
+    /// Stops payments and new auctions, and extends the cutoffs that pass. Only an operator may send this
+    /// and the next.
+    HaltMarket {},
+    ResumeMarket {},
 }
 
 impl Operation {
@@ -349,6 +353,8 @@ impl Operation {
             | Self::SetRoles { .. }
             | Self::RecoverAccount { .. }
             | Self::CreateAuction { .. }
+            | Self::HaltMarket {}
+            | Self::ResumeMarket {}
             | Self::CancelAuction { .. }
             | Self::PostponeAuction { .. }
             | Self::WithdrawBid { .. }
@@ -439,7 +445,7 @@ pub enum TransactionResult {
     /// The sender has placed no bid with this `bid_id`, so nothing is withdrawn. Unlike other
     /// failures it has an effect: a bid with that id and no greater `version` will be stale.
     WithdrawalBeforeBid,
-    /// The ledger is collecting the loan in a round that spans blocks.
+    /// The ledger is collecting the loan in a round that spans blocks, or a closed auction can replace it.
     LoanInCollection,
     /// The auction's cutoff is past, or less than [`MIN_CUTOFF_NOTICE_MS`] after the block's time.
     CutoffTooNear,
@@ -463,6 +469,13 @@ pub enum TransactionResult {
     RecoveryPending,
     /// An earlier issue or redemption has this reference.
     PaymentAlreadyApplied,
+    MarketHalted,
+    MarketNotHalted,
+    /// An earlier auction of the sender has this reference.
+    AuctionAlreadyCreated,
+    /// The sender does not borrow in both auctions, or their bidder lists differ, or the earlier one has
+    /// rules version 1.
+    InvalidRefinancing,
 }
 
 impl TransactionResult {

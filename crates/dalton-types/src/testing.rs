@@ -267,6 +267,8 @@ pub fn create_auction_terms(cutoff_ms: Timestamp) -> AuctionTerms {
         outage_rule: OutageRule::Close,
         opening_timeout_ms: DEFAULT_OPENING_TIMEOUT_MS,
         overallotment_limit_cents: 0,
+        refinances: None,
+        reference: None,
     }
 }
 

@@ -78,6 +78,10 @@ impl Submission {
         }
     }
 
+    pub fn get_sender(&self) -> dalton_types::PublicKey {
+        self.transaction.get_body().sender
+    }
+
     pub fn get_certificate(&self) -> Option<&TransactionCertificate> {
         match &self.result {
             Some(Ok(Outcome::Committed(certificate))) => Some(certificate),

@@ -33,7 +33,7 @@ from ..formats.cutoff_certificates import (
     list_overloaded_validators,
     list_unconfirmed_validators,
 )
-from ..formats.events import AuctionChange, Event
+from ..formats.events import AuctionChange, Event, LoanPayment
 from ..formats.genesis import Genesis
 from ..formats.responses import Block
 from ..formats.signatures import hash_sha256
@@ -52,6 +52,9 @@ MAX_BACKLOG_BLOCKS = 576
 AUCTIONS_PER_CORRECTION_STEP = 64
 # An extended cutoff moves past its neighbours, 50 ms at a time.
 MAX_CUTOFF_SHIFT_MS = 500
+MAX_HALT_EXTENSION_MS = 60_000
+MIN_REOPENING_MS = 10_000
+FINAL_CUTOFF_SPACING_MS = 100
 
 
 @dataclass
@@ -150,6 +153,9 @@ class Auction:
     original_cutoff_ms: int | None = None
     # The first cutoff that a postponement has replaced, until a block reaches it.
     replaced_cutoff_ms: int | None = None
+    # While a halt holds the auction, the first cutoff that passed and the one after the halt.
+    held_cutoff_ms: int | None = None
+    final_cutoff_ms: int = 0
 
     def move_cutoff(self, cutoff_ms: int) -> None:
         self.original_cutoff_ms = self.original_cutoff_ms or self.terms.cutoff_ms
@@ -219,6 +225,9 @@ class AuctionModel:
         self.queue: list[Auction] = []
         self.collection = CollectionModel(self.loans, self)
         self.debt_times_ms: dict[bytes, int] = {}
+        self.halt_ms: int | None = None
+        # The payments by which the block's awards have replaced loans.
+        self.replacements: list[LoanPayment] = []
         self.timed_out_ids: list[bytes] = []
         self.lifecycle, self.awards = Verdict(), Verdict()
         self.lifecycle_counts: Counter[str] = Counter()
@@ -299,9 +308,81 @@ class AuctionModel:
             funds_cents -= self.collection.get_reserved_cents(bidder, auction.terms.cutoff_ms - 1)
         return max(0, funds_cents), None
 
+    def is_locked(self, loan_id: LoanId, time_ms: int) -> bool:
+        return any(
+            item.terms.refinances == loan_id.auction_id and item.terms.cutoff_ms <= time_ms
+            for item in self.queue
+        )
+
+    def list_refinanced_debts(self, auction: Auction, lender: bytes) -> list[Debt]:
+        return [
+            debt.accrue_interest(auction.terms.cutoff_ms)
+            for loan_id, debt in self.loans.debts.items()
+            if loan_id.auction_id == auction.terms.refinances and debt.loan.lender == lender
+        ]
+
+    def get_clearing_limits(self, auction: Auction, bidder: bytes) -> tuple[int | None, int | None]:
+        funds_cents, credit_cents = self.get_limits(auction, bidder)
+        if funds_cents is not None and not auction.provisional_arrears.get(bidder):
+            debts = self.list_refinanced_debts(auction, bidder)
+            funds_cents += sum(debt.get_replaceable_cents() for debt in debts)
+        return funds_cents, credit_cents
+
+    def replace_loans(self, auction: Auction, lender: bytes, cash_cents: int) -> int:
+        """Return what is left of an award of `cash_cents`."""
+        for debt in self.list_refinanced_debts(auction, lender):
+            if cents := min(cash_cents, debt.get_replaceable_cents()):
+                self.loans.counts["replacements"] += 1
+                self.replacements.append(self.loans.pay_loan(debt, cents))
+                self.collection.end_paid_period(auction.auctioneer)
+                cash_cents -= cents
+        return cash_cents
+
+    def halt_market(self, time_ms: int) -> Result:
+        if self.halt_ms:
+            return Result.MARKET_HALTED
+        self.halt_ms, self.collection.grace.halts[time_ms] = time_ms, math.inf
+        return Result.APPLIED
+
+    def resume_market(self, time_ms: int) -> Result:
+        if not self.halt_ms:
+            return Result.MARKET_NOT_HALTED
+        self.collection.grace.halts[self.halt_ms], self.halt_ms = time_ms, None
+        held = [item for item in self.open_auctions if item.held_cutoff_ms]
+        times_ms = [item.terms.cutoff_ms + 2 * MIN_NOTICE_MS for item in held]
+        first_ms = max([time_ms + MIN_REOPENING_MS, *times_ms])
+        order = sorted({item.held_cutoff_ms or 0 for item in held})
+        for auction in held:
+            rank = order.index(auction.held_cutoff_ms or 0)
+            auction.final_cutoff_ms = first_ms + rank * FINAL_CUTOFF_SPACING_MS
+        return Result.APPLIED
+
+    def hold_cutoff(self, auction: Auction, time_ms: int) -> int:
+        """Return the time until the cutoff that a halt gives the auction, or 0 without one."""
+        cutoff_ms, held_ms = auction.terms.cutoff_ms, auction.held_cutoff_ms
+        if self.halt_ms and (held_ms or cutoff_ms >= self.halt_ms + MIN_NOTICE_MS):
+            auction.held_cutoff_ms = held_ms or cutoff_ms
+            delay_ms = min(time_ms - self.halt_ms, MAX_HALT_EXTENSION_MS)
+        elif held_ms:
+            auction.held_cutoff_ms, delay_ms = None, auction.final_cutoff_ms - time_ms
+        else:
+            return 0
+        self.lifecycle_counts["held by a halt"] += 1
+        auction.first_miss_height = None
+        return max(delay_ms, MIN_NOTICE_MS)
+
     def create_auction(self, transaction: Transaction, terms: Terms, time_ms: int) -> Result:
+        """The workload's references are in lower case."""
+        own = (item for item in self.auctions.values() if item.auctioneer == transaction.sender)
+        references = {item.terms.reference for item in own}
+        if terms.reference and terms.reference in references:
+            return Result.AUCTION_ALREADY_CREATED
         if terms.reserve_rate_ppm is None and not terms.accepts_any_rate:
             return Result.MISSING_RESERVE_RATE
+        if terms.refinances and any(
+            item.is_auctioneer_lending for item in (terms, self.auctions[terms.refinances].terms)
+        ):
+            return Result.INVALID_REFINANCING
         if (
             terms.noncompetitive_limit_cents is not None
             and terms.noncompetitive_total_cents is None
@@ -359,6 +440,7 @@ class AuctionModel:
         if certified_result == Result.CUTOFF_CONFLICT:
             return Result.CUTOFF_CONFLICT
         auction.replaced_cutoff_ms = auction.replaced_cutoff_ms or auction.terms.cutoff_ms
+        auction.held_cutoff_ms = None
         auction.move_cutoff(postponement.cutoff_ms)
         self.lifecycle_counts["postpone"] += 1
         self.compare_auction(
@@ -433,7 +515,12 @@ class AuctionModel:
             or bool(self.list_due_auctions())
             or self.loans.has_unpaid_loan(account, cutoff_ms - 1)
         )
-        if is_pending := may_change and collection.is_pending(account, cutoff_ms):
+        earlier = None if is_borrower else self.auctions.get(auction.terms.refinances or b"")
+        may_refinance = earlier is not None and (
+            not earlier.book.is_finished or bool(self.list_refinanced_debts(auction, account))
+        )
+        is_pending = may_refinance or (may_change and collection.is_pending(account, cutoff_ms))
+        if is_pending:
             auction.provisional_arrears[account] = self.is_in_arrears(account, auction)
             auction.is_waiting = True
         return is_pending
@@ -537,7 +624,9 @@ class AuctionModel:
             if header.time_ms < terms.cutoff_ms:
                 auction.book.observe_close(genesis, block)
                 continue
-            delay_ms = auction.plan_extension(genesis, block, parent_time_ms)
+            delay_ms = self.hold_cutoff(auction, header.time_ms) or auction.plan_extension(
+                genesis, block, parent_time_ms
+            )
             rule = auction.select_rule(delay_ms > 0)
             reason = VoidReason.MISSED_CUTOFF_CLOSE if rule == OutageRule.VOID else None
             is_borrowing = rule == OutageRule.CLOSE and not terms.is_auctioneer_lending
@@ -586,7 +675,7 @@ class AuctionModel:
                 content = self.plaintexts.get(bid.payload)
                 earlier = [item for owner, item in valid.values() if owner == bidder]
                 status = get_status(
-                    auction.terms, content, earlier, *self.get_limits(auction, bidder)
+                    auction.terms, content, earlier, *self.get_clearing_limits(auction, bidder)
                 )
                 if bidder in auction.unopened_bidders:
                     is_lending = auction.terms.is_auctioneer_lending
@@ -606,7 +695,7 @@ class AuctionModel:
         stop_out_ppm, proration, awards = clear_auction(auction.terms, valid)
         settlements, loan_count = [], 0
         for bidder in auction.limits:
-            limits = self.get_limits(auction, bidder)
+            limits = self.get_clearing_limits(auction, bidder)
             bids = tuple(
                 replace(outcome, award=awards.get(position))
                 for position, (owner, outcome) in outcomes.items()
@@ -634,6 +723,7 @@ class AuctionModel:
         )
         awards = [bid.award for bid in settlement.bids if bid.award]
         total_cents = sum(award.amount_cents for award in awards)
+        total_cents = self.replace_loans(auction, bidder, total_cents)
         self.collection.credit_account(borrower, total_cents, terms.cutoff_ms)
         for index, award in enumerate(awards, start=settlement.first_loan_index):
             loan = Loan(

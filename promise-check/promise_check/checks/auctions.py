@@ -9,7 +9,14 @@ from ..formats.auctions import SealedAuction
 from ..formats.events import AuctionChange
 from ..formats.responses import Committed
 from ..formats.statements import AccountStatement, StateStatement
-from ..formats.transactions import OPERATION_OFFSET, Cancellation, Creation, Postponement, Repayment
+from ..formats.transactions import (
+    OPERATION_OFFSET,
+    Cancellation,
+    Creation,
+    MarketControl,
+    Postponement,
+    Repayment,
+)
 from .ledger import compare_results
 from .ledger_model import replay_chain
 from .verdict import Verdict
@@ -33,7 +40,7 @@ def check_auction_lifecycle(evidence: Evidence) -> Verdict:
 
 def check_auction_controls(evidence: Evidence) -> Verdict:
     """Only its auctioneer cancels or postpones an auction, until 2 s before the cutoff."""
-    return compare_results(evidence, (Cancellation, Postponement))
+    return compare_results(evidence, (Cancellation, Postponement, MarketControl))
 
 
 def check_auction_awards(evidence: Evidence) -> Verdict:

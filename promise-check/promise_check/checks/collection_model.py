@@ -30,6 +30,7 @@ class ClosedAuctions(Protocol):
     def count_correction_steps(self, time_ms: int) -> int: ...
     def is_party(self, account: bytes, last_ms: int) -> bool: ...
     def may_pay_before(self, account: bytes, time_ms: int) -> bool: ...
+    def is_locked(self, loan_id: LoanId, time_ms: int) -> bool: ...
     def list_cutoffs(self) -> list[int]: ...
     def list_undecided_times(self) -> list[int]: ...
     def resize_hold(self, bidder: bytes) -> int: ...
@@ -115,6 +116,8 @@ class CollectionModel:
         return max(times_ms, default=0)
 
     def must_be_collected(self, loan_id: LoanId) -> bool:
+        if self.auctions.is_locked(loan_id, self.time_ms):
+            return True
         if loan_id not in self.loans.unpaid_ids:
             return False
         loan, time_ms = self.loans.debts[loan_id].loan, self.get_last_undecided_time()
@@ -225,6 +228,7 @@ class Round:
         # The balances are in order of registration.
         self.indexes = {account: index for index, account in enumerate(model.balances)}
         self.network = DebtNetwork()
+        self.locked_borrowers: set[bytes] = set()
         self.debts: dict[LoanId, Debt] = {}
         self.allocated_cents: Counter[tuple[int, int]] = Counter()
 
@@ -243,6 +247,8 @@ class Round:
                 )
                 self.accounts |= {borrower, lender}
                 self.debts[loan_id] = debt
+                if self.auctions.is_locked(loan_id, self.time_ms):
+                    self.locked_borrowers.add(borrower)
                 self.loans.round_ids.add(loan_id)
                 yield 1
 
@@ -269,6 +275,10 @@ class Round:
             ):
                 network.waiting.add(index)
                 cash_cents = 0 if index in network.indebted else cash_cents
+        if owed_cents and account in self.locked_borrowers:
+            network.waiting.add(index)
+            network.indebted.add(index)
+            cash_cents = 0
         if owed_cents and not (index in network.waiting and index in network.indebted):
             step_count += self.auctions.count_correction_steps(time_ms)
         self.balances[account] -= cash_cents
@@ -336,7 +346,7 @@ class Round:
         has_grace = self.model.grace.has_period_after(loan.borrower, self.time_ms)
         if debt.loan.status == LoanStatus.ACTIVE and not has_grace:
             self.model.grace.periods.pop(loan.borrower, None)
-            if loan.rate_ppm < 0:
+            if loan.rate_ppm < 0 and loan.accrued_until_ms < self.time_ms:
                 debt = replace(debt, loan=replace(debt.loan, accrued_until_ms=self.time_ms))
             self.loans.counts["defaults"] += 1
             debt = replace(debt, loan=replace(debt.loan, status=LoanStatus.DEFAULTED))

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 MAX_GRACE_MS = 3_600_000
+HALT_GRACE_MS = 300_000
 
 
 class End(NamedTuple):
@@ -37,13 +38,19 @@ class GraceModel:
         self.offers: list[Offer] = []
         # By lender, the time from which each end is offered.
         self.lender_offers: dict[bytes, dict[End, int]] = defaultdict(dict)
+        # By the start of a halt, its end.
+        self.halts: dict[int, float] = {}
         self.periods: dict[bytes, Period] = {}
 
     def has_period_after(self, account: bytes, time_ms: int) -> bool:
         return account in self.periods and self.periods[account].get_end_ms() > time_ms
 
     def list_offers(self, time_ms: int) -> list[Offer]:
-        return [item for item in self.offers if item.first_ms <= time_ms <= item.last_ms]
+        offers = [item for item in self.offers if item.first_ms <= time_ms <= item.last_ms]
+        if any(start < time_ms <= end + HALT_GRACE_MS for start, end in self.halts.items()):
+            end_ms = time_ms - time_ms % HALT_GRACE_MS + HALT_GRACE_MS
+            offers.append(Offer(None, time_ms, time_ms, End(end_ms, False), None))
+        return offers
 
     def has_offer_at(self, time_ms: int) -> bool:
         ends = (end for offers in self.lender_offers.values() for end in offers)

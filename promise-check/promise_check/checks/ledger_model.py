@@ -26,6 +26,7 @@ from ..formats.transactions import (
     Cancellation,
     Creation,
     CreditLimits,
+    MarketControl,
     Postponement,
     Registration,
     Repayment,
@@ -78,6 +79,14 @@ class LedgerModel:
         """`events` are those of the block's remaining successful repayments and postponements."""
         result, time_ms, loans = position.entry.result, position.header.time_ms, self.sealed.loans
         match transaction.operation:
+            case Transfer() | Repayment() | Creation() | Announcement() if self.sealed.halt_ms:
+                return Result.MARKET_HALTED
+            case MarketControl() if result == Result.CONTROLS_NOT_ENABLED:
+                pass
+            case MarketControl(is_halt=True):
+                return self.sealed.halt_market(time_ms)
+            case MarketControl():
+                return self.sealed.resume_market(time_ms)
             case Transfer() as transfer:
                 return self.execute_transfer(transaction.sender, transfer, result, time_ms)
             case Bid(auction_id) as bid if auction_id in self.books:
@@ -109,6 +118,8 @@ class LedgerModel:
                 Result.APPLIED,
                 Result.INSUFFICIENT_FUNDS,
                 Result.MISSING_RESERVE_RATE,
+                Result.AUCTION_ALREADY_CREATED,
+                Result.INVALID_REFINANCING,
             ):
                 return self.sealed.create_auction(transaction, terms, time_ms)
             case CreditLimits(bidder_list, limits) if result == Result.APPLIED:
@@ -154,7 +165,9 @@ class LedgerModel:
                     self.sealed.lifecycle.add_case(False, message)
         self.sealed.update_debt_times()
         collected = [event for event in events if isinstance(event, LoanPayment | LoanDefault)]
-        for actual, expected in zip_longest(collected, self.sealed.collection.collect_debts()):
+        predicted = [*self.sealed.replacements, *self.sealed.collection.collect_debts()]
+        self.sealed.replacements.clear()
+        for actual, expected in zip_longest(collected, predicted):
             self.sealed.loans.compare_event(actual, expected, header.height)
         self.sealed.finalize_limits(voided)
 

@@ -43,6 +43,10 @@ class Debt:
     def get_due_cents(self) -> int:
         return max(0, self.loan.principal_cents + self.loan.interest_cents)
 
+    def get_replaceable_cents(self) -> int:
+        is_active = self.loan.status == LoanStatus.ACTIVE
+        return min(self.loan.principal_cents, self.get_due_cents()) if is_active else 0
+
     def find_zero_time_ms(self) -> int | None:
         """Return when a negative rate leaves a defaulted loan with at most half a cent to pay."""
         loan = self.loan

@@ -4,7 +4,7 @@ import struct
 from dataclasses import dataclass
 from enum import IntEnum
 
-from .borsh import FormatError, Reader, encode_integer, encode_option
+from .borsh import FormatError, Reader, encode_bytes, encode_integer, encode_option
 from .cutoff_certificates import read_mask
 
 PLAINTEXT_BYTES = 32
@@ -82,6 +82,8 @@ class Terms:
     maturity_ms: int
     is_basis_365: bool
     bidder_list: int | None
+    refinances: bytes | None
+    reference: bytes | None
     outage_rule: int
     extension_ms: int
     max_extension_count: int
@@ -195,7 +197,14 @@ def encode_terms(terms: Terms) -> bytes:
     )
     encoding += struct.pack("<IQQ", terms.max_bids_per_bidder, terms.open_ms, terms.cutoff_ms)
     encoding += struct.pack("<Q?", terms.maturity_ms, terms.is_basis_365)
-    encoding += encode_option(terms.bidder_list, "I") + bytes([terms.outage_rule])
+    encoding += share_tag(
+        encode_option(terms.bidder_list, "I"),
+        share_tag(
+            b"\1" + terms.refinances if terms.refinances else b"\0",
+            b"\1" + encode_bytes(terms.reference) if terms.reference else b"\0",
+        ),
+    )
+    encoding += bytes([terms.outage_rule])
     if terms.outage_rule >= OutageRule.EXTEND:
         encoding += encode_integer(terms.extension_ms, 8)
     if terms.outage_rule == OutageRule.EXTEND_THEN_CLOSE:
@@ -225,7 +234,9 @@ def read_terms(reader: Reader) -> Terms:
         cutoff_ms=reader.read_integer(8),
         maturity_ms=reader.read_integer(8),
         is_basis_365=reader.read_bool(),
-        bidder_list=reader.read_option("I"),
+        bidder_list=reader.read_integer(4) if (tags := reader.read_shared_tag(3))[0] else None,
+        refinances=reader.read_array(32) if tags[1] else None,
+        reference=reader.read_bytes() if tags[2] else None,
         outage_rule=(outage_rule := reader.read_integer(1)),
         extension_ms=reader.read_integer(8) if outage_rule >= OutageRule.EXTEND else 0,
         max_extension_count=reader.read_integer(4) if outage_rule > OutageRule.EXTEND else 0,

@@ -48,6 +48,11 @@ class Result(IntEnum):
     LOAN_IN_COLLECTION = 35
     CUTOFF_TOO_NEAR = 36
     AUCTION_ALREADY_CANCELLED = 37
+    CONTROLS_NOT_ENABLED = 38
+    MARKET_HALTED = 49
+    MARKET_NOT_HALTED = 50
+    AUCTION_ALREADY_CREATED = 51
+    INVALID_REFINANCING = 52
 
 
 class Refusal(IntEnum):
@@ -123,6 +128,11 @@ class Postponement:
     cutoff_ms: int
 
 
+@dataclass(frozen=True)
+class MarketControl:
+    is_halt: bool
+
+
 Operation = (
     Transfer
     | Registration
@@ -133,6 +143,7 @@ Operation = (
     | Repayment
     | Cancellation
     | Postponement
+    | MarketControl
 )
 
 
@@ -174,6 +185,8 @@ def encode_operation(operation: Operation) -> bytes:
             )
         case Repayment(loan_id, principal_cents):
             return b"\x0c" + encode_loan_id(loan_id) + encode_option(principal_cents, "Q")
+        case MarketControl(is_halt):
+            return bytes([31 if is_halt else 32])
         case Cancellation(auction_id):
             return b"\x12" + auction_id
         case Postponement(auction_id, cutoff_ms):
@@ -201,6 +214,8 @@ def read_operation(reader: Reader) -> Operation:
             operation = CreditLimits(bidder_list, limits)
         case 12:
             operation = Repayment(read_loan_id(reader), reader.read_option("Q"))
+        case 31 | 32 as tag:
+            operation = MarketControl(tag == 31)
         case 18:
             operation = Cancellation(reader.read_array(32))
         case 19:

@@ -80,6 +80,7 @@ class Cluster:
         self.run_command("genesis", "create", "--output", self.genesis_path, *arguments)
         genesis = json.loads(self.genesis_path.read_bytes())
         genesis["parameters"]["snapshot_interval_blocks"] = SNAPSHOT_INTERVAL_BLOCKS
+        genesis["parameters"].setdefault("operator_controls", {"recovery_delay_ms": 86_400_000})
         genesis["time_ms"] += OLD_CLOCK_OFFSET_MS
         self.genesis_path.write_text(json.dumps(genesis))
         return public_keys

@@ -49,7 +49,7 @@ EXTRA_BIDDER_LEAD_MS = 1000
 LARGE_AUCTION_PROBABILITY = 0.2
 
 
-def choose_terms() -> Terms:
+def choose_terms(earlier_ids: list[bytes]) -> Terms:
     now_ms = int(get_time_ms())
     # Rounding gives some auctions one cutoff, so that they share the bidders' funds.
     cutoff_ms = now_ms + NOTICE_MS + -now_ms % random.choice((1, 1500))
@@ -77,6 +77,10 @@ def choose_terms() -> Terms:
         maturity_ms=cutoff_ms + random.randrange(2000, 8000),
         is_basis_365=random.random() < 0.5,
         bidder_list=BIDDER_LIST if is_lending else None,
+        refinances=random.choice([*earlier_ids[-6:], None])
+        if random.random() < (0.05 if is_lending else 0.7)
+        else None,
+        reference=random.choice((None, b"r%d" % random.randrange(150))),
         outage_rule=outage_rule,
         extension_ms=2000 if outage_rule >= OutageRule.EXTEND else 0,
         max_extension_count=random.choice((1, 2)) if outage_rule > OutageRule.EXTEND else 0,
@@ -97,6 +101,7 @@ class SealedAuctionWorkload:
         self.clients = clients
         self.auctioneer = auctioneer
         self.auction_ids: deque[bytes] = deque(maxlen=12)
+        self.borrowing_ids: list[bytes] = []
         # These accounts only lend, and use the connections of `clients`.
         self.extra_bidder_keys = [Ed25519PrivateKey.generate() for _ in range(EXTRA_BIDDER_COUNT)]
 
@@ -139,7 +144,7 @@ class SealedAuctionWorkload:
         await client.submit_transaction(client.sign_operation(operation), fanout=2)
 
     async def run_auction(self) -> None:
-        transaction = self.auctioneer.sign_operation(Creation(choose_terms()))
+        transaction = self.auctioneer.sign_operation(Creation(choose_terms(self.borrowing_ids)))
         if await self.auctioneer.submit_transaction(transaction, fanout=2) != Result.APPLIED:
             return
         auction_id = compute_id(transaction)[8:]
@@ -148,6 +153,8 @@ class SealedAuctionWorkload:
             auction := await self.auctioneer.fetch_state(auction_id), SealedAuction
         ):
             await asyncio.sleep(0.1)
+        if not auction.terms.is_auctioneer_lending:
+            self.borrowing_ids.append(auction_id)
         bids: list[tuple[int, Ed25519PrivateKey | None]] = [(item, None) for item in BID_LEADS_MS]
         if not auction.terms.is_auctioneer_lending and random.random() < LARGE_AUCTION_PROBABILITY:
             bids += ((EXTRA_BIDDER_LEAD_MS, key) for key in self.extra_bidder_keys)

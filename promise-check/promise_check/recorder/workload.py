@@ -15,6 +15,7 @@ from ..formats.transactions import (
     MAX_TRANSACTION_BYTES,
     Announcement,
     Bid,
+    MarketControl,
     Registration,
     Result,
     Transfer,
@@ -28,6 +29,9 @@ from .sealed_auctions import SealedAuctionWorkload
 FUNDING_CENTS = 10_000_000
 EXTRA_BIDDER_FUNDING_CENTS = 1_000_000
 ACCOUNT_EXISTS = 9
+# No loan defaults for minutes after a halt, so the first one comes late.
+HALT_INTERVALS_S = (35, 45)
+HALT_DURATIONS_S = (2, 4)
 AUCTION_INTERVAL_S = 1.3
 AUCTION_NOTICE_MS = 4000
 AUCTION_OPEN_MS = 1500
@@ -130,6 +134,21 @@ class Workload:
             group.create_task(self.run_auction())
             await asyncio.sleep(AUCTION_INTERVAL_S)
 
+    async def halt_and_resume(self) -> None:
+        await self.operator.commit_operation(MarketControl(is_halt=True))
+        await asyncio.sleep(random.uniform(*HALT_DURATIONS_S))
+        await self.operator.commit_operation(MarketControl(is_halt=False))
+
+    async def run_halts(self) -> None:
+        while True:
+            await asyncio.sleep(random.uniform(*HALT_INTERVALS_S))
+            # The end of the load must not leave the market halted.
+            halt = asyncio.create_task(self.halt_and_resume())
+            try:
+                await asyncio.shield(halt)
+            finally:
+                await halt
+
     async def generate_load(self, operations_per_s: float) -> None:
         """Start operations at random times, whether or not earlier ones have finished."""
         await asyncio.gather(
@@ -144,6 +163,7 @@ class Workload:
         }
         async with asyncio.TaskGroup() as group:
             group.create_task(self.run_auctions(group))
+            group.create_task(self.run_halts())
             group.create_task(self.sealed.run_auctions(group))
             while True:
                 send_operation = random.choices(list(weights), list(weights.values()))[0]

@@ -86,6 +86,8 @@ class AuctionTerms:
     outage_rule: OutageRule = ExtendThenCloseOnOutage()
     opening_timeout_ms: U64 = 60_000
     overallotment_limit_cents: U64 = 0
+    refinances: Bytes32 | None = None
+    reference: str | None = None
 
 
 @dataclass(frozen=True)

@@ -57,6 +57,10 @@ TransactionResult = Literal[
     "account_not_frozen",
     "recovery_pending",
     "payment_already_applied",
+    "market_halted",
+    "market_not_halted",
+    "auction_already_created",
+    "invalid_refinancing",
 ]
 
 

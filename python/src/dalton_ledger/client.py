@@ -29,9 +29,11 @@ from .loans import Loan, LoanId
 from .operations import (
     CancelAuction,
     CreateAuction,
+    HaltMarket,
     Operation,
     PostponeAuction,
     RepayLoan,
+    ResumeMarket,
     Transfer,
     WithdrawBid,
 )
@@ -261,6 +263,13 @@ class Client:
                 result = error.outcome.result if isinstance(error.outcome, Committed) else None
                 if result != "sealing_key_unavailable" or time.monotonic() > deadline:
                     raise
+
+    def halt_market(self, key: PrivateKey) -> Committed:
+        """Stops payments and new auctions, and extends the cutoffs that pass meanwhile."""
+        return self.execute_operation(key, HaltMarket())
+
+    def resume_market(self, key: PrivateKey) -> Committed:
+        return self.execute_operation(key, ResumeMarket())
 
     def cancel_auction(self, key: PrivateKey, auction_id: bytes) -> Committed:
         """Voids the auction without opening its bids, if that commits 2 s before the cutoff."""

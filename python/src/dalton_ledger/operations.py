@@ -51,6 +51,16 @@ class CreateAuction:
 
 
 @dataclass(frozen=True)
+class HaltMarket:
+    KIND: ClassVar = "halt_market"
+
+
+@dataclass(frozen=True)
+class ResumeMarket:
+    KIND: ClassVar = "resume_market"
+
+
+@dataclass(frozen=True)
 class CancelAuction:
     KIND: ClassVar = "cancel_auction"
     auction_id: Bytes32
@@ -101,6 +111,8 @@ Operation = (
     | AnnounceAuction
     | SubmitBid
     | CreateAuction
+    | HaltMarket
+    | ResumeMarket
     | CancelAuction
     | PostponeAuction
     | WithdrawBid

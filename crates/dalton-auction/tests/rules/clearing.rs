@@ -109,6 +109,8 @@ fn clear_level(
         day_count_basis: DayCountBasis::Days360,
         bidder_list: None,
         outage_rule: OutageRule::Close,
+        refinances: None,
+        reference: None,
         opening_timeout_ms: DEFAULT_OPENING_TIMEOUT_MS,
         overallotment_limit_cents,
     };

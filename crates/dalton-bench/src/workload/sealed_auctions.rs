@@ -130,6 +130,8 @@ impl SealedAuctionFactory {
             },
             opening_timeout_ms: DEFAULT_OPENING_TIMEOUT_MS,
             overallotment_limit_cents: 0,
+            refinances: None,
+            reference: None,
         };
         Operation::CreateAuction { terms: Box::new(terms) }
     }

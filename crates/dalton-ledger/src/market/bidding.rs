@@ -42,6 +42,10 @@ impl MarketExecution<'_> {
         announced: &Auctions,
         withdraw_funds: impl FnOnce(u64) -> bool,
     ) -> Result<(), TransactionResult> {
+        // This comes first, because the times of a repeated creation may have become invalid.
+        if let Some(reference) = terms.reference {
+            self.market.references.check_unused(auctioneer.index, reference)?;
+        }
         let terms = &terms.resolve_defaults(self.rules_version).map_err(TermsError::to_result)?;
         let (open_ms, cutoff_ms) = (terms.clearing.open_ms, terms.clearing.cutoff_ms);
         let market = &self.market;
@@ -50,6 +54,7 @@ impl MarketExecution<'_> {
         {
             return Err(TransactionResult::UnknownBidderList);
         }
+        market.check_refinancing(auctioneer, terms)?;
         let open_auctioneers = market.open_books.values().map(|book| book.auctioneer);
         let auctioneers =
             open_auctioneers.chain(market.queue.iter().map(|closed| closed.auctioneer));
@@ -62,6 +67,9 @@ impl MarketExecution<'_> {
         let escrow_cents = terms.get_escrow_cents();
         if !withdraw_funds(escrow_cents) {
             return Err(TransactionResult::InsufficientFunds);
+        }
+        if let Some(reference) = terms.reference {
+            self.market.references.add_reference(auctioneer.index, reference);
         }
         let auction = SealedAuction {
             summary: AuctionSummary::new(id, auctioneer.key, open_ms, cutoff_ms),
@@ -178,7 +186,8 @@ impl MarketExecution<'_> {
             return true;
         }
         let is_backed = terms.bidder_list.is_some()
-            || balance_cents + market.holds.get_held_cents(account) >= terms.clearing.lot_cents;
+            || balance_cents + market.holds.get_held_cents(account) >= terms.clearing.lot_cents
+            || market.sum_replaceable_cents(terms, account) >= terms.clearing.lot_cents;
         let event_limit = SharedLimit {
             total: if is_backed { u64::MAX } else { MAX_UNBACKED_EVENTS },
             per_holder: (EVENTS_PER_BID_ID * get_max_bid_ids(terms)).into(),

@@ -120,6 +120,11 @@ impl MarketExecution<'_> {
                 continue;
             }
             let book = self.market.open_books.remove(&(cutoff_ms, id)).expect("the key was listed");
+            if let Some(delay_ms) = self.hold_cutoff(id, cutoff_ms) {
+                self.market.extensions.remove(&id);
+                self.extend_cutoff(id, book, delay_ms, announced);
+                continue;
+            }
             if let Some(extension) = self.plan_extension(id, parent_time_ms, input) {
                 self.extend_auction(id, book, extension, announced);
                 continue;

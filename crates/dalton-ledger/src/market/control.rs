@@ -44,6 +44,7 @@ impl MarketExecution<'_> {
         check_auction_times(announced, &self.market, self.time_ms, summary.open_ms, cutoff_ms)?;
         let book = self.market.open_books.remove(&(summary.cutoff_ms, id));
         self.move_cutoff(id, book.expect("the cutoff is not reached"), cutoff_ms);
+        self.market.halt.release_cutoff(id);
         self.market.grace.record_postponement(id, summary.cutoff_ms);
         Ok(())
     }
@@ -82,6 +83,7 @@ impl MarketExecution<'_> {
             self.credit_account(book.auctioneer.index, book.escrow_cents, parent_time_ms, balances);
             self.record_voiding(id, VoidReason::Cancelled);
             self.market.extensions.remove(&id);
+            self.market.halt.release_cutoff(id);
             self.market.grace.record_cancellation(id, parent_time_ms);
             let mut pending = PendingAccounts::new(self, parent_time_ms);
             self.visit_or_defer_book(key, book, &mut pending, balances);

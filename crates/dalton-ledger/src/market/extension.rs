@@ -77,22 +77,33 @@ impl MarketExecution<'_> {
         extension: Extension,
         announced: &Auctions,
     ) {
-        let previous_ms = self.market.auctions[&id].summary.cutoff_ms;
-        let cutoff_ms = self.select_extended_cutoff(previous_ms, extension.delay_ms, announced);
         if self.rules_version >= RulesVersion::V3 {
             self.market.extensions.insert(id, extension);
         }
         let is_new_outage = extension.first_height == self.height;
         self.edit_auction(id).extension_count += u32::from(is_new_outage);
+        self.extend_cutoff(id, book, extension.delay_ms, announced);
+    }
+
+    /// Moves a cutoff that this block reaches to about `delay_ms` after the block.
+    pub(super) fn extend_cutoff(
+        &mut self,
+        id: AuctionId,
+        book: OpenBook,
+        delay_ms: u64,
+        announced: &Auctions,
+    ) {
+        let previous_ms = self.market.auctions[&id].summary.cutoff_ms;
+        let cutoff_ms = self.select_extended_cutoff(previous_ms, delay_ms, announced);
         self.move_cutoff(id, book, cutoff_ms);
         if self.rules_version >= RulesVersion::V4 {
-            self.market.offer_grace_for_extension(id, previous_ms, extension.delay_ms);
+            self.market.offer_grace_for_extension(id, previous_ms, delay_ms);
         }
     }
 
     /// Must be called in ascending order of `previous_ms`. Under rules version 4, cutoffs with the same
     /// `delay_ms` keep that order, because one auction's award can fund a bid in the next.
-    pub(super) fn select_extended_cutoff(
+    fn select_extended_cutoff(
         &mut self,
         previous_ms: Timestamp,
         delay_ms: u64,

@@ -37,7 +37,7 @@ pub(crate) struct Loans {
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct LoanTerms {
     pub auctioneer: Party,
-    direction: Direction,
+    pub direction: Direction,
     basis: DayCountBasis,
     pub maturity_ms: Timestamp,
     pub list: Option<ListId>,
@@ -240,6 +240,17 @@ impl Loans {
         Some(book.accrue_loan(LoanId { index, ..first }, *record, time_ms))
     }
 
+    pub(super) fn iter_bidder_loans(
+        &self,
+        auction_id: AuctionId,
+        bidder: u32,
+        time_ms: Timestamp,
+    ) -> impl Iterator<Item = AccruedLoan> {
+        let range = self.account_ranges.get(&(bidder, auction_id));
+        (range.into_iter().flat_map(|&(first, last)| first..=last))
+            .filter_map(move |index| self.find_loan(LoanId { auction_id, index }, time_ms))
+    }
+
     /// Appends one loan per award. `awards` is not empty, and is all that the bidder gets.
     pub(super) fn add_loans(
         &mut self,
@@ -339,6 +350,7 @@ impl MarketExecution<'_> {
         }
         if self.market.collection.is_in_round(id)
             || self.must_be_collected(&loan)
+            || self.are_loans_locked(id.auction_id, self.time_ms)
             || self.has_reached_zero(id, self.time_ms)
         {
             return Err(TransactionResult::LoanInCollection);

@@ -101,7 +101,11 @@ impl MarketExecution<'_> {
         if self.market.get_loan_rules(loan.id.auction_id) >= RulesVersion::V2 {
             // An unpaid loan stays. A repaid loan has accrued until its maturity or its last payment.
             let end_ms = loan.record.accrued_until_ms.add_ms(REPAID_LOAN_RETENTION_MS);
-            if loan.record.status != LoanStatus::Repaid || self.time_ms < end_ms {
+            // A refinancing can repay a loan that a round has loaded and postponed.
+            if loan.record.status != LoanStatus::Repaid
+                || self.time_ms < end_ms
+                || self.market.collection.is_in_round(loan.id)
+            {
                 return Some(self.time_ms.add_ms(REPAID_LOAN_RETENTION_MS));
             }
         } else {

@@ -19,6 +19,7 @@ mod control;
 mod credit;
 mod deferred_books;
 mod extension;
+mod halt;
 mod holds;
 mod key_reports;
 mod loans;
@@ -27,6 +28,8 @@ mod opening;
 mod opening_deadlines;
 mod opening_job;
 mod participants;
+mod references;
+mod refinancing;
 mod revocation;
 mod settlement;
 mod settlement_order;
@@ -57,6 +60,7 @@ pub use self::deferred_books::CLOSED_BIDDERS_PER_BLOCK;
 pub(crate) use self::deferred_books::DeferredBooks;
 pub(crate) use self::extension::Extension;
 pub use self::extension::MAX_BACKLOG_BLOCKS;
+pub(crate) use self::halt::Halt;
 use self::holds::Holds;
 pub(crate) use self::key_reports::KeySource;
 pub use self::key_reports::MAX_EXECUTED_PAIRINGS;
@@ -64,6 +68,7 @@ use self::loans::Loans;
 pub use self::loans::{MAX_LOANS, MAX_LOANS_PER_AUCTIONEER};
 pub use self::maturity::{DEFAULTED_LOAN_RETENTION_MS, LOANS_PER_BLOCK, REPAID_LOAN_RETENTION_MS};
 pub use self::opening_job::OpeningJob;
+pub(crate) use self::references::References;
 pub(crate) use self::revocation::BidSigners;
 pub use self::settlement_order::SETTLED_BIDDERS_PER_BLOCK;
 use self::timeline::PendingIndex;
@@ -138,6 +143,12 @@ pub(crate) struct Market {
     /// In [`crate::sections::Version5Sections`].
     #[borsh(skip)]
     pub grace: Grace,
+    /// In [`crate::sections::Version5Sections`].
+    #[borsh(skip)]
+    pub halt: Halt,
+    /// In [`crate::sections::Version5Sections`].
+    #[borsh(skip)]
+    pub references: References,
     /// In [`crate::sections::Version5Sections`].
     #[borsh(skip)]
     pub bid_signers: BidSigners,

@@ -73,6 +73,14 @@ impl MarketExecution<'_> {
         let &BookVisit { key: key @ (cutoff_ms, _), ref auction, list, is_out_of_order } = visit;
         let is_lender = auction.terms.clearing.direction == Direction::LowestRateFirst;
         let is_pending = match is_lender {
+            // Clearing adds what the auction can replace, so no limit is final.
+            true if auction
+                .terms
+                .refinances
+                .is_some_and(|id| self.market.may_have_loan(id, account_index)) =>
+            {
+                true
+            }
             true => {
                 pending.is_pending(self, account_index)
                     || self.pending_index.deferred.has_bid_before(&self.market, account_index, key)

@@ -155,7 +155,7 @@ impl MarketExecution<'_> {
         self.finish_auction(closed.id, AuctionPhase::Settled { height, time_ms, result });
     }
 
-    /// Records the bidder's loans. Returns the number of its bids, and the award for the caller to pay.
+    /// Records the bidder's loans. Returns the number of its bids and replaced loans, and the cash for the caller to pay.
     fn settle_next_bidder(
         &mut self,
         closed: &ClosedAuction,
@@ -175,11 +175,12 @@ impl MarketExecution<'_> {
             .collect();
         let awards: Vec<BidAward> = bids.iter().filter_map(|bid| bid.award).collect();
         let awarded_cents = awards.iter().map(|award| award.amount_cents).sum();
+        let (cash_cents, payment_count) = self.replace_loans(terms, bidder.index, awarded_cents);
 
         let market = &mut self.market;
         if !awards.is_empty() {
             if let Some(list) = ListId::from_terms(closed.auctioneer, terms) {
-                market.credit_lines.edit_line(list, bidder.key).draw_credit(awarded_cents);
+                market.credit_lines.edit_line(list, bidder.key).draw_credit(cash_cents);
             }
             market.loans.add_loans(
                 closed.id,
@@ -201,6 +202,6 @@ impl MarketExecution<'_> {
         progress.settled_bidder_count += 1;
         progress.settled_bid_count += bid_count as u32;
         progress.loan_count += awards.len() as u32;
-        (bid_count, awarded_cents)
+        (bid_count + payment_count, cash_cents)
     }
 }

@@ -47,6 +47,7 @@ impl Market {
         let auction = &self.auctions[&closed.id];
         closed.is_opened()
             && auction.opening_key.is_some()
+            && !self.is_refinancing_blocked(closed)
             && !self.timeline.limits.is_waiting((auction.summary.cutoff_ms, closed.id))
     }
 

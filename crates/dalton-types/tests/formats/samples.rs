@@ -69,6 +69,8 @@ pub fn create_terms() -> AuctionTerms {
         outage_rule: OutageRule::Extend { extension_ms: 3000 },
         opening_timeout_ms: 60_000,
         overallotment_limit_cents: 300,
+        refinances: None,
+        reference: None,
     }
 }
 

@@ -285,5 +285,7 @@ fn create_terms(open_ms: Timestamp, notice_ms: u64) -> AuctionTerms {
         outage_rule: OutageRule::default(),
         opening_timeout_ms: DEFAULT_OPENING_TIMEOUT_MS,
         overallotment_limit_cents: 0,
+        refinances: None,
+        reference: None,
     }
 }

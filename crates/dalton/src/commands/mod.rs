@@ -12,6 +12,7 @@ mod demo;
 mod genesis;
 mod key;
 mod loan;
+mod market;
 mod node;
 mod statement;
 mod testnet;
@@ -56,6 +57,9 @@ pub enum Command {
     Loan(loan::Command),
     /// Print a token with which curl or the web page reads private data at one node
     Token(token::Arguments),
+    /// Halt and resume the market, as an operator
+    #[command(subcommand)]
+    Market(market::Command),
     /// Look up transactions
     #[command(subcommand)]
     Transaction(transaction::Command),
@@ -86,6 +90,7 @@ impl Command {
             Self::Transfer(arguments) => block_on(arguments.run(output)),
             Self::Account(command) => block_on(command.run(output)),
             Self::Auction(command) => block_on(command.run(output)),
+            Self::Market(command) => block_on(command.run(output)),
             Self::Loan(command) => block_on(command.run(output)),
             Self::Token(arguments) => block_on(arguments.run()),
             Self::Transaction(command) => block_on(command.run()),

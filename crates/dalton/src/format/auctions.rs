@@ -109,6 +109,8 @@ pub fn format_terms(terms: &AuctionTerms) -> String {
             "On an outage",
             format!("{outage_rule}; void if not opened within {opening_timeout}"),
         ),
+        terms.refinances.map(|id| format_field("Refinances", id)).unwrap_or_default(),
+        terms.reference.map(|text| format_field("Reference", text.as_str())).unwrap_or_default(),
     ]
     .concat()
 }

@@ -141,6 +141,10 @@ pub fn format_result(result: TransactionResult) -> String {
         CutoffTooNear => &format!(
             "the cutoff is past or less than {MIN_CUTOFF_NOTICE_MS} ms after the block time; the auction is unchanged"
         ),
+        MarketHalted => "an operator has halted the market",
+        MarketNotHalted => "the market is not halted",
+        AuctionAlreadyCreated => "an earlier auction of the sender has this reference",
+        InvalidRefinancing => "the sender must borrow in both auctions, with the same bidder list",
         AuctionAlreadyCancelled => "an earlier transaction has cancelled the auction",
         ControlsNotEnabled => {
             "the validators have not approved these powers; see `validator propose --operator-controls`"
@@ -342,6 +346,7 @@ pub fn format_operation(operation: &Operation) -> String {
         Operation::PostponeAuction { auction_id, cutoff_ms } => {
             format_field("Auction", auction_id) + &format_field("Cutoff", format_time(*cutoff_ms))
         }
+        Operation::HaltMarket {} | Operation::ResumeMarket {} => String::new(),
         Operation::CancelAuction { auction_id } => format_field("Auction", auction_id),
         Operation::WithdrawBid { auction_id, bid_id, version } => {
             format_field("Auction", auction_id)

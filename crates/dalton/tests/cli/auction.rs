@@ -283,3 +283,47 @@ fn postponed_auction_keeps_its_bid_sealed_across_restarts_until_the_new_cutoff()
     workspace.run_json(0, &format!("auction audit {id} --output audit.bin"));
     workspace.run_json(0, "auction audit --verify audit.bin");
 }
+
+#[test]
+fn lender_without_funds_rolls_over_after_a_halt_across_the_cutoff_and_a_restart() {
+    let workspace = Workspace::new();
+    let mut testnet = workspace.start_testnet_with(
+        4,
+        |spec| spec.parameters.operator_controls = Some(Default::default()),
+        |_| {},
+    );
+    let create =
+        "auction create --key operator.key --offering 100.00 --direction borrow --no-reserve-rate";
+    let create_with_bid = |options: &str| {
+        let id = get_text(&workspace.run_json(0, &format!("{create} {options}"))["auction_id"]);
+        let bid = format!("auction bid --key alice.key --auction {id} --amount 100 --rate 0%");
+        workspace.run_json(0, &bid);
+        id
+    };
+    let get_awarded_cents = |id| {
+        let mut result = workspace.run_json(0, &format!("auction show {id} --wait"));
+        result["auction"]["phase"]["result"]["total_awarded_cents"].take()
+    };
+    let options = "--cutoff +1h --maturity +2h --outage-rule extend=2s --reference ON-1";
+    let first_id = create_with_bid(options);
+    let repetition = workspace.run_json(3, &format!("{create} {options}"));
+    assert_eq!(repetition["result"], "auction_already_created");
+    assert_eq!(repetition["auction_id"], first_id);
+    restart_with_clock_offset(&mut testnet, Duration::from_secs(3601));
+    assert_eq!(get_awarded_cents(&first_id), 10_000);
+
+    let id = create_with_bid(&format!("--cutoff +30m --maturity +1d --refinances {first_id}"));
+    workspace.run_json(0, "market halt --key operator.key");
+    restart_with_clock_offset(&mut testnet, Duration::from_secs(3 * 3600));
+    let creation = workspace.run_json(3, &format!("{create} --cutoff +1h --maturity +2h"));
+    assert_eq!(creation["result"], "market_halted");
+    workspace.run_json(0, "market resume --key operator.key");
+    // This skips the wait for the final cutoff.
+    restart_with_clock_offset(&mut testnet, Duration::from_secs(3 * 3600 + 60));
+    assert_eq!(get_awarded_cents(&id), 10_000);
+    assert_eq!(get_balance(&workspace, "alice.key"), 0);
+    workspace.run_json(0, &format!("auction audit {id} --output audit.bin"));
+    testnet.stop_all().unwrap();
+    let audit = workspace.run_text(0, "auction audit --verify audit.bin");
+    assert!(audit.contains(&first_id) && audit.contains("close after extension 2"), "{audit}");
+}

@@ -18,13 +18,16 @@ use crate::market::Market;
 
 /// How long postponements can delay a default, and the longest extension that delays one: an hour.
 pub const MAX_GRACE_MS: u64 = 3_600_000;
+/// A halt offers periods until this long after its end, so that the payments that it stopped can be sent.
+/// Its end is unknown at first, so each period ends at the next multiple of this.
+const HALT_GRACE_MS: u64 = 300_000;
 /// Scanning this many offers costs one step of collection.
 const OFFERS_PER_STEP: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 struct GraceEnd {
     time_ms: Timestamp,
-    /// Whether [`Period::deadline_ms`] applies. A borrower can cause postponements, but no outage.
+    /// Whether [`Period::deadline_ms`] applies. A borrower can cause postponements, but no outage or halt.
     is_postponement: bool,
 }
 
@@ -56,6 +59,8 @@ pub(crate) struct Grace {
     /// The first cutoff that a postponement has replaced, until a block reaches it.
     replaced_cutoffs: PersistentMap<AuctionId, Timestamp>,
     offers: PersistentMap<(AuctionId, GraceEnd), Offer>,
+    /// By the block time of a halt, the last time at which it offers every account a period.
+    halts: PersistentMap<Timestamp, Timestamp>,
     /// The lenders of the accounts that have had a period, each with the time from which it is offered one.
     lender_offers: PersistentMap<GraceEnd, PersistentMap<u32, Timestamp>>,
     /// Of the accounts whose arrears are active loans. No such account has a defaulted loan.
@@ -88,6 +93,11 @@ impl Grace {
         self.replaced_cutoffs.entry(id).or_insert(previous_ms);
     }
 
+    pub fn record_halt(&mut self, start_ms: Timestamp, end_ms: Option<Timestamp>) {
+        let last_ms = end_ms.map_or(Timestamp(u64::MAX), |end_ms| end_ms.add_ms(HALT_GRACE_MS));
+        self.halts.insert(start_ms, last_ms);
+    }
+
     pub fn record_cancellation(&mut self, id: AuctionId, time_ms: Timestamp) {
         self.replaced_cutoffs.remove(&id);
         let first_key = (id, GraceEnd { time_ms: time_ms.add_ms(1), is_postponement: false });
@@ -97,9 +107,13 @@ impl Grace {
     }
 
     fn iter_offers(&self, time_ms: Timestamp) -> impl Iterator<Item = (GraceEnd, Option<&[u32]>)> {
+        let halt =
+            self.halts.range(..time_ms).next_back().filter(|(_, last_ms)| time_ms <= **last_ms);
+        let end_ms = Timestamp((time_ms.0 + 1).next_multiple_of(HALT_GRACE_MS));
         (self.offers.iter())
             .filter(move |(_, offer)| (offer.first_ms..=offer.last_ms).contains(&time_ms))
             .map(|(key, offer)| (key.1, offer.accounts.as_deref()))
+            .chain(halt.map(|_| (GraceEnd { time_ms: end_ms, is_postponement: false }, None)))
     }
 
     /// Returns the longest period that the account is offered at `time_ms`.
@@ -170,7 +184,10 @@ impl Market {
             self.queue.front().map(|closed| self.auctions[&closed.id].summary.cutoff_ms);
         let times_ms = cutoff_ms.into_iter().chain(self.find_first_collection_time());
         let first_ms = times_ms.fold(time_ms, Timestamp::min);
-        let Grace { offers, lender_offers, .. } = &mut self.grace;
+        let Grace { offers, lender_offers, halts, .. } = &mut self.grace;
+        while halts.get_min().is_some_and(|&(_, last_ms)| last_ms < first_ms) {
+            halts.pop_first();
+        }
         for (key, _) in offers.clone().iter().filter(|(_, offer)| offer.last_ms < first_ms) {
             offers.remove(key);
         }

@@ -114,8 +114,8 @@ impl Round {
         }
     }
 
-    fn load_loan(&mut self, market: &Market, id: LoanId, is_maturing: bool) {
-        let loan = self.read_loan(market, id);
+    fn load_loan(&mut self, execution: &MarketExecution<'_>, id: LoanId, is_maturing: bool) {
+        let loan = self.read_loan(&execution.market, id);
         // A later round has begun its grace period.
         if loan.record.status == LoanStatus::Active && loan.terms.maturity_ms > self.start_ms {
             return;
@@ -125,6 +125,10 @@ impl Round {
         self.add_account(borrower.index);
         self.network.add_debt(borrower.index, lender.index, loan.get_due_cents(), is_maturing);
         self.loan_ids.insert(id, ());
+        // The postponement outlasts the lock, because a replacement outdates the loaded amount.
+        if execution.are_loans_locked(id.auction_id, self.get_effective_time()) {
+            self.network.nodes[&borrower.index].is_postponed = true;
+        }
     }
 }
 
@@ -177,7 +181,7 @@ impl MarketExecution<'_> {
             Phase::LoadLoans { after } => {
                 match round.maturity_ms.and_then(|time_ms| debts.find_active_id(time_ms, after)) {
                     Some(id) => {
-                        round.load_loan(&self.market, id, true);
+                        round.load_loan(self, id, true);
                         Phase::LoadLoans { after: Some(id) }
                     }
                     None => Phase::LoadAccounts { arrears: None },
@@ -235,10 +239,9 @@ impl MarketExecution<'_> {
         after: Option<LoanId>,
         balances: &mut Balances<'_>,
     ) -> usize {
-        let (market, debts) = (&self.market, &self.market.collection.debts);
-        if let Some(id) = debts.iter_defaulted_ids(account, after).next() {
+        if let Some(id) = self.market.collection.debts.iter_defaulted_ids(account, after).next() {
             if !self.has_reached_zero(id, round.start_ms) {
-                round.load_loan(market, id, false);
+                round.load_loan(self, id, false);
             }
             round.phase = Phase::LoadAccounts { arrears: Some((account, id)) };
             return 1;
@@ -310,7 +313,10 @@ impl MarketExecution<'_> {
                 || market.is_auction_party(account, if is_short { time_ms } else { earlier_ms })
         };
         let is_deferred = self.pending_index.deferred.has_bid_until(market, account, time_ms);
-        if (can_wait && has_other_debts) || is_deferred {
+        if (can_wait && has_other_debts)
+            || is_deferred
+            || round.network.nodes[&account].is_postponed
+        {
             round.network.postpone_account(account);
             return step_count;
         }
@@ -345,7 +351,8 @@ impl MarketExecution<'_> {
             self.market.grace.remove_period(borrower.index);
             // Otherwise the loan's zero time could precede cutoffs that have not waited for it.
             if !is_maturing && loan.to_view().rate_ppm < 0 {
-                loan.record.accrued_until_ms = round.get_effective_time();
+                loan.record.accrued_until_ms =
+                    loan.record.accrued_until_ms.max(round.get_effective_time());
             }
             self.record_default(&mut loan);
         }

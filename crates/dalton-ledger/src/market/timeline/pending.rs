@@ -3,7 +3,7 @@
 
 use std::cell::OnceCell;
 
-use dalton_types::{Direction, Timestamp};
+use dalton_types::{AuctionId, Direction, Timestamp};
 use foldhash::HashMap;
 
 use super::deferred_bidders::DeferredBidders;
@@ -20,6 +20,8 @@ pub(in crate::market) struct PendingIndex {
     debt_times_ms: FirstTimes,
     /// The last maturity of a queued auction that is due.
     pub last_maturity_ms: Option<Timestamp>,
+    /// By refinanced auction, the first cutoff of a queued auction that can replace its loans.
+    pub lock_times_ms: HashMap<AuctionId, Timestamp>,
     pub deferred: DeferredBidders,
 }
 
@@ -70,6 +72,9 @@ impl PendingIndex {
             receipt_times_ms.add_recipients(market, closed, time_ms);
         }
         let terms = &market.auctions[&closed.id].terms;
+        if let Some(id) = terms.refinances {
+            self.lock_times_ms.entry(id).or_insert(terms.clearing.cutoff_ms);
+        }
         if terms.maturity_ms <= time_ms {
             self.last_maturity_ms = self.last_maturity_ms.max(Some(terms.maturity_ms));
             match terms.clearing.direction {

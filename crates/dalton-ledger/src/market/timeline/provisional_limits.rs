@@ -147,6 +147,7 @@ impl Market {
         id: AuctionId,
         participant: &Participant,
         list: Option<ListId>,
+        replaceable_cents: u64,
     ) -> Option<BidderLimits> {
         let account = participant.account_index;
         let correction = self.timeline.limits.find_correction(id, account)?;
@@ -159,7 +160,11 @@ impl Market {
         let is_ineligible =
             correction.is_in_arrears && auction.has_rules_version_2 && funds.is_none();
         let credit_ceiling_cents = participant.credit_ceiling_cents.map(|cents| {
-            if is_ineligible { 0 } else { cents.saturating_add_signed(correction.credit_cents) }
+            if is_ineligible {
+                0
+            } else {
+                cents.saturating_add_signed(correction.credit_cents + i128::from(replaceable_cents))
+            }
         });
         let corrected = Participant { funds, credit_ceiling_cents, ..participant.clone() };
         Some(self.get_limits(&corrected, list))
@@ -172,14 +177,22 @@ impl Market {
         participant: &Participant,
         list: Option<ListId>,
     ) -> BidderLimits {
+        // A lender in arrears must let its loans be collected, because its own lenders wait for that money.
+        let correction = self.timeline.limits.find_correction(id, participant.account_index);
+        let replaceable_cents =
+            correction.filter(|correction| !correction.is_in_arrears).map_or(0, |_| {
+                self.sum_replaceable_cents(&self.auctions[&id].terms, participant.account_index)
+            });
         let limits = self
-            .apply_correction(id, participant, list)
+            .apply_correction(id, participant, list, replaceable_cents)
             .unwrap_or_else(|| self.get_limits(participant, list));
         let claim = participant.funds.filter(|_| !participant.is_unfunded);
         let funds_cents = claim.zip(limits.funds_cents).map(|(claim, cents)| {
             self.holds.limit_to_hold(participant.account_index, claim, cents)
         });
-        BidderLimits { funds_cents: funds_cents.or(limits.funds_cents), ..limits }
+        let funds_cents =
+            funds_cents.or(limits.funds_cents).map(|cents| cents.saturating_add(replaceable_cents));
+        BidderLimits { funds_cents, ..limits }
     }
 
     /// Returns the hold that the account's auctions with a cutoff up to `last_ms` need.
@@ -214,7 +227,7 @@ impl Market {
             let claim =
                 participant.funds.filter(|_| !participant.is_unfunded && is_included(key))?;
             let limits = cleared_limits
-                .or_else(|| self.apply_correction(closed.id, participant, None))
+                .or_else(|| self.apply_correction(closed.id, participant, None, 0))
                 .unwrap_or_else(|| self.get_limits(participant, None));
             Some((claim, limits.funds_cents?))
         };

@@ -15,7 +15,9 @@ use crate::fixture::*;
 /// That ledger keeps `ancestor_count` blocks uncommitted, restarts from each of its snapshots if
 /// `restarts`, and has workers run `worker_steps` jobs after each commit.
 pub fn check_replay(harness: &Harness, ancestor_count: usize, restarts: bool, worker_steps: usize) {
-    let mut ledger = Fixture::new().ledger;
+    let chain = &harness.fixture.chain;
+    let mut ledger =
+        Ledger::from_genesis(Arc::clone(&chain.context), &chain.genesis, None).unwrap();
     let mut overlays = VecDeque::new();
     while let Some((block, expected)) =
         harness.blocks.get(ledger.get_height().0 as usize + overlays.len())

@@ -72,3 +72,28 @@ fn noncompetitive_total_needs_a_limit_and_is_below_the_offering() {
         assert_eq!(harness.submit_terms(terms).result, TransactionResult::AuctionTermOutOfRange);
     }
 }
+
+#[test]
+fn reference_creates_one_auction_per_auctioneer_for_good() {
+    let mut harness = Harness::new();
+    let create_terms = |harness: &Harness, text: &str| AuctionTerms {
+        reference: Some(text.parse().unwrap()),
+        ..harness.create_terms()
+    };
+    let terms = create_terms(&harness, "ON 2027-01-09");
+    let invalid_terms = AuctionTerms { bidder_list: Some(9), ..terms };
+    assert_eq!(harness.submit_terms(invalid_terms).result, TransactionResult::UnknownBidderList);
+    let id = harness.create_auction(terms);
+    harness.close_auction(id);
+    harness.settle_auction(id);
+    (0..crate::fixture::SNAPSHOT_INTERVAL_BLOCKS).for_each(|_| drop(harness.commit_after(DAY_MS)));
+    for terms in [terms, create_terms(&harness, "on 2027-01-09")] {
+        assert_eq!(harness.submit_terms(terms).result, TransactionResult::AuctionAlreadyCreated);
+    }
+    harness.commit_operation(0, crate::fixture::create_registration(4, AUCTIONEER_ROLES));
+    harness.create_auction_as(4, create_terms(&harness, "ON 2027-01-09"));
+    super::opening::check_replay(&harness, 3, true, 0);
+    for text in ["", " a", "a  b", "é", &"a".repeat(65)] {
+        assert!(text.parse::<AuctionReference>().is_err(), "{text}");
+    }
+}

@@ -1,9 +1,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use dalton_client::Client;
+use dalton_client::protocol::PAGE_LENGTH;
 use dalton_types::{
-    AuctionTerms, ClearingTerms, DEFAULT_OPENING_TIMEOUT_MS, DayCountBasis, Direction, Operation,
-    OutageRule, Pricing, Proration, Timestamp, TransactionResult,
+    AuctionId, AuctionReference, AuctionTerms, ClearingTerms, DEFAULT_OPENING_TIMEOUT_MS,
+    DayCountBasis, Direction, Operation, OutageRule, Pricing, Proration, PublicKey, SealedAuction,
+    Timestamp, TransactionResult,
 };
 
 use tokio::time::sleep;
@@ -95,6 +98,12 @@ struct TermsArguments {
     /// Void the auction if its bids cannot be opened within this time [default: 1m]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration_ms)]
     opening_timeout: Option<u64>,
+    /// Let lenders bid with what the sender owes them from this auction; awards replace it without cash
+    #[arg(long, value_name = "ID")]
+    refinances: Option<AuctionId>,
+    /// The sender's own name for the auction; repeating it creates no second auction
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<AuctionReference>,
 }
 
 impl Arguments {
@@ -110,6 +119,20 @@ impl Arguments {
             let operation = Operation::CreateAuction { terms: Box::new(terms) };
             let submission = session.send_operation(operation).await?;
             let result = submission.get_certificate().map(|found| found.inclusion.entry.result);
+            if let (Some(TransactionResult::AuctionAlreadyCreated), Some(reference)) =
+                (result, terms.reference)
+            {
+                let (client, sender) = (session.client.clone(), submission.get_sender());
+                let mut report = submission.create_report(&client);
+                // The outcome is certified, so a failed lookup must not hide it.
+                if let Ok(Some(auction)) =
+                    session.run_lookup(find_auction_by_reference(&client, sender, reference)).await
+                {
+                    let id = auction.summary.id;
+                    report.add_field("Auction", id, "auction_id", id);
+                }
+                return Ok(report);
+            }
             // That result is final and has no effect, so a new transaction is safe.
             if result != Some(TransactionResult::SealingKeyUnavailable) || Instant::now() > deadline
             {
@@ -166,12 +189,35 @@ impl TermsArguments {
             maturity_ms: self.maturity.resolve(now_ms),
             day_count_basis: self.day_count_basis,
             bidder_list: self.bidder_list,
+            refinances: self.refinances,
+            reference: self.reference,
             outage_rule: self.create_outage_rule()?,
             opening_timeout_ms: self.opening_timeout.unwrap_or(DEFAULT_OPENING_TIMEOUT_MS),
             overallotment_limit_cents: self
                 .overallotment_limit
                 .unwrap_or(default_overallotment_cents),
         })
+    }
+}
+
+/// Returns `None` if the ledger no longer holds the auction.
+async fn find_auction_by_reference(
+    client: &Client,
+    auctioneer: PublicKey,
+    reference: AuctionReference,
+) -> Result<Option<SealedAuction>> {
+    let is_equal = |own: AuctionReference| own.as_str().eq_ignore_ascii_case(reference.as_str());
+    let mut after = None;
+    loop {
+        let auctions = client.list_sealed_auctions(after).await?.items;
+        let found = auctions.iter().find(|auction| {
+            auction.summary.auctioneer == auctioneer
+                && auction.terms.reference.is_some_and(is_equal)
+        });
+        if found.is_some() || auctions.len() < PAGE_LENGTH {
+            return Ok(found.copied());
+        }
+        after = auctions.last().map(Into::into);
     }
 }
 

@@ -43,6 +43,8 @@ pub struct History {
     outage_rule: OutageRule,
     /// Changes the ids of the auctions, and nothing that they compute.
     id_salt: u64,
+    /// Whether an auctioneer that borrows refinances its first debt.
+    has_refinancing: bool,
 }
 
 /// The vectors have one element per debt, and then one per bid.
@@ -122,6 +124,7 @@ impl History {
             transfers,
             outage_rule: OutageRule::Close,
             id_salt: 0,
+            has_refinancing: false,
         }
     }
 
@@ -166,6 +169,13 @@ impl History {
                 scenario.create_terms(direction, start_ms.add_ms(auction.cutoff_tick * TICK_MS));
             terms.maturity_ms = start_ms.add_ms(auction.maturity_tick * TICK_MS);
             (terms.bidder_list, terms.clearing.offering_cents) = (Some(0), auction.offering_cents);
+            let mut debts = self.debts.iter();
+            let debt_index = debts.position(|debt| debt.borrower == MEMBERS[auction.auctioneer]);
+            if let Some(index) = debt_index.filter(|_| self.has_refinancing && !auction.is_lending)
+            {
+                (terms.refinances, terms.bidder_list) =
+                    (Some(scenario.loan_ids[index].auction_id), None);
+            }
             terms.outage_rule = self.outage_rule;
             terms.opening_timeout_ms += self.id_salt;
             let id = scenario.create_auction(MEMBERS[auction.auctioneer], terms);

@@ -2,11 +2,13 @@
 
 mod arrears;
 mod graphs;
+mod halts;
 mod histories;
 mod moved_cutoffs;
 mod ordering;
 mod postponement;
 mod reference_model;
+mod refinancing;
 mod version_1_order;
 mod zero_arrears;
 

@@ -8,7 +8,8 @@ const LAST_TICK: u64 = 5 * TICK_COUNT;
 
 /// An even seed gives no transfers, whose effective times would depend on the schedule.
 fn generate_history(seed: u64) -> History {
-    History::generate(2 * seed, if seed.is_multiple_of(3) { 2_000_000_000 } else { 0 })
+    let rate_ppm = if seed.is_multiple_of(3) { 2_000_000_000 } else { 0 };
+    History { has_refinancing: seed % 5 < 3, ..History::generate(2 * seed, rate_ppm) }
 }
 
 impl History {
