@@ -192,8 +192,16 @@ pub(crate) fn execute_block(
     if money.get_supply() != parent.money.get_supply() {
         changes.extend(encode(&("money", money.get_supply())));
     }
+    let (mut salt_secret, mut salt_seed) = (parent.salt_secret, None);
+    if input.rules_version >= RulesVersion::V4 {
+        if let Some(transaction) = transactions.first() {
+            salt_secret = Digest::hash_value(&(salt_secret, transaction.get_body())).0;
+        }
+        salt_seed = Some(Digest::hash_value(&("salt seed", salt_secret, input.height)));
+        changes.extend(encode(&salt_seed));
+    }
     let (state_changes_hash, events) =
-        BlockEvents::commit_events(Digest::hash_bulk(&changes), events);
+        BlockEvents::commit_events(Digest::hash_bulk(&changes), events, salt_seed);
     let (auctions, bids) = auctions.into_parts();
     let penalties = Arc::new(penalties);
     let mut unusable_keys = parent.unusable_keys.clone();
@@ -226,6 +234,7 @@ pub(crate) fn execute_block(
         market,
         registry,
         money,
+        salt_secret,
         departure: departure.filter(|departure| departure.is_retained_after(input)),
         rules_version: input.rules_version,
     };

@@ -118,6 +118,7 @@ pub(crate) struct Version5Sections {
     cancelled_ids: PersistentMap<AuctionId, ()>,
     original_cutoffs: PersistentMap<AuctionId, Timestamp>,
     bid_signers: BidSigners,
+    salt_secret: [u8; 32],
     registry: Registry,
     money: Money,
     grace: Grace,
@@ -132,6 +133,7 @@ impl Version5Sections {
             cancelled_ids: head.market.cancelled_ids.clone(),
             original_cutoffs: head.market.original_cutoffs.clone(),
             bid_signers: head.market.bid_signers.clone(),
+            salt_secret: head.salt_secret,
             registry: head.registry.clone(),
             money: head.money.clone(),
             grace: head.market.grace.clone(),
@@ -146,6 +148,7 @@ impl Version5Sections {
         head.market.cancelled_ids = self.cancelled_ids;
         head.market.original_cutoffs = self.original_cutoffs;
         head.market.bid_signers = self.bid_signers;
+        head.salt_secret = self.salt_secret;
         head.registry = self.registry;
         head.money = self.money;
         head.market.grace = self.grace;

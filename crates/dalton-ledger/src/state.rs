@@ -45,6 +45,10 @@ pub(crate) struct Head {
     pub unusable_keys: UnusableKeys,
     #[borsh(skip)]
     pub departure: Option<Departure>,
+    /// A running hash of transactions, and so unknown to readers of single accounts. It salts the
+    /// hashes that they see, from rules version 4 on.
+    #[borsh(skip)]
+    pub salt_secret: [u8; 32],
     /// Of the block at `height`. A snapshot's version implies it.
     #[borsh(skip)]
     pub rules_version: RulesVersion,
@@ -123,6 +127,7 @@ impl State {
             owner_budgets: Arc::default(),
             unusable_keys,
             departure: None,
+            salt_secret: [0; 32],
             rules_version: RulesVersion::V1,
         };
         head.restore_from_accounts(&accounts);

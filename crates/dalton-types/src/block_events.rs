@@ -3,12 +3,16 @@
 //! The `state_changes_hash` of a block with events is the hash of an [`EventCommitment`], with its
 //! first bytes replaced by [`EVENTS_MARKER`]. The marker lets a node that does not execute the
 //! block detect a record from which all events were removed.
+//!
+//! Amounts, rates and bidders are easy to guess, and a Merkle path shows the hashes of other events.
+//! So from rules version 4 on each leaf has a salt, which is the first element of its own path.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::merkle::{compute_root_from_leaf, hash_salted_leaf};
 use crate::{
     BlockHeader, CERTIFICATE_VERSION, CertificateError, CertifiedHeader, ChainContext,
     ConfigurationProof, Digest, LedgerEvent, MerkleTree, compute_merkle_root,
@@ -17,6 +21,8 @@ use crate::{
 const EVENTS_MARKER: [u8; 6] = *b"events";
 /// Replaces the length of the list in the encoding of a selection.
 const SELECTION_MARKER: u32 = u32::MAX;
+/// Precedes the seed in the encoding of a salted list.
+const SEED_MARKER: u32 = u32::MAX - 1;
 
 fn has_marker(hash: &Digest) -> bool {
     hash.0.starts_with(&EVENTS_MARKER)
@@ -60,7 +66,10 @@ pub struct BlockEvents {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Paths {
-    Complete(MerkleTree),
+    Complete {
+        tree: MerkleTree,
+        salt_seed: Option<Digest>,
+    },
     /// The index and the Merkle path of each event.
     Selection(Vec<(u32, Vec<Digest>)>),
 }
@@ -70,18 +79,20 @@ impl BlockEvents {
     pub fn commit_events(
         changes_hash: Digest,
         events: Vec<LedgerEvent>,
+        salt_seed: Option<Digest>,
     ) -> (Digest, Option<Arc<Self>>) {
         // A `changes_hash` that starts with the marker by chance commits to an empty list.
         if events.is_empty() && !has_marker(&changes_hash) {
             return (changes_hash, None);
         }
-        let events = Self::new(changes_hash, events);
+        let events = Self::new(changes_hash, events, salt_seed);
         (events.commitment.compute_state_changes_hash(), Some(Arc::new(events)))
     }
 
     /// Returns whether `events` are exactly those that `header` commits to.
     pub fn matches_header(events: Option<&Self>, header: &BlockHeader) -> bool {
-        events.is_none_or(Self::is_complete) && Self::belongs_to_header(events, header)
+        events.is_none_or(|events| matches!(events.paths, Paths::Complete { .. }))
+            && Self::belongs_to_header(events, header)
     }
 
     /// As [`Self::matches_header`], but it also accepts a selection.
@@ -99,7 +110,7 @@ impl BlockEvents {
     }
 
     pub fn is_complete(&self) -> bool {
-        matches!(self.paths, Paths::Complete(_))
+        self.events.len() == self.commitment.event_count as usize
     }
 
     /// Returns the proofs of the events that `is_selected` accepts, in order.
@@ -107,7 +118,10 @@ impl BlockEvents {
         let selected = (0..).zip(&self.events).filter(|(_, event)| is_selected(event));
         let prove_event = |(offset, event): (u32, &LedgerEvent)| {
             let (index, path) = match &self.paths {
-                Paths::Complete(tree) => (offset, tree.get_path(offset)),
+                Paths::Complete { tree, salt_seed } => {
+                    let salt = salt_seed.map(|seed| derive_salt(seed, offset));
+                    (offset, salt.into_iter().chain(tree.get_path(offset)).collect())
+                }
                 Paths::Selection(paths) => paths[offset as usize].clone(),
             };
             EventProof { commitment: self.commitment, index, event: event.clone(), path }
@@ -131,26 +145,41 @@ impl BlockEvents {
     fn from_proofs(commitment: EventCommitment, proofs: Vec<EventProof>) -> Self {
         let (events, paths): (Vec<_>, _) =
             proofs.into_iter().map(|proof| (proof.event, (proof.index, proof.path))).unzip();
-        match events.len() == commitment.event_count as usize {
-            true => Self::new(commitment.changes_hash, events),
-            false => Self { commitment, events, paths: Paths::Selection(paths) },
-        }
+        Self { commitment, events, paths: Paths::Selection(paths) }
     }
 
-    fn new(changes_hash: Digest, events: Vec<LedgerEvent>) -> Self {
-        let tree = MerkleTree::new(&events);
+    fn new(changes_hash: Digest, events: Vec<LedgerEvent>, salt_seed: Option<Digest>) -> Self {
+        let tree = match salt_seed {
+            None => MerkleTree::new(&events),
+            Some(seed) => {
+                let hash_event =
+                    |(index, event)| hash_salted_leaf(event, &derive_salt(seed, index));
+                MerkleTree::from_leaves((0..).zip(&events).map(hash_event).collect())
+            }
+        };
         let event_count = u32::try_from(events.len()).expect("a list has fewer than 2^32 elements");
         let commitment =
             EventCommitment { changes_hash, event_count, events_root: tree.get_root() };
-        Self { commitment, events, paths: Paths::Complete(tree) }
+        Self { commitment, events, paths: Paths::Complete { tree, salt_seed } }
     }
+}
+
+fn derive_salt(seed: Digest, index: u32) -> Digest {
+    Digest::hash_value(&(seed, index))
 }
 
 impl BorshSerialize for BlockEvents {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
         let EventCommitment { changes_hash, event_count, events_root } = self.commitment;
-        let Paths::Selection(paths) = &self.paths else {
-            return BorshSerialize::serialize(&(changes_hash, &self.events), writer);
+        let paths = match &self.paths {
+            Paths::Selection(paths) => paths,
+            Paths::Complete { salt_seed: None, .. } => {
+                return BorshSerialize::serialize(&(changes_hash, &self.events), writer);
+            }
+            Paths::Complete { salt_seed: Some(seed), .. } => {
+                let list = (changes_hash, SEED_MARKER, seed, &self.events);
+                return BorshSerialize::serialize(&list, writer);
+            }
         };
         let selected = Vec::from_iter(self.events.iter().zip(paths));
         let selection = (changes_hash, SELECTION_MARKER, event_count, events_root, selected);
@@ -161,9 +190,12 @@ impl BorshSerialize for BlockEvents {
 impl BorshDeserialize for BlockEvents {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
         let (changes_hash, length): (_, u32) = BorshDeserialize::deserialize_reader(reader)?;
-        if length != SELECTION_MARKER {
+        if length == SEED_MARKER {
+            let (seed, events) = BorshDeserialize::deserialize_reader(reader)?;
+            return Ok(Self::new(changes_hash, events, Some(seed)));
+        } else if length != SELECTION_MARKER {
             let events = (0..length).map(|_| LedgerEvent::deserialize_reader(reader));
-            return Ok(Self::new(changes_hash, events.collect::<Result<_, _>>()?));
+            return Ok(Self::new(changes_hash, events.collect::<Result<_, _>>()?, None));
         }
         let (event_count, events_root, selected): (_, _, Vec<_>) =
             BorshDeserialize::deserialize_reader(reader)?;
@@ -171,7 +203,6 @@ impl BorshDeserialize for BlockEvents {
         let create_proof = |(event, index, path)| EventProof { commitment, index, event, path };
         let proofs = Vec::from_iter(selected.into_iter().map(create_proof));
         let is_valid = proofs.is_sorted_by(|left, right| left.index < right.index)
-            && proofs.len() < event_count as usize
             && proofs.iter().all(EventProof::matches_root);
         is_valid.then(|| Self::from_proofs(commitment, proofs)).ok_or_else(|| {
             std::io::Error::other("a selection of events has an invalid count, order or path")
@@ -199,7 +230,18 @@ impl EventProof {
 
     fn matches_root(&self) -> bool {
         let Self { commitment, index, event, path } = self;
+        // A path's length fits only one of the two forms.
+        let compute_salted_root = || {
+            let (salt, path) = path.split_first()?;
+            compute_root_from_leaf(
+                hash_salted_leaf(event, salt),
+                *index,
+                commitment.event_count,
+                path,
+            )
+        };
         compute_merkle_root(event, *index, commitment.event_count, path)
+            .or_else(compute_salted_root)
             == Some(commitment.events_root)
     }
 }

@@ -20,7 +20,11 @@ pub struct MerkleTree {
 
 impl MerkleTree {
     pub fn new<T: BorshSerialize>(entries: &[T]) -> Self {
-        let mut levels = vec![hash_encodings(entries.iter().map(|entry| (LEAF_PREFIX, entry)))];
+        Self::from_leaves(hash_encodings(entries.iter().map(|entry| (LEAF_PREFIX, entry))))
+    }
+
+    pub(crate) fn from_leaves(leaves: Vec<Digest>) -> Self {
+        let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
             let (pairs, unpaired) = level.as_chunks::<2>();
             let mut parents =
@@ -49,6 +53,15 @@ impl MerkleTree {
 /// path's length does not fit a tree of `leaf_count` leaves.
 pub fn compute_merkle_root<T: BorshSerialize>(
     entry: &T,
+    index: u32,
+    leaf_count: u32,
+    path: &[Digest],
+) -> Option<Digest> {
+    compute_root_from_leaf(hash_leaf(entry), index, leaf_count, path)
+}
+
+pub(crate) fn compute_root_from_leaf(
+    mut hash: Digest,
     mut index: u32,
     mut leaf_count: u32,
     path: &[Digest],
@@ -57,7 +70,6 @@ pub fn compute_merkle_root<T: BorshSerialize>(
         return None;
     }
     let mut siblings = path.iter();
-    let mut hash = hash_leaf(entry);
     while leaf_count > 1 {
         if index % 2 == 1 {
             hash = hash_node(siblings.next()?, &hash);
@@ -83,6 +95,11 @@ fn hash_encodings(mut values: impl ExactSizeIterator<Item: BorshSerialize>) -> V
         digests.extend(Digest::hash_each(&buffers[..count]));
     }
     digests
+}
+
+/// Without `salt`, nobody can test a guess of `entry` against the result.
+pub(crate) fn hash_salted_leaf<T: BorshSerialize>(entry: &T, salt: &Digest) -> Digest {
+    hash_node(&hash_leaf(entry), salt)
 }
 
 fn hash_leaf<T: BorshSerialize>(entry: &T) -> Digest {

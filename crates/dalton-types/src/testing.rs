@@ -161,7 +161,7 @@ impl TestChain {
         batches: Vec<Arc<Batch>>,
         events: Vec<LedgerEvent>,
     ) -> CommittedBlock {
-        let (state_changes_hash, events) = BlockEvents::commit_events(Digest::ZERO, events);
+        let (state_changes_hash, events) = BlockEvents::commit_events(Digest::ZERO, events, None);
         let time_ms = parent.time_ms.add_ms(self.context.parameters.block_interval_ms);
         let time_votes = BlockVotes::from(TimeVoteSet::pack(&self.sign_time_votes(
             parent.time_ms,

@@ -23,6 +23,7 @@ from .certificates import (
 from .signatures import hash_sha256
 from .transactions import EXPIRY_OFFSET, compute_id
 
+SEED_MARKER = b"\xfe\xff\xff\xff"
 EVENTS_PREFIX = b"events"
 
 
@@ -106,8 +107,14 @@ def read_block_content(reader: Reader) -> BlockContent:
     read_block_votes(reader)
     commitment, events = None, []
     if reader.read_bool():
-        changes_hash, items = reader.read_array(32), reader.read_list(read_event)
-        root = compute_tree_root([hash_sha256(b"\0" + encoding) for encoding, _ in items])
+        changes_hash, seed = reader.read_array(32), b""
+        if reader.data.startswith(SEED_MARKER, reader.offset):
+            seed = reader.read_array(4 + 32)[4:]
+        items = reader.read_list(read_event)
+        leaves = [hash_sha256(b"\0" + encoding) for encoding, _ in items]
+        for index, leaf in enumerate(leaves if seed else []):
+            leaves[index] = hash_sha256(b"\1" + leaf + hash_sha256(seed + encode_integer(index, 4)))
+        root = compute_tree_root(leaves)
         digest = hash_sha256(changes_hash + encode_integer(len(items), 4) + root)
         commitment = EVENTS_PREFIX + digest[len(EVENTS_PREFIX) :]
         events = [event for _, event in items if event]

@@ -76,7 +76,7 @@ fn recertify_header(block: &mut BlockContent, change_header: impl FnOnce(&mut Bl
 fn recertify_events(block: &mut BlockContent, change_events: impl FnOnce(&mut Vec<LedgerEvent>)) {
     let mut events = block.get_events().to_vec();
     change_events(&mut events);
-    let (hash, events) = BlockEvents::commit_events(Digest::ZERO, events);
+    let (hash, events) = BlockEvents::commit_events(Digest::ZERO, events, None);
     block.events = events;
     recertify_header(block, |header| header.state_changes_hash = hash);
 }
@@ -333,7 +333,7 @@ fn a_record_keeps_its_events_and_none_can_be_removed() {
     }
     let mut marked = Digest::ZERO;
     marked.0[..6].copy_from_slice(b"events");
-    let (state_changes_hash, events) = BlockEvents::commit_events(marked, Vec::new());
+    let (state_changes_hash, events) = BlockEvents::commit_events(marked, Vec::new(), None);
     let header =
         BlockHeader { state_changes_hash, ..SETTLED.0.chain.context.genesis_header.clone() };
     assert!(BlockEvents::matches_header(events.as_deref(), &header));
@@ -355,4 +355,34 @@ fn the_vectors_verify() {
         assert_eq!(certificate.verify(&context), Ok(()));
         assert_eq!(serde_json::json!(certificate), vector["json"]);
     }
+}
+
+#[test]
+fn a_proof_shows_no_hash_against_which_another_event_can_be_guessed() {
+    let blocks = SETTLED.1.blocks.iter().filter(|block| block.get_events().len() > 1);
+    let mut proof_count = 0;
+    for events in blocks.filter_map(|block| block.events.as_ref()) {
+        let guesses = Vec::from_iter(
+            events.get_events().chunks(1).map(|event| MerkleTree::new(event).get_root()),
+        );
+        for proof in events.prove_events(|_| true) {
+            assert!(!proof.path.iter().any(|hash| guesses.contains(hash)), "{proof:?}");
+            proof_count += 1;
+        }
+    }
+    assert!(proof_count > 2);
+}
+
+#[test]
+fn a_selection_of_events_verifies_only_with_every_settlement() {
+    let verify_selection = |is_selected: fn(&LedgerEvent) -> bool| {
+        let mut file = SETTLED.1.clone();
+        for block in &mut file.blocks {
+            block.retain_events(is_selected);
+            assert!(!BlockEvents::matches_header(block.events.as_deref(), block.get_header()));
+        }
+        AuditFile::from_bytes(&file.to_bytes())?.verify(SETTLED.0.chain.context.clone())
+    };
+    verify_selection(|_| true).unwrap();
+    verify_selection(|event| !event.is_private()).unwrap_err();
 }
