@@ -11,6 +11,9 @@ from dataclasses import dataclass
 from functools import partial
 
 SUBMISSION_TAGS = (0, 3)
+TLS_HANDSHAKE, TLS_APPLICATION_DATA = 22, 23
+# A sealed bid is longer than this, and a token or a group of queries is shorter.
+MIN_BID_RECORD_BYTES = 300
 
 
 @dataclass(frozen=True)
@@ -32,14 +35,21 @@ class ProxyState:
 
 def create_detector() -> Callable[[bytes], bool]:
     """Returns whether each chunk of one connection starts or completes a submission."""
-    frames, is_http = bytearray(), False
+    frames, is_http, first_byte = bytearray(), False, None
 
     def detect_submission(chunk: bytes) -> bool:
-        nonlocal is_http
+        nonlocal is_http, first_byte
+        first_byte = first_byte or chunk[0]
         is_http = is_http or chunk.startswith((b"GET ", b"POST "))
         if is_http:
             return chunk.startswith(b"POST ")
         frames.extend(chunk)
+        if first_byte == TLS_HANDSHAKE:
+            has_bid = False
+            while len(frames) >= (end := 5 + int.from_bytes(frames[3:5])):
+                has_bid |= frames[0] == TLS_APPLICATION_DATA and end > MIN_BID_RECORD_BYTES
+                del frames[:end]
+            return has_bid
         tags = []
         while len(frames) >= (end := 4 + int.from_bytes(frames[:4], "little")):
             tags.append(frames[4])
