@@ -28,6 +28,7 @@ the 782 pages of a statement of 200,000 entries. So it caches an answer until it
 | Leak | Decision |
 | --- | --- |
 | A block's events came only as a whole, so an auctioneer's audit file held other auctions' settlements | `BlockEvents` can be a selection with Merkle paths. A stored or followed block must still be complete |
+| A Merkle path shows the hash of the next event, and the public result's neighbour is a settlement. A header shows the hash of the changed balances. 100 bidders, 1,000 amounts and 1,000 rates are only 10^8 guesses | Salts from a running hash of transactions, whose nonces are random. A salt is one more element of the path, so certificates keep their fields. A seed from the block alone fails, because a settling block can be empty |
 | `get_settlement` read all settlements to prove that one is absent | A query for one. Absence now rests on more than `f` stake, or on all archives |
 | Blocks list transaction ids, so an id is no secret | A lookup needs a party's key, or a second hash of the body |
 | Only a loan in default stays after its maturity | An absent loan is denied like another's |
