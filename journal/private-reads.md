@@ -34,3 +34,9 @@ the 782 pages of a statement of 200,000 entries. So it caches an answer until it
 | Only a loan in default stays after its maturity | An absent loan is denied like another's |
 | A demand curve has a level for each losing bid | It belongs to the book |
 | Entries show each id's result | Any account may read them, because they prove an expiry after pruning. Ids have a random nonce, and name no account |
+
+## The cost of TLS
+
+The guess was one round trip, which is 1 ms to the nearest validator. `auction send` instead took 53 to 87 ms longer to the wire ([figures](../docs/privacy.md#tls)).
+Twenty runs of `clock status` on loopback took 1.16 and 1.35 s with TLS, and 0.26 s without. AWS-LC seeds its generator from CPU jitter: in a separate program its first random number took
+32, 42 and 32 ms, and 0.05 ms when built with `AWS_LC_SYS_NO_JITTER_ENTROPY=1`.
