@@ -182,6 +182,11 @@ impl Pacemaker {
         }
     }
 
+    /// Returns whether the leaders that have failed in a row include an honest one.
+    pub fn has_honest_failure(&self) -> bool {
+        self.growth_view_count > 0
+    }
+
     pub fn record_missed_proposal(&mut self) {
         self.has_missed_proposal = true;
     }

@@ -93,6 +93,10 @@ impl Placement {
         self.distrusted_until.insert(leader, now + DISTRUST_DURATION);
     }
 
+    pub fn clear_distrust(&mut self) {
+        self.distrusted_until.clear();
+    }
+
     /// `expected_at` is when the proposal would have arrived if its leader's claim were true.
     pub fn record_proposal(
         &mut self,

@@ -411,6 +411,10 @@ impl ViewSynchronizer {
             Some((_, leader)) => self.placement.distrust_leader(env.now.monotonic, leader),
             None => {}
         }
+        // No leader can end this stall, and only the worst placed would stay preferred after it.
+        if self.pacemaker.has_honest_failure() {
+            self.placement.clear_distrust();
+        }
     }
 
     /// Call this after the voting rules have entered the view.

@@ -383,3 +383,24 @@ fn a_leader_whose_last_term_failed_is_avoided_after_a_later_failure() {
         assert_ne!(fixture.replace_leader(ViewChangeReason::CommitOverdue), failed_leader);
     }
 }
+
+#[test]
+fn no_leader_stays_distrusted_after_a_stall_in_which_more_than_f_stake_failed() {
+    let mut fixture = Fixture::new(View(1));
+    fixture.harness.set_time(1000);
+    for expected_count in [1, 2, 0, 0] {
+        fixture.replace_leader(ViewChangeReason::CommitOverdue);
+        let distrusted = fixture.views.placement.list_distrusted(fixture.harness.env.now.monotonic);
+        assert_eq!(distrusted.get_count(), expected_count);
+    }
+}
+
+#[test]
+fn a_leader_with_a_slow_disk_is_avoided_after_a_timeout() {
+    for view in (1..50).map(View) {
+        let mut fixture = Fixture::new(view);
+        fixture.harness.set_time(1000);
+        fixture.harness.change_status(3, |status| status.sync_delay_ms = 500);
+        assert_ne!(fixture.replace_leader(ViewChangeReason::CommitOverdue), ValidatorIndex(3));
+    }
+}
