@@ -26,6 +26,8 @@ const RECONNECTION_TRIP_COUNT: f64 = 5.0;
 const COMMIT_SYNC_COUNT: f64 = 4.0;
 /// A commit gap of more than this many block intervals leaves a backlog.
 const BACKLOG_GAP_INTERVALS: f64 = 3.0;
+/// A shorter gap is the difference between two quorums' delays, however short the interval is.
+const MIN_BACKLOG_GAP_MS: f64 = 2.0 * MAX_ASSUMED_DELAY_MS;
 
 /// The wait of a connected honest quorum for a commit.
 struct CommitWait {
@@ -288,7 +290,9 @@ impl ProgressChecker {
         if self.measure_gap(context, last_at..at) {
             self.lags_ms.add_value(lag_ms);
             context.report.backlog_drain_max_ms.get_or_insert(0.0);
-            if at.get_ms_since(last_at) > BACKLOG_GAP_INTERVALS * interval_ms {
+            if at.get_ms_since(last_at)
+                > MIN_BACKLOG_GAP_MS.max(BACKLOG_GAP_INTERVALS * interval_ms)
+            {
                 self.backlog.get_or_insert(Backlog { first_commit_at: at, lag_before_ms });
             }
         }
