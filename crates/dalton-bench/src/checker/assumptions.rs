@@ -73,6 +73,8 @@ pub(super) struct FaultTimeline {
     late: Vec<(ReferenceTime, ValidatorMask)>,
     /// The same, for the plan with each set of stakes.
     plans: Vec<(ReferenceTime, Arc<Plan>)>,
+    /// The same, for whether any quorum is connected.
+    has_quorum: Vec<(ReferenceTime, bool)>,
     /// By validator, the present latency that the scenario adds to a sync.
     sync_latencies_ms: Vec<f64>,
     slow_disks: Slowdowns,
@@ -87,6 +89,7 @@ impl FaultTimeline {
             links_start: start,
             late: vec![(start, plan.get_all())],
             plans: vec![(start, Arc::clone(plan))],
+            has_quorum: Vec::new(),
             sync_latencies_ms: vec![0.0; plan.validators.len()],
             slow_disks: Slowdowns::default(),
             delays: Slowdowns::default(),
@@ -116,6 +119,7 @@ impl FaultTimeline {
             };
         }
         self.late.push((at, late));
+        self.has_quorum.push((at, !connected.is_empty()));
         for (index, delay_ms) in (0..).zip(delays_ms) {
             self.delays.set_latency(at, ValidatorIndex(index), delay_ms);
         }
@@ -160,6 +164,15 @@ impl FaultTimeline {
         period: &Range<ReferenceTime>,
     ) -> f64 {
         self.slow_disks.find_maximum_ms(validator, period)
+    }
+
+    /// Returns for how long a quorum, Byzantine validators included, was connected in `period`.
+    pub fn sum_connected_ms(&self, period: Range<ReferenceTime>) -> f64 {
+        let ends = self.has_quorum.iter().skip(1).map(|&(at, _)| at).chain([period.end]);
+        let outages_ms = (self.has_quorum.iter().zip(ends))
+            .filter(|((_, has_quorum), _)| !has_quorum)
+            .map(|(&(at, _), end)| end.min(period.end).get_ms_since(at.max(period.start)).max(0.0));
+        period.end.get_ms_since(period.start) - outages_ms.sum::<f64>()
     }
 
     /// Includes the [`SETTLING_MS`] before `period`.

@@ -19,6 +19,7 @@ use crate::workload::iter_cutoffs;
 /// Validators schedule a cutoff's close only once they have committed the auction's creation.
 const MIN_CREATION_LEAD_MS: f64 = 1000.0;
 /// After any configuration update, even one that changes no stake, auctions wait for a new key.
+/// Only the time with a connected quorum counts.
 const KEY_GENERATION_MS: f64 = 5000.0;
 const LAST_SECOND_MS: Range<f64> = 0.0..1000.001;
 
@@ -225,10 +226,13 @@ impl AuctionChecker {
     ) -> ValidatorMask {
         let timeline = &context.timeline;
         let is_known = creation.clone().is_some_and(|creation| {
-            let key_period = creation.start.add_ms(-KEY_GENERATION_MS)..creation.end;
+            let is_recent = |&at: &ReferenceTime| {
+                at < creation.end
+                    && timeline.sum_connected_ms(at..creation.start) <= KEY_GENERATION_MS
+            };
             let awaits_new_key = auction.creation_result
                 == Some(TransactionResult::SealingKeyUnavailable)
-                && self.update_times.iter().any(|at| key_period.contains(at));
+                && self.update_times.iter().any(is_recent);
             (auction.is_created() && cutoff.get_ms_since(creation.end) >= MIN_CREATION_LEAD_MS)
                 || (!awaits_new_key && timeline.find_effects(creation).is_empty())
         });
