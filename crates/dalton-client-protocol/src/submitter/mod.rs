@@ -152,6 +152,8 @@ pub struct Submitter {
     sends: Vec<VecDeque<(MonotonicTime, RequestId)>>,
     /// The validators with an entry in `sends`.
     active_validators: ValidatorMask,
+    /// The transactions that stay with a validator after its proof timeout.
+    canaries: Vec<(ValidatorIndex, RequestId)>,
     /// No send times out before this.
     next_check_at: Option<MonotonicTime>,
     timers: BTreeSet<(MonotonicTime, RequestId)>,
@@ -176,6 +178,7 @@ impl Submitter {
             last_request_id: 0,
             sends: vec![VecDeque::new(); MAX_VALIDATOR_COUNT],
             active_validators: ValidatorMask::EMPTY,
+            canaries: Vec::new(),
             next_check_at: None,
             timers: BTreeSet::new(),
             queued_resends: BTreeSet::new(),

@@ -79,7 +79,36 @@ impl Submitter {
             let validators = self.active_validators.iter_indexes();
             self.next_check_at = validators.filter_map(|index| self.check_sends(now, index)).min();
         }
+        self.release_canaries(now);
         self.send_queued_resends(now);
+    }
+
+    /// Leaves a transaction with `validator`, and asks for a response that shows whether it still runs.
+    fn add_canary(&mut self, now: MonotonicTime, validator: ValidatorIndex, request_id: RequestId) {
+        self.canaries.push((validator, request_id));
+        self.reschedule_timer(request_id);
+        if self.selector.start_probe(now, validator)
+            || self.selector.get_response_window(validator).is_none()
+        {
+            self.selector.expect_response(now, validator);
+            self.actions.push_back(Action::Probe(validator));
+        }
+    }
+
+    /// Resends the canaries of unresponsive validators, which cannot turn out to be only slow.
+    fn release_canaries(&mut self, now: MonotonicTime) {
+        for (validator, request_id) in std::mem::take(&mut self.canaries) {
+            let submission = self.submissions.get_mut(&request_id);
+            let waiting = submission.filter(|it| it.needs_hedge && it.resend_at.is_some());
+            let Some(submission) = waiting else { continue };
+            if self.selector.get_health(now, validator) < Health::Unresponsive {
+                self.canaries.push((validator, request_id));
+            } else {
+                submission.resend_at = None;
+                self.reschedule_timer(request_id);
+                self.queue_resend(now, request_id);
+            }
+        }
     }
 
     pub(super) fn reschedule_timer(&mut self, request_id: RequestId) {
@@ -242,7 +271,7 @@ impl Submitter {
                 if needs_canary && !submission.request.is_bid && now < canary_deadline {
                     needs_canary = false;
                     submission.resend_at = Some(canary_deadline);
-                    self.reschedule_timer(request_id);
+                    self.add_canary(now, validator, request_id);
                 } else {
                     self.queue_resend(now, request_id);
                 }
