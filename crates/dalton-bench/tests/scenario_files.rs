@@ -5,7 +5,7 @@
 //! | --- | --- |
 //! | `small::NAME` | `tests/scenarios/NAME.toml` |
 //! | `resized::NAME` | The same with 64 validators |
-//! | `shipped::NAME` | `scenarios/NAME.toml`, if it has expected failures or must attack cutoffs |
+//! | `shipped::NAME` | `scenarios/NAME.toml`, if it has expected failures, attacks cutoffs or is `leader-failure` |
 
 mod common;
 mod scenario_support;
@@ -78,7 +78,8 @@ fn main() -> ExitCode {
     for path in list_scenarios("../../scenarios") {
         let scenario = read_scenario(&path);
         let is_tested = !scenario.expected_failures.is_empty()
-            || scenario.expect.contains_key("attacked_cutoff_count");
+            || scenario.expect.contains_key("attacked_cutoff_count")
+            || path.ends_with("leader-failure.toml");
         if is_tested && scenario.chaos.is_none() {
             // The long ones take about three CPU hours together, and 13 GB each.
             let is_long = scenario.duration_s >= LONG_SCENARIO_S;

@@ -252,6 +252,12 @@ impl Application for Ledger {
         }
     }
 
+    fn is_auction_extendable(&self, id: &AuctionId) -> bool {
+        self.state.head.market.get_auction(id).is_some_and(|auction| {
+            auction.extension_count < auction.terms.outage_rule.get_max_extension_count()
+        })
+    }
+
     fn list_open_auctions(&self) -> Vec<AuctionId> {
         let Head { auctions, market, time_ms, .. } = &self.state.head;
         let sealed = market.iter_auctions().map(|auction| &auction.summary);

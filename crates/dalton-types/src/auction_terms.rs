@@ -137,6 +137,15 @@ pub const DEFAULT_MAX_EXTENSION_COUNT: u32 = 2;
 pub const DEFAULT_EXTENSION_MS: u64 = 30_000;
 
 impl OutageRule {
+    /// Returns how many missed closes extend an auction.
+    pub fn get_max_extension_count(self) -> u32 {
+        match self {
+            Self::Close | Self::Void => 0,
+            Self::Extend { .. } => MAX_EXTENSION_COUNT,
+            Self::ExtendThenClose { max_extension_count, .. } => max_extension_count,
+        }
+    }
+
     /// Returns the default rule with another `extension_ms`.
     pub fn from_extension(extension_ms: u64) -> Self {
         let max_extension_count = DEFAULT_MAX_EXTENSION_COUNT;

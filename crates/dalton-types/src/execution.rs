@@ -102,6 +102,9 @@ pub trait Application {
     /// Returns `None` if the committed state does not hold the auction.
     fn find_auction_cutoff(&self, id: &AuctionId) -> Option<Timestamp>;
 
+    /// Returns whether a missed close would extend the auction, by the committed state.
+    fn is_auction_extendable(&self, id: &AuctionId) -> bool;
+
     /// Returns the auctions that take bids at the last committed block's time.
     fn list_open_auctions(&self) -> Vec<AuctionId>;
 

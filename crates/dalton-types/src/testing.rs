@@ -339,6 +339,10 @@ impl Application for StubApplication {
         self.cutoff_ms.filter(|_| self.auction_ids.contains(id))
     }
 
+    fn is_auction_extendable(&self, _: &crate::AuctionId) -> bool {
+        false
+    }
+
     fn list_open_auctions(&self) -> Vec<crate::AuctionId> {
         self.auction_ids.clone()
     }

@@ -118,6 +118,19 @@ fn discarding_entry_costs_one_proof_timeout_after_slow_blocks() {
 }
 
 #[test]
+fn entry_that_freezes_at_its_proof_timeout_keeps_no_canary() {
+    let mut network = create_warm_network();
+    let proof_timeout_ms = COMMIT_LATENCY_MS * 11 / 10;
+    network.behaviours[0] = Behaviour::Discard;
+    network.run_load(proof_timeout_ms - 20);
+    network.behaviours[0] = Behaviour::Freeze;
+    network.run_load(1000);
+    network.wait_until_idle();
+    let latency_ms = get_max_latency(&network, 3000);
+    assert!(latency_ms <= proof_timeout_ms + NORMAL_LATENCY_MS + 200, "latency_ms is {latency_ms}");
+}
+
+#[test]
 fn entry_is_used_again_after_a_successful_trial() {
     for behaviour in [Behaviour::Discard, Behaviour::Refuse(Refusal::Unavailable)] {
         let mut network = create_warm_network();

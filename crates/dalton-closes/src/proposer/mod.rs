@@ -18,8 +18,8 @@ use dalton_types::replica::{
     BatchLookup, BatchSource, ChainView, OwnedEnvironment, Timer, log_invalid_message,
 };
 use dalton_types::{
-    BatchId, BlockVotes, ChainContext, Digest, Height, MonotonicTime, Proposal, SkipCertificate,
-    TimeVoteSet, Timestamp, ValidatorIndex,
+    BatchId, BlockVotes, ChainContext, Digest, Height, MonotonicTime, Proposal, RulesVersion,
+    SkipCertificate, TimeVoteSet, Timestamp, ValidatorIndex,
 };
 
 use self::collector::{Period, TimeVoteCollector};
@@ -211,7 +211,7 @@ impl Proposer {
             iter_cutoff_closes(parent.time_ms, last_ms, chain.get_cutoff_lookup(parent)).next()
             && cutoffs
                 .get_certificate(close_ms)
-                .is_some_and(|it| it.is_missed(&env.identity.context))
+                .is_some_and(|it| !it.has_block(&env.identity.context, RulesVersion::CURRENT))
             && leadership.pinned_until_ms.replace(close_ms).is_none()
         {
             leadership.selections.clear();

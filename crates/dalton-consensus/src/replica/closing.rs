@@ -173,7 +173,7 @@ impl<A: Application> Replica<A> {
     }
 }
 
-/// Returns the last cutoff in `period_ms` for which an uncommitted batch holds a bid.
+/// Returns the last cutoff in `period_ms` that cannot be extended, and for which a bid is uncommitted.
 fn find_bid_cutoff(
     application: &impl Application,
     pool: &BatchPool,
@@ -187,6 +187,7 @@ fn find_bid_cutoff(
         .filter_map(|pooled| pooled.load_decoded(context.chain_id).transactions.as_deref())
         .flatten()
         .filter_map(|transaction| transaction.get_body().operation.get_bid_auction())
+        .filter(|auction| !application.is_auction_extendable(auction))
         .filter_map(|auction| application.find_auction_cutoff(&auction))
         .filter(is_in_period)
         .max()
