@@ -51,3 +51,5 @@ The two faster options also shorten the wait of canaries that would detect conge
 or repeat the paused and delayed attacks at this load.
 
 **Test.** `discarding_entry_costs_one_proof_timeout_after_slow_blocks`.
+
+On 59220605, with 16 validators and 10,000 tx/s, the slowest transaction takes 1,747 ms in the paused attack and 2,719 ms in the delayed one. Their scenario files now bound it at 3 s.

@@ -25,8 +25,8 @@ and not a wrong clock. None of these seeds fails `honest_time_range`, `time_accu
 The messages are the same. So the block is built, as [decided earlier](bug-late-readings-date-blocks.md).
 This proves that two checks conflict, not two promises: the guarantee, unlike its check, permits a late bid if the close is `missed`. Counting the bids is a choice.
 
-In 9 of the 25 seeds, the voters' stake exceeds `f` but is under `S - 2f`, so this proof does not apply. Such a close could be called `missed`. That was not tried: it changes the derivation,
-makes bids late that now count, and has no effect if `S = 3f + 1`, as with 64 equal stakes.
+In 9 of the 25 seeds, the voters' stake exceeds `f` but is under `S - 2f`, so this proof does not apply. Such a close [is now `missed`](chaos-causes.md). That changes the derivation,
+makes bids late that counted, and has no effect if `S = 3f + 1`, as with 64 equal stakes.
 
 ## The narrower check
 

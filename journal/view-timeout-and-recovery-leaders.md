@@ -44,4 +44,12 @@ nor in the view in which a quorum returns, nor once a proposal has arrived after
 - Seeds 5000 to 5299 of `chaos.toml` had 3 failures on release 0.4.0, and 5 with these changes, [the rule of one probe](bug-alternating-one-way-partitions.md) and the two syncs per log entry. The longest recovery fell from 2,903 to 1,658 ms.
   Four of the five violate `median_accuracy`, against two. In the fifth, a validator never repeated its request for a batch of its next block, while it retried a cutoff's unserved batches for 100 s. That was not traced further.
 - With the first three validators as recovery leaders, honest or not, 3 of 120 seeds violated `median_accuracy`, and none `recovery`.
-- `scenarios/leader-failure.toml` still misses its 1.2 s: the slowest request takes 1,248 ms at the reference load, and 938 ms at 300 tx/s. The commit gap is about 535 ms in both, so the view change is not what differs. The rest was not traced.
+
+## The slowest request of a failover
+
+`scenarios/leader-failure.toml` missed its 1.2 s with a commit gap of only 532 ms. The sends of every slow transaction showed two causes, neither in the view change.
+
+| Cause | Change | Slowest request, ms |
+| --- | --- | --- |
+| A partitioned leader kept accepting for 650 ms, until its peers were unreachable | It refuses after 400 ms in which it hears at most `f` stake | 1,320 to 1,170 on 16 validators; unchanged on 64 |
+| One transaction timed out just as its validator froze, and stayed there as the client's canary | The client probes that validator, and resends the canary if it is silent | 1,248 to 968; in `region-failure.toml`, 1,345 to 1,146 |
