@@ -154,11 +154,6 @@ impl CutoffCertificate {
         validators.find_weighted_quantile(timestamps, validators.get_witness_stake())
     }
 
-    pub fn is_missed(&self, context: &ChainContext) -> bool {
-        let voters: ValidatorMask = self.votes.iter_readings().map(|vote| vote.validator).collect();
-        context.validators.sum_stake(voters.iter_indexes()) < context.validators.get_witness_stake()
-    }
-
     /// Returns `S - 2f`, which is what `f` Byzantine and `f` late stake leave.
     pub fn get_min_vote_stake(context: &ChainContext) -> Stake {
         Stake(context.validators.get_quorum_stake().0 - context.validators.get_max_faulty_stake().0)

@@ -109,7 +109,8 @@ fn describe_block(context: &ChainContext, block: &Block) -> Result<Report> {
         let (close_ms, status) = (certificate.close_ms, json!(status));
         text += &format!("\nThe cutoff close at {} is {status}.\n", format_time(close_ms));
         let marker = (context.validators.get_max_faulty_stake(), "  <- a third of the stake");
-        let votes = (!certificate.is_missed(context))
+        let votes = certificate
+            .has_block(context, block.time_votes.rules_version)
             .then(|| describe_votes(context, &certificate.votes, time_ms, marker, &mut text));
         cutoff_closes.push(json!({ "close_ms": close_ms, "status": status, "votes": votes }));
     }

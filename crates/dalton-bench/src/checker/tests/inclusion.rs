@@ -131,6 +131,26 @@ fn only_a_configuration_update_excuses_a_missing_sealing_key() {
 }
 
 #[test]
+fn key_generation_has_5_s_with_a_connected_quorum() {
+    for (restart_ms, expected) in [(5800, VIOLATED), (6000, &[])] {
+        let mut history = History::new();
+        history.scenario = history.scenario.replace("4.525", "12.025");
+        let (validator, stake) = (ValidatorIndex(0), dalton_types::Stake(1));
+        history.inject(1500, FaultEvent::Simulated(SimulatedFault::Restake { validator, stake }));
+        history.inject(3200, FaultEvent::Kill(create_mask(&[0, 1, 2, 3])));
+        (0..4).for_each(|validator| history.observe(restart_ms, validator, Observation::Started));
+        history.commit_block(6150, Deviation::default());
+        history.commit_until(9300);
+        history.scenario += "\n[[auctions]]\ncutoff_s = 12.325";
+        let result = TransactionResult::SealingKeyUnavailable;
+        history.certify(Purpose::Announcement { auction: 1 }, 9200, result);
+        history.commit_until(12_000);
+        history.certify(Purpose::Bid { auction: 1 }, 11_900, TransactionResult::UnknownAuction);
+        history.assert_violations(expected);
+    }
+}
+
+#[test]
 fn load_beyond_the_bandwidth_excuses_no_late_bid() {
     let mut history = create_late_bid(90);
     history.scenario += "\n[network]\nbandwidth_mbit_per_s = 1\n[load]\ntx_per_s = 10_000";
