@@ -64,8 +64,6 @@ pub struct Pacemaker {
     has_seen_late_proposal: bool,
     slow_syncs: SlowSyncs,
     quorum_round_trip: Duration,
-    /// To the farthest reachable validator, which may be the only holder of a cutoff's batch.
-    pub fetch_round_trip: Duration,
     queue_delay: Duration,
     is_overloaded: bool,
     /// When the reports are due for the last cutoff close that was next to commit.
@@ -91,7 +89,6 @@ impl Pacemaker {
             reports_due_at: now,
             is_cutoff_in_backlog: false,
             quorum_round_trip: Duration::ZERO,
-            fetch_round_trip: Duration::ZERO,
             queue_delay: Duration::ZERO,
             is_overloaded: false,
         }
@@ -283,9 +280,8 @@ impl Pacemaker {
         let view_count = self.count_attempted_views();
         let step_count = self.count_growth_steps().min(MAX_GROWTH_STEP_COUNT);
         let timeout = self.get_base_timeout() * 3_u32.pow(step_count) / 2_u32.pow(step_count);
-        let fetch_round_trip = self.fetch_round_trip.max(self.quorum_round_trip);
         let fetch_time =
-            (FETCH_ALLOWANCE + 2 * fetch_round_trip) * self.is_cutoff_in_backlog.into();
+            (FETCH_ALLOWANCE + 2 * self.quorum_round_trip) * self.is_cutoff_in_backlog.into();
         let doubling_count = view_count.saturating_sub(1).min(MAX_GROWTH_STEP_COUNT);
         let ready_at = next_close_at.max(self.reports_due_at);
         let drain_origin =

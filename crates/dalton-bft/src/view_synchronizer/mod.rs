@@ -279,8 +279,6 @@ impl ViewSynchronizer {
         let ready_voters: ValidatorMask =
             env.peers.iter_reachable().filter(is_ready_voter).collect();
         self.pacemaker.ready_voters = ready_voters;
-        let round_trips = env.peers.iter_reachable().map(|it| env.peers.get_awaited_round_trip(it));
-        self.pacemaker.fetch_round_trip = round_trips.max().unwrap_or_default();
         let voter_round_trip =
             env.peers.find_round_trip(ready_voters.iter_indexes(), validators.get_quorum_stake());
         if let Some(round_trip) = voter_round_trip.or(round_trip) {
@@ -338,8 +336,6 @@ impl ViewSynchronizer {
         let view = chain.rules.get_view();
         if self.requested_view == view {
             use ViewChangeReason::{CommitOverdue, LeaderSilent, LeaderSlow};
-            // After one timeout, replacing a slow honest leader could only lengthen the recovery.
-            self.resumption.take_if(|_| reason == CommitOverdue);
             if reason == CommitOverdue && !self.has_proposal(env, chain) {
                 self.pacemaker.record_missed_proposal();
             }
