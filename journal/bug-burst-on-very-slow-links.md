@@ -17,6 +17,6 @@ Seven validators in six regions get 7,000 transfers per second for 1.5 s, with n
 **Cause.** An owner paces its transfers only once the links report the overload, and has by then admitted far more than they carry. In one logged run with a burst of 2,000 per second,
 64% of all packets were dropped. Sessions ended as silent or for a supposedly smaller MTU, and validators lost their quorum about 150 times. Why the loss outlasts the burst for so long is not diagnosed.
 
-**No fix was tried.** The slow start that precedes a cutoff could apply always, but it [delays bursts on fast links too](bug-burst-delays-transfers-before-cutoff.md).
+**Partly fixed** by [the new congestion control](congestion-control.md). The slow start that precedes a cutoff could apply always, but it [delays bursts on fast links too](bug-burst-delays-transfers-before-cutoff.md).
 
 **Test.** `known_issue_a_burst_on_very_slow_links_pauses_commits`.

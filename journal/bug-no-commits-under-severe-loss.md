@@ -22,6 +22,6 @@ Afterwards the commit gaps grew to 45 s, and none of four runs recovered. Releas
 | Repetitions only after two samples of severe loss | Up to 5.3 s. One sample now suffices under a light load |
 | Repetitions for 120 ms, at up to 150 KB/s | Up to 3.2 s |
 
-**Still open.** The longest pause is 5 to 16 s in 13 seeds.
+**Still open.** The longest pause was 5 to 16 s in 13 seeds. [Bounded copies](congestion-control.md) have shortened it.
 
 **Tests.** The scenario and `loss_of_half_the_packets_causes_only_its_expected_failures_in_other_seeds` expect the failure. `copies_of_a_light_control_load_fit_a_slow_link_under_heavy_loss` bounds the copies.

@@ -219,10 +219,6 @@ impl BatchBuilder {
         (self.allowance, self.next_cutoff) = (allowance, next_cutoff);
     }
 
-    pub fn is_cutoff_near(&self) -> bool {
-        self.next_cutoff.is_near
-    }
-
     pub fn contains_transaction(&self, id: &TransactionId) -> bool {
         self.ids.contains(id)
     }

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use dalton_bench::plan::Plan;
+use dalton_bench::report::{Guarantee, Report};
 use dalton_bench::scenario::Scenario;
 use dalton_bench::simulator::simulate;
 
 /// The six links of each validator share 1 Mbit/s. The load is `burst_tx_per_s` for 1.5 s.
-fn measure_max_commit_gap_ms(burst_tx_per_s: u32) -> f64 {
+fn simulate_burst(burst_tx_per_s: u32) -> Report {
     let text = format!(
         "warm_up_s = 3
          duration_s = 8
@@ -22,13 +23,18 @@ fn measure_max_commit_gap_ms(burst_tx_per_s: u32) -> f64 {
          segments = [{{ at_s = 1, tx_per_s = {burst_tx_per_s} }}, {{ at_s = 2.5, tx_per_s = 20 }}]"
     );
     let plan = Plan::new(Scenario::parse(&text).unwrap()).unwrap();
-    simulate(Arc::new(plan), &mut |_, _, _| {}).max_commit_gap_ms.unwrap()
+    simulate(Arc::new(plan), &mut |_, _, _| {})
 }
 
 #[test]
 #[should_panic(expected = "commits paused")]
 fn known_issue_a_burst_on_very_slow_links_pauses_commits() {
-    assert!(measure_max_commit_gap_ms(20) <= 2000.0);
-    let gap_ms = measure_max_commit_gap_ms(7000);
-    assert!(gap_ms <= 2000.0, "commits paused for {gap_ms} ms");
+    assert!(simulate_burst(20).max_commit_gap_ms.unwrap() <= 2000.0);
+    let report = simulate_burst(7000);
+    assert_eq!(report.failures, [""; 0]);
+    let gap_ms = report.max_commit_gap_ms.unwrap();
+    assert!(gap_ms <= 6000.0, "max_commit_gap_ms is {gap_ms}, which exceeds 6000");
+    // This check also covers the time after the measured period, in which the backlog drains.
+    let has_pause = report.violations.iter().any(|it| it.guarantee == Guarantee::FairCapacity);
+    assert!(!has_pause, "commits paused for over 2 s");
 }

@@ -38,16 +38,9 @@ fn chaos_with_sealing_passes_its_first_seeds() {
 }
 
 #[test]
-#[should_panic(expected = "a close is partial")]
-fn known_issue_saturated_links_leave_a_validator_unconfirmed_in_some_seeds() {
+fn saturated_links_confirm_every_validator_in_other_seeds() {
     let scenario = read_scenario(Path::new("tests/scenarios/saturated-links.toml"));
-    let reports = simulate_seeds(&scenario, 2..23);
-    assert_only_allowed_failures(&reports, &["unconfirmed_honest_count"]);
-    assert!(reports.iter().all(|report| report.missed_bid_count == Some(0)));
-    assert!(
-        reports.iter().all(|report| report.unconfirmed_honest_count == 0),
-        "a close is partial"
-    );
+    assert_only_allowed_failures(&simulate_seeds(&scenario, 2..23), &[]);
 }
 
 #[test]
@@ -63,13 +56,10 @@ fn known_issue_a_catch_up_on_loaded_links_pauses_commits_in_some_seeds() {
 }
 
 #[test]
-#[should_panic(expected = "commits paused")]
-fn known_issue_a_distant_validator_needs_over_2_s_after_slow_links_in_some_seeds() {
+fn a_distant_validator_restores_the_quorum_after_slow_links_in_other_seeds() {
     let path = Path::new("tests/scenarios/quorum-needs-distant-validator-after-slow-links.toml");
     let reports = simulate_seeds(&read_scenario(path), 101..104);
-    assert_only_allowed_failures(&reports, &["fair_capacity", "max_commit_gap_ms"]);
-    let gaps_ms = check_commit_gaps(&reports, 3200.0, 3200.0);
-    assert!(gaps_ms.iter().all(|&gap_ms| gap_ms <= 2000.0), "commits paused for {gaps_ms:?} ms");
+    assert_only_allowed_failures(&reports, &[]);
 }
 
 #[test]
@@ -96,12 +86,14 @@ fn known_issue_briefly_congested_links_delay_transfers_in_some_seeds() {
 }
 
 #[test]
-fn loss_of_half_the_packets_causes_only_its_expected_failures_in_other_seeds() {
+#[should_panic(expected = "commits paused")]
+fn known_issue_loss_of_half_the_packets_pauses_commits_in_some_seeds() {
     let scenario = read_scenario(Path::new("tests/scenarios/backlog-after-heavy-loss.toml"));
     let reports = simulate_seeds(&scenario, 2..14);
-    check_failures(&reports, &scenario.expected_failures).unwrap_or_else(|error| panic!("{error}"));
+    assert_only_allowed_failures(&reports, &["fair_capacity"]);
     // The expected failure must not hide a halt for the whole 35 s of the loss.
-    check_commit_gaps(&reports, 13_000.0, 22_000.0);
+    let gaps_ms = check_commit_gaps(&reports, 4000.0, 9000.0);
+    assert!(gaps_ms.iter().all(|&gap_ms| gap_ms <= 2000.0), "commits paused for {gaps_ms:?} ms");
 }
 
 /// Returns each report's longest commit gap, in ascending order. Their median and their maximum

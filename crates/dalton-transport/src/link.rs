@@ -31,13 +31,13 @@ const SIZE_TEST_DELAY: Duration = Duration::from_millis(100);
 /// After this much longer, dials do too, because retransmissions may fill the empty pings.
 const SIZE_DIAL_DELAY: Duration = Duration::from_millis(200);
 /// How long an acknowledgement waits for a packet with data. It is below QUIC's limit of 25 ms.
-const ACK_DELAY: Duration = Duration::from_millis(20);
-const MAX_UNACKED_BYTES: usize = 32 << 10;
+pub(crate) const ACK_DELAY: Duration = Duration::from_millis(20);
+pub(crate) const MAX_UNACKED_BYTES: usize = 32 << 10;
 /// The space that a `Datagram` frame of the advertised size leaves for an acknowledgement.
 pub(crate) const ACK_SPACE_BYTES: usize = 16;
 /// Exceeds the usual size of the headers and the acknowledgement in one packet.
 const PACKET_OVERHEAD_BYTES: usize = 64;
-const MIN_PACING_PACKETS_PER_S: f64 = 20.0;
+const MIN_PACING_PACKETS_PER_S: f64 = 6.0;
 const FAST_LINK_BURST_BYTES: f64 = 32e3;
 /// At a low pacing rate that burst would form a queue, which the windows would take for congestion.
 const SLOW_LINK_BURST_DURATION: Duration = Duration::from_millis(5);
@@ -164,7 +164,7 @@ impl Link {
         packet_bytes: usize,
         is_reading: [bool; Priority::COUNT],
     ) {
-        let has_ack = self.controller.lock().process_acks(now);
+        let has_ack = self.controller.lock().process_acks(now, self.sessions.connection.rtt());
         let mut event = self.sessions.connection.poll();
         let mut datagram = self.sessions.connection.datagrams().recv();
         if has_ack {

@@ -1,4 +1,4 @@
-//! A second copy of the `Control` stream in datagrams, so that one lost packet delays no frame by
+//! Copies of the `Control` stream in datagrams, so that one lost packet delays no frame by
 //! a round trip. The receiver uses whichever copy of each byte arrives first.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -6,13 +6,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
+use crate::congestion::MAX_COPY_COUNT;
 use crate::rate_limiter::RateLimiter;
 use crate::session::EndReason;
 use crate::wire::Datagram;
 
 /// From this age on, a copy is sent with other data. It never shares a packet with its original.
 const MIN_COPY_DELAY: Duration = Duration::from_millis(2);
-/// At this age, a copy is sent even without other data.
+/// At this age, a copy is sent even without other data. Further copies follow at this interval.
 const MAX_COPY_DELAY: Duration = Duration::from_millis(10);
 const COPY_BYTES_PER_S: f64 = 256e3;
 /// Covers the longest outage that a session survives.
@@ -27,19 +28,22 @@ pub(crate) struct MirrorSender {
     end_offset: u64,
     /// The time and end offset of each write that overlaps `history`.
     writes: VecDeque<(Instant, u64)>,
-    /// The bytes from here on have not been copied.
-    copied_offset: u64,
+    /// How often new bytes are copied.
+    pub copy_count: usize,
+    /// For each copy, the offset from which the bytes still need it.
+    copied_offsets: [u64; MAX_COPY_COUNT],
     limiter: RateLimiter,
 }
 
 impl MirrorSender {
     pub fn new(now: Instant) -> Self {
-        let (history, writes) = Default::default();
-        Self { history, end_offset: 0, writes, copied_offset: 0, limiter: RateLimiter::new(now) }
+        let (history, writes, copied_offsets) = Default::default();
+        let limiter = RateLimiter::new(now);
+        Self { history, end_offset: 0, writes, copy_count: 0, copied_offsets, limiter }
     }
 
-    pub fn record_write(&mut self, now: Instant, bytes: &[u8], needs_copy: bool) {
-        let is_skipped = !needs_copy && self.copied_offset == self.end_offset;
+    pub fn record_write(&mut self, now: Instant, bytes: &[u8]) {
+        let previous_end_offset = self.end_offset;
         self.history.extend(bytes);
         self.end_offset += bytes.len() as u64;
         self.writes.pop_back_if(|(written_at, _)| *written_at == now);
@@ -51,21 +55,24 @@ impl MirrorSender {
             start_offset = start_offset.max(end_offset);
         }
         self.history.drain(..(start_offset - self.get_start_offset()) as usize);
-        self.copied_offset =
-            if is_skipped { self.end_offset } else { self.copied_offset.max(start_offset) };
+        for (index, offset) in self.copied_offsets.iter_mut().enumerate() {
+            let is_skipped = index >= self.copy_count && *offset == previous_end_offset;
+            *offset = if is_skipped { self.end_offset } else { start_offset.max(*offset) };
+        }
     }
 
     /// Copies again what was written after `start`, which an outage has probably dropped.
     pub fn repeat_writes(&mut self, start: Instant) {
-        self.copied_offset = self.copied_offset.min(self.find_offset_at(start));
+        self.copied_offsets[0] = self.copied_offsets[0].min(self.find_offset_at(start));
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
-        if self.copied_offset == self.end_offset {
-            return None;
-        }
-        let index = self.writes.partition_point(|write| write.1 <= self.copied_offset);
-        Some(self.writes.get(index)?.0 + MAX_COPY_DELAY)
+        let pending = (1..).zip(self.copied_offsets).filter(|copy| copy.1 < self.end_offset);
+        let find_deadline = |(number, offset)| {
+            let index = self.writes.partition_point(|write| write.1 <= offset);
+            Some(self.writes.get(index)?.0 + MAX_COPY_DELAY * number)
+        };
+        pending.filter_map(find_deadline).min()
     }
 
     /// Returns the next copy, of at most `max_content_bytes`. Copies that exceed the rate limit or
@@ -76,19 +83,27 @@ impl MirrorSender {
         max_content_bytes: usize,
         window_space_bytes: usize,
     ) -> Option<Datagram> {
-        let offset = (self.copied_offset < self.end_offset).then_some(self.copied_offset)?;
-        let due_offset = self.find_offset_at(now.checked_sub(MIN_COPY_DELAY)?).max(offset);
-        let byte_count = max_content_bytes.min((due_offset - offset) as usize);
-        let balance = self.limiter.refill_balance(now, COPY_BYTES_PER_S, MAX_HISTORY_BYTES as f64);
-        if byte_count == 0 || byte_count > balance.min(window_space_bytes) {
-            self.copied_offset = due_offset;
-            return None;
+        for (index, offset) in self.copied_offsets.into_iter().enumerate() {
+            if offset == self.end_offset {
+                continue;
+            }
+            let written_by = now.checked_sub(MIN_COPY_DELAY + MAX_COPY_DELAY * index as u32)?;
+            let due_offset = self.find_offset_at(written_by).max(offset);
+            let byte_count = max_content_bytes.min((due_offset - offset) as usize);
+            let balance =
+                self.limiter.refill_balance(now, COPY_BYTES_PER_S, MAX_HISTORY_BYTES as f64);
+            if byte_count == 0 || byte_count > balance.min(window_space_bytes) {
+                self.copied_offsets[index] = due_offset;
+                continue;
+            }
+            self.limiter.spend_tokens(byte_count);
+            self.copied_offsets[index] += byte_count as u64;
+            let start_index = (offset - self.get_start_offset()) as usize;
+            let content =
+                self.history.range(start_index..start_index + byte_count).copied().collect();
+            return Some(Datagram::Mirror { offset, content });
         }
-        self.limiter.spend_tokens(byte_count);
-        self.copied_offset += byte_count as u64;
-        let start_index = (offset - self.get_start_offset()) as usize;
-        let content = self.history.range(start_index..start_index + byte_count).copied().collect();
-        Some(Datagram::Mirror { offset, content })
+        None
     }
 
     fn get_start_offset(&self) -> u64 {
@@ -175,8 +190,9 @@ mod tests {
     fn copies_stay_within_their_rate() {
         let start = Instant::now();
         let (mut sender, mut copied_bytes) = (MirrorSender::new(start), 0);
+        sender.copy_count = MAX_COPY_COUNT;
         for now in (0..1000).map(|time_ms| start + Duration::from_millis(time_ms)) {
-            sender.record_write(now, &[0; 5000], true);
+            sender.record_write(now, &[0; 5000]);
             while let Some(Datagram::Mirror { content, .. }) = sender.poll_copy(now, 1000, 1000) {
                 copied_bytes += content.len();
             }

@@ -81,7 +81,6 @@ pub(crate) struct Sender {
     immediate_frames: VecDeque<Bytes>,
     /// What `Bulk` may send ahead of `Datagram` frames.
     bulk_credit_bytes: usize,
-    is_mirroring: bool,
     started_at: Instant,
     pub mirror: MirrorSender,
 }
@@ -94,7 +93,6 @@ impl Sender {
             queues,
             immediate_frames: VecDeque::new(),
             bulk_credit_bytes: 0,
-            is_mirroring: false,
             started_at: now,
             mirror,
         }
@@ -107,9 +105,10 @@ impl Sender {
         payload: Bytes,
     ) -> Result<(), EndReason> {
         if priority == UrgentDatagram && payload.len() <= MAX_IMMEDIATE_FRAME_BYTES {
-            if self.immediate_frames.len() < MAX_IMMEDIATE_FRAME_COUNT {
-                self.immediate_frames.push_back(payload);
-            }
+            let is_repeated = self.immediate_frames.back() == Some(&payload);
+            let copy_count = if is_repeated { 0 } else { self.mirror.copy_count / 2 };
+            self.immediate_frames.extend(std::iter::repeat_n(payload, 1 + copy_count));
+            self.immediate_frames.truncate(MAX_IMMEDIATE_FRAME_COUNT);
             return Ok(());
         }
         let queue = &mut self.queues[priority as usize];
@@ -180,8 +179,7 @@ impl Sender {
             return 0;
         }
         let is_new = now < self.started_at + INITIAL_MIRROR_PERIOD;
-        self.is_mirroring =
-            (is_new || controller.has_recent_loss(now)) && !controller.is_saturated();
+        self.mirror.copy_count = controller.get_copy_count(now, is_new);
         for priority in [UrgentDatagram, Priority::Datagram] {
             self.queues[priority as usize].drop_stale_datagrams(now, priority);
         }
@@ -212,7 +210,6 @@ impl Sender {
             written_bytes += self.write_queue(now, connection, Bulk, space);
         }
         let live_bytes = urgent_bytes + datagram_bytes;
-        controller.record_live_bytes(live_bytes);
         self.bulk_credit_bytes = match self.queues[Bulk as usize].is_ready() {
             true => {
                 MAX_BULK_CREDIT_BYTES.min(self.bulk_credit_bytes + live_bytes / LIVE_TO_BULK_RATIO)
@@ -224,7 +221,7 @@ impl Sender {
             let is_limited = controller.get_window_space(priority) <= written_bytes
                 || queue.get_delay(now) > MAX_BURST_DELAY;
             if is_limited && queue.is_ready() {
-                controller.record_backlog(priority);
+                controller.record_backlog(now, priority);
             }
         }
         if written_bytes > 0 || is_copy_due {
@@ -272,7 +269,7 @@ impl Sender {
                     break;
                 };
                 if priority == Control {
-                    self.mirror.record_write(now, &part[..written.bytes], self.is_mirroring);
+                    self.mirror.record_write(now, &part[..written.bytes]);
                 }
                 part.advance(written.bytes);
                 queue.unwritten.pop_front_if(|part| part.is_empty());

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use dalton_types::replica::{ChainView, Timer};
 use dalton_types::{
-    Application, CUTOFF_GUARD_MS, MIN_CUTOFF_NOTICE_MS, Refusal, Stake, Timestamp, Transaction,
+    Application, BID_SLOT_WINDOW_MS, CUTOFF_GUARD_MS, MIN_CUTOFF_NOTICE_MS, Refusal, Stake,
+    Timestamp, Transaction,
 };
 
 use super::BatchExchange;
@@ -18,11 +19,15 @@ use crate::{AdmissionClass, Environment};
 
 /// More due bids than this are flushed at once, because a slow link needs the whole window for them.
 const MAX_DEFERRED_BID_BYTES: u64 = 8 << 10;
+/// Saturated links can be reserved for bids this long before a cutoff. Transfers leave their queues in
+/// the time until the bid slots open.
+const LINK_RESERVATION_MS: u64 = BID_SLOT_WINDOW_MS + 300;
 
 impl BatchExchange {
     pub(super) fn admit_within_link_limit(
         &mut self,
         env: &Environment,
+        chain: &impl ChainView,
         transaction: Transaction,
         class: AdmissionClass,
         cutoff_ms: Option<Timestamp>,
@@ -37,8 +42,9 @@ impl BatchExchange {
         let now_ms = env.now.to_timestamp();
         let link = match cutoff_ms {
             Some(cutoff_ms) => self.flow.find_bid_limit(env, cutoff_ms),
-            None if self.builder.is_cutoff_near()
-                && self.flow.is_reserved_for_bids(self.builder.sum_uncommitted_bid_bytes()) =>
+            None if self.flow.is_reserved_for_bids(self.builder.sum_uncommitted_bid_bytes())
+                && (chain.get_application().find_next_cutoff(now_ms))
+                    .is_some_and(|next_ms| next_ms <= now_ms.add_ms(LINK_RESERVATION_MS)) =>
             {
                 Some(Headroom::from_used_bytes(0, 0))
             }

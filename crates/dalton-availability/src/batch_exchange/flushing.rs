@@ -19,6 +19,9 @@ use crate::timing::{
 };
 use crate::{Action, AdmissionClass, Environment};
 
+/// A batch adds about 400 bytes to its bids, so saturated links get fewer batches.
+const SATURATED_BID_FLUSH_DELAY: Duration = Duration::from_millis(25);
+
 impl BatchExchange {
     /// Queues a transaction that the builder does not hold, and schedules its flush.
     pub fn admit_transaction(
@@ -34,7 +37,7 @@ impl BatchExchange {
             return Err(Refusal::Unavailable);
         }
         let is_first = !self.builder.has_unflushed();
-        self.admit_within_link_limit(env, transaction, class, cutoff_ms)?;
+        self.admit_within_link_limit(env, chain, transaction, class, cutoff_ms)?;
         if is_first {
             self.schedule_flush(env, chain);
         }
@@ -122,7 +125,8 @@ impl BatchExchange {
         let window_start = env.now.get_monotonic_time_at(cutoff_ms.subtract_ms(window_ms));
         let flush_count = get_listing_limit(&env.identity.context) as u64 / 2;
         let spacing_ms = self.slots.get_spacing_ms(env, SlotKind::Bid);
-        let delay = Duration::from_millis(BID_SLOT_WINDOW_MS.div_ceil(flush_count).max(spacing_ms));
+        let delay = Duration::from_millis(BID_SLOT_WINDOW_MS.div_ceil(flush_count).max(spacing_ms))
+            .max(SATURATED_BID_FLUSH_DELAY * u32::from(self.flow.is_saturated()));
         env.timers.schedule(Timer::FlushBids, window_start.max(env.now.monotonic + delay));
     }
 

@@ -123,9 +123,9 @@ impl BatchExchange {
         // A small batch of bids also travels with the votes, where no transfer can delay it. With
         // its mirror that triples its size, which congested links cannot afford.
         let is_copied = get_batch_priority(&batch.id) == Priority::Control
+            && !self.dissemination.has_bottleneck
             && (!self.flow.is_saturated()
-                || (!self.dissemination.has_bottleneck
-                    && self.builder.sum_uncommitted_bid_bytes() <= MAX_COPIED_BID_BYTES));
+                || self.builder.sum_uncommitted_bid_bytes() <= MAX_COPIED_BID_BYTES);
         if !is_streaming || is_copied {
             env.outbox.broadcast_message(whole);
         }

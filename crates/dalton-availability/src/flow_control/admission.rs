@@ -18,6 +18,8 @@ const MAX_BURST_WAIT: Duration = Duration::from_millis(300);
 const MIN_REPETITION_TIME: Duration = Duration::from_millis(30);
 /// The share of a link for new bids. The rest is for their repetition in bid slots.
 const BID_FRACTION: f64 = 0.65;
+/// The same on links with a queue, which must also drain that and repair what it has dropped.
+const DELAYED_BID_FRACTION: f64 = 0.45;
 const MAX_BID_QUEUE: Duration = Duration::from_millis(250);
 
 fn convert_to_bytes(duration: Duration, bytes_per_s: f64) -> u64 {
@@ -78,6 +80,7 @@ impl FlowController {
         let (peers, stake) = (|| env.peers.iter_reachable(), validators.get_witness_stake());
         let Reverse(bytes_per_s) =
             validators.find_weighted_quantile(peers().map(describe_path), stake)?;
-        Some((BID_FRACTION * bytes_per_s as f64, env.peers.find_round_trip(peers(), stake)? / 2))
+        let fraction = if self.was_delayed { DELAYED_BID_FRACTION } else { BID_FRACTION };
+        Some((fraction * bytes_per_s as f64, env.peers.find_round_trip(peers(), stake)? / 2))
     }
 }

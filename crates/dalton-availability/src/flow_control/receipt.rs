@@ -7,6 +7,8 @@ use dalton_types::MonotonicTime;
 
 /// Jitter can spread one burst, so each lowers the estimate of a bottleneck by at most this factor.
 const MAX_BOTTLENECK_DECREASE: u32 = 8;
+/// The payload of two chunks that fit a packet of 1,500 bytes.
+const MAX_SHARED_PACKET_BYTES: usize = 1250;
 
 /// From an owner, behind its chunks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,6 +36,7 @@ pub struct Receipt {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ArrivalMeter {
     last_arrival: MonotonicTime,
+    last_size_bytes: usize,
     peak_bytes_per_s: u32,
 }
 
@@ -41,8 +44,11 @@ impl ArrivalMeter {
     pub fn record_chunk(&mut self, received_at: MonotonicTime, size_bytes: usize) {
         let gap = received_at.get_duration_since(self.last_arrival);
         let bytes_per_s = (size_bytes as f64 / gap.as_secs_f64()) as u32;
-        self.peak_bytes_per_s = self.peak_bytes_per_s.max(bytes_per_s);
-        self.last_arrival = received_at;
+        // Chunks that share a packet arrive together behind any bottleneck.
+        if self.last_size_bytes + size_bytes > MAX_SHARED_PACKET_BYTES {
+            self.peak_bytes_per_s = self.peak_bytes_per_s.max(bytes_per_s);
+        }
+        (self.last_arrival, self.last_size_bytes) = (received_at, size_bytes);
     }
 
     pub fn take_peak_rate(&mut self) -> u32 {

@@ -301,3 +301,12 @@ fn receipts_with_extreme_values_limit_nothing() {
         assert_eq!(fixture.offer_load(300, 2_500_000), 2_500_000);
     }
 }
+
+#[test]
+fn chunks_that_share_a_packet_hide_no_bottleneck() {
+    let mut meter = ArrivalMeter::default();
+    for (time_ms, size_bytes) in [(100, 1250), (110, 1250), (115, 250), (115, 250)] {
+        meter.record_chunk(MonotonicTime(0) + Duration::from_millis(time_ms), size_bytes);
+    }
+    assert_eq!(meter.take_peak_rate(), 125_000);
+}

@@ -142,7 +142,7 @@ impl Window {
         let min_gain = MIN_GAINS[usize::from(is_rate_limited || sample.has_overflow)];
         let growth_bytes =
             (self.get_gain(now, forward_delay, min_gain) - 1.0) * sample.acknowledged_bytes as f64;
-        let next_bytes = if is_standing && self.is_saturated() {
+        let next_bytes = if is_standing && self.is_saturated() && queue > TARGET_QUEUE {
             steady_bytes
         } else if has_queue || forward_delay > MAX_OTHER_DELAY {
             size_bytes.max(steady_bytes)

@@ -300,3 +300,43 @@ fn the_queue_of_a_long_bulk_transfer_does_not_become_part_of_the_round_trip() {
     println!("the round trip is too long by up to {errors:?}");
     assert!(errors.iter().all(|&error| error < from_ms(30)));
 }
+
+#[test]
+fn chunks_and_bulk_regain_their_rate_after_a_brief_congestion_despite_jitter() {
+    let mut mesh = Mesh::connect(2, 75);
+    mesh.update_links(|link| link.jitter_ms = 15.0);
+    let send_load = |mesh: &mut Mesh, time_ms| send_chunks(mesh, 1, time_ms, 500_000);
+    for (duration_ms, mbit_per_s) in [(3000, None), (1300, Some(1.0)), (1500, None)] {
+        mesh.update_links(|link| link.bandwidth_mbit_per_s = mbit_per_s);
+        mesh.run_steps(duration_ms, send_load);
+    }
+    let start = mesh.now;
+    mesh.send_frame(0, 1, Bulk, 2_000_000);
+    mesh.run_steps(1500, send_load);
+    let chunks_ms = mesh.list_latencies_ms(Datagram, start);
+    assert!(chunks_ms.len() > 550 && chunks_ms.last() < Some(&100), "{chunks_ms:?}");
+    assert_eq!(mesh.list_latencies_ms(Bulk, start).len(), 1);
+}
+
+#[test]
+fn a_fetch_from_a_near_peer_overflows_no_shared_uplink() {
+    let mut mesh = connect_with_shared_uplink(20.0);
+    let start = mesh.now;
+    mesh.send_frame(0, 1, Bulk, 1_000_000);
+    mesh.run_steps(1000, |mesh, time_ms| send_chunks(mesh, 2, time_ms, 500_000));
+    let max_ms = get_percentile(&mesh.list_latencies_ms(Datagram, start), 100.0);
+    assert!(max_ms < get_delay_ms(2) + 62, "a chunk took {max_ms} ms");
+}
+
+#[test]
+fn few_control_frames_wait_for_a_retransmission_if_half_of_the_packets_are_lost() {
+    let mut mesh = Mesh::connect(2, 100);
+    mesh.update_links(|link| link.loss_percent = 50.0);
+    let start = mesh.now + from_ms(2000);
+    for _ in 0..600 {
+        (0..2).for_each(|node| mesh.send_frame(node, 1 - node, Control, 150));
+        mesh.run_for(from_ms(50));
+    }
+    let latency_ms = get_percentile(&mesh.list_latencies_ms(Control, start), 70.0);
+    assert!(latency_ms <= 160, "the 70th percentile is {latency_ms} ms");
+}
