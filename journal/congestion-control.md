@@ -50,8 +50,8 @@ Seeds 1 to 8, unless stated. The first, second, fourth and fifth row are from an
 | `jitter-after-slow-links` | 25 to 2,214 late bids; gaps of 1.6 to 5.0 s | None; 1.3 to 1.9 s |
 | `bids-after-pause-on-slow-links` | Late bids in 2 seeds | None |
 | `repaired-links-before-cutoff`, seeds 95 to 114 | Over 1 s in 4, up to 1.4 s | In 3, up to 1.1 s |
-| 50% loss, commit gap | 3.6 to 7.6 s | 1.8 to 3.6 s |
-| A distant validator after slow links, commit gap | 1.7 to 2.7 s | 1.9 to 2.7 s |
+| 50% loss, commit gap | 3.6 to 7.6 s | 1.8 to 3.6 s; with the new fetcher 1.4 to 4.2 s in seeds 1 to 13 |
+| A distant validator after slow links, commit gap | 1.7 to 2.7 s | 1.9 to 2.7 s; with the new fetcher 1.4 to 1.5 s |
 | The burst on 1 Mbit/s, commit gap in the measured period | 2.8 to 28 s; 7 seeds never converge | 1.2 to 3.3 s; all converge |
 
 ## Open
