@@ -1,6 +1,6 @@
 # Congestion control at each acknowledgement
 
-This replaces the controller of [quic-transport.md](quic-transport.md#congestion-control). All figures are simulated, and none is from separate machines.
+This replaces the controller of [quic-transport.md](quic-transport.md#congestion-control). Figures are simulated unless stated, and none is from separate machines.
 
 ## Problem
 
@@ -57,7 +57,9 @@ Seeds 1 to 8, unless stated. The first, second, fourth and fifth row are from an
 ## Open
 
 - **The burst on 1 Mbit/s.** Each owner admits its whole bucket before a receipt shows the rate. That backlog takes 30 s to drain, with further pauses in every seed.
-- **`overload-network` cannot reach its 7,200 tx/s.** A packet of 1,478 bytes carries 1,315 of payload, so the ceiling is 7,118 without any vote. It gets about 6,600.
+- **`overload-network` cannot reach its 7,200 tx/s at an MTU of 1,500 bytes,** which the simulator uses. A packet of 1,478 bytes carries 1,315 of payload, so the ceiling is 7,118 without any vote. It gets about 6,600.
+- **With packets of 16,000 bytes, as on processes,** its ceiling is about 7,900, but one run each gave 3,144 tx/s now and 3,201 before. `overload-links-large-packets` simulates that: 3,100 to 4,200,
+  against 3,000 to 3,100 before and 5,500 to 6,400 in 0.4.0. The suspect is the owner's window: one chunk takes 32 ms, which it counts as a queue.
 - **Bursts of loss in a bare quorum of 43.** At 5%, all 84 directions work at 1.3% of the instants. Accepting the echoes of neighbouring probes would let partitions that rotate every 20 ms commit. Nothing was built.
 - **Links that overload one uplink** get parts of up to 1 to 12, against 1 to 2.5 before, and lose 1.9% instead of 0.2%.
 - **A refusal has no time to retry** in the binary protocol. Clients of 0.4.0 cannot decode a changed refusal, so it needs a new request type.
