@@ -179,6 +179,17 @@ fn a_group_counts_against_the_allowance_until_the_protocol_thread_has_taken_it()
 }
 
 #[test]
+#[should_panic(expected = "a transfer is refused after a wait of over 100 ms")]
+fn known_issue_the_start_of_an_overload_delays_refusals() {
+    let mut fixture = Fixture::new();
+    fixture.queue_transactions(&fixture.connect_from(1), &fixture.sign_transfers(1));
+    fixture.now += Duration::from_millis(101);
+    fixture.take_group([MAX_VERIFIED_BYTES; 2]);
+    let evicted = fixture.queue.add_submissions(Vec::new(), 0);
+    assert!(evicted.is_empty(), "a transfer is refused after a wait of over 100 ms");
+}
+
+#[test]
 fn a_bid_overtakes_the_transfers_of_its_own_connection_in_both_queues() {
     let (mut fixture, mut verified) = (Fixture::new(), VerifiedQueue::default());
     let (origin, bid) = (fixture.connect_from(1), fixture.sign_bid());
