@@ -74,7 +74,6 @@ pub enum LocalInput {
         sequence: u64,
     },
     Checked(Vec<CheckedBatch>),
-    Execution(dalton_types::replica::ExecutionJob),
     /// The job runs, and writes to the disk, at the end of its simulated duration.
     SealingJob(dalton_sealing::Job),
     OpeningJob(Box<dalton_ledger::OpeningJob>),

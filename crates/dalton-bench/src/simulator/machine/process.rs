@@ -19,7 +19,6 @@ use foldhash::HashMap;
 use rand::RngExt;
 
 use super::sync::{SimulatedHost, SyncTask};
-use super::workers::get_execution_duration_ms;
 use super::{Hardware, Input, LocalInput, Sink, TimedInput};
 use crate::byzantine::apply_behaviours;
 use crate::history::{Position, ReferenceTime};
@@ -206,10 +205,6 @@ impl Process {
                     Some(Event::SealingJobDone(Box::new(outcome)))
                 }
                 LocalInput::OpeningJob(job) => Some(Event::OpeningJobDone(job)),
-                LocalInput::Execution(job) => {
-                    job.run_job();
-                    Some(Event::Executed)
-                }
                 LocalInput::Checked(batches) => Some(Event::BatchesChecked(batches)),
             },
             _ => return,
@@ -365,8 +360,8 @@ impl Process {
                 scheduled.push(self.create_local_input(at, hardware, checked));
             }
             Action::Execute(job) => {
-                let at = now.add_ms(get_execution_duration_ms(&job));
-                scheduled.push(self.create_local_input(at, hardware, LocalInput::Execution(job)));
+                job.run_job();
+                self.deliver_event(hardware.clock.read(now), Event::Executed, hardware);
             }
             Action::StoreBatch(batch) => disk.store_batch(batch),
             Action::Persist { sequence, entry, .. } => {

@@ -1,8 +1,6 @@
-//! The time that a machine's workers take: two verify client signatures, two unlock bid keys, and
-//! one executes blocks.
+//! The time that a machine's workers take: two verify client signatures, and two unlock bid keys.
 
 use dalton_ledger::OpeningJob;
-use dalton_types::replica::ExecutionJob;
 use dalton_types::{CheckedBatch, Operation, iter_transactions};
 use rand::RngExt;
 
@@ -15,15 +13,8 @@ use crate::simulator::world::World;
 const GROUP_DURATION_MS: f64 = 0.5;
 const SIGNATURE_DURATION_MS: f64 = 0.0046;
 const PAIRING_DURATION_MS: f64 = 0.7;
-/// An estimate for an empty block with both wake-ups, and the measured time of a transfer.
-const BLOCK_DURATION_MS: f64 = 0.1;
-const TRANSACTION_DURATION_MS: f64 = 0.00035;
-/// The verification and opening workers have a lower priority than the other threads.
+/// The workers have a lower priority than the other threads.
 const SLOWDOWN_FACTOR: std::ops::Range<f64> = 1.0..1.5;
-
-pub fn get_execution_duration_ms(job: &ExecutionJob) -> f64 {
-    BLOCK_DURATION_MS + job.transaction_count as f64 * TRANSACTION_DURATION_MS
-}
 
 #[derive(Default)]
 struct WorkerPair {
