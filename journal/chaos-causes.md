@@ -55,3 +55,20 @@ A liar that sends proposals which cannot commit still has the whole commit timeo
 
 About 1 seed in 1,000 of two smaller variants has a block 50 to 85 ms from the median, with a vote after a second missed close. One in the scenario above had 183 ms. [No rule avoids that](bug-late-timers-halt-quorum.md) and commits.
 A leader could wait for the next close first, but `quorum-paused-for-over-a-second.toml` would then wait for a second pause. That was not built.
+
+## Hidden batches at a cutoff
+
+Three replayed scenarios pass with their own seed and fail with some others. Failures among seeds 1 to 40:
+
+| Scenario | 59220605 | With the deadline and one fetcher | Also with a timeout for the farthest holder |
+| --- | --- | --- | --- |
+| `single-holder-distant-cutoff` | 7 | 3 | 2 |
+| `chaos-seed-9200231` | 11 | 12 | 12 |
+| `chaos-successive-fetch-timeouts` | Not run | 3 | 3 |
+
+In the first and the last, the ids and then the batches come from one holder over lossy links, in about 1 s each. Honest leaders lost their view just as they proposed, but more time
+hardly helped and lengthens a liar's view. That is the reverted commit "Let a cutoff's timeout allow for a fetch from the farthest validator".
+
+The second adds up a restart (0.65 s), a mute leader (0.9 s), a view change, the successor's fetch (0.7 s) and the votes. Only a recovery leader removes enough of that.
+With three honest ones it still failed 10 of 80 seeds: a returning voter completed the quorum for a view that the others had requested earlier, whose leader was Byzantine.
+Validators now leave such a view at once, and 2 of 80 fail. In the traced one, a liar leads the first view of a new epoch.

@@ -32,11 +32,19 @@ impl ViewSynchronizer {
         chain: &ChainState<impl Application>,
     ) -> bool {
         let is_usable = |&&leader: &&_| self.is_usable_leader(env, chain, leader);
-        self.pacemaker.is_view_healthy()
-            && env.recovery.get_last_commit_time().is_none()
+        let leaders = &env.identity.context.parameters.recovery_leaders;
+        let predates_outage = match self.pacemaker.is_view_healthy() {
+            true => env.recovery.get_last_commit_time().is_none(),
+            // A returning voter completes the quorum for a view that the others requested without it.
+            false => {
+                self.pacemaker.count_attempted_views() <= 1
+                    && !self.has_proposal(env, chain)
+                    && !chain.leader.is_some_and(|leader| leaders.contains(&leader))
+            }
+        };
+        predates_outage
             && chain.get_committed_height() > Height(0)
-            && env.identity.context.parameters.recovery_leaders.iter().find(is_usable)
-                != chain.leader.as_ref()
+            && leaders.iter().find(is_usable) != chain.leader.as_ref()
             && self.find_recovery_view(env, chain).is_some()
     }
 

@@ -404,3 +404,11 @@ fn a_leader_with_a_slow_disk_is_avoided_after_a_timeout() {
         assert_ne!(fixture.replace_leader(ViewChangeReason::CommitOverdue), ValidatorIndex(3));
     }
 }
+
+#[test]
+fn a_stalled_view_that_was_entered_without_a_recovery_leader_is_left_at_once() {
+    for mut fixture in iter_recovery_fixtures() {
+        fixture.harness.chain.tree.committed_header.height = Height(1);
+        assert_eq!(fixture.find_reason(), Some(ViewChangeReason::OutageEnded));
+    }
+}
