@@ -71,6 +71,8 @@ pub(super) struct ValidatorRecord {
     /// Until then it gets no further transaction on probation.
     pub trial_ends_at: MonotonicTime,
     pub failed_at: Option<MonotonicTime>,
+    /// Until then it is assumed to have no room for a bid.
+    pub full_until: MonotonicTime,
 }
 
 fn add_margin(delay: Duration) -> Duration {

@@ -317,6 +317,7 @@ impl Submitter {
                 let is_overloaded = refusal != Refusal::Unavailable;
                 if is_overloaded {
                     submission.set_overload_timeout(self.overload_timeout);
+                    submission.handle_bid_overload(&mut self.selector, now, validator);
                 } else if self.selector.get_first_listed() == Some(validator) {
                     submission.handle_first_listed_refusal(&mut self.selector, now);
                 }

@@ -22,6 +22,8 @@ const DEMOTION_RANGE: (Duration, Duration) = (Duration::from_secs(4), Duration::
 /// by this much per second.
 const ENTRY_SHARE_GROWTH_PER_S: f64 = 0.25;
 const OVERLOAD_SUSPENSION: Duration = Duration::from_millis(50);
+/// A validator that refused a bid as overloaded has room again after its next commit.
+const BID_REFUSAL_LIFETIME: Duration = Duration::from_millis(150);
 const TRIAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a failure counts towards [`Selector::is_cluster_failing`].
 const FAILURE_LIFETIME: Duration = Duration::from_secs(1);
@@ -205,6 +207,16 @@ impl Selector {
         if is_overloaded {
             self.overloaded_at = Some(now);
         }
+    }
+
+    pub(super) fn record_bid_overload(&mut self, now: MonotonicTime, validator: ValidatorIndex) {
+        self.records[validator.to_usize()].full_until = now + BID_REFUSAL_LIFETIME;
+    }
+
+    /// Returns the members that have just refused a bid as overloaded.
+    pub(super) fn list_full_validators(&self, now: MonotonicTime) -> ValidatorMask {
+        let members = self.ranking.iter().copied();
+        members.filter(|&index| now < self.get_record(index).full_until).collect()
     }
 
     pub(super) fn end_demotion(&mut self, now: MonotonicTime, validator: ValidatorIndex) {

@@ -9,6 +9,9 @@ use super::timing::compute_backoff;
 use super::{Fanout, Health, SubmissionRequest};
 
 const BID_FANOUT_COUNT: usize = 3;
+/// Replaces it if only the first listed validator is overloaded. Three random recipients would all
+/// be Byzantine for one bid in 27.
+const UNTRUSTED_BID_FANOUT_COUNT: usize = 6;
 /// A bid is resent this many times after refusals without using the client's budget. With their
 /// backoff, these retries span at least 1.5 s.
 const BID_RETRY_COUNT: u32 = 8;
@@ -53,6 +56,8 @@ pub(super) struct Submission {
     /// Whether it is a bid that the first listed validator, which the user trusts most, refused as
     /// unavailable. A standby refuses every bid so.
     is_refused_by_first_listed: bool,
+    /// Empty unless it is a bid.
+    refused_as_overloaded: ValidatorMask,
     /// Whether a recipient has refused it since the last send.
     has_new_refusal: bool,
     /// The sends that followed a refusal.
@@ -108,6 +113,30 @@ impl Submission {
         }
     }
 
+    /// Call this when `validator` refuses the transaction as overloaded.
+    pub fn handle_bid_overload(
+        &mut self,
+        selector: &mut Selector,
+        now: MonotonicTime,
+        validator: ValidatorIndex,
+    ) {
+        if self.request.is_bid {
+            self.refused_as_overloaded |= validator.into();
+            selector.record_bid_overload(now, validator);
+        }
+    }
+
+    /// Returns whether this is the first retry of a bid that only the first listed validator refused
+    /// as overloaded, and no other validator of its region is known to be full.
+    fn needs_untrusted_fanout(&self, selector: &Selector, now: MonotonicTime) -> bool {
+        let refusers = self.refused_as_overloaded;
+        self.retry_count == 0
+            && selector.get_first_listed().is_some_and(|first| refusers == first.into())
+            && selector.find_common_tier(refusers).is_some_and(|tier| {
+                tier - refusers - selector.list_full_validators(now) == tier - refusers
+            })
+    }
+
     /// Returns whether the recipients should hold more than `f` stake. Those that remain were chosen
     /// by distance alone, so all of them may be Byzantine.
     fn needs_witness_fanout(&self) -> bool {
@@ -122,8 +151,16 @@ impl Submission {
         mode: SendMode,
     ) -> ValidatorMask {
         let previous = self.get_awaited();
-        let min_count =
-            if self.timed_out_send.is_some() && mode == SendMode::Redundant { 2 } else { 1 };
+        let min_count = match mode {
+            SendMode::Redundant if self.timed_out_send.is_some() => 2,
+            SendMode::Normal
+                if self.request.fanout == Fanout::ByOperation
+                    && self.needs_untrusted_fanout(selector, now) =>
+            {
+                UNTRUSTED_BID_FANOUT_COUNT
+            }
+            _ => 1,
+        };
         let needs_witness_stake = mode == SendMode::Redundant && self.needs_witness_fanout();
         while (self.awaited_sends.len() < min_count
             || !self.has_enough_recipients(selector)
@@ -201,17 +238,20 @@ impl Submission {
             return Some(first);
         }
         // The last copy leaves the region of the others, which can fail as a whole.
-        if self.awaited_sends.len() == BID_FANOUT_COUNT - 1
-            && let Some(tier) = selector.find_common_tier(self.get_awaited())
-            && let Some(remote) = selector.select_validator(
-                now,
-                self.tried | tier,
-                Strategy::NearbyByStake,
-                accepted_health,
-            )
-            && selector.get_health(now, remote) <= accepted_health
+        let is_last = self.awaited_sends.len() == BID_FANOUT_COUNT - 1;
+        let tier = selector.find_common_tier(self.get_awaited()).filter(|_| is_last);
+        // A region whose overdrafts are used up would take all of a bid's timely retries.
+        let full = Some(selector.list_full_validators(now)).filter(|full| !full.is_empty());
+        for avoided in
+            [tier.map(|tier| tier | full.unwrap_or_default()), full].into_iter().flatten()
         {
-            return Some(remote);
+            let excluded = self.tried | avoided;
+            if let Some(validator) =
+                selector.select_validator(now, excluded, Strategy::NearbyByStake, accepted_health)
+                && selector.get_health(now, validator) <= accepted_health
+            {
+                return Some(validator);
+            }
         }
         selector.select_validator(now, self.tried, Strategy::NearbyByStake, accepted_health)
     }

@@ -117,3 +117,25 @@ fn a_burst_of_bids_is_not_delayed_if_the_first_listed_validator_is_unavailable()
         "a bid waited for the proof timeout: latency_ms is {latency_ms}"
     );
 }
+
+#[test]
+fn bid_gets_six_other_recipients_if_only_the_first_listed_validator_is_overloaded() {
+    let mut network = Network::new(0);
+    network.behaviours[0] = Behaviour::Refuse(Refusal::Overloaded);
+    count_copies(&mut network, 1);
+    assert_eq!(network.sends.len(), 1 + 6);
+}
+
+#[test]
+fn further_copies_avoid_the_validators_that_have_just_refused_a_bid() {
+    let mut network = Network::new(0);
+    network.behaviours[1..3].fill(Behaviour::Refuse(Refusal::Overloaded));
+    for (delay_ms, is_refusal_expected) in [(0, true), (20, false), (200, true)] {
+        (0..delay_ms).for_each(|_| network.advance_time());
+        network.sends.clear();
+        (0..50).for_each(|_| network.submit_transaction(true));
+        network.advance_time();
+        let is_refused = network.sends.iter().any(|send| (1..3).contains(&send.1));
+        assert_eq!(is_refused, is_refusal_expected, "delay_ms is {delay_ms}");
+    }
+}
