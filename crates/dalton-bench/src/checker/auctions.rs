@@ -7,7 +7,7 @@ use dalton_types::{
     CUTOFF_GUARD_MS, CloseStatus, SealedAuction, Timestamp, TransactionResult, ValidatorIndex,
     ValidatorMask,
 };
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use super::Context;
 use super::clocks::ClockChecker;
@@ -68,8 +68,8 @@ pub(super) struct AuctionChecker {
     extensions: HashMap<TransactionKey, (ReferenceTime, ReferenceTime)>,
     /// The honest validators that accepted each bid, and when.
     acceptances: HashMap<TransactionKey, Vec<(ValidatorIndex, ReferenceTime)>>,
-    /// The honest validators that refused each bid.
-    refusers: HashMap<TransactionKey, ValidatorMask>,
+    /// The bids that an honest validator refused.
+    refused_bids: HashSet<TransactionKey>,
     /// The close of the last committed block.
     last_close: ReferenceTime,
     safe_lead_ms: f64,
@@ -89,7 +89,7 @@ impl AuctionChecker {
             auctions,
             extensions: HashMap::default(),
             acceptances: HashMap::default(),
-            refusers: HashMap::default(),
+            refused_bids: HashSet::default(),
             last_close: ReferenceTime::default(),
             update_times: Vec::new(),
             safe_lead_ms: context.plan.get_safe_lead_ms(),
@@ -109,15 +109,8 @@ impl AuctionChecker {
         self.acceptances.entry(key).or_default().push((validator, at));
     }
 
-    pub(super) fn add_refusal(&mut self, validator: ValidatorIndex, key: TransactionKey) {
-        *self.refusers.entry(key).or_default() |= validator.into();
-    }
-
-    /// Returns whether the bid reached honest validators, and each of them refused it at least once.
-    fn is_refused_by_all(&self, key: TransactionKey) -> bool {
-        let mut acceptances = self.acceptances.get(&key).into_iter().flatten();
-        let refusers = self.refusers.get(&key);
-        refusers.is_some_and(|all| acceptances.all(|&(validator, _)| all.contains(validator)))
+    pub(super) fn add_refusal(&mut self, key: TransactionKey) {
+        self.refused_bids.insert(key);
     }
 
     /// Ignores an `auction` that has its first cutoff.
@@ -334,7 +327,8 @@ impl AuctionChecker {
                 let is_accepted =
                     acceptances.any(|&(_, at)| cutoff.get_ms_since(at) >= self.safe_lead_ms);
                 report.missed_accepted_bid_count += u64::from(is_missed && is_accepted);
-                report.refused_timely_bid_count += u64::from(self.is_refused_by_all(bid.key));
+                report.refused_timely_bid_count +=
+                    u64::from(!is_accepted && self.refused_bids.contains(&bid.key));
             }
             if LAST_SECOND_MS.contains(&cutoff.get_ms_since(bid.scheduled_at)) {
                 latencies.add_record(bid);

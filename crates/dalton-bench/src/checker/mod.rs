@@ -168,7 +168,7 @@ impl Checker {
                 self.chain.add_arrival(at, validator, id, clock_ms)
             }
             Observation::BidAccepted(key) => self.auctions.add_acceptance(at, validator, key),
-            Observation::BidRefused(key) => self.auctions.add_refusal(validator, key),
+            Observation::BidRefused(key) => self.auctions.add_refusal(key),
             Observation::Commit(ref commit) => {
                 if let Some(launched_at) = self.launch_times[validator.to_usize()].take() {
                     update_maximum(

@@ -48,15 +48,15 @@ fn arrival_at_a_standby_obliges_it_only_if_it_accepts_the_bid() {
 }
 
 #[test]
-fn timely_bid_counts_as_refused_only_if_every_honest_recipient_refused_it() {
-    let cases: [(_, &[u16], &[u16], _); 5] = [
-        (4000, &[0, 1], &[], 1),
-        (4000, &[0, 1], &[1], 1),
-        (4000, &[0, 1], &[2], 0),
-        (4000, &[], &[], 0),
-        (4490, &[0, 1], &[], 0),
+fn timely_bid_counts_as_refused_unless_an_honest_validator_accepted_it_by_the_safe_lead() {
+    let cases: [(_, &[u16], _, _); 5] = [
+        (4000, &[0, 1], None, 1),
+        (4000, &[0, 1], Some(4495), 1),
+        (4000, &[0, 1], Some(4005), 0),
+        (4000, &[], None, 0),
+        (4490, &[0, 1], None, 0),
     ];
-    for (sent_ms, refusers, acceptors, expected_count) in cases {
+    for (sent_ms, refusers, accepted_ms, expected_count) in cases {
         let mut history = History::new();
         history.commit_until(4500);
         let bid =
@@ -65,8 +65,8 @@ fn timely_bid_counts_as_refused_only_if_every_honest_recipient_refused_it() {
         for &validator in refusers {
             history.observe(sent_ms, validator, Observation::BidRefused(key));
         }
-        for &validator in acceptors {
-            history.observe(sent_ms + 5, validator, Observation::BidAccepted(key));
+        if let Some(accepted_ms) = accepted_ms {
+            history.observe(accepted_ms, 2, Observation::BidAccepted(key));
         }
         assert_eq!(history.assert_violations(&[]).refused_timely_bid_count, expected_count);
     }
