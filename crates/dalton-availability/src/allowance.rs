@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use dalton_types::{ChainContext, MonotonicTime, OwnerBudgets, OwnerRate, TokenBucket};
+use dalton_types::{
+    ChainContext, MonotonicTime, OwnerBuckets, OwnerBudgets, OwnerRate, TokenBucket,
+};
 
 /// While nothing commits, an owner's allowance grows for this long.
 const MAX_BACKLOG_MS: u64 = 5000;
@@ -15,7 +17,7 @@ pub struct Allowance {
     pub rate: OwnerRate,
     /// What bid slots have overdrawn as of the last committed block.
     pub committed_debt_bytes: u64,
-    /// What the blocks after that one can hold up to the present, without an overdraft.
+    /// What the blocks after that one can hold in regular slots, up to the present.
     pub committable_bytes: u64,
 }
 
@@ -23,10 +25,14 @@ impl Allowance {
     /// Returns one element per validator index, `elapsed_ms` after the block of `budgets`.
     pub fn list_all(context: &ChainContext, budgets: &OwnerBudgets, elapsed_ms: u64) -> Vec<Self> {
         let create_allowance = |(owner, rate): (_, OwnerRate)| {
-            let mut bucket = budgets.get_bucket(owner, &rate, 0);
-            let committed_debt_bytes = bucket.get_debt_bytes();
-            bucket.refill(rate.bytes_per_s, elapsed_ms.min(MAX_BACKLOG_MS), i64::MAX as u64);
-            Self { rate, committed_debt_bytes, committable_bytes: bucket.get_credit_bytes() }
+            let mut buckets = budgets.get_buckets(owner, &rate, 0);
+            let committed_debt_bytes = buckets.get_bid_debt_bytes();
+            buckets.refill(rate.bytes_per_s, elapsed_ms.min(MAX_BACKLOG_MS), i64::MAX as u64);
+            Self {
+                rate,
+                committed_debt_bytes,
+                committable_bytes: buckets.regular.get_credit_bytes(),
+            }
         };
         let rates = context.validators.iter_indexes().zip(budgets.list_rates(context));
         rates.map(create_allowance).collect()
@@ -37,16 +43,45 @@ impl Allowance {
     }
 }
 
+/// The balance of a [`LocalBucket`].
+pub trait Balance {
+    const FULL: Self;
+
+    fn refill(&mut self, bytes_per_s: u64, elapsed_ms: u64, size_bytes: u64);
+}
+
+impl Balance for TokenBucket {
+    const FULL: Self = Self::FULL;
+
+    fn refill(&mut self, bytes_per_s: u64, elapsed_ms: u64, size_bytes: u64) {
+        Self::refill(self, bytes_per_s, elapsed_ms, size_bytes);
+    }
+}
+
+impl Balance for OwnerBuckets {
+    const FULL: Self = Self::FULL;
+
+    fn refill(&mut self, bytes_per_s: u64, elapsed_ms: u64, size_bytes: u64) {
+        Self::refill(self, bytes_per_s, elapsed_ms, size_bytes);
+    }
+}
+
 /// A token bucket that refills by the local clock. It starts full.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct LocalBucket {
+#[derive(Clone, Copy, Debug)]
+pub struct LocalBucket<B = TokenBucket> {
     bytes_per_s: u64,
     size_bytes: u64,
     /// With the time of the last refill.
-    state: Option<(TokenBucket, MonotonicTime)>,
+    state: Option<(B, MonotonicTime)>,
 }
 
-impl LocalBucket {
+impl<B> Default for LocalBucket<B> {
+    fn default() -> Self {
+        Self { bytes_per_s: 0, size_bytes: 0, state: None }
+    }
+}
+
+impl<B: Balance> LocalBucket<B> {
     pub fn set_rate(&mut self, now: MonotonicTime, bytes_per_s: u64, size_bytes: u64) {
         if self.state.is_some() {
             self.refill(now);
@@ -58,8 +93,8 @@ impl LocalBucket {
         self.size_bytes
     }
 
-    pub fn refill(&mut self, now: MonotonicTime) -> &mut TokenBucket {
-        let (bucket, refilled_at) = self.state.get_or_insert((TokenBucket::FULL, now));
+    pub fn refill(&mut self, now: MonotonicTime) -> &mut B {
+        let (bucket, refilled_at) = self.state.get_or_insert((B::FULL, now));
         let elapsed_ms = now.get_duration_since(*refilled_at).as_millis() as u64;
         *refilled_at = *refilled_at + Duration::from_millis(elapsed_ms);
         bucket.refill(self.bytes_per_s, elapsed_ms, self.size_bytes);

@@ -2,8 +2,8 @@
 //!
 //! A bid must be in its cutoff's block even if the leader has left out every earlier batch of this
 //! validator, and its transfers have emptied its bucket. So when a cutoff's bid slots open, each
-//! uncommitted bid for it is flushed again in one of them. Those may overdraw the bucket, and a bid
-//! is admitted only while the overdraft covers all that are uncommitted. If an outage extends the
+//! uncommitted bid for it is flushed again in one of them. Those overdraw a second bucket, and a
+//! bid is admitted only while the overdraft covers all that are uncommitted. If an outage extends the
 //! auction, they are flushed again before its new cutoff.
 
 mod fair_queue;
@@ -18,7 +18,7 @@ use dalton_types::replica::{Identity, get_listing_limit};
 use dalton_types::{
     AuctionId, BID_SLOT_WINDOW_MS, Batch, BatchId, BlockRecord, ChainContext, CheckedBatch,
     CommittedBlock, CorrectedReading, MAX_BATCH_BYTES, MAX_TRANSACTION_BYTES, MonotonicTime,
-    Refusal, SlotKind, Timestamp, Transaction, TransactionId,
+    OwnerBuckets, Refusal, SlotKind, Timestamp, Transaction, TransactionId,
 };
 
 use self::fair_queue::FairQueue;
@@ -174,7 +174,7 @@ pub struct BatchBuilder {
     allowance: Allowance,
     next_cutoff: NextCutoff,
     /// Pays for each flush. It is smaller than the committed bucket, and so runs out first.
-    bucket: LocalBucket,
+    bucket: LocalBucket<OwnerBuckets>,
     /// By [`AdmissionClass`], so that an account's transfers do not count against its bids.
     account_shares: [AccountShares; 2],
 }
@@ -322,7 +322,7 @@ impl BatchBuilder {
         self.early_bids.size_bytes
             + self.repetitions.size_bytes
             + self.unflushed[Lane::DueBids as usize].size_bytes
-            + debt_bytes.max(self.bucket.refill(now).get_debt_bytes())
+            + debt_bytes.max(self.bucket.refill(now).get_bid_debt_bytes())
     }
 
     /// Returns whether a bid that is not urgent fits the eighth of the overdraft that no backlog of
@@ -343,7 +343,7 @@ impl BatchBuilder {
         is_bid: bool,
     ) -> [Option<Headroom>; 3] {
         let bid_bytes = self.sum_bid_bytes(now);
-        let (bucket, allowance) = (*self.bucket.refill(now), &self.allowance);
+        let (bucket, allowance) = (self.bucket.refill(now).regular, &self.allowance);
         let (unflushed_bytes, overdraft_bytes) =
             (self.sum_unflushed_bytes(), allowance.rate.bid_overdraft_bytes);
         let [regular_bytes, bid_slot_bytes] = self.flushed_bytes;
@@ -357,11 +357,15 @@ impl BatchBuilder {
                 bid_limit.unwrap_or(Headroom::from_used_bytes(uncommitted_bytes, limit_bytes));
             return [Some(limit), None, None];
         }
-        let free_bytes = bucket.get_credit_bytes().saturating_sub(unflushed_bytes);
+        let waiting_bytes = unflushed_bytes - self.get_due_bid_bytes();
+        let free_bytes = bucket.get_credit_bytes().saturating_sub(waiting_bytes);
         [
             bid_limit,
             Some(Headroom { free_bytes, capacity_bytes: self.bucket.get_size_bytes() }),
-            Some(Headroom::from_used_bytes(uncommitted_bytes, allowance.committable_bytes)),
+            Some(Headroom::from_used_bytes(
+                waiting_bytes + regular_bytes,
+                allowance.committable_bytes,
+            )),
         ]
     }
 
@@ -377,7 +381,7 @@ impl BatchBuilder {
             .saturating_sub(self.flushed_bytes.iter().sum());
         let capacity_bytes = self.bucket.get_size_bytes();
         let used_bytes = self.sum_unflushed_bytes() + if is_bid { 0 } else { capacity_bytes / 4 };
-        let room_bytes = block_bytes.min(self.bucket.refill(now).get_credit_bytes());
+        let room_bytes = block_bytes.min(self.bucket.refill(now).regular.get_credit_bytes());
         Some(Headroom { free_bytes: room_bytes.saturating_sub(used_bytes), capacity_bytes })
     }
 
@@ -479,7 +483,7 @@ impl BatchBuilder {
     /// Moves transactions into the open batch as far as the bucket allows, and returns their bytes.
     pub fn extend_open_batch(&mut self, now: MonotonicTime) -> Vec<u8> {
         let limit_bytes =
-            self.bucket.refill(now).get_credit_bytes().min(self.get_max_batch_bytes());
+            self.bucket.refill(now).regular.get_credit_bytes().min(self.get_max_batch_bytes());
         let previous_count = self.open_batch.transactions.len();
         let open_batch = std::mem::take(&mut self.open_batch);
         self.open_batch = self.fill_batch(open_batch, BatchContents::AllButDueBids, limit_bytes);
@@ -512,7 +516,7 @@ impl BatchBuilder {
         let (credit_bytes, max_batch_bytes) = match SlotKind::from_slot(slot_ms)? {
             SlotKind::Bid => (u64::MAX, self.get_max_bid_batch_bytes()),
             SlotKind::Regular => {
-                (self.bucket.refill(now).get_credit_bytes(), self.get_max_batch_bytes())
+                (self.bucket.refill(now).regular.get_credit_bytes(), self.get_max_batch_bytes())
             }
         };
         let limit_bytes = credit_bytes.min(max_batch_bytes);
@@ -524,7 +528,7 @@ impl BatchBuilder {
         let transactions: Arc<[_]> =
             Some(selected.transactions).filter(|all| !all.is_empty())?.into_iter().collect();
         let batch = Batch::new(self.identity.index, slot_ms, &transactions);
-        self.bucket.refill(now).charge_batch(&batch.id);
+        self.bucket.refill(now).select_bucket(&batch.id).charge_batch(&batch.id);
         self.flushed_bytes[usize::from(batch.id.is_in_bid_slot())] +=
             u64::from(batch.id.size_bytes);
         self.flushed.insert(batch.id, Arc::clone(&transactions));

@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 use dalton_types::replica::get_listing_limit;
 use dalton_types::{
     Batch, BatchId, BlockRecord, CUTOFF_GUARD_MS, ChainContext, ChainId, CheckedBatch, Height,
-    MAX_LISTED_BATCHES_PER_OWNER, MonotonicTime, Timestamp, ValidatorIndex, ValidatorMask,
-    is_bid_slot_of_cutoff,
+    MAX_LISTED_BATCHES_PER_OWNER, MonotonicTime, OwnerBuckets, Timestamp, ValidatorIndex,
+    ValidatorMask, is_bid_slot_of_cutoff,
 };
 
 use crate::allowance::{Allowance, LocalBucket};
@@ -29,6 +29,8 @@ pub enum VoteKind {
 const RECEIVE_SLACK_FACTOR: u64 = 2;
 /// The uncommitted batches that one owner may push. An honest owner stays below half.
 pub const MAX_UNCOMMITTED_BATCH_COUNT: usize = 2048;
+/// Two workers verify this many bytes of the smallest transactions in about 60 ms.
+const SHORT_QUEUE_BYTES: u64 = 4 << 20;
 
 /// The progress of the local verification of a batch's client signatures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,13 +69,22 @@ impl PooledBatch {
     }
 }
 
+#[derive(Debug, Default)]
+struct OwnerLimits {
+    allowance: Allowance,
+    /// Pays for the batches that arrive without a request.
+    receive_buckets: LocalBucket<OwnerBuckets>,
+    /// Pays for verifying those before a block needs them. It has no slack over the block rule.
+    verification_buckets: LocalBucket<OwnerBuckets>,
+}
+
 #[derive(Debug)]
 pub struct BatchPool {
     context: Arc<ChainContext>,
     /// By owner.
     uncommitted: Vec<BTreeMap<BatchId, PooledBatch>>,
-    /// By owner. The bucket pays for the batches that arrive without a request.
-    receive_limits: Vec<(Allowance, LocalBucket)>,
+    /// By owner.
+    limits: Vec<OwnerLimits>,
     /// Committed batches until they expire, because time votes may still list them.
     committed: foldhash::HashMap<BatchId, Height>,
     committed_time_ms: Timestamp,
@@ -84,7 +95,7 @@ impl BatchPool {
     pub fn new(context: Arc<ChainContext>) -> Self {
         Self {
             uncommitted: context.validators.iter_indexes().map(|_| BTreeMap::new()).collect(),
-            receive_limits: Vec::new(),
+            limits: Vec::new(),
             committed: foldhash::HashMap::default(),
             early_attestations: EarlyAttestations::default(),
             committed_time_ms: context.genesis_header.time_ms,
@@ -128,16 +139,21 @@ impl BatchPool {
     }
 
     pub fn set_allowances(&mut self, now: MonotonicTime, allowances: Vec<Allowance>) {
-        self.receive_limits.resize_with(allowances.len(), Default::default);
-        for ((current, bucket), allowance) in self.receive_limits.iter_mut().zip(allowances) {
+        self.limits.resize_with(allowances.len(), Default::default);
+        for (limits, allowance) in self.limits.iter_mut().zip(allowances) {
             let rate = allowance.rate;
-            bucket.set_rate(now, rate.bytes_per_s, RECEIVE_SLACK_FACTOR * rate.bucket_bytes);
-            *current = allowance;
+            limits.receive_buckets.set_rate(
+                now,
+                rate.bytes_per_s,
+                RECEIVE_SLACK_FACTOR * rate.bucket_bytes,
+            );
+            limits.verification_buckets.set_rate(now, rate.bytes_per_s, rate.bucket_bytes);
+            limits.allowance = allowance;
         }
     }
 
     pub fn get_allowance(&self, owner: ValidatorIndex) -> Option<&Allowance> {
-        self.receive_limits.get(owner.to_usize()).map(|(allowance, _)| allowance)
+        self.limits.get(owner.to_usize()).map(|limits| &limits.allowance)
     }
 
     /// Returns whether the batch is missing and fits its owner's limits, and counts it toward the rate.
@@ -151,32 +167,55 @@ impl BatchPool {
         let owned = self.uncommitted[id.owner.to_usize()].keys().chain([id]);
         let backlog_bytes =
             sum_bytes(owned.filter(|it| it.is_in_bid_slot() == id.is_in_bid_slot()));
-        self.receive_limits.get_mut(id.owner.to_usize()).is_some_and(|(allowance, bucket)| {
+        self.limits.get_mut(id.owner.to_usize()).is_some_and(|limits| {
             // The overdraft depends only on stake, so it needs little slack.
-            let overdraft_bytes = allowance.rate.get_granted_overdraft_bytes() / 4 * 5;
-            (backlog_bytes <= RECEIVE_SLACK_FACTOR * allowance.get_max_backlog_bytes()
+            let overdraft_bytes = limits.allowance.rate.get_granted_overdraft_bytes() / 4 * 5;
+            (backlog_bytes <= RECEIVE_SLACK_FACTOR * limits.allowance.get_max_backlog_bytes()
                 || (id.is_in_bid_slot() && backlog_bytes <= overdraft_bytes))
-                && bucket.refill(now).try_charge_batch(id, overdraft_bytes)
+                && limits
+                    .receive_buckets
+                    .refill(now)
+                    .select_bucket(id)
+                    .try_charge_batch(id, overdraft_bytes)
         })
     }
 
     /// Returns whether the blocks up to the present could hold the batch and its owner's earlier ones.
     pub fn is_committable(&self, id: &BatchId) -> bool {
         let owner = id.owner.to_usize();
-        self.receive_limits.get(owner).is_some_and(|(allowance, _)| {
+        self.get_allowance(id.owner).is_some_and(|allowance| {
             sum_bytes(self.uncommitted[owner].range(..=id).map(|(id, _)| id))
                 <= allowance.committable_bytes + allowance.rate.get_granted_overdraft_bytes()
         })
+    }
+
+    /// Returns whether to verify a pushed batch now, although no block needs it yet, and if so counts
+    /// it toward its owner's rate.
+    ///
+    /// The workers have one queue. So a batch of more than a block interval's refill waits until that
+    /// is short, or owners that saved up their buckets would delay the other owners' next block.
+    pub fn reserve_verification(&mut self, now: MonotonicTime, id: &BatchId) -> bool {
+        let Some(allowance) = self.get_allowance(id.owner) else { return false };
+        let refill_bytes =
+            allowance.rate.bytes_per_s * self.context.parameters.block_interval_ms / 1000;
+        let overdraft_bytes = allowance.rate.get_granted_overdraft_bytes();
+        if u64::from(id.size_bytes) > refill_bytes
+            && sum_bytes(self.iter_verifications().map(|(id, _)| id)) > SHORT_QUEUE_BYTES
+        {
+            return false;
+        }
+        let buckets = self.limits[id.owner.to_usize()].verification_buckets.refill(now);
+        buckets.select_bucket(id).try_charge_batch(id, overdraft_bytes)
     }
 
     /// Returns those of a block's `supported` batches that are worth fetching before its parent is
     /// known: the missing ones, up to each owner's allowance. An owner that gives each batch to
     /// another honest validator can get support for many times that.
     pub fn list_prefetchable(&self, supported: &[BatchId]) -> Vec<BatchId> {
-        let get_limit = |(allowance, _): &(Allowance, _)| {
+        let get_limit = |OwnerLimits { allowance, .. }: &OwnerLimits| {
             allowance.committable_bytes + allowance.rate.get_granted_overdraft_bytes()
         };
-        let mut free_bytes: Vec<_> = self.receive_limits.iter().map(get_limit).collect();
+        let mut free_bytes: Vec<_> = self.limits.iter().map(get_limit).collect();
         let try_charge = |id: &BatchId| {
             let free = free_bytes.get_mut(id.owner.to_usize())?;
             *free = free.checked_sub(id.size_bytes.into())?;
@@ -209,12 +248,14 @@ impl BatchPool {
 
     /// Returns when the oldest verification that is still in progress was requested.
     pub fn find_oldest_verification_start(&self) -> Option<MonotonicTime> {
-        let pooled = self.uncommitted.iter().flat_map(BTreeMap::values);
-        let get_start = |pooled: &PooledBatch| match pooled.state {
-            SignatureState::Verifying { started_at } => Some(started_at),
+        self.iter_verifications().map(|(_, started_at)| started_at).min()
+    }
+
+    fn iter_verifications(&self) -> impl Iterator<Item = (&BatchId, MonotonicTime)> {
+        self.uncommitted.iter().flatten().filter_map(|(id, pooled)| match pooled.state {
+            SignatureState::Verifying { started_at } => Some((id, started_at)),
             _ => None,
-        };
-        pooled.filter_map(get_start).min()
+        })
     }
 
     /// Returns what a vote for `close_ms`, the instant `closed_at`, lists.
@@ -289,13 +330,22 @@ fn sum_bytes<'a>(ids: impl Iterator<Item = &'a BatchId>) -> u64 {
 #[cfg(test)]
 mod tests {
     use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
-    use dalton_types::{Digest, SlotKind};
+    use dalton_types::{Capacity, Digest, SlotKind};
 
     use super::*;
 
+    fn create_context(validator_count: usize) -> Arc<ChainContext> {
+        let capacity =
+            Capacity { sustained_bytes_per_s: 20_000_000, burst_bytes_per_s: 25_000_000 };
+        let chain = TestChain::with_genesis_change(&vec![1; validator_count], 1, |genesis| {
+            genesis.parameters.capacity = Some(capacity);
+        });
+        chain.context
+    }
+
     /// Each owner's bucket has 500 KB, and its overdraft 1,200 KB.
     fn create_pool() -> BatchPool {
-        let context = TestChain::new(&[1; 25], 1).context;
+        let context = create_context(25);
         let mut pool = BatchPool::new(Arc::clone(&context));
         pool.set_allowances(
             MonotonicTime(0),
@@ -325,7 +375,8 @@ mod tests {
     fn bid_batches_are_accepted_up_to_a_retained_overdraft() {
         let (mut pool, now) = (create_pool(), MonotonicTime(0));
         let mut budgets = dalton_types::OwnerBudgets::IDLE;
-        budgets.retain_overdrafts(&TestChain::new(&[1], 1).context, &pool.context);
+        let previous = create_context(1);
+        budgets.retain_overdrafts(&previous, &pool.context, dalton_types::RulesVersion::CURRENT);
         pool.set_allowances(now, Allowance::list_all(&pool.context, &budgets, 0));
         for slot_ms in SlotKind::Bid.iter_slots(GENESIS_TIME_MS, GENESIS_TIME_MS.add_ms(300)) {
             let mut batch = Batch::new(ValidatorIndex(0), slot_ms, &[]);
@@ -335,6 +386,27 @@ mod tests {
             pool.insert_batch(Arc::new(batch), ValidatorMask::EMPTY, now);
             assert!(pool.is_committable(&id));
         }
+    }
+
+    #[test]
+    fn early_verification_is_limited_to_the_bucket_and_a_large_batch_waits_for_a_short_queue() {
+        let (mut pool, now) = (create_pool(), MonotonicTime(0));
+        let mut try_verify = |owner, size_bytes| {
+            let mut batch = iter_empty_batches(owner).next().unwrap();
+            batch.id.size_bytes = size_bytes;
+            let is_reserved = pool.reserve_verification(now, &batch.id);
+            if is_reserved {
+                pool.insert_batch(Arc::new(batch), ValidatorMask::EMPTY, now).state =
+                    SignatureState::Verifying { started_at: now };
+            }
+            is_reserved
+        };
+        assert_eq!(
+            [500_001, 500_000, 1].map(|size_bytes| try_verify(0, size_bytes)),
+            [false, true, false]
+        );
+        assert_eq!((1..20).filter(|&owner| try_verify(owner, 500_000)).count(), 8);
+        assert!(try_verify(20, 150_000));
     }
 
     #[test]
@@ -362,7 +434,8 @@ mod tests {
         assert_eq!(count_accepted(0, 0, SlotKind::Regular), 100);
         assert_eq!(count_accepted(0, 150, SlotKind::Regular), 15);
         assert_eq!(count_accepted(0, 150, SlotKind::Bid), 150);
-        assert_eq!(count_accepted(0, 1650, SlotKind::Regular), 0);
+        assert_eq!(count_accepted(0, 650, SlotKind::Regular), 40);
+        assert_eq!(count_accepted(0, 650, SlotKind::Bid), 10);
         assert_eq!(count_accepted(1, 2550, SlotKind::Regular), 100);
     }
 }

@@ -3,12 +3,13 @@
 //! A request is small and its answer large, so Byzantine peers could fill this validator's uplink and
 //! make its bids late. An answer therefore waits until one of three budgets covers it:
 //!
-//! 1. The requester's own, which is its stake share of the burst capacity.
+//! 1. The requester's own, which is its stake share of the serving capacity. That is 5/4 of the
+//!    sustained capacity, and at most the burst capacity.
 //! 2. As many bytes as a majority of the stake has each requested recently. Honest validators then
 //!    need that much from this one, which may be the only holder.
-//! 3. One burst capacity that all requesters share equally.
+//! 3. One serving capacity that all requesters share equally.
 //!
-//! A peer that is catching up gets only an equal part of one burst capacity from a validator whose
+//! A peer that is catching up gets only an equal part of one serving capacity from a validator whose
 //! uplink has had a queue. Its fetch then spreads over all uplinks, instead of filling the nearest.
 //!
 //! Whatever the budgets, an answer also waits for space in the send queue to its requester.
@@ -17,7 +18,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use dalton_types::{BatchId, Height, MAX_BATCH_BYTES, MonotonicTime, ValidatorIndex};
+use dalton_types::{BatchId, Capacity, Height, MAX_BATCH_BYTES, MonotonicTime, ValidatorIndex};
 
 use crate::Environment;
 use crate::allowance::LocalBucket;
@@ -117,7 +118,10 @@ impl BatchServer {
     ) -> Vec<(ValidatorIndex, QueuedRequest)> {
         let (now, context) = (env.now.monotonic, &env.identity.context);
         let validators = &context.validators;
-        let capacity = context.parameters.get_capacity().burst_bytes_per_s;
+        let Capacity { sustained_bytes_per_s, burst_bytes_per_s } =
+            context.parameters.get_capacity();
+        // An uplink that carries the burst capacity has none of it to spare at a peak.
+        let capacity = burst_bytes_per_s.min(sustained_bytes_per_s / 4 * 5);
         self.decay_counts(now);
         let demands = self.requesters.iter().map(|(&peer, it)| (peer, Reverse(it.requested_bytes)));
         let demands = demands.chain([(env.identity.index, Reverse(u64::MAX))]);

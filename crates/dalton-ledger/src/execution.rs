@@ -213,11 +213,16 @@ pub(crate) fn execute_block(
     let owner_budgets = match input.rules_version {
         RulesVersion::V1 => Arc::default(),
         RulesVersion::V2 | RulesVersion::V3 | RulesVersion::V4 => {
-            let mut budgets = parent.owner_budgets.apply_block(context, elapsed_ms, batch_ids);
+            let mut budgets = parent.owner_budgets.apply_block(
+                context,
+                input.rules_version,
+                elapsed_ms,
+                batch_ids,
+            );
             if let Some(next) = &next_context
                 && input.rules_version >= RulesVersion::V3
             {
-                budgets.retain_overdrafts(context, next);
+                budgets.retain_overdrafts(context, next, input.rules_version);
             }
             Arc::new(budgets)
         }

@@ -3,8 +3,8 @@
 //! `dalton_closes::block_rule` states the rules, and which votes may follow a parent.
 
 use crate::{
-    BatchId, BlockVotes, ChainContext, Height, OwnerBudgets, OwnerRate, Parameters, RulesVersion,
-    Stake, TimeVoteSet, Timestamp, TokenBucket,
+    BatchId, BlockVotes, ChainContext, Height, OwnerBuckets, OwnerBudgets, OwnerRate, Parameters,
+    RulesVersion, Stake, TimeVoteSet, Timestamp,
 };
 
 /// Under rules version 1, an owner's limit in one block is this many quotas plus one per elapsed
@@ -73,7 +73,8 @@ impl Derivation {
         is_in_ancestor: impl Fn(&BatchId) -> bool,
     ) -> Vec<BatchId> {
         let elapsed_ms = self.time_ms.get_ms_since(parent_time_ms);
-        let (rates, mut batches) = (parent_budgets.list_rates(context), Vec::new());
+        let rates = parent_budgets.list_rates_under(context, self.rules_version);
+        let mut batches = Vec::new();
         for owned in self.supported_batches.chunk_by(|left, right| left.owner == right.owner) {
             let (owner, candidates) =
                 (owned[0].owner, owned.iter().filter(|id| !is_in_ancestor(id)));
@@ -84,7 +85,7 @@ impl Derivation {
                 RulesVersion::V2 | RulesVersion::V3 | RulesVersion::V4 => {
                     let rate = &rates[owner.to_usize()];
                     select_within_bucket(
-                        parent_budgets.get_bucket(owner, rate, elapsed_ms),
+                        parent_budgets.get_buckets(owner, rate, elapsed_ms),
                         rate,
                         candidates,
                     )
@@ -98,13 +99,14 @@ impl Derivation {
     }
 }
 
-/// Bid slots are charged last, so that the whole overdraft is left for them. A batch that is larger
-/// than the bucket, which shrinks when owners compete, does not block those behind it.
+/// Bid slots are charged last, so that they have the whole overdraft under the rules with one bucket.
+/// A batch that is larger than the bucket, which shrinks when owners compete, does not block those
+/// behind it.
 ///
 /// Both kinds together get the larger of the bucket and the overdraft, not their sum, and bid slots
 /// have the first claim to that. It bounds what Byzantine owners can save up for one block.
 fn select_within_bucket<'a>(
-    mut bucket: TokenBucket,
+    mut buckets: OwnerBuckets,
     rate: &OwnerRate,
     candidates: impl Iterator<Item = &'a BatchId>,
 ) -> Vec<BatchId> {
@@ -116,7 +118,8 @@ fn select_within_bucket<'a>(
         free_bytes.checked_sub(id.size_bytes.into()).map(|rest| free_bytes = rest).is_some()
     };
     bids.retain(&mut fits_block);
-    let mut is_covered = |id: &BatchId| bucket.try_charge_batch(id, overdraft_bytes);
+    let mut is_covered =
+        |id: &BatchId| buckets.select_bucket(id).try_charge_batch(id, overdraft_bytes);
     let regular = regular.into_iter().filter(|id| u64::from(id.size_bytes) <= rate.bucket_bytes);
     let mut selected: Vec<_> = regular.take_while(|id| fits_block(id) && is_covered(id)).collect();
     selected.extend(bids.into_iter().filter(is_covered));

@@ -100,12 +100,23 @@ fn bids_that_are_not_urgent_and_committed_debt_reduce_the_room_for_bids() {
 }
 
 #[test]
+fn bids_in_bid_slots_leave_the_whole_bucket_to_transfers() {
+    for is_flushed in [false, true] {
+        let mut fixture = Fixture::new();
+        assert_nearly_equal(&fixture.fill_limit(3450, Reserved, Some(CUTOFF_MS)), OVERDRAFT_BYTES);
+        if is_flushed {
+            fixture.flush_all(3450, SlotKind::Bid);
+        }
+        assert_nearly_equal(&fixture.fill_limit(3450, Ordinary, None), LOCAL_BUCKET_BYTES);
+    }
+}
+
+#[test]
 fn near_a_cutoff_transfers_keep_the_burst_rate() {
     let mut fixture = Fixture::new();
     fixture.fill_limit(0, Ordinary, None);
     fixture.flush_all(0, SlotKind::Regular);
-    let mut allowance = fixture.builder.allowance;
-    allowance.rate.sustained_bytes_per_s = 40_000;
+    let allowance = fixture.builder.allowance;
     fixture.builder.set_allowance(
         MonotonicTime(0),
         allowance,

@@ -8,6 +8,7 @@ use super::slots::SlotAllocator;
 use crate::Environment;
 use crate::allowance::Allowance;
 use crate::batch_builder::NextCutoff;
+use crate::batch_pool::SignatureState;
 use crate::timing::{CUTOFF_QUIET_PERIOD_MS, MAX_BID_SLOT_LEAD_MS};
 
 impl BatchExchange {
@@ -44,6 +45,14 @@ impl BatchExchange {
         self.builder.reschedule_extended_bids(now_ms, committed_ms, find_cutoff);
         self.builder.queue_due_bids(now_ms);
         self.schedule_bid_flush(env, chain);
+        self.queue_deferred_verifications(env, chain);
+    }
+
+    pub(super) fn queue_deferred_verifications(
+        &mut self,
+        env: &mut Environment,
+        chain: &impl ChainView,
+    ) {
         for id in std::mem::take(&mut self.deferred_batches) {
             self.queue_or_defer_verification(env, chain, id);
         }
@@ -69,9 +78,15 @@ impl BatchExchange {
         chain: &impl ChainView,
         id: BatchId,
     ) {
-        if self.pool.is_committable(&id) {
+        let state = self.pool.get_batch(&id).map(|pooled| pooled.state);
+        if state != Some(SignatureState::Unverified) {
+            return;
+        }
+        if self.pool.is_committable(&id)
+            && (self.is_fetching(&id) || self.pool.reserve_verification(env.now.monotonic, &id))
+        {
             self.queue_verification(env, chain, id);
-        } else if self.pool.get_batch(&id).is_some() {
+        } else {
             self.deferred_batches.push(id);
         }
     }

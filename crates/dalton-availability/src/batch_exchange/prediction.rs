@@ -53,7 +53,8 @@ impl BatchExchange {
                         })
                     });
                     let elapsed_ms = derivation.time_ms.get_ms_since(time_ms);
-                    let budgets = budgets.apply_block(context, elapsed_ms, &ids);
+                    let budgets =
+                        budgets.apply_block(context, derivation.rules_version, elapsed_ms, &ids);
                     previous = Some((height, (derivation.time_ms, budgets)));
                     included.extend(&ids);
                     ids

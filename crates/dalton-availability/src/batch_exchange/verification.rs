@@ -49,7 +49,12 @@ impl BatchExchange {
         self.proposal_lag_ms = env.now.to_timestamp().get_ms_since(block_time_ms);
     }
 
-    pub fn handle_checked_batches(&mut self, env: &mut Environment, batches: Vec<CheckedBatch>) {
+    pub fn handle_checked_batches(
+        &mut self,
+        env: &mut Environment,
+        chain: &impl ChainView,
+        batches: Vec<CheckedBatch>,
+    ) {
         if let Some(pooled) = batches.first().and_then(|first| self.pool.get_batch(&first.id))
             && let SignatureState::Verifying { started_at } = pooled.state
         {
@@ -68,6 +73,7 @@ impl BatchExchange {
         for ids in attested.chunks(MAX_ATTESTED_BATCH_COUNT) {
             env.outbox.broadcast_message(Message::Attestation(ids.to_vec()));
         }
+        self.queue_deferred_verifications(env, chain);
         // The attestation leaves before this validator spends time on executing a block.
         env.timers.schedule(Timer::Execute, env.now.monotonic);
     }

@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use dalton_types::{
-    Application, BID_SLOT_WINDOW_MS, Batch, MAX_BATCH_BYTES, MonotonicTime, OwnerRate, SlotKind,
-    Timestamp, TokenBucket, Transaction,
+    Application, BID_SLOT_WINDOW_MS, Batch, MAX_BATCH_BYTES, MonotonicTime, OwnerBuckets,
+    OwnerRate, SlotKind, Timestamp, Transaction,
 };
 use dalton_validator::Event;
 use serde::Deserialize;
@@ -43,7 +43,7 @@ impl BehaviourConfig for FloodingBatches {
     fn create_interceptor(&self) -> Box<dyn Interceptor> {
         Box::new(FloodInterceptor {
             config: *self,
-            bucket: TokenBucket::FULL,
+            bucket: OwnerBuckets::FULL,
             refilled_ms: Timestamp(0),
             deadline: None,
         })
@@ -52,7 +52,7 @@ impl BehaviourConfig for FloodingBatches {
 
 struct FloodInterceptor {
     config: FloodingBatches,
-    bucket: TokenBucket,
+    bucket: OwnerBuckets,
     refilled_ms: Timestamp,
     /// When the next slot may be free.
     deadline: Option<MonotonicTime>,
@@ -109,11 +109,15 @@ impl FloodInterceptor {
             budgets.list_rates(context.get_chain())[owner.to_usize()];
         let elapsed_ms = now_ms.get_ms_since(std::mem::replace(&mut self.refilled_ms, now_ms));
         self.bucket.refill(factor * bytes_per_s, elapsed_ms, factor * bucket_bytes);
-        let overdraft_bytes = if is_bid_slot { factor * bid_overdraft_bytes } else { 0 };
-        let size_bytes = overdraft_bytes.saturating_add_signed(self.bucket.balance_bytes);
+        let size_bytes = match kind {
+            SlotKind::Regular => self.bucket.regular.get_credit_bytes(),
+            SlotKind::Bid => {
+                (factor * bid_overdraft_bytes).saturating_sub(self.bucket.get_bid_debt_bytes())
+            }
+        };
         let transactions = create_transactions(context, size_bytes.min(MAX_BATCH_BYTES));
         let batch = Batch::new(owner, slot_ms, &transactions);
-        self.bucket.charge_batch(&batch.id);
+        self.bucket.select_bucket(&batch.id).charge_batch(&batch.id);
         context.broadcast_batch(batch);
         context.record_attack(Attack::FloodBatch);
     }

@@ -111,7 +111,7 @@ impl<A: Application> Replica<A> {
     }
 
     pub fn handle_checked_batches(&mut self, batches: Vec<CheckedBatch>) {
-        self.batches.handle_checked_batches(&mut self.env, batches)
+        self.batches.handle_checked_batches(&mut self.env, &self.chain, batches)
     }
 
     /// Must precede whatever depends on which batches have arrived.

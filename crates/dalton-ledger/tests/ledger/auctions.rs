@@ -203,15 +203,16 @@ fn a_departure_is_retained_across_snapshots_and_outages_for_a_bounded_period() {
 
 #[test]
 fn a_lowered_overdraft_is_retained_for_the_lifetime_of_the_accepted_bids() {
-    for rules_version in [RulesVersion::V2, RulesVersion::V3] {
+    for rules_version in [RulesVersion::V2, RulesVersion::V3, RulesVersion::V4] {
         let mut fixture = Fixture::with_stakes(&[100; 6]);
         let get_overdraft = |ledger: &Ledger| {
             let budgets: OwnerBudgets = decode(&encode(ledger.get_owner_budgets(None))).unwrap();
-            budgets.list_rates(ledger.get_context())[0].get_granted_overdraft_bytes()
+            budgets.list_rates_under(ledger.get_context(), rules_version)[0]
+                .get_granted_overdraft_bytes()
         };
         let previous_bytes = get_overdraft(&fixture.ledger);
         commit_restake(&mut fixture, rules_version, 1);
-        for is_retained in [rules_version == RulesVersion::V3, false] {
+        for is_retained in [rules_version >= RulesVersion::V3, false] {
             fixture.commit_transactions(fixture.get_time_after(MAX_EXPIRY_MS), &[]);
             assert_eq!(get_overdraft(&fixture.ledger) == previous_bytes, is_retained);
         }

@@ -97,7 +97,12 @@ impl Fixture {
             }
         }
         let budgets = &mut chain.application.owner_budgets;
-        *budgets = budgets.apply_block(&context, time_ms.get_ms_since(parent.time_ms), &ids);
+        *budgets = budgets.apply_block(
+            &context,
+            RulesVersion::CURRENT,
+            time_ms.get_ms_since(parent.time_ms),
+            &ids,
+        );
         self.batches.handle_commit(env, &record);
         chain.tree.committed_header = record.header;
         self.batches.update_allowances(env, chain);
@@ -111,7 +116,11 @@ impl Fixture {
             genesis.parameters.capacity = Some(capacity)
         });
         let Harness { env, chain, .. } = &mut self.harness;
-        chain.application.owner_budgets.retain_overdrafts(&env.identity.context, &context);
+        chain.application.owner_budgets.retain_overdrafts(
+            &env.identity.context,
+            &context,
+            RulesVersion::CURRENT,
+        );
         self.batches.set_context(env, Arc::clone(&context));
         env.set_context(context);
         self.batches.update_allowances(env, chain);
@@ -186,8 +195,12 @@ fn an_owner_is_unconfirmed_if_its_debt_leaves_no_overdraft_for_its_bids() {
     assert_eq!(fixture.submit_bids(1, LONG_LIFETIME_MS), 1);
     let id = BatchId { size_bytes: u32::MAX, ..fixture.harness.create_batch(0, 3400).id };
     let application = &mut fixture.harness.chain.application;
-    application.owner_budgets =
-        application.owner_budgets.apply_block(&application.context, 0, [&id]);
+    application.owner_budgets = application.owner_budgets.apply_block(
+        &application.context,
+        RulesVersion::CURRENT,
+        0,
+        [&id],
+    );
     assert_eq!(fixture.close_auction(), (false, 1));
 }
 
