@@ -1,17 +1,15 @@
-# Capacity for a cutoff's peak (open)
+# Capacity for a cutoff's peak
 
 ## Problem
 
-`scenarios/machines/cutoff-peak.toml` offers 50 MB/s for 5 s, and 30,000 sealed bids in three copies. The default capacity is 25 MB/s, with 30 MB of bid overdrafts.
+`scenarios/machines/cutoff-peak.toml` offers 50 MB/s for 5 s, and 30,000 sealed bids in three copies. The default capacity was 25 MB/s, with 30 MB of bid overdrafts.
 Whatever honest validators get beyond that, `f` stake gets too.
 
-## Method
+## First attempt
 
 Simulated on 16 validators with the full load, one seed per cell, and five flooders. The files are those of `scenarios/machines/`, resized: `cutoff-peak`,
 `flooding-batches` (steady) and `flooding-bursts`. "Both" is the peak with flooders that spend their buckets in its last 1.5 s.
 The validators still had the local throttles of 0.4.0, except for the lower refill in the 2 s before a cutoff. The simulator charges only for verification, so real floods cost more.
-
-## Options
 
 Times are in milliseconds. A time under "Design" is of the owner's stake share.
 
@@ -23,7 +21,7 @@ Times are in milliseconds. A time under "Design" is of the owner's stake share.
 | A bucket that is 150 MB deeper | 1,026, 6,559 | 542 | 2,557, 0 | |
 | A reserve up to 3 times the share, overdraft 1.2 s | 652, 2,016 | | 830, 0 | |
 | The same, overdraft 3.6 s | 0, 2,104 | 642 | 4,830, 161 | 0 |
-| **A reserve up to 2.5 times, overdraft 1.8 s** | 0, 3,681 | | 980, 0 | 0 |
+| A reserve up to 2.5 times, overdraft 1.8 s | 0, 3,681 | | 980, 0 | 0 |
 
 - A higher refill also serves a flood that never ends. A deep bucket does not, but flooders spend it at once.
 - A *reserve* is a second bucket of 10 s, which saves what its owner leaves unused. Its balance, spread over 1 s, is added to the first bucket's refill up to a limit.
@@ -31,31 +29,58 @@ Times are in milliseconds. A time under "Design" is of the owner's stake share.
 - I expected more room for transfers to save the bids. It lost more of them. Only a larger overdraft saves them, and a much larger one loses accepted bids to flooders.
 - No design brings the worst second to 1 s, not even the refill that exceeds the load. I did not isolate which local throttle remains.
 
-The last row is the best. With all throttles, it missed no bid of `cutoff-peak` on 64 validators either: the safe lead was 125 ms, the bids' p99 624 and the worst second's 5,122.
+"Give each owner a reserve for a cutoff's peak" has the last row, and the next commit reverts it. It raised the commit gap of `flooding-bursts` from 265 to 1,844 ms.
+Its minimum charge per transaction came from execution, and gave `catch-up-under-flood` a gap of 14 s, probably because catch-up predicts blocks from batch ids alone.
 
-## The minimum charge
+## Second attempt
 
-A batch id has no transaction count, so the block rule cannot charge for one. A surcharge on the bucket after execution would use up the overdraft that accepted bids rely on.
-So execution charges the reserve at least 250 bytes per transaction, and its debt lowers the refill. In a unit test, transactions of 200 bytes get 80% of the share.
+Simulated with the [flow controller](flow-control.md), one seed per row. Sizes are totals over all owners. The deep bucket was not measured again.
+
+| Refill, MB/s; bucket and overdraft, MB | Validators | Missed bids | Bids' p99 | Worst second's p99 |
+| --- | --- | --- | --- | --- |
+| 64; 32, 77 | 16 | 0 | 571 | 2,771 |
+| The same, with a sustained capacity of 64 | 64 | 0 | 577 | 3,512 |
+| 80; 32, 48 | 16; 64 | 0; 1 | 587; 607 | 1,986; 2,931 |
+| 96; 28, 48 | 16 | 0 | 610 | 1,856 |
+| 200; 100, 240 | 16 | 0 | 698 | 699 |
+| 72; 36, 48. A second bucket for bid slots, with a refill of its own | 16; 64 | 0; 1 | 704; 681 | 734; 680 |
+| **72; 36, 60. A fifth of the one refill repays the bids. New client rules** | 64 | 0 | 702 | 702 |
+
+- **The bids emptied the transfers' bucket.** I had suspected the window's growth. But nearly all refusals began when the bid slots opened. Three copies of the bids are 34 MB, and their repetition about 14 more.
+  Refusals for 0.6 s cost the clients 1.5 s, because of their resend budget.
+- **A refill of its own for bid slots added to the capacity.** With a cutoff every 2.6 s, `catch-up-under-flood` had a gap of 2,365 ms. It passes with the shared refill.
+  The price is that an owner whose transfers use its whole share needs 4.2 s to repay a full overdraft.
+- **One region gets 5/18 of all copies,** because it is the nearest to three others. With 48 MB it was full 345 ms before the cutoff, and retries went through its validators one by one.
+  That was the one missed bid, and 207 with 21 flooders. The larger overdraft and the two [client rules](../docs/routing.md#resending) were measured only together.
+- Queueing transfers behind the bids was not built. At a gateway's first endpoint they would wait for over 1 s, by arithmetic.
+- The bids' p99 now follows verification: the last second needs about 350,000 signatures per second, which is all that two simulated workers do.
+  The node verifies only the first copy of a bid, but the simulator charges for each.
+
+## Why a flood raises the latency
+
+The p99 at the reference load, on 16 validators unless stated:
+
+| Refill; bucket, overdraft | Steady | `flooding-bursts` | `flooding-saved-buckets` |
+| --- | --- | --- | --- |
+| 64; 32, 77 | 530 | 2,153 | |
+| 80; 32, 48 | | 1,297 | |
+| 72; 36, 48 in a second bucket, with paced verification | 582, with cutoffs | 869; 697 on 64 | 678 |
+| **72; 36, 60, with paced verification** | | | 707 |
+
+- **A steady flood costs nothing while the sustained capacity stays at 20 MB/s.** The 1,416 ms of the first attempt did not recur. A higher sustained capacity would give flooders all that others leave.
+- **A burst is verification on the critical path.** Peers verified batches that no block could hold, and queued honest batches behind them. The wait then exceeded 200 ms, which limited admission,
+  and the refusals took the p99 of a quarter second from 900 to 1,900 ms.
+- So a peer now verifies ahead only what a local copy of the owner's buckets covers, and a large batch only while its queue is short. The two were measured only together.
+
+## Not built
+
+- **A minimum charge per transaction.** It needs a count in the batch id, which archives, clients and the independent checker decode. The floods above use transfers without a memo, so they include its absence.
+- **No second flush of a bid.** Only bid slots may overdraw, so a leader that omits earlier batches could strand the bid behind transfers.
 
 ## An upgraded chain
 
-The reserve is part of the committed budgets, starts full after the first block of rules version 4, and is a multiple of `burst_bytes_per_s`. So earlier blocks replay unchanged,
-and every chain gets it without an update. A higher default would reach only chains without an explicit capacity, and would need two defaults for replay.
-For about 7 s, `f` flooders then get 0.8 times the burst capacity instead of a third, which the upgrade notes must say.
+The default follows a block's rules version, so earlier blocks replay with 25 MB/s and one bucket. An explicit capacity stays.
 
-## Why it is not in the product
+## `refused_timely_bid_count`
 
-"Give each owner a reserve for a cutoff's peak" has the last row with its unit tests, and the next commit reverts it. It breaks two of 203 test scenarios:
-
-| Scenario | Commit gap, ms | Cause | Next step |
-| --- | --- | --- | --- |
-| `flooding-bursts` | 1,844 instead of 265 | The overdraft alone gives 1,672. The flooders send eight times their share | Trace the gap. Then the overdraft can land by itself, which stops the missed bids |
-| `catch-up-under-flood` | 14,272, with a limit of 1,000 | The charge alone gives 14,371, and the rest without it 1,665. `predict_missing_batches` applies blocks by their ids, so it probably requests excess batches that nobody stored | Put the count into the batch id, or fetch a block with its list of batches |
-
-## Cheaper copies of a bid
-
-Neither was built. These are estimates.
-
-- A cache of verified bids saves little while each validator verifies a third of the batches: at most 20,000 signatures, or 0.1 CPU seconds, per peak.
-- A bid that has arrived in a regular slot still needs its second flush. Only bid slots may overdraw, so a leader that omits earlier batches could otherwise strand it behind transfers.
+It read 0 beside missed bids. It required a refusal by every honest recipient, and a retry that a new validator accepted after the cutoff ended that. Only an acceptance by the safe lead does now.
