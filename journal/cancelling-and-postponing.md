@@ -16,7 +16,7 @@ Secrecy needed no new rule. Validators release shares only for queued auctions, 
 
 ## Postponement
 
-It shares its code and its event with the outage rule `extend`, so a program that follows `auction_extended` stays right. The maturity moves too, because bids are priced for a term.
+It shares its code and its event with the outage rule `extend`, so a program that follows `auction_extended` stays right. The maturity moves too, because bids are priced for a term. A halt or a default extension [keeps it](market-rules-check.md).
 The total is limited to 31 days. Otherwise a defaulter could keep an escrow from its lenders forever.
 
 ## A loan that waits for a later cutoff: built and removed

@@ -153,15 +153,21 @@ class Auction:
     original_cutoff_ms: int | None = None
     # The first cutoff that a postponement has replaced, until a block reaches it.
     replaced_cutoff_ms: int | None = None
-    # While a halt holds the auction, the first cutoff that passed and the one after the halt.
-    held_cutoff_ms: int | None = None
+    # While a halt holds the auction, its terms before the halt.
+    held_terms: Terms | None = None
+    # Set from a resumption until the cutoff moves.
     final_cutoff_ms: int = 0
 
-    def move_cutoff(self, cutoff_ms: int) -> None:
+    def move_cutoff(self, cutoff_ms: int, fixed_terms: Terms | None = None) -> None:
         self.original_cutoff_ms = self.original_cutoff_ms or self.terms.cutoff_ms
-        maturity_ms = self.terms.maturity_ms + cutoff_ms - self.terms.cutoff_ms
+        terms = fixed_terms or self.terms
+        is_fixed = fixed_terms is not None and cutoff_ms < terms.maturity_ms
+        maturity_ms = terms.maturity_ms + (0 if is_fixed else cutoff_ms - terms.cutoff_ms)
         self.terms = replace(self.terms, cutoff_ms=cutoff_ms, maturity_ms=maturity_ms)
         self.book.cutoff_ms, self.book.close_status = cutoff_ms, None
+
+    def get_first_cutoff_ms(self) -> int:
+        return (self.held_terms or self.terms).cutoff_ms
 
     def get_credit_key(self, bidder: bytes) -> CreditKey:
         return self.auctioneer, self.terms.bidder_list, bidder
@@ -266,8 +272,11 @@ class AuctionModel:
         return [item.terms.cutoff_ms for item in self.queue]
 
     def is_in_arrears(self, account: bytes, auction: Auction) -> bool:
-        has_grace = account in self.collection.grace.periods
-        return not has_grace and self.loans.owes_arrears(account, auction.terms.cutoff_ms)
+        if period := self.collection.grace.periods.get(account):
+            is_lender = not auction.terms.is_auctioneer_lending and account != auction.auctioneer
+            is_excluded = is_lender and period.end.is_postponement
+            return is_excluded and bool(self.loans.list_arrears(account))
+        return self.loans.owes_arrears(account, auction.terms.cutoff_ms)
 
     def list_undecided_times(self) -> list[int]:
         cutoffs_ms = [item.terms.cutoff_ms for item in self.queue if item.is_waiting]
@@ -333,8 +342,12 @@ class AuctionModel:
         for debt in self.list_refinanced_debts(auction, lender):
             if cents := min(cash_cents, debt.get_replaceable_cents()):
                 self.loans.counts["replacements"] += 1
-                self.replacements.append(self.loans.pay_loan(debt, cents))
+                may_be_final = cents == debt.loan.principal_cents
+                self.replacements.append(self.loans.pay_loan(debt, cents, may_be_final))
+                had_period = auction.auctioneer in self.collection.grace.periods
                 self.collection.end_paid_period(auction.auctioneer)
+                if had_period and not self.loans.list_arrears(auction.auctioneer):
+                    self.correct_credit(debt, 0, auction.terms.cutoff_ms)
                 cash_cents -= cents
         return cash_cents
 
@@ -347,26 +360,34 @@ class AuctionModel:
     def resume_market(self, time_ms: int) -> Result:
         if not self.halt_ms:
             return Result.MARKET_NOT_HALTED
+        auctions = sorted(filter(self.is_held, self.open_auctions), key=Auction.get_first_cutoff_ms)
         self.collection.grace.halts[self.halt_ms], self.halt_ms = time_ms, None
-        held = [item for item in self.open_auctions if item.held_cutoff_ms]
-        times_ms = [item.terms.cutoff_ms + 2 * MIN_NOTICE_MS for item in held]
-        first_ms = max([time_ms + MIN_REOPENING_MS, *times_ms])
-        order = sorted({item.held_cutoff_ms or 0 for item in held})
-        for auction in held:
-            rank = order.index(auction.held_cutoff_ms or 0)
-            auction.final_cutoff_ms = first_ms + rank * FINAL_CUTOFF_SPACING_MS
+        final_ms = time_ms + MIN_REOPENING_MS
+        for first_ms, group in groupby(auctions, key=Auction.get_first_cutoff_ms):
+            if first_ms >= final_ms:
+                break
+            held = list(group)
+            final_ms = max(final_ms, *(item.terms.cutoff_ms + 2 * MIN_NOTICE_MS for item in held))
+            for auction in held:
+                auction.held_terms = auction.held_terms or auction.terms
+                auction.final_cutoff_ms = final_ms
+            final_ms += FINAL_CUTOFF_SPACING_MS
         return Result.APPLIED
+
+    def is_held(self, auction: Auction) -> bool:
+        first_ms = self.halt_ms + MIN_NOTICE_MS if self.halt_ms else math.inf
+        return auction.final_cutoff_ms > 0 or auction.terms.cutoff_ms >= first_ms
 
     def hold_cutoff(self, auction: Auction, time_ms: int) -> int:
         """Return the time until the cutoff that a halt gives the auction, or 0 without one."""
-        cutoff_ms, held_ms = auction.terms.cutoff_ms, auction.held_cutoff_ms
-        if self.halt_ms and (held_ms or cutoff_ms >= self.halt_ms + MIN_NOTICE_MS):
-            auction.held_cutoff_ms = held_ms or cutoff_ms
-            delay_ms = min(time_ms - self.halt_ms, MAX_HALT_EXTENSION_MS)
-        elif held_ms:
-            auction.held_cutoff_ms, delay_ms = None, auction.final_cutoff_ms - time_ms
-        else:
+        if not self.is_held(auction):
+            auction.held_terms = None
             return 0
+        if self.halt_ms:
+            delay_ms = min(time_ms - self.halt_ms, MAX_HALT_EXTENSION_MS)
+        else:
+            delay_ms = auction.final_cutoff_ms - time_ms
+        auction.held_terms, auction.final_cutoff_ms = auction.held_terms or auction.terms, 0
         self.lifecycle_counts["held by a halt"] += 1
         auction.first_miss_height = None
         return max(delay_ms, MIN_NOTICE_MS)
@@ -440,7 +461,7 @@ class AuctionModel:
         if certified_result == Result.CUTOFF_CONFLICT:
             return Result.CUTOFF_CONFLICT
         auction.replaced_cutoff_ms = auction.replaced_cutoff_ms or auction.terms.cutoff_ms
-        auction.held_cutoff_ms = None
+        auction.held_terms, auction.final_cutoff_ms = None, 0
         auction.move_cutoff(postponement.cutoff_ms)
         self.lifecycle_counts["postpone"] += 1
         self.compare_auction(
@@ -478,7 +499,8 @@ class AuctionModel:
         end = End(cutoff_ms, False)
         offer = Offer(auction.id, auction.terms.cutoff_ms, cutoff_ms - 1, end, accounts)
         self.collection.grace.offers.append(offer)
-        auction.move_cutoff(cutoff_ms)
+        is_fixed = auction.terms.outage_rule == OutageRule.EXTEND_THEN_CLOSE
+        auction.move_cutoff(cutoff_ms, auction.held_terms or (auction.terms if is_fixed else None))
 
     def update_hold(self, bidder: bytes, available_cents: int) -> None:
         """Hold what the bidder's closed auctions can award it, up to `available_cents`."""

@@ -353,9 +353,11 @@ class Round:
             self.loans.debts[loan.id] = debt
             events.append(LoanDefault(debt.loan))
         principal_cents = loan.principal_cents - debt.loan.principal_cents
-        if len(events) > event_count:
+        has_event = len(events) > event_count
+        if has_event or loan.borrower in self.model.grace.periods:
             self.auctions.correct_credit(debt, principal_cents, self.time_ms)
-            return STEPS_PER_PAYMENT + self.auctions.count_correction_steps(self.time_ms)
+            step_count = STEPS_PER_PAYMENT if has_event else 1
+            return step_count + self.auctions.count_correction_steps(self.time_ms)
         return 1
 
     def release_account(self, account: bytes) -> int:

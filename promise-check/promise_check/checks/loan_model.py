@@ -102,9 +102,9 @@ class LoanModel:
     def owes_arrears(self, borrower: bytes, time_ms: int) -> bool:
         return any(not debt.has_reached_zero(time_ms) for debt in self.list_arrears(borrower))
 
-    def pay_loan(self, debt: Debt, paid_cents: int) -> LoanPayment:
+    def pay_loan(self, debt: Debt, paid_cents: int, may_be_final: bool = True) -> LoanPayment:
         loan, paid_interest_cents = debt.loan, 0
-        if paid_cents == debt.get_due_cents():
+        if may_be_final and paid_cents == debt.get_due_cents():
             interest_cents = round_cents(debt.interest)
             loan = replace(
                 loan, status=LoanStatus.REPAID, principal_cents=0, interest_cents=interest_cents

@@ -120,9 +120,9 @@ impl MarketExecution<'_> {
                 continue;
             }
             let book = self.market.open_books.remove(&(cutoff_ms, id)).expect("the key was listed");
-            if let Some(delay_ms) = self.hold_cutoff(id, cutoff_ms) {
+            if let Some((delay_ms, term_ms)) = self.hold_cutoff((cutoff_ms, id)) {
                 self.market.extensions.remove(&id);
-                self.extend_cutoff(id, book, delay_ms, announced);
+                self.extend_cutoff(id, book, delay_ms, Some(term_ms), announced);
                 continue;
             }
             if let Some(extension) = self.plan_extension(id, parent_time_ms, input) {

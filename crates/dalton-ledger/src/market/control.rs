@@ -43,7 +43,7 @@ impl MarketExecution<'_> {
         }
         check_auction_times(announced, &self.market, self.time_ms, summary.open_ms, cutoff_ms)?;
         let book = self.market.open_books.remove(&(summary.cutoff_ms, id));
-        self.move_cutoff(id, book.expect("the cutoff is not reached"), cutoff_ms);
+        self.move_cutoff(id, book.expect("the cutoff is not reached"), cutoff_ms, None);
         self.market.halt.release_cutoff(id);
         self.market.grace.record_postponement(id, summary.cutoff_ms);
         Ok(())
@@ -58,6 +58,11 @@ impl MarketExecution<'_> {
         let auction = self.market.get_auction(&id).ok_or(TransactionResult::UnknownAuction)?;
         if auction.summary.auctioneer != sender && !sender_roles.operator {
             return Err(TransactionResult::MissingRole);
+        }
+        if auction.summary.auctioneer != sender
+            && self.context.parameters.operator_controls.is_none()
+        {
+            return Err(TransactionResult::ControlsNotEnabled);
         }
         if self.market.cancelled_ids.contains_key(&id)
             || matches!(auction.phase, AuctionPhase::Voided { reason: VoidReason::Cancelled, .. })

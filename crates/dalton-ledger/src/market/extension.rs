@@ -5,6 +5,8 @@
 //! Under rules version 3 that miss belongs to the same outage. It does not count as an extension,
 //! and it doubles the distance from the first miss, so that few closes are needed to pass the backlog.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
     AuctionId, BlockInput, CloseStatus, Height, LedgerEvent, MAX_EXTENSION_COUNT,
@@ -81,8 +83,11 @@ impl MarketExecution<'_> {
             self.market.extensions.insert(id, extension);
         }
         let is_new_outage = extension.first_height == self.height;
-        self.edit_auction(id).extension_count += u32::from(is_new_outage);
-        self.extend_cutoff(id, book, extension.delay_ms, announced);
+        let auction = self.edit_auction(id);
+        auction.extension_count += u32::from(is_new_outage);
+        let fixed_term_ms = matches!(auction.terms.outage_rule, OutageRule::ExtendThenClose { .. })
+            .then_some(auction.summary.cutoff_ms..auction.terms.maturity_ms);
+        self.extend_cutoff(id, book, extension.delay_ms, fixed_term_ms, announced);
     }
 
     /// Moves a cutoff that this block reaches to about `delay_ms` after the block.
@@ -91,11 +96,12 @@ impl MarketExecution<'_> {
         id: AuctionId,
         book: OpenBook,
         delay_ms: u64,
+        fixed_term_ms: Option<Range<Timestamp>>,
         announced: &Auctions,
     ) {
         let previous_ms = self.market.auctions[&id].summary.cutoff_ms;
         let cutoff_ms = self.select_extended_cutoff(previous_ms, delay_ms, announced);
-        self.move_cutoff(id, book, cutoff_ms);
+        self.move_cutoff(id, book, cutoff_ms, fixed_term_ms);
         if self.rules_version >= RulesVersion::V4 {
             self.market.offer_grace_for_extension(id, previous_ms, delay_ms);
         }
@@ -124,8 +130,15 @@ impl MarketExecution<'_> {
         cutoff_ms
     }
 
-    /// The caller has removed `book` from the open books.
-    pub(super) fn move_cutoff(&mut self, id: AuctionId, book: OpenBook, cutoff_ms: Timestamp) {
+    /// The caller has removed `book` from the open books. The maturity moves as far as the cutoff, except
+    /// within `fixed_term_ms`: a lender may need the repayment at that time for a debt of its own.
+    pub(super) fn move_cutoff(
+        &mut self,
+        id: AuctionId,
+        book: OpenBook,
+        cutoff_ms: Timestamp,
+        fixed_term_ms: Option<Range<Timestamp>>,
+    ) {
         let market = &mut self.market;
         market.open_books.insert((cutoff_ms, id), book);
         if self.rules_version >= RulesVersion::V4 {
@@ -133,8 +146,14 @@ impl MarketExecution<'_> {
             market.original_cutoffs.entry(id).or_insert(previous_ms);
         }
         let auction = self.edit_auction(id);
-        let delay_ms = cutoff_ms.get_ms_since(auction.summary.cutoff_ms);
-        auction.terms.maturity_ms = auction.terms.maturity_ms.add_ms(delay_ms);
+        auction.terms.maturity_ms = match fixed_term_ms {
+            Some(term_ms) if term_ms.contains(&cutoff_ms) => term_ms.end,
+            term_ms => {
+                let term_ms =
+                    term_ms.unwrap_or(auction.summary.cutoff_ms..auction.terms.maturity_ms);
+                term_ms.end.add_ms(cutoff_ms.get_ms_since(term_ms.start))
+            }
+        };
         (auction.summary.cutoff_ms, auction.terms.clearing.cutoff_ms) = (cutoff_ms, cutoff_ms);
         // The unconfirmed validators stay, because they include those that have departed.
         let summary = &mut auction.summary;

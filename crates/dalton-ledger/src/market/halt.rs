@@ -1,16 +1,19 @@
 //! An operator's halt of the market.
 //!
 //! No transaction moves money during a halt. Bids stay possible, or a halt could drop an accepted one.
-//! A cutoff that passes is *held*: it is extended again and again. The resumption gives each held auction
-//! a final cutoff, in the order of the first ones. It moves there only on reaching its current cutoff,
-//! because validators may already be voting on that close.
+//! A cutoff that passes is *held*: it is extended again and again. The resumption also holds the cutoffs
+//! that would overtake those, and gives each a final cutoff, in the order of the first ones. An auction moves
+//! there only on reaching its current cutoff, because validators may already be voting on that close.
+
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    AuctionId, MIN_CUTOFF_NOTICE_MS, MIN_CUTOFF_SPACING_MS, Operation, Timestamp, TransactionResult,
+    AuctionId, MIN_CUTOFF_NOTICE_MS, MIN_CUTOFF_SPACING_MS, Operation, SealedAuction, Timestamp,
+    TransactionResult,
 };
 
-use super::MarketExecution;
+use super::{AuctionKey, Market, MarketExecution};
 use crate::collections::PersistentMap;
 
 /// A held cutoff moves by the duration of the halt so far, up to this. That limits a long halt's events.
@@ -21,8 +24,10 @@ const MIN_REOPENING_MS: u64 = 10_000;
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct HeldCutoff {
     first_ms: Timestamp,
-    /// 0 until a resumption.
-    final_ms: Timestamp,
+    /// The maturity that the auction had with the cutoff `first_ms`.
+    maturity_ms: Timestamp,
+    /// Set from a resumption until the cutoff moves.
+    final_ms: Option<Timestamp>,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -47,6 +52,21 @@ impl Halt {
             )
     }
 
+    /// Returns whether the cutoff in `key` will move when a block reaches it.
+    /// `true` is final only for a cutoff within [`MIN_REOPENING_MS`] of the block.
+    pub(super) fn moves_cutoff(&self, (cutoff_ms, id): AuctionKey) -> bool {
+        self.start_ms.is_some_and(|start_ms| cutoff_ms >= start_ms.add_ms(MIN_CUTOFF_NOTICE_MS))
+            || self.held_cutoffs.get(&id).is_some_and(|held| held.final_ms.is_some())
+    }
+
+    fn get_hold(&self, auction: &SealedAuction) -> HeldCutoff {
+        self.held_cutoffs.get(&auction.summary.id).copied().unwrap_or(HeldCutoff {
+            first_ms: auction.summary.cutoff_ms,
+            maturity_ms: auction.terms.maturity_ms,
+            final_ms: None,
+        })
+    }
+
     /// Must be called when an auction is cancelled or postponed.
     pub(super) fn release_cutoff(&mut self, id: AuctionId) {
         self.held_cutoffs.remove(&id);
@@ -67,38 +87,44 @@ impl MarketExecution<'_> {
     }
 
     pub fn resume_market(&mut self) -> Result<(), TransactionResult> {
-        let market = &mut self.market;
-        let start_ms = market.halt.start_ms.take().ok_or(TransactionResult::MarketNotHalted)?;
-        market.grace.record_halt(start_ms, Some(self.time_ms));
-        let held_cutoffs = &mut market.halt.held_cutoffs;
-        let mut keys = Vec::from_iter(held_cutoffs.iter().map(|(&id, held)| (held.first_ms, id)));
-        keys.sort_unstable();
-        // The block that reaches a current cutoff can be late, and must still give notice of the final one.
-        let mut final_ms = (keys.iter())
-            .map(|(_, id)| market.auctions[id].summary.cutoff_ms.add_ms(2 * MIN_CUTOFF_NOTICE_MS))
-            .fold(self.time_ms.add_ms(MIN_REOPENING_MS), Timestamp::max);
-        for keys in keys.chunk_by(|first, second| first.0 == second.0) {
-            keys.iter().for_each(|(_, id)| held_cutoffs[id].final_ms = final_ms);
+        let Market { halt, grace, open_books, auctions, .. } = &mut self.market;
+        let start_ms = halt.start_ms.ok_or(TransactionResult::MarketNotHalted)?;
+        grace.record_halt(start_ms, Some(self.time_ms));
+        let keys = open_books.keys().filter(|&&key| halt.moves_cutoff(key));
+        let mut entries = Vec::from_iter(keys.map(|&key| (halt.get_hold(&auctions[&key.1]), key)));
+        entries.sort_by_key(|(held, _)| held.first_ms);
+        let mut final_ms = self.time_ms.add_ms(MIN_REOPENING_MS);
+        for entries in entries.chunk_by(|first, second| first.0.first_ms == second.0.first_ms) {
+            if entries[0].0.first_ms >= final_ms {
+                break;
+            }
+            // The block that reaches a current cutoff can be late, and must still give notice of the final one.
+            final_ms = (entries.iter())
+                .map(|(_, (cutoff_ms, _))| cutoff_ms.add_ms(2 * MIN_CUTOFF_NOTICE_MS))
+                .fold(final_ms, Timestamp::max);
+            for &(held, (_, id)) in entries {
+                halt.held_cutoffs.insert(id, HeldCutoff { final_ms: Some(final_ms), ..held });
+            }
             final_ms = final_ms.add_ms(2 * MIN_CUTOFF_SPACING_MS);
         }
+        halt.start_ms = None;
         Ok(())
     }
 
-    /// Returns the time from this block to the auction's next cutoff, if a halt moves `cutoff_ms`.
-    pub(super) fn hold_cutoff(&mut self, id: AuctionId, cutoff_ms: Timestamp) -> Option<u64> {
-        let Halt { start_ms, held_cutoffs } = &mut self.market.halt;
-        let delay_ms = match *start_ms {
-            Some(start_ms)
-                if cutoff_ms >= start_ms.add_ms(MIN_CUTOFF_NOTICE_MS)
-                    || held_cutoffs.contains_key(&id) =>
-            {
-                held_cutoffs
-                    .entry(id)
-                    .or_insert(HeldCutoff { first_ms: cutoff_ms, final_ms: Timestamp(0) });
-                self.time_ms.get_ms_since(start_ms).min(MAX_HALT_EXTENSION_MS)
-            }
-            _ => held_cutoffs.remove(&id)?.final_ms.get_ms_since(self.time_ms),
+    /// If a halt moves the cutoff in `key`, returns the time from this block to the next one, and the
+    /// cutoff and the maturity before the halt.
+    pub(super) fn hold_cutoff(&mut self, key: AuctionKey) -> Option<(u64, Range<Timestamp>)> {
+        let Market { halt, auctions, .. } = &mut self.market;
+        if !halt.moves_cutoff(key) {
+            halt.release_cutoff(key.1);
+            return None;
+        }
+        let mut held = halt.get_hold(&auctions[&key.1]);
+        let delay_ms = match (halt.start_ms, held.final_ms.take()) {
+            (Some(start_ms), _) => self.time_ms.get_ms_since(start_ms).min(MAX_HALT_EXTENSION_MS),
+            (None, final_ms) => final_ms?.get_ms_since(self.time_ms),
         };
-        Some(delay_ms.max(MIN_CUTOFF_NOTICE_MS))
+        halt.held_cutoffs.insert(key.1, held);
+        Some((delay_ms.max(MIN_CUTOFF_NOTICE_MS), held.first_ms..held.maturity_ms))
     }
 }

@@ -10,7 +10,7 @@ use dalton_types::{
 
 use super::closing::ClosedAuction;
 use super::credit::ListId;
-use super::loans::AccruedLoan;
+use super::loans::{AccruedLoan, Payment};
 use super::{Market, MarketExecution, Party};
 
 /// A negative rate can leave less owed than the principal.
@@ -65,17 +65,27 @@ impl Market {
         self.iter_replaceable_loans(terms, lender).map(|loan| get_replaceable_cents(&loan)).sum()
     }
 
+    /// Returns whether `lender` is in arrears during a grace period that it can have caused.
+    pub(super) fn has_postponed_default(&self, lender: u32) -> bool {
+        self.collection.debts.is_in_arrears(lender) && self.grace.has_postponement_period(lender)
+    }
+
     /// Returns whether the auction `id` has given `lender` a loan, or still can.
     pub(super) fn may_have_loan(&self, id: AuctionId, lender: u32) -> bool {
         self.get_auction(&id).is_some_and(|auction| !auction.is_finished())
             || self.loans.iter_bidder_loans(id, lender, Timestamp(0)).next().is_some()
     }
 
-    /// Returns whether a round that the lock does not cover may have loaded the loans to replace.
+    /// Returns whether a round that the lock does not cover may have loaded the loans to replace, or
+    /// a deferred book has yet to record the grace period that replacing them can end.
     pub(super) fn is_refinancing_blocked(&self, closed: &ClosedAuction) -> bool {
         let terms = &self.auctions[&closed.id].terms;
+        let (auctioneer, cutoff_ms) = (closed.auctioneer.index, terms.clearing.cutoff_ms);
+        let has_deferred_book =
+            || self.deferred.books.get_min().is_some_and(|(key, _)| key.0 <= cutoff_ms);
         terms.refinances.is_some()
-            && self.collection.is_in_round_before(closed.auctioneer.index, terms.clearing.cutoff_ms)
+            && (self.collection.is_in_round_before(auctioneer, cutoff_ms)
+                || (self.grace.has_period(auctioneer) && has_deferred_book()))
     }
 }
 
@@ -97,11 +107,20 @@ impl MarketExecution<'_> {
         for previous in Vec::from_iter(self.market.iter_replaceable_loans(terms, lender)) {
             let cents @ 1.. = cash_cents.min(get_replaceable_cents(&previous)) else { break };
             let mut loan = previous;
+            let had_period = self.market.grace.has_period(loan.terms.auctioneer.index);
             // The new loan takes over the credit that this one uses.
             loan.terms.list = None;
-            self.record_payment(&mut loan, previous.split_payment(cents), terms.clearing.cutoff_ms);
+            // Principal that negative interest cancels stays until a collection, which frees its credit.
+            let is_final = cents == previous.record.principal_cents.max(previous.get_due_cents());
+            let payment = Payment { principal_cents: cents, paid_cents: cents, is_final };
+            self.record_payment(&mut loan, payment, terms.clearing.cutoff_ms);
             self.market.collection.debts.update_active_loan(&previous, &loan);
             self.market.end_paid_period(loan.terms.auctioneer.index);
+            if had_period
+                && !self.market.collection.debts.is_in_arrears(loan.terms.auctioneer.index)
+            {
+                self.market.correct_credit(&loan, 0, terms.clearing.cutoff_ms);
+            }
             (cash_cents, payment_count) = (cash_cents - cents, payment_count + 1);
         }
         (cash_cents, payment_count)

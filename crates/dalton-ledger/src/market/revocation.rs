@@ -59,7 +59,7 @@ impl MarketExecution<'_> {
         self.revoke_bids(account, Timestamp(0), |signers| signers.contains(&key));
     }
 
-    /// Spares near cutoffs, so that an operator cannot select the bidders at the last moment.
+    /// Spares near cutoffs that no halt moves, so that an operator cannot select the bidders at the last moment.
     pub fn revoke_frozen_bids(&mut self, account: Party) {
         self.revoke_bids(account, self.time_ms.add_ms(MIN_CUTOFF_NOTICE_MS), |_| true);
     }
@@ -76,7 +76,9 @@ impl MarketExecution<'_> {
                 continue;
             };
             let book = market.open_books.get_mut(&(summary.cutoff_ms, id));
-            let Some(book) = book.filter(|_| summary.cutoff_ms >= first_cutoff_ms) else {
+            let is_held = market.halt.moves_cutoff((summary.cutoff_ms, id));
+            let Some(book) = book.filter(|_| is_held || summary.cutoff_ms >= first_cutoff_ms)
+            else {
                 continue;
             };
             let mut no_signers = SignersByBid::new();

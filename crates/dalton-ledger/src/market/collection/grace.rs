@@ -28,6 +28,7 @@ const OFFERS_PER_STEP: usize = 64;
 struct GraceEnd {
     time_ms: Timestamp,
     /// Whether [`Period::deadline_ms`] applies. A borrower can cause postponements, but no outage or halt.
+    /// An extension by over [`MAX_GRACE_MS`] counts as one, because its auctioneer has chosen the length.
     is_postponement: bool,
 }
 
@@ -73,6 +74,10 @@ impl Grace {
     /// A period that has ended counts until its round.
     pub fn has_period(&self, account: u32) -> bool {
         self.periods.contains_key(&account)
+    }
+
+    pub fn has_postponement_period(&self, account: u32) -> bool {
+        self.periods.get(&account).is_some_and(|period| period.end.is_postponement)
     }
 
     pub fn has_period_after(&self, account: u32, time_ms: Timestamp) -> bool {
@@ -174,7 +179,7 @@ impl Market {
             accounts: (clearing.direction == Direction::LowestRateFirst)
                 .then(|| [auctioneer].into()),
         };
-        let end = GraceEnd { time_ms: cutoff_ms, is_postponement: false };
+        let end = GraceEnd { time_ms: cutoff_ms, is_postponement: !is_short };
         self.grace.offers.insert((id, end), offer);
     }
 

@@ -356,11 +356,13 @@ impl MarketExecution<'_> {
             }
             self.record_default(&mut loan);
         }
-        if !is_default && !has_payment {
+        let has_event = is_default || has_payment;
+        if !has_event && !self.market.grace.has_period(borrower.index) {
             return 1;
         }
         self.market.correct_credit(&loan, payment.principal_cents, round.get_effective_time());
-        STEPS_PER_PAYMENT + self.market.count_correction_steps(round.get_effective_time())
+        let step_count = if has_event { STEPS_PER_PAYMENT } else { 1 };
+        step_count + self.market.count_correction_steps(round.get_effective_time())
     }
 
     fn release_account(

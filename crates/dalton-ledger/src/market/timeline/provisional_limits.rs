@@ -4,7 +4,7 @@
 //! cutoff corrects them, and nothing else does.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{AuctionId, BidderLimits, Timestamp, VoidReason};
+use dalton_types::{AuctionId, BidderLimits, Direction, SealedAuction, Timestamp, VoidReason};
 
 use super::PendingAccounts;
 use crate::balances::Balances;
@@ -117,7 +117,7 @@ impl Market {
         }
     }
 
-    /// Must be called after a collection at `time_ms` has defaulted `loan` or paid `principal_cents`.
+    /// Must be called after a collection at `time_ms` has left `loan` in arrears or paid `principal_cents`.
     pub(in crate::market) fn correct_credit(
         &mut self,
         loan: &AccruedLoan,
@@ -127,8 +127,11 @@ impl Market {
         let borrower = loan.get_parties().1.index;
         let mut limits = std::mem::take(&mut self.timeline.limits);
         limits.edit_corrections(borrower, time_ms, |id, correction| {
-            let cutoff_ms = self.auctions[&id].summary.cutoff_ms;
-            correction.is_in_arrears = self.owes_arrears_at(borrower, cutoff_ms);
+            let SealedAuction { summary, terms, .. } = &*self.auctions[&id];
+            let is_lender = terms.clearing.direction == Direction::LowestRateFirst
+                && summary.auctioneer != loan.get_parties().1.key;
+            correction.is_in_arrears = self.owes_arrears_at(borrower, summary.cutoff_ms)
+                || (is_lender && self.has_postponed_default(borrower));
         });
         limits.edit_corrections(loan.record.bidder.index, time_ms, |id, correction| {
             let (auction, auctioneer) = (&self.auctions[&id], loan.terms.auctioneer);

@@ -48,6 +48,20 @@ fn only_its_auctioneer_or_an_operator_cancels_an_auction_and_only_once() {
 }
 
 #[test]
+fn operator_controls_only_its_own_auctions_until_the_validators_approve() {
+    let mut harness = Harness::without_sealing_key().generate_sealing_key();
+    let other_auctioneer = harness.register_auctioneer();
+    let terms = harness.create_terms();
+    for (auctioneer, expected) in [(other_auctioneer, ControlsNotEnabled), (0, Applied)] {
+        let id = harness.create_auction_as(auctioneer, terms);
+        let postponement = create_postponement(id, terms.clearing.cutoff_ms.add_ms(1000));
+        for operation in [postponement, create_cancellation(id)] {
+            assert_eq!(harness.commit_operation(0, operation), expected);
+        }
+    }
+}
+
+#[test]
 fn cancellation_needs_a_block_time_2_s_before_the_cutoff() {
     for lead_ms in [2001, 2000, 1999, CUTOFF_GUARD_MS, 0] {
         let mut harness = Harness::new();

@@ -38,6 +38,9 @@ impl Harness {
     }
 
     pub fn with_rules(rules_version: RulesVersion) -> Self {
+        if rules_version >= RulesVersion::V4 {
+            return Self::with_controls();
+        }
         let mut harness = Self::without_sealing_key();
         harness.fixture.rules_version = rules_version;
         harness.generate_sealing_key()
@@ -54,7 +57,7 @@ impl Harness {
             .generate_sealing_key()
     }
 
-    fn generate_sealing_key(mut self) -> Self {
+    pub fn generate_sealing_key(mut self) -> Self {
         for (validator, operation) in self.sealing_key.list_operations(6) {
             self.queue_from_validator(validator, operation);
         }

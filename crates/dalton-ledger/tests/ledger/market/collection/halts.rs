@@ -4,6 +4,7 @@ use dalton_types::Direction::*;
 use dalton_types::LoanStatus::*;
 
 use super::*;
+use crate::authority::freeze_account;
 
 const HALT: Operation = Operation::HaltMarket {};
 const RESUMPTION: Operation = Operation::ResumeMarket {};
@@ -14,9 +15,27 @@ fn create_scenario(debts: &[Debt]) -> Scenario {
     Scenario::from_harness(harness, maturity_ms, debts, [0; 5])
 }
 
+fn create_dependent_rollovers(scenario: &mut Scenario, debts: [Debt; 2]) -> [AuctionId; 2] {
+    [(debts[0], TREASURY), (debts[1], debts[0].lender)].map(|(debt, bidder)| {
+        let cutoff_ms = scenario.maturity_ms.add_ms(debt.delay_ms);
+        let id = scenario
+            .create_auction(debt.borrower, scenario.create_terms(LowestRateFirst, cutoff_ms));
+        scenario.harness.queue_bid(id, bidder, 0, 500, 0);
+        id
+    })
+}
+
+/// Returns the awarded cents of each auction.
+fn settle_held_auctions(harness: &mut Harness, ids: [AuctionId; 2]) -> [u64; 2] {
+    while let Some(cutoff_ms) = harness.fixture.ledger.find_next_cutoff(Timestamp(0)) {
+        harness.commit_at(cutoff_ms);
+    }
+    ids.map(|id| harness.settle_auction(id).total_awarded_cents)
+}
+
 #[test]
 fn only_an_operator_halts_and_a_halt_stops_payments_but_no_bid() {
-    assert_eq!(Harness::new().commit_operation(0, HALT), ControlsNotEnabled);
+    assert_eq!(Harness::without_sealing_key().commit_operation(0, HALT), ControlsNotEnabled);
     let mut harness = Harness::with_controls();
     let id = harness.create_auction(harness.create_terms());
     let creation = Operation::CreateAuction { terms: Box::new(harness.create_terms()) };
@@ -57,28 +76,16 @@ fn halt_of_any_length_defaults_no_dependent_rollover() {
     let debts = [create_debt(a, b, 500), Debt { delay_ms: 1000, ..create_debt(c, d, 500) }];
     for (block_count, interval_ms) in (4..24).map(|count| (count, 450)).chain([(3, DAY_MS)]) {
         let mut scenario = create_scenario(&debts);
-        let ids = [(debts[0], TREASURY), (debts[1], b)].map(|(debt, bidder)| {
-            let cutoff_ms = scenario.maturity_ms.add_ms(debt.delay_ms);
-            let id = scenario
-                .create_auction(debt.borrower, scenario.create_terms(LowestRateFirst, cutoff_ms));
-            scenario.harness.queue_bid(id, bidder, 0, 500, 0);
-            id
-        });
+        let ids = create_dependent_rollovers(&mut scenario, debts);
         scenario.harness.queue_operation(0, HALT);
         scenario.harness.commit_at(scenario.maturity_ms.subtract_ms(2000));
         scenario.commit_maturity();
         (0..block_count).for_each(|_| drop(scenario.harness.commit_after(interval_ms)));
         assert_eq!(scenario.harness.commit_operation(0, RESUMPTION), Applied);
-        let (harness, mut closing_times_ms) = (&mut scenario.harness, Vec::new());
+        let harness = &mut scenario.harness;
         let min_cutoff_ms = harness.fixture.get_time_after(10_000);
-        while let Some(cutoff_ms) = harness.fixture.ledger.find_next_cutoff(Timestamp(0)) {
-            harness.commit_at(cutoff_ms);
-        }
-        for id in ids {
-            assert_eq!(harness.settle_auction(id).total_awarded_cents, 500);
-            closing_times_ms.push(harness.get_auction(id).summary.cutoff_ms);
-        }
-        assert!(closing_times_ms[0] >= min_cutoff_ms);
+        assert_eq!(settle_held_auctions(harness, ids), [500; 2]);
+        assert!(harness.get_auction(ids[0]).summary.cutoff_ms >= min_cutoff_ms);
         assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid; 2], 0));
         scenario.check_replay();
     }
@@ -97,4 +104,79 @@ fn borrower_has_5_to_10_minutes_after_a_halt_to_get_its_funds() {
     assert_eq!(scenario.list_statuses(), [Repaid, Active]);
     scenario.harness.commit_after(300_000);
     assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid, Defaulted], 1));
+}
+
+#[test]
+fn freeze_revokes_bids_just_before_a_cutoff_that_a_halt_moves() {
+    for is_resumed in [false, true] {
+        let mut harness = Harness::with_controls();
+        let id = harness.create_auction(harness.create_terms());
+        harness.queue_bid(id, 1, 0, 1000, 0);
+        harness.commit_operation(0, HALT);
+        if is_resumed {
+            harness.close_auction(id);
+            harness.commit_operation(0, RESUMPTION);
+        }
+        harness.queue_operation(0, freeze_account(1));
+        harness.close_auction(id);
+        harness.commit_operation(0, RESUMPTION);
+        while harness.get_auction(id).phase == AuctionPhase::Open {
+            harness.close_auction(id);
+        }
+        assert_eq!(harness.settle_auction(id).total_awarded_cents, 0);
+    }
+}
+
+#[test]
+fn resumption_does_not_let_a_freeze_select_the_bidders_of_a_near_cutoff() {
+    let mut harness = Harness::with_controls();
+    let id = harness.create_auction(harness.create_terms());
+    harness.queue_bid(id, 1, 0, 1000, 0);
+    harness.commit_operation(0, HALT);
+    harness.queue_operation(0, freeze_account(1));
+    harness.queue_operation(0, RESUMPTION);
+    harness.close_auction(id);
+    assert_eq!(harness.get_auction(id).phase, AuctionPhase::Open);
+}
+
+/// The first repayment funds the only bid of the second auction, whose cutoff follows the resumption.
+#[test]
+fn cutoff_soon_after_a_resumption_stays_behind_the_held_ones() {
+    let [a, b, c, d, _] = MEMBERS;
+    for delay_ms in [1001, 5000, 11_000] {
+        let debts = [create_debt(a, b, 500), Debt { delay_ms, ..create_debt(c, d, 500) }];
+        let mut scenario = create_scenario(&debts);
+        let ids = create_dependent_rollovers(&mut scenario, debts);
+        scenario.harness.commit_operation(0, HALT);
+        scenario.harness.queue_operation(0, RESUMPTION);
+        scenario.harness.commit_at(scenario.maturity_ms.add_ms(1000));
+        assert_eq!(settle_held_auctions(&mut scenario.harness, ids), [500; 2]);
+        assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid; 2], 0));
+    }
+}
+
+/// Member `b` lends until the maturity of its own debt.
+#[test]
+fn halt_or_default_extension_does_not_default_a_lender_with_matched_maturities() {
+    let [a, b, c, ..] = MEMBERS;
+    for is_halted in [true, false] {
+        let mut scenario = create_scenario(&[create_debt(b, c, 500)]);
+        scenario.set_balances([0, 500, 0, 0, 0]);
+        let cutoff_ms = scenario.maturity_ms.subtract_ms(DAY_MS);
+        let mut terms = scenario.create_terms(LowestRateFirst, cutoff_ms);
+        (terms.maturity_ms, terms.outage_rule) = (scenario.maturity_ms, OutageRule::default());
+        let id = scenario.create_auction(a, terms);
+        scenario.harness.queue_bid(id, b, 0, 500, 0);
+        if is_halted {
+            scenario.harness.commit_operation(0, HALT);
+            scenario.harness.queue_operation(0, RESUMPTION);
+        }
+        scenario.harness.commit_at(cutoff_ms.add_ms(1000));
+        while scenario.harness.get_auction(id).phase == AuctionPhase::Open {
+            scenario.harness.close_auction(id);
+        }
+        assert_eq!(scenario.harness.settle_auction(id).total_awarded_cents, 500);
+        scenario.commit_maturity();
+        assert_eq!(scenario.list_statuses(), [Repaid], "is_halted={is_halted}");
+    }
 }

@@ -4,6 +4,7 @@ mod arrears;
 mod graphs;
 mod halts;
 mod histories;
+mod mixed_operations;
 mod moved_cutoffs;
 mod ordering;
 mod postponement;

@@ -304,3 +304,29 @@ fn extension_past_the_maturities_defaults_no_dependent_rollover() {
     }));
     assert!(default_counts == [0; 16], "default_counts={default_counts:?}");
 }
+
+#[test]
+#[should_panic(expected = "default_count=1")]
+fn known_issue_cutoff_that_overtakes_an_extended_one_defaults_a_dependent_rollover() {
+    let outage_rules = [OutageRule::default(), OutageRule::from_extension(5000)];
+    let default_count = count_defaults_of_dependent_rollovers(outage_rules);
+    assert!(default_count == 0, "default_count={default_count}");
+}
+
+#[test]
+fn staggered_long_extensions_delay_a_default_by_at_most_an_hour() {
+    let [a, b, ..] = MEMBERS;
+    let mut scenario = Scenario::new(&[create_debt(a, b, 500)], [0; 5]);
+    for hour_count in 1..5 {
+        let mut terms = scenario.create_terms(LowestRateFirst, scenario.maturity_ms);
+        terms.outage_rule = OutageRule::from_extension(hour_count * MAX_GRACE_MS);
+        scenario.create_auction(a, terms);
+    }
+    scenario.commit_maturity();
+    scenario.harness.commit_after(MAX_GRACE_MS - CUTOFF_GUARD_MS);
+    assert_eq!(scenario.list_statuses(), [Active]);
+    scenario.harness.commit_after(CUTOFF_GUARD_MS);
+    let (id, _) = scenario.harness.fixture.ledger.list_auctions_awaiting_key()[0];
+    scenario.harness.settle_auction(id);
+    assert_eq!(scenario.list_statuses(), [Defaulted]);
+}

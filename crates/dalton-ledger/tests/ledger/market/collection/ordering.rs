@@ -297,7 +297,7 @@ fn escrow_of_a_voided_auction_funds_only_bids_with_a_later_cutoff() {
     for (cents, delay_ms) in (1000..1008).flat_map(|cents| [(cents, 0), (cents, 50)]) {
         let debts = [create_debt(MEMBERS[1], MEMBERS[2], 1)];
         let mut scenario = Scenario::new(&debts, [cents, 0, 0, 0, 0]);
-        let cutoff_ms = scenario.harness.fixture.get_time_after(5000);
+        let cutoff_ms = scenario.harness.fixture.get_time_after(4000 + cents);
         let limits = vec![CreditLimit { bidder: get_key(TREASURY), limit_cents: 1 }];
         let operation = Operation::SetCreditLimits { bidder_list: 0, limits };
         scenario.harness.queue_operation(dealer, operation);

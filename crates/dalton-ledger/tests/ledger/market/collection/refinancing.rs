@@ -3,6 +3,7 @@
 use dalton_types::Direction::*;
 use dalton_types::LoanStatus::*;
 
+use super::graphs::add_unrelated_loans;
 use super::*;
 use crate::market::control::create_postponement;
 
@@ -111,5 +112,75 @@ fn only_an_own_borrowing_auction_with_the_same_list_is_refinanced() {
             harness.submit_terms(AuctionTerms { refinances: Some(id), ..terms }).result,
             expected
         );
+    }
+}
+
+#[test]
+fn replacement_under_a_negative_rate_leaves_no_credit_in_use() {
+    let (mut harness, mut refinances) = (Harness::new(), None);
+    harness.set_credit_limit(1, 500_000);
+    for (rate_ppm, delay_ms, expected_cents) in
+        [(-360_000, DAY_MS, 500_000), (0, 10 * DAY_MS, 499_900), (0, 1, 500_000)]
+    {
+        let terms = AuctionTerms { refinances, bidder_list: Some(0), ..harness.create_terms() };
+        let id = harness.create_auction(terms);
+        harness.queue_bid(id, 1, 0, 100_000, rate_ppm);
+        harness.close_auction(id);
+        assert_eq!(harness.settle_auction(id).total_awarded_cents, 100_000);
+        assert_eq!(harness.list_settlements(id)[0].limits.credit_cents, Some(expected_cents));
+        harness.commit_after(delay_ms);
+        refinances = Some(id);
+    }
+}
+
+/// Member `b` is overdue to `c`, and postpones an auction without bids to get a grace period.
+#[test]
+fn lender_that_postpones_its_default_cannot_renew_the_loan_that_pays_its_debt() {
+    let [a, b, c, ..] = MEMBERS;
+    for has_block_at_maturity in [true, false] {
+        let debts = [Debt { delay_ms: 1000, ..create_debt(a, b, 500) }, create_debt(b, c, 500)];
+        let mut scenario = Scenario::new(&debts, [500, 0, 0, 0, 0]);
+        let maturity_ms = scenario.maturity_ms;
+        let id = scenario.create_refinancing(maturity_ms.add_ms(1000), 500);
+        let own_id =
+            scenario.create_auction(b, scenario.create_terms(LowestRateFirst, maturity_ms));
+        scenario
+            .harness
+            .commit_operation(b, create_postponement(own_id, maturity_ms.add_ms(60_000)));
+        if has_block_at_maturity {
+            scenario.commit_maturity();
+        }
+        scenario.harness.commit_at(maturity_ms.add_ms(1000));
+        assert_eq!(scenario.harness.settle_auction(id).total_awarded_cents, 0);
+        assert_eq!(scenario.list_balances(), [0, 0, 500, 0, 0]);
+    }
+}
+
+/// The round of the maturity and the settlement each take several blocks, and overlap.
+#[test]
+fn thousands_of_loans_roll_over_without_cash() {
+    for delay_ms in [0, 500] {
+        let mut harness = Harness::new();
+        let maturity_ms = harness.fixture.get_time_after(DAY_MS);
+        add_unrelated_loans(&mut harness, 9000, maturity_ms);
+        harness.commit_operation(0, create_transfer(1, harness.list_balances()[0]));
+        let list_loans = |harness: &Harness| {
+            let ledger = &harness.fixture.ledger;
+            ledger.list_loans_at(&get_key(0), None, usize::MAX, ledger.get_height()).unwrap()
+        };
+        let earlier_id = list_loans(&harness)[0].id.auction_id;
+        let mut terms = harness.get_auction(earlier_id).terms;
+        (terms.clearing.cutoff_ms, terms.maturity_ms) = (maturity_ms, maturity_ms.add_ms(DAY_MS));
+        let id = harness.create_auction(AuctionTerms { refinances: Some(earlier_id), ..terms });
+        (MEMBERS[4] + 1..harness.account_count)
+            .for_each(|lender| harness.queue_bid(id, lender, 0, 100, 0));
+        harness.commit_operation(0, create_postponement(id, maturity_ms.add_ms(delay_ms)));
+        harness.close_auction(id);
+        assert_eq!(harness.settle_auction(id).total_awarded_cents, 9000);
+        (0..30).for_each(|_| drop(harness.commit_after(INTERVAL_MS)));
+        for loan in list_loans(&harness) {
+            assert_eq!(loan.status, if loan.id.auction_id == id { Active } else { Repaid });
+        }
+        check_replay(&harness, 3, true, 0);
     }
 }
