@@ -116,6 +116,8 @@ pub struct ValidatorsConfig {
     pub regions: Vec<String>,
     /// Added to each fsync of the write-ahead log.
     pub fsync_latency_ms: f64,
+    /// In the simulator, executing a block takes a uniformly distributed time of up to this.
+    pub max_execution_ms: f64,
     /// The limit of each direction, which all of a validator's peer links share.
     pub bandwidth_mbit_per_s: Option<f64>,
     /// Confines the validators of a machine to this many of its CPUs, which they share.
@@ -142,6 +144,7 @@ impl Default for ValidatorsConfig {
             stakes: vec![1],
             regions: Vec::new(),
             fsync_latency_ms: 0.0,
+            max_execution_ms: 0.0,
             bandwidth_mbit_per_s: None,
             cpu_count: None,
             byzantine_leader_count: 0,

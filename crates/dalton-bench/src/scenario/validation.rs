@@ -81,6 +81,7 @@ impl Scenario {
             check_range("validators.stakes", stake as f64, 1.0, MAX_VALIDATOR_STAKE.0 as f64)?;
         }
         check_range("validators.fsync_latency_ms", validators.fsync_latency_ms, 0.0, MAX_DELAY_MS)?;
+        check_range("validators.max_execution_ms", validators.max_execution_ms, 0.0, MAX_DELAY_MS)?;
         check_range("validators.cpu_count", validators.cpu_count.unwrap_or(1) as f64, 1.0, 1024.0)?;
         check_bandwidth("validators.bandwidth_mbit_per_s", validators.bandwidth_mbit_per_s)?;
         self.network.validate()?;

@@ -74,6 +74,8 @@ pub enum LocalInput {
         sequence: u64,
     },
     Checked(Vec<CheckedBatch>),
+    /// The job shares the ledger's state until the end of its simulated duration.
+    ExecutionJob(dalton_types::replica::ExecutionJob),
     /// The job runs, and writes to the disk, at the end of its simulated duration.
     SealingJob(dalton_sealing::Job),
     OpeningJob(Box<dalton_ledger::OpeningJob>),

@@ -204,6 +204,10 @@ impl Process {
                     });
                     Some(Event::SealingJobDone(Box::new(outcome)))
                 }
+                LocalInput::ExecutionJob(job) => {
+                    job.run_job();
+                    Some(Event::Executed)
+                }
                 LocalInput::OpeningJob(job) => Some(Event::OpeningJobDone(job)),
                 LocalInput::Checked(batches) => Some(Event::BatchesChecked(batches)),
             },
@@ -360,6 +364,12 @@ impl Process {
                 scheduled.push(self.create_local_input(at, hardware, checked));
             }
             Action::Execute(job) => {
+                let max_ms = world.plan.scenario.validators.max_execution_ms;
+                if max_ms > 0.0 {
+                    let at = now.add_ms(rng.random_range(0.0..max_ms));
+                    let input = LocalInput::ExecutionJob(job);
+                    return scheduled.push(self.create_local_input(at, hardware, input));
+                }
                 job.run_job();
                 self.deliver_event(hardware.clock.read(now), Event::Executed, hardware);
             }
