@@ -84,7 +84,7 @@ pub struct Checker {
     stages: StageTimer,
     stalls: StallLog,
     epoch: Epoch,
-    /// By damaged validator, the epoch in which it first started. Its `Rejoin` survives a restart.
+    /// By damaged validator, the epoch of its first start on that disk. Its `Rejoin` survives a restart.
     start_epochs: Vec<Option<Epoch>>,
     start_times: Vec<ReferenceTime>,
     /// When each restarted process was launched, until its first commit.
@@ -149,12 +149,10 @@ impl Checker {
             Observation::Started => {
                 if self.damaged_at_start.contains(validator) {
                     self.votes.add_damaged_start(validator, self.epoch);
+                    self.start_epochs[validator.to_usize()] = Some(self.epoch);
                 }
                 context.damaged |= self.damaged_at_start & validator.into();
                 self.damaged_at_start = self.damaged_at_start - validator.into();
-                let start_epoch = &mut self.start_epochs[validator.to_usize()];
-                *start_epoch =
-                    context.damaged.contains(validator).then(|| start_epoch.unwrap_or(self.epoch));
                 self.start_times[validator.to_usize()] = at;
                 self.change_faults(at, FaultEvent::Restart(validator.into()));
             }

@@ -375,6 +375,26 @@ fn rejoin_that_never_ends_counts_until_the_end_of_the_run() {
 }
 
 #[test]
+fn a_rejoin_survives_a_restart_but_not_another_rollback() {
+    use dalton_types::{Epoch, Phase, Stake, VoteTarget};
+    let rollback = FaultEvent::Simulated(SimulatedFault::RestoreDisk(create_mask(&[1])));
+    for (rollback_times_ms, expected_ms) in [(&[3300][..], 1000.0), (&[3300, 5300], 23_000.0)] {
+        let (mut history, epoch) = (History::new(), Epoch(1));
+        for kill_ms in [3200, 5200] {
+            history.inject(kill_ms, FaultEvent::Kill(create_mask(&[1])));
+            history.observe(kill_ms + 800, 1, Observation::Started);
+        }
+        rollback_times_ms.iter().for_each(|&at_ms| history.inject(at_ms, rollback));
+        history.observe(5000, 0, Observation::EpochStarted { epoch, stakes: vec![Stake(1); 4] });
+        let target =
+            VoteTarget { epoch, view: View(1), height: Height(21), header_hash: Digest::ZERO };
+        history.observe(7000, 1, Observation::Vote { phase: Phase::Prepare, target });
+        history.observe_source_error(29_000, 0);
+        assert_eq!(history.create_report().rejoin_max_ms, Some(expected_ms));
+    }
+}
+
+#[test]
 fn halt_until_the_end_of_the_run_violates_fair_capacity_despite_other_faults() {
     let mut history = History::new();
     let loss = LinkFault::PacketLoss { validators: create_mask(&[0]), loss_ppm: 1000 };
