@@ -52,6 +52,18 @@ impl TimelyBids {
         }
     }
 
+    /// Records that a bid is delayed. That counts as a refusal once its admission would no longer be
+    /// timely for `cutoff_ms`, because no statement of the vote covers it then.
+    pub fn record_delay(&mut self, env: &Environment, cutoff_ms: Timestamp) {
+        let now_ms = env.now.to_timestamp();
+        if !self.refused_cutoffs.contains(&cutoff_ms)
+            && now_ms.add_ms(self.get_lead_ms(env)) > cutoff_ms
+        {
+            self.refused_cutoffs = self.refused_cutoffs.split_off(&now_ms);
+            self.refused_cutoffs.insert(cutoff_ms);
+        }
+    }
+
     /// Returns [`dalton_types::BidStatement::is_overloaded`] for the own vote before `cutoff_ms`.
     pub fn has_refusal(&self, env: &Environment, cutoff_ms: Timestamp) -> bool {
         let first_ms = cutoff_ms.subtract_ms(UNATTRIBUTED_REFUSAL_PERIOD_MS);
@@ -103,5 +115,25 @@ impl TimelyBids {
         first_slots
             .into_values()
             .try_fold(Timestamp(0), |last_ms, slot_ms| Some(last_ms.max(slot_ms?)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dalton_bft::testing::get_time;
+
+    use super::*;
+    use crate::testing::Harness;
+
+    #[test]
+    fn a_delay_sets_the_overload_flag_only_after_the_last_timely_admission() {
+        let (mut harness, mut bids) = (Harness::new(4), TimelyBids::default());
+        for (lead_ms, expected) in [(TIMELY_BID_MARGIN_MS, false), (TIMELY_BID_MARGIN_MS - 1, true)]
+        {
+            harness.set_time(1000 - lead_ms);
+            bids.record_delay(&harness.env, get_time(1000));
+            assert_eq!(bids.has_refusal(&harness.env, get_time(1000)), expected);
+        }
+        assert!(!bids.has_refusal(&harness.env, get_time(2000)));
     }
 }

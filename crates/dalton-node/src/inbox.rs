@@ -1,11 +1,11 @@
 //! The protocol thread's input queues.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dalton_network::InboundPermit;
-use dalton_types::{AuctionId, LinkStatus, ValidatorIndex, ValidatorStatus};
+use dalton_types::{AuctionId, LinkStatus, TransactionId, ValidatorIndex, ValidatorStatus};
 use dalton_validator::{Event, Validator};
 
 use crate::admission::{Submission, VerifiedQueue};
@@ -29,6 +29,8 @@ const MAX_QUEUED_REPAIRS_PER_PEER: usize = 128;
 const MAX_DEFERRAL: Duration = Duration::from_millis(2);
 /// Refused bids are unverified, so they can name any number of auctions. Further ones count as unknown.
 const MAX_REFUSED_AUCTIONS: usize = 256;
+/// A bid that arrives by the safe lead and waits at most this long still counts as timely.
+const MAX_BID_DELAY: Duration = Duration::from_millis(40);
 
 type QueuedEvent = (Event, Option<InboundPermit>);
 
@@ -67,12 +69,20 @@ struct State {
     link_statuses: Option<Vec<LinkStatus>>,
     /// The first arrival of a refused bid of each auction, since the last round.
     refused_bids: BTreeMap<Option<AuctionId>, Instant>,
+    /// The bids before, in and after verification, by arrival.
+    waiting_bids: BTreeSet<(Instant, TransactionId)>,
     backlogs: BTreeMap<BacklogKey, PeerBacklog>,
     /// See [`MAX_DEFERRAL`].
     next_round_at: Option<Instant>,
 }
 
 impl State {
+    fn has_delayed_bid(&self) -> bool {
+        self.waiting_bids
+            .first()
+            .is_some_and(|(received_at, _)| received_at.elapsed() > MAX_BID_DELAY)
+    }
+
     fn push_event(&mut self, event: QueuedEvent) {
         if let Some(key) = find_backlog_key(&event.0) {
             let max_count = if key.is_relay_or_repair {
@@ -99,6 +109,11 @@ impl State {
             let event = Event::BidRefused { auction_id, age: received_at.elapsed() };
             self.queues.events.push_front((event, None));
         }
+        if self.has_delayed_bid()
+            && (!self.queues.events.is_empty() || self.submissions.get_size_bytes() != [0; 2])
+        {
+            self.queues.events.push_front((Event::BidDelayed, None));
+        }
         let event_count = move_items(&mut self.queues.events, round, MAX_ROUND_EVENTS);
         for key in round.iter().filter_map(|(event, _)| find_backlog_key(event)) {
             let backlog = self.backlogs.entry(key).or_default();
@@ -109,6 +124,11 @@ impl State {
         }
         event_count
     }
+}
+
+fn find_bid_key(submission: &Submission) -> Option<(Instant, TransactionId)> {
+    let is_bid = submission.transaction.get_body().operation.is_bid();
+    is_bid.then_some((submission.received_at, submission.submission_context.transaction_id))
 }
 
 fn is_deferrable(event: &Event) -> bool {
@@ -158,6 +178,27 @@ impl Inbox {
         });
     }
 
+    /// Tracks the bids among `submissions` until a round takes them or [`Self::remove_waiting_bid`].
+    pub fn add_waiting_bids(&self, submissions: &[Submission]) {
+        let mut keys = submissions.iter().filter_map(find_bid_key).peekable();
+        if keys.peek().is_some() {
+            self.0.update_and_wake_if(|state| {
+                state.waiting_bids.extend(keys);
+                false
+            });
+        }
+    }
+
+    /// Call this for each submission that is refused after [`Self::add_waiting_bids`].
+    pub fn remove_waiting_bid(&self, refused: &Submission) {
+        if let Some(key) = find_bid_key(refused) {
+            self.0.update_and_wake_if(|state| {
+                state.waiting_bids.remove(&key);
+                false
+            });
+        }
+    }
+
     pub fn push_submissions(&self, submissions: Vec<Submission>) {
         if !submissions.is_empty() {
             self.0.update_state(|state| state.submissions.add_submissions(submissions));
@@ -202,6 +243,9 @@ impl Inbox {
                     &mut round.inspections,
                     MAX_ROUND_INSPECTIONS,
                 );
+            for key in round.submissions.iter().filter_map(find_bid_key) {
+                state.waiting_bids.remove(&key);
+            }
             let now = Instant::now();
             state.next_round_at.take_if(|next_round_at| *next_round_at <= now);
             if round.events.iter().any(|(event, _)| is_deferrable(event)) {
@@ -224,13 +268,15 @@ fn move_items<T>(source: &mut VecDeque<T>, target: &mut VecDeque<T>, max_count: 
 
 #[cfg(test)]
 mod tests {
+    use dalton_admission::Origins;
     use dalton_consensus::Message;
     use dalton_consensus::dissemination::StreamMessage;
     use dalton_types::testing::TestChain;
-    use dalton_types::{ClockReading, MonotonicTime, SourceTime, Timestamp};
+    use dalton_types::{ClockReading, MonotonicTime, Operation, SourceTime, Timestamp};
     use dalton_validator::PeerMessage;
 
     use super::*;
+    use crate::admission::SubmissionContext;
 
     const FLOODER: ValidatorIndex = ValidatorIndex(1);
     const HONEST: ValidatorIndex = ValidatorIndex(2);
@@ -276,6 +322,46 @@ mod tests {
         let record = chain.commit_block(&chain.context.genesis_header, Vec::new()).record;
         push_message(&inbox, HONEST, 1000, PeerMessage::from_block_record(&record));
         assert_eq!(take_numbers(&inbox), (0..128).chain([1000]).map(Some).collect::<Vec<_>>());
+    }
+
+    fn create_bid(age: Duration) -> Submission {
+        let operation =
+            Operation::Bid { auction_id: AuctionId::ZERO, bid_id: 0, version: 1, payload: vec![] };
+        let transaction = TestChain::new(&[1], 1).sign_operation(0, Timestamp(0), operation);
+        let submission_context = SubmissionContext {
+            connection_id: 0,
+            request_id: 0,
+            transaction_id: transaction.get_id(),
+            is_acknowledged: false,
+        };
+        let received_at = Instant::now() - age;
+        let origin = Origins::default().create_origin([127, 0, 0, 1].into(), received_at);
+        Submission { submission_context, transaction, origin, received_at }
+    }
+
+    #[test]
+    fn each_round_reports_a_delayed_bid_until_it_is_admitted_or_refused() {
+        let threads = ThreadGroup::default();
+        let inbox = Inbox::new(&threads);
+        let is_delay_reported = || {
+            let mut round = Queues::default();
+            inbox.push_event(Event::Timer, None);
+            assert!(inbox.take_round(&mut round, Instant::now()));
+            matches!(round.events[0].0, Event::BidDelayed)
+        };
+        for is_refused in [false, true] {
+            let bids = vec![create_bid(2 * MAX_BID_DELAY)];
+            inbox.add_waiting_bids(&bids);
+            assert_eq!(take_numbers(&inbox), [], "a waiting bid alone must not start a round");
+            assert!(is_delay_reported());
+            if is_refused {
+                inbox.remove_waiting_bid(&bids[0]);
+            } else {
+                inbox.push_submissions(bids);
+                assert!(is_delay_reported());
+            }
+            assert!(!is_delay_reported());
+        }
     }
 
     #[test]

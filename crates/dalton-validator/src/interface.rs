@@ -47,6 +47,8 @@ pub enum Event {
         auction_id: Option<AuctionId>,
         age: Duration,
     },
+    /// A bid has waited so long for its verification or admission that the safe lead may not suffice.
+    BidDelayed,
     SealingJobDone(Box<Outcome>),
     OpeningJobDone(Box<OpeningJob>),
     /// The driver will exit, preferably once [`Validator::is_ready_to_stop`].

@@ -460,6 +460,7 @@ impl StateMachine for Validator {
             Event::OpeningJobDone(job) => self.handle_opening_job(now, &job),
             Event::LinkStatuses(links) => self.replica.handle_link_statuses(&links),
             Event::BidRefused { auction_id, age } => self.record_refused_bid(auction_id, age),
+            Event::BidDelayed => self.replica.record_delayed_bid(),
             Event::HistoryStart(height) => self.replica.set_history_start(height),
             Event::Configurations(proofs) => self.replica.set_configuration_proofs(proofs),
         }

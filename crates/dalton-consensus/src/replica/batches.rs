@@ -43,6 +43,15 @@ impl<A: Application> Replica<A> {
         self.batches.timely_bids.record_refusal(&self.env, cutoff_ms, age);
     }
 
+    /// Records for the cutoff vote that a bid is delayed ahead of its admission.
+    pub fn record_delayed_bid(&mut self) {
+        if let Some(cutoff_ms) =
+            self.chain.application.find_next_cutoff(self.env.now.to_timestamp())
+        {
+            self.batches.timely_bids.record_delay(&self.env, cutoff_ms);
+        }
+    }
+
     /// Returns whether this validator has admitted the transaction and awaits its commit.
     pub fn holds_transaction(&self, id: &TransactionId) -> bool {
         self.batches.holds_transaction(id)

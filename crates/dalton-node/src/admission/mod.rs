@@ -150,6 +150,7 @@ impl Admission {
                     group,
                     Instant::now(),
                     |refused, refusal| {
+                        inbox.remove_waiting_bid(refused);
                         // The receiver is gone only while the node stops.
                         let _ = admission_results
                             .send((refused.submission_context, AdmissionResult::Refused(refusal)));

@@ -156,9 +156,11 @@ impl Server {
     }
 
     pub fn queue_submissions(&self, submissions: Vec<Submission>) {
-        for Submission { submission_context: evicted, transaction, received_at, .. } in
-            self.backend.admission.queue_submissions(submissions)
-        {
+        self.backend.inbox.add_waiting_bids(&submissions);
+        for submission in self.backend.admission.queue_submissions(submissions) {
+            self.backend.inbox.remove_waiting_bid(&submission);
+            let Submission { submission_context: evicted, transaction, received_at, .. } =
+                submission;
             self.report_overload(&transaction, received_at);
             self.submissions.cancel_request(&evicted);
             if let Some(connection) = self.find_connection(evicted.connection_id) {

@@ -152,7 +152,7 @@ pub fn format_close_status(auction: &AuctionSummary) -> String {
     let mut text = format_field("Cutoff close", status);
     for (label, validators, explanation) in [
         ("Unconfirmed", auction.unconfirmed_validators, ""),
-        ("Overloaded", auction.overloaded_validators, " refused timely bids"),
+        ("Overloaded", auction.overloaded_validators, " refused or delayed timely bids"),
     ] {
         let Some(validators) = validators else { continue };
         let indexes: Vec<_> = validators.iter_indexes().map(|index| index.to_string()).collect();
