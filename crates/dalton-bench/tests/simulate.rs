@@ -37,6 +37,40 @@ fn chaos_with_sealing_passes_its_first_seeds() {
     check_seeds("../../scenarios/chaos-sealing.toml", 16);
 }
 
+/// View changes, epochs and restarts then occur while a job runs. The timing guarantees assume a
+/// faster execution.
+#[test]
+fn chaos_with_slow_execution_violates_only_timing_guarantees() {
+    let mut scenario = read_scenario(Path::new("../../scenarios/chaos.toml"));
+    scenario.validators.max_execution_ms = 100.0;
+    assert_only_allowed_failures(&simulate_seeds(&scenario, 0..12), &["recovery", "fair_capacity"]);
+}
+
+#[test]
+#[should_panic(expected = "fails unconfirmed_honest_count")]
+fn known_issue_bids_that_exceed_the_links_make_a_close_partial_in_some_seeds() {
+    let allowed_checks = ["unconfirmed_honest_count", "timely_inclusion"];
+    assert_no_seed_fails("tests/scenarios/bids-exceed-links.toml", &allowed_checks);
+}
+
+#[test]
+#[should_panic(expected = "fails median_accuracy")]
+fn known_issue_a_minority_dates_a_pinned_block_before_a_restart_in_some_seeds() {
+    let path = "tests/scenarios/restart-before-pinned-block-commits.toml";
+    assert_no_seed_fails(path, &["median_accuracy"]);
+}
+
+/// Panics at the first of 48 seeds that fails `allowed_checks[0]`. At a failure rate of 10%, all of
+/// them pass with a probability under 1%.
+fn assert_no_seed_fails(path: &str, allowed_checks: &[&str]) {
+    let (scenario, check) = (read_scenario(Path::new(path)), allowed_checks[0]);
+    for seed in 1..=48 {
+        let reports = simulate_seeds(&scenario, seed..seed + 1);
+        assert_only_allowed_failures(&reports, allowed_checks);
+        assert!(!list_failed_checks(&reports[0]).contains(check), "seed {seed} fails {check}");
+    }
+}
+
 #[test]
 fn saturated_links_confirm_every_validator_in_other_seeds() {
     let scenario = read_scenario(Path::new("tests/scenarios/saturated-links.toml"));

@@ -140,7 +140,7 @@ pub fn format_close_status(auction: &AuctionSummary) -> String {
         None if auction.is_cutoff_close_observed => {
             "observed under rules version 1, which cannot prove that every timely bid counts"
         }
-        Some(CloseStatus::Complete) => "complete: every timely bid counts",
+        Some(CloseStatus::Complete) => "complete: every bid accepted by the safe lead counts",
         Some(CloseStatus::Partial) => {
             "PARTIAL: a timely bid counts unless only unconfirmed validators accepted it"
         }
