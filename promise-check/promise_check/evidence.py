@@ -179,6 +179,15 @@ class Evidence:
         return {content.id: content for content in contents if isinstance(content, Transaction)}
 
     @cached_property
+    def transaction_copies(self) -> dict[bytes, set[Transaction]]:
+        """By id. The copies differ in their signers."""
+        copies: dict[bytes, set[Transaction]] = {}
+        for submission in self.submissions:
+            if isinstance(submission.content, Transaction):
+                copies.setdefault(submission.content.id, set()).add(submission.content)
+        return copies
+
+    @cached_property
     def first_sent_ms(self) -> dict[bytes, float]:
         return {
             submission.content.id: submission.sent_ms

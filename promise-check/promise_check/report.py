@@ -48,6 +48,8 @@ PROMISES = (
     Promise(timestamps.check_no_backdating, is_required=True),
     Promise(ledger.check_transfer_results, is_required=True),
     Promise(ledger.check_bid_results),
+    Promise(ledger.check_account_results),
+    Promise(ledger.check_authority, is_required=True),
     Promise(ledger.check_balances, is_required=True),
     Promise(ledger.check_auction_summaries),
     Promise(refusals.check_explicit_refusals),

@@ -9,6 +9,7 @@ from tampering import add_answer, assert_detected, find_position, forge_statemen
 from promise_check.checks import ledger, refusals
 from promise_check.checks.ledger_model import replay_chain
 from promise_check.evidence import Evidence, Submission
+from promise_check.formats.accounts import Issue
 from promise_check.formats.auctions import AuctionSummary
 from promise_check.formats.requests import AccountQuery, AuctionQuery
 from promise_check.formats.statements import AccountStatement, AuctionStatement
@@ -27,6 +28,24 @@ def test_late_bid_that_counts(recording: Evidence) -> None:
     entry = replace(position.entry, result=Result.BID_IN_TIME)
     tampered = replace_entry(recording, position, entry)
     assert_detected(ledger.check_bid_results, recording, tampered, "expected bid_late")
+
+
+def test_transfer_that_only_a_stranger_signed(recording: Evidence) -> None:
+    real = recording.transactions[find_position(recording).entry.id]
+    forged = replace(real, signers=frozenset([bytes(32)]))
+    copies = recording.transaction_copies[real.id]
+    submissions = [
+        replace(item, content=forged) if item.content in copies else item
+        for item in recording.submissions
+    ]
+    tampered = replace(recording, submissions=submissions)
+    assert_detected(ledger.check_authority, recording, tampered, "lacks authority")
+
+
+def test_reference_that_issues_twice(recording: Evidence) -> None:
+    position = find_position(recording, Issue, Result.PAYMENT_ALREADY_APPLIED)
+    tampered = replace_entry(recording, position, replace(position.entry, result=Result.APPLIED))
+    assert_detected(ledger.check_account_results, recording, tampered, "payment_already_applied")
 
 
 def test_created_cent(recording: Evidence) -> None:

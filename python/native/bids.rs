@@ -1,7 +1,7 @@
 //! Checking and sealing bids.
 
 use dalton_auction::{FinalBid, clear_bids};
-use dalton_types::{AuctionId, BidContent, BidderLimits, ChainId, PrivateKey, SealingKey};
+use dalton_types::{AuctionId, BidContent, BidderLimits, ChainId, SealingKey};
 use pyo3::exceptions::PyOSError;
 use pyo3::prelude::*;
 
@@ -23,13 +23,13 @@ pub struct BidSealer(dalton_sealing::BidSealer);
 impl BidSealer {
     #[new]
     fn new(
-        seed: [u8; 32],
+        key: &crate::keys::SigningKey,
         chain_id: [u8; 32],
         auction_id: [u8; 32],
         sealing_key: [u8; 48],
     ) -> PyResult<Self> {
         let sealer = dalton_sealing::BidSealer::new(
-            &PrivateKey::from_seed(&seed),
+            &key.0,
             ChainId(chain_id),
             AuctionId(auction_id),
             &SealingKey(sealing_key),

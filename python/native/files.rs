@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 
+use dalton_client::approvals::OperationFile;
 use dalton_client::files::{self, AnyCertificate, FileError, FileErrorCause};
 use dalton_types::PrivateKey;
 use pyo3::prelude::*;
@@ -25,6 +26,7 @@ pub fn load_file(py: Python, type_name: &str, path: PathBuf) -> PyResult<String>
     let json = py.detach(|| {
         Ok(match type_name {
             "Genesis" => Some(format_json(files::load_genesis(&path)?.0)),
+            "OperationFile" => Some(format_json(OperationFile::load(&path)?)),
             "Endpoints" => Some(format_json(files::load_endpoints(&path)?)),
             _ => match (files::load_any_certificate(&path)?, type_name) {
                 (AnyCertificate::Transaction(file), "TransactionCertificate") => {
@@ -44,6 +46,7 @@ pub fn save_file(py: Python, type_name: &str, path: PathBuf, json: &str) -> PyRe
     py.detach(|| {
         let result = match type_name {
             "TransactionCertificate" => files::save_certificate(&path, &parse_json(json)?),
+            "OperationFile" => parse_json::<OperationFile>(json)?.save(&path),
             "EventCertificate" => files::save_event_certificate(&path, &parse_json(json)?),
             _ => return Err(to_format_error(format!("{type_name} is not a certificate"))),
         };

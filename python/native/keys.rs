@@ -1,22 +1,46 @@
 //! Signing, and signed transactions.
 
+use std::sync::Arc;
+
+use dalton_client::approvals::OperationFile;
+use dalton_client::pkcs11::Pkcs11Key;
 use dalton_client::protocol::decode_submission;
 use dalton_types::{
-    Digest, Domain, PrivateKey, SignatureScheme, Signer, Transaction, TransactionBody, encode,
+    AccountSigner, Digest, Domain, PrivateKey, PublicKey, SignatureScheme, Signer, Timestamp,
+    Transaction, TransactionBody, encode,
 };
+use pyo3::exceptions::PyOSError;
 use pyo3::prelude::*;
 
 use crate::encoding::{format_json, parse_json};
 use crate::errors::{to_format_error, to_verification_error};
 
 #[pyclass(frozen)]
-pub struct SigningKey(pub PrivateKey);
+pub struct SigningKey(pub AccountSigner);
 
 #[pymethods]
 impl SigningKey {
     #[new]
     fn new(seed: [u8; 32]) -> Self {
-        Self(PrivateKey::from_seed(&seed))
+        let key = Arc::new(PrivateKey::from_seed(&seed));
+        Self(AccountSigner { account: key.get_public_key(), key })
+    }
+
+    #[staticmethod]
+    fn open_pkcs11(uri: &str) -> PyResult<Self> {
+        let key =
+            Arc::new(Pkcs11Key::open(uri).map_err(|error| PyOSError::new_err(error.to_string()))?);
+        Ok(Self(AccountSigner { account: key.get_public_key(), key }))
+    }
+
+    fn with_account(&self, account: [u8; 32]) -> Self {
+        Self(AccountSigner { account: PublicKey(account), ..self.0.clone() })
+    }
+
+    fn add_approval(&self, file: &str) -> PyResult<String> {
+        let mut file: OperationFile = parse_json(file)?;
+        file.add_approval(&self.0);
+        Ok(format_json(file))
     }
 
     fn get_public_key(&self) -> [u8; 32] {
@@ -34,7 +58,7 @@ impl SigningKey {
     /// Returns the id and the encoding.
     fn sign_body(&self, body: &str) -> PyResult<([u8; 40], Vec<u8>)> {
         let body: TransactionBody = parse_json(body)?;
-        if body.sender != self.0.get_public_key() {
+        if body.sender != self.0.get_account() {
             return Err(to_format_error(format!("key is not that of sender {}", body.sender)));
         }
         let new_keys = body.operation.list_new_keys();
@@ -56,4 +80,23 @@ pub fn decode_transaction(encoding: &[u8]) -> PyResult<([u8; 40], String)> {
         return Err(to_verification_error(message));
     }
     Ok((transaction.get_id().0, format_json(body)))
+}
+
+/// Returns the encoding of the transaction that executes the proposal of `files` at `time_ms`.
+#[pyfunction]
+pub fn create_approved_transaction(files: &str, time_ms: u64) -> PyResult<Vec<u8>> {
+    let mut files = parse_json::<Vec<OperationFile>>(files)?.into_iter();
+    let mut merged = files.next().ok_or_else(|| to_format_error("files is empty"))?;
+    files.try_for_each(|file| merged.merge_approvals(file)).map_err(to_format_error)?;
+    Ok(encode(&merged.proposal.create_transaction(&merged.approvals, Timestamp(time_ms))))
+}
+
+#[pyfunction]
+pub fn format_address(public_key: [u8; 32]) -> String {
+    PublicKey(public_key).to_address()
+}
+
+#[pyfunction]
+pub fn parse_address(address: &str) -> PyResult<[u8; 32]> {
+    Ok(PublicKey::from_address(address).map_err(to_format_error)?.0)
 }

@@ -22,7 +22,9 @@ mod _native {
     #[pymodule_export]
     use crate::files::{load_file, load_key, save_file, save_key};
     #[pymodule_export]
-    use crate::keys::{SigningKey, decode_transaction};
+    use crate::keys::{
+        SigningKey, create_approved_transaction, decode_transaction, format_address, parse_address,
+    };
     #[pymodule_export]
     use crate::verifier::Verifier;
 }

@@ -22,6 +22,8 @@ pub enum Lookup {
     Account { public_key: PublicKey },
     Auction { auction_id: AuctionId },
     CurrentAuction { auction_id: AuctionId },
+    AccountProfile { account: PublicKey },
+    MoneySupply,
     Auctions,
     OpenBids { auction_id: AuctionId, bidder: PublicKey },
     CurrentBids { auction_id: AuctionId, bidder: PublicKey },
@@ -50,6 +52,10 @@ impl Lookup {
             Self::CurrentAuction { auction_id } => {
                 format_json(client.find_sealed_auction(auction_id).await?)
             }
+            Self::AccountProfile { account } => {
+                format_json(client.get_account_profile(account).await?.value)
+            }
+            Self::MoneySupply => format_json(client.get_money_supply().await?.value),
             Self::Auctions => {
                 let fetch_page = |last: Option<&SealedAuction>| {
                     client.list_sealed_auctions(last.map(Into::into))

@@ -99,11 +99,13 @@ impl Query {
             }
             Self::Clearance { .. } => Requirement::Node,
             Self::State { query, .. } => match query {
-                StateQuery::SealedAuction(_) | StateQuery::SealedAuctions { .. } => {
-                    Requirement::Public
-                }
+                StateQuery::SealedAuction(_)
+                | StateQuery::SealedAuctions { .. }
+                | StateQuery::MoneySupply => Requirement::Public,
                 StateQuery::Loan(_) => Requirement::AnyAccount,
-                StateQuery::Loans { account, .. } => Requirement::Account(account),
+                StateQuery::Loans { account, .. } | StateQuery::AccountProfile(account) => {
+                    Requirement::Account(account)
+                }
                 StateQuery::OpenBids { auction_id, bidder } => {
                     Requirement::Book { auction_id, bidder: Some(bidder) }
                 }

@@ -1,7 +1,10 @@
-//! Queries about sealed auctions and loans, which validators answer with a signed statement.
+//! Queries about the ledger state, which validators answer with a signed statement.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{AuctionId, Loan, LoanId, OpenBid, PublicKey, SealedAuction, Timestamp};
+use dalton_types::{
+    AccountProfile, AuctionId, Loan, LoanId, MoneySupply, OpenBid, PublicKey, SealedAuction,
+    Timestamp,
+};
 use serde::Serialize;
 
 /// The most auctions or loans in one answer. A shorter list is the last page.
@@ -43,6 +46,8 @@ pub enum StateQuery {
         auction_id: AuctionId,
         bidder: PublicKey,
     },
+    AccountProfile(PublicKey),
+    MoneySupply,
 }
 
 /// A query for one id is answered by a list of at most one element.
@@ -53,4 +58,6 @@ pub enum StateAnswer {
     SealedAuctions(Vec<SealedAuction>),
     Loans(Vec<Loan>),
     OpenBids(Vec<OpenBid>),
+    AccountProfiles(Vec<AccountProfile>),
+    MoneySupply(MoneySupply),
 }

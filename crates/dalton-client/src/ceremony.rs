@@ -7,8 +7,8 @@ use std::path::Path;
 use borsh::BorshSerialize;
 use dalton_types::{
     Digest, Domain, Ed25519, GENESIS_VERSION, Genesis, GenesisAccount, GenesisError,
-    GenesisValidator, Parameters, Signature, SignatureCheck, SignatureScheme, Signer, Timestamp,
-    ValidatorAddresses, ValidatorIndex,
+    GenesisValidator, OperatorControls, Parameters, Signature, SignatureCheck, SignatureScheme,
+    Signer, Timestamp, ValidatorAddresses, ValidatorIndex,
 };
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,17 @@ pub struct Contribution {
     #[borsh(serialize_with = "serialize_unless_empty")]
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub recovery_leaders: Vec<String>,
+    /// `None` in a contribution of a release before 0.5.0, whose encoding lacks the field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(serialize_with = "serialize_if_present")]
+    pub operator_controls: Option<OperatorControls>,
+}
+
+fn serialize_if_present(
+    value: &Option<OperatorControls>,
+    writer: &mut impl std::io::Write,
+) -> std::io::Result<()> {
+    value.iter().try_for_each(|value| BorshSerialize::serialize(value, writer))
 }
 
 /// Keeps the signatures of files without the field valid.
@@ -65,6 +76,8 @@ pub enum CeremonyError {
     RecoveryLeaderDisagreement(String, String, Vec<String>, Vec<String>),
     #[error("recovery_leaders has {0:?}, which is not the name of a contribution")]
     UnknownRecoveryLeader(String),
+    #[error("the contributions of {0:?} and {1:?} differ in operator_controls")]
+    DifferentControls(String, String),
     #[error(transparent)]
     InvalidGenesis(#[from] GenesisError),
 }
@@ -118,6 +131,9 @@ pub fn assemble_genesis(
         if names.0 == names.1 {
             return Err(CeremonyError::DuplicateName(names.0));
         }
+        if left.operator_controls != right.operator_controls {
+            return Err(CeremonyError::DifferentControls(names.0, names.1));
+        }
         if (&left.chain_name, left.block_interval_ms)
             != (&right.chain_name, right.block_interval_ms)
         {
@@ -138,6 +154,7 @@ pub fn assemble_genesis(
         time_ms: latest.created_ms,
         parameters: Parameters {
             block_interval_ms: latest.block_interval_ms,
+            operator_controls: latest.operator_controls,
             ..Parameters::new(contributions.len())
         },
         validators: contributions.iter().map(|entry| entry.validator.clone()).collect(),

@@ -3,6 +3,8 @@
 //! Start with [`Client`]. [`Outcome`] states what each result of a submission proves.
 
 mod account_statement;
+mod accounts;
+pub mod approvals;
 mod archives;
 mod auctions;
 mod authentication;
@@ -23,11 +25,13 @@ mod hedge_limiter;
 mod history;
 mod http;
 mod http_answer;
+mod keys;
 mod link;
 mod lookup;
 mod misdirection;
 mod node_connection;
 mod outcome;
+pub mod pkcs11;
 pub mod prepared;
 mod probe;
 mod resolver;
@@ -49,6 +53,7 @@ pub use dalton_client_protocol as protocol;
 pub use data_stream::{DataStream, DataStreamError};
 pub use endpoint::{Endpoint, InvalidAddress};
 pub use event_stream::{EventBlock, EventStream};
+pub use keys::{KeyError, find_pkcs11_uri, load_signer};
 pub use node_connection::NodeConnection;
 pub use outcome::*;
 pub use probe::probe_endpoint;

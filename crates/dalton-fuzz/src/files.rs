@@ -40,6 +40,7 @@ pub fn create_json_files() -> Vec<Vec<u8>> {
     };
     let endpoint = Endpoint { validator: ValidatorIndex(0), address: "localhost:1".into() };
     let contribution = Contribution {
+        operator_controls: Some(Default::default()),
         chain_name: CHAIN.genesis.chain_name.clone(),
         block_interval_ms: 150,
         created_ms: CHAIN.genesis.time_ms,

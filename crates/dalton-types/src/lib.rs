@@ -5,6 +5,7 @@
 mod macros;
 
 mod account_keys;
+mod address;
 mod archives;
 mod auction_reference;
 mod auction_terms;
@@ -57,6 +58,7 @@ mod validator_set;
 mod vote;
 
 pub use account_keys::*;
+pub use address::*;
 pub use archives::*;
 pub use auction_reference::*;
 pub use auction_terms::*;

@@ -294,7 +294,7 @@ impl Operation {
     }
 
     /// Checks the limits on variable-length fields.
-    pub(crate) fn check_format(&self) -> Result<(), Refusal> {
+    pub fn check_format(&self) -> Result<(), Refusal> {
         let check_length = |name, unit, length: usize, limit: usize| {
             (length <= limit).then_some(()).ok_or_else(|| Refusal::Malformed {
                 detail: format!("{name} has {length} {unit}; the limit is {limit}"),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use dalton_client::tls::ClientTls;
 use dalton_client::{Client, ClientConfig, Endpoint, files};
-use dalton_types::{AccountSigner, PublicKey, Signer, Timestamp, ValidatorIndex};
+use dalton_types::{PublicKey, Timestamp, ValidatorIndex};
 
 use crate::format::format_time;
 use crate::input::parse_public_key;
@@ -99,9 +99,8 @@ impl ReaderArguments {
         let default_account =
             read_variable("DALTON_ACCOUNT").as_deref().map(parse_public_key).transpose()?;
         if let Some(path) = read_variable("DALTON_KEY").map(PathBuf::from).or(named_file) {
-            let key = Arc::new(files::load_private_key(&path)?);
-            let account = self.account.or(default_account).unwrap_or(key.get_public_key());
-            client.set_default_reader(Arc::new(AccountSigner { account, key }));
+            let reader = dalton_client::load_signer(&path, self.account.or(default_account))?;
+            client.set_default_reader(Arc::new(reader));
         }
         Ok(())
     }

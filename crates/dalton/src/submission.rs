@@ -6,26 +6,41 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use dalton_client::approvals::OperationFile;
 use dalton_client::files::{self, CertificateFile};
+use dalton_client::load_signer;
 use dalton_client::{Client, Fanout, Outcome, SubmitOptions, SubmitResult, UndeterminedCause};
 use dalton_types::{
-    AuctionId, DEFAULT_EXPIRY_MS, Operation, PrivateKey, Refusal, Timestamp, Transaction,
-    TransactionCertificate, TransactionId, ValidatorIndex,
+    AccountSigner, AuctionId, DEFAULT_EXPIRY_MS, MAX_PROPOSAL_LIFETIME_MS, Operation,
+    OperationProposal, PublicKey, Refusal, Timestamp, Transaction, TransactionCertificate,
+    TransactionId, ValidatorIndex,
 };
 use serde_json::json;
 use tokio::task::JoinSet;
 
 use crate::connection::ConnectionArguments;
-use crate::format::{describe_certificate, format_path, format_time};
+use crate::format::{describe_certificate, describe_proposal, format_path, format_time};
+use crate::input::parse_public_key;
+use crate::input::time::parse_timeout;
 use crate::output::{ExitStatus, Output, Report, format_field};
 use crate::runtime::Interrupts;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Submission")]
 pub struct SubmissionArguments {
-    /// The sender's key file
+    /// The sender's key file, or a pkcs11: URI
     #[arg(long, value_name = "FILE", env = "DALTON_KEY")]
     key: PathBuf,
+    /// The sending account, if its id is not the key
+    #[arg(id = "sending_account", long = "account", value_name = "ID", env = "DALTON_ACCOUNT")]
+    #[arg(value_parser = parse_public_key)]
+    account: Option<PublicKey>,
+    /// Send nothing, and write the operation to a new file for `transaction approve`
+    #[arg(long, value_name = "FILE", conflicts_with = "certificate")]
+    propose: Option<PathBuf>,
+    /// How long the proposal stays valid, up to the default of 24h
+    #[arg(long, value_name = "DURATION", value_parser = parse_lifetime_ms, requires = "propose")]
+    valid_for: Option<u64>,
     /// The certificate file to create; it must not exist [default: certificate-ID.json]
     #[arg(long, value_name = "FILE")]
     certificate: Option<PathBuf>,
@@ -36,9 +51,15 @@ pub struct SubmissionArguments {
     pub connection: ConnectionArguments,
 }
 
+fn parse_lifetime_ms(text: &str) -> Result<u64> {
+    let lifetime_ms = parse_timeout(text)?.as_millis().try_into()?;
+    ensure!(lifetime_ms <= MAX_PROPOSAL_LIFETIME_MS, "a proposal is valid for at most 24h");
+    Ok(lifetime_ms)
+}
+
 /// A sender and its connection. An error from any method means that it sent nothing.
 pub struct Session {
-    pub key: PrivateKey,
+    pub key: AccountSigner,
     pub client: Client,
     /// Replaces the lookup of the cluster time, from which the expiry counts.
     pub assumed_time_ms: Option<Timestamp>,
@@ -47,18 +68,26 @@ pub struct Session {
     interrupts: Interrupts,
 }
 
-/// A transaction that was sent.
-pub struct Submission {
-    transaction: Transaction,
-    certificate_path: PathBuf,
-    /// `None` if the command was interrupted first.
-    result: Option<SubmitResult>,
+pub enum Submission {
+    Sent {
+        transaction: Box<Transaction>,
+        certificate_path: PathBuf,
+        /// `None` if the command was interrupted first.
+        result: Option<SubmitResult>,
+    },
+    /// `--propose` has saved the operation instead.
+    Proposed(Report),
 }
 
 impl Submission {
     /// Saves the certificate if there is one.
     pub fn create_report(self, client: &Client) -> Report {
-        let Submission { transaction, certificate_path, result } = self;
+        let (transaction, certificate_path, result) = match self {
+            Self::Sent { transaction, certificate_path, result } => {
+                (*transaction, certificate_path, result)
+            }
+            Self::Proposed(report) => return report,
+        };
         let id = transaction.get_id();
         match result {
             Some(Ok(Outcome::Committed(certificate))) => {
@@ -78,13 +107,11 @@ impl Submission {
         }
     }
 
-    pub fn get_sender(&self) -> dalton_types::PublicKey {
-        self.transaction.get_body().sender
-    }
-
     pub fn get_certificate(&self) -> Option<&TransactionCertificate> {
-        match &self.result {
-            Some(Ok(Outcome::Committed(certificate))) => Some(certificate),
+        match self {
+            Self::Sent { result: Some(Ok(Outcome::Committed(certificate))), .. } => {
+                Some(certificate)
+            }
             _ => None,
         }
     }
@@ -111,7 +138,7 @@ impl SubmissionArguments {
         output: Output,
         round_trips: HashMap<ValidatorIndex, Duration>,
     ) -> Result<Session> {
-        let key = files::load_private_key(&self.key)?;
+        let key = load_signer(&self.key, self.account)?;
         let client = self.connection.create_client_with(Vec::new(), round_trips)?;
         client.set_default_reader(std::sync::Arc::new(key.clone()));
         let interrupts = Interrupts::register()?;
@@ -206,10 +233,27 @@ impl Session {
         let (chain_id, is_group) = (self.client.get_context().chain_id, operations.len() > 1);
         let mut submissions = Vec::new();
         for (number, operation) in (1..).zip(operations) {
+            let number = is_group.then_some(number);
+            if let Some(path) = &self.arguments.propose {
+                let expiry_ms =
+                    now_ms.add_ms(self.arguments.valid_for.unwrap_or(MAX_PROPOSAL_LIFETIME_MS));
+                let proposal =
+                    OperationProposal::new(chain_id, self.key.account, expiry_ms, operation);
+                let report = self.save_proposal(proposal, &add_number(path, number))?;
+                submissions.push(Submission::Proposed(report));
+                continue;
+            }
             let transaction = Transaction::create(&self.key, chain_id, expiry_ms, operation);
-            let path =
-                self.choose_certificate_path(transaction.get_id(), is_group.then_some(number))?;
-            submissions.push(Submission { transaction, certificate_path: path, result: None });
+            let path = choose_certificate_path(
+                self.arguments.certificate.as_deref(),
+                transaction.get_id(),
+                number,
+            )?;
+            submissions.push(Submission::Sent {
+                transaction: Box::new(transaction),
+                certificate_path: path,
+                result: None,
+            });
         }
 
         let options = SubmitOptions {
@@ -222,7 +266,8 @@ impl Session {
         };
         let mut tasks = JoinSet::new();
         for (index, submission) in submissions.iter().enumerate() {
-            let (client, transaction) = (self.client.clone(), submission.transaction.clone());
+            let Submission::Sent { transaction, .. } = submission else { continue };
+            let (client, transaction) = (self.client.clone(), Transaction::clone(transaction));
             // Printed before sending, so that the id is known however this process ends.
             self.output.print_notice(&format!("Submitting transaction {}", transaction.get_id()));
             tasks.spawn(
@@ -232,7 +277,9 @@ impl Session {
         while let Some(Some(Ok((index, result)))) =
             self.interrupts.run_until_signal(tasks.join_next()).await
         {
-            submissions[index].result = Some(result);
+            if let Submission::Sent { result: outcome, .. } = &mut submissions[index] {
+                *outcome = Some(result);
+            }
         }
         Ok(submissions)
     }
@@ -240,7 +287,8 @@ impl Session {
     /// Finds before a wait what would otherwise stop `transaction_count` transactions after it.
     pub fn check_certificate_paths(&self, transaction_count: usize) -> Result<()> {
         (1..=transaction_count as u32).try_for_each(|number| {
-            self.choose_certificate_path(
+            choose_certificate_path(
+                self.arguments.certificate.as_deref(),
                 TransactionId::ZERO,
                 (transaction_count > 1).then_some(number),
             )
@@ -248,18 +296,34 @@ impl Session {
         })
     }
 
-    /// `number` is the transaction's position in a group, from 1.
-    fn choose_certificate_path(&self, id: TransactionId, number: Option<u32>) -> Result<PathBuf> {
-        let path = match (&self.arguments.certificate, number) {
-            (None, _) => {
-                format!("certificate-{}.json", hex::encode(&id.get_body_hash().0[..8])).into()
-            }
-            (Some(path), None) => path.clone(),
-            (Some(path), Some(number)) => path.with_extension(format!("{number}.json")),
-        };
-        check_creatable(&path).with_context(|| format!("certificate file {}", path.display()))?;
-        Ok(path)
+    fn save_proposal(&self, proposal: OperationProposal, path: &Path) -> Result<Report> {
+        let file = OperationFile::new(proposal);
+        file.verify(self.client.get_context())?;
+        file.save(path)?;
+        let mut report = describe_proposal(&file);
+        report.add_field("Proposal", path.display(), "proposal_file", format_path(path));
+        report.text +=
+            "\nNothing is signed or sent. Next: each owner runs `dalton transaction approve`";
+        Ok(report)
     }
+}
+
+/// `number` is the transaction's position in a group, from 1.
+fn add_number(path: &Path, number: Option<u32>) -> PathBuf {
+    number.map_or(path.to_owned(), |number| path.with_extension(format!("{number}.json")))
+}
+
+pub fn choose_certificate_path(
+    requested: Option<&Path>,
+    id: TransactionId,
+    number: Option<u32>,
+) -> Result<PathBuf> {
+    let path = match requested {
+        Some(path) => add_number(path, number),
+        None => format!("certificate-{}.json", hex::encode(&id.get_body_hash().0[..8])).into(),
+    };
+    check_creatable(&path).with_context(|| format!("certificate file {}", path.display()))?;
+    Ok(path)
 }
 
 /// Finds the failures of saving a file that can be known before money moves or time is spent.

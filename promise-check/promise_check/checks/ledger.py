@@ -1,10 +1,12 @@
 """Certified results and signed state against the ledger model."""
 
 from collections import Counter
+from typing import get_args
 
 from ..evidence import Evidence
+from ..formats.accounts import AccountOperation
 from ..formats.statements import AccountStatement, AuctionStatement
-from ..formats.transactions import Bid, Operation, Result, Transfer
+from ..formats.transactions import Bid, Operation, Refusal, Result, Transfer
 from .ledger_model import replay_chain
 from .verdict import Verdict
 
@@ -34,6 +36,24 @@ def check_transfer_results(evidence: Evidence) -> Verdict:
 def check_bid_results(evidence: Evidence) -> Verdict:
     """A bid counts exactly if its block time is in the auction's window: a late one never does."""
     return compare_results(evidence, (Bid,))
+
+
+def check_account_results(evidence: Evidence) -> Verdict:
+    """Key changes, freezes and recoveries follow their rules, and a reference issues money once."""
+    return compare_results(evidence, get_args(AccountOperation))
+
+
+def check_authority(evidence: Evidence) -> Verdict:
+    """Only a transaction that its account's keys of that time have signed gets a position."""
+    verdict, model = Verdict(), replay_chain(evidence)
+    for position, transaction, _ in model.expected_results:
+        verdict.add_case(
+            transaction.id not in model.unauthorized_ids,
+            f"{transaction.id.hex()} lacks authority in block {position.header.height}",
+        )
+    refused_count = sum(item.refusal == Refusal.UNAUTHORIZED for item in evidence.submissions)
+    verdict.note = f"{refused_count} refused"
+    return verdict
 
 
 def check_balances(evidence: Evidence) -> Verdict:

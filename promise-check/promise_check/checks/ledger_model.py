@@ -5,6 +5,7 @@ from functools import lru_cache
 from itertools import zip_longest
 
 from ..evidence import Evidence, Position
+from ..formats.accounts import AccountOperation, Issue
 from ..formats.auctions import (
     AuctionResult,
     AuctionSummary,
@@ -34,6 +35,7 @@ from ..formats.transactions import (
     Transaction,
     Transfer,
 )
+from .account_model import AccountModel
 from .auction_model import AuctionModel, Book
 
 AuctionState = tuple[Terms, AuctionSummary, AuctionResult | None]
@@ -46,6 +48,8 @@ class LedgerModel:
         self.evidence = evidence
         self.balances: dict[bytes, int] = {}
         self.funded_cents = 0
+        self.accounts = AccountModel(evidence.genesis.recovery_delay_ms)
+        self.unauthorized_ids: set[bytes] = set()
         self.sealed = AuctionModel(self.balances, evidence.plaintexts)
         self.books: dict[bytes, Book] = {}
         self.open_books: list[Book] = []
@@ -78,6 +82,19 @@ class LedgerModel:
     ) -> int:
         """`events` are those of the block's remaining successful repayments and postponements."""
         result, time_ms, loans = position.entry.result, position.header.time_ms, self.sealed.loans
+        profile = self.accounts.get_profile(transaction.sender, time_ms)
+        copies = self.evidence.transaction_copies[transaction.id]
+        if not (authorized := next(filter(profile.has_authority, copies), None)):
+            self.unauthorized_ids.add(transaction.id)
+        elif failure := self.accounts.find_failure(authorized, result, time_ms):
+            return failure
+        if isinstance(operation := transaction.operation, AccountOperation):
+            if isinstance(operation, Issue) and self.sealed.halt_ms:
+                return Result.MARKET_HALTED
+            result = self.accounts.execute_operation(transaction.sender, operation, result, time_ms)
+            if isinstance(operation, Issue) and result == Result.APPLIED:
+                self.balances[operation.recipient] += operation.amount_cents
+                self.funded_cents += operation.amount_cents
         match transaction.operation:
             case Transfer() | Repayment() | Creation() | Announcement() if self.sealed.halt_ms:
                 return Result.MARKET_HALTED

@@ -67,11 +67,16 @@ def check_truthful_refusals(evidence: Evidence) -> Verdict:
     """A valid transaction is refused only as overloaded, unavailable or, once it is, expired."""
     verdict = Verdict()
     accounts = list_accounts(evidence)
+    rekeyed = {
+        item.sender for item in evidence.transactions.values() if item.signers != {item.sender}
+    }
     for submission in evidence.submissions:
         content, refusal = submission.content, submission.refusal
         if isinstance(content, Refusal) or list_required_refusals(submission, accounts):
             continue
         allowed = {None, *TRANSIENT_REFUSALS}
+        if content.sender in rekeyed:
+            allowed.add(Refusal.UNAUTHORIZED)
         if get_expiry_ms(content.id) <= submission.observed_until_ms + evidence.tolerance_ms:
             allowed.add(Refusal.EXPIRED)
         if refusal == Refusal.UNKNOWN_SENDER:

@@ -85,6 +85,9 @@ def read_event(reader: Reader) -> tuple[bytes, Event | None]:
             read_loan(reader)
         case 9:
             reader.read_array(2 + 32 + 8)
+        case 10:
+            reader.read_array(32 + 32 + 8)
+            reader.read_array(4 * reader.read_integer(4))
         case tag:
             raise FormatError(f"unknown event tag {tag}")
     return reader.data[start : reader.offset], event

@@ -22,6 +22,7 @@ class Genesis:
     public_keys: tuple[bytes, ...]
     stakes: tuple[int, ...]
     block_interval_ms: int
+    recovery_delay_ms: int = 0
 
     def sum_stake(self, validators: Iterable[int]) -> int:
         return sum(self.stakes[index] for index in set(validators))
@@ -90,6 +91,7 @@ def load_genesis(path: Path) -> Genesis:
         public_keys=tuple(bytes.fromhex(validator["public_key"]) for validator in validators),
         stakes=tuple(validator["stake"] for validator in validators),
         block_interval_ms=document["parameters"]["block_interval_ms"],
+        recovery_delay_ms=controls["recovery_delay_ms"] if controls else 0,
     )
 
 

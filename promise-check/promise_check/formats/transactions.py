@@ -6,6 +6,7 @@ from enum import IntEnum
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from .accounts import AccountOperation, encode_account_operation, read_account_operation
 from .auctions import LoanId, Terms, encode_loan_id, encode_terms, read_loan_id, read_terms
 from .borsh import (
     FormatError,
@@ -21,6 +22,9 @@ MAX_TRANSACTION_BYTES = 16 * 1024
 MAX_MEMO_BYTES = 4 * 1024
 MAX_EXPIRY_MS = 120_000
 SIGNATURE_BYTES = 64
+KEY_SIGNATURE_BYTES = 32 + SIGNATURE_BYTES
+MAX_SIGNATURE_COUNT = 16
+KEYED_VERSION, APPROVED_VERSION = 2, 3
 EXPIRY_OFFSET = 81
 OPERATION_OFFSET = EXPIRY_OFFSET + 8
 
@@ -49,6 +53,14 @@ class Result(IntEnum):
     CUTOFF_TOO_NEAR = 36
     AUCTION_ALREADY_CANCELLED = 37
     CONTROLS_NOT_ENABLED = 38
+    KEY_EXISTS = 39
+    UNKNOWN_KEY = 40
+    INVALID_THRESHOLD = 41
+    TRANSFER_LIMIT_EXCEEDED = 42
+    PROPOSAL_ALREADY_EXECUTED = 43
+    ACCOUNT_NOT_FROZEN = 46
+    RECOVERY_PENDING = 47
+    PAYMENT_ALREADY_APPLIED = 48
     MARKET_HALTED = 49
     MARKET_NOT_HALTED = 50
     AUCTION_ALREADY_CREATED = 51
@@ -67,6 +79,7 @@ class Refusal(IntEnum):
     OVERLOADED = 8
     UNAVAILABLE = 9
     RATE_LIMITED = 10
+    UNAUTHORIZED = 11
 
 
 @dataclass(frozen=True)
@@ -144,6 +157,7 @@ Operation = (
     | Cancellation
     | Postponement
     | MarketControl
+    | AccountOperation
 )
 
 
@@ -152,15 +166,28 @@ class Transaction:
     id: bytes
     sender: bytes
     operation: Operation
+    signers: frozenset[bytes] = frozenset()
+    # The encoding of the proposal that it executes.
+    proposal: bytes | None = None
 
 
 def get_expiry_ms(transaction_id: bytes) -> int:
     return int.from_bytes(transaction_id[:8], "big")
 
 
+def count_body_bytes(encoding: bytes) -> int:
+    """Find the signature count from the end, since the operation may be of an unknown kind."""
+    if encoding[0] in (KEYED_VERSION, APPROVED_VERSION):
+        for count in range(1, MAX_SIGNATURE_COUNT + 1):
+            offset = len(encoding) - count * KEY_SIGNATURE_BYTES - 4
+            if offset > 0 and encoding.startswith(encode_integer(count, 4), offset):
+                return offset - 8 * (encoding[0] == APPROVED_VERSION)
+    return len(encoding) - SIGNATURE_BYTES
+
+
 def compute_id(encoding: bytes) -> bytes:
     expiry = encoding[EXPIRY_OFFSET:OPERATION_OFFSET]
-    return expiry[::-1] + hash_sha256(encoding[:-SIGNATURE_BYTES])
+    return expiry[::-1] + hash_sha256(encoding[: count_body_bytes(encoding)])
 
 
 def encode_operation(operation: Operation) -> bytes:
@@ -191,6 +218,7 @@ def encode_operation(operation: Operation) -> bytes:
             return b"\x12" + auction_id
         case Postponement(auction_id, cutoff_ms):
             return b"\x13" + auction_id + encode_integer(cutoff_ms, 8)
+    return encode_account_operation(operation)
 
 
 def read_operation(reader: Reader) -> Operation:
@@ -221,7 +249,7 @@ def read_operation(reader: Reader) -> Operation:
         case 19:
             operation = Postponement(reader.read_array(32), reader.read_integer(8))
         case tag:
-            raise FormatError(f"unknown operation tag {tag}")
+            operation = read_account_operation(tag, reader)
     return operation
 
 
@@ -231,6 +259,23 @@ def sign_transaction(
     body = bytes([version]) + chain_id + get_public_key(key) + os.urandom(16)
     body += encode_integer(expiry_ms, 8) + encode_operation(operation)
     return body + key.sign(create_message("tx", body))
+
+
+def encode_proposal(body: bytes, expiry: bytes) -> bytes:
+    return body[1:EXPIRY_OFFSET] + expiry + body[OPERATION_OFFSET:]
+
+
+def sign_jointly(
+    keys: list[Ed25519PrivateKey], fields: bytes, proposal_expiry_ms: int | None = None
+) -> bytes:
+    """`fields` is a body without its version."""
+    body, expiry = bytes([KEYED_VERSION]) + fields, b""
+    message = create_message("tx", body)
+    if proposal_expiry_ms is not None:
+        body, expiry = bytes([APPROVED_VERSION]) + fields, encode_integer(proposal_expiry_ms, 8)
+        message = create_message("owner", encode_proposal(body, expiry))
+    signatures = b"".join(get_public_key(key) + key.sign(message) for key in keys)
+    return body + expiry + encode_integer(len(keys), 4) + signatures
 
 
 def decode_transaction(encoding: bytes, chain_id: bytes) -> Transaction | Refusal:
@@ -243,15 +288,26 @@ def decode_transaction(encoding: bytes, chain_id: bytes) -> Transaction | Refusa
         sender = reader.read_array(32)
         reader.read_array(16 + 8)
         operation = read_operation(reader)
-        signature = reader.read_array(SIGNATURE_BYTES)
+        body = encoding[: reader.offset]
+        proposal = (
+            encode_proposal(body, reader.read_array(8)) if version == APPROVED_VERSION else None
+        )
+        if version in (KEYED_VERSION, APPROVED_VERSION):
+            signatures = dict(
+                reader.read_list(
+                    lambda item: (item.read_array(32), item.read_array(SIGNATURE_BYTES))
+                )
+            )
+        else:
+            signatures = {sender: reader.read_array(SIGNATURE_BYTES)}
         reader.require_end()
     except FormatError:
         return Refusal.MALFORMED
-    if version != 1:
+    if not 1 <= version <= APPROVED_VERSION:
         return Refusal.VERSION
     if actual_chain_id != chain_id:
         return Refusal.CHAIN
-    message = create_message("tx", encoding[:-SIGNATURE_BYTES])
-    if not is_signature_valid(sender, message, signature):
+    message = create_message("owner", proposal) if proposal else create_message("tx", body)
+    if not all(is_signature_valid(key, message, signatures[key]) for key in signatures):
         return Refusal.SIGNATURE
-    return Transaction(compute_id(encoding), sender, operation)
+    return Transaction(compute_id(encoding), sender, operation, frozenset(signatures), proposal)

@@ -69,18 +69,21 @@ class Cluster:
     def create_genesis(self) -> list[str]:
         """Return the validators' public keys."""
         self.run_command("key", "generate", "--output", self.operator_key_path)
-        arguments = ["--account", f"{self.operator_key_path}:10000000:operator+auctioneer"]
+        arguments = [
+            "--account",
+            f"{self.operator_key_path}:10000000:operator+auctioneer+issuer+recovery",
+        ]
+        arguments += ["--recovery-delay-ms", "1000"]
         public_keys = []
         for validator in self.validators:
             key_path = self.get_node_path(validator, "key.json")
             key_path.parent.mkdir()
             self.run_command("key", "generate", "--output", key_path)
             public_keys.append(get_public_key(load_private_key(key_path)).hex())
-            arguments += ["--validator", f"{public_keys[-1]}:{STAKES[validator]}:1000"]
+            arguments += ["--validator", f"{key_path}:{STAKES[validator]}:1000"]
         self.run_command("genesis", "create", "--output", self.genesis_path, *arguments)
         genesis = json.loads(self.genesis_path.read_bytes())
         genesis["parameters"]["snapshot_interval_blocks"] = SNAPSHOT_INTERVAL_BLOCKS
-        genesis["parameters"].setdefault("operator_controls", {"recovery_delay_ms": 86_400_000})
         genesis["time_ms"] += OLD_CLOCK_OFFSET_MS
         self.genesis_path.write_text(json.dumps(genesis))
         return public_keys
@@ -133,7 +136,7 @@ class Cluster:
             self.run_command("archive", "init", genesis, *settings, *options)
             line = f"window_ms = {ARCHIVE_WINDOW_MS}"
             config.write_text(re.sub("window_ms = .*", line, config.read_text()))
-            changes += ["--set-archive", get_public_key(load_private_key(key)).hex(), address]
+            changes += ["--set-archive", str(key), address]
         self.run_command("validator", "propose", genesis, f"--output={proposal}", *changes)
         approvals = [self.get_node_path(item, "approval.json") for item in self.validators]
         for approval in approvals:

@@ -6,7 +6,7 @@ import random
 from collections import deque
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from dalton_ledger._native import BidSealer
+from dalton_ledger._native import BidSealer, SigningKey
 
 from ..formats.auctions import (
     BidContent,
@@ -114,7 +114,7 @@ class SealedAuctionWorkload:
         key, payload = key or client.key, None
         if kind < 0.9:
             seed, plaintext = key.private_bytes_raw(), encode_plaintext(choose_content())
-            sealer = BidSealer(seed, client.chain_id, auction.id, auction.sealing_key)
+            sealer = BidSealer(SigningKey(seed), client.chain_id, auction.id, auction.sealing_key)
             # A payload that is sealed for another bid_id, or is random, must be malformed.
             payload = sealer.seal_bid(bid_id + (kind < 0.03), version, plaintext)
             if kind > 0.87:

@@ -23,6 +23,7 @@ from ..formats.transactions import (
     sign_transaction,
 )
 from ..history import get_time_ms
+from .accounts import run_account_lifecycles
 from .client import LIFETIME_MS, Client
 from .sealed_auctions import SealedAuctionWorkload
 
@@ -164,6 +165,7 @@ class Workload:
         async with asyncio.TaskGroup() as group:
             group.create_task(self.run_auctions(group))
             group.create_task(self.run_halts())
+            group.create_task(run_account_lifecycles(self.operator, self.clients[0].public_key))
             group.create_task(self.sealed.run_auctions(group))
             while True:
                 send_operation = random.choices(list(weights), list(weights.values()))[0]

@@ -1,6 +1,7 @@
 """A Dalton Ledger client that signs, seals bids, fails over and verifies certificates."""
 
 from . import events, operations
+from .accounts import AccountKey, AccountProfile, MoneySupply, Scopes
 from .amounts import format_amount, parse_amount, parse_rate
 from .auctions import (
     AuctionResult,
@@ -21,7 +22,7 @@ from .bids import Bid, OpenBid
 from .certificates import EventCertificate, TransactionCertificate
 from .chain import Account, Genesis, Roles
 from .client import Client
-from .crypto import PrivateKey
+from .crypto import PrivateKey, format_address, parse_address
 from .errors import (
     AccessError,
     DaltonError,
@@ -51,12 +52,15 @@ from .outcomes import (
     TransactionError,
     Undetermined,
 )
+from .proposals import OperationFile
 from .transactions import Transaction
 from .verifier import Verifier
 
 __all__ = [
     "AccessError",
     "Account",
+    "AccountKey",
+    "AccountProfile",
     "AuctionResult",
     "AuctionTerms",
     "Award",
@@ -79,12 +83,15 @@ __all__ = [
     "Genesis",
     "Loan",
     "LoanId",
+    "MoneySupply",
     "NotFoundError",
     "OpenBid",
+    "OperationFile",
     "Outcome",
     "Pending",
     "PrivateKey",
     "Roles",
+    "Scopes",
     "SealedAuction",
     "Settled",
     "SubmissionInterrupt",
@@ -98,6 +105,7 @@ __all__ = [
     "VoidOnOutage",
     "Voided",
     "events",
+    "format_address",
     "format_amount",
     "load_endpoints",
     "load_event_certificate",
@@ -105,6 +113,7 @@ __all__ = [
     "load_key",
     "load_transaction_certificate",
     "operations",
+    "parse_address",
     "parse_amount",
     "parse_rate",
     "save_certificate",

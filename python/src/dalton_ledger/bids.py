@@ -82,7 +82,7 @@ def seal_bids(
     """More than f stake must have signed `auction`: whoever chose its key can read the bids."""
     check_bids(auction.terms, bids)
     auction_id = auction.summary.id
-    sealer = _native.BidSealer(key.get_seed(), chain_id, auction_id, auction.sealing_key)
+    sealer = _native.BidSealer(key._key, chain_id, auction_id, auction.sealing_key)
     operations = []
     for bid in bids:
         content = format_json(BidContent(bid.amount_cents, bid.rate_ppm))

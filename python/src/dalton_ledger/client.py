@@ -4,6 +4,7 @@ import json
 import logging
 import math
 import os
+import secrets
 import ssl
 import sys
 import threading
@@ -14,6 +15,7 @@ from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, Self, TypedDict, TypeVar, Unpack
 
 from . import _native
+from .accounts import AccountProfile, MoneySupply
 from .auctions import AuctionTerms, BidderSettlement, Open, SealedAuction
 from .bid_registry import BidRegistry
 from .bids import Bid, OpenBid, seal_bids
@@ -48,6 +50,7 @@ from .outcomes import (
     is_failure,
     parse_outcomes,
 )
+from .proposals import OperationFile, OperationProposal
 from .transactions import DeferredTransaction, Transaction
 from .verifier import Verifier
 
@@ -58,6 +61,7 @@ logger = logging.getLogger("dalton_ledger")
 DEFAULT_LIFETIME_MS, MAX_LIFETIME_MS = 30_000, 120_000
 # The difference to `MAX_LIFETIME_MS` covers the error of the cluster's time.
 BID_LIFETIME_MS = 115_000
+MAX_PROPOSAL_LIFETIME_MS = 86_400_000
 MAX_ROUND_TRIP_S = 60
 # With a shorter `timeout_s`, such as 0, `wait_for_result` can still fetch a result that exists.
 MIN_RESULT_TIMEOUT_S = 2.0
@@ -248,6 +252,28 @@ class Client:
         """Signs `operation`, and continues as `execute_transaction`."""
         return self.execute_transaction(*self.sign_transactions(key, [operation]))
 
+    def propose_operation(
+        self, account: bytes, operation: Operation, *, lifetime_ms: int = MAX_PROPOSAL_LIFETIME_MS
+    ) -> OperationFile:
+        """Returns a proposal without approvals, and sends nothing."""
+        if not 0 < lifetime_ms <= MAX_PROPOSAL_LIFETIME_MS:
+            raise FormatError(
+                f"lifetime_ms is {lifetime_ms}, expected 1 to {MAX_PROPOSAL_LIFETIME_MS}"
+            )
+        nonce, expiry_ms = secrets.token_bytes(16), self._estimate_time_ms() + lifetime_ms
+        proposal = OperationProposal(self.verifier.chain_id, account, nonce, expiry_ms, operation)
+        return OperationFile(check_value(proposal, OperationProposal))
+
+    @share_deadline
+    def execute_proposal(self, file: OperationFile, *other_files: OperationFile) -> Committed:
+        """Submits one proposal with the approvals of all files, as `execute_transaction` does.
+
+        It executes at most once. After any error, repeating this is safe and a new proposal is not.
+        """
+        files = format_json((file, *other_files), tuple[OperationFile, ...])
+        encoding = _native.create_approved_transaction(files, self._estimate_time_ms())
+        return self.execute_transaction(Transaction.from_bytes(encoding))
+
     def send_transfer(
         self, key: PrivateKey, recipient: bytes, *, amount_cents: int, memo: bytes = b""
     ) -> Committed:
@@ -319,7 +345,7 @@ class Client:
     def place_bid(self, key: PrivateKey, auction_id: bytes, bid: Bid) -> Committed:
         """Places or amends a sealed bid, and raises `TransactionError` unless it is in time."""
         check_value(auction_id, Bytes32)
-        with self._bids.track_placement(auction_id, key.public_key, bid.bid_id):
+        with self._bids.track_placement(auction_id, key.account, bid.bid_id):
             return self.execute_transaction(*self.seal_bids(key, auction_id, [bid]))
 
     @share_deadline
@@ -330,7 +356,7 @@ class Client:
         client is placing or has sent needs no lookup, and is withdrawn even before it commits.
         """
         self._native.set_default_reader(key._key)
-        bid_key = check_value(auction_id, Bytes32), key.public_key, bid_id
+        bid_key = check_value(auction_id, Bytes32), key.account, bid_id
         if not (was_sent := self._bids.was_sent(*bid_key)):
             try:
                 self._check_bid_exists(*bid_key)
@@ -367,6 +393,12 @@ class Client:
 
     def get_account(self, public_key: bytes) -> Account | None:
         return self._fetch_value(Account, "account", public_key=format_key(public_key))
+
+    def get_account_profile(self, account: bytes) -> AccountProfile | None:
+        return self._fetch_value(AccountProfile, "account_profile", account=format_key(account))
+
+    def get_money_supply(self) -> MoneySupply:
+        return from_json(MoneySupply, self._run_lookup("money_supply"))
 
     def get_auction(self, auction_id: bytes) -> SealedAuction | None:
         return self._fetch_auction("auction", auction_id)

@@ -3,9 +3,10 @@
 from dataclasses import dataclass
 from typing import ClassVar
 
+from .accounts import AccountKey
 from .auctions import AuctionTerms
 from .chain import Roles
-from .codec import U32, U64, Bytes32
+from .codec import U8, U32, U64, Bytes32
 from .loans import LoanId
 
 
@@ -105,6 +106,80 @@ class RepayLoan:
     principal_cents: U64 | None
 
 
+@dataclass(frozen=True)
+class AddKey:
+    KIND: ClassVar = "add_key"
+    key: AccountKey
+
+
+@dataclass(frozen=True)
+class RemoveKey:
+    KIND: ClassVar = "remove_key"
+    public_key: Bytes32
+
+
+@dataclass(frozen=True)
+class RotateKey:
+    KIND: ClassVar = "rotate_key"
+    old_key: Bytes32
+    new_key: Bytes32
+
+
+@dataclass(frozen=True)
+class SetThreshold:
+    KIND: ClassVar = "set_threshold"
+    threshold: U8
+
+
+@dataclass(frozen=True)
+class FreezeAccount:
+    KIND: ClassVar = "freeze_account"
+    account: Bytes32
+
+
+@dataclass(frozen=True)
+class UnfreezeAccount:
+    KIND: ClassVar = "unfreeze_account"
+    account: Bytes32
+    cancels_recovery: bool = False
+
+
+@dataclass(frozen=True)
+class SetRoles:
+    KIND: ClassVar = "set_roles"
+    account: Bytes32
+    roles: Roles
+
+
+@dataclass(frozen=True)
+class SetAccountName:
+    KIND: ClassVar = "set_account_name"
+    account: Bytes32
+    name: str
+
+
+@dataclass(frozen=True)
+class RecoverAccount:
+    KIND: ClassVar = "recover_account"
+    account: Bytes32
+    public_key: Bytes32
+
+
+@dataclass(frozen=True)
+class IssueMoney:
+    KIND: ClassVar = "issue_money"
+    recipient: Bytes32
+    amount_cents: U64
+    reference: str
+
+
+@dataclass(frozen=True)
+class RedeemMoney:
+    KIND: ClassVar = "redeem_money"
+    amount_cents: U64
+    reference: str
+
+
 Operation = (
     Transfer
     | RegisterAccount
@@ -118,4 +193,15 @@ Operation = (
     | WithdrawBid
     | SetCreditLimits
     | RepayLoan
+    | AddKey
+    | RemoveKey
+    | RotateKey
+    | SetThreshold
+    | FreezeAccount
+    | UnfreezeAccount
+    | SetRoles
+    | SetAccountName
+    | RecoverAccount
+    | IssueMoney
+    | RedeemMoney
 )

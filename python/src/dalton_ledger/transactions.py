@@ -34,12 +34,13 @@ class Transaction:
     def sign(cls, key: PrivateKey, chain_id: bytes, operation: Operation, expiry_ms: int) -> Self:
         """Needs no connection. Each call has a new nonce, and so makes another transaction."""
         nonce = secrets.token_bytes(16)
-        body = TransactionBody(1, chain_id, key.public_key, nonce, expiry_ms, operation)
+        version = 1 if key.account == key.public_key else 2
+        body = TransactionBody(version, chain_id, key.account, nonce, expiry_ms, operation)
         return cls.sign_body(key, body)
 
     @classmethod
     def sign_body(cls, key: PrivateKey, body: TransactionBody) -> Self:
-        """`key` must be that of `body.sender`. Equal bodies give the same transaction."""
+        """`key` must act for `body.sender`. Equal bodies give the same transaction."""
         transaction_id, encoding = key._key.sign_body(format_json(body))
         return cls(transaction_id, body, encoding)
 

@@ -39,9 +39,11 @@ pub fn create_routes() -> Routes {
         add_get "/v1/blocks/{height}/transactions" blocks::list_transactions "A page of them";
         add_stream<blocks::BlockAnswer> "/v1/stream" blocks::stream_blocks "Each block as it commits";
         add_get "/v1/accounts/{public_key}" state::get_account "A signed statement of an account";
+        add_get "/v1/accounts/{public_key}/profile" state::get_profile "Its name, keys and freeze, signed";
         add_get "/v1/accounts/{public_key}/loans" state::list_loans "A signed page of its loans";
         add_get "/v1/accounts/{public_key}/statement" history::list_account_entries
             "An archive's page of its certified transactions and events";
+        add_get "/v1/money/supply" state::get_money_supply "A signed statement of the money supply";
         add_get "/v1/loans/{loan_id}" state::get_loan "A signed statement of a loan";
         add_get "/v1/auctions" state::list_auctions "A signed page of sealed auctions";
         add_get "/v1/auctions/{auction_id}" state::get_auction "A signed sealed auction";

@@ -155,3 +155,24 @@ pub async fn list_open_bids(
 ) -> Result<StatementAnswer, ApiError> {
     gateway.query_state(StateQuery::OpenBids { auction_id, bidder }, height).await
 }
+
+pub async fn get_profile(
+    gateway: Arc<Gateway>,
+    AccountParameters { public_key, height }: AccountParameters,
+) -> Result<StatementAnswer, ApiError> {
+    gateway.query_state(StateQuery::AccountProfile(public_key), height).await
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SupplyParameters {
+    /// The default is the last committed height.
+    height: Option<Height>,
+}
+
+pub async fn get_money_supply(
+    gateway: Arc<Gateway>,
+    SupplyParameters { height }: SupplyParameters,
+) -> Result<StatementAnswer, ApiError> {
+    gateway.query_state(StateQuery::MoneySupply, height).await
+}

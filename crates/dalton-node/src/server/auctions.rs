@@ -112,6 +112,10 @@ fn read_state(
         StateQuery::OpenBids { auction_id, bidder } => {
             StateAnswer::OpenBids(ledger.list_open_bids_at(auction_id, &bidder, height)?)
         }
+        StateQuery::AccountProfile(account) => {
+            StateAnswer::AccountProfiles(Vec::from_iter(ledger.get_profile_at(&account, height)?))
+        }
+        StateQuery::MoneySupply => StateAnswer::MoneySupply(ledger.get_money_supply_at(height)?),
         StateQuery::Loan(id) => StateAnswer::Loans(Vec::from_iter(ledger.get_loan_at(id, height)?)),
         StateQuery::Loans { account, after } => {
             StateAnswer::Loans(ledger.list_loans_at(&account, after, PAGE_LENGTH, height)?)

@@ -4,25 +4,25 @@ use dalton_types::{Account, Operation, PublicKey, Roles};
 use serde_json::json;
 
 use crate::connection::{ConnectionArguments, NamedAccount, ReaderArguments, parse_named_account};
-use crate::format::{format_amount, format_roles};
-use crate::input::{parse_roles, parse_usable_key};
-use crate::output::{ExitStatus, Output, Report};
+use crate::format::{format_account_key, format_amount, format_roles, format_time};
+use crate::input::{parse_new_key, parse_roles};
+use crate::output::{ExitStatus, Output, Report, format_field};
 use crate::submission::SubmissionArguments;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Register an account with a zero balance; the sender must be an operator
     Register {
-        /// The new account: a public key, or a key file
-        #[arg(value_name = "ACCOUNT", value_parser = parse_usable_key)]
+        /// The new account: a dalton1... address, or a key file
+        #[arg(value_name = "ACCOUNT", value_parser = parse_new_key)]
         public_key: PublicKey,
-        /// operator, auctioneer, or both with a comma between them
+        /// Any of operator, auctioneer, issuer and auditor, with commas between them
         #[arg(long, value_parser = parse_roles, default_value = "none")]
         roles: Roles,
         #[command(flatten)]
         submission: SubmissionArguments,
     },
-    /// Show an account's balance and roles, as signed by a third of the stake
+    /// Show an account's balance, roles and keys, as signed by a third of the stake
     Get {
         /// A public key, or a key file
         #[arg(value_name = "ACCOUNT", value_parser = parse_named_account)]
@@ -34,6 +34,10 @@ pub enum Command {
     },
     /// List an account's transactions and ledger events in a period, from an archive, each verified
     Statement(super::statement::Arguments),
+    #[command(flatten)]
+    Keys(super::account_keys::Command),
+    #[command(flatten)]
+    Controls(super::account_controls::Command),
 }
 
 impl Command {
@@ -43,6 +47,8 @@ impl Command {
                 let operation = Operation::RegisterAccount { public_key, roles };
                 submission.submit_operation(output, |_| operation).await
             }
+            Self::Keys(command) => command.run(output).await,
+            Self::Controls(command) => command.run(output).await,
             Self::Statement(arguments) => arguments.run().await,
             Self::Get { account, reader, connection } => {
                 let client = connection.create_current_client().await?;
@@ -60,9 +66,32 @@ async fn get_account(client: &Client, public_key: PublicKey) -> Result<Report> {
         return Err(ExitStatus::NotFound.create_error(message));
     };
     let mut report = Report::new("", json!({}));
-    report.add_field("Account", public_key, "public_key", public_key);
+    report.add_field("Account", public_key.to_address(), "public_key", public_key);
     report.add_field("Balance", format_amount(balance_cents), "balance_cents", balance_cents);
     report.add_field("Roles", format_roles(roles), "roles", roles);
+    if let Some(profile) = client.get_account_profile(public_key).await?.value {
+        report.add_field("Name", format!("{:?}", profile.name), "name", &profile.name);
+        report.add_field(
+            "State",
+            if profile.is_frozen { "FROZEN" } else { "active" },
+            "is_frozen",
+            profile.is_frozen,
+        );
+        if let Some(recovery) = profile.pending_recovery {
+            let text = format!(
+                "to {} at {}",
+                recovery.public_key.to_address(),
+                format_time(recovery.effective_ms)
+            );
+            report.add_field("Recovery", text, "pending_recovery", recovery);
+        }
+        let threshold = format!("{} of {} owner keys", profile.threshold, profile.count_owners());
+        report.add_field("Threshold", threshold, "threshold", profile.threshold);
+        report
+            .text
+            .extend(profile.keys.iter().map(|key| format_field("Key", format_account_key(key))));
+        report.json["keys"] = json!(profile.keys);
+    }
     report.add_field("As of block", height, "height", height);
     Ok(report)
 }

@@ -119,6 +119,7 @@ impl InitArguments {
     fn run(self) -> Result<Report> {
         files::load_genesis(&self.genesis)?;
         let public_key = files::load_private_key(&self.key)?.get_public_key();
+        let key_address = public_key.to_address();
         let endpoints_file =
             self.endpoints.unwrap_or(self.genesis.with_file_name("endpoints.json"));
         let defaults = ArchiveConfig::default();
@@ -142,7 +143,7 @@ impl InitArguments {
         report.add_field("Config file", path.display(), "config_file", format_path(path));
         report.add_field("Public key", public_key, "public_key", public_key);
         report.text += &format!(
-            "\nNext: have it registered (dalton validator propose --set-archive {public_key} \
+            "\nNext: have it registered (dalton validator propose --set-archive {key_address} \
              HOST:PORT), and run\n  dalton archive start --config {}",
             quote_path(path)
         );

@@ -64,6 +64,7 @@ impl ContributeArguments {
         let (stake, bond_cents) = (Stake(self.stake), self.bond);
         let contribution = Contribution {
             accounts: self.chain.load_accounts(output)?,
+            operator_controls: Some(self.chain.get_operator_controls()),
             chain_name: self.chain.chain_name,
             block_interval_ms: self.chain.block_interval_ms,
             created_ms: read_system_time_ms(),

@@ -4,8 +4,8 @@ use anyhow::{Context, Result};
 use dalton_client::files;
 use dalton_testnet::read_system_time_ms;
 use dalton_types::{
-    GENESIS_VERSION, Genesis, GenesisAccount, GenesisValidator, Parameters, ShareAllocation, Stake,
-    ValidatorIndex,
+    GENESIS_VERSION, Genesis, GenesisAccount, GenesisValidator, OperatorControls, Parameters,
+    ShareAllocation, Stake, ValidatorIndex,
 };
 use serde_json::json;
 
@@ -15,7 +15,7 @@ use crate::input::amount::{parse_amount, parse_whole_number};
 use crate::input::columns::{Column, ColumnKind, Substitutes};
 use crate::input::records::parse_records;
 use crate::input::text::read_table_text;
-use crate::input::{parse_roles, parse_usable_key};
+use crate::input::{parse_new_key, parse_roles};
 use crate::output::{Output, Report};
 
 const ACCOUNT_COLUMNS: [Column; 3] = [
@@ -34,7 +34,7 @@ const VALIDATOR_COLUMNS: [Column; 4] = [
 pub enum Command {
     /// Write a genesis file, which every validator and client needs
     ///
-    /// KEY is a public key or a key file. A validator's index is its position in the list.
+    /// KEY is a dalton1... address or a key file. A validator's index is its position in the list.
     Create(CreateArguments),
     /// Write one organization's signed public file for a genesis ceremony
     ///
@@ -82,9 +82,16 @@ pub struct ChainArguments {
     /// The time between blocks, from 50 to 2000
     #[arg(long, value_name = "MS", default_value_t = Parameters::new(1).block_interval_ms)]
     pub block_interval_ms: u64,
+    /// The time from `account recover` to the replacement of the keys
+    #[arg(long, value_name = "MS", default_value_t = OperatorControls::default().recovery_delay_ms)]
+    recovery_delay_ms: u64,
 }
 
 impl ChainArguments {
+    pub fn get_operator_controls(&self) -> OperatorControls {
+        OperatorControls { recovery_delay_ms: self.recovery_delay_ms }
+    }
+
     pub fn load_accounts(&self, output: Output) -> Result<Vec<GenesisAccount>> {
         let mut accounts = self.account.clone();
         if let Some(path) = &self.accounts_file {
@@ -117,6 +124,7 @@ fn create_genesis(arguments: CreateArguments, output: Output) -> Result<Report> 
     }
     let block_interval_ms = arguments.chain.block_interval_ms;
     let recovery_leaders = arguments.recovery_leaders.into_iter().map(ValidatorIndex).collect();
+    let operator_controls = Some(arguments.chain.get_operator_controls());
     let genesis = Genesis {
         version: GENESIS_VERSION,
         chain_name: arguments.chain.chain_name,
@@ -124,6 +132,7 @@ fn create_genesis(arguments: CreateArguments, output: Output) -> Result<Report> 
         parameters: Parameters {
             block_interval_ms,
             recovery_leaders,
+            operator_controls,
             ..Parameters::new(validators.len())
         },
         validators,
@@ -196,7 +205,7 @@ fn split_fields<'a, const COUNT: usize>(
 fn parse_validator([public_key, stake, bond, name]: [&str; 4]) -> Result<GenesisValidator> {
     Ok(GenesisValidator {
         name: name.to_owned(),
-        public_key: parse_usable_key(public_key)?,
+        public_key: parse_new_key(public_key)?,
         stake: Stake(parse_whole_number(stake)?),
         bond_cents: if bond.is_empty() { 0 } else { parse_amount(bond)? },
     })
@@ -204,7 +213,7 @@ fn parse_validator([public_key, stake, bond, name]: [&str; 4]) -> Result<Genesis
 
 fn parse_account([public_key, balance, roles]: [&str; 3]) -> Result<GenesisAccount> {
     Ok(GenesisAccount {
-        public_key: parse_usable_key(public_key)?,
+        public_key: parse_new_key(public_key)?,
         balance_cents: parse_amount(balance)?,
         roles: parse_roles(roles)?,
     })

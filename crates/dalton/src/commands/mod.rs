@@ -1,6 +1,9 @@
 //! One module per command.
 
 mod account;
+mod account_controls;
+mod account_keys;
+mod approvals;
 mod archive;
 mod archive_node;
 mod archive_verify;
@@ -13,6 +16,7 @@ mod genesis;
 mod key;
 mod loan;
 mod market;
+mod money;
 mod node;
 mod statement;
 mod testnet;
@@ -46,9 +50,12 @@ pub enum Command {
     Node(node::Command),
     /// Transfer an amount to another account, and save the certificate
     Transfer(transfer::Arguments),
-    /// Register and look up accounts
+    /// Register, look up, freeze and recover accounts, and change their keys
     #[command(subcommand)]
     Account(account::Command),
+    /// Issue and redeem money, and show the supply
+    #[command(subcommand)]
+    Money(money::Command),
     /// Create sealed-bid auctions, bid in them, get their results and audit them
     #[command(subcommand)]
     Auction(auction::Command),
@@ -60,7 +67,7 @@ pub enum Command {
     /// Halt and resume the market, as an operator
     #[command(subcommand)]
     Market(market::Command),
-    /// Look up transactions
+    /// Look up transactions, and approve and submit proposals
     #[command(subcommand)]
     Transaction(transaction::Command),
     /// Look up blocks
@@ -93,7 +100,8 @@ impl Command {
             Self::Market(command) => block_on(command.run(output)),
             Self::Loan(command) => block_on(command.run(output)),
             Self::Token(arguments) => block_on(arguments.run()),
-            Self::Transaction(command) => block_on(command.run()),
+            Self::Transaction(command) => block_on(command.run(output)),
+            Self::Money(command) => block_on(command.run(output)),
             Self::Block(command) => block_on(command.run()),
             Self::Clock(command) => block_on(command.run()),
             Self::Validator(command) => block_on(command.run(output)),

@@ -15,10 +15,15 @@ use crate::output::{ExitStatus, Output, Report};
 const DEFAULT_VALIDATOR_COUNT: u16 = 4;
 /// Short, so that a statement shows a transfer within seconds.
 const ARCHIVE_WINDOW_MS: u64 = 2000;
+/// Short, so that `account recover` can be tried.
+const RECOVERY_DELAY_MS: u64 = 5000;
 const BALANCE_CENTS: u64 = 100_000_000;
 /// The funded accounts, in the order of the genesis file.
 const ACCOUNTS: [(&str, Roles); 3] = [
-    ("operator", Roles { operator: true, auctioneer: true, ..Roles::NONE }),
+    (
+        "operator",
+        Roles { operator: true, auctioneer: true, issuer: true, recovery: true, ..Roles::NONE },
+    ),
     ("alice", Roles::NONE),
     ("bob", Roles::NONE),
 ];
@@ -154,6 +159,8 @@ impl Settings {
         // No block can close before the genesis time, even if every clock is behind.
         let lowest_offset_ms = offsets_ms.iter().copied().fold(0.0, f64::min);
         spec.genesis_time_ms = spec.genesis_time_ms.subtract_ms(-lowest_offset_ms as u64);
+        spec.parameters.operator_controls =
+            Some(dalton_types::OperatorControls { recovery_delay_ms: RECOVERY_DELAY_MS });
         let keys = ACCOUNTS.map(|(name, roles)| {
             let key = PrivateKey::generate();
             let public_key = key.get_public_key();

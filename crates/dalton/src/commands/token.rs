@@ -3,7 +3,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use dalton_client::files;
+use dalton_client::load_signer;
 use dalton_client::protocol::{ARCHIVE_INDEX, Audience, MAX_TOKEN_LIFETIME_MS, ReadToken};
 use dalton_types::{AccountSigner, PublicKey, Signer, ValidatorIndex};
 use serde_json::json;
@@ -45,7 +45,7 @@ impl Arguments {
             "--lifetime is {:?}; the limit is 12h",
             self.lifetime
         );
-        let (key, client) = (files::load_private_key(&self.key)?, self.connection.create_client()?);
+        let (key, client) = (load_signer(&self.key, None)?, self.connection.create_client()?);
         let context = client.get_current_configurations().await?.get_latest().clone();
         let index = self.validator.map_or(ARCHIVE_INDEX, ValidatorIndex);
         let node_key = (self.archive_key.or(context.validators.get_public_key(index)))

@@ -8,7 +8,7 @@ use dalton_types::TransactionId;
 
 use crate::connection::{HistoryArguments, ReaderArguments};
 use crate::format::describe_certificate;
-use crate::output::Report;
+use crate::output::{Output, Report};
 use crate::submission::{report_open_outcome, report_uncommitted, save_certificate};
 
 #[derive(clap::Subcommand)]
@@ -25,11 +25,19 @@ pub enum Command {
         #[command(flatten)]
         sources: HistoryArguments,
     },
+    /// Show an operation that --propose has written and, with --key, sign it; needs no connection
+    Approve(super::approvals::ApproveArguments),
+    /// Submit an operation with its owners' approvals; it executes at most once, and needs no key
+    Submit(super::approvals::SubmitArguments),
 }
 
 impl Command {
-    pub async fn run(self) -> Result<Report> {
-        let Self::Get { id, certificate: path, reader, sources } = self;
+    pub async fn run(self, output: Output) -> Result<Report> {
+        let (id, path, reader, sources) = match self {
+            Self::Get { id, certificate: path, reader, sources } => (id, path, reader, sources),
+            Self::Approve(arguments) => return arguments.run(),
+            Self::Submit(arguments) => return arguments.run(output).await,
+        };
         let client = sources.create_client()?;
         reader.authenticate_client(&client, None)?;
         let CommittedTransaction { certificate, transaction } =

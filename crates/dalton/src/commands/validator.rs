@@ -19,7 +19,7 @@ use crate::format::{
     format_capacity, format_changes, format_path, format_recovery_leaders, format_sealing,
 };
 use crate::input::amount::parse_amount;
-use crate::input::{parse_public_key, parse_usable_key};
+use crate::input::{parse_new_key, parse_public_key, parse_usable_key};
 use crate::output::{ExitStatus, Output, Report, format_field};
 use crate::submission::SubmissionArguments;
 
@@ -99,6 +99,12 @@ pub struct ChangeArguments {
     /// `account recover` [default: a day]
     #[arg(long, value_name = "RECOVERY_DELAY_MS")]
     operator_controls: Option<Option<u64>>,
+    /// Give an account the role recovery, with which it can replace a frozen account's keys
+    #[arg(long, value_name = "ACCOUNT")]
+    grant_recovery: Vec<String>,
+    /// Take the role recovery from an account
+    #[arg(long, value_name = "ACCOUNT")]
+    revoke_recovery: Vec<String>,
     /// Register an archive node, or change the HOST:PORT at which clients reach it
     #[arg(long, num_args = 2, value_names = ["KEY", "CLIENT_ADDRESS"])]
     set_archive: Vec<String>,
@@ -183,7 +189,7 @@ impl ChangeArguments {
         let mut changes = Vec::new();
         for [key, peer, client, bond] in self.add.as_chunks().0 {
             let (public_key, addresses) =
-                (parse_usable_key(key)?, Some(create_addresses(peer, client)));
+                (parse_new_key(key)?, Some(create_addresses(peer, client)));
             let validator = ValidatorEntry { public_key, stake: Stake(0), addresses };
             changes.push(AddValidator { validator, bond_cents: parse_amount(bond)? });
         }
@@ -198,8 +204,7 @@ impl ChangeArguments {
             changes.push(SetStake { index: parse_index(index)?, stake: Stake(stake) });
         }
         for [index, key] in self.rotate_key.as_chunks().0 {
-            changes
-                .push(RotateKey { index: parse_index(index)?, public_key: parse_usable_key(key)? });
+            changes.push(RotateKey { index: parse_index(index)?, public_key: parse_new_key(key)? });
         }
         for [index, peer, client] in self.set_addresses.as_chunks().0 {
             changes.push(SetAddresses {
@@ -222,12 +227,17 @@ impl ChangeArguments {
             let controls = delay_ms.map(|recovery_delay_ms| OperatorControls { recovery_delay_ms });
             changes.push(SetOperatorControls { controls: controls.unwrap_or_default() });
         }
+        for (accounts, is_granted) in [(&self.grant_recovery, true), (&self.revoke_recovery, false)]
+        {
+            for account in accounts {
+                changes.push(SetRecoveryRole { account: parse_public_key(account)?, is_granted });
+            }
+        }
         for key in &self.remove_archive {
             changes.push(RemoveArchive { public_key: parse_public_key(key)? });
         }
         for [key, address] in self.set_archive.as_chunks().0 {
-            changes
-                .push(SetArchive { public_key: parse_usable_key(key)?, address: address.clone() });
+            changes.push(SetArchive { public_key: parse_new_key(key)?, address: address.clone() });
         }
         Ok(changes)
     }
@@ -383,6 +393,7 @@ fn format_configuration(
         format_field("Interval", format!("{} ms", parameters.block_interval_ms)),
         format_field("Capacity", format_capacity(parameters.get_capacity())),
         format_field("Recovery", format_recovery_leaders(&parameters.recovery_leaders)),
+        format_field("Controls", crate::format::format_controls(parameters.operator_controls)),
         format_field("Quorum", format!("stake {}", format_quorum(context))),
         format_field("Sealing", format_sealing(&context.validators)),
     ]

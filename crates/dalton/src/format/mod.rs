@@ -298,10 +298,10 @@ pub fn format_changes(changes: &[ConfigurationChange]) -> String {
             controls.recovery_delay_ms
         ),
         SetRecoveryRole { account, is_granted: true } => {
-            format!("let account {account} replace the keys of any frozen account")
+            format!("let account {} replace the keys of any frozen account", account.to_address())
         }
         SetRecoveryRole { account, is_granted: false } => {
-            format!("revoke the role recovery of account {account}")
+            format!("revoke the role recovery of account {}", account.to_address())
         }
         SetBatchQuota { batch_quota_bytes } => {
             format!("set the batch quota to {batch_quota_bytes} bytes")
@@ -316,19 +316,20 @@ pub fn format_changes(changes: &[ConfigurationChange]) -> String {
 
 fn format_transaction(transaction: &Transaction) -> String {
     let body = transaction.get_body();
-    format_field("Sender", body.sender) + &format_operation(&body.operation)
+    format_field("Sender", body.sender.to_address()) + &format_operation(&body.operation)
 }
 
 pub fn format_operation(operation: &Operation) -> String {
     match operation {
         Operation::Transfer { recipient, amount_cents, memo } => [
-            format_field("Recipient", recipient),
+            format_field("Recipient", recipient.to_address()),
             format_field("Amount", format_amount(*amount_cents)),
             if memo.is_empty() { String::new() } else { format_field("Memo", format_bytes(memo)) },
         ]
         .concat(),
         Operation::RegisterAccount { public_key, roles } => {
-            format_field("New account", public_key) + &format_field("Roles", format_roles(*roles))
+            format_field("New account", public_key.to_address())
+                + &format_field("Roles", format_roles(*roles))
         }
         Operation::AnnounceAuction { open_ms, cutoff_ms } => {
             format_field("Opens", format_time(*open_ms))
@@ -347,7 +348,7 @@ pub fn format_operation(operation: &Operation) -> String {
             format_field("Auction", auction_id) + &format_field("Cutoff", format_time(*cutoff_ms))
         }
         Operation::HaltMarket {} | Operation::ResumeMarket {} => String::new(),
-        Operation::CancelAuction { auction_id } => format_field("Auction", auction_id),
+        Operation::CancelAuction { auction_id } => format_field("Cancels", auction_id),
         Operation::WithdrawBid { auction_id, bid_id, version } => {
             format_field("Auction", auction_id)
                 + &format_field("Withdrawal", format!("id {bid_id}, {}", format_version(*version)))
@@ -379,30 +380,35 @@ pub fn format_operation(operation: &Operation) -> String {
         Operation::UpdateConfiguration { update, .. } => format_changes(&update.changes),
         Operation::AddKey { key } => format_field("Add key", format_account_key(key)),
         Operation::RemoveKey { public_key } => {
-            format_field("Remove key", format!("{public_key}, and its open bids"))
+            format_field("Remove key", format!("{}, and its open bids", public_key.to_address()))
         }
         Operation::RotateKey { old_key, new_key } => {
             format_operation(&Operation::RemoveKey { public_key: *old_key })
-                + &format_field("New key", new_key)
+                + &format_field("New key", new_key.to_address())
         }
         Operation::SetThreshold { threshold } => format_field("Threshold", threshold),
-        Operation::FreezeAccount { account } => format_field("Freeze", account),
+        Operation::FreezeAccount { account } => format_field("Freeze", account.to_address()),
         Operation::UnfreezeAccount { account, cancels_recovery } => {
             let suffix = if *cancels_recovery { ", and cancel its recovery" } else { "" };
-            format_field("Unfreeze", format!("{account}{suffix}"))
+            format_field("Unfreeze", account.to_address() + suffix)
         }
         Operation::SetRoles { account, roles } => {
-            format_field("Account", account) + &format_field("Roles", format_roles(*roles))
+            format_field("Account", account.to_address())
+                + &format_field("Roles", format_roles(*roles))
         }
         Operation::SetAccountName { account, name } => {
-            format_field("Account", account) + &format_field("Name", format!("{name:?}"))
+            format_field("Account", account.to_address())
+                + &format_field("Name", format!("{name:?}"))
         }
         Operation::RecoverAccount { account, public_key } => {
-            format_field("Recover", account) + &format_field("New key", public_key)
+            format_field("Recover", account.to_address())
+                + &format_field("New key", public_key.to_address())
         }
         Operation::IssueMoney { recipient, amount_cents, reference } => {
-            format_field("Issue", format!("{} to {recipient}", format_amount(*amount_cents)))
-                + &format_field("Reference", format!("{reference:?}"))
+            format_field(
+                "Issue",
+                format!("{} to {}", format_amount(*amount_cents), recipient.to_address()),
+            ) + &format_field("Reference", format!("{reference:?}"))
         }
         Operation::RedeemMoney { amount_cents, reference } => {
             format_field("Redeem", format_amount(*amount_cents))

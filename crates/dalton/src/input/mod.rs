@@ -18,7 +18,7 @@ use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
-use dalton_client::files;
+use dalton_client::{find_pkcs11_uri, load_signer};
 use dalton_types::{PublicKey, Roles, Signer};
 use serde::de::{DeserializeOwned, IntoDeserializer, value};
 
@@ -38,15 +38,33 @@ pub fn parse_variant<T: DeserializeOwned>(text: &str) -> Result<T, value::Error>
     T::deserialize(text.trim().to_lowercase().replace('-', "_").into_deserializer())
 }
 
-/// Accepts a public key in hexadecimal, or the path of a key file.
+/// Accepts a dalton1... address or a public key in hexadecimal.
+pub fn parse_key_text(text: &str) -> Result<PublicKey> {
+    let is_address = text.trim().to_lowercase().starts_with("dalton");
+    Ok(if is_address { PublicKey::from_address(text)? } else { text.parse()? })
+}
+
+/// Accepts what [`parse_key_text`] does, the path of a key file, or a PKCS #11 URI.
 pub fn parse_public_key(text: &str) -> Result<PublicKey> {
-    match text.parse() {
+    let location = Path::new(text);
+    match parse_key_text(text) {
         Ok(public_key) => Ok(public_key),
-        Err(_) if Path::new(text).exists() => {
-            Ok(files::load_private_key(Path::new(text))?.get_public_key())
+        Err(_) if location.exists() || find_pkcs11_uri(location).is_some() => {
+            Ok(load_signer(location, None)?.get_public_key())
         }
         Err(error) => bail!("{text:?} is neither a key file nor a public key ({error})"),
     }
+}
+
+/// As [`parse_usable_key`], for a key that the ledger does not know yet and so cannot check.
+pub fn parse_new_key(text: &str) -> Result<PublicKey> {
+    let public_key = parse_usable_key(text)?;
+    ensure!(
+        text.parse::<PublicKey>().is_err(),
+        "hexadecimal has no checksum, so a new key must be a key file or the dalton1... address \
+         that `dalton key show` prints for its owner"
+    );
+    Ok(public_key)
 }
 
 /// As [`parse_public_key`], for a key that is to get money or a role.

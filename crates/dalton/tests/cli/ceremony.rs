@@ -5,7 +5,7 @@ const ALL_FILES: &str = "a.json b.json c.json";
 
 fn contribute(workspace: &Workspace, name: &str, port: usize, options: &str) {
     workspace.generate_key(&format!("{name}.key"));
-    let account = workspace.generate_key(&format!("{name}-account.key"));
+    let account = workspace.generate_address(&format!("{name}-account.key"));
     let addresses = format!("--peer-address 127.0.0.1:{port} --client-address 127.0.0.1:1{port}");
     let options = format!("--account {account}:100 --output {name}.json {options}");
     workspace.run_json(0, &format!("genesis contribute --key {name}.key {addresses} {options}"));

@@ -20,9 +20,13 @@ fn key_file_is_private_and_never_overwritten() {
 fn genesis_is_created_from_spreadsheet_exports() {
     let workspace = Workspace::new();
     let key = workspace.generate_key("a.key");
-    workspace
-        .write_file("validators.csv", format!("\u{feff}Name;Public Key;Stake\r\nBank;{key};7\r\n"));
-    let accounts = format!("Accounts\n\npublic_key\tbalance\troles\n{key}\t1.234,56\tOperator\n");
+    let address = key.parse::<dalton_types::PublicKey>().unwrap().to_address();
+    workspace.write_file(
+        "validators.csv",
+        format!("\u{feff}Name;Public Key;Stake\r\nBank;{address};7\r\n"),
+    );
+    let accounts =
+        format!("Accounts\n\npublic_key\tbalance\troles\n{address}\t1.234,56\tOperator\n");
     let utf16 =
         format!("\u{feff}{accounts}").encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>();
     workspace.write_file("accounts.txt", utf16);
@@ -50,7 +54,7 @@ fn invalid_arguments_are_json_errors_that_name_the_cause() {
     ] {
         workspace.assert_error(2, arguments, expected_cause);
     }
-    workspace.assert_error(1, &format!("genesis create --validator {key} --validator a.key"), &key);
+    workspace.assert_error(1, "genesis create --validator a.key --validator a.key", &key);
 }
 
 #[test]
@@ -82,7 +86,8 @@ fn testnet_start_leaves_foreign_and_failed_directories_unchanged() {
 #[test]
 fn a_new_chain_needs_stakes_whose_sealing_tolerates_f() {
     let workspace = Workspace::new();
-    let keys = Vec::from_iter((0..10).map(|index| workspace.generate_key(&format!("{index}.key"))));
+    let keys =
+        Vec::from_iter((0..10).map(|index| workspace.generate_address(&format!("{index}.key"))));
     let format_command = |stakes: &[u64]| {
         let options =
             keys.iter().zip(stakes).map(|(key, stake)| format!(" --validator {key}:{stake}"));

@@ -1,5 +1,6 @@
 //! End-to-end tests of the `dalton` binary.
 
+mod accounts;
 mod archive_node;
 mod archive_s3;
 mod archive_verify;

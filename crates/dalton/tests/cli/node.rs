@@ -12,8 +12,8 @@ pub const START: &str = "node start --config node/config.toml";
 /// Sets up a chain with one validator on ports that the operating system chooses.
 pub fn init_validator() -> Workspace {
     let workspace = Workspace::new();
-    let validator = workspace.generate_key("validator.key");
-    let [alice, bob] = ["alice.key", "bob.key"].map(|name| workspace.generate_key(name));
+    let validator = workspace.generate_address("validator.key");
+    let [alice, bob] = ["alice.key", "bob.key"].map(|name| workspace.generate_address(name));
     let accounts = format!("--account {alice}:1,000.00:operator --account {bob}:0");
     workspace.run_json(0, &format!("genesis create --validator {validator}:10 {accounts}"));
     let addresses = "--peer-listen 127.0.0.1:0 --client-listen 127.0.0.1:0";

@@ -40,6 +40,7 @@ impl Workspace {
         command.current_dir(self.0.path()).env("TMPDIR", self.0.path());
         command.env("DALTON_GENESIS", "testnet/genesis.json");
         command.env_remove("DALTON_ENDPOINTS").env_remove("DALTON_KEY").env_remove("RUST_LOG");
+        command.env("SOFTHSM2_CONF", "softhsm2.conf").env_remove("DALTON_ACCOUNT");
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
         command
     }
@@ -74,6 +75,10 @@ impl Workspace {
 
     pub fn generate_key(&self, name: &str) -> String {
         get_text(&self.run_json(0, &format!("key generate --output {name}"))["public_key"])
+    }
+
+    pub fn generate_address(&self, name: &str) -> String {
+        get_text(&self.run_json(0, &format!("key generate --output {name}"))["address"])
     }
 
     /// Submits `operation` through the client library, and returns its certified entry.

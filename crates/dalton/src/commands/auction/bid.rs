@@ -64,7 +64,7 @@ impl BidArguments {
         let auction_id = self.auction;
         let timeout = self.submission.connection.timeout;
         let mut session = self.submission.open_session(output)?;
-        let (client, bidder) = (session.client.clone(), session.key.get_public_key());
+        let (client, bidder) = (session.client.clone(), session.key.get_account());
         let lookups = async {
             let measure_clock = async {
                 Ok(tokio::try_join!(client.get_cluster_time(), client.measure_safe_lead())?.1)

@@ -122,7 +122,7 @@ impl Arguments {
             if let (Some(TransactionResult::AuctionAlreadyCreated), Some(reference)) =
                 (result, terms.reference)
             {
-                let (client, sender) = (session.client.clone(), submission.get_sender());
+                let (client, sender) = (session.client.clone(), session.key.account);
                 let mut report = submission.create_report(&client);
                 // The outcome is certified, so a failed lookup must not hide it.
                 if let Ok(Some(auction)) =

@@ -6,9 +6,9 @@ use dalton_types::{CreditLimit, MAX_CREDIT_LIMITS_PER_TRANSACTION, Operation};
 
 use crate::input::amount::parse_amount;
 use crate::input::columns::{Column, ColumnKind};
-use crate::input::parse_usable_key;
 use crate::input::records::parse_records;
 use crate::input::text::read_table_text;
+use crate::input::{parse_key_text, parse_usable_key};
 use crate::output::{Output, Report};
 use crate::submission::SubmissionArguments;
 
@@ -38,7 +38,10 @@ impl Arguments {
         let Self { bidder_list, limit: mut limits, limits_file, submission } = self;
         if let Some(path) = limits_file {
             let parse_row = |[bidder, limit]: [&str; 2]| {
-                Ok(CreditLimit { bidder: bidder.parse()?, limit_cents: parse_amount(limit)? })
+                Ok(CreditLimit {
+                    bidder: parse_key_text(bidder)?,
+                    limit_cents: parse_amount(limit)?,
+                })
             };
             limits = read_table_text(&path)
                 .and_then(|text| parse_records(output, &text, COLUMNS, parse_row))

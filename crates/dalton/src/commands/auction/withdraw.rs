@@ -30,7 +30,7 @@ impl Arguments {
     pub async fn run(self, output: Output) -> Result<Report> {
         let Self { auction: auction_id, bid_id, bid_version, prepare, submission } = self;
         let mut session = submission.open_session(output)?;
-        let (client, bidder) = (session.client.clone(), session.key.get_public_key());
+        let (client, bidder) = (session.client.clone(), session.key.get_account());
         let operation = match bid_version {
             Some(version) => Some(Operation::WithdrawBid { auction_id, bid_id, version }),
             None => {

@@ -140,6 +140,8 @@ fn list_requests(fixture: &Fixture, height: Height) -> Vec<Request> {
         StateQuery::Loan(fixture.loan_id),
         StateQuery::Loans { account: alice, after: None },
         StateQuery::OpenBids { auction_id, bidder: alice },
+        StateQuery::AccountProfile(alice),
+        StateQuery::MoneySupply,
     ];
     let mut queries = vec![
         Query::Status,

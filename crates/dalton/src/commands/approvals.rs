@@ -1,0 +1,114 @@
+//! `transaction approve` and `transaction submit`.
+
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use dalton_client::approvals::OperationFile;
+use dalton_client::{SubmitOptions, files, load_signer};
+use dalton_types::ChainContext;
+
+use crate::connection::ConnectionArguments;
+use crate::format::{describe_proposal, format_path, format_time};
+use crate::output::{ExitStatus, Output, Report};
+use crate::runtime::Interrupts;
+use crate::submission::{Submission, choose_certificate_path};
+
+#[derive(clap::Args)]
+pub struct ApproveArguments {
+    /// A file from --propose, or another owner's approval of it
+    file: PathBuf,
+    /// The chain's genesis file, from a source that you trust
+    #[arg(long, value_name = "FILE", env = "DALTON_GENESIS")]
+    genesis: PathBuf,
+    /// The owner's key file, or a pkcs11: URI
+    #[arg(long, value_name = "FILE", requires = "output")]
+    key: Option<PathBuf>,
+    /// The approval file to create; it must not exist
+    #[arg(long, short, value_name = "FILE", requires = "key")]
+    output: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct SubmitArguments {
+    /// The approval files of one proposal
+    #[arg(value_name = "FILE", required = true)]
+    files: Vec<PathBuf>,
+    /// The certificate file to create; it must not exist [default: certificate-ID.json]
+    #[arg(long, value_name = "FILE")]
+    certificate: Option<PathBuf>,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+fn load_verified_file(path: &Path, context: &ChainContext) -> Result<OperationFile> {
+    let file = OperationFile::load(path)?;
+    file.verify(context).with_context(|| format!("proposal file {}", path.display()))?;
+    Ok(file)
+}
+
+impl ApproveArguments {
+    pub fn run(self) -> Result<Report> {
+        let (_, context) = files::load_genesis(&self.genesis)?;
+        let mut file = load_verified_file(&self.file, &context)?;
+        let Some((key, path)) = self.key.zip(self.output) else {
+            let mut report = describe_proposal(&file);
+            report.text += "\nNothing is signed. To sign it, add --key and --output.";
+            return Ok(report);
+        };
+        file.add_approval(&load_signer(&key, None)?);
+        file.verify(&context)?;
+        file.save(&path)?;
+        let mut report = describe_proposal(&file);
+        report.add_field("Approval", path.display(), "approval_file", format_path(&path));
+        Ok(report)
+    }
+}
+
+impl SubmitArguments {
+    pub async fn run(self, output: Output) -> Result<Report> {
+        let client = self.connection.create_client()?;
+        let mut file = load_verified_file(&self.files[0], client.get_context())?;
+        for path in &self.files[1..] {
+            file.merge_approvals(load_verified_file(path, client.get_context())?)?;
+        }
+        ensure!(
+            !file.approvals.is_empty(),
+            "no file holds an approval; see `dalton transaction approve`"
+        );
+        let now_ms = client
+            .get_cluster_time()
+            .await
+            .context("nothing was submitted, because the cluster is unavailable")?;
+        let (expiry_ms, expiry) = (file.proposal.expiry_ms, format_time(file.proposal.expiry_ms));
+        ensure!(
+            now_ms < expiry_ms,
+            "the proposal expired at {expiry}; before you propose it again, check in the account's \
+             statement that nobody submitted it earlier"
+        );
+        let transaction = file.proposal.create_transaction(&file.approvals, now_ms);
+        let certificate_path =
+            choose_certificate_path(self.certificate.as_deref(), transaction.get_id(), None)?;
+        let mut interrupts = Interrupts::register()?;
+        output.print_notice(&format!("Submitting transaction {}", transaction.get_id()));
+        let deadline = Some(Instant::now() + self.connection.timeout);
+        let outcome = client.submit_with_options(
+            transaction.clone(),
+            SubmitOptions { deadline, ..SubmitOptions::default() },
+        );
+        let result = interrupts.run_until_signal(outcome).await;
+        let submission =
+            Submission::Sent { transaction: Box::new(transaction), certificate_path, result };
+        let is_committed = submission.get_certificate().is_some();
+        let mut report = submission.create_report(&client);
+        if !is_committed {
+            report.status = ExitStatus::Undetermined;
+            report.json["proposal_expiry_ms"] = expiry_ms.0.into();
+            report.text += &format!(
+                "\nAnother transaction may have executed the proposal, or can until {expiry}. \
+                 Submitting these files again is safe; a new proposal is not."
+            );
+        }
+        Ok(report)
+    }
+}

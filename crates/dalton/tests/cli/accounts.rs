@@ -1,0 +1,104 @@
+use serde_json::Value;
+
+use crate::support::*;
+
+const HSM_KEY: &str =
+    "pkcs11:token=bank;object=bid%20key?module-path=/usr/lib/softhsm/libsofthsm2.so&pin-source=pin";
+
+fn create_token(workspace: &Workspace) {
+    std::fs::create_dir(workspace.get_path("tokens")).unwrap();
+    workspace.write_file("softhsm2.conf", "directories.tokendir = tokens\n");
+    workspace.write_file("pin", "1234\n");
+    let arguments = "--init-token --free --label bank --pin 1234 --so-pin 5678".split(' ');
+    let output = workspace.create_command("softhsm2-util").args(arguments).output();
+    assert!(output.expect("the package softhsm2 is installed").status.success());
+}
+
+/// Two of the operator's three owners approve `command` in the files `NAME.*`.
+fn submit_approved(workspace: &Workspace, expected_code: i32, name: &str, command: &str) -> Value {
+    workspace.run_json(0, &format!("{command} --key operator.key --propose {name}"));
+    for owner in ["ann", "ben"] {
+        workspace.run_json(
+            0,
+            &format!("transaction approve {name} --key {owner}.key -o {name}.{owner}"),
+        );
+    }
+    workspace.run_json(expected_code, &format!("transaction submit {name}.ben {name}.ann"))
+}
+
+#[test]
+fn two_owners_onboard_a_bank_that_bids_from_a_module_and_is_recovered() {
+    let workspace = Workspace::new();
+    workspace.run_json(0, "testnet start --validators 1");
+    std::fs::copy(workspace.get_path("testnet/operator.key"), workspace.get_path("operator.key"))
+        .unwrap();
+    let [_, _, bank, _] =
+        ["ann.key", "ben.key", "bank.key", "new.key"].map(|name| workspace.generate_key(name));
+    for command in ["add-key ann.key", "add-key ben.key", "set-threshold 2"] {
+        workspace.run_json(0, &format!("account {command} --key operator.key"));
+    }
+    let refused = workspace.run_json(5, "account register bank.key --key operator.key");
+    assert_eq!(refused["refusal"]["cause"], "below_threshold");
+    submit_approved(&workspace, 0, "register", "account register bank.key");
+    let issue = "money issue --to bank.key --amount 5,000.00 --reference";
+    submit_approved(&workspace, 0, "issue", &format!("{issue} 'FW 1'"));
+    let repeated = submit_approved(&workspace, 3, "again", &format!("{issue} ' fw  1'"));
+    assert_eq!(repeated["result"], "payment_already_applied");
+    workspace.assert_error(1, "transaction submit issue.ann again.ben", "different proposals");
+    workspace.write_file("changed", workspace.read_file("issue.ann").replace("500000", "900000"));
+    workspace.assert_error(1, "transaction approve changed", "not its signature");
+    assert_eq!(workspace.run_json(0, "money supply")["issued_cents"], 500_000);
+
+    create_token(&workspace);
+    let address =
+        get_text(&workspace.run_json(0, &format!("key generate -o {HSM_KEY}"))["address"]);
+    workspace.assert_error(1, &format!("key generate -o {HSM_KEY}"), "has 3 objects");
+    workspace.run_json(0, &format!("account add-key {address} --scope bid --key bank.key"));
+    let as_bank = format!("--key {HSM_KEY} --account {bank}");
+    let refused =
+        workspace.run_json(5, &format!("transfer --to operator.key --amount 1 {as_bank}"));
+    assert_eq!(refused["refusal"]["cause"], "out_of_scope");
+    submit_approved(
+        &workspace,
+        0,
+        "roles",
+        "account set-roles testnet/alice.key --roles auctioneer",
+    );
+    let created = workspace.run_json(0, "auction create --direction borrow --offering 1,000.00 --reserve-rate 5% --cutoff +8s --maturity +1d --key testnet/alice.key");
+    let id = get_text(&created["auction_id"]);
+    workspace
+        .run_json(0, &format!("auction bid --auction {id} --amount 1,000.00 --rate 4% {as_bank}"));
+    wait_until("the bank has lent", || {
+        let loans = workspace.run_json(0, "loan show --account bank.key");
+        !loans["loans"][0].is_null()
+    });
+
+    submit_approved(&workspace, 0, "freeze", "account freeze bank.key");
+    let theft = "transfer --to operator.key --amount 1 --key bank.key";
+    assert_eq!(workspace.run_json(5, theft)["refusal"]["cause"], "frozen");
+    submit_approved(&workspace, 0, "recover", "account recover bank.key new.key");
+    wait_until("the keys are replaced", || {
+        workspace.run_json(0, &format!("account get {bank}"))["pending_recovery"].is_null()
+    });
+    submit_approved(&workspace, 0, "unfreeze", "account unfreeze bank.key");
+    assert_eq!(workspace.run_json(5, theft)["refusal"]["cause"], "unknown_key");
+    workspace.run_json(0, "transfer --to operator.key --amount 1 --key new.key --account bank.key");
+    assert_eq!(workspace.run_json(0, &format!("account get {bank}"))["balance_cents"], 399_900);
+}
+
+#[test]
+fn a_new_key_needs_an_address_with_a_valid_checksum() {
+    let workspace = Workspace::new();
+    let key = workspace.run_json(0, "key generate -o a.key");
+    let (address, hexadecimal) = (get_text(&key["address"]), get_text(&key["public_key"]));
+    let mut mistyped = address.clone();
+    mistyped.replace_range(20..21, if &address[20..21] == "q" { "p" } else { "q" });
+    for command in ["register", "add-key", "rotate-key", "recover a.key"] {
+        for (key, expected) in [(&hexadecimal, "has no checksum"), (&mistyped, "may be mistyped")] {
+            let text = workspace.run_text(2, &format!("account {command} {key} --key a.key"));
+            assert!(text.contains(expected), "{text}");
+        }
+    }
+    workspace.run_json(0, &format!("genesis create --validator {}", address.to_uppercase()));
+    assert!(workspace.read_file("genesis.json").contains(&hexadecimal));
+}
