@@ -34,6 +34,7 @@ Cancelling a held auction gives `cutoff_too_near` in the last 2 s of each extens
 
 - `mixed_operations.rs` mixes refinancing, halts, outages, postponements, cancellations, freezes, key removals, negative rates, rounds of several blocks and deferred books.
   It checks the supply, audits, balances against events, credit, that nothing is left waiting, and a replay with snapshots. About 1,400 seeds passed after the fixes, and the suite runs 16.
+- The properties that block times and later input change no award passed on 600 further seeds each. They include no halt.
 - On four processes, loans were refinanced across a halt with a killed leader, and then across a crash of all validators at the cutoff. Both audits verified, and the statement added up.
 - By reading only: the accumulated skew penalty convicts no honest validator, because its signing stops at least 25 s plus its lag before the total convicts.
   The cost is availability: the last 25 s of accused time take about 42 minutes to clear, in which a validator with an undisciplined source signs nothing.
