@@ -49,6 +49,11 @@ pub enum Denial {
     Forbidden,
     #[error("the read token has expired")]
     TokenExpired,
+    /// A client's explanation of [`Self::KeyRequired`]. No node sends it.
+    #[error(
+        "a key is proved to an archive's URL only if that ends in #ARCHIVE_KEY, in hexadecimal"
+    )]
+    ArchiveKeyRequired,
 }
 
 impl Request {

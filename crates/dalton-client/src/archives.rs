@@ -270,6 +270,11 @@ impl Validators {
     ) -> ArchiveAnswer<T> {
         let failure = match self.query_archive(endpoint, query).await {
             Ok(Reply::Failed(QueryError::NotRetained)) => return ArchiveAnswer::NotHeld,
+            Ok(Reply::Failed(QueryError::Denied(Denial::KeyRequired)))
+                if self.authenticator.reader.get().is_some() && endpoint.is_url() =>
+            {
+                return ArchiveAnswer::Denied(Denial::ArchiveKeyRequired);
+            }
             Ok(Reply::Failed(QueryError::Denied(denial))) => return ArchiveAnswer::Denied(denial),
             Ok(Reply::Failed(error)) => error.describe_for_archive(),
             Ok(Reply::Pending | Reply::Signed(_) | Reply::Status(_)) => {

@@ -30,8 +30,7 @@ pub(crate) struct Authenticator {
 
 #[derive(Default)]
 struct HttpPort {
-    /// What the node stated when it last refused a token.
-    node_key: Option<PublicKey>,
+    /// From the time that the node stated when it last refused a token.
     clock_offset_ms: i64,
     /// With the local time of its signing.
     token: Option<(Timestamp, ReadToken)>,
@@ -44,8 +43,8 @@ impl Authenticator {
         Self { configurations, reader, archive_keys, http_ports }
     }
 
-    /// Fails if the ledger has another key than `key` for `endpoint`. The ledger has none for an
-    /// archive's address that only the user has given.
+    /// Fails if the address or the ledger has another key than `key` for `endpoint`. The ledger has
+    /// none for an archive's address that only the user has given.
     pub fn check_node_key<'a>(
         &'a self,
         endpoint: &'a Endpoint,
@@ -67,6 +66,9 @@ impl Authenticator {
             let context = self.configurations.get_latest();
             return context.validators.get_public_key(endpoint.validator) == Some(key);
         }
+        if let (_, Some(expected_key)) = endpoint.split_node_key() {
+            return key == expected_key;
+        }
         let archives = lock_mutex(&self.archive_keys);
         let mut listed = archives.iter().filter(|entry| entry.0 == endpoint.address).peekable();
         listed.peek().is_none() || listed.any(|entry| entry.1 == key)
@@ -81,18 +83,21 @@ impl Authenticator {
         ))
     }
 
+    /// The node's key never comes from a response, or any server could get a token for another node.
     pub fn get_http_token(&self, endpoint: &Endpoint) -> Option<ReadToken> {
         let (reader, now_ms) = (self.reader.get()?, read_system_time_ms());
+        let (context, index) = (self.configurations.get_latest(), endpoint.validator);
+        let node_key = context.validators.get_public_key(index).or(endpoint.split_node_key().1);
+        // A validator that is not known yet refuses the token, and the client then fetches proofs.
+        let node_key = node_key.or((!endpoint.is_archive()).then_some(PublicKey::ZERO))?;
         let mut ports = lock_mutex(&self.http_ports);
         let port = ports.entry(endpoint.address.clone()).or_default();
         port.token.take_if(|(signed_ms, _)| signed_ms.0.abs_diff(now_ms.0) > TOKEN_RENEWAL_MS);
         let sign_token = || {
-            let (context, index) = (self.configurations.get_latest(), endpoint.validator);
-            let node_key = context.validators.get_public_key(index).or(port.node_key);
             let node_time_ms = Timestamp(now_ms.0.wrapping_add_signed(port.clock_offset_ms));
             let audience = Audience::HttpPort {
                 index,
-                node_key: node_key.unwrap_or(PublicKey::ZERO),
+                node_key,
                 expiry_ms: node_time_ms.add_ms(TOKEN_LIFETIME_MS),
             };
             (now_ms, ReadToken::sign(&context, &**reader, audience))
@@ -100,10 +105,10 @@ impl Authenticator {
         Some(port.token.get_or_insert_with(sign_token).1)
     }
 
-    /// `node_key` must have passed [`Self::check_node_key`].
-    pub fn correct_http_port(&self, endpoint: &Endpoint, node_key: PublicKey, time_ms: u64) {
+    /// Discards the token that the node has refused at its time `time_ms`.
+    pub fn correct_http_port(&self, endpoint: &Endpoint, time_ms: u64) {
         let clock_offset_ms = time_ms.wrapping_sub(read_system_time_ms().0) as i64;
-        let port = HttpPort { node_key: Some(node_key), clock_offset_ms, token: None };
+        let port = HttpPort { clock_offset_ms, token: None };
         lock_mutex(&self.http_ports).insert(endpoint.address.clone(), port);
     }
 }

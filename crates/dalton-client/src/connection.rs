@@ -59,7 +59,7 @@ pub(crate) enum ConnectionError {
     Address(#[from] InvalidAddress),
     #[error("HTTP status {0}")]
     HttpStatus(reqwest::StatusCode),
-    #[error("it presents the key {0}, which is not its key in the ledger")]
+    #[error("it presents the key {0}, which is not its key in the ledger or in its address")]
     WrongKey(PublicKey),
     #[error("it has left the validator set")]
     Removed,

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use dalton_types::ValidatorIndex;
+use dalton_types::{PublicKey, ValidatorIndex};
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,7 @@ pub struct Endpoint {
     #[serde(with = "nullable_index")]
     pub validator: ValidatorIndex,
     /// `HOST:PORT` of the binary port, or the `http://` or `https://` URL of the HTTP port.
+    /// An archive's can end in `#` and its public key, without which a URL gets no read token.
     pub address: String,
 }
 
@@ -37,6 +38,15 @@ impl Endpoint {
 
     pub fn is_url(&self) -> bool {
         self.address.contains("://")
+    }
+
+    /// Returns the address without the node's key, and that key.
+    pub(crate) fn split_node_key(&self) -> (&str, Option<PublicKey>) {
+        let parts = self.address.rsplit_once('#').filter(|_| self.is_archive());
+        match parts.map(|(location, key)| (location, key.parse())) {
+            Some((location, Ok(key))) => (location, Some(key)),
+            _ => (&self.address, None),
+        }
     }
 
     pub fn check_address(&self) -> Result<(), InvalidAddress> {
@@ -61,12 +71,12 @@ impl Endpoint {
                 && url.query().or(url.fragment()).is_none()
                 && !url.path().contains('@')
         };
-        let url = Url::parse(&self.address).ok().filter(is_valid);
+        let url = Url::parse(self.split_node_key().0).ok().filter(is_valid);
         url.ok_or_else(|| InvalidAddress(self.redact_address()))
     }
 
     pub(crate) fn split_host_port(&self) -> Result<(&str, u16), InvalidAddress> {
-        let parts = self.address.rsplit_once(':').and_then(|(host, port)| {
+        let parts = self.split_node_key().0.rsplit_once(':').and_then(|(host, port)| {
             let is_valid = !host.is_empty() && !host.contains([' ', '/', '@']);
             is_valid.then_some(host).zip(port.parse().ok())
         });

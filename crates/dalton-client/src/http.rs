@@ -317,13 +317,13 @@ impl Target {
         group: &RequestGroup,
     ) -> Result<reqwest::Response, ConnectionError> {
         let mut response = self.send_once(group).await?;
-        // The local clock is wrong, or the node's key is not known yet.
+        // The local clock is wrong, or a validator's key is not known yet.
         if let Some(authenticator) = &self.transport.authenticator
             && let Some(node_key) = parse_header(&response, NODE_KEY_HEADER)
             && let Some(time_ms) = parse_header(&response, NODE_TIME_HEADER)
         {
             authenticator.check_node_key(&self.endpoint, &self.transport, node_key).await?;
-            authenticator.correct_http_port(&self.endpoint, node_key, time_ms);
+            authenticator.correct_http_port(&self.endpoint, time_ms);
             response = self.send_once(group).await?;
         }
         // The body of an error is omitted, because a proxy's page can quote the credential.

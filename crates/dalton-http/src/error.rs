@@ -120,7 +120,7 @@ impl From<QueryError> for ApiError {
             }
             QueryError::Overloaded => ErrorCode::Overloaded,
             QueryError::Unavailable | QueryError::ClearanceUnavailable => ErrorCode::Unavailable,
-            QueryError::Denied(Denial::KeyRequired) => {
+            QueryError::Denied(Denial::KeyRequired | Denial::ArchiveKeyRequired) => {
                 let message =
                     format!("{error}; put the output of `dalton token` in the header Dalton-Token");
                 return ErrorCode::KeyRequired.with_message(message);

@@ -1,5 +1,6 @@
 //! Private reads, on validator and archive processes with the default `read_access`.
 
+mod archive_urls;
 mod fixture;
 mod revocation;
 mod walk;
@@ -14,6 +15,8 @@ use crate::support::get_text;
 #[test]
 fn no_interface_shows_an_account_to_another_reader() {
     let fixture = Fixture::start();
+    fixture.runtime.block_on(archive_urls::check_impersonation(&fixture));
+    archive_urls::check_commands(&fixture);
     check_commands(&fixture);
     check_http_tokens(&fixture);
     walk::walk_http_routes(&fixture);

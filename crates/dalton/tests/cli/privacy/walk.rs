@@ -97,7 +97,9 @@ pub fn walk_operator_ports(fixture: &Fixture) {
 pub async fn walk_binary_requests(fixture: &Fixture) {
     let mut private_count = 0;
     for node in &fixture.nodes {
-        let url = Endpoint { address: format!("http://{}", node.http_address), ..node.endpoint };
+        let mut url =
+            Endpoint { address: format!("http://{}", node.http_address), ..node.endpoint };
+        url.address.extend(url.is_archive().then(|| format!("#{}", node.key)));
         for endpoint in [&node.endpoint, &url] {
             for index in 0..list_requests(fixture, Height(0)).len() {
                 let send_as = async |reader, request: &Request| {
