@@ -194,6 +194,12 @@ pub(crate) fn execute_block(
     }
     let (mut salt_secret, mut salt_seed) = (parent.salt_secret, None);
     if input.rules_version >= RulesVersion::V4 {
+        // One account can send every first transaction, but none can read the dealers' logs.
+        let is_upgrade = parent.rules_version < RulesVersion::V4;
+        if let Some(logs_hash) = sealing_hash.or(is_upgrade.then(|| Digest::hash_value(&*sealing)))
+        {
+            salt_secret = Digest::hash_value(&(salt_secret, logs_hash)).0;
+        }
         if let Some(transaction) = transactions.first() {
             salt_secret = Digest::hash_value(&(salt_secret, transaction.get_body())).0;
         }

@@ -717,12 +717,15 @@ class AuctionModel:
         stop_out_ppm, proration, awards = clear_auction(auction.terms, valid)
         settlements, loan_count = [], 0
         for bidder in auction.limits:
-            limits = self.get_clearing_limits(auction, bidder)
+            funds_cents, credit_cents = self.get_clearing_limits(auction, bidder)
             bids = tuple(
                 replace(outcome, award=awards.get(position))
                 for position, (owner, outcome) in outcomes.items()
                 if owner == bidder
             )
+            bid_cents = sum(bid.content.amount_cents for bid in bids if bid.content)
+            max_cents = max(bid_cents, auction.terms.lot_cents)
+            limits = funds_cents and min(funds_cents, max_cents), credit_cents
             settlements.append(Settlement(auction.id, bidder, *limits, bids, loan_count))
             loan_count += sum(bid.award is not None for bid in bids)
         result = AuctionResult(

@@ -137,7 +137,7 @@ class LoanModel:
         debt = self.debts[repayment.loan_id].accrue_interest(time_ms)
         loan, due_cents = debt.loan, debt.get_due_cents()
         if sender != loan.borrower:
-            return Result.MISSING_ROLE
+            return Result.MISSING_ROLE if sender == loan.lender else Result.UNKNOWN_LOAN
         if loan.id in self.round_ids or must_be_collected or debt.has_reached_zero(time_ms):
             return Result.LOAN_IN_COLLECTION
         if loan.status == LoanStatus.REPAID:

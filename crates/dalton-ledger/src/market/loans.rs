@@ -346,7 +346,13 @@ impl MarketExecution<'_> {
         let loan = self.market.loans.find_loan(id, self.time_ms);
         let mut loan = loan.ok_or(TransactionResult::UnknownLoan)?;
         if loan.get_parties().1.index != sender_index {
-            return Err(TransactionResult::MissingRole);
+            // That a loan exists after its maturity would tell any account of a default.
+            let is_hidden = self.rules_version >= RulesVersion::V4
+                && loan.get_parties().0.index != sender_index;
+            return Err(match is_hidden {
+                true => TransactionResult::UnknownLoan,
+                false => TransactionResult::MissingRole,
+            });
         }
         if self.market.collection.is_in_round(id)
             || self.must_be_collected(&loan)

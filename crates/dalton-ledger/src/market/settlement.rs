@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_auction::{FinalBid, clear_bids};
 use dalton_types::{
     AuctionPhase, AuctionResult, AuctionTerms, BidAward, BidOutcome, BidderLimits,
-    BidderSettlement, EventStatus, LedgerEvent, LoanId,
+    BidderSettlement, EventStatus, LedgerEvent, LoanId, RulesVersion,
 };
 
 use super::closing::{ClosedAuction, Participant};
@@ -195,7 +195,13 @@ impl MarketExecution<'_> {
         }
 
         let (bid_count, first_loan_index) = (bids.len(), progress.loan_count);
-        let (auction_id, limits) = (closed.id, progress.limits[bidder_index]);
+        let (auction_id, mut limits) = (closed.id, progress.limits[bidder_index]);
+        if self.rules_version >= RulesVersion::V4 {
+            // The auctioneer reads this event. Funds beyond the bids and one lot decide nothing.
+            let amounts = bids.iter().filter_map(|bid| Some(bid.content?.amount_cents));
+            let max_cents = amounts.fold(0, u64::saturating_add).max(terms.clearing.lot_cents);
+            limits.funds_cents = limits.funds_cents.map(|cents| cents.min(max_cents));
+        }
         let settlement =
             BidderSettlement { auction_id, bidder: bidder.key, limits, bids, first_loan_index };
         self.events.push(LedgerEvent::BidderSettled { settlement });

@@ -10,6 +10,7 @@ mod keys;
 mod market;
 mod model;
 mod penalties;
+mod salts;
 mod sealing;
 mod snapshots;
 mod speculation;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use dalton_ledger::{COLLECTION_STEPS_PER_BLOCK, LOANS_PER_BLOCK, SETTLED_BIDDERS_PER_BLOCK};
 use dalton_types::*;
 
+use super::funds::queue_excessive_bid;
 use super::harness::*;
 use crate::fixture::*;
 
@@ -32,6 +33,7 @@ fn run_auction(direction: Direction) -> Harness {
         [(); WAITING_AUCTION_COUNT].map(|()| harness.create_auction_as(other, later_terms));
     bidders.for_each(|bidder| harness.queue_bid(id, bidder, 0, 1, 0));
     later_ids.iter().for_each(|&id| harness.queue_bid(id, AUCTIONEER, 0, 1000, 0));
+    queue_excessive_bid(&mut harness, later_ids.into_iter().min().unwrap(), AUCTIONEER);
     harness.commit_after(1);
     harness.commit_at(later_terms.clearing.cutoff_ms);
     assert_eq!(harness.settle_auction(id).award_count as usize, BIDDER_COUNT);
@@ -88,6 +90,7 @@ fn corrections_for_version_1_loans_use_the_visit_budget() {
     let later_ids =
         [(); WAITING_AUCTION_COUNT].map(|()| harness.create_auction_as(other, later_terms));
     later_ids.iter().for_each(|&id| harness.queue_bid(id, AUCTIONEER, 0, 1000, 0));
+    queue_excessive_bid(&mut harness, later_ids.into_iter().min().unwrap(), AUCTIONEER);
     harness.commit_after(1);
     harness.commit_at(later_terms.clearing.cutoff_ms);
     let first_id = later_ids.into_iter().min().unwrap();

@@ -6,6 +6,7 @@ use dalton_ledger::{
 use dalton_types::TransactionResult::*;
 use dalton_types::*;
 
+use super::funds::queue_excessive_bid;
 use super::harness::*;
 use super::opening::check_replay;
 use crate::fixture::*;
@@ -58,6 +59,7 @@ fn bidder_of_a_deferred_book_can_neither_remove_nor_add_funds() {
     let terms = harness.create_terms();
     let ids: [_; 4] = create_large_books(&mut harness, terms);
     harness.queue_bid(ids[3], 1, 0, 900_000, 50);
+    queue_excessive_bid(&mut harness, ids[3], 1);
     harness.queue_bid(ids[3], 2, 0, 1_200_000, 0);
     // The snapshot after the closing block has deferred books and logged changes.
     while harness.fixture.ledger.get_height().0 < 2 * SNAPSHOT_INTERVAL_BLOCKS - 1 {
@@ -104,6 +106,7 @@ fn later_auction_that_is_visited_first_keeps_its_hold_and_draws_second() {
     later_terms.clearing.cutoff_ms.0 += INTERVAL_MS;
     let later_id = harness.create_auction_as(other, later_terms);
     [ids[2], later_id].into_iter().for_each(|id| harness.queue_bid(id, 1, 0, 600_000, 0));
+    [ids[2], later_id].into_iter().for_each(|id| queue_excessive_bid(&mut harness, id, 1));
     harness.commit_after(1);
     harness.queue_operation(2, create_transfer(1, 200_000));
     commit_cutoff(&mut harness, terms);
@@ -188,6 +191,7 @@ fn book_that_spans_three_blocks_keeps_the_funds_of_the_cutoff_and_opens_whole() 
     harness.account_count += 1;
     harness.queue_operation(2, create_transfer(last_bidder, 1000));
     [1, last_bidder].into_iter().for_each(|bidder| harness.queue_bid(id, bidder, 0, 1000, 0));
+    [1, last_bidder].into_iter().for_each(|bidder| queue_excessive_bid(&mut harness, id, bidder));
     // The snapshot after the closing block has a book that is partly visited.
     while harness.fixture.ledger.get_height().0 < 2 * SNAPSHOT_INTERVAL_BLOCKS - 1 {
         harness.commit_after(1);

@@ -6,6 +6,11 @@ use dalton_types::*;
 use super::harness::*;
 use crate::fixture::*;
 
+/// Queues a bid that cannot be valid, so that the bidder's settlement shows all its funds.
+pub fn queue_excessive_bid(harness: &mut Harness, id: AuctionId, bidder: usize) {
+    harness.queue_bid(id, bidder, u32::MAX, u64::MAX, 0);
+}
+
 #[test]
 fn bidder_can_neither_remove_nor_add_funds_after_the_cutoff() {
     let mut harness = Harness::new();
@@ -107,4 +112,21 @@ fn credit_limit_spans_auctions_and_a_repayment_frees_it_from_the_next_cutoff() {
     let loan_id = LoanId { auction_id, index: 0 };
     assert_eq!(run_auction(&mut harness, Some(loan_id)).1, CreditLimitExceeded);
     assert_eq!(run_auction(&mut harness, None).1, Valid);
+}
+
+#[test]
+fn a_settlement_shows_no_funds_beyond_the_bids_or_one_lot() {
+    for (rules_version, expected_cents) in
+        [(RulesVersion::V3, [1_000_000; 3]), (RulesVersion::CURRENT, [5000, 1000, 1_000_000])]
+    {
+        let mut harness = Harness::with_rules(rules_version);
+        let id = harness.create_auction(harness.create_terms());
+        for (bidder, bid_id, cents) in [(1, 0, 2000), (1, 1, 3000), (2, 0, 1), (3, 0, 1_001_000)] {
+            harness.queue_bid(id, bidder, bid_id, cents, 0);
+        }
+        harness.close_auction(id);
+        assert_eq!(harness.settle_auction(id).total_awarded_cents, 5000);
+        let funds = harness.list_settlements(id).into_iter().map(|it| it.limits.funds_cents);
+        assert_eq!(Vec::from_iter(funds), expected_cents.map(Some));
+    }
 }

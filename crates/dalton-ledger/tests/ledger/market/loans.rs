@@ -36,12 +36,16 @@ fn partial_repayments_reduce_the_principal_and_the_last_pays_all_interest() {
     let unknown = Loan { id: LoanId { index: 1, ..loan.id }, ..loan };
     harness.queue_operation(1, create_repayment(&unknown, None));
     harness.queue_operation(2, create_repayment(&loan, None));
+    harness.queue_operation(AUCTIONEER, create_repayment(&loan, None));
     for cents in [0, 360_001, 180_000] {
         harness.queue_operation(1, create_repayment(&loan, Some(cents)));
     }
     // The two periods earn 200.25 and 50.25 cents, which only together round up.
     let results = harness.commit_after(2 * DAY_MS + 216_000);
-    assert_eq!(results, [UnknownLoan, MissingRole, InvalidRepayment, InvalidRepayment, Applied]);
+    assert_eq!(
+        results,
+        [UnknownLoan, UnknownLoan, MissingRole, InvalidRepayment, InvalidRepayment, Applied]
+    );
     assert_eq!(harness.get_loan(loan.id).unwrap().interest_cents, 200);
     harness.commit_after(DAY_MS + 432_000 - 1);
     assert_eq!(harness.get_loan(loan.id).unwrap().interest_cents, 250);

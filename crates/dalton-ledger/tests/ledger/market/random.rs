@@ -209,7 +209,10 @@ fn replay_funds(harness: &Harness) -> Vec<u64> {
                         let (paid_cents, received_cents) =
                             ambiguous_cents.remove(&(auction_id, bidder)).unwrap_or_default();
                         let known_cents = i128::from(funds_at_cutoff[&auction_id][&bidder] as i64);
-                        let expected = known_cents - paid_cents..=known_cents + received_cents;
+                        let contents = bids.iter().filter_map(|bid| bid.content);
+                        let bid_cents: i128 = contents.map(|it| i128::from(it.amount_cents)).sum();
+                        let expected =
+                            bid_cents.min(known_cents - paid_cents)..=known_cents + received_cents;
                         assert!(
                             expected.contains(&funds_cents.into()),
                             "funds_cents is {funds_cents}, expected {expected:?}"

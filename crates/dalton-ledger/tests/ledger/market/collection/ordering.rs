@@ -5,6 +5,7 @@ use dalton_types::Direction::*;
 use dalton_types::LoanStatus::*;
 
 use super::*;
+use crate::market::funds::queue_excessive_bid;
 
 impl Scenario {
     /// Creates an auction without bids, which returns `cents` of the member's balance at its end.
@@ -182,6 +183,7 @@ fn version_1_receipt_pays_arrears_and_funds_a_bid_after_an_outage() {
     let terms = scenario.create_terms(LowestRateFirst, terms.maturity_ms.add_ms(1));
     let id = scenario.create_auction(MEMBERS[1], terms);
     scenario.harness.queue_bid(id, AUCTIONEER, 0, 700, 0);
+    queue_excessive_bid(&mut scenario.harness, id, AUCTIONEER);
     scenario.harness.commit_operation(AUCTIONEER, create_transfer(TREASURY, 999_300));
     scenario.harness.commit_at(terms.clearing.cutoff_ms);
     scenario.commit_blocks(2);
@@ -247,6 +249,7 @@ fn version_1_loan_precedes_later_holds_and_changes_no_unrelated_auction() {
         }
         scenario.harness.queue_bid(later_id, 2, 0, 1000, 0);
         scenario.harness.queue_bid(later_id, creditor, 0, 1000, 0);
+        queue_excessive_bid(&mut scenario.harness, later_id, creditor);
         scenario.harness.queue_bid(unrelated_id, dealer, 0, 30, 0);
         scenario.commit_blocks(1);
         if has_earlier_hold {

@@ -33,7 +33,10 @@ fn lender_rolls_over_with_only_the_cash_that_it_adds() {
             );
             harness.close_auction(id);
             assert_eq!(harness.settle_auction(id).total_awarded_cents, expected_cents);
-            assert_eq!(harness.list_settlements(id)[0].limits.funds_cents, Some(550));
+            assert_eq!(
+                harness.list_settlements(id)[0].limits.funds_cents,
+                Some(bid_cents.min(550))
+            );
             assert_eq!(scenario.count_defaults(), usize::from(expected_cents == 0));
             assert_eq!(scenario.list_balances()[0], expected_cents.saturating_sub(300));
             scenario.check_replay();
