@@ -36,7 +36,7 @@ class Profile:
         signers, owners = transaction.signers, self.list_owners()
         is_scoped = len(signers) == 1 and signers <= self.keys.keys() - owners
         return not self.is_frozen and (
-            (is_scoped and isinstance(transaction.operation, Transfer))
+            (is_scoped and isinstance(transaction.operation, Transfer) and not transaction.proposal)
             or (signers <= owners and len(signers) >= self.threshold)
         )
 

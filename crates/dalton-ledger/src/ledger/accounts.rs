@@ -33,12 +33,12 @@ impl Ledger {
         authority.map(drop).map_err(|cause| Refusal::Unauthorized { cause })
     }
 
-    /// Returns the roles of `account` if `key` may read its data.
+    /// Returns the roles with which `key` reads for `account`, if it may read.
     pub fn get_read_access(&self, account: &PublicKey, key: &PublicKey) -> Option<Roles> {
         let State { head, accounts, .. } = &*self.state;
         let index = accounts.find_index(account)?;
-        let is_permitted = head.registry.permits_read(Party { key: *account, index }, key);
-        is_permitted.then(|| head.registry.get_roles(index, accounts.get_account(index).roles))
+        let party = Party { key: *account, index };
+        head.registry.find_read_roles(party, accounts.get_account(index).roles, key)
     }
 
     /// Returns `None` if the account was not registered after the block at `height`.

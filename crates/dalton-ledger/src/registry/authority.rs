@@ -51,7 +51,10 @@ impl Registry {
             authority.roles = record.roles.unwrap_or(registered_roles);
             if let Some((scopes, key)) = scopes.zip(transaction.iter_signers().next()) {
                 let sender = Party { key: body.sender, index };
-                if !is_in_scope(scopes, sender, &body.operation, announced, market) {
+                // A stolen key could use up the proposals that the owners need to remove it.
+                if authority.proposal.is_some()
+                    || !is_in_scope(scopes, sender, &body.operation, announced, market)
+                {
                     return Err(AuthorityError::OutOfScope);
                 }
                 if let Operation::Transfer { amount_cents, .. } = body.operation

@@ -85,9 +85,19 @@ impl Registry {
         record.map_or_else(|| AccountProfile::new(account.key), |record| record.profile.clone())
     }
 
-    pub fn permits_read(&self, account: Party, key: &PublicKey) -> bool {
-        let record = self.find_customized(account.index);
-        record.map_or(*key == account.key, |record| record.profile.permits_read(key))
+    /// Returns the roles with which `key` reads. Of the scopes, only `read` includes `auditor`.
+    pub fn find_read_roles(
+        &self,
+        account: Party,
+        registered: Roles,
+        key: &PublicKey,
+    ) -> Option<Roles> {
+        let roles = self.get_roles(account.index, registered);
+        let Some(Record { profile, .. }) = self.find_customized(account.index) else {
+            return (*key == account.key).then_some(roles);
+        };
+        let may_audit = profile.find_key(key)?.scopes.as_ref().is_none_or(|scopes| scopes.read);
+        profile.permits_read(key).then_some(Roles { auditor: roles.auditor && may_audit, ..roles })
     }
 
     /// Corrects counts of the registered roles.

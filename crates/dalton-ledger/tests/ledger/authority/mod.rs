@@ -103,3 +103,36 @@ fn key_limits_refuse_additions_but_no_removal() {
     }
     assert_eq!(commit_operation(remove_key(102)), Applied);
 }
+
+#[test]
+fn a_scoped_key_cannot_use_up_the_proposals_that_would_remove_it() {
+    let mut fixture = Fixture::new();
+    let scopes = Some(Scopes { bid: true, ..Scopes::default() });
+    let setup = [add_key(11, None), add_key(21, scopes), Operation::SetThreshold { threshold: 2 }];
+    fixture.commit_operations(fixture.get_time_after(1), 1, setup);
+    let (chain_id, time_ms) = (fixture.chain.context.chain_id, fixture.get_time_after(1));
+    let approve_operation = |signers: &[usize], operation| {
+        OperationProposal::new(chain_id, get_key(1), time_ms.add_ms(model::DAY_MS), operation)
+            .create_transaction(&create_signatures(signers.iter().copied().map(get_key)), time_ms)
+    };
+    let template = approve_operation(&[21], create_bid(AuctionId::ZERO, 0, 0));
+    let create_copy = |index: u128| {
+        let body =
+            TransactionBody { nonce: Nonce(index.to_le_bytes()), ..template.get_body().clone() };
+        let (proposal_expiry_ms, _) = template.find_proposal().unwrap();
+        let signatures = template.iter_signatures().collect();
+        Transaction::new(body, Authorization::Approvals { proposal_expiry_ms, signatures })
+    };
+    fixture.commit_transactions(time_ms, &Vec::from_iter((0..1 << 16).map(create_copy)));
+    assert_eq!(fixture.ledger.check_sender(&approve_operation(&[1, 11], remove_key(21))), Ok(()));
+}
+
+#[test]
+fn an_auditor_reads_other_accounts_only_with_an_owner_key_or_the_scope_read() {
+    let mut fixture = Fixture::with_controls();
+    fixture.commit_operation(0, create_registration(4, Roles { auditor: true, ..Roles::NONE }));
+    fixture.commit_operation(4, add_key(14, Some(Scopes { read: true, ..Scopes::default() })));
+    fixture.commit_operation(4, add_key(24, Some(Scopes { bid: true, ..Scopes::default() })));
+    let get_roles = |key| fixture.ledger.get_read_access(&get_key(4), &get_key(key)).unwrap();
+    assert_eq!([4, 14, 24].map(|key| get_roles(key).auditor), [true, true, false]);
+}

@@ -72,6 +72,7 @@ impl Model {
         let account = &self.accounts[sender];
         let keys = Vec::from_iter(transaction.iter_signers().map(|key| account.keys.get(&key)));
         let is_signed = match (&keys[..], operation) {
+            ([Some(Some(_))], _) if transaction.find_proposal().is_some() => false,
             ([Some(Some(scopes))], Operation::Transfer { recipient, .. }) => {
                 scopes.daily_transfer_limit_cents.is_some()
                     && (scopes.counterparties.is_empty()

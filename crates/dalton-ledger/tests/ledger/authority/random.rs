@@ -131,7 +131,9 @@ impl Generator {
                     .keys
                     .get(key)
                     .is_some_and(|scopes| scopes.as_ref().is_none_or(|it| it.read || it.repay));
-                assert_eq!(ledger.get_read_access(id, key), may_read.then_some(expected.roles));
+                let mut roles = expected.roles;
+                roles.auditor &= !matches!(expected.keys.get(key), Some(Some(it)) if !it.read);
+                assert_eq!(ledger.get_read_access(id, key), may_read.then_some(roles));
             }
         }
         assert_eq!(
