@@ -15,6 +15,7 @@ mod node;
 mod prepared;
 mod privacy;
 mod restricted_host;
+mod signer_copies;
 mod store_proxy;
 mod support;
 mod testnet;
