@@ -72,6 +72,17 @@ The p99 at the reference load, on 16 validators unless stated:
   and the refusals took the p99 of a quarter second from 900 to 1,900 ms.
 - So a peer now verifies ahead only what a local copy of the owner's buckets covers, and a large batch only while its queue is short. The two were measured only together.
 
+## Open
+
+[The manual](../docs/capacity.md#at-a-cutoffs-peak) has the runs on 64 validators. That with a frozen region predates the new fetcher and congestion control.
+
+- `cutoff-peak-flood` misses 95 bids on 64 validators, and none on 16. The four that I read had reached the busiest region about 290 ms before the cutoff, and no honest validator accepted them before it.
+  Its overdrafts are probably full of third copies from other regions. A mark on a bid's first copy would let validators refuse those first.
+- The frozen region's one missed bid is not traced. `timely_inclusion` does not cover it.
+- `flooding-bursts` has a p99 of 776 ms on 64 validators, and had 697 with an overdraft of 48 MB. The refill and the transport changed too, so the cause is not isolated.
+  If it is the overdraft, this bound and the first point need opposite changes of it.
+- The bids' p99 exceeds its bound by 2 and 4 ms in two runs.
+
 ## Not built
 
 - **A minimum charge per transaction.** It needs a count in the batch id, which archives, clients and the independent checker decode. The floods above use transfers without a memo, so they include its absence.
