@@ -40,7 +40,7 @@ The inbox now tracks waiting bids, and a wait of 40 ms at the last timely moment
 they probably waited ahead of the server's decoding. That remainder is a documented limit without a test.
 
 **Transfers slow the repayment of bids.** With transfers at the capacity and cutoffs 0.7 s apart, 188 to 306 timely bids are refused in each of 8 seeds. Release 0.4.0 and d66a6b80 refuse none in 4 seeds.
-Giving a high debt the whole refill might end that, but could refuse transfers in [the peak](peak-capacity.md) again. It was not tried. The test is `transfers-slow-repayment-of-bids.toml`.
+A high debt [now gets the whole refill](peak-capacity.md), which ends that. The test is `transfers-slow-repayment-of-bids.toml`.
 
 **No simulation overlapped an execution job with another event,** because jobs took no time. With jobs of up to 100 ms, 200 chaos seeds had no panic and no safety violation. Three missed a timing guarantee.
 

@@ -434,8 +434,9 @@ mod tests {
         assert_eq!(count_accepted(0, 0, SlotKind::Regular), 100);
         assert_eq!(count_accepted(0, 150, SlotKind::Regular), 15);
         assert_eq!(count_accepted(0, 150, SlotKind::Bid), 150);
-        assert_eq!(count_accepted(0, 650, SlotKind::Regular), 40);
-        assert_eq!(count_accepted(0, 650, SlotKind::Bid), 10);
+        assert_eq!(count_accepted(0, 850, SlotKind::Regular), 0);
+        assert_eq!(count_accepted(0, 1350, SlotKind::Regular), 40);
+        assert_eq!(count_accepted(0, 1350, SlotKind::Bid), 80);
         assert_eq!(count_accepted(1, 2550, SlotKind::Regular), 100);
     }
 }

@@ -109,7 +109,7 @@ fn the_default_capacity_of_a_block_follows_its_rules_version() {
     for (rules_version, total_bytes_per_s, total_overdraft_bytes) in [
         (RulesVersion::V2, 25_000_000, 30_000_000),
         (RulesVersion::V3, 25_000_000, 30_000_000),
-        (RulesVersion::V4, 72_000_000, 60_000_000),
+        (RulesVersion::V4, 72_000_000, 86_400_000),
     ] {
         chain.rules_version = rules_version;
         chain.measure_rates(5, |_| 2_000_000);
@@ -130,8 +130,8 @@ fn the_debt_of_bids_limits_transfers_only_before_rules_version_4() {
 }
 
 #[test]
-fn one_refill_pays_for_both_kinds_of_slots_and_bids_get_at_least_a_fifth() {
-    for (transfer_bytes, expected_percents) in [(1_000_000, [80, 20]), (0, [0, 100])] {
+fn one_refill_pays_for_both_kinds_of_slots_and_lasting_bids_come_first() {
+    for transfer_bytes in [1_000_000, 0] {
         let (mut chain, mut sizes_bytes) = (Chain::new(), [0, 0]);
         for block_index in 0..120 {
             let transfers = create_batches(0, SlotKind::Regular, transfer_bytes);
@@ -146,6 +146,6 @@ fn one_refill_pays_for_both_kinds_of_slots_and_bids_get_at_least_a_fifth() {
         }
         let block_bytes = STAKE_SHARE_BYTES_PER_S * INTERVAL_MS / 1000;
         let percents = sizes_bytes.map(|size_bytes| (size_bytes + block_bytes / 2) / block_bytes);
-        assert_eq!(percents, expected_percents);
+        assert_eq!(percents, [0, 100]);
     }
 }

@@ -24,11 +24,11 @@ pub const MAX_BATCH_BYTES: u64 = 4 << 20;
 const BUCKET_SLACK_MS: u64 = 350;
 /// The bid overdraft is the stake share of one block interval and this time.
 const BID_OVERDRAFT_SLACK_MS: u64 = 1050;
-/// That share is of at most this percentage of the sustained capacity, because `f` stake can spend
-/// its overdrafts in one block.
-const MAX_OVERDRAFT_CAPACITY_PERCENT: u64 = 250;
 /// The least part of the refill that repays the debt of bid slots.
 const MIN_REPAYMENT_PERCENT: u64 = 20;
+/// The debt beyond the refill of this time gets the whole refill. Otherwise transfers could keep the
+/// overdraft exhausted while cutoffs follow each other.
+const MAX_DEFERRED_DEBT_MS: u64 = 800;
 /// An overdraft outlasts its configuration by the lifetime of the bids that were accepted against
 /// it, and by the time that their owner needs to commit the change.
 const OVERDRAFT_RETENTION_MS: u64 = MAX_EXPIRY_MS + 10_000;
@@ -155,14 +155,17 @@ impl OwnerBuckets {
     pub const FULL: Self = Self { regular: TokenBucket::FULL, bids: Some(TokenBucket::EMPTY) };
 
     /// The debt of bid slots gets [`MIN_REPAYMENT_PERCENT`] of the refill, or all of it that does not
-    /// fit the regular bucket of `size_bytes`.
+    /// fit the regular bucket of `size_bytes`, or what lowers it to [`MAX_DEFERRED_DEBT_MS`].
     pub fn refill(&mut self, bytes_per_s: u64, elapsed_ms: u64, size_bytes: u64) {
         if let Some(bids) = &mut self.bids {
             let added_bytes = bytes_per_s.saturating_mul(elapsed_ms) / 1000;
             let balance_bytes = self.regular.balance_bytes.min(size_bytes as i64);
             let overflow_bytes =
                 added_bytes.saturating_sub(balance_bytes.abs_diff(size_bytes as i64));
+            let excess_bytes =
+                bids.get_debt_bytes().saturating_sub(bytes_per_s * MAX_DEFERRED_DEBT_MS / 1000);
             let repaid_bytes = overflow_bytes
+                .max(excess_bytes.min(added_bytes))
                 .max(added_bytes * MIN_REPAYMENT_PERCENT / 100)
                 .min(bids.get_debt_bytes()) as i64;
             bids.balance_bytes += repaid_bytes;
@@ -220,10 +223,6 @@ impl OwnerBudgets {
             true => context.parameters.get_capacity(),
             false => context.parameters.capacity.unwrap_or(VERSION_2_DEFAULT_CAPACITY),
         };
-        let overdraft_bytes_per_s = capacity.burst_bytes_per_s.min(match has_bid_bucket {
-            true => capacity.sustained_bytes_per_s * MAX_OVERDRAFT_CAPACITY_PERCENT / 100,
-            false => u64::MAX,
-        });
         let get_share = |owner, bytes_per_s: u64| {
             let product = u128::from(bytes_per_s) * u128::from(validators.get_stake(owner).0);
             MIN_BYTES_PER_S.max((product / u128::from(validators.get_total_stake().0)) as u64)
@@ -247,7 +246,7 @@ impl OwnerBudgets {
                 bytes_per_s,
                 bucket_bytes: bytes_per_s * (interval_ms + BUCKET_SLACK_MS) / 1000,
                 has_bid_bucket,
-                bid_overdraft_bytes: get_share(owner, overdraft_bytes_per_s)
+                bid_overdraft_bytes: get_share(owner, capacity.burst_bytes_per_s)
                     * (interval_ms + BID_OVERDRAFT_SLACK_MS)
                     / 1000,
                 retained_overdraft: self
