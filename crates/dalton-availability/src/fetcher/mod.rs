@@ -154,8 +154,10 @@ impl Fetcher {
     }
 
     pub fn begin_round(&mut self, env: &mut Environment) -> Round<'_> {
-        let validator_count = env.identity.context.validators.get_count();
-        self.sources.resize_with(validator_count.max(self.sources.len()), Source::default);
+        // A lagging validator's only peers can be those that a later configuration has added.
+        let source_count = (env.peers.rank_sources().iter().map(|index| index.to_usize() + 1))
+            .fold(env.identity.context.validators.get_count(), usize::max);
+        self.sources.resize_with(source_count.max(self.sources.len()), Source::default);
         self.expire_requests(env);
         Round::new(self, env)
     }

@@ -219,7 +219,10 @@ async fn old_clients_follow_the_replacement_of_every_genesis_validator() {
 
 #[tokio::test]
 async fn a_validator_that_was_down_while_all_its_peers_left_learns_the_new_set() {
-    let mut cluster = Cluster::start(4).await;
+    // Without a snapshot, it must fetch blocks from validators that its own set lacks.
+    let mut cluster =
+        Cluster::create(4, |genesis| genesis.parameters.snapshot_interval_blocks = 1 << 16);
+    cluster.start_nodes(0..4).await;
     let (client, load) = (cluster.create_client(), Load::start(&cluster));
     cluster.stop_node(3);
     cluster.add_standbys(&client, 4..7).await;
