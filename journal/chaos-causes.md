@@ -72,3 +72,10 @@ hardly helped and lengthens a liar's view. That is the reverted commit "Let a cu
 The second adds up a restart (0.65 s), a mute leader (0.9 s), a view change, the successor's fetch (0.7 s) and the votes. Only a recovery leader removes enough of that.
 With three honest ones it still failed 10 of 80 seeds: a returning voter completed the quorum for a view that the others had requested earlier, whose leader was Byzantine.
 Validators now leave such a view at once, and 2 of 80 fail. In the traced one, a liar leads the first view of a new epoch.
+
+## A leader that hides its restart
+
+A restarted leader proposes nothing more in its view, and an honest one requests the next. In `chaos-seed-9200231`, a liar omitted that request and kept its view until the timeout.
+Peers now request the next view if the leader's new process reports the same view as its previous one. That seed had taken 2,405 ms, and now passes.
+
+Of seeds 1 to 40, 10 fail instead of 12. A peer that has restarted too cannot detect the restart. In at least six of the ten, a liar leads a view that starts during the recovery.

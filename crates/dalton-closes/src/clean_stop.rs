@@ -90,6 +90,9 @@ impl ProcessRegistry {
                 return log_invalid_message(sender, "unconfirmed_auctions is too long");
             }
             ProcessMessage::Started { incarnation } => {
+                if self.processes.get(&sender).is_some_and(|it| it.incarnation != incarnation) {
+                    env.peers.record_restart(sender);
+                }
                 let process = match self.processes.remove(&sender) {
                     Some(process) if process.incarnation == incarnation => process,
                     previous => PeerProcess {

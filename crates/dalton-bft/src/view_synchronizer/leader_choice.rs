@@ -51,6 +51,9 @@ impl ViewSynchronizer {
             Some(ViewChangeReason::LeaderNotVoting)
         } else if env.peers.get_requested_view(leader) > view {
             Some(ViewChangeReason::LeaderRequest)
+        } else if env.peers.has_restarted_in_view(leader, view) {
+            // An honest leader requests the next view after a restart, and proposes nothing more.
+            Some(ViewChangeReason::LeaderRestarted)
         } else if !self.pacemaker.has_repeated_view_change()
             && self.needs_voter_from_later_view(env, chain)
         {

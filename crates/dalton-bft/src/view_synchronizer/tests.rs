@@ -412,3 +412,25 @@ fn a_stalled_view_that_was_entered_without_a_recovery_leader_is_left_at_once() {
         assert_eq!(fixture.find_reason(), Some(ViewChangeReason::OutageEnded));
     }
 }
+
+#[test]
+fn a_leader_that_restarts_in_its_view_is_replaced_without_its_request() {
+    let view = find_view(false);
+    for (previous_view, recovered_view, expected) in [
+        (view, view, Some(ViewChangeReason::LeaderRestarted)),
+        (View(1), view, None),
+        (view, View(1), None),
+    ] {
+        let mut fixture = Fixture::new(view);
+        let harness = &mut fixture.harness;
+        let leader = harness.chain.leader.unwrap();
+        harness.change_status(leader.0, |status| status.view = previous_view);
+        harness.env.peers.record_connection(leader, harness.env.now.monotonic);
+        harness.env.peers.record_restart(leader);
+        assert_eq!(fixture.find_reason(), None);
+        for view in [recovered_view, view] {
+            fixture.harness.change_status(leader.0, |status| status.view = view);
+        }
+        assert_eq!(fixture.find_reason(), expected);
+    }
+}

@@ -29,6 +29,10 @@ struct Peer {
     connected_at: MonotonicTime,
     /// Set from a connection until the first status.
     awaits_status: bool,
+    /// The peer's last known view before this connection, until it reports another.
+    resumed_view: Option<(Epoch, View)>,
+    /// Whether this connection is to another process than the previous one.
+    has_restarted: bool,
     round_trip: Option<Duration>,
     has_sent_hello: bool,
     /// The latest epoch that the peer has entered since it connected.
@@ -84,6 +88,7 @@ impl Peers {
         let previous = std::mem::replace(&mut peer.status, status);
         peer.awaits_status = false;
         peer.status_received_at = now;
+        peer.resumed_view.take_if(|view| *view != (status.epoch, status.view));
         let get_fields = |status: Status| {
             (status.epoch, status.is_voter, status.view, status.requested_view, status.suspicion)
         };
@@ -125,9 +130,25 @@ impl Peers {
     }
 
     pub fn record_connection(&mut self, index: ValidatorIndex, now: MonotonicTime) {
-        self.peers[index.to_usize()].connected_at = now;
-        self.peers[index.to_usize()].awaits_status = true;
-        self.peers[index.to_usize()].entered_epoch = Epoch(0);
+        let voted_view = self.get_latest_vote_target(index).map(|it| (it.epoch, it.view));
+        let peer = &mut self.peers[index.to_usize()];
+        peer.connected_at = now;
+        peer.awaits_status = true;
+        peer.entered_epoch = Epoch(0);
+        peer.resumed_view = voted_view.max(Some((peer.status.epoch, peer.status.view)));
+        peer.has_restarted = false;
+    }
+
+    pub fn record_restart(&mut self, index: ValidatorIndex) {
+        self.peers[index.to_usize()].has_restarted = true;
+    }
+
+    /// Returns whether a peer was in `view` of the current epoch before and after a restart.
+    pub fn has_restarted_in_view(&self, index: ValidatorIndex, view: View) -> bool {
+        let peer = &self.peers[index.to_usize()];
+        peer.has_restarted
+            && !peer.awaits_status
+            && peer.resumed_view == Some((self.context.epoch, view))
     }
 
     pub fn record_hello(&mut self, index: ValidatorIndex) {
