@@ -17,4 +17,16 @@ The Byzantine validators sign their votes again with other batches, and distant 
 **Partial fix.** While its proposal waits for a batch, the leader repeats the prefetch every 100 ms, from the current votes. That also retries the requests.
 Seeds 1 to 8 took 2.4 s on average, 2.1 s with the [one fetcher](one-fetcher.md), and 1.7 to 1.9 s with this too. Prefetching 32 blocks gave 1.8 s. Two of those seeds still exceed 2 s, and five did.
 
-**Tests.** `hidden-batches-in-backlog.toml`, and `known_issue_hidden_batches_slow_a_backlog_in_some_seeds`.
+**Later changes.** Seeds 1 to 20 of a later build. Each row includes those above it.
+
+| Change | Seeds over 2 s | Median / maximum, ms |
+| --- | --- | --- |
+| None | 11 | 2,305 / 4,612 |
+| The leader keeps a voter's first list for a reading, so a second list does not invalidate its prefetch | 6 | 1,805 / 3,109 |
+| The owner of a missing batch of one live block is asked last for all live blocks | 2 | 1,510 / 2,860 |
+| Not kept: the leader prefetches while its pipeline is full | 2 | 1,517 / 2,425 |
+| Not kept: a retry does not wait for suspected holders | 2 | 1,517 / 2,425 |
+
+A liar that also changes its reading still replaces its vote, because an honest validator does that after a restart or a clock step. No scenario has that attack.
+
+**Tests.** `hidden-batches-in-backlog.toml`, `a_backlog_with_hidden_batches_drains_in_other_seeds` and `known_issue_hidden_batches_slow_a_backlog_in_some_seeds`.

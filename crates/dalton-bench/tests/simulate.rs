@@ -97,10 +97,16 @@ fn a_distant_validator_restores_the_quorum_after_slow_links_in_other_seeds() {
 }
 
 #[test]
+fn a_backlog_with_hidden_batches_drains_in_other_seeds() {
+    let scenario = read_scenario(Path::new("tests/scenarios/hidden-batches-in-backlog.toml"));
+    assert_only_allowed_failures(&simulate_seeds(&scenario, 4..8), &[]);
+}
+
+#[test]
 #[should_panic(expected = "the recovery took")]
 fn known_issue_hidden_batches_slow_a_backlog_in_some_seeds() {
     let scenario = read_scenario(Path::new("tests/scenarios/hidden-batches-in-backlog.toml"));
-    let reports = simulate_seeds(&scenario, 4..8);
+    let reports = simulate_seeds(&scenario, 18..19);
     assert_only_allowed_failures(&reports, &["recovery"]);
     let max_ms = reports.iter().map(|report| report.recovery_max_ms.unwrap()).fold(0.0, f64::max);
     assert!(max_ms <= 5000.0, "recovery_max_ms is {max_ms}, which exceeds 5000");

@@ -16,6 +16,8 @@ struct Fixture {
     harness: Harness<Message>,
     batches: BatchExchange,
     proposer: Proposer,
+    /// Of the next votes. A vote replaces an earlier one only if their readings differ.
+    timestamp_ms: Timestamp,
 }
 
 impl Fixture {
@@ -28,7 +30,7 @@ impl Fixture {
         harness.chain.rules.set_start_block(harness.chain.get_epoch_start_block());
         harness.set_time(CLOSE_MS);
         harness.env.recovery.handle_commit(harness.env.now.monotonic);
-        Self { harness, batches, proposer }
+        Self { harness, batches, proposer, timestamp_ms: get_time(CLOSE_MS) }
     }
 
     fn deliver_votes(&mut self, voters: &[u16], ids: &[BatchId]) {
@@ -39,7 +41,7 @@ impl Fixture {
                 validator,
                 previous_close_ms: get_time(0),
                 close_ms,
-                timestamp_ms: close_ms,
+                timestamp_ms: self.timestamp_ms,
             };
             let key = &keys.validator_keys[validator.to_usize()];
             let votes = Arc::new(TimeVoteSet::pack([&TimeVote::sign(
@@ -73,6 +75,7 @@ impl Fixture {
         assert_eq!(self.propose_block(), None);
         let request = Message::BatchRequest { height: Height(1), ids: vec![batch.id] };
         assert!(self.harness.take_messages().contains(&(Some(1), request)));
+        self.timestamp_ms = self.timestamp_ms.add_ms(1);
         batch
     }
 }

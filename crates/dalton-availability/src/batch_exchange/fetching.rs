@@ -120,6 +120,11 @@ impl BatchExchange {
             self.fetches.withholding_owners = ValidatorMask::EMPTY;
         }
         let (mut round, announcers) = (self.fetcher.begin_round(env), &self.fetches.announcers);
+        let is_live = |height| self.fetches.first_live_height.is_some_and(|first| height >= first);
+        // An owner that has withheld a batch of one live block may serve nothing for the others.
+        let live_blocks = blocks.iter().filter(|block| is_live(block.height));
+        let suspected_owners = self.fetches.withholding_owners
+            | live_blocks.flat_map(|block| &block.ids).map(|id| id.owner).collect();
         let mut is_first_block = true;
         for MissingBatches { height, time_votes, mut ids } in blocks {
             if ids.is_empty() || round.is_full() {
@@ -131,8 +136,8 @@ impl BatchExchange {
                     ids.len() * (env.identity.index.to_usize() % validator_count) / validator_count;
                 ids.rotate_left(offset);
             }
-            let owners = self.fetches.withholding_owners | ids.iter().map(|id| id.owner).collect();
-            let is_live = self.fetches.first_live_height.is_some_and(|first| height >= first);
+            let owners = suspected_owners | ids.iter().map(|id| id.owner).collect();
+            let is_live = is_live(height);
             let priority = match is_first_block || self.fetches.is_quorum_waiting {
                 true => FetchPriority::Commit,
                 false => FetchPriority::CatchUp,

@@ -76,6 +76,11 @@ impl CollectedVote {
         self.get_vote().reading.validator
     }
 
+    /// Returns whether `other` has the same reading and lists other batches.
+    fn has_conflicting_list(&self, other: &Self) -> bool {
+        self.get_vote().reading == other.get_vote().reading && self.iter_ids().ne(other.iter_ids())
+    }
+
     fn is_authentic(&self, context: &ChainContext) -> bool {
         let vote = self.get_vote();
         context.verify_message(self.get_voter(), &self.set.get_content(vote), vote.signature)
@@ -182,10 +187,13 @@ impl TimeVoteCollector {
         for (index, vote) in set.votes.iter().enumerate() {
             let unknown_batch_count =
                 unknown.iter().filter(|&&index| vote.lists_index(index)).count();
-            votes.insert(
-                vote.reading.close_ms,
-                CollectedVote { set: Arc::clone(set), index, set_bytes, unknown_batch_count },
-            );
+            let close_ms = vote.reading.close_ms;
+            let vote =
+                CollectedVote { set: Arc::clone(set), index, set_bytes, unknown_batch_count };
+            // A second list would invalidate the prefetch, and cost a fetch per block of a backlog.
+            if !votes.get(&close_ms).is_some_and(|held| held.has_conflicting_list(&vote)) {
+                votes.insert(close_ms, vote);
+            }
         }
         // Any one vote keeps its whole set in memory.
         let (mut kept_sets, mut vote_count, mut total_bytes) = (BTreeSet::new(), 0, 0);

@@ -315,3 +315,11 @@ fn a_vote_of_a_retired_key_does_not_drop_the_votes_of_the_new_key() {
     insert_votes(&mut collector, &earlier_votes);
     assert_eq!(find_block_time(&mut collector), None);
 }
+
+#[test]
+fn a_second_list_for_the_same_reading_does_not_replace_the_first() {
+    let chain = TestChain::new(&[1; 4], 1);
+    let votes = [(0, 1), (1, 1), (2, 1), (2, 2)]
+        .map(|(voter, batch_count)| sign_vote(&chain, voter, 0..1, batch_count));
+    assert_eq!(select_votes(&chain, &votes, false), Some(TimeVoteSet::pack(&votes[..3])));
+}
