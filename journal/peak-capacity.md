@@ -44,14 +44,16 @@ Simulated with the [flow controller](flow-control.md), one seed per row. Sizes a
 | 96; 28, 48 | 16 | 0 | 610 | 1,856 |
 | 200; 100, 240 | 16 | 0 | 698 | 699 |
 | 72; 36, 48. A second bucket for bid slots, with a refill of its own | 16; 64 | 0; 1 | 704; 681 | 734; 680 |
-| **72; 36, 60. A fifth of the one refill repays the bids. New client rules** | 64 | 0 | 702 | 702 |
+| 72; 36, 60. A fifth of the one refill repays the bids. New client rules | 64 | 0 | 702 | 702 |
+| **The same with an overdraft of 86. A debt beyond 800 ms of refill gets the whole refill** | 64 | 0 | 688 | 685 |
 
 - **The bids emptied the transfers' bucket.** I had suspected the window's growth. But nearly all refusals began when the bid slots opened. Three copies of the bids are 34 MB, and their repetition about 14 more.
   Refusals for 0.6 s cost the clients 1.5 s, because of their resend budget.
 - **A refill of its own for bid slots added to the capacity.** With a cutoff every 2.6 s, `catch-up-under-flood` had a gap of 2,365 ms. It passes with the shared refill.
-  The price is that an owner whose transfers use its whole share needs 4.2 s to repay a full overdraft.
+  With only a fifth of it, `transfers-slow-repayment-of-bids` had 188 to 297 refused timely bids, so a high debt now gets all of it.
 - **One region gets 5/18 of all copies,** because it is the nearest to three others. With 48 MB it was full 345 ms before the cutoff, and retries went through its validators one by one.
   That was the one missed bid, and 207 with 21 flooders. The larger overdraft and the two [client rules](../docs/routing.md#resending) were measured only together.
+  With 60 MB, `cutoff-peak-flood` still missed 95 bids on 64 validators, though none on 16, and a frozen region cost one. With 86 MB that flood costs none.
 - Queueing transfers behind the bids was not built. At a gateway's first endpoint they would wait for over 1 s, by arithmetic.
 - The bids' p99 now follows verification: the last second needs about 350,000 signatures per second, which is all that two simulated workers do.
   The node verifies only the first copy of a bid, but the simulator charges for each.
@@ -65,7 +67,8 @@ The p99 at the reference load, on 16 validators unless stated:
 | 64; 32, 77 | 530 | 2,153 | |
 | 80; 32, 48 | | 1,297 | |
 | 72; 36, 48 in a second bucket, with paced verification | 582, with cutoffs | 869; 697 on 64 | 678 |
-| **72; 36, 60, with paced verification** | | | 707 |
+| 72; 36, 60, with paced verification | | 776 on 64 | 707 |
+| **72; 36, 86, with paced verification** | | 546 on 64 | 864 on 64 |
 
 - **A steady flood costs nothing while the sustained capacity stays at 20 MB/s.** The 1,416 ms of the first attempt did not recur. A higher sustained capacity would give flooders all that others leave.
 - **A burst is verification on the critical path.** Peers verified batches that no block could hold, and queued honest batches behind them. The wait then exceeded 200 ms, which limited admission,
@@ -74,14 +77,10 @@ The p99 at the reference load, on 16 validators unless stated:
 
 ## Open
 
-[The manual](../docs/capacity.md#at-a-cutoffs-peak) has the runs on 64 validators. That with a frozen region predates the new fetcher and congestion control.
+[The manual](../docs/capacity.md#at-a-cutoffs-peak) has the runs on 64 validators. On 16, with 86 MB, the pause and the frozen region cost no bid.
 
-- `cutoff-peak-flood` misses 95 bids on 64 validators, and none on 16. The four that I read had reached the busiest region about 290 ms before the cutoff, and no honest validator accepted them before it.
-  Its overdrafts are probably full of third copies from other regions. A mark on a bid's first copy would let validators refuse those first.
-- The frozen region's one missed bid is not traced. `timely_inclusion` does not cover it.
-- `flooding-bursts` has a p99 of 776 ms on 64 validators, and had 697 with an overdraft of 48 MB. The refill and the transport changed too, so the cause is not isolated.
-  If it is the overdraft, this bound and the first point need opposite changes of it.
-- The bids' p99 exceeds its bound by 2 and 4 ms in two runs.
+- `flooding-saved-buckets` exceeds its bound of 750 ms. 21 overdrafts are 28 MB in one block, or about 430 ms of verification. A smaller overdraft loses bids, so the next step is the minimum charge.
+- The 546 ms of `flooding-bursts` is probably no gain. Its flooders send twice their limits, so peers discard their largest batches.
 
 ## Not built
 
