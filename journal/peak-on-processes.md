@@ -35,7 +35,7 @@ I expected the protocol thread to be the limit. It takes 0.2 cores per validator
 An execution job shares the committed state, and commits wait for it. A lock would block the protocol thread instead, and a copy of the hash indexes costs more than the block.
 
 "Charge for execution in the simulator" gives a block 0.1 ms plus 0.35 µs per transaction, and a later commit reverts it. It changed the outcome of eight seeded scenarios, and on later code that of eight tests again, among them `median_accuracy` in `chaos-seed-9401520`.
-Four of the first eight failed equally often over 12 seeds with and without it, and `single-holder-distant-cutoff` in 2 instead of 0. Until it returns, no simulated event arrives during an execution.
+Four of the first eight failed equally often over 12 seeds with and without it, and `single-holder-distant-cutoff` in 2 instead of 0. Only scenarios that set `max_execution_ms` have events during an execution.
 
 ## The peak
 
@@ -54,6 +54,31 @@ Four of the first eight failed equally often over 12 seeds with and without it, 
 
 Both runs of the pause at 20/32 had stalls of 5 to 7 s, and broke `fair_capacity`. One also broke `bounded_influence`, and left 12,273 transactions uncertified. The delays began before the pause,
 and the generator and the fault injector were late too. I suspect the host, but have not shown it.
+
+## The peak on an idle host
+
+The files as committed ran on a second 32-core machine that ran nothing else, with the data on tmpfs. Each build alternated three times with release 0.4.0.
+That release had a quarter of its own default capacity, and no `gateway_percent`, which makes its load easier.
+
+| Build | Fault | Missed bids | Safe lead | Bids' p99 | Worst second's p99 |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.0, six runs | None | 723 to 762 | 500 | 2,942 to 3,098 | 12,221 to 13,633 |
+| An overdraft of 0.83 s of the refill | None | 0; 0; 0 | 150; 150; 125 | 874; 842; 935 | 1,870; 925; 1,810 |
+| | Pause | 0; 0; 4 | 225; 200; 250 | 1,111; 1,005; 1,093 | 5,250; 4,136; 3,961 |
+| | Frozen leader | 0; 0; 0 | 150 | 1,048; 933; 962 | 2,798; 2,889; 1,809 |
+| | Frozen region | 1; 4; 2 | 225; 300; 300 | 941; 903; 883 | 4,009; 4,024; 3,365 |
+| **1.2 s, and a high debt is repaid first** | None | 0; 0; 0 | 150 | 793; 861; 838 | 802; 991; 811 |
+| | Pause | 0; 0; 0 | 150; 125; 150 | 1,074; 972; 1,010 | 3,834; 3,561; 3,910 |
+| | Frozen leader | 0; 0; 0 | 150 | 958; 906; 892 | 1,120; 1,126; 2,960 |
+| | Frozen region | 0; 0; 0 | 150 | 757; 949; 806 | 3,501; 3,791; 4,222 |
+
+- The last build also has the other commits of that half hour, so the gain is not isolated here. In [the simulator](peak-capacity.md) the same change ended the misses.
+- No run of a new build violated a guarantee or left a transaction uncertified. The stalls of the busy host did not recur in six pauses.
+- **The bids' p99 misses its bound of 700.** It was 560 to 581 at 5/8 of this load on 5/8 of the cores, so a serial stage is more likely than a lack of cores. It is not traced.
+- A pause or a frozen region costs the transfers about 4 s. The simulator shows the same, with admission limited for about 2 s after the pause.
+
+**A question for separate machines.** Does a validator with four cores and a real disk carry the full peak, and a flood by `f` stake at the new default capacity? Each validator here verifies a quarter of that.
+Sixteen such machines with the full load would answer it. None was used yet.
 
 ## Overload
 
