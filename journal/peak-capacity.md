@@ -53,7 +53,7 @@ Simulated with the [flow controller](flow-control.md), one seed per row. Sizes a
   With only a fifth of it, `transfers-slow-repayment-of-bids` had 188 to 297 refused timely bids, so a high debt now gets all of it.
 - **One region gets 5/18 of all copies,** because it is the nearest to three others. With 48 MB it was full 345 ms before the cutoff, and retries went through its validators one by one.
   That was the one missed bid, and 207 with 21 flooders. The larger overdraft and the two [client rules](../docs/routing.md#resending) were measured only together.
-  With 60 MB, `cutoff-peak-flood` still missed 95 bids on 64 validators, though none on 16, and a frozen region cost one. With 86 MB that flood costs none.
+  With 60 MB, `cutoff-peak-flood` still missed 95 bids on 64 validators, though none on 16, and a frozen region cost one. With 86 MB neither costs one.
 - Queueing transfers behind the bids was not built. At a gateway's first endpoint they would wait for over 1 s, by arithmetic.
 - The bids' p99 now follows verification: the last second needs about 350,000 signatures per second, which is all that two simulated workers do.
   The node verifies only the first copy of a bid, but the simulator charges for each.
