@@ -79,3 +79,13 @@ A restarted leader proposes nothing more in its view, and an honest one requests
 Peers now request the next view if the leader's new process reports the same view as its previous one. That seed had taken 2,405 ms, and now passes.
 
 Of seeds 1 to 40, 10 fail instead of 12. A peer that has restarted too cannot detect the restart. In at least six of the ten, a liar leads a view that starts during the recovery.
+
+## Seeds that guided no fix
+
+Seeds 900000 to 900399 ran after all of these changes. Three fail in `chaos.toml`, and only the first in `chaos-recovery-leaders.toml`. None is traced.
+
+| Seed | Violation | Release 0.4.0 |
+| --- | --- | --- |
+| 900013 | A block is 3.0 s before the median honest reading | The same |
+| 900016 | A recovery of 9.4 s through six views, and then late timely bids at a `missed` close. It took 7.0 s before these changes | Passes |
+| 900380 | A recovery of 2.3 s | Not run |

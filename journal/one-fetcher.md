@@ -42,3 +42,8 @@ Stealing for every urgent batch lost: on one shared link it requested 7 to 13 of
 The 4 Mbit/s catch-up did not improve. In a traced seed no request timed out, and the validator gained about two blocks per second, so the links are [the limit](bug-catch-up-on-loaded-links.md).
 Its first batch request followed its connection by 0.7 s, of which the first blocks took 0.5 s, probably behind resent batches.
 With an intermediate build, 1 of 52 seeds skipped a close when the stopped validator returned and a vote was delayed (`bounded_influence`). None did before.
+
+## Sources outside the validator set
+
+The first version sized its table of sources by the validator's own set. A validator whose peers had all been replaced then asked nobody, and waited 53 s for the next snapshot.
+Its membership test could pass that way, and showed the defect only through a lookup that raced the repair of the history. The test now has no snapshot, and takes 8 s instead of 58.

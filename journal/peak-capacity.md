@@ -75,6 +75,10 @@ The p99 at the reference load, on 16 validators unless stated:
   and the refusals took the p99 of a quarter second from 900 to 1,900 ms.
 - So a peer now verifies ahead only what a local copy of the owner's buckets covers, and a large batch only while its queue is short. The two were measured only together.
 
+**The repayment of a high debt.** With only a fifth of the refill, transfers at the capacity kept the overdraft exhausted across frequent cutoffs: `transfers-slow-repayment-of-bids` failed 8 of 8 seeds.
+It fails 0 of 8 with the whole refill for a debt beyond 800 ms. That scenario's overdraft did not change, so this is the rule's gain alone. The threshold is about the former overdraft,
+so that a single peak seldom reaches it. No other value was tried.
+
 ## Open
 
 [The manual](../docs/capacity.md#at-a-cutoffs-peak) has the runs on 64 validators. On 16, with 86 MB, the pause and the frozen region cost no bid.

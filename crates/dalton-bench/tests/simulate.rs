@@ -114,6 +114,16 @@ fn known_issue_hidden_batches_slow_a_backlog_in_some_seeds() {
 }
 
 #[test]
+#[should_panic(expected = "the recovery took")]
+fn known_issue_a_recovery_with_successive_byzantine_leaders_takes_over_5_s() {
+    let scenario = read_scenario(Path::new("../../scenarios/chaos.toml"));
+    let reports = simulate_seeds(&scenario, 900_016..900_017);
+    assert_only_allowed_failures(&reports, &["recovery", "timely_inclusion"]);
+    let recovery_ms = reports[0].recovery_max_ms.unwrap();
+    assert!(recovery_ms <= 5000.0, "the recovery took {recovery_ms} ms");
+}
+
+#[test]
 #[should_panic(expected = "transfers took")]
 fn known_issue_briefly_congested_links_delay_transfers_in_some_seeds() {
     let scenario = read_scenario(Path::new("tests/scenarios/repaired-links-before-cutoff.toml"));
