@@ -106,7 +106,8 @@ impl Query {
             Self::State { query, .. } => match query {
                 StateQuery::SealedAuction(_)
                 | StateQuery::SealedAuctions { .. }
-                | StateQuery::MoneySupply => Requirement::Public,
+                | StateQuery::MoneySupply
+                | StateQuery::Upgrade => Requirement::Public,
                 StateQuery::Loan(_) => Requirement::AnyAccount,
                 StateQuery::Loans { account, .. } | StateQuery::AccountProfile(account) => {
                     Requirement::Account(account)

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
     AccountProfile, AuctionId, Loan, LoanId, MoneySupply, OpenBid, PublicKey, SealedAuction,
-    Timestamp,
+    Timestamp, UpgradeState,
 };
 use serde::Serialize;
 
@@ -48,6 +48,7 @@ pub enum StateQuery {
     },
     AccountProfile(PublicKey),
     MoneySupply,
+    Upgrade,
 }
 
 /// A query for one id is answered by a list of at most one element.
@@ -60,4 +61,5 @@ pub enum StateAnswer {
     OpenBids(Vec<OpenBid>),
     AccountProfiles(Vec<AccountProfile>),
     MoneySupply(MoneySupply),
+    Upgrade(UpgradeState),
 }

@@ -41,6 +41,7 @@ mod stream;
 pub mod tls;
 mod tls_verifier;
 mod tracker;
+mod upgrade;
 mod validators;
 mod verifier;
 

@@ -15,7 +15,7 @@ use dalton_types::{
 
 use crate::accounts::{Handle, WorkingAccount, WorkingSet};
 use crate::archives::Archives;
-use crate::auctions::{AuctionExecution, check_auction_times};
+use crate::auctions::{AuctionExecution, check_auction_times, find_next_cutoff};
 use crate::balances::Balances;
 use crate::departure::Departure;
 use crate::epochs::{EpochExecution, list_named_accounts};
@@ -27,6 +27,7 @@ use crate::registry::RegistryExecution;
 use crate::sealing::SealingExecution;
 use crate::state::{Head, Overlay, State};
 use crate::unusable_keys::UnusableKeys;
+use crate::upgrade::UpgradeExecution;
 
 pub(crate) struct ExecutedBlock {
     pub results: Vec<Option<TransactionResult>>,
@@ -48,6 +49,7 @@ struct BlockState<'a> {
     market: MarketExecution<'a>,
     registry: RegistryExecution<'a>,
     money: Money,
+    upgrade: UpgradeExecution,
     /// `None` under rules version 1, which does not check keys.
     unusable_keys: Option<&'a UnusableKeys>,
 }
@@ -105,6 +107,7 @@ pub(crate) fn execute_block(
         market,
         registry,
         money: parent.money.clone(),
+        upgrade: UpgradeExecution::new(&parent.upgrade, input.time_ms),
         unusable_keys: (input.rules_version >= RulesVersion::V2).then_some(&parent.unusable_keys),
     };
     block.penalties.begin_block(context, parent.time_ms, input);
@@ -158,11 +161,14 @@ pub(crate) fn execute_block(
         sealing,
         registry,
         money,
+        upgrade,
         ..
     } = block;
     let position = BlockPosition { height: input.height, time_ms: input.time_ms };
     let refund_events = std::mem::take(&mut epochs.refund_events);
-    let next_context = epochs.end_block(&mut penalties, position);
+    let mut next_context = epochs.end_block(&mut penalties, position);
+    let find_cutoff = || find_next_cutoff(&auctions.auctions, &market.market, input.time_ms);
+    let upgrade = upgrade.end_block(context, &mut next_context, sealing.get_state(), find_cutoff);
     let next_epoch = next_context.as_ref().map(|next| (next.epoch, next.configuration_hash));
     let departure = next_context.as_ref().and_then(|next| Departure::new(context, next, input));
     let departure = Departure::merge_with_retained(departure, parent.departure, input);
@@ -191,6 +197,9 @@ pub(crate) fn execute_block(
     let registry = registry.end_block(&mut changes);
     if money.get_supply() != parent.money.get_supply() {
         changes.extend(encode(&("money", money.get_supply())));
+    }
+    if upgrade != parent.upgrade {
+        changes.extend(encode(&("upgrade", &upgrade)));
     }
     let (mut salt_secret, mut salt_seed) = (parent.salt_secret, None);
     if input.rules_version >= RulesVersion::V4 {
@@ -245,6 +254,7 @@ pub(crate) fn execute_block(
         market,
         registry,
         money,
+        upgrade,
         salt_secret,
         departure: departure.filter(|departure| departure.is_retained_after(input)),
         rules_version: input.rules_version,
@@ -314,6 +324,9 @@ impl BlockState<'_> {
             }
             Operation::ReportBidKeys { auction_id, segment_index, bid_keys } => {
                 self.market.count_key_report(sender, *auction_id, *segment_index, bid_keys)
+            }
+            Operation::ReportStagedRelease { release } => {
+                self.upgrade.execute_report(context, sender, *release)
             }
             _ => TransactionResult::MissingRole,
         }
@@ -475,9 +488,14 @@ impl BlockState<'_> {
                 {
                     return TransactionResult::SealingSharesInUse;
                 }
+                let release = update.find_release();
+                if release.is_some_and(|it| !self.upgrade.has_upgrade_stake(&next.validators, it)) {
+                    return TransactionResult::ReleaseNotStaged;
+                }
                 let result =
                     epochs.execute_update(accounts, penalties, archives, sender, update, next);
                 if result.is_success() {
+                    release.inspect(|&release| self.upgrade.schedule_switch(release));
                     self.apply_role_changes(update);
                 }
                 result
@@ -496,6 +514,7 @@ impl BlockState<'_> {
             | Operation::SetCreditLimits { .. }
             | Operation::SubmitOpeningKey { .. }
             | Operation::ReportBidKeys { .. }
+            | Operation::ReportStagedRelease { .. }
             | Operation::ReportClock { .. }
             | Operation::SubmitEvidence { .. } => TransactionResult::MissingRole,
             Operation::Bid { auction_id, bid_id, version, ref payload } => {

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use dalton_types::{
     Account, Anchor, Application, AuctionId, AuctionPhase, AuctionSummary, BlockInput, BlockOutput,
     ChainContext, CommittedBlock, CommittedClockState, Evidence, Executor, Genesis, Height,
-    OwnerBudgets, PublicKey, SealingState, Standing, Timestamp, TransactionId, ValidatorIndex,
-    VoidReason,
+    OwnerBudgets, PublicKey, SealingState, Standing, Timestamp, TransactionId, UpgradeState,
+    ValidatorIndex, VoidReason,
 };
 
 use crate::accounts::AccountTableError;
@@ -166,6 +166,14 @@ impl Ledger {
     /// Returns the registered archives, in order of registration.
     pub fn list_archives(&self) -> &[dalton_types::ArchiveEntry] {
         self.state.head.archives.get_entries()
+    }
+
+    pub fn get_upgrade_state(&self) -> &UpgradeState {
+        &self.state.head.upgrade
+    }
+
+    pub fn get_upgrade_state_at(&self, height: Height) -> Result<&UpgradeState, HeightUnavailable> {
+        Ok(&self.get_head_at(height)?.upgrade)
     }
 
     /// Returns the sum of all deductions from bonds.

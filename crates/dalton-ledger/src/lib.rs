@@ -25,6 +25,7 @@ mod shared_limit;
 mod snapshot;
 mod state;
 mod unusable_keys;
+mod upgrade;
 
 pub use accounts::{AccountTableError, MAX_ACCOUNT_COUNT};
 pub use auctions::{
@@ -47,3 +48,4 @@ pub use registry::MAX_KEY_ADDITIONS_PER_DAY;
 pub use sealing::{MAX_SEALING_KEYS, ROUND_RESTART_AGE_MS};
 pub use snapshot::{Snapshot, SnapshotError};
 pub use state::Overlay;
+pub use upgrade::{STAGED_REPORT_LIFETIME_MS, SWITCH_CUTOFF_DISTANCE_MS, SWITCH_DELAY_MS};

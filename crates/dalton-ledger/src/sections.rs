@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    AuctionId, Height, LoanId, OwnerBudgets, RulesVersion, SealingState, Timestamp, ValidatorIndex,
+    AuctionId, Height, LoanId, OwnerBudgets, RulesVersion, SealingState, Timestamp, UpgradeState,
+    ValidatorIndex,
 };
 
 use crate::archives::Archives;
@@ -124,6 +125,7 @@ pub(crate) struct Version5Sections {
     grace: Grace,
     halt: Halt,
     references: References,
+    upgrade: Arc<UpgradeState>,
 }
 
 impl Version5Sections {
@@ -139,6 +141,7 @@ impl Version5Sections {
             grace: head.market.grace.clone(),
             halt: head.market.halt.clone(),
             references: head.market.references.clone(),
+            upgrade: Arc::clone(&head.upgrade),
         }
     }
 
@@ -154,6 +157,7 @@ impl Version5Sections {
         head.market.grace = self.grace;
         head.market.halt = self.halt;
         head.market.references = self.references;
+        head.upgrade = self.upgrade;
     }
 }
 

@@ -19,7 +19,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
     ChainContext, ChainId, Digest, Height, RulesVersion, SNAPSHOT_CHUNK_BYTES,
-    SNAPSHOT_DISTANCE_BLOCKS, SnapshotId,
+    SNAPSHOT_DISTANCE_BLOCKS, SnapshotId, Timestamp,
 };
 
 use crate::sections::{
@@ -159,6 +159,9 @@ impl LazyId {
 
 /// Replaying this many transactions takes about half a second.
 const MIN_REPLAY_TRANSACTION_COUNT: u64 = 1_000_000;
+/// A local snapshot this long before a switch of release is on the disk in time, and leaves the next
+/// process little to replay.
+const SWITCH_SNAPSHOT_LEAD_MS: u64 = 3000;
 
 /// Takes snapshots, and keeps the ids that the headers above the last committed block carry.
 ///
@@ -170,6 +173,8 @@ pub(crate) struct SnapshotSchedule {
     pending: Option<Snapshot>,
     /// Since the last snapshot of either kind.
     transaction_count: u64,
+    /// The `earliest_ms` of the last scheduled switch for which a snapshot was taken.
+    prepared_switch_ms: Timestamp,
 }
 
 impl SnapshotSchedule {
@@ -184,6 +189,7 @@ impl SnapshotSchedule {
             ids: ids.into_iter().map(LazyId::from_id).collect(),
             pending: None,
             transaction_count: 0,
+            prepared_switch_ms: Timestamp(0),
         }
     }
 
@@ -201,7 +207,13 @@ impl SnapshotSchedule {
         self.ids.retain(|id| id.height >= carried_height);
         self.transaction_count += transaction_count as u64;
         let is_scheduled = height.0.is_multiple_of(self.interval_blocks);
-        if is_scheduled || self.is_local_snapshot_due(state) {
+        let switch_ms =
+            state.head.upgrade.scheduled.map(|it| it.earliest_ms).filter(|&switch_ms| {
+                switch_ms != self.prepared_switch_ms
+                    && switch_ms.get_ms_since(state.head.time_ms) <= SWITCH_SNAPSHOT_LEAD_MS
+            });
+        if is_scheduled || switch_ms.is_some() || self.is_local_snapshot_due(state) {
+            self.prepared_switch_ms = switch_ms.unwrap_or(self.prepared_switch_ms);
             self.transaction_count = 0;
             let earlier_ids = self.ids.iter().cloned().collect();
             let content = Arc::new(Content { chain_id, earlier_ids, state: state.create_image() });

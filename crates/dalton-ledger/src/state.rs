@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
     ChainContext, Configuration, Epoch, Genesis, Height, OwnerBudgets, RulesVersion, SealingState,
-    Timestamp,
+    Timestamp, UpgradeState,
 };
 
 use crate::accounts::{AccountChanges, AccountTableError, Accounts, AccountsImage};
@@ -45,6 +45,8 @@ pub(crate) struct Head {
     pub unusable_keys: UnusableKeys,
     #[borsh(skip)]
     pub departure: Option<Departure>,
+    #[borsh(skip)]
+    pub upgrade: Arc<UpgradeState>,
     /// A running hash of transactions, and so unknown to readers of single accounts. It salts the
     /// hashes that they see, from rules version 4 on.
     #[borsh(skip)]
@@ -127,6 +129,7 @@ impl State {
             owner_budgets: Arc::default(),
             unusable_keys,
             departure: None,
+            upgrade: Arc::default(),
             salt_secret: [0; 32],
             rules_version: RulesVersion::V1,
         };

@@ -202,10 +202,15 @@ impl Operation {
     fn get_first_rules_version(&self) -> RulesVersion {
         let sets_capacity = |change: &_| matches!(change, ConfigurationChange::SetCapacity { .. });
         let is_of_version_4 = |change: &_| {
-            use ConfigurationChange::{SetOperatorControls, SetRecoveryLeaders, SetRecoveryRole};
+            use ConfigurationChange::{
+                ScheduleRelease, SetOperatorControls, SetRecoveryLeaders, SetRecoveryRole,
+            };
             matches!(
                 change,
-                SetRecoveryLeaders { .. } | SetOperatorControls { .. } | SetRecoveryRole { .. }
+                SetRecoveryLeaders { .. }
+                    | SetOperatorControls { .. }
+                    | SetRecoveryRole { .. }
+                    | ScheduleRelease { .. }
             )
         };
         match self {
@@ -224,6 +229,7 @@ impl Operation {
             | Self::CancelAuction { .. }
             | Self::HaltMarket {}
             | Self::ResumeMarket {}
+            | Self::ReportStagedRelease { .. }
             | Self::PostponeAuction { .. } => RulesVersion::V4,
             Self::UpdateConfiguration { update, .. }
                 if update.changes.iter().any(is_of_version_4) =>

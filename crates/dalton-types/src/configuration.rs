@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::validator_set::is_valid_address;
 use crate::{
-    Capacity, ChainContext, Digest, Domain, MAX_TRANSACTION_BYTES, PublicKey, QuorumError,
+    Capacity, ChainContext, Digest, Domain, MAX_TRANSACTION_BYTES, PublicKey, QuorumError, Release,
     Signable, Signature, Stake, ValidatorAddresses, ValidatorEntry, ValidatorIndex, ValidatorSet,
     ValidatorSetError,
 };
@@ -38,6 +38,9 @@ pub struct Parameters {
     /// `None` on a chain of an earlier release, until its validators approve the controls.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub operator_controls: Option<OperatorControls>,
+    /// The oldest release that may follow the chain. `None` until the first scheduled upgrade.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub release: Option<Release>,
 }
 
 /// Its presence lets operators freeze accounts, change roles and halt the market.
@@ -61,8 +64,10 @@ impl Default for OperatorControls {
 const CAPACITY_TAG: u64 = u64::MAX;
 /// Precedes a nonempty list of recovery leaders, which precedes the capacity.
 const RECOVERY_LEADERS_TAG: u64 = u64::MAX - 1;
-/// Precedes the operator controls, which precede all other fields.
+/// Precedes the operator controls, which precede the recovery leaders.
 const OPERATOR_CONTROLS_TAG: u64 = u64::MAX - 2;
+/// Precedes the release, which precedes all other fields.
+const RELEASE_TAG: u64 = u64::MAX - 3;
 
 impl BorshSerialize for Parameters {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -73,7 +78,11 @@ impl BorshSerialize for Parameters {
             capacity,
             recovery_leaders,
             operator_controls,
+            release,
         } = self;
+        if let Some(release) = release {
+            BorshSerialize::serialize(&(RELEASE_TAG, release), writer)?;
+        }
         if let Some(controls) = operator_controls {
             BorshSerialize::serialize(&(OPERATOR_CONTROLS_TAG, controls), writer)?;
         }
@@ -91,7 +100,11 @@ impl BorshSerialize for Parameters {
 impl BorshDeserialize for Parameters {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (mut recovery_leaders, mut tag) = (Vec::new(), u64::deserialize_reader(reader)?);
-        let mut operator_controls = None;
+        let (mut release, mut operator_controls) = (None, None);
+        if tag == RELEASE_TAG {
+            release = Some(Release::deserialize_reader(reader)?);
+            tag = u64::deserialize_reader(reader)?;
+        }
         if tag == OPERATOR_CONTROLS_TAG {
             operator_controls = Some(OperatorControls::deserialize_reader(reader)?);
             tag = u64::deserialize_reader(reader)?;
@@ -118,6 +131,7 @@ impl BorshDeserialize for Parameters {
             capacity,
             recovery_leaders,
             operator_controls,
+            release,
         })
     }
 }
@@ -133,6 +147,7 @@ impl Parameters {
             capacity: None,
             recovery_leaders: Vec::new(),
             operator_controls: None,
+            release: None,
         }
     }
 
@@ -226,6 +241,8 @@ pub enum ConfigurationError {
     ExcessiveRemovedStake { stake: Stake, limit: Stake },
     #[error("archive public key {0} has small order, so anyone could sign for it")]
     SmallOrderArchiveKey(PublicKey),
+    #[error("release {found} is not later than the chain's release, {current}")]
+    OutdatedRelease { found: Release, current: Release },
 }
 
 /// A validator set and parameters. Several epochs can share one.
@@ -299,6 +316,10 @@ pub enum ConfigurationChange {
         account: PublicKey,
         is_granted: bool,
     },
+    /// Schedules the switch to a staged release. A later block sets `parameters.release`.
+    ScheduleRelease {
+        release: Release,
+    },
 }
 
 /// Changes that apply together. It is what a quorum of stake must sign to approve them.
@@ -309,6 +330,16 @@ pub struct ConfigurationUpdate {
     /// The only configuration to which the update applies, so that approvals cannot be replayed.
     pub configuration_hash: Digest,
     pub changes: Vec<ConfigurationChange>,
+}
+
+impl ConfigurationUpdate {
+    /// Returns the release that the update schedules.
+    pub fn find_release(&self) -> Option<Release> {
+        self.changes.iter().rev().find_map(|change| match *change {
+            ConfigurationChange::ScheduleRelease { release } => Some(release),
+            _ => None,
+        })
+    }
 }
 
 impl Signable for &ConfigurationUpdate {
@@ -396,6 +427,11 @@ impl Configuration {
                 }
                 ConfigurationChange::SetOperatorControls { controls } => {
                     next.parameters.operator_controls = Some(controls)
+                }
+                ConfigurationChange::ScheduleRelease { release: found } => {
+                    if let Some(current) = self.parameters.release.filter(|&it| it >= found) {
+                        return Err(ConfigurationError::OutdatedRelease { found, current });
+                    }
                 }
                 ConfigurationChange::SetArchive { address, .. } if !is_valid_address(&address) => {
                     Err(ValidatorSetError::InvalidAddress(address))?

@@ -38,6 +38,7 @@ mod money;
 mod operation;
 mod penalty;
 mod recovery;
+mod release;
 #[cfg(feature = "replica")]
 pub mod replica;
 mod roles;
@@ -91,6 +92,7 @@ pub use money::*;
 pub use operation::*;
 pub use penalty::*;
 pub use recovery::*;
+pub use release::*;
 pub use roles::*;
 pub use sealed_auction::*;
 pub use sealing::*;

@@ -214,6 +214,10 @@ pub enum Operation {
     /// and the next.
     HaltMarket {},
     ResumeMarket {},
+    /// States which release the sender has staged, if any. Only a validator's key may send this.
+    ReportStagedRelease {
+        release: Option<crate::Release>,
+    },
 }
 
 impl Operation {
@@ -239,6 +243,7 @@ impl Operation {
                 | Self::GenerateKey { .. }
                 | Self::SubmitOpeningKey { .. }
                 | Self::ReportBidKeys { .. }
+                | Self::ReportStagedRelease { .. }
         )
     }
 
@@ -355,6 +360,7 @@ impl Operation {
             | Self::CreateAuction { .. }
             | Self::HaltMarket {}
             | Self::ResumeMarket {}
+            | Self::ReportStagedRelease { .. }
             | Self::CancelAuction { .. }
             | Self::PostponeAuction { .. }
             | Self::WithdrawBid { .. }
@@ -476,6 +482,8 @@ pub enum TransactionResult {
     /// The sender does not borrow in both auctions, or their bidder lists differ, or the earlier one has
     /// rules version 1.
     InvalidRefinancing,
+    /// Less than [`crate::ValidatorSet::get_upgrade_stake`] has staged the update's release.
+    ReleaseNotStaged,
 }
 
 impl TransactionResult {

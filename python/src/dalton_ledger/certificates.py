@@ -61,6 +61,7 @@ TransactionResult = Literal[
     "market_not_halted",
     "auction_already_created",
     "invalid_refinancing",
+    "release_not_staged",
 ]
 
 

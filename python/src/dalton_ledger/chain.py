@@ -40,6 +40,7 @@ class Parameters:
     capacity: Capacity | None = None
     recovery_leaders: tuple[U16, ...] = ()
     operator_controls: OperatorControls | None = None
+    release: str | None = None
 
 
 @dataclass(frozen=True)

@@ -44,6 +44,7 @@ pub fn create_routes() -> Routes {
         add_get "/v1/accounts/{public_key}/statement" history::list_account_entries
             "An archive's page of its certified transactions and events";
         add_get "/v1/money/supply" state::get_money_supply "A signed statement of the money supply";
+        add_get "/v1/upgrade" state::get_upgrade_state "The staged and scheduled releases, signed";
         add_get "/v1/loans/{loan_id}" state::get_loan "A signed statement of a loan";
         add_get "/v1/auctions" state::list_auctions "A signed page of sealed auctions";
         add_get "/v1/auctions/{auction_id}" state::get_auction "A signed sealed auction";

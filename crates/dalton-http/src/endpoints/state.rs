@@ -165,14 +165,21 @@ pub async fn get_profile(
 
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-pub struct SupplyParameters {
+pub struct StateParameters {
     /// The default is the last committed height.
     height: Option<Height>,
 }
 
 pub async fn get_money_supply(
     gateway: Arc<Gateway>,
-    SupplyParameters { height }: SupplyParameters,
+    StateParameters { height }: StateParameters,
 ) -> Result<StatementAnswer, ApiError> {
     gateway.query_state(StateQuery::MoneySupply, height).await
+}
+
+pub async fn get_upgrade_state(
+    gateway: Arc<Gateway>,
+    StateParameters { height }: StateParameters,
+) -> Result<StatementAnswer, ApiError> {
+    gateway.query_state(StateQuery::Upgrade, height).await
 }

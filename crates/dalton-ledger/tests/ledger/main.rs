@@ -15,3 +15,4 @@ mod sealing;
 mod snapshots;
 mod speculation;
 mod transactions;
+mod upgrade;

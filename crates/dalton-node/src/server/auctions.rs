@@ -116,6 +116,7 @@ fn read_state(
             StateAnswer::AccountProfiles(Vec::from_iter(ledger.get_profile_at(&account, height)?))
         }
         StateQuery::MoneySupply => StateAnswer::MoneySupply(ledger.get_money_supply_at(height)?),
+        StateQuery::Upgrade => StateAnswer::Upgrade(ledger.get_upgrade_state_at(height)?.clone()),
         StateQuery::Loan(id) => StateAnswer::Loans(Vec::from_iter(ledger.get_loan_at(id, height)?)),
         StateQuery::Loans { account, after } => {
             StateAnswer::Loans(ledger.list_loans_at(&account, after, PAGE_LENGTH, height)?)

@@ -16,6 +16,7 @@ pub fn create_chain() -> TestChain {
             capacity: None,
             recovery_leaders: Vec::new(),
             operator_controls: None,
+            release: None,
         };
     })
 }

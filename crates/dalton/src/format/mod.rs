@@ -144,6 +144,7 @@ pub fn format_result(result: TransactionResult) -> String {
         MarketHalted => "an operator has halted the market",
         MarketNotHalted => "the market is not halted",
         AuctionAlreadyCreated => "an earlier auction of the sender has this reference",
+        ReleaseNotStaged => "too little stake has staged the release; see `dalton validator list`",
         InvalidRefinancing => "the sender must borrow in both auctions, with the same bidder list",
         AuctionAlreadyCancelled => "an earlier transaction has cancelled the auction",
         ControlsNotEnabled => {
@@ -303,6 +304,7 @@ pub fn format_changes(changes: &[ConfigurationChange]) -> String {
         SetRecoveryRole { account, is_granted: false } => {
             format!("revoke the role recovery of account {}", account.to_address())
         }
+        ScheduleRelease { release } => format!("switch every node to release {release}"),
         SetBatchQuota { batch_quota_bytes } => {
             format!("set the batch quota to {batch_quota_bytes} bytes")
         }
@@ -371,6 +373,9 @@ pub fn format_operation(operation: &Operation) -> String {
             "Operation",
             format!("a confirmation that store {store_id} holds heights 1 to {height}"),
         ),
+        Operation::ReportStagedRelease { release } => {
+            format_field("Staged", release.map_or("nothing".to_owned(), String::from))
+        }
         Operation::ReportClock { .. } => format_field("Operation", "a validator's clock report"),
         Operation::SubmitEvidence { .. } => format_field("Operation", "evidence of an offence"),
         Operation::Rejoin { .. } => {

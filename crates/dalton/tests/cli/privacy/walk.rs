@@ -144,6 +144,7 @@ fn list_requests(fixture: &Fixture, height: Height) -> Vec<Request> {
         StateQuery::OpenBids { auction_id, bidder: alice },
         StateQuery::AccountProfile(alice),
         StateQuery::MoneySupply,
+        StateQuery::Upgrade,
     ];
     let mut queries = vec![
         Query::Status,
