@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use dalton_client::protocol::decode_submission;
 use dalton_client::tls::ClientTls;
-use dalton_client::{ClientConfig, Endpoint, Fanout, LookupError, SubmitOptions};
+use dalton_client::{CheckpointStore, ClientConfig, Endpoint, Fanout, LookupError, SubmitOptions};
 use dalton_types::{Height, ValidatorIndex};
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
@@ -70,6 +70,7 @@ impl Client {
         round_trips_s: HashMap<u16, f64>,
         trusted_certificates: Option<TrustedCertificates>,
         identity_file: Option<PathBuf>,
+        stores_checkpoint: bool,
     ) -> PyResult<Self> {
         let endpoints: Vec<Endpoint> = parse_json(endpoints)?;
         if let Some(endpoint) = endpoints.iter().find(|endpoint| !endpoint.is_url()) {
@@ -96,10 +97,15 @@ impl Client {
             lookup_timeout: convert_timeout(timeout_s),
             round_trips: round_trips_s.into_iter().map(convert_round_trip).collect(),
             requires_unanimous_denial: true,
+            checkpoint_store: CheckpointStore::find_default().filter(|_| stores_checkpoint),
             tls,
             ..ClientConfig::new(endpoints)
         };
-        let (context, runtime) = (create_context(genesis)?, Runtime::start()?);
+        let (mut context, runtime) = (create_context(genesis)?, Runtime::start()?);
+        if let Some(store) = &config.checkpoint_store {
+            let extended = store.extend_context(Arc::unwrap_or_clone(context));
+            context = Arc::new(extended.map_err(to_format_error)?);
+        }
         let client = {
             let _guard = runtime.handle.enter();
             dalton_client::Client::new(context, config).map_err(to_format_error)?

@@ -57,11 +57,6 @@ impl Verifier {
     fn check_term(&self, proofs: &[ConfigurationProof], block: &CertifiedHeader) -> PyResult<()> {
         self.configurations.append_proofs(proofs).map_err(to_verification_error)?;
         let chain = self.configurations.get_chain();
-        chain.find_context(block.get_configuration_hash()).map_err(to_verification_error)?;
-        let end = chain.get_proofs().get(proofs.len());
-        end.is_none_or(|end| end.covers_header(&block.header)).then_some(()).ok_or_else(|| {
-            let (height, number) = (block.header.height, proofs.len() as u64);
-            to_verification_error(dalton_types::CertificateError::OutsideTerm { height, number })
-        })
+        chain.check_consistency(proofs, &block.header).map_err(to_verification_error)
     }
 }

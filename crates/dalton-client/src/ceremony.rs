@@ -149,6 +149,7 @@ pub fn assemble_genesis(
     let latest =
         contributions.iter().max_by_key(|entry| entry.created_ms).ok_or(CeremonyError::Empty)?;
     let mut genesis = Genesis {
+        checkpoint: Vec::new(),
         version: GENESIS_VERSION,
         chain_name: latest.chain_name.clone(),
         time_ms: latest.created_ms,

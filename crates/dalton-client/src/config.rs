@@ -9,7 +9,7 @@ use dalton_types::{ChainContext, MAX_VALIDATOR_COUNT, Signer, Stake, ValidatorIn
 use crate::protocol::MAX_AWAITED_TRANSACTIONS;
 use crate::protocol::submitter::SubmitterConfig;
 use crate::tls::ClientTls;
-use crate::{Endpoint, Fanout, InvalidAddress};
+use crate::{CheckpointStore, Endpoint, Fanout, InvalidAddress};
 
 #[derive(Clone)]
 pub struct ClientConfig {
@@ -23,6 +23,9 @@ pub struct ClientConfig {
     /// If not empty, lookups of history ask only these archive nodes, by address or URL, and need
     /// no `endpoints`. They fail for blocks that are not archived yet.
     pub archive_addresses: Vec<String>,
+    /// Where the client saves each change of configuration that it verifies. Pass the genesis
+    /// context through [`CheckpointStore::extend_context`] to start from them.
+    pub checkpoint_store: Option<CheckpointStore>,
     /// The most submissions without an outcome.
     pub max_in_flight_count: usize,
     /// How long a lookup tries before it fails.
@@ -83,6 +86,7 @@ impl ClientConfig {
         Self {
             endpoints,
             archive_addresses: Vec::new(),
+            checkpoint_store: None,
             max_in_flight_count: 1 << 16,
             lookup_timeout: Duration::from_secs(30),
             initial_resend_timeout: SubmitterConfig::default().initial_resend_timeout,

@@ -11,35 +11,58 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::Endpoint;
 use crate::connection::{Connection, ConnectionError, Transport};
 use crate::protocol::{MAX_PROOFS_PER_REPLY, Query, Reply, Request, Response, encode_frame};
 use crate::verifier::{VerifyError, require_condition};
+use crate::{CheckpointStore, Endpoint};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A [`ConfigurationChain`] that only grows. Clones share it.
 #[derive(Clone)]
-pub struct SharedConfigurations(watch::Sender<Arc<ConfigurationChain>>);
+pub struct SharedConfigurations {
+    chain: watch::Sender<Arc<ConfigurationChain>>,
+    store: Option<Arc<CheckpointStore>>,
+}
 
 impl SharedConfigurations {
+    /// Starts at the checkpoint of `genesis_context`.
     pub fn new(genesis_context: Arc<ChainContext>) -> Self {
-        Self(watch::Sender::new(Arc::new(ConfigurationChain::new(genesis_context))))
+        Self::with_store(genesis_context, None)
+    }
+
+    pub(crate) fn with_store(
+        genesis_context: Arc<ChainContext>,
+        store: Option<CheckpointStore>,
+    ) -> Self {
+        let chain = watch::Sender::new(Arc::new(ConfigurationChain::new(genesis_context.clone())));
+        let configurations = Self { chain, store: store.map(Arc::new) };
+        let result = configurations.append_proofs(genesis_context.get_checkpoint_proofs());
+        result.expect("a checkpoint is consistent with itself");
+        configurations
     }
 
     pub fn get_chain(&self) -> Arc<ConfigurationChain> {
-        self.0.borrow().clone()
+        self.chain.borrow().clone()
     }
 
     pub fn get_latest(&self) -> Arc<ChainContext> {
-        self.0.borrow().get_latest().clone()
+        self.chain.borrow().get_latest().clone()
     }
 
     /// As [`ConfigurationChain::append_proofs`]. Readers do not wait for the verification.
     pub fn append_proofs(&self, proofs: &[ConfigurationProof]) -> Result<(), CertificateError> {
         let mut extended = ConfigurationChain::clone(&self.get_chain());
+        let known_count = extended.get_proofs().len();
         let result = extended.append_proofs(proofs);
-        self.0.send_if_modified(|chain| {
+        let (chain_id, new_proofs) =
+            (extended.get_latest().chain_id, &extended.get_proofs()[known_count..]);
+        // A read-only home directory must not stop a bid.
+        if let Some(Err(error)) = self.store.as_ref().map(|it| it.save_proofs(chain_id, new_proofs))
+        {
+            tracing::warn!(%error, "cannot keep the newest checkpoint");
+        }
+        self.chain.send_if_modified(|chain| {
             let is_longer = extended.get_proofs().len() > chain.get_proofs().len();
             is_longer.then(|| *chain = Arc::new(extended)).is_some()
         });
@@ -79,7 +102,7 @@ impl SharedConfigurations {
     }
 
     pub fn subscribe_to_changes(&self) -> watch::Receiver<Arc<ConfigurationChain>> {
-        self.0.subscribe()
+        self.chain.subscribe()
     }
 
     /// Returns whether `response` depends on no configuration beyond the known ones.

@@ -11,9 +11,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use dalton_types::{
-    Approval, CERTIFICATE_VERSION, CertifiedHeader, ChainContext, ConfigurationProof,
-    ConfigurationUpdate, EventCertificate, GENESIS_VERSION, Genesis, GenesisError, InclusionProof,
-    PrivateKey, PublicKey, Signer, Transaction, TransactionCertificate, ValidatorIndex,
+    Approval, CERTIFICATE_VERSION, CertificateError, CertifiedHeader, ChainContext,
+    ConfigurationProof, ConfigurationUpdate, EventCertificate, GENESIS_VERSION, Genesis,
+    GenesisError, InclusionProof, PrivateKey, PublicKey, Signer, Transaction,
+    TransactionCertificate, ValidatorIndex,
 };
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
@@ -67,6 +68,11 @@ pub enum FileErrorCause {
     KeyMismatch(PublicKey),
     #[error(transparent)]
     InvalidGenesis(#[from] GenesisError),
+    #[error(
+        "{0}. Get a current checkpoint from a source that you trust, use it as the genesis file, \
+         and delete this directory"
+    )]
+    StoredCheckpoint(CertificateError),
     #[error("an address in line {line} is not the value of a field `address`")]
     MisplacedAddress { line: usize },
     #[error("validator {0} is listed more than once")]
@@ -221,7 +227,12 @@ pub fn save_genesis(path: &Path, genesis: &Genesis) -> Result<(), FileError> {
     })
 }
 
-/// Returns the validated configuration and the context of its epoch 0.
+/// Unlike [`save_genesis`], it accepts the keys that only an existing chain may have.
+pub fn save_checkpoint(path: &Path, checkpoint: &Genesis) -> Result<(), FileError> {
+    name_file("checkpoint", path, || save_json(path, PUBLIC_MODE, checkpoint))
+}
+
+/// Returns the validated configuration and the context of its epoch 0. The file can be a checkpoint.
 pub fn load_genesis(path: &Path) -> Result<(Genesis, ChainContext), FileError> {
     name_file("genesis", path, || {
         let genesis: Genesis = load_json(path, GENESIS_VERSION)?;

@@ -10,6 +10,7 @@ mod auctions;
 mod authentication;
 mod bulk;
 pub mod ceremony;
+mod checkpoint_store;
 mod client;
 mod clock;
 mod config;
@@ -47,6 +48,7 @@ mod verifier;
 
 pub use auctions::{Bid, Page, SAFE_LEAD, seal_bids};
 pub use authentication::read_system_time_ms;
+pub use checkpoint_store::CheckpointStore;
 pub use client::Client;
 pub use config::{ClientConfig, ConfigError, SubmitOptions};
 pub use configurations::SharedConfigurations;

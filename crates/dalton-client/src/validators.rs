@@ -67,7 +67,8 @@ impl Validators {
     /// `config` must have passed its check.
     pub fn new(context: Arc<ChainContext>, config: &ClientConfig) -> Self {
         let all = ValidatorMask::from_count(MAX_VALIDATOR_COUNT);
-        let configurations = SharedConfigurations::new(context.clone());
+        let configurations =
+            SharedConfigurations::with_store(context.clone(), config.checkpoint_store.clone());
         let authenticator =
             Arc::new(Authenticator::new(configurations.clone(), config.reader.clone()));
         let transport = Transport {

@@ -65,6 +65,7 @@ impl TestnetSpec {
             });
         let table = self.encode_account_table();
         Genesis {
+            checkpoint: Vec::new(),
             version: GENESIS_VERSION,
             chain_name: self.chain_name.clone(),
             time_ms: self.genesis_time_ms,

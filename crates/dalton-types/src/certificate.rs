@@ -24,6 +24,10 @@ pub enum CertificateError {
     UnknownConfiguration(Digest),
     #[error("the proof of configuration {0} does not follow from the configuration before it")]
     InvalidConfigurationProof(u64),
+    #[error(
+        "the proof of configuration {0} is not the trusted one; retired keys may have signed it"
+    )]
+    ConflictingConfiguration(u64),
     #[error("the votes are prepare votes, not commit votes")]
     NotCommitVotes,
     #[error("the header at height {0} is not a child of the header before it")]
@@ -154,7 +158,9 @@ impl CertifiedHeader {
         for proof in configurations {
             context = std::borrow::Cow::Owned(proof.verify(&context)?);
         }
-        self.verify(&context)
+        self.verify(&context)?;
+        let checkpoint = genesis_context.checkpoint.as_ref();
+        checkpoint.map_or(Ok(()), |chain| chain.check_consistency(configurations, &self.header))
     }
 }
 

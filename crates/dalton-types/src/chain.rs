@@ -6,8 +6,9 @@ use borsh::BorshSerialize;
 
 use crate::macros::{define_byte_array, define_integer};
 use crate::{
-    BlockHeader, Configuration, ConfigurationError, Digest, Domain, Parameters, PublicKey,
-    Signature, SignatureCheck, SignatureScheme, Signer, Stake, ValidatorIndex, ValidatorSet,
+    BlockHeader, Configuration, ConfigurationChain, ConfigurationError, Digest, Domain, Parameters,
+    PublicKey, Signature, SignatureCheck, SignatureScheme, Signer, Stake, ValidatorIndex,
+    ValidatorSet,
 };
 
 define_byte_array! {
@@ -54,6 +55,8 @@ pub struct ChainContext {
     pub validators: ValidatorSet,
     pub genesis_header: BlockHeader,
     pub scheme: Arc<dyn SignatureScheme>,
+    /// The later configurations that are trusted. Only a genesis context has them.
+    pub checkpoint: Option<Arc<ConfigurationChain>>,
 }
 
 impl ChainContext {
@@ -88,6 +91,7 @@ impl ChainContext {
             validators: ValidatorSet::new(configuration.validators)?,
             genesis_header,
             scheme: Arc::new(crate::Ed25519),
+            checkpoint: None,
         })
     }
 

@@ -38,6 +38,35 @@ impl ConfigurationProof {
         let last = &self.block.header;
         header == last || (header.height < last.height && header.time_ms < last.time_ms)
     }
+
+    /// Two proofs of one change can differ in their votes.
+    fn check_same_change(&self, other: &Self) -> Result<(), CertificateError> {
+        let is_same =
+            self.block.header == other.block.header && self.configuration == other.configuration;
+        let error = CertificateError::ConflictingConfiguration(self.configuration.number);
+        is_same.then_some(()).ok_or(error)
+    }
+}
+
+impl ChainContext {
+    /// Returns this genesis context with a checkpoint that also trusts `proofs`, which start at
+    /// genesis. Verification from it refuses whatever contradicts them.
+    pub fn extend_checkpoint(
+        self,
+        proofs: &[ConfigurationProof],
+    ) -> Result<Self, CertificateError> {
+        if proofs.is_empty() {
+            return Ok(self);
+        }
+        let mut chain = ConfigurationChain::new(Arc::new(self.clone()));
+        chain.append_proofs(proofs)?;
+        chain.append_proofs(self.get_checkpoint_proofs())?;
+        Ok(Self { checkpoint: Some(Arc::new(chain)), ..self })
+    }
+
+    pub fn get_checkpoint_proofs(&self) -> &[ConfigurationProof] {
+        self.checkpoint.as_ref().map_or(&[], |chain| &chain.proofs)
+    }
 }
 
 /// The genesis configuration and a verified sequence of its successors.
@@ -50,6 +79,7 @@ pub struct ConfigurationChain {
 }
 
 impl ConfigurationChain {
+    /// The chain holds no proof yet, but accepts nothing that contradicts the context's checkpoint.
     pub fn new(genesis_context: Arc<ChainContext>) -> Self {
         Self { contexts: vec![genesis_context], proofs: Arc::default() }
     }
@@ -78,12 +108,30 @@ impl ConfigurationChain {
         header: &BlockHeader,
     ) -> Result<&Arc<ChainContext>, CertificateError> {
         let context = self.find_context(header.configuration_hash)?;
-        let number = context.configuration_number;
-        let (earlier_proofs, later_proofs) = self.proofs.split_at(number as usize);
+        self.check_term(context.configuration_number, header).map(|()| context)
+    }
+
+    fn check_term(&self, number: u64, header: &BlockHeader) -> Result<(), CertificateError> {
+        let trusted_proofs = self.contexts[0].get_checkpoint_proofs();
+        let proofs = std::cmp::max_by_key(&*self.proofs, trusted_proofs, |proofs| proofs.len());
+        let Some((earlier_proofs, later_proofs)) = proofs.split_at_checked(number as usize) else {
+            return Ok(());
+        };
         let is_in_term = later_proofs.first().is_none_or(|end| end.covers_header(header))
             && earlier_proofs.last().is_none_or(|start| header.height > start.block.header.height);
         let error = CertificateError::OutsideTerm { height: header.height, number };
-        is_in_term.then_some(context).ok_or(error)
+        is_in_term.then_some(()).ok_or(error)
+    }
+
+    /// Fails if this chain contradicts `proofs`, which start at genesis, or `header`, which the
+    /// configuration after them has signed.
+    pub fn check_consistency(
+        &self,
+        proofs: &[ConfigurationProof],
+        header: &BlockHeader,
+    ) -> Result<(), CertificateError> {
+        self.proofs.iter().zip(proofs).try_for_each(|(own, other)| own.check_same_change(other))?;
+        self.check_term(proofs.len() as u64, header)
     }
 
     /// Returns the proofs from genesis to the configuration with `hash`.
@@ -98,12 +146,28 @@ impl ConfigurationChain {
         let mut all_proofs = self.proofs.to_vec();
         let result = proofs.iter().try_for_each(|proof| {
             if proof.configuration.number > self.get_latest().configuration_number {
-                self.contexts.push(Arc::new(proof.verify(self.get_latest())?));
-                all_proofs.push(proof.clone());
+                let (verified_proof, context) = self.verify_next_proof(proof)?;
+                self.contexts.push(context);
+                all_proofs.push(verified_proof);
             }
             Ok(())
         });
         self.proofs = all_proofs.into();
         result
+    }
+
+    /// The checkpoint's proof replaces `proof`, whose votes then need no verification.
+    fn verify_next_proof(
+        &self,
+        proof: &ConfigurationProof,
+    ) -> Result<(ConfigurationProof, Arc<ChainContext>), CertificateError> {
+        let number = self.contexts.len();
+        match &self.contexts[0].checkpoint {
+            Some(trusted) if number < trusted.contexts.len() => {
+                trusted.proofs[number - 1].check_same_change(proof)?;
+                Ok((trusted.proofs[number - 1].clone(), trusted.contexts[number].clone()))
+            }
+            _ => Ok((proof.clone(), Arc::new(proof.verify(self.get_latest())?))),
+        }
     }
 }

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::configuration::check_range;
 use crate::{
-    BlockHeader, ChainContext, ChainId, Configuration, ConfigurationError, Digest, Epoch,
-    HEADER_VERSION, Height, Parameters, PublicKey, Roles, SnapshotId, Stake, Timestamp,
-    UnusableKey, ValidatorEntry,
+    BlockHeader, CertificateError, ChainContext, ChainId, Configuration, ConfigurationError,
+    ConfigurationProof, Digest, Epoch, HEADER_VERSION, Height, Parameters, PublicKey, Roles,
+    SnapshotId, Stake, Timestamp, UnusableKey, ValidatorEntry,
 };
 
 pub const GENESIS_VERSION: u8 = 1;
@@ -26,6 +26,10 @@ pub struct Genesis {
     pub accounts: Vec<GenesisAccount>,
     /// Further accounts, in a separate file that validators need and clients do not.
     pub account_table: Option<AccountTableId>,
+    /// In a checkpoint, the trusted changes of configuration since block 0. The chain id omits them.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub checkpoint: Vec<ConfigurationProof>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -69,6 +73,8 @@ pub enum GenesisError {
     UnusableKey(#[from] UnusableKey),
     #[error("the balances and bonds add up to more than {} cents", u64::MAX)]
     SupplyOverflow,
+    #[error("invalid checkpoint: {0}")]
+    InvalidCheckpoint(CertificateError),
 }
 
 impl Genesis {
@@ -110,7 +116,8 @@ impl Genesis {
             next_configuration_hash: configuration_hash,
             ends_epoch: false,
         };
-        Ok(ChainContext::new(chain_id, genesis_header, Epoch(0), configuration)?)
+        let context = ChainContext::new(chain_id, genesis_header, Epoch(0), configuration)?;
+        context.extend_checkpoint(&self.checkpoint).map_err(GenesisError::InvalidCheckpoint)
     }
 
     /// Checks the keys of a new chain. A chain of an earlier release may have unusable ones.

@@ -57,6 +57,7 @@ impl TestChain {
             roles: Roles { operator: index == 0, auctioneer: index == 0, ..Roles::NONE },
         });
         let mut genesis = Genesis {
+            checkpoint: Vec::new(),
             version: GENESIS_VERSION,
             chain_name: "test".to_owned(),
             time_ms: GENESIS_TIME_MS,

@@ -1,14 +1,14 @@
 //! The options of every command that talks to a cluster.
 
 use std::collections::HashMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use dalton_client::tls::ClientTls;
-use dalton_client::{Client, ClientConfig, Endpoint, files};
-use dalton_types::{PublicKey, Timestamp, ValidatorIndex};
+use dalton_client::{CheckpointStore, Client, ClientConfig, Endpoint, files};
+use dalton_types::{ChainContext, Genesis, PublicKey, Timestamp, ValidatorIndex};
 
 use crate::format::format_time;
 use crate::input::parse_public_key;
@@ -17,7 +17,7 @@ use crate::input::time::parse_timeout;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster")]
 pub struct ConnectionArguments {
-    /// The genesis file, against which every answer is verified
+    /// The genesis file or a checkpoint, against which every answer is verified
     #[arg(long, value_name = "FILE", env = "DALTON_GENESIS")]
     pub genesis: PathBuf,
     /// The validators' client addresses [default: endpoints.json beside the genesis file]
@@ -144,12 +144,13 @@ impl ConnectionArguments {
         archive_addresses: Vec<String>,
         round_trips: HashMap<ValidatorIndex, Duration>,
     ) -> Result<Client> {
-        let (_, context) = files::load_genesis(&self.genesis)?;
+        let (_, context) = load_newest_checkpoint(&self.genesis)?;
         let endpoints =
             if archive_addresses.is_empty() { self.load_endpoints()? } else { Vec::new() };
         let (tls, lookup_timeout) = (self.tls.load_roots()?, self.timeout);
         let config = ClientConfig {
             archive_addresses,
+            checkpoint_store: CheckpointStore::find_default(),
             lookup_timeout,
             tls,
             round_trips,
@@ -166,6 +167,15 @@ impl ConnectionArguments {
         wait_for_block_time(&client, client.get_cluster_time().await?, self.timeout).await?;
         Ok(client)
     }
+}
+
+/// Loads a genesis file or a checkpoint, and adds the changes that this user's commands have verified.
+pub fn load_newest_checkpoint(genesis_file: &Path) -> Result<(Genesis, ChainContext)> {
+    let (genesis, mut context) = files::load_genesis(genesis_file)?;
+    if let Some(store) = CheckpointStore::find_default() {
+        context = store.extend_context(context)?;
+    }
+    Ok((genesis, context))
 }
 
 /// Waits until `client` has verified a block with a time of at least `time_ms`.

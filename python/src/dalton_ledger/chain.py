@@ -64,17 +64,6 @@ class AccountTable:
 
 
 @dataclass(frozen=True)
-class Genesis:
-    version: U8
-    chain_name: str
-    time_ms: U64
-    parameters: Parameters
-    validators: tuple[GenesisValidator, ...]
-    accounts: tuple[GenesisAccount, ...]
-    account_table: AccountTable | None
-
-
-@dataclass(frozen=True)
 class Addresses:
     peer: str
     client: str
@@ -156,3 +145,15 @@ class CertifiedHeader:
 class ConfigurationProof:
     block: CertifiedHeader
     configuration: Configuration
+
+
+@dataclass(frozen=True)
+class Genesis:
+    version: U8
+    chain_name: str
+    time_ms: U64
+    parameters: Parameters
+    validators: tuple[GenesisValidator, ...]
+    accounts: tuple[GenesisAccount, ...]
+    account_table: AccountTable | None
+    checkpoint: tuple[ConfigurationProof, ...] = ()

@@ -75,6 +75,7 @@ class ClientOptions(TypedDict, total=False):
     tls_ca_file: FilePath | None
     tls_identity_file: FilePath | None
     round_trips_s: Mapping[int, float] | None
+    stores_checkpoint: bool
 
 
 def format_key(key_or_id: bytes) -> object:
@@ -117,6 +118,7 @@ class Client:
     `tls_ca_file`, or else the authorities of `tls_context`, or else the system's.
 
     It reads private data with `key`, or else with the first key that a method signs with.
+    With `stores_checkpoint`, it shares the newest checkpoint with this user's `dalton` commands.
     """
 
     def __init__(
@@ -130,6 +132,7 @@ class Client:
         tls_ca_file: FilePath | None = None,
         tls_identity_file: FilePath | None = None,
         round_trips_s: Mapping[int, float] | None = None,
+        stores_checkpoint: bool = True,
     ) -> None:
         endpoints = tuple(endpoints)
         if not timeout_s > 0:
@@ -151,6 +154,7 @@ class Client:
             round_trips_s,
             tls_ca_file or (list_authorities(tls_context) if tls_context else None),
             tls_identity_file,
+            stores_checkpoint,
         )
         self.verifier = Verifier(self._native.create_verifier())
         self._timeout_s = timeout_s

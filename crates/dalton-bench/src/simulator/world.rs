@@ -58,6 +58,7 @@ impl World {
                 bond_cents: BOND_CENTS,
             });
         let mut genesis = Genesis {
+            checkpoint: Vec::new(),
             version: GENESIS_VERSION,
             chain_name: "simulation".to_owned(),
             time_ms: started_at.add_seconds(-60.0).to_timestamp(),

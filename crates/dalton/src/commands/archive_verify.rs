@@ -7,14 +7,13 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use dalton_archive::{Archive, ArchiveError, Scrub, ScrubEvent, ScrubSummary, StoreLocation};
-use dalton_client::files;
 use dalton_ledger::Ledger;
 use dalton_types::{ArchiveEntry, ChainContext, Genesis, Height, Nonce};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::connection::ConnectionArguments;
+use crate::connection::{ConnectionArguments, load_newest_checkpoint};
 use crate::output::{ExitStatus, Output, Report, format_field};
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
@@ -63,7 +62,7 @@ struct Checkpoint {
 
 impl Arguments {
     pub async fn run(self, output: Output) -> Result<Report> {
-        let (genesis, context) = files::load_genesis(&self.connection.genesis)?;
+        let (genesis, context) = load_newest_checkpoint(&self.connection.genesis)?;
         let context = Arc::new(context);
         let archive = open_archive(&self.store, &context).await?;
         let confirmed_height = match self.to_height {

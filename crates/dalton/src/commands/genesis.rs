@@ -126,6 +126,7 @@ fn create_genesis(arguments: CreateArguments, output: Output) -> Result<Report> 
     let recovery_leaders = arguments.recovery_leaders.into_iter().map(ValidatorIndex).collect();
     let operator_controls = Some(arguments.chain.get_operator_controls());
     let genesis = Genesis {
+        checkpoint: Vec::new(),
         version: GENESIS_VERSION,
         chain_name: arguments.chain.chain_name,
         time_ms: read_system_time_ms(),

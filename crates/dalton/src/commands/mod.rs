@@ -10,6 +10,8 @@ mod archive_verify;
 mod auction;
 mod block;
 mod ceremony;
+mod chain;
+mod checkpoint;
 mod clock;
 mod demo;
 mod genesis;
@@ -79,6 +81,9 @@ pub enum Command {
     /// List the validators, and change the validator set or the parameters
     #[command(subcommand)]
     Validator(validator::Command),
+    /// Export a checkpoint
+    #[command(subcommand)]
+    Chain(chain::Command),
     /// Run archive nodes, and verify archives
     #[command(subcommand)]
     Archive(archive::Command),
@@ -105,6 +110,7 @@ impl Command {
             Self::Block(command) => block_on(command.run()),
             Self::Clock(command) => block_on(command.run()),
             Self::Validator(command) => block_on(command.run(output)),
+            Self::Chain(command) => command.run(),
             Self::Archive(command) => command.run(output),
             Self::Verify(arguments) => arguments.run(),
         }

@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use dalton_client::files::{self, AnyCertificate, CertificateFile, FileErrorCause};
 use dalton_types::ChainContext;
 
+use crate::connection::load_newest_checkpoint;
 use crate::format::{describe_certificate, describe_event_certificate};
 use crate::output::{ExitStatus, Report};
 
@@ -11,7 +12,7 @@ use crate::output::{ExitStatus, Report};
 pub struct Arguments {
     /// The certificate file of a transaction, an auction result or an award
     certificate: PathBuf,
-    /// The chain's genesis file, from a source that you trust
+    /// The chain's genesis file or a checkpoint, from a source that you trust
     #[arg(long, value_name = "FILE", env = "DALTON_GENESIS")]
     genesis: PathBuf,
 }
@@ -23,7 +24,7 @@ impl Arguments {
 }
 
 pub fn verify_file(path: &Path, genesis_file: &Path) -> Result<Report> {
-    let (genesis, context) = files::load_genesis(genesis_file)?;
+    let (genesis, context) = load_newest_checkpoint(genesis_file)?;
     let file = files::load_any_certificate(path).map_err(|error| match error.cause {
         FileErrorCause::Io(_) => error.into(),
         FileErrorCause::NotUtf8 => ExitStatus::InvalidCertificate.create_error(format!(

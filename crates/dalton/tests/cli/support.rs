@@ -39,6 +39,7 @@ impl Workspace {
         let mut command = Command::new(program);
         command.current_dir(self.0.path()).env("TMPDIR", self.0.path());
         command.env("DALTON_GENESIS", "testnet/genesis.json");
+        command.env("XDG_STATE_HOME", self.get_path("state"));
         command.env_remove("DALTON_ENDPOINTS").env_remove("DALTON_KEY").env_remove("RUST_LOG");
         command.env("SOFTHSM2_CONF", "softhsm2.conf").env_remove("DALTON_ACCOUNT");
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());

@@ -13,7 +13,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::convert_lookup_error;
-use crate::connection::{HistoryArguments, ReaderArguments};
+use crate::connection::{HistoryArguments, ReaderArguments, load_newest_checkpoint};
 use crate::format::{format_auction, format_name, format_path, format_time};
 use crate::output::{ExitStatus, Report, format_field};
 use crate::submission::check_creatable;
@@ -72,7 +72,7 @@ impl Arguments {
             Some(id) => self.export_file(id).await?,
             None => self.verify.context("neither an auction nor --verify is given")?,
         };
-        let (_, context) = files::load_genesis(&self.sources.connection.genesis)?;
+        let (_, context) = load_newest_checkpoint(&self.sources.connection.genesis)?;
         let audit = File::open(&path)
             .and_then(|file| verify_stream(BufReader::new(file), Arc::new(context)))
             .with_context(|| format!("audit file {}", path.display()))?;

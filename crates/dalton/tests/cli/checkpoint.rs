@@ -1,0 +1,78 @@
+//! Checkpoints against a second chain, which real validators run with the retired keys.
+
+use dalton_client::files;
+use dalton_testnet::{Launcher, Testnet};
+
+use crate::support::*;
+use crate::validator::approve_proposal;
+
+fn change_stake(workspace: &Workspace, name: &str, stake: u64) {
+    let changes: String = (0..4).map(|index| format!(" --set-stake {index} {stake}")).collect();
+    workspace.run_json(0, &format!("validator propose -o {name} {changes}"));
+    let submit = format!("{} --key operator.key", approve_proposal(workspace, name));
+    // It is refused while a busy host keeps the validators from being current.
+    wait_until("the update commits", || {
+        workspace.create_command(PROGRAM).args(submit.split(' ')).output().unwrap().status.success()
+    });
+}
+
+/// Restarts the validators from genesis, with the keys of configuration 0.
+fn start_fork(workspace: &Workspace, testnet: &mut Testnet) {
+    testnet.stop_all().unwrap();
+    for index in testnet.get_layout().iter_validators() {
+        std::fs::remove_dir_all(testnet.get_layout().get_data_directory(index)).unwrap();
+        let config_file = format!("testnet/validator-{index}/config.toml");
+        workspace.run_json(0, &format!("node init --new-chain --config {config_file}"));
+    }
+    testnet.start_all(&Launcher::new(PROGRAM, ["node", "start", "--config"])).unwrap();
+}
+
+#[test]
+fn a_checkpoint_rejects_a_chain_that_a_retired_configuration_signed() {
+    let workspace = Workspace::new();
+    let mut testnet = workspace.start_testnet(4);
+    let transfer = |file| {
+        format!("transfer --key alice.key --to operator.key --amount 1 --certificate {file}")
+    };
+    let clear_store = || std::fs::remove_dir_all(workspace.get_path("state")).unwrap();
+    workspace.run_json(0, &transfer("before.json"));
+    change_stake(&workspace, "update", 2);
+    workspace.run_json(0, &transfer("after.json"));
+    let exported = workspace.run_json(0, "chain checkpoint -o testnet/checkpoint.json");
+    assert_eq!(exported["configuration_number"], 1);
+    let checkpoint = "--genesis testnet/checkpoint.json";
+
+    start_fork(&workspace, &mut testnet);
+    // The commands above have stored the change.
+    std::fs::rename(workspace.get_path("state"), workspace.get_path("kept")).unwrap();
+    workspace.run_json(0, &transfer("extended.json"));
+    workspace.run_json(0, "block get");
+    workspace.run_text(1, &format!("block get --timeout 2s {checkpoint}"));
+    clear_store();
+    change_stake(&workspace, "forged-update", 3);
+    workspace.run_json(0, &transfer("forked.json"));
+    workspace.run_json(0, "chain checkpoint -o forged-checkpoint.json");
+    workspace.assert_error(1, &format!("verify after.json {checkpoint}"), "delete this directory");
+    clear_store();
+
+    let assert_verdicts = |option: &str| {
+        workspace.run_json(0, &format!("verify before.json {option}"));
+        workspace.run_json(0, &format!("verify after.json {option}"));
+        workspace.assert_error(6, &format!("verify extended.json {option}"), "outside the term");
+        workspace.assert_error(6, &format!("verify forked.json {option}"), "not the trusted one");
+        workspace.run_text(1, &format!("block get --timeout 2s {option}"));
+        workspace.run_text(1, &format!("account get alice.key --timeout 2s {option}"));
+    };
+    workspace.run_json(0, "verify extended.json");
+    workspace.run_json(0, "verify forked.json");
+    assert_verdicts(checkpoint);
+    clear_store();
+    std::fs::rename(workspace.get_path("kept"), workspace.get_path("state")).unwrap();
+    assert_verdicts("");
+
+    let (mut damaged, _) =
+        files::load_genesis(&workspace.get_path("testnet/checkpoint.json")).unwrap();
+    damaged.checkpoint[0].configuration.validators.pop();
+    files::save_checkpoint(&workspace.get_path("damaged.json"), &damaged).unwrap();
+    workspace.assert_error(1, "verify after.json --genesis damaged.json", "invalid checkpoint");
+}
