@@ -12,6 +12,13 @@ os.environ["NO_PROXY"] = "127.0.0.1,localhost"
 os.environ.pop("no_proxy", None)
 
 
+@pytest.fixture(autouse=True)
+def isolate_checkpoints(
+    tmp_path_factory: pytest.TempPathFactory, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+
+
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     with start_cluster(tmp_path_factory.mktemp("shared")) as started_cluster:

@@ -11,6 +11,8 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from dalton_ledger import (
+    Client,
+    Endpoint,
     Genesis,
     TransactionCertificate,
     VerificationError,
@@ -215,6 +217,25 @@ def test_retired_validators_certify_only_their_term() -> None:
     verify_block(Verifier(FIRST.genesis), fork_block, fork_proof)
     with pytest.raises(VerificationError, match="not the trusted one"):
         verify_block(verifier, fork_block, fork_proof)
+
+
+def test_a_checkpoint_retires_validators_also_for_later_clients() -> None:
+    checkpoint = replace(FIRST.genesis, checkpoint=(PROOF,))
+    forged_block = FIRST.certify_header(replace(HEADER, height=PROOF.block.header.height + 1))
+    # A client connects only when it is first used.
+    endpoints = [Endpoint(0, "http://127.0.0.1:1")]
+    with Client(FIRST.genesis, endpoints) as client:
+        verify_block(client.verifier, forged_block)
+    assert Verifier(checkpoint).chain_id == Verifier(FIRST.genesis).chain_id
+    verify_block(Verifier(checkpoint), SECOND_BLOCK, PROOF)
+    for genesis in (checkpoint, FIRST.genesis):
+        with (
+            Client(genesis, endpoints) as client,
+            pytest.raises(VerificationError, match="outside the term"),
+        ):
+            verify_block(client.verifier, forged_block)
+    with Client(FIRST.genesis, endpoints, stores_checkpoint=False) as client:
+        verify_block(client.verifier, forged_block)
 
 
 def test_configuration_proof_must_end_its_epoch() -> None:

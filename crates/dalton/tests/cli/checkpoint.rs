@@ -1,7 +1,9 @@
 //! Checkpoints against a second chain, which real validators run with the retired keys.
 
 use dalton_client::files;
+use dalton_node::NodeConfig;
 use dalton_testnet::{Launcher, Testnet};
+use dalton_types::ValidatorIndex;
 
 use crate::support::*;
 use crate::validator::approve_proposal;
@@ -75,4 +77,28 @@ fn a_checkpoint_rejects_a_chain_that_a_retired_configuration_signed() {
     damaged.checkpoint[0].configuration.validators.pop();
     files::save_checkpoint(&workspace.get_path("damaged.json"), &damaged).unwrap();
     workspace.assert_error(1, "verify after.json --genesis damaged.json", "invalid checkpoint");
+}
+
+#[test]
+fn a_validator_joins_from_a_checkpoint_and_keeps_it() {
+    let workspace = Workspace::new();
+    let mut testnet = workspace.start_testnet(4);
+    change_stake(&workspace, "update", 2);
+    workspace.run_json(0, "chain checkpoint -o checkpoint.json");
+    let (index, launcher) =
+        (ValidatorIndex(3), Launcher::new(PROGRAM, ["node", "start", "--config"]));
+    let config_file = testnet.get_layout().get_config_file(index);
+    let data_directory = testnet.get_layout().get_data_directory(index);
+    testnet.kill_validators(&[index]).unwrap();
+    std::fs::remove_dir_all(&data_directory).unwrap();
+    let genesis_file = workspace.get_path("checkpoint.json");
+    let config = NodeConfig { genesis_file, ..NodeConfig::load(&config_file).unwrap() };
+    std::fs::remove_file(&config_file).unwrap();
+    config.save(&config_file).unwrap();
+    testnet.start_validator(index, &launcher).unwrap();
+    wait_until("it votes", || workspace.run_json(0, "validator list")["states"]["3"] == "voting");
+
+    testnet.kill_validators(&[ValidatorIndex(0)]).unwrap();
+    workspace.run_json(0, "transfer --key alice.key --to operator.key --amount 1");
+    assert_eq!(std::fs::read_dir(data_directory.join("configurations")).unwrap().count(), 1);
 }
