@@ -35,18 +35,21 @@ struct Arguments {
     /// Each block takes 1.6 MB per store.
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..))]
     block_count: u64,
+    /// Multiplies the size of each batch.
+    #[arg(long, default_value_t = 1)]
+    load_factor: usize,
     /// The size of a snapshot that every store writes at the start.
     #[arg(long, default_value_t = 0)]
     snapshot_mib: usize,
 }
 
 /// Returns blocks of realistic sizes, whose content is not valid.
-fn create_blocks(chain: &TestChain, block_count: u64) -> Vec<Arc<CommittedBlock>> {
+fn create_blocks(chain: &TestChain, block_count: u64, batch_bytes: usize) -> Vec<Arc<CommittedBlock>> {
     let genesis = &chain.context.genesis_header;
     let batches = (0..VALIDATOR_COUNT).map(|owner| chain.create_batch(owner, genesis.time_ms, &[]));
     let mut template = chain.commit_block(genesis, batches.collect());
     for batch in &mut template.batches {
-        Arc::make_mut(batch).payload = (0..BATCH_BYTES).map(|_| rand::random::<u8>()).collect();
+        Arc::make_mut(batch).payload = (0..batch_bytes).map(|_| rand::random::<u8>()).collect();
     }
     let create_block = |height| {
         let mut block = template.clone();
@@ -139,10 +142,10 @@ fn get_cpu_seconds() -> f64 {
 }
 
 fn main() -> anyhow::Result<()> {
-    let Arguments { directory, store_count, block_count, snapshot_mib } = Arguments::parse();
+    let Arguments { directory, store_count, block_count, load_factor, snapshot_mib } = Arguments::parse();
     let directory = tempfile::tempdir_in(directory)?;
     let chain = TestChain::new(&[1; VALIDATOR_COUNT as usize], 1);
-    let blocks = &create_blocks(&chain, block_count);
+    let blocks = &create_blocks(&chain, block_count, load_factor * BATCH_BYTES);
     let mut configs = Vec::new();
     for index in 0..store_count.max(1) {
         let path = directory.path().join(index.to_string());

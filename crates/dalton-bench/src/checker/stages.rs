@@ -1,4 +1,4 @@
-//! The latency budget: the mean time that a block spends in each stage at an honest validator.
+//! The latency budget: the time that a block spends in each stage at an honest validator.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +6,7 @@ use dalton_types::{Height, ValidatorIndex};
 
 use super::Context;
 use crate::history::{CommitObservation, ReferenceTime};
-use crate::report::find_mean;
+use crate::report::Samples;
 
 /// The ends of the stages between a block's close and its commit, in order.
 #[derive(Clone, Copy, Debug)]
@@ -23,8 +23,7 @@ const BOUNDARY_COUNT: usize = StageBoundary::CommitSent as usize + 1;
 #[derive(Default)]
 pub(super) struct StageTimer {
     boundaries: BTreeMap<(ValidatorIndex, Height), [Option<ReferenceTime>; BOUNDARY_COUNT]>,
-    totals_ms: [f64; BOUNDARY_COUNT + 1],
-    sample_count: u64,
+    durations_ms: [Samples; BOUNDARY_COUNT + 1],
 }
 
 impl StageTimer {
@@ -51,15 +50,14 @@ impl StageTimer {
         if !context.measured.contains(&close) || boundaries.contains(&None) {
             return;
         }
-        self.sample_count += 1;
         let mut start = close;
         let ends = boundaries.into_iter().flatten().chain([at]);
-        for (total_ms, end) in self.totals_ms.iter_mut().zip(ends) {
-            *total_ms += end.get_ms_since(std::mem::replace(&mut start, end));
+        for (samples, end) in self.durations_ms.iter_mut().zip(ends) {
+            samples.add_value(end.get_ms_since(std::mem::replace(&mut start, end)));
         }
     }
 
-    pub(super) fn finish(&self, context: &mut Context) {
+    pub(super) fn finish(&mut self, context: &mut Context) {
         let stages = &mut context.report.stages;
         [
             stages.stage_proposal_ms,
@@ -68,6 +66,14 @@ impl StageTimer {
             stages.stage_prepare_ms,
             stages.stage_commit_sync_ms,
             stages.stage_commit_ms,
-        ] = self.totals_ms.map(|total_ms| find_mean(total_ms, self.sample_count));
+        ] = self.durations_ms.each_ref().map(Samples::find_mean);
+        [
+            stages.stage_proposal_p99_ms,
+            stages.stage_execution_p99_ms,
+            stages.stage_prepare_sync_p99_ms,
+            stages.stage_prepare_p99_ms,
+            stages.stage_commit_sync_p99_ms,
+            stages.stage_commit_p99_ms,
+        ] = self.durations_ms.each_mut().map(|samples| samples.find_quantile(0.99));
     }
 }

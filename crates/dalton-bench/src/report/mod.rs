@@ -102,7 +102,7 @@ pub struct Report {
     pub failures: Vec<String>,
 }
 
-/// The mean duration of each stage from a submission to its commit, in order.
+/// The mean duration of each stage from a submission to its commit, in order, and then the p99s.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct StageFigures {
     pub stage_inclusion_ms: Option<f64>,
@@ -112,6 +112,12 @@ pub struct StageFigures {
     pub stage_prepare_ms: Option<f64>,
     pub stage_commit_sync_ms: Option<f64>,
     pub stage_commit_ms: Option<f64>,
+    pub stage_proposal_p99_ms: Option<f64>,
+    pub stage_execution_p99_ms: Option<f64>,
+    pub stage_prepare_sync_p99_ms: Option<f64>,
+    pub stage_prepare_p99_ms: Option<f64>,
+    pub stage_commit_sync_p99_ms: Option<f64>,
+    pub stage_commit_p99_ms: Option<f64>,
 }
 
 /// Sealing keys and sealed auctions, warm-up included.
@@ -169,6 +175,10 @@ pub struct AttackFigures {
 )]
 pub struct Resources {
     pub validator_cpu_cores: Option<f64>,
+    pub stolen_cpu_cores: Option<f64>,
+    /// `thread_NAME_cpu_percent` and `thread_NAME_wait_percent`.
+    #[serde(flatten)]
+    pub thread_figures: BTreeMap<String, f64>,
     pub validator_rss_max_mb: Option<f64>,
     pub validator_rss_growth_mb: Option<f64>,
     pub validator_sent_mb_per_s: Option<f64>,

@@ -23,6 +23,18 @@ pub(super) const USAGE_EXTENSION: &str = "usage";
 /// `USER_HZ`, which is part of the Linux ABI.
 const TICKS_PER_SECOND: f64 = 100.0;
 const BYTES_PER_MB: f64 = 1e6;
+/// The validator's threads that the report lists.
+const THREAD_NAMES: [&str; 9] = [
+    "network",
+    "protocol",
+    "verification",
+    "execution",
+    "clients",
+    "admission",
+    "storage",
+    "snapshot",
+    "opening",
+];
 
 /// Sums the numbers in `columns` of the line of `path` that starts with `prefix`.
 fn read_columns(path: &str, prefix: &str, columns: &[usize]) -> Option<u64> {
@@ -33,6 +45,22 @@ fn read_columns(path: &str, prefix: &str, columns: &[usize]) -> Option<u64> {
     columns.iter().map(|&column| fields.get(column)?.parse::<u64>().ok()).sum()
 }
 
+/// Returns the nanoseconds that the threads of each name have run, and have waited for a CPU.
+fn read_thread_times() -> Option<[[u64; 2]; THREAD_NAMES.len()]> {
+    let mut times_ns = [[0; 2]; THREAD_NAMES.len()];
+    for task in fs::read_dir("/proc/self/task").ok()?.flatten() {
+        let read_file = |name| fs::read_to_string(task.path().join(name)).unwrap_or_default();
+        let name = read_file("comm");
+        if let Some(index) = THREAD_NAMES.iter().position(|prefix| name.starts_with(prefix)) {
+            let statistics = read_file("schedstat");
+            for (total_ns, field) in times_ns[index].iter_mut().zip(statistics.split_whitespace()) {
+                *total_ns += field.parse::<u64>().ok()?;
+            }
+        }
+    }
+    Some(times_ns)
+}
+
 /// The counters of the calling process and of its host. Each is `None` without /proc.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Usage {
@@ -41,6 +69,8 @@ pub(super) struct Usage {
     peak_rss_kib: Option<u64>,
     written_bytes: Option<u64>,
     host_cpu_ticks: Option<u64>,
+    stolen_cpu_ticks: Option<u64>,
+    thread_times_ns: Option<[[u64; 2]; THREAD_NAMES.len()]>,
     /// What a validator has sent to its peers, and to those in other regions.
     sent_bytes: Option<u64>,
     wide_area_sent_bytes: Option<u64>,
@@ -56,6 +86,8 @@ impl Usage {
             peak_rss_kib: read_columns("/proc/self/status", "VmHWM:", &[0]),
             written_bytes: read_columns("/proc/self/io", "write_bytes:", &[0]),
             host_cpu_ticks: read_columns("/proc/stat", "cpu ", &[0, 1, 2, 5, 6]),
+            stolen_cpu_ticks: read_columns("/proc/stat", "cpu ", &[7]),
+            thread_times_ns: read_thread_times(),
             sent_bytes: None,
             wide_area_sent_bytes: None,
             disk_bytes: None,
@@ -116,8 +148,18 @@ pub(super) fn compute_cpu_cores(spans: &[[Usage; 2]]) -> Option<f64> {
     compute_rate(spans, |usage| usage.cpu_ticks).map(|rate| rate / TICKS_PER_SECOND)
 }
 
+fn measure_threads(resources: &mut Resources, spans: &[[Usage; 2]]) {
+    for (index, name) in THREAD_NAMES.into_iter().enumerate() {
+        for (column, state) in ["cpu", "wait"].into_iter().enumerate() {
+            let rate = compute_rate(spans, |usage| Some(usage.thread_times_ns?[index][column]));
+            let figure = rate.map(|rate| (format!("thread_{name}_{state}_percent"), rate / 1e7));
+            resources.thread_figures.extend(figure);
+        }
+    }
+}
+
 /// Returns the mean growth per second of a counter, over pairs of a first and a last sample.
-fn compute_rate(spans: &[[Usage; 2]], get_counter: fn(&Usage) -> Option<u64>) -> Option<f64> {
+fn compute_rate(spans: &[[Usage; 2]], get_counter: impl Fn(&Usage) -> Option<u64>) -> Option<f64> {
     let (mut growth, mut duration_s) = (0, 0.0);
     for [first, last] in spans {
         growth += get_counter(last)?.saturating_sub(get_counter(first)?);
@@ -142,8 +184,11 @@ pub(super) fn measure_validators(
         }
     }
     resources.validator_cpu_cores = compute_cpu_cores(&spans);
+    resources.stolen_cpu_cores =
+        compute_rate(&spans, |usage| usage.stolen_cpu_ticks).map(|rate| rate / TICKS_PER_SECOND);
+    measure_threads(&mut resources, &spans);
     let compute_mb_per_s =
-        |spans: &[_], get_counter| Some(compute_rate(spans, get_counter)? / BYTES_PER_MB);
+        |spans: &[_], get_counter: fn(&Usage) -> _| Some(compute_rate(spans, get_counter)? / BYTES_PER_MB);
     resources.validator_written_mb_per_s = compute_mb_per_s(&spans, |usage| usage.written_bytes);
     resources.validator_sent_mb_per_s = compute_mb_per_s(&spans, |usage| usage.sent_bytes);
     resources.wide_area_sent_mb_per_s =
@@ -157,7 +202,7 @@ pub(super) fn measure_validators(
 
 /// Adds the figures from the runner's own samples at the ends of the measured period.
 pub(super) fn measure_host(resources: &mut Resources, span: [Usage; 2]) {
-    let get_rate = |get_counter, unit: f64| Some(compute_rate(&[span], get_counter)? / unit);
+    let get_rate = |get_counter: fn(&Usage) -> _, unit: f64| Some(compute_rate(&[span], get_counter)? / unit);
     resources.generator_cpu_cores = get_rate(|usage| usage.cpu_ticks, TICKS_PER_SECOND);
     resources.host_cpu_cores = get_rate(|usage| usage.host_cpu_ticks, TICKS_PER_SECOND);
 }
