@@ -19,6 +19,9 @@ use crate::sync_marker::SyncMarker;
 
 /// A frame is written once its body has this size.
 pub const FRAME_TARGET_BYTES: usize = 256 << 10;
+/// A sync of any file flushes the device's whole cache. So the data log and snapshots are synced
+/// after this many bytes, and a vote never waits for much more. See `journal/vote-syncs.md`.
+pub const MAX_UNSYNCED_BYTES: u64 = 2 << 20;
 
 /// A durable prefix of the data log.
 #[derive(Clone, Copy, Debug, Default)]
@@ -133,6 +136,10 @@ impl DataLog {
     /// Writes the appended blocks, so that they survive a process crash.
     pub fn write_blocks(&mut self) -> Result<()> {
         if self.unwritten_entries.is_empty() { Ok(()) } else { self.write_frame() }
+    }
+
+    pub fn needs_sync(&self) -> bool {
+        self.writer.get_unsynced_bytes() >= MAX_UNSYNCED_BYTES
     }
 
     /// Makes all appended items durable.

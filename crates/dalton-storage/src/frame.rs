@@ -240,6 +240,10 @@ impl FrameWriter {
         Ok(())
     }
 
+    pub fn get_unsynced_bytes(&self) -> u64 {
+        self.position.offset.saturating_sub(self.synced_position.offset)
+    }
+
     /// After its success, the caller must set `synced_position`.
     pub fn create_sync_job(&self, extra_latency: Duration) -> SyncJob {
         let (file, path) = (self.file.clone(), self.path.clone());

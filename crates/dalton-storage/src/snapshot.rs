@@ -2,11 +2,12 @@
 
 use std::io::{self, BufRead, Read, Write};
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use dalton_types::{Height, SNAPSHOT_CHUNK_BYTES};
 
+use crate::data_log::MAX_UNSYNCED_BYTES;
 use crate::directory::{Directory, SNAPSHOT_DIRECTORY, replace_file};
 use crate::error::{IoContext, Result};
 use crate::frame::{FrameBuffer, FrameReader, FrameWriter, Position, Salt, get_frame_bytes};
@@ -122,6 +123,9 @@ impl SnapshotWriter {
         if !self.buffer.get_body().is_empty() {
             let start = Instant::now();
             self.writer.write_frame(&mut self.buffer).map_err(io::Error::other)?;
+            if self.writer.get_unsynced_bytes() >= MAX_UNSYNCED_BYTES {
+                self.writer.sync_frames(Duration::ZERO).map_err(io::Error::other)?;
+            }
             thread::sleep(start.elapsed() * IDLE_FACTOR);
         }
         Ok(())

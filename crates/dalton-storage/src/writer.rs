@@ -113,6 +113,9 @@ impl Writers {
                 log.roll_full_segment()?;
             }
             log.write_blocks()?;
+            if log.needs_sync() {
+                *lock_mutex(&self.data_sync_point) = log.sync_items()?;
+            }
         }
         log.sync_items().map(drop)
     }
