@@ -37,6 +37,8 @@ pub(crate) struct EventLoop {
     poll: Poll,
     sender: NetworkSender,
     handle_event: Box<dyn FnMut(NetworkEvent) + Send>,
+    /// The events of one turn are delivered together, so that their consumer wakes once.
+    events: Vec<NetworkEvent>,
     addresses: Vec<Vec<PeerAddress>>,
     /// For emulation, which has to know a packet's link before QUIC has authenticated it.
     peers_by_address: HashMap<SocketAddr, ValidatorIndex>,
@@ -65,6 +67,7 @@ impl EventLoop {
             sender: NetworkSender::new(Waker::new(poll.registry(), Token(MAX_SOCKET_COUNT))?),
             poll,
             handle_event,
+            events: Vec::new(),
             addresses: (0..MAX_VALIDATOR_COUNT).map(|_| Vec::new()).collect(),
             peers_by_address: HashMap::new(),
             delay_queues: config.emulator.map(DelayQueues::new),
@@ -188,10 +191,15 @@ impl EventLoop {
                 self.transport.handle_packet(now, packet.remote, packet.local_ip, packet.content)
             }
         }
-        self.deliver_events(now, received_at);
+        self.collect_events(now, received_at);
     }
 
     fn deliver_events(&mut self, now: Instant, received_at: RawInstant) {
+        self.collect_events(now, received_at);
+        self.events.drain(..).for_each(&mut self.handle_event);
+    }
+
+    fn collect_events(&mut self, now: Instant, received_at: RawInstant) {
         while let Some(event) = self.transport.poll_event(now) {
             let event = match event {
                 TransportEvent::Connected(peer) => {
@@ -210,7 +218,7 @@ impl EventLoop {
                     NetworkEvent::Frame(Frame { sender, priority, payload, received_at, permit })
                 }
             };
-            (self.handle_event)(event);
+            self.events.push(event);
         }
     }
 
