@@ -82,28 +82,24 @@ impl NetworkSender {
         priority: Priority,
         payload: Bytes,
     ) -> Result<(), FrameTooLarge> {
-        check_frame_length(priority, payload.len())?;
-        let frame_bytes = get_accounted_bytes(&payload);
-        let max_bytes = FrameLimits::from_priority(priority).send_queue_bytes;
-        let mut outbox = self.0.outbox.lock();
-        let (peers, mut recipients) = (peers & outbox.connected_peers, ValidatorMask::EMPTY);
-        for peer in peers.iter_indexes() {
-            let size = &mut outbox.queue_sizes[peer.to_usize()][priority as usize];
-            if size.requested_bytes + size.taken_bytes + frame_bytes <= max_bytes {
-                size.requested_bytes += frame_bytes;
-                recipients |= peer.into();
+        self.multicast_frames([(peers, priority, payload)])
+    }
+
+    /// Acts as [`Self::multicast_frame`] for each of `frames`. The I/O thread gets them together, so
+    /// those for one peer share packets and system calls. An oversized frame affects no other.
+    pub fn multicast_frames(
+        &self,
+        frames: impl IntoIterator<Item = (ValidatorMask, Priority, Bytes)>,
+    ) -> Result<(), FrameTooLarge> {
+        let (mut outbox, mut result) = (self.0.outbox.lock(), Ok(()));
+        for (peers, priority, payload) in frames {
+            match check_frame_length(priority, payload.len()) {
+                Ok(()) => outbox.queue_frame(peers, priority, payload),
+                error => result = error,
             }
         }
-        if !recipients.is_empty() {
-            outbox.backlogged_peers |= recipients;
-            outbox.requests.push(Request::Send(recipients, priority, payload));
-        }
-        if priority.is_reliable() && recipients != peers {
-            tracing::info!(peers = ?(peers - recipients), "the {priority:?} send queue is full");
-            outbox.abort_sessions(peers - recipients);
-        }
         self.wake_io_thread(outbox);
-        Ok(())
+        result
     }
 
     /// Ends the current session with `peer`, if any. A new one starts by itself.
@@ -266,6 +262,27 @@ impl NetworkSender {
 }
 
 impl Outbox {
+    fn queue_frame(&mut self, peers: ValidatorMask, priority: Priority, payload: Bytes) {
+        let frame_bytes = get_accounted_bytes(&payload);
+        let max_bytes = FrameLimits::from_priority(priority).send_queue_bytes;
+        let (peers, mut recipients) = (peers & self.connected_peers, ValidatorMask::EMPTY);
+        for peer in peers.iter_indexes() {
+            let size = &mut self.queue_sizes[peer.to_usize()][priority as usize];
+            if size.requested_bytes + size.taken_bytes + frame_bytes <= max_bytes {
+                size.requested_bytes += frame_bytes;
+                recipients |= peer.into();
+            }
+        }
+        if !recipients.is_empty() {
+            self.backlogged_peers |= recipients;
+            self.requests.push(Request::Send(recipients, priority, payload));
+        }
+        if priority.is_reliable() && recipients != peers {
+            tracing::info!(peers = ?(peers - recipients), "the {priority:?} send queue is full");
+            self.abort_sessions(peers - recipients);
+        }
+    }
+
     fn get_queued_bytes(&self, peer: ValidatorIndex, priority: Priority) -> Option<usize> {
         self.connected_peers.contains(peer).then(|| {
             let size = self.queue_sizes[peer.to_usize()][priority as usize];

@@ -4,7 +4,9 @@ use std::time::Instant;
 
 use dalton_network::{InboundPermit, Network, NetworkSender};
 use dalton_storage::{PendingSync, Storage};
-use dalton_types::{ClockReading, Refusal, Transaction, ValidatorStatus};
+use dalton_types::{
+    ClockReading, MAX_VALIDATOR_COUNT, Refusal, Transaction, ValidatorMask, ValidatorStatus,
+};
 use dalton_validator::{Action, DictionaryCodec, EarlySync, Event, StateMachine, Task};
 
 use crate::account_limits::AccountLimits;
@@ -17,10 +19,10 @@ use crate::inbox::{Inbox, Queues};
 use crate::membership::Membership;
 use crate::metrics::CommitMetrics;
 use crate::opening::OpeningWorkers;
-use crate::peers::send_message;
 use crate::pruning::{Pruning, is_needed_for_pruning};
 use crate::recent_blocks::RecentBlocks;
 use crate::sealing::SealingWorkers;
+use crate::send_buffer::SendBuffer;
 use crate::state_writer::StateWriter;
 use crate::sync::SyncInbox;
 use crate::throttle::LogThrottle;
@@ -48,6 +50,7 @@ pub struct Driver {
     pub metrics: CommitMetrics,
     pub pruning: Pruning,
     pub sender: NetworkSender,
+    pub send_buffer: SendBuffer,
     pub network: Network,
     pub storage: Storage,
     pub early_sync: EarlySync<PendingSync>,
@@ -81,6 +84,7 @@ impl Driver {
             }
             self.handle_timers()?;
             self.serve_clients(&mut round)?;
+            self.send_buffer.flush_frames(&self.sender);
             let validator = self.machine.get_validator();
             self.allowance.publish_state(validator);
             let deadline = validator.find_flush_deadline();
@@ -203,9 +207,13 @@ impl Driver {
             let data_sync = self.early_sync.observe_action(&action);
             match action {
                 Action::Send { recipient, message } => {
-                    send_message(&self.sender, Some(recipient), &message);
+                    self.send_buffer.add_message(recipient.into(), message);
                 }
-                Action::Broadcast(message) => send_message(&self.sender, None, &message),
+                Action::Broadcast(message) => {
+                    let recipients = ValidatorMask::from_count(MAX_VALIDATOR_COUNT);
+                    self.send_buffer.add_message(recipients, message);
+                    self.send_buffer.flush_if_urgent(&self.sender);
+                }
                 Action::CheckBatches(group) => self.verification.queue_group(group),
                 Action::Execute(job) => self.execution.start_job(job),
                 Action::StoreBatch(batch) => self.storage.store_batch(batch),
@@ -258,6 +266,7 @@ impl Driver {
                 Action::Halt { reason } => return Err(NodeError::Halted { reason }),
             }
         }
+        self.send_buffer.flush_if_urgent(&self.sender);
         let parameters = &self.machine.get_validator().get_identity().context.parameters;
         self.close_timer
             .set_deadline(self.machine.get_close_deadline(), parameters.block_interval_ms);

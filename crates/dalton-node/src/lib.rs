@@ -35,6 +35,7 @@ mod recent_blocks;
 mod recovery;
 mod retirement;
 mod sealing;
+mod send_buffer;
 mod server;
 mod signals;
 mod state_writer;

@@ -318,6 +318,7 @@ impl Node {
             flush_deadline,
             storage,
             sync_inbox,
+            send_buffer: Default::default(),
             early_sync: Default::default(),
             pause_log: Default::default(),
         };

@@ -44,7 +44,11 @@ struct Arguments {
 }
 
 /// Returns blocks of realistic sizes, whose content is not valid.
-fn create_blocks(chain: &TestChain, block_count: u64, batch_bytes: usize) -> Vec<Arc<CommittedBlock>> {
+fn create_blocks(
+    chain: &TestChain,
+    block_count: u64,
+    batch_bytes: usize,
+) -> Vec<Arc<CommittedBlock>> {
     let genesis = &chain.context.genesis_header;
     let batches = (0..VALIDATOR_COUNT).map(|owner| chain.create_batch(owner, genesis.time_ms, &[]));
     let mut template = chain.commit_block(genesis, batches.collect());
@@ -142,7 +146,8 @@ fn get_cpu_seconds() -> f64 {
 }
 
 fn main() -> anyhow::Result<()> {
-    let Arguments { directory, store_count, block_count, load_factor, snapshot_mib } = Arguments::parse();
+    let Arguments { directory, store_count, block_count, load_factor, snapshot_mib } =
+        Arguments::parse();
     let directory = tempfile::tempdir_in(directory)?;
     let chain = TestChain::new(&[1; VALIDATOR_COUNT as usize], 1);
     let blocks = &create_blocks(&chain, block_count, load_factor * BATCH_BYTES);

@@ -187,8 +187,9 @@ pub(super) fn measure_validators(
     resources.stolen_cpu_cores =
         compute_rate(&spans, |usage| usage.stolen_cpu_ticks).map(|rate| rate / TICKS_PER_SECOND);
     measure_threads(&mut resources, &spans);
-    let compute_mb_per_s =
-        |spans: &[_], get_counter: fn(&Usage) -> _| Some(compute_rate(spans, get_counter)? / BYTES_PER_MB);
+    let compute_mb_per_s = |spans: &[_], get_counter: fn(&Usage) -> _| {
+        Some(compute_rate(spans, get_counter)? / BYTES_PER_MB)
+    };
     resources.validator_written_mb_per_s = compute_mb_per_s(&spans, |usage| usage.written_bytes);
     resources.validator_sent_mb_per_s = compute_mb_per_s(&spans, |usage| usage.sent_bytes);
     resources.wide_area_sent_mb_per_s =
@@ -202,7 +203,8 @@ pub(super) fn measure_validators(
 
 /// Adds the figures from the runner's own samples at the ends of the measured period.
 pub(super) fn measure_host(resources: &mut Resources, span: [Usage; 2]) {
-    let get_rate = |get_counter: fn(&Usage) -> _, unit: f64| Some(compute_rate(&[span], get_counter)? / unit);
+    let get_rate =
+        |get_counter: fn(&Usage) -> _, unit: f64| Some(compute_rate(&[span], get_counter)? / unit);
     resources.generator_cpu_cores = get_rate(|usage| usage.cpu_ticks, TICKS_PER_SECOND);
     resources.host_cpu_cores = get_rate(|usage| usage.host_cpu_ticks, TICKS_PER_SECOND);
 }

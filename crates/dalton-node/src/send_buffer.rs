@@ -1,0 +1,75 @@
+//! The protocol thread's messages, until it passes them to the network thread.
+//!
+//! That thread starts to send as soon as it has one frame. Given a burst of chunks singly, it would
+//! make a system call for each packet. See `journal/thread-handoffs.md`.
+
+use bytes::Bytes;
+use dalton_network::NetworkSender;
+use dalton_types::{Priority, ValidatorMask};
+use dalton_validator::PeerMessage;
+
+#[derive(Default)]
+pub struct SendBuffer {
+    frames: Vec<(ValidatorMask, Priority, Bytes)>,
+    /// The content of the last of `frames`.
+    last_message: Option<PeerMessage>,
+    has_control_frame: bool,
+}
+
+impl SendBuffer {
+    /// Successive copies of a consensus message for distinct recipients share one encoding.
+    pub fn add_message(&mut self, recipients: ValidatorMask, message: PeerMessage) {
+        if let (Some(PeerMessage::Consensus(last)), PeerMessage::Consensus(next)) =
+            (&self.last_message, &message)
+            && let Some((last_recipients, ..)) = self.frames.last_mut()
+            && (*last_recipients & recipients).is_empty()
+            && last == next
+        {
+            *last_recipients |= recipients;
+            return;
+        }
+        let priority = message.get_priority();
+        self.has_control_frame |= priority == Priority::Control;
+        self.frames.push((recipients, priority, dalton_types::encode(&message).into()));
+        self.last_message = Some(message);
+    }
+
+    /// Votes and proposals must not wait for the end of a round.
+    pub fn flush_if_urgent(&mut self, network: &NetworkSender) {
+        if self.has_control_frame {
+            self.flush_frames(network);
+        }
+    }
+
+    pub fn flush_frames(&mut self, network: &NetworkSender) {
+        self.has_control_frame = false;
+        if self.last_message.take().is_some()
+            && let Err(error) = network.multicast_frames(self.frames.drain(..))
+        {
+            tracing::error!(%error, "cannot send a peer message");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dalton_consensus::Message;
+    use dalton_types::{MonotonicTime, ValidatorIndex, encode};
+
+    use super::*;
+
+    #[test]
+    fn copies_share_a_frame_and_each_peer_gets_all_of_its_messages_in_order() {
+        let create_probe = |time| PeerMessage::from(Message::ContactProbe(MonotonicTime(time)));
+        let mut buffer = SendBuffer::default();
+        for (peer, time) in [(1, 10), (2, 10), (2, 10), (3, 20), (3, 10)] {
+            buffer.add_message(ValidatorIndex(peer).into(), create_probe(time));
+        }
+        let expected = [(&[1, 2][..], 10), (&[2], 10), (&[3], 20), (&[3], 10)];
+        let expected = expected.map(|(peers, time)| {
+            let peers = peers.iter().copied().map(ValidatorIndex).collect();
+            (peers, Priority::UrgentDatagram, encode(&create_probe(time)).into())
+        });
+        assert_eq!(buffer.frames, expected);
+    }
+}
