@@ -15,7 +15,7 @@ use crate::input::amount::{parse_amount, parse_whole_number};
 use crate::input::columns::{Column, ColumnKind, Substitutes};
 use crate::input::records::parse_records;
 use crate::input::text::read_table_text;
-use crate::input::{parse_new_key, parse_roles};
+use crate::input::{parse_new_key, parse_roles, parse_usable_key};
 use crate::output::{Output, Report};
 
 const ACCOUNT_COLUMNS: [Column; 3] = [
@@ -34,7 +34,8 @@ const VALIDATOR_COLUMNS: [Column; 4] = [
 pub enum Command {
     /// Write a genesis file, which every validator and client needs
     ///
-    /// KEY is a dalton1... address or a key file. A validator's index is its position in the list.
+    /// KEY is a dalton1... address or a key file, or for a validator also hexadecimal. A validator's
+    /// index is its position in the list.
     Create(CreateArguments),
     /// Write one organization's signed public file for a genesis ceremony
     ///
@@ -206,7 +207,7 @@ fn split_fields<'a, const COUNT: usize>(
 fn parse_validator([public_key, stake, bond, name]: [&str; 4]) -> Result<GenesisValidator> {
     Ok(GenesisValidator {
         name: name.to_owned(),
-        public_key: parse_new_key(public_key)?,
+        public_key: parse_usable_key(public_key)?,
         stake: Stake(parse_whole_number(stake)?),
         bond_cents: if bond.is_empty() { 0 } else { parse_amount(bond)? },
     })

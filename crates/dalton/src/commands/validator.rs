@@ -19,7 +19,7 @@ use crate::format::{
     format_capacity, format_changes, format_path, format_recovery_leaders, format_sealing,
 };
 use crate::input::amount::parse_amount;
-use crate::input::{parse_new_key, parse_public_key, parse_usable_key};
+use crate::input::{parse_public_key, parse_usable_key};
 use crate::output::{ExitStatus, Output, Report, format_field};
 use crate::submission::SubmissionArguments;
 
@@ -189,7 +189,7 @@ impl ChangeArguments {
         let mut changes = Vec::new();
         for [key, peer, client, bond] in self.add.as_chunks().0 {
             let (public_key, addresses) =
-                (parse_new_key(key)?, Some(create_addresses(peer, client)));
+                (parse_usable_key(key)?, Some(create_addresses(peer, client)));
             let validator = ValidatorEntry { public_key, stake: Stake(0), addresses };
             changes.push(AddValidator { validator, bond_cents: parse_amount(bond)? });
         }
@@ -204,7 +204,8 @@ impl ChangeArguments {
             changes.push(SetStake { index: parse_index(index)?, stake: Stake(stake) });
         }
         for [index, key] in self.rotate_key.as_chunks().0 {
-            changes.push(RotateKey { index: parse_index(index)?, public_key: parse_new_key(key)? });
+            changes
+                .push(RotateKey { index: parse_index(index)?, public_key: parse_usable_key(key)? });
         }
         for [index, peer, client] in self.set_addresses.as_chunks().0 {
             changes.push(SetAddresses {
@@ -237,7 +238,8 @@ impl ChangeArguments {
             changes.push(RemoveArchive { public_key: parse_public_key(key)? });
         }
         for [key, address] in self.set_archive.as_chunks().0 {
-            changes.push(SetArchive { public_key: parse_new_key(key)?, address: address.clone() });
+            changes
+                .push(SetArchive { public_key: parse_usable_key(key)?, address: address.clone() });
         }
         Ok(changes)
     }

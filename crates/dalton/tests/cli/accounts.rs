@@ -101,4 +101,8 @@ fn a_new_key_needs_an_address_with_a_valid_checksum() {
     }
     workspace.run_json(0, &format!("genesis create --validator {}", address.to_uppercase()));
     assert!(workspace.read_file("genesis.json").contains(&hexadecimal));
+    let genesis = format!("genesis create -o other.json --validator {hexadecimal}");
+    let text = workspace.run_text(2, &format!("{genesis} --account {hexadecimal}:1"));
+    assert!(text.contains("has no checksum"), "{text}");
+    workspace.run_json(0, &genesis);
 }
