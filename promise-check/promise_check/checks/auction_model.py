@@ -439,9 +439,11 @@ class AuctionModel:
             return Result.MISSING_ROLE
         if auction.is_cancelled:
             return Result.AUCTION_ALREADY_CANCELLED
-        if auction.terms.cutoff_ms - self.collection.time_ms < MIN_NOTICE_MS:
-            return Result.CUTOFF_TOO_NEAR
-        return Result.APPLIED
+        return Result.CUTOFF_TOO_NEAR if self.is_too_near(auction) else Result.APPLIED
+
+    def is_too_near(self, auction: Auction) -> bool:
+        is_held = auction in self.open_auctions and self.is_held(auction)
+        return auction.terms.cutoff_ms - self.collection.time_ms < MIN_NOTICE_MS and not is_held
 
     def cancel_auction(self, sender: bytes, auction_id: bytes) -> Result:
         if (result := self.check_control(sender, auction_id)) == Result.APPLIED:

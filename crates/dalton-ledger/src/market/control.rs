@@ -69,7 +69,10 @@ impl MarketExecution<'_> {
         {
             return Err(TransactionResult::AuctionAlreadyCancelled);
         }
-        if auction.summary.cutoff_ms < self.time_ms.add_ms(MIN_CUTOFF_NOTICE_MS) {
+        let key = (auction.summary.cutoff_ms, id);
+        let is_held =
+            self.market.open_books.contains_key(&key) && self.market.halt.moves_cutoff(key);
+        if !is_held && key.0 < self.time_ms.add_ms(MIN_CUTOFF_NOTICE_MS) {
             return Err(TransactionResult::CutoffTooNear);
         }
         Ok(())

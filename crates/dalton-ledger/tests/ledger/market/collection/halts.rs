@@ -5,6 +5,7 @@ use dalton_types::LoanStatus::*;
 
 use super::*;
 use crate::authority::freeze_account;
+use crate::market::control::{create_cancellation, create_postponement};
 
 const HALT: Operation = Operation::HaltMarket {};
 const RESUMPTION: Operation = Operation::ResumeMarket {};
@@ -178,5 +179,51 @@ fn halt_or_default_extension_does_not_default_a_lender_with_matched_maturities()
         assert_eq!(scenario.harness.settle_auction(id).total_awarded_cents, 500);
         scenario.commit_maturity();
         assert_eq!(scenario.list_statuses(), [Repaid], "is_halted={is_halted}");
+    }
+}
+
+#[test]
+fn held_auction_can_be_cancelled_or_postponed_however_near_its_cutoff() {
+    for (is_resumed, is_cancelled) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut harness = Harness::with_controls();
+        let id = harness.create_auction(harness.create_terms());
+        harness.queue_bid(id, 1, 0, 1000, 0);
+        harness.commit_operation(0, HALT);
+        harness.close_auction(id);
+        if is_resumed {
+            harness.commit_operation(0, RESUMPTION);
+        }
+        let cutoff_ms = harness.get_auction(id).summary.cutoff_ms;
+        let postponement = create_postponement(id, cutoff_ms.add_ms(60_000));
+        harness
+            .queue_operation(0, if is_cancelled { create_cancellation(id) } else { postponement });
+        assert_eq!(harness.commit_at(cutoff_ms.subtract_ms(CUTOFF_GUARD_MS))[0].result, Applied);
+        harness.queue_operation(0, RESUMPTION);
+        harness.commit_at(cutoff_ms);
+        if is_cancelled {
+            let phase = harness.get_auction(id).phase;
+            assert!(matches!(phase, AuctionPhase::Voided { reason: VoidReason::Cancelled, .. }));
+        } else {
+            harness.close_auction(id);
+            assert_eq!(harness.settle_auction(id).total_awarded_cents, 1000);
+        }
+    }
+}
+
+#[test]
+fn halt_permits_no_cancellation_just_before_a_cutoff_that_closes() {
+    for is_final_cutoff in [false, true] {
+        let mut harness = Harness::with_controls();
+        let id = harness.create_auction(harness.create_terms());
+        if is_final_cutoff {
+            for operation in [HALT, RESUMPTION] {
+                harness.commit_operation(0, operation);
+                harness.close_auction(id);
+            }
+        }
+        harness.queue_operation(0, HALT);
+        harness.queue_operation(0, create_cancellation(id));
+        let time_ms = harness.get_auction(id).summary.cutoff_ms.subtract_ms(1999);
+        assert_eq!(harness.commit_at(time_ms)[1].result, CutoffTooNear);
     }
 }
