@@ -7,6 +7,7 @@ A model that wrote none of these rules read them, wrote seeded histories, and us
 | Trigger | Wrong result | Fix |
 | --- | --- | --- |
 | A freeze during a halt | A held cutoff is often under 2 s away, so the frozen account's bids stayed and won | Only a cutoff that no halt moves is spared |
+| A cancellation or postponement during a halt | `cutoff_too_near` in the last 2 s of each extension | The deadline applies only to a cutoff that no halt moves |
 | A cutoff soon after a resumption | It closed before the held auctions whose repayments funded its bids, and with no time to transfer funds | The resumption holds it too |
 | A halt or a default extension | The maturity moved, so a lender with a matched debt defaulted a day later | The maturity stays unless the cutoff reaches it |
 | An overdue lender postpones an auction without bids | In its grace period it renewed, by refinancing, the loan that would have paid its debt | A postponement's period excludes it, as a default does |
@@ -25,10 +26,9 @@ Reading found all but the last, which a check of access rules reported. The hist
 
 ## What remains
 
-A moved cutoff can still fall behind another cutoff or a maturity on which a bid's funds depend. The only fix is to move unrelated auctions and stop collections, so it is a known issue.
+A moved cutoff can still fall behind another cutoff or a maturity on which a bid's funds depend. [No rule prevents that](reordered-cutoffs.md).
 
 A borrower in grace can borrow. It could equally borrow just before the maturity, and the proceeds pay its arrears first, so that is unchanged.
-Cancelling a held auction gives `cutoff_too_near` in the last 2 s of each extension, and must be repeated.
 
 ## Checks that found nothing more
 

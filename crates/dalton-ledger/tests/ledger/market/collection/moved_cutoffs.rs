@@ -305,12 +305,26 @@ fn extension_past_the_maturities_defaults_no_dependent_rollover() {
     assert!(default_counts == [0; 16], "default_counts={default_counts:?}");
 }
 
+/// The two histories of journal/reordered-cutoffs.md, which are equal until `fixed_id` has settled.
 #[test]
-#[should_panic(expected = "default_count=1")]
-fn known_issue_cutoff_that_overtakes_an_extended_one_defaults_a_dependent_rollover() {
-    let outage_rules = [OutageRule::default(), OutageRule::from_extension(5000)];
-    let default_count = count_defaults_of_dependent_rollovers(outage_rules);
-    assert!(default_count == 0, "default_count={default_count}");
+fn repayment_from_a_moved_auction_is_undecided_at_a_cutoff_that_overtakes_it() {
+    let [a, b, c, ..] = MEMBERS;
+    for (is_withdrawn, expected_cents) in [(false, 500), (true, 0)] {
+        let mut scenario = Scenario::new(&[create_debt(a, b, 500)], [0; 5]);
+        let moved_id = scenario.create_financing(a, 500, LowestRateFirst, scenario.maturity_ms);
+        let terms = scenario.create_terms(LowestRateFirst, scenario.maturity_ms.add_ms(1000));
+        let fixed_id = scenario.create_auction(c, terms);
+        scenario.harness.queue_bid(fixed_id, b, 0, 500, 0);
+        scenario.postpone_past_maturity(moved_id, 30_000);
+        scenario.harness.close_auction(fixed_id);
+        assert_eq!(scenario.harness.settle_auction(fixed_id).total_awarded_cents, 0);
+        if is_withdrawn {
+            scenario.harness.queue_operation(TREASURY, create_withdrawal(moved_id, 0, 1));
+        }
+        scenario.harness.close_auction(moved_id);
+        scenario.harness.settle_auction(moved_id);
+        assert_eq!(scenario.list_balances(), [0, expected_cents, 0, 0, 0]);
+    }
 }
 
 #[test]
