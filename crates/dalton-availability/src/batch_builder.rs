@@ -17,8 +17,8 @@ use std::sync::Arc;
 use dalton_types::replica::{Identity, get_listing_limit};
 use dalton_types::{
     AuctionId, BID_SLOT_WINDOW_MS, Batch, BatchId, BlockRecord, ChainContext, CheckedBatch,
-    CommittedBlock, CorrectedReading, MAX_BATCH_BYTES, MAX_TRANSACTION_BYTES, MonotonicTime,
-    OwnerBuckets, Refusal, SlotKind, Timestamp, Transaction, TransactionId,
+    CommittedBlock, CopyId, CorrectedReading, MAX_BATCH_BYTES, MAX_TRANSACTION_BYTES,
+    MonotonicTime, OwnerBuckets, Refusal, SlotKind, Timestamp, Transaction,
 };
 
 use self::fair_queue::FairQueue;
@@ -98,8 +98,8 @@ impl Queue {
         self.transactions.is_empty()
     }
 
-    fn retain_transactions(&mut self, mut is_retained: impl FnMut(&TransactionId) -> bool) {
-        self.transactions.retain(|transaction| is_retained(&transaction.get_id()));
+    fn retain_transactions(&mut self, mut is_retained: impl FnMut(&CopyId) -> bool) {
+        self.transactions.retain(|transaction| is_retained(&transaction.get_copy_id()));
         self.size_bytes = self.transactions.iter().map(get_size_bytes).sum();
     }
 }
@@ -113,7 +113,7 @@ fn get_size_bytes(transaction: &Transaction) -> u64 {
 struct EarlyBids {
     /// By cutoff, and then in order of admission.
     bids: BTreeMap<(Timestamp, u64), Transaction>,
-    keys: HashMap<TransactionId, (Timestamp, u64)>,
+    keys: HashMap<CopyId, (Timestamp, u64)>,
     admitted_count: u64,
     size_bytes: u64,
 }
@@ -122,11 +122,11 @@ impl EarlyBids {
     fn insert_bid(&mut self, cutoff_ms: Timestamp, bid: Transaction) {
         self.admitted_count += 1;
         self.size_bytes += get_size_bytes(&bid);
-        self.keys.insert(bid.get_id(), (cutoff_ms, self.admitted_count));
+        self.keys.insert(bid.get_copy_id(), (cutoff_ms, self.admitted_count));
         self.bids.insert((cutoff_ms, self.admitted_count), bid);
     }
 
-    fn remove_bid(&mut self, id: &TransactionId) -> Option<Transaction> {
+    fn remove_bid(&mut self, id: &CopyId) -> Option<Transaction> {
         let bid = self.bids.remove(&self.keys.remove(id)?)?;
         self.size_bytes -= get_size_bytes(&bid);
         Some(bid)
@@ -138,7 +138,7 @@ impl EarlyBids {
         is_selected: impl Fn(Timestamp) -> bool,
     ) -> Option<((Timestamp, u64), Transaction)> {
         let (&key, bid) = self.bids.first_key_value()?;
-        Some((key, self.remove_bid(&is_selected(key.0).then(|| bid.get_id())?)?))
+        Some((key, self.remove_bid(&is_selected(key.0).then(|| bid.get_copy_id())?)?))
     }
 }
 
@@ -157,7 +157,7 @@ pub struct BatchBuilder {
     /// By whether the slot is a bid slot.
     flushed_bytes: [u64; 2],
     /// Of the uncommitted transactions in `unflushed`, `open_batch` and `flushed`.
-    ids: HashSet<TransactionId>,
+    ids: HashSet<CopyId>,
     /// The uncommitted bids that are not due yet.
     early_bids: EarlyBids,
     /// The other uncommitted bids, until a committed block shows whether their auction is extended.
@@ -219,7 +219,7 @@ impl BatchBuilder {
         (self.allowance, self.next_cutoff) = (allowance, next_cutoff);
     }
 
-    pub fn contains_transaction(&self, id: &TransactionId) -> bool {
+    pub fn contains_transaction(&self, id: &CopyId) -> bool {
         self.ids.contains(id)
     }
 
@@ -287,7 +287,7 @@ impl BatchBuilder {
             return Err(Refusal::Overloaded);
         }
         shares.record_admission(sender, size_bytes);
-        self.ids.insert(transaction.get_id());
+        self.ids.insert(transaction.get_copy_id());
         let mut lane = if is_ordinary { Lane::Ordinary } else { Lane::Reserved };
         match cutoff_ms {
             Some(cutoff_ms) if is_due(cutoff_ms, now.to_timestamp()) => {
@@ -392,7 +392,7 @@ impl BatchBuilder {
             Some((find_cutoff(&bid.get_body().operation.get_bid_auction()?)?, bid.clone()))
         };
         for (cutoff_ms, bid) in unresolved.filter_map(resolve).collect::<Vec<_>>() {
-            self.early_bids.remove_bid(&bid.get_id());
+            self.early_bids.remove_bid(&bid.get_copy_id());
             self.early_bids.insert_bid(cutoff_ms, bid);
         }
     }
@@ -429,12 +429,12 @@ impl BatchBuilder {
         if due_bids.is_empty() {
             return;
         }
-        let mut sent_ids: HashSet<_> = due_bids.iter().map(|(_, bid)| bid.get_id()).collect();
+        let mut sent_ids: HashSet<_> = due_bids.iter().map(|(_, bid)| bid.get_copy_id()).collect();
         self.unflushed[Lane::Reserved as usize].retain_transactions(|id| !sent_ids.remove(id));
         self.ordinary_queue.retain_transactions(|id| !sent_ids.remove(id));
         for ((cutoff_ms, _), bid) in due_bids {
             self.extensible_bids.insert_bid(cutoff_ms, bid.clone());
-            if self.are_links_saturated && sent_ids.contains(&bid.get_id()) {
+            if self.are_links_saturated && sent_ids.contains(&bid.get_copy_id()) {
                 self.repetitions.push_transaction(bid);
             } else {
                 self.queue_transaction(Lane::DueBids, bid);
@@ -599,7 +599,7 @@ impl BatchBuilder {
                 let is_reserved = operation.is_bid() || operation.is_for_validators();
                 if transaction.get_id().is_expired_at(time_ms) {
                     self.forget_transaction(transaction, true);
-                } else if self.ids.contains(&transaction.get_id()) {
+                } else if self.ids.contains(&transaction.get_copy_id()) {
                     let lane = if is_reserved { Lane::Reserved } else { Lane::Ordinary };
                     self.queue_transaction(lane, transaction.clone());
                 }
@@ -617,12 +617,12 @@ impl BatchBuilder {
     }
 
     fn forget_transaction(&mut self, transaction: &Transaction, is_lost: bool) {
-        if self.ids.remove(&transaction.get_id()) && is_lost {
+        if self.ids.remove(&transaction.get_copy_id()) && is_lost {
             self.lost_bids.record_loss(transaction);
         }
         if transaction.get_body().operation.is_bid() {
-            self.early_bids.remove_bid(&transaction.get_id());
-            self.extensible_bids.remove_bid(&transaction.get_id());
+            self.early_bids.remove_bid(&transaction.get_copy_id());
+            self.extensible_bids.remove_bid(&transaction.get_copy_id());
         }
     }
 

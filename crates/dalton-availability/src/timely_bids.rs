@@ -8,9 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use dalton_types::{
-    BID_SLOT_WINDOW_MS, Timestamp, TransactionId, ValidatorIndex, is_bid_slot_of_cutoff,
-};
+use dalton_types::{BID_SLOT_WINDOW_MS, CopyId, Timestamp, ValidatorIndex, is_bid_slot_of_cutoff};
 
 use crate::timing::{MAX_OBSERVED_SLOT_LEAD_MS, TIMELY_BID_MARGIN_MS};
 use crate::{Environment, UNKNOWN_CUTOFF_MS};
@@ -21,7 +19,7 @@ const UNATTRIBUTED_REFUSAL_PERIOD_MS: u64 = 30_000;
 #[derive(Debug, Default)]
 pub struct TimelyBids {
     /// The bids admitted in the last [`BID_SLOT_WINDOW_MS`]. Every earlier one counts as timely.
-    recent_bids: VecDeque<(Timestamp, TransactionId)>,
+    recent_bids: VecDeque<(Timestamp, CopyId)>,
     /// The shortest ever measured, so that congestion cannot lengthen the lead.
     min_round_trips: BTreeMap<ValidatorIndex, Duration>,
     /// The future cutoffs for which a timely bid was refused.
@@ -31,7 +29,7 @@ pub struct TimelyBids {
 }
 
 impl TimelyBids {
-    pub fn record_admission(&mut self, now_ms: Timestamp, id: TransactionId) {
+    pub fn record_admission(&mut self, now_ms: Timestamp, id: CopyId) {
         let first_ms = now_ms.subtract_ms(BID_SLOT_WINDOW_MS);
         while self.recent_bids.pop_front_if(|(admitted_ms, _)| *admitted_ms < first_ms).is_some() {}
         self.recent_bids.push_back((now_ms, id));
@@ -96,7 +94,7 @@ impl TimelyBids {
         &self,
         env: &Environment,
         cutoff_ms: Timestamp,
-        bids: impl Iterator<Item = (Option<Timestamp>, TransactionId)>,
+        bids: impl Iterator<Item = (Option<Timestamp>, CopyId)>,
     ) -> Option<Timestamp> {
         let deadline_ms = cutoff_ms.subtract_ms(self.get_lead_ms(env));
         let untimely =
@@ -106,8 +104,10 @@ impl TimelyBids {
         for (slot_ms, id) in bids.filter(|(_, id)| !untimely.contains(id)) {
             let slot_ms = slot_ms.filter(|&slot_ms| {
                 is_bid_slot_of_cutoff(slot_ms, cutoff_ms)
-                    && id.get_expiry_ms() >= cutoff_ms
-                    && !id.expires_too_far_after(slot_ms.subtract_ms(MAX_OBSERVED_SLOT_LEAD_MS))
+                    && id.transaction_id.get_expiry_ms() >= cutoff_ms
+                    && !id
+                        .transaction_id
+                        .expires_too_far_after(slot_ms.subtract_ms(MAX_OBSERVED_SLOT_LEAD_MS))
             });
             let first_ms = first_slots.entry(id).or_default();
             *first_ms = first_ms.iter().copied().chain(slot_ms).min();

@@ -176,7 +176,8 @@ impl Driver {
         } else if self.health.is_disk_full && !is_needed_for_pruning(ledger, &transaction) {
             AdmissionResult::Refused(Refusal::Unavailable)
         } else {
-            let is_held = self.machine.get_validator().holds_transaction(&id);
+            let is_held =
+                self.machine.get_validator().holds_transaction(&transaction.get_copy_id());
             let sender = transaction.get_body().sender;
             let submit = || self.machine.submit_transaction(now, transaction);
             let result = match is_held {

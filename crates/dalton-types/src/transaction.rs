@@ -54,6 +54,15 @@ impl TransactionId {
     }
 }
 
+/// Distinguishes the copies of a transaction that have different sets of signers. One can lose its
+/// authority while another keeps it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct CopyId {
+    pub transaction_id: TransactionId,
+    /// It can be short, because only copies that the account's own keys have signed are compared.
+    signers_hash: u64,
+}
+
 define_byte_array! {
     /// Random bytes that distinguish otherwise equal transactions.
     Nonce(16)
@@ -233,6 +242,16 @@ impl Transaction {
 
     pub fn get_id(&self) -> TransactionId {
         self.id
+    }
+
+    pub fn get_copy_id(&self) -> CopyId {
+        let signers_hash = match self.authorization {
+            Authorization::FirstKey(_) => 0,
+            _ => self.iter_signers().fold(0, |hash, key| {
+                hash ^ u64::from_le_bytes(*key.0.first_chunk().expect("a key has 32 bytes"))
+            }),
+        };
+        CopyId { transaction_id: self.id, signers_hash }
     }
 
     pub fn get_body(&self) -> &TransactionBody {

@@ -113,7 +113,7 @@ impl Validator {
     }
 
     /// Returns whether this validator has admitted the transaction and awaits its commit.
-    pub fn holds_transaction(&self, id: &dalton_types::TransactionId) -> bool {
+    pub fn holds_transaction(&self, id: &dalton_types::CopyId) -> bool {
         self.replica.holds_transaction(id)
     }
 
@@ -410,7 +410,7 @@ impl Validator {
             .filter(|&cutoff_ms| cutoff_ms > time_ms);
         if cutoff_ms
             .is_some_and(|cutoff_ms| self.bid_reserve.is_eligible(time_ms, cutoff_ms, &sender))
-            && !self.replica.holds_transaction(&id)
+            && !self.replica.holds_transaction(&transaction.get_copy_id())
         {
             self.replica.submit_transaction(transaction, AdmissionClass::Reserved, cutoff_ms)?;
             self.bid_reserve.record_admission(time_ms, sender, size_bytes);

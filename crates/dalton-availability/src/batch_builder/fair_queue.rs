@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use dalton_types::{PublicKey, Transaction, TransactionId};
+use dalton_types::{CopyId, PublicKey, Transaction};
 
 use super::get_size_bytes;
 
@@ -55,9 +55,9 @@ impl FairQueue {
         Some(transaction)
     }
 
-    pub fn retain_transactions(&mut self, mut is_retained: impl FnMut(&TransactionId) -> bool) {
+    pub fn retain_transactions(&mut self, mut is_retained: impl FnMut(&CopyId) -> bool) {
         for transaction in std::mem::take(self).transactions.into_values() {
-            if is_retained(&transaction.get_id()) {
+            if is_retained(&transaction.get_copy_id()) {
                 self.push_transaction(transaction, false);
             }
         }

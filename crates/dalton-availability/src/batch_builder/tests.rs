@@ -208,7 +208,9 @@ fn unexpired_transactions_of_an_expired_batch_are_flushed_again() {
 
     fixture.builder.handle_commit(&fixture.chain.commit_block(&header, batches).record);
     assert!(
-        ![lasting, expiring].iter().any(|it| fixture.builder.contains_transaction(&it.get_id()))
+        ![lasting, expiring]
+            .iter()
+            .any(|it| fixture.builder.contains_transaction(&it.get_copy_id()))
     );
 }
 

@@ -38,7 +38,7 @@ impl BatchExchange {
         if transaction.get_body().operation.is_bid() && own_stake == Stake(0) {
             return Err(Refusal::Unavailable);
         }
-        let (id, size_bytes) = (transaction.get_id(), transaction.get_size_bytes() as u64);
+        let (id, size_bytes) = (transaction.get_copy_id(), transaction.get_size_bytes() as u64);
         let now_ms = env.now.to_timestamp();
         let link = match cutoff_ms {
             Some(cutoff_ms) => self.flow.find_bid_limit(env, cutoff_ms),
@@ -108,13 +108,13 @@ impl BatchExchange {
         };
         let is_for_cutoff = |transaction: &Transaction| {
             transaction.get_body().operation.get_bid_auction().is_some_and(has_cutoff)
-                && self.builder.contains_transaction(&transaction.get_id())
+                && self.builder.contains_transaction(&transaction.get_copy_id())
         };
         if self.builder.lost_bids.may_affect_auction(has_cutoff) {
             return None;
         }
         let bids = self.builder.iter_uncommitted().filter(|(_, bid)| is_for_cutoff(bid));
-        let bids = bids.map(|(slot_ms, bid)| (slot_ms, bid.get_id()));
+        let bids = bids.map(|(slot_ms, bid)| (slot_ms, bid.get_copy_id()));
         let slot_ms = self.timely_bids.find_last_slot(env, cutoff_ms, bids)?;
         (slot_ms == Timestamp(0) || self.are_bids_within_overdraft(env, chain, cutoff_ms))
             .then_some(slot_ms)

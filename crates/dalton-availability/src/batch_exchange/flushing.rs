@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use dalton_types::replica::{ChainView, Timer, get_listing_limit};
 use dalton_types::{
-    Application, BID_SLOT_WINDOW_MS, BatchId, CUTOFF_GUARD_MS, MAX_TRANSACTION_BYTES,
+    Application, BID_SLOT_WINDOW_MS, BatchId, CUTOFF_GUARD_MS, CopyId, MAX_TRANSACTION_BYTES,
     MonotonicTime, Refusal, SignedBatchId, SlotKind, Stake, TimeVoteSet, Timestamp, Transaction,
-    TransactionId,
 };
 
 use super::BatchExchange;
@@ -90,7 +89,7 @@ impl BatchExchange {
         has_slot && !self.is_owner_excluded(env, chain, env.identity.index)
     }
 
-    pub fn holds_transaction(&self, id: &TransactionId) -> bool {
+    pub fn holds_transaction(&self, id: &CopyId) -> bool {
         self.builder.contains_transaction(id)
     }
 

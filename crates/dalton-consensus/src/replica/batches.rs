@@ -6,8 +6,8 @@ use dalton_availability::dissemination::DisseminationConfig;
 use dalton_availability::{AdmissionClass, BatchArrival};
 use dalton_types::replica::Timer;
 use dalton_types::{
-    Application, Batch, BatchId, CheckedBatch, LinkStatus, MonotonicTime, Refusal, Timestamp,
-    Transaction, TransactionId, ValidatorIndex,
+    Application, Batch, BatchId, CheckedBatch, CopyId, LinkStatus, MonotonicTime, Refusal,
+    Timestamp, Transaction, ValidatorIndex,
 };
 
 use super::Replica;
@@ -22,7 +22,7 @@ impl<A: Application> Replica<A> {
         class: AdmissionClass,
         cutoff_ms: Option<Timestamp>,
     ) -> Result<(), Refusal> {
-        if self.holds_transaction(&transaction.get_id()) {
+        if self.holds_transaction(&transaction.get_copy_id()) {
             return Ok(());
         }
         // A standby flushes too, so that its `Rejoin` commits before a quorum depends on it.
@@ -53,7 +53,7 @@ impl<A: Application> Replica<A> {
     }
 
     /// Returns whether this validator has admitted the transaction and awaits its commit.
-    pub fn holds_transaction(&self, id: &TransactionId) -> bool {
+    pub fn holds_transaction(&self, id: &CopyId) -> bool {
         self.batches.holds_transaction(id)
     }
 

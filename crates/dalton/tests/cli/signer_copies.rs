@@ -7,8 +7,7 @@ use dalton_types::{AccountKey, Operation, PrivateKey, Signer, Transaction, encod
 use crate::support::{Workspace, wait_until};
 
 #[test]
-#[should_panic(expected = "the authorized copy is not committed")]
-fn known_issue_a_held_copy_that_loses_its_authority_displaces_an_authorized_one() {
+fn a_held_copy_that_loses_its_authority_displaces_no_authorized_one() {
     let (workspace, runtime) = (Workspace::new(), tokio::runtime::Runtime::new().unwrap());
     // No block commits between the three submissions.
     let testnet =
