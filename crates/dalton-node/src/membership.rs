@@ -120,13 +120,15 @@ impl Membership {
         exchange: Option<&ProofExchange>,
         needs_latest: bool,
     ) -> Result<Self, NodeError> {
-        let configurations = SharedConfigurations::new(genesis_context);
-        if let Err(error) =
-            configurations.append_proofs(&read_configuration_proofs(&config.data_directory))
+        let mut stored = ConfigurationChain::new(genesis_context.clone());
+        if let Err(error) = stored.append_proofs(&read_configuration_proofs(&config.data_directory))
         {
             tracing::warn!(%error, "ignoring a stored configuration proof");
         }
-        let stored_number = configurations.get_latest().configuration_number;
+        let stored_number = stored.get_latest().configuration_number;
+        // A checkpoint can be ahead of the data directory.
+        let configurations = SharedConfigurations::new(genesis_context);
+        configurations.append_proofs(stored.get_proofs()).expect("the proofs are verified");
         let endpoints = list_endpoints(config, &configurations.get_latest());
         let (endpoint_count, mut answer_count) = (endpoints.len(), 0);
         let has_witness_answers = AtomicBool::new(false);
