@@ -8,12 +8,13 @@ use std::time::{Duration, Instant};
 use dalton_client::protocol::decode_submission;
 use dalton_client::tls::ClientTls;
 use dalton_client::{CheckpointStore, ClientConfig, Endpoint, Fanout, LookupError, SubmitOptions};
-use dalton_types::{Height, ValidatorIndex};
+use dalton_types::{Height, PublicKey, ValidatorIndex};
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use tokio::sync::broadcast::{self, error::TryRecvError};
 use tokio::time::{sleep, timeout};
 
+use crate::account_stream::AccountStream;
 use crate::encoding::{format_json, parse_json};
 use crate::errors::{AccessError, NotFoundError, UnavailableError, to_format_error};
 use crate::keys::SigningKey;
@@ -168,14 +169,22 @@ impl Client {
         let position = StreamPosition { next_height: Height(first_height), blocks: None };
         EventStream { client: this, position: Arc::new(position.into()) }
     }
+
+    fn stream_account(this: Py<Self>, account: [u8; 32]) -> AccountStream {
+        AccountStream::new(this, PublicKey(account))
+    }
 }
 
 impl Client {
+    pub fn is_inherited(&self) -> bool {
+        self.0.runtime.is_inherited()
+    }
+
     fn get_pruning_hint(&self) -> &'static str {
         if self.0.has_archive { "" } else { "; endpoints lists no archive" }
     }
 
-    fn wait_for_lookup<F: Future<Output = Result<String, LookupError>> + Send>(
+    pub fn wait_for_lookup<F: Future<Output = Result<String, LookupError>> + Send>(
         &self,
         py: Python,
         timeout_s: f64,
@@ -241,7 +250,7 @@ struct StreamPosition {
 
 impl Drop for EventStream {
     fn drop(&mut self) {
-        if self.client.get().0.runtime.is_inherited() {
+        if self.client.get().is_inherited() {
             std::mem::forget(self.position.clone());
         }
     }

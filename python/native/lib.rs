@@ -1,5 +1,6 @@
 //! The binding of `dalton-client`. Structures cross it as the JSON of Dalton Ledger's files.
 
+mod account_stream;
 mod bids;
 mod client;
 mod encoding;
@@ -13,6 +14,8 @@ mod verifier;
 
 #[pyo3::pymodule]
 mod _native {
+    #[pymodule_export]
+    use crate::account_stream::AccountStream;
     #[pymodule_export]
     use crate::bids::{BidSealer, list_bid_statuses};
     #[pymodule_export]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use dalton_client::protocol::PAGE_LENGTH;
 use dalton_client::{Client, LookupError, Page};
-use dalton_types::{AuctionId, Loan, LoanId, PublicKey, SealedAuction};
+use dalton_types::{AuctionId, Loan, LoanId, PublicKey, SealedAuction, Timestamp};
 use serde::Deserialize;
 
 use crate::encoding::format_json;
@@ -31,6 +31,9 @@ pub enum Lookup {
     Loans { account: PublicKey },
     AuctionResult { auction_id: AuctionId },
     Settlement { auction_id: AuctionId, bidder: PublicKey },
+    BalanceAt { account: PublicKey, time_ms: Timestamp },
+    Statement { account: PublicKey, from_ms: Timestamp, until_ms: Option<Timestamp> },
+    LastBlockTime,
 }
 
 impl Lookup {
@@ -73,6 +76,20 @@ impl Lookup {
                 let fetch_page =
                     |last: Option<&Loan>| client.list_loans(account, last.map(|it| it.id));
                 format_json(fetch_pages(fetch_page).await?)
+            }
+            Self::BalanceAt { account, time_ms } => {
+                format_json(client.get_balance_at(account, time_ms).await?)
+            }
+            Self::Statement { account, from_ms, until_ms } => {
+                let mut statement = client.open_statement(account, from_ms, until_ms).await?;
+                let mut lines = Vec::new();
+                while let Some(rows) = statement.read_rows().await? {
+                    lines.extend(rows.into_iter().map(|row| row.line));
+                }
+                format_json((statement.opening, lines, statement.running))
+            }
+            Self::LastBlockTime => {
+                format_json(client.get_block(None, false).await?.certified.header.time_ms)
             }
             Self::AuctionResult { auction_id } => {
                 format_json(client.wait_for_auction_result(auction_id).await?)

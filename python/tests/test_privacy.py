@@ -32,12 +32,17 @@ def test_a_client_reads_only_the_account_of_its_key(tmp_path: Path) -> None:
             assert settlement
             assert operator_client.get_settlement(auction_id, alice)
             assert alice_client.list_loans(alice)
+            assert next(alice_client.stream_account(alice, 0)).line.kind == "bid"
             height = settlement.certificate.block.header.height
             for client, expected in (bob_client, [cluster.bob.public_key]), (anonymous_client, []):
                 with pytest.raises(AccessError):
                     client.get_account(alice)
                 with pytest.raises(AccessError):
                     client.get_settlement(auction_id, alice)
+                with pytest.raises(AccessError):
+                    client.get_statement(alice, 0)
+                with pytest.raises(AccessError):
+                    next(client.stream_account(alice, 0))
                 events = [event.value for event in next(client.stream_blocks(height)).events]
                 bidders = [e.settlement.bidder for e in events if isinstance(e, BidderSettled)]
                 assert bidders == expected

@@ -23,23 +23,6 @@ impl IndexKey {
     }
 }
 
-/// Returns the positions and the transactions of `block` that `account` sent, or that paid or
-/// registered it.
-pub fn select_account_transactions(
-    block: &CommittedBlock,
-    account: PublicKey,
-) -> impl Iterator<Item = (u32, &Transaction)> {
-    (0..).zip(iter_outcomes(block)).filter_map(move |(index, (transaction, result))| {
-        let accounts = transaction.list_accounts(result);
-        accounts.contains(&Some(account)).then_some((index, transaction))
-    })
-}
-
-/// Returns whether `event` belongs in the statement of `account`.
-pub fn is_account_event(event: &LedgerEvent, account: PublicKey) -> bool {
-    event.list_accounts().contains(&Some(account))
-}
-
 pub fn iter_block_keys(block: &CommittedBlock) -> impl Iterator<Item = IndexKey> {
     let ids = block.body.entries.iter().map(|entry| IndexKey::Transaction(entry.id));
     let accounts = iter_outcomes(block)

@@ -48,7 +48,6 @@ pub use block_check::{BlockError, verify_block};
 pub use error::{ArchiveError, Result};
 pub use fragment::FragmentWriter;
 pub use inventory::{Inventory, WindowRecord};
-pub use keys::{is_account_event, select_account_transactions};
 pub use location::StoreLocation;
 pub use lookup::{BlockStream, TransactionLookup};
 pub use range_check::RangeCheck;

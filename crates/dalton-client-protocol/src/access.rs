@@ -68,6 +68,7 @@ impl Request {
                 Query::Block { height: None, include_entries }.get_requirement()
             }
             Self::StreamData { .. } => Requirement::Follower,
+            Self::StreamAccount { account, .. } => Requirement::Account(account),
         }
     }
 }
@@ -93,9 +94,9 @@ impl Query {
             // Entries name no account, and they prove an expiry after pruning.
             Self::Block { include_entries: true, .. }
             | Self::BlockContent { first_index: Some(_), .. } => Requirement::AnyAccount,
-            Self::Account { public_key: account, .. } | Self::AccountStatement { account, .. } => {
-                Requirement::Account(account)
-            }
+            Self::Account { public_key: account, .. }
+            | Self::AccountStatement { account, .. }
+            | Self::BookedBalance { account, .. } => Requirement::Account(account),
             Self::AuctionHistory { auction_id, .. } => {
                 Requirement::Book { auction_id, bidder: None }
             }
@@ -109,9 +110,9 @@ impl Query {
                 | StateQuery::MoneySupply
                 | StateQuery::Upgrade => Requirement::Public,
                 StateQuery::Loan(_) => Requirement::AnyAccount,
-                StateQuery::Loans { account, .. } | StateQuery::AccountProfile(account) => {
-                    Requirement::Account(account)
-                }
+                StateQuery::Loans { account, .. }
+                | StateQuery::AccountProfile(account)
+                | StateQuery::BookedBalance(account) => Requirement::Account(account),
                 StateQuery::OpenBids { auction_id, bidder } => {
                     Requirement::Book { auction_id, bidder: Some(bidder) }
                 }
@@ -195,6 +196,7 @@ impl View {
             | Reply::ArchiveStatus(_)
             | Reply::Data(_)
             | Reply::AccountStatement(_)
+            | Reply::BookedBalance(_)
             | Reply::ReplicationStatus(_)
             | Reply::Clearance(_) => true,
         })

@@ -6,11 +6,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use dalton_types::{
-    Batch, BlockRecord, CertifiedHeader, EventCertificate, Height, HeightRange, PublicKey, StoreId,
-    Timestamp, ValidatorIndex,
+    Batch, BlockRecord, Height, HeightRange, PublicKey, StoreId, Timestamp, ValidatorIndex,
 };
 
-use super::{CommittedTransaction, QueryError};
+use super::QueryError;
 
 /// What every archive node names in its [`super::Hello`]. No validator has this index.
 pub const ARCHIVE_INDEX: ValidatorIndex = ValidatorIndex(u16::MAX);
@@ -72,47 +71,4 @@ pub struct ArchiveStatus {
     pub repaired_window_count: u64,
     /// The current failure of each activity that has one.
     pub failures: Vec<String>,
-}
-
-pub const MAX_STATEMENT_ENTRIES_PER_PAGE: usize = 256;
-
-/// A position in an account's statement.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct StatementCursor {
-    pub time_ms: Timestamp,
-    /// The account's entries to skip in the block with exactly this time.
-    pub skipped_count: u32,
-}
-
-impl From<Timestamp> for StatementCursor {
-    fn from(time_ms: Timestamp) -> Self {
-        Self { time_ms, skipped_count: 0 }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
-#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
-#[serde(rename_all = "snake_case")]
-pub enum StatementEntry {
-    Transaction(Box<CommittedTransaction>),
-    Event(Box<EventCertificate>),
-}
-
-impl StatementEntry {
-    pub fn get_block(&self) -> &Arc<CertifiedHeader> {
-        match self {
-            Self::Transaction(found) => &found.certificate.block,
-            Self::Event(certificate) => &certificate.block,
-        }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct StatementPage {
-    /// In block order. A page that is not the last can be empty.
-    pub entries: Vec<StatementEntry>,
-    /// Everything before it has been listed.
-    pub next: StatementCursor,
-    /// Whether `next` is the end of the period or, if that is earlier, of the archive.
-    pub is_last: bool,
 }

@@ -17,7 +17,10 @@ impl Request {
     }
 
     pub fn is_stream(&self) -> bool {
-        matches!(self, Self::StreamBlocks { .. } | Self::StreamData { .. })
+        matches!(
+            self,
+            Self::StreamBlocks { .. } | Self::StreamData { .. } | Self::StreamAccount { .. }
+        )
     }
 }
 

@@ -17,6 +17,8 @@ mod http;
 mod message;
 mod misdirection;
 mod state;
+mod statement_line;
+mod statement_page;
 pub mod submitter;
 mod token;
 
@@ -29,6 +31,8 @@ pub use http::*;
 pub use message::*;
 pub use misdirection::Misdirection;
 pub use state::*;
+pub use statement_line::StatementLine;
+pub use statement_page::*;
 pub use token::*;
 
 /// The limit on the payload of a client's frame. It exceeds the transaction limit, so that an

@@ -40,6 +40,9 @@ pub enum Request {
     /// Names the reader of the later requests, once per TLS connection. It has no response, and an
     /// invalid token closes the connection.
     Authenticate(Box<super::ReadToken>),
+    /// Answered by consecutive [`Reply::AccountStatement`] pages from `start` on, until a
+    /// [`Reply::Failed`] ends the stream. It counts as the connection's one stream.
+    StreamAccount { request_id: RequestId, account: PublicKey, start: super::StatementCursor },
 }
 
 /// Decodes the bytes of a [`Request::Submit`]. It checks neither chain id nor signature.
@@ -87,6 +90,8 @@ pub enum Query {
         account: PublicKey,
         start: super::StatementCursor,
         end_ms: dalton_types::Timestamp,
+        /// Limited to the range from 1 to [`super::MAX_STATEMENT_ENTRIES_PER_PAGE`].
+        max_entry_count: u32,
     },
     /// Answered by a validator with [`Reply::ReplicationStatus`], also while it is unavailable.
     ReplicationStatus,
@@ -102,6 +107,9 @@ pub enum Query {
     },
     /// Answered by a validator with [`Reply::Clearance`], as of `min_height` or later.
     Clearance { reader: super::Reader, min_height: Height },
+    /// Answered by an archive with [`Reply::BookedBalance`], without proof. That is for `time_ms`,
+    /// or for a time nearer to a snapshot if summing the entries between them would take too long.
+    BookedBalance { account: PublicKey, time_ms: dalton_types::Timestamp },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -154,6 +162,7 @@ pub enum Reply {
     AccountStatement(super::StatementPage),
     ReplicationStatus(dalton_types::ReplicationStatus),
     Clearance(super::Clearance),
+    BookedBalance(dalton_types::BookedBalance),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]

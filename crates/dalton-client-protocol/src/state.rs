@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    AccountProfile, AuctionId, Loan, LoanId, MoneySupply, OpenBid, PublicKey, SealedAuction,
-    Timestamp, UpgradeState,
+    AccountProfile, AuctionId, BookedBalance, Loan, LoanId, MoneySupply, OpenBid, PublicKey,
+    SealedAuction, Timestamp, UpgradeState,
 };
 use serde::Serialize;
 
@@ -49,6 +49,8 @@ pub enum StateQuery {
     AccountProfile(PublicKey),
     MoneySupply,
     Upgrade,
+    /// The answer is `None` for the few blocks of a settlement or a collection of the account.
+    BookedBalance(PublicKey),
 }
 
 /// A query for one id is answered by a list of at most one element.
@@ -62,4 +64,5 @@ pub enum StateAnswer {
     AccountProfiles(Vec<AccountProfile>),
     MoneySupply(MoneySupply),
     Upgrade(UpgradeState),
+    BookedBalance(Option<BookedBalance>),
 }

@@ -1,213 +1,218 @@
-//! An account's transactions and ledger events in a period, from the archives.
+//! Past balances, and statements whose entries lead from an opening to a closing balance.
 //!
-//! A certificate proves an entry, but nothing proves that an archive has listed all. So the client
-//! asks every archive and merges their entries.
+//! No certificate covers a balance. A past one is computed from a balance on which all archives
+//! agree or that more than `f` stake signs, and from the verified entries between the two.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
-use std::time::Duration;
 
-use dalton_types::{PublicKey, Timestamp};
-use tokio::sync::Mutex;
-use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout_at};
+use dalton_types::{BookedBalance, PublicKey, Timestamp};
+use futures_util::future::join_all;
+use tokio::time::timeout;
 
 use crate::archives::ArchiveAnswer;
-use crate::link::lock_mutex;
 use crate::lookup::{Attempt, UNEXPECTED_REPLY};
 use crate::protocol::{
-    MAX_STATEMENT_ENTRIES_PER_PAGE, Query, Reply, StatementCursor, StatementEntry, StatementPage,
+    Query, Reply, StateAnswer, StateQuery, Statement, StatementEntry, StatementLine,
 };
-use crate::validators::Validators;
-use crate::verifier::{Verifier, VerifyError, require_condition};
-use crate::{Client, Endpoint, LookupError};
+use crate::{AccountStream, Client, LookupError};
 
-/// For one archive to supply one page. Each full reply's worth of entries adds as much again.
-const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(15);
-
-/// What one archive has supplied of a page. It outlasts an attempt, because a block can have more
-/// entries than any timeout allows for.
-#[derive(Default)]
-struct PartialPage {
-    entries: Vec<StatementEntry>,
-    next: Option<StatementCursor>,
-    deadline: Option<Instant>,
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct StatementRow {
+    pub line: StatementLine,
+    /// The certificate of `line`.
+    pub entry: StatementEntry,
 }
 
-/// By the archive's address.
-type PartialPages = Mutex<BTreeMap<String, Arc<Mutex<PartialPage>>>>;
+/// A statement that is being read.
+pub struct AccountStatement {
+    pub opening: BookedBalance,
+    /// The balance after the rows that have been read. In the end it is the closing balance.
+    pub running: BookedBalance,
+    /// The end of the period, which it excludes.
+    pub until_ms: Timestamp,
+    client: Client,
+    account: PublicKey,
+    stream: AccountStream,
+}
 
 impl Client {
-    /// Returns the next entries of `account` from `start` on, in blocks before `end_ms`. Repeat it
-    /// from the page's `next` until [`StatementPage::is_last`].
-    ///
-    /// Each entry is verified, and none is repeated. None is omitted if one of the archives that
-    /// answer is honest and holds the page's blocks. `next` is never before `start`. The lookup
-    /// timeout ends it only after a whole period without a new entry.
-    pub async fn get_statement_page(
+    /// Starts the statement of the blocks from `from_ms` until `until_ms`. It ends at the present, or
+    /// for a client without validators at the archives' end, if that is earlier or `until_ms` is `None`.
+    pub async fn open_statement(
         &self,
         account: PublicKey,
-        start: StatementCursor,
-        end_ms: Timestamp,
-    ) -> Result<StatementPage, LookupError> {
-        let (partial_pages, mut previous_count) = (PartialPages::default(), 0);
-        let look_up =
-            || self.0.validators.look_up_statement(account, start, end_ms, &partial_pages);
-        loop {
-            let (result, mut entry_count) = (self.retry_lookup(look_up).await, 0);
-            for page in partial_pages.lock().await.values() {
-                entry_count += page.lock().await.entries.len();
-            }
-            match result {
-                Err(LookupError::TimedOut { .. }) if entry_count > previous_count => {
-                    previous_count = entry_count
-                }
-                result => return result,
-            }
-        }
+        from_ms: Timestamp,
+        until_ms: Option<Timestamp>,
+    ) -> Result<AccountStatement, LookupError> {
+        let balance_cents = self.get_balance_at(account, from_ms).await?;
+        let until_ms = self.limit_to_history(until_ms.unwrap_or(Timestamp(u64::MAX))).await?;
+        Ok(self.start_statement(account, from_ms..until_ms.max(from_ms), balance_cents))
     }
-}
 
-impl Validators {
-    async fn look_up_statement(
-        self: &Arc<Self>,
+    /// Returns the account's booked balance after all blocks before `time_ms`. It includes funds that a
+    /// closed auction or a collection held then, and is 0 before the account's registration.
+    pub async fn get_balance_at(
+        &self,
         account: PublicKey,
-        start: StatementCursor,
-        end_ms: Timestamp,
-        partial_pages: &PartialPages,
-    ) -> Attempt<StatementPage> {
-        let mut reads = JoinSet::new();
-        for endpoint in self.list_archive_endpoints().await? {
-            let page =
-                partial_pages.lock().await.entry(endpoint.address.clone()).or_default().clone();
-            let validators = self.clone();
-            reads.spawn(async move {
-                let (mut page, period) = (page.lock().await, start.time_ms..end_ms);
-                let answer =
-                    validators.read_whole_blocks(&endpoint, account, period, &mut page).await;
-                page.deadline = None;
-                answer
-            });
+        time_ms: Timestamp,
+    ) -> Result<i128, LookupError> {
+        let validators = &self.0.validators;
+        let mut balances_cents = Vec::new();
+        for known in self.retry_lookup(|| self.look_up_archived_balances(account, time_ms)).await? {
+            balances_cents.push(self.derive_balance(account, known, time_ms).await?);
         }
-        let (mut pages, mut has_failure, mut error) = (Vec::new(), false, LookupError::NotRetained);
-        for answer in reads.join_all().await {
+        balances_cents.dedup();
+        match balances_cents[..] {
+            [balance_cents] => return Ok(balance_cents),
+            [first, second, ..] if validators.archives.are_sole_source() => {
+                return Err(LookupError::ConflictingBalances(first, second));
+            }
+            _ => {}
+        }
+        if self.limit_to_history(time_ms).await? < time_ms {
+            return Err(LookupError::TimeNotReached(time_ms));
+        }
+        let query = StateQuery::BookedBalance(account);
+        let signed = self.retry_lookup(|| async {
+            match validators.look_up_state(|height| Query::State { query, height }).await? {
+                Ok(Statement::State { answer: StateAnswer::BookedBalance(known), .. }) => {
+                    known.map(Ok)
+                }
+                result => result.err().map(Err),
+            }
+        });
+        self.derive_balance(account, signed.await?, time_ms).await
+    }
+
+    /// Returns the archives' distinct answers, or none if the validators should answer instead.
+    async fn look_up_archived_balances(
+        &self,
+        account: PublicKey,
+        time_ms: Timestamp,
+    ) -> Attempt<Vec<BookedBalance>> {
+        let (validators, query) = (&self.0.validators, Query::BookedBalance { account, time_ms });
+        let is_archive_only = validators.archives.are_sole_source();
+        let extract_balance = |reply| match reply {
+            Reply::BookedBalance(balance) => Ok(Some(balance)),
+            _ => Err(UNEXPECTED_REPLY),
+        };
+        let endpoints = validators.list_responsive_archives().await?;
+        let answers = endpoints.iter().map(|it| validators.ask_archive(it, query, extract_balance));
+        let (mut balances, mut has_failure, mut error) = (Vec::new(), false, None);
+        for answer in join_all(answers).await {
             match answer {
-                ArchiveAnswer::Verified(page) => pages.push(page),
-                ArchiveAnswer::NotHeld => {}
-                ArchiveAnswer::Denied(denial) => error = LookupError::Denied(denial),
+                ArchiveAnswer::Verified(balance) if balances.contains(&balance) => {}
+                ArchiveAnswer::Verified(balance) => balances.push(balance),
+                ArchiveAnswer::NotHeld => error = error.or(Some(LookupError::NotRetained)),
+                ArchiveAnswer::Denied(denial) => error = Some(LookupError::Denied(denial)),
                 ArchiveAnswer::Unknown => has_failure = true,
             }
         }
-        // Archives that end at or before `start` say nothing about the blocks after it.
-        let page = merge_pages(pages, start).ok_or(error);
-        let has_advanced =
-            page.as_ref().is_ok_and(|page| page.next > start || start.time_ms >= end_ms);
-        (has_advanced || !has_failure).then_some(page)
+        // Otherwise an archive could make the client wait for a future block.
+        let latest_ms = balances.iter().map(|balance| balance.time_ms).max();
+        if let Some(latest_ms) = latest_ms.filter(|&latest_ms| latest_ms > time_ms) {
+            let end_ms = self.limit_to_history(latest_ms).await.ok()?;
+            balances.retain(|balance| balance.time_ms <= end_ms);
+        }
+        match is_archive_only {
+            true if balances.is_empty() => error.filter(|_| !has_failure).map(Err),
+            false if error.is_some() => Some(Ok(Vec::new())),
+            _ => Some(Ok(balances)),
+        }
     }
 
-    /// Returns a page that starts and ends between blocks. A cursor inside a block counts entries,
-    /// so it means nothing to an archive that lists other ones.
-    async fn read_whole_blocks(
+    async fn derive_balance(
         &self,
-        endpoint: &Endpoint,
         account: PublicKey,
-        period: Range<Timestamp>,
-        partial: &mut PartialPage,
-    ) -> ArchiveAnswer<StatementPage> {
-        let deadline = partial.deadline.get_or_insert_with(|| Instant::now() + ARCHIVE_TIMEOUT);
-        loop {
-            let start = partial.next.unwrap_or(period.start.into());
-            let verify_reply = |reply| {
-                let Reply::AccountStatement(mut page) = reply else { return Err(UNEXPECTED_REPLY) };
-                let is_final = page.is_last || page.next.time_ms > period.start;
-                let has_advanced = page.next > start && !page.entries.is_empty();
-                require_condition(is_final || has_advanced, "the page does not advance")?;
-                let mut last_position = partial.entries.last().map(get_position);
-                for entry in &mut page.entries {
-                    verify_entry(&self.verifier, account, entry)?;
-                    let is_in_order = period.contains(&entry.get_block().header.time_ms)
-                        && last_position < Some(get_position(entry));
-                    require_condition(
-                        is_in_order,
-                        "an entry is out of order or outside the period",
-                    )?;
-                    last_position = Some(get_position(entry));
-                }
-                Ok(Some((page, is_final)))
-            };
-            let query = Query::AccountStatement { account, start, end_ms: period.end };
-            match timeout_at(*deadline, self.ask_archive(endpoint, query, verify_reply)).await {
-                Ok(ArchiveAnswer::Verified((page, false))) => {
-                    *deadline += ARCHIVE_TIMEOUT * page.entries.len() as u32
-                        / MAX_STATEMENT_ENTRIES_PER_PAGE as u32;
-                    partial.entries.extend(page.entries);
-                    partial.next = Some(page.next);
-                }
-                Ok(ArchiveAnswer::Verified((StatementPage { entries, next, is_last }, true))) => {
-                    let entries = partial.entries.iter().cloned().chain(entries).collect();
-                    let next = next.time_ms.min(period.end).into();
-                    return ArchiveAnswer::Verified(StatementPage { entries, next, is_last });
-                }
-                Ok(ArchiveAnswer::Denied(denial)) => return ArchiveAnswer::Denied(denial),
-                Ok(ArchiveAnswer::NotHeld) => return ArchiveAnswer::NotHeld,
-                Ok(ArchiveAnswer::Unknown) => return ArchiveAnswer::Unknown,
-                Err(_) => {
-                    *lock_mutex(&self.archives.last_failure) = Some(format!(
-                        "archive at {}: fewer than {MAX_STATEMENT_ENTRIES_PER_PAGE} entries per \
-                         {ARCHIVE_TIMEOUT:?}",
-                        endpoint.redact_address()
-                    ));
-                    return ArchiveAnswer::Unknown;
-                }
+        known: BookedBalance,
+        time_ms: Timestamp,
+    ) -> Result<i128, LookupError> {
+        let period = known.time_ms.min(time_ms)..known.time_ms.max(time_ms);
+        let (mut statement, mut sum_cents) = (self.start_statement(account, period, 0), 0);
+        while let Some(entries) = statement.read_entries().await? {
+            let amounts = entries.iter().map(|entry| entry.get_item().get_booked_cents(account));
+            sum_cents += amounts.sum::<i128>();
+        }
+        let change_cents = if time_ms < known.time_ms { -sum_cents } else { sum_cents };
+        Ok(known.balance_cents.saturating_add(change_cents))
+    }
+
+    /// Limits `time_ms` to the end of the blocks that the client can read.
+    async fn limit_to_history(&self, time_ms: Timestamp) -> Result<Timestamp, LookupError> {
+        let validators = &self.0.validators;
+        let query = Query::Block { height: None, include_entries: false };
+        let extract_end = |reply| {
+            let Reply::Block(block) = reply else { return Err(UNEXPECTED_REPLY) };
+            Ok(Some(validators.verifier.verify_header(block.certified)?.header.time_ms.add_ms(1)))
+        };
+        let look_up_end = || async {
+            let endpoints = validators.list_responsive_archives().await?;
+            let answers = endpoints.iter().map(|it| validators.ask_archive(it, query, extract_end));
+            let ends = join_all(answers).await.into_iter().filter_map(|answer| match answer {
+                ArchiveAnswer::Verified(end_ms) => Some(end_ms),
+                _ => None,
+            });
+            let archived_ms = ends.max().map(|end_ms| end_ms.min(time_ms));
+            if validators.archives.are_sole_source() || archived_ms == Some(time_ms) {
+                return archived_ms.map(Ok);
             }
+            // The later of the two covers every transaction that has a certificate.
+            let last_block = validators.look_up_block(None, false).await?.ok()?;
+            let committed_ms = last_block.certified.header.time_ms.add_ms(1);
+            Some(Ok(time_ms.min(committed_ms.max(self.get_cluster_time().await.ok()?))))
+        };
+        self.retry_lookup(look_up_end).await
+    }
+
+    fn start_statement(
+        &self,
+        account: PublicKey,
+        Range { start, end }: Range<Timestamp>,
+        balance_cents: i128,
+    ) -> AccountStatement {
+        let opening = BookedBalance { time_ms: start, balance_cents };
+        let stream =
+            AccountStream::start(self.0.validators.clone(), account, start.into(), Some(end));
+        AccountStatement {
+            opening,
+            running: opening,
+            until_ms: end,
+            client: self.clone(),
+            account,
+            stream,
         }
     }
 }
 
-/// The result ends where the first archive has more to list, or else with the longest archive.
-fn merge_pages(pages: Vec<StatementPage>, start: StatementCursor) -> Option<StatementPage> {
-    let continuation = pages.iter().filter(|page| !page.is_last).map(|page| page.next).min();
-    let next = continuation.or(pages.iter().map(|page| page.next).max())?.max(start);
-    let mut entries: BTreeMap<_, _> = (pages.into_iter().flat_map(|page| page.entries))
-        .map(|entry| (get_position(&entry), entry))
-        .collect();
-    let mut index = 0;
-    entries.retain(|&(time_ms, ..), _| {
-        index += 1;
-        time_ms < next.time_ms && (time_ms > start.time_ms || index > start.skipped_count)
-    });
-    let entries = entries.into_values().collect();
-    Some(StatementPage { entries, next, is_last: continuation.is_none() })
-}
-
-/// In a block, transactions precede events.
-fn get_position(entry: &StatementEntry) -> (Timestamp, bool, u32) {
-    let time_ms = entry.get_block().header.time_ms;
-    match entry {
-        StatementEntry::Transaction(found) => (time_ms, false, found.certificate.inclusion.index),
-        StatementEntry::Event(certificate) => (time_ms, true, certificate.event_proof.index),
+impl AccountStatement {
+    /// Returns the next rows, which can be none. Returns `None` at the end, once the closing balance
+    /// has matched [`Client::get_balance_at`]. The lookup timeout applies to each step.
+    pub async fn read_rows(&mut self) -> Result<Option<Vec<StatementRow>>, LookupError> {
+        let Some(entries) = self.read_entries().await? else {
+            let summed_cents = self.running.balance_cents;
+            let ledger_cents = self.client.get_balance_at(self.account, self.until_ms).await?;
+            let error = LookupError::UnbalancedStatement { summed_cents, ledger_cents };
+            return (summed_cents == ledger_cents).then_some(None).ok_or(error);
+        };
+        let create_row = |entry| {
+            let line =
+                StatementLine::with_balance(self.account, &entry, &mut self.running.balance_cents);
+            StatementRow { line, entry }
+        };
+        Ok(Some(entries.into_iter().map(create_row).collect()))
     }
-}
 
-fn verify_entry(
-    verifier: &Verifier,
-    account: PublicKey,
-    entry: &mut StatementEntry,
-) -> Result<(), VerifyError> {
-    let accounts = match entry {
-        StatementEntry::Transaction(found) => {
-            *found = verifier.verify_transaction(found.transaction.get_id(), found.clone())?;
-            found.transaction.list_accounts(found.certificate.inclusion.entry.result)
+    async fn read_entries(&mut self) -> Result<Option<Vec<StatementEntry>>, LookupError> {
+        if self.running.time_ms >= self.until_ms {
+            return Ok(None);
         }
-        StatementEntry::Event(certificate) => {
-            let block = verifier.verify_header(Arc::clone(&certificate.block))?;
-            certificate.event_proof.verify(&block.header)?;
-            let (proofs, event_proof) =
-                (verifier.find_proofs(&block)?, certificate.event_proof.clone());
-            **certificate = dalton_types::EventCertificate::new(proofs, block, event_proof);
-            certificate.get_event().list_accounts()
-        }
-    };
-    require_condition(accounts.contains(&Some(account)), "an entry concerns another account")
+        let state = &self.client.0;
+        let page =
+            timeout(state.lookup_timeout, self.stream.read_page()).await.map_err(|_| {
+                let detail = state.validators.describe_failures();
+                LookupError::TimedOut { timeout: state.lookup_timeout, detail }
+            })??;
+        self.running.time_ms = page.next.time_ms;
+        Ok(Some(page.entries))
+    }
 }

@@ -26,6 +26,8 @@ const REGISTRY_LIFETIME: Duration = Duration::from_secs(10);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long an archive is asked last after a failure.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(60);
+/// A query that fails after this long shows that the archive has stalled.
+const STALL_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Archives {
@@ -37,6 +39,8 @@ pub(crate) struct Archives {
     pub last_failure: Mutex<Option<String>>,
     /// By address, the time of the last failed query.
     failure_times: Mutex<HashMap<String, Instant>>,
+    /// The same for the queries that stalled.
+    stall_times: Mutex<HashMap<String, Instant>>,
 }
 
 impl Archives {
@@ -216,6 +220,19 @@ impl Validators {
         Some(addresses.into_iter().map(Endpoint::from_archive_address).collect())
     }
 
+    /// Omits the archives that have stalled recently, unless all have. A lookup that asks every archive
+    /// several times then waits for a frozen one only once.
+    pub async fn list_responsive_archives(self: &Arc<Self>) -> Option<Vec<Endpoint>> {
+        let mut endpoints = self.list_archive_endpoints().await?;
+        let mut stall_times = lock_mutex(&self.archives.stall_times);
+        stall_times.retain(|_, stalled_at| stalled_at.elapsed() < FAILURE_LIFETIME);
+        let is_responsive = |endpoint: &Endpoint| !stall_times.contains_key(&endpoint.address);
+        if endpoints.iter().any(is_responsive) {
+            endpoints.retain(is_responsive);
+        }
+        Some(endpoints)
+    }
+
     /// Returns the archives' addresses, after learning the newest configuration that is on offer.
     async fn discover_archives(self: &Arc<Self>) -> Option<Vec<String>> {
         if !self.archives.are_sole_source() {
@@ -268,6 +285,7 @@ impl Validators {
         query: Query,
         verify_reply: impl FnOnce(Reply) -> Result<Option<T>, VerifyError>,
     ) -> ArchiveAnswer<T> {
+        let started_at = Instant::now();
         let failure = match self.query_archive(endpoint, query).await {
             Ok(Reply::Failed(QueryError::NotRetained)) => return ArchiveAnswer::NotHeld,
             Ok(Reply::Failed(QueryError::Denied(Denial::KeyRequired)))
@@ -289,6 +307,9 @@ impl Validators {
             Err(error) => error.to_string(),
         };
         self.record_archive_failure(endpoint, &failure);
+        if started_at.elapsed() > STALL_DURATION {
+            lock_mutex(&self.archives.stall_times).insert(endpoint.address.clone(), Instant::now());
+        }
         ArchiveAnswer::Unknown
     }
 

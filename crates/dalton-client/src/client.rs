@@ -38,7 +38,7 @@ pub(crate) struct ClientState {
     pub validators: Arc<Validators>,
     tracker: Arc<Tracker>,
     in_flight_permits: Arc<Semaphore>,
-    lookup_timeout: Duration,
+    pub lookup_timeout: Duration,
     pub clock: Arc<ClusterClock>,
     _tasks: JoinSet<()>,
 }

@@ -3,8 +3,10 @@
 //! Start with [`Client`]. [`Outcome`] states what each result of a submission proves.
 
 mod account_statement;
+mod account_stream;
 mod accounts;
 pub mod approvals;
+mod archived_entries;
 mod archives;
 mod auctions;
 mod authentication;
@@ -19,6 +21,7 @@ mod connection;
 mod data_stream;
 mod dispatch;
 mod endpoint;
+mod entry_merger;
 mod event_stream;
 pub mod files;
 mod gather;
@@ -46,6 +49,8 @@ mod upgrade;
 mod validators;
 mod verifier;
 
+pub use account_statement::{AccountStatement, StatementRow};
+pub use account_stream::AccountStream;
 pub use auctions::{Bid, Page, SAFE_LEAD, seal_bids};
 pub use authentication::read_system_time_ms;
 pub use checkpoint_store::CheckpointStore;

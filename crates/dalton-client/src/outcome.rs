@@ -86,6 +86,15 @@ pub enum LookupError {
     Denied(crate::protocol::Denial),
     #[error("height {0} is not committed yet")]
     HeightNotReached(Height),
+    #[error("time {0} ms is after the cluster time")]
+    TimeNotReached(dalton_types::Timestamp),
+    #[error("the archives disagree about the balance, with {0} and {1} cents")]
+    ConflictingBalances(i128, i128),
+    #[error(
+        "the entries give a closing balance of {summed_cents} cents, but the ledger has \
+         {ledger_cents}; an archive omits an entry, or a bond was refunded before release 0.4.0"
+    )]
+    UnbalancedStatement { summed_cents: i128, ledger_cents: i128 },
     #[error("height 0 is the genesis block, which has no certificate; blocks start at height 1")]
     GenesisHeight,
     /// The ledger drops old auctions, and an archive cannot prove that it has none with this id.

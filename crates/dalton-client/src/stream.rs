@@ -19,8 +19,8 @@ const BUFFERED_BLOCK_COUNT: usize = 8;
 /// How far a validator may fall behind the pace of block time, beyond one block interval.
 const MIN_LAG_LIMIT: Duration = Duration::from_secs(2);
 const MAX_LAG_LIMIT: Duration = Duration::from_secs(16);
-const RETRY_DELAY: Duration = Duration::from_millis(20);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(20);
+pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Blocks in height order, on a connection of their own. Dropping the stream closes it.
 pub struct BlockStream {
@@ -56,7 +56,7 @@ impl BlockStream {
 }
 
 #[derive(Debug, thiserror::Error)]
-enum StreamError {
+pub(crate) enum StreamError {
     #[error(transparent)]
     Connection(ConnectionError),
     #[error(transparent)]

@@ -21,6 +21,10 @@ impl Formatter for QuotingFormatter {
         write!(writer, "\"{value}\"")
     }
 
+    fn write_i128<W: ?Sized + io::Write>(&mut self, writer: &mut W, value: i128) -> io::Result<()> {
+        write!(writer, "\"{value}\"")
+    }
+
     fn write_u128<W: ?Sized + io::Write>(&mut self, writer: &mut W, value: u128) -> io::Result<()> {
         write!(writer, "\"{value}\"")
     }
@@ -41,7 +45,7 @@ pub fn encode_json(value: &impl Serialize) -> Vec<u8> {
 pub fn describe_quoted_integer(schema: &mut Schema) {
     let pattern = match schema.get("format").and_then(|format| format.as_str()) {
         Some("uint64" | "uint128" | "uint") => "^[0-9]+$",
-        Some("int64") => "^-?[0-9]+$",
+        Some("int64" | "int128") => "^-?[0-9]+$",
         _ => return,
     };
     let is_nullable = schema.get("type").is_some_and(|types| types.is_array());

@@ -116,17 +116,20 @@ impl BlockEvents {
     /// Returns the proofs of the events that `is_selected` accepts, in order.
     pub fn prove_events(&self, is_selected: impl Fn(&LedgerEvent) -> bool) -> Vec<EventProof> {
         let selected = (0..).zip(&self.events).filter(|(_, event)| is_selected(event));
-        let prove_event = |(offset, event): (u32, &LedgerEvent)| {
-            let (index, path) = match &self.paths {
-                Paths::Complete { tree, salt_seed } => {
-                    let salt = salt_seed.map(|seed| derive_salt(seed, offset));
-                    (offset, salt.into_iter().chain(tree.get_path(offset)).collect())
-                }
-                Paths::Selection(paths) => paths[offset as usize].clone(),
-            };
-            EventProof { commitment: self.commitment, index, event: event.clone(), path }
+        selected.map(|(offset, _)| self.prove_event(offset)).collect()
+    }
+
+    /// `offset` must be an index of [`Self::get_events`].
+    pub fn prove_event(&self, offset: u32) -> EventProof {
+        let (index, path) = match &self.paths {
+            Paths::Complete { tree, salt_seed } => {
+                let salt = salt_seed.map(|seed| derive_salt(seed, offset));
+                (offset, salt.into_iter().chain(tree.get_path(offset)).collect())
+            }
+            Paths::Selection(paths) => paths[offset as usize].clone(),
         };
-        selected.map(prove_event).collect()
+        let event = self.events[offset as usize].clone();
+        EventProof { commitment: self.commitment, index, event, path }
     }
 
     pub fn select_events(&self, is_selected: impl Fn(&LedgerEvent) -> bool) -> Self {

@@ -102,6 +102,15 @@ impl Output {
         }
     }
 
+    /// Prints lines of a result that is too long to hold. Returns `false` if the pipe is closed.
+    pub fn print_rows(self, text: &str) -> anyhow::Result<bool> {
+        match (!text.is_empty()).then(|| write_line(io::stdout(), text)) {
+            Some(Err(error)) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
+            Some(Err(error)) => anyhow::bail!("cannot write to standard output: {error}"),
+            _ => Ok(true),
+        }
+    }
+
     /// Prints to standard error in both formats.
     pub fn print_notice(self, text: &str) {
         let _ = write_line(io::stderr(), text);

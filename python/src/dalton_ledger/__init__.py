@@ -53,14 +53,17 @@ from .outcomes import (
     Undetermined,
 )
 from .proposals import OperationFile
+from .statements import AccountEntry, AccountStream, Statement, StatementLine
 from .transactions import Transaction
 from .verifier import Verifier
 
 __all__ = [
     "AccessError",
     "Account",
+    "AccountEntry",
     "AccountKey",
     "AccountProfile",
+    "AccountStream",
     "AuctionResult",
     "AuctionTerms",
     "Award",
@@ -94,6 +97,8 @@ __all__ = [
     "Scopes",
     "SealedAuction",
     "Settled",
+    "Statement",
+    "StatementLine",
     "SubmissionInterrupt",
     "Transaction",
     "TransactionCertificate",

@@ -51,6 +51,7 @@ from .outcomes import (
     parse_outcomes,
 )
 from .proposals import OperationFile, OperationProposal
+from .statements import AccountStream, Statement, StatementLine
 from .transactions import DeferredTransaction, Transaction
 from .verifier import Verifier
 
@@ -477,6 +478,34 @@ class Client:
                 for proof in from_json(tuple[EventProof, ...], proofs)
             )
             yield Block(block.header, tuple(events))
+
+    def get_balance_at(self, account: bytes, time_ms: int) -> int:
+        """Returns the cents just before `time_ms`, with any that were held for a bid."""
+        time_ms = check_value(time_ms, U64)
+        return int(self._run_lookup("balance_at", account=format_key(account), time_ms=time_ms))
+
+    def get_statement(self, account: bytes, from_ms: int, until_ms: int | None = None) -> Statement:
+        """The period excludes `until_ms`, and ends at the present if that is earlier."""
+        check_value(from_ms, U64)
+        if until_ms is not None and check_value(until_ms, U64) <= from_ms:
+            raise FormatError(f"from_ms {from_ms} is not before until_ms {until_ms}")
+        opening, lines, closing = self._run_lookup(
+            "statement", account=format_key(account), from_ms=from_ms, until_ms=until_ms
+        )
+        return Statement(
+            from_ms=opening["time_ms"],
+            until_ms=closing["time_ms"],
+            opening_balance_cents=opening["balance_cents"],
+            closing_balance_cents=closing["balance_cents"],
+            lines=from_json(tuple[StatementLine, ...], lines),
+        )
+
+    def stream_account(self, account: bytes, cursor: str | int | None = None) -> AccountStream:
+        """Starts at a cursor, at a time in milliseconds, or by default with the next block."""
+        if cursor is None:
+            cursor = self._run_lookup("last_block_time") + 1
+        native = self._native.stream_account(check_value(account, Bytes32))
+        return AccountStream(native, str(cursor), self._timeout_s)
 
     def _find_terms(self, auction_id: bytes) -> SealedAuction:
         known = self._bids.find_auction(check_value(auction_id, Bytes32))

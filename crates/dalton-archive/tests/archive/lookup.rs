@@ -165,8 +165,11 @@ async fn a_statement_holds_exactly_the_transactions_of_its_account_and_period() 
             .collect();
         let blocks = archive.stream_account_blocks(account, start_ms..end_ms).unwrap();
         let blocks: Vec<_> = blocks.try_collect().await.unwrap();
-        let selected = blocks.iter().flat_map(|block| select_account_transactions(block, account));
-        assert_eq!(selected.map(|(_, transaction)| transaction).collect::<Vec<_>>(), expected);
+        let is_listed = |transaction: &&Transaction| {
+            transaction.list_accounts(TransactionResult::Applied).contains(&Some(account))
+        };
+        let found = blocks.iter().flat_map(|block| block.iter_positioned_transactions());
+        assert_eq!(found.filter(is_listed).collect::<Vec<_>>(), expected);
         assert!(!expected.is_empty());
     }
     let period = start_ms..archive.get_end().end_ms.add_ms(1);
@@ -199,8 +202,7 @@ async fn events_are_found_by_auction_and_by_account() {
     let period = Timestamp(0)..archive.get_end().end_ms;
     let statement = archive.stream_account_blocks(PublicKey([9; 32]), period).unwrap();
     assert_eq!(collect_heights(statement).await, [Height(2)]);
-    assert!(is_account_event(&events[0], PublicKey([9; 32])));
-    assert!(!is_account_event(&events[0], PublicKey::ZERO));
+    assert_eq!(events[0].list_accounts(), [Some(PublicKey([9; 32])), None]);
 
     let mut inventory = Inventory::new(archive.clone());
     assert!(!has_damage(&archive, &mut inventory).await);

@@ -218,6 +218,7 @@ impl Mock {
             | Query::ArchiveStatus
             | Query::Clearance { .. }
             | Query::ReplicationStatus
+            | Query::BookedBalance { .. }
             | Query::AccountStatement { .. } => Reply::Failed(QueryError::NotRetained),
             Query::ClockStatus => Reply::Failed(QueryError::Unavailable),
             Query::State { .. }
@@ -335,7 +336,9 @@ impl Mock {
                     Request::StreamBlocks { request_id, first_height, include_entries } => {
                         stream = Some((request_id, first_height, include_entries));
                     }
-                    Request::StreamData { .. } | Request::Authenticate(_) => {
+                    Request::StreamData { .. }
+                    | Request::StreamAccount { .. }
+                    | Request::Authenticate(_) => {
                         unreachable!("the client has no credential")
                     }
                 }

@@ -24,7 +24,7 @@ use crate::json::append_json;
 use crate::session::{Session, describe_unexpected_response};
 
 /// A stream without a block for this long sends a comment, so that proxies keep it open.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+pub(super) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, JsonSchema)]
 pub struct BlockAnswer {
@@ -166,35 +166,53 @@ pub async fn stream_blocks(
     StreamParameters { first_height, include_entries, include_events }: StreamParameters,
     headers: HeaderMap,
 ) -> Result<Body, ApiError> {
-    let last_height = parse_last_event_id(&headers)?;
+    let last_height = parse_last_event_id(&headers, "a block height")?.map(Height);
     let last_height = last_height.or(first_height.map(|height| Height(height.get() - 1)));
     let first_height = gateway.resolve_height(last_height).await?.add_blocks(1);
     let mut session = gateway.open_session().await?;
     let request = Request::StreamBlocks { request_id: 0, first_height, include_entries };
     session.writer.write_frames(&encode_frame(&request)).await?;
-    // A stream that cannot start fails with an HTTP status.
-    let (first_event, session) = gateway.read_block_event(session, include_events).await?;
-    let later_events = stream::unfold(Some((gateway, session)), move |state| async move {
-        let (gateway, session) = state?;
-        Some(match gateway.read_block_event(session, include_events).await {
-            Ok((event, session)) => (event, Some((gateway, session))),
-            Err(error) => (encode_event("event: failure", &ErrorBody { error }).into(), None),
-        })
-    });
-    Ok(Body::from_stream(stream::iter([first_event]).chain(later_events).map(Ok::<_, Infallible>)))
+    create_event_body(session, move |session| {
+        let gateway = gateway.clone();
+        async move { gateway.read_block_event(session, include_events).await }
+    })
+    .await
 }
 
-fn parse_last_event_id(headers: &HeaderMap) -> Result<Option<Height>, ApiError> {
+/// Sends what `read_events` returns until it fails. A stream that cannot start fails with an HTTP status.
+pub(super) async fn create_event_body<S: Send + 'static, F>(
+    state: S,
+    read_events: impl Fn(S) -> F + Send + 'static,
+) -> Result<Body, ApiError>
+where
+    F: Future<Output = Result<(Bytes, S), ApiError>> + Send + 'static,
+{
+    let (first_events, state) = read_events(state).await?;
+    let later_events = stream::unfold(Some(state), move |state| {
+        let read = state.map(&read_events);
+        async move {
+            Some(match read?.await {
+                Ok((events, state)) => (events, Some(state)),
+                Err(error) => (encode_event("event: failure", &ErrorBody { error }).into(), None),
+            })
+        }
+    });
+    Ok(Body::from_stream(stream::iter([first_events]).chain(later_events).map(Ok::<_, Infallible>)))
+}
+
+pub(super) fn parse_last_event_id<T: std::str::FromStr>(
+    headers: &HeaderMap,
+    expected: &str,
+) -> Result<Option<T>, ApiError> {
     let Some(value) = headers.get("last-event-id") else { return Ok(None) };
-    let height = value.to_str().ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
-        let message = format!("header Last-Event-ID is {value:?}; it must be a block height");
+    value.to_str().ok().and_then(|text| text.parse().ok()).map(Some).ok_or_else(|| {
+        let message = format!("header Last-Event-ID is {value:?}; it must be {expected}");
         ErrorCode::InvalidRequest.with_message(message)
-    })?;
-    Ok(Some(Height(height)))
+    })
 }
 
 /// Compact JSON has no line break, so it is one `data` field.
-fn encode_event(fields: &str, data: &impl Serialize) -> Vec<u8> {
+pub(super) fn encode_event(fields: &str, data: &impl Serialize) -> Vec<u8> {
     let mut event = format!("{fields}\ndata: ").into_bytes();
     append_json(&mut event, data);
     event.extend(b"\n\n");

@@ -5,6 +5,7 @@ mod blocks;
 mod cluster;
 mod history;
 mod state;
+mod statements;
 mod submissions;
 mod transactions;
 
@@ -41,8 +42,14 @@ pub fn create_routes() -> Routes {
         add_get "/v1/accounts/{public_key}" state::get_account "A signed statement of an account";
         add_get "/v1/accounts/{public_key}/profile" state::get_profile "Its name, keys and freeze, signed";
         add_get "/v1/accounts/{public_key}/loans" state::list_loans "A signed page of its loans";
-        add_get "/v1/accounts/{public_key}/statement" history::list_account_entries
+        add_get "/v1/accounts/{public_key}/statement" statements::list_account_entries
             "An archive's page of its certified transactions and events";
+        add_get "/v1/accounts/{public_key}/statement/lines" statements::list_statement_lines
+            "An archive's page of its statement, with amounts and balances";
+        add_get "/v1/accounts/{public_key}/balance" statements::get_past_balance
+            "Its balance at a past time, from an archive";
+        add_stream<statements::EntryAnswer> "/v1/accounts/{public_key}/stream" statements::stream_account
+            "Each of its transactions and events as it commits";
         add_get "/v1/money/supply" state::get_money_supply "A signed statement of the money supply";
         add_get "/v1/upgrade" state::get_upgrade_state "The staged and scheduled releases, signed";
         add_get "/v1/loans/{loan_id}" state::get_loan "A signed statement of a loan";

@@ -1,6 +1,8 @@
 //! Queries of accounts' keys and roles, and of the money supply.
 
-use dalton_types::{AccountProfile, Height, MoneySupply, PublicKey, Refusal, Roles, Transaction};
+use dalton_types::{
+    AccountProfile, BookedBalance, Height, MoneySupply, PublicKey, Refusal, Roles, Transaction,
+};
 
 use super::Ledger;
 use crate::HeightUnavailable;
@@ -51,6 +53,23 @@ impl Ledger {
         let index =
             self.get_account_at(account, height)?.and(self.state.accounts.find_index(account));
         Ok(index.map(|index| registry.get_profile(Party { key: *account, index })))
+    }
+
+    /// Returns `None` while a settlement or a collection has moved funds of the account that its
+    /// events have yet to book. An unregistered account has a balance of 0.
+    pub fn get_booked_balance_at(
+        &self,
+        account: &PublicKey,
+        height: Height,
+    ) -> Result<Option<BookedBalance>, HeightUnavailable> {
+        let head = self.get_head_at(height)?;
+        let found =
+            self.get_account_at(account, height)?.zip(self.state.accounts.find_index(account));
+        let cents = found.map_or(Some(0), |(state, index)| {
+            Some(state.balance_cents + head.market.find_booked_hold_cents(index)?)
+        });
+        let time_ms = head.time_ms.add_ms(1);
+        Ok(cents.map(|cents| BookedBalance { time_ms, balance_cents: cents.into() }))
     }
 
     pub fn get_money_supply_at(&self, height: Height) -> Result<MoneySupply, HeightUnavailable> {

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_auction::{FinalBid, clear_bids};
 use dalton_types::{
     AuctionPhase, AuctionResult, AuctionTerms, BidAward, BidOutcome, BidderLimits,
-    BidderSettlement, EventStatus, LedgerEvent, LoanId, RulesVersion,
+    BidderSettlement, EventStatus, LedgerEvent, LoanId, RulesVersion, Timestamp,
 };
 
 use super::closing::{ClosedAuction, Participant};
@@ -48,6 +48,16 @@ impl ClosedAuction {
 }
 
 impl Market {
+    /// Returns the difference between the account's booked balance and its balance, if that is its hold.
+    pub fn find_booked_hold_cents(&self, account: u32) -> Option<u64> {
+        let is_settling = |closed: &ClosedAuction| {
+            closed.auctioneer.index == account && closed.settlement.is_some()
+        };
+        let has_unbooked_funds = self.queue.iter().any(is_settling)
+            || self.collection.is_in_round_before(account, Timestamp(u64::MAX));
+        (!has_unbooked_funds).then(|| self.holds.get_held_cents(account))
+    }
+
     pub(super) fn get_limits(
         &self,
         participant: &Participant,

@@ -17,6 +17,7 @@ mod salvage;
 mod server;
 mod snapshots;
 mod source;
+mod statements;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;

@@ -1,7 +1,7 @@
 //! The archive node's side of the client protocol.
 //!
-//! It answers with certificates only. Whatever it cannot prove, such as a balance or the absence of
-//! a transaction, fails with [`QueryError::NotRetained`].
+//! It answers with certificates, except for a past balance. Whatever else it cannot prove, such as
+//! the absence of a transaction, fails with [`QueryError::NotRetained`].
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -9,22 +9,20 @@ use std::convert::Infallible;
 use std::net::TcpListener;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use dalton_admission::{Listener, Origins, Resource, Slots};
-use dalton_archive::{
-    ArchiveError, BlockStream, TransactionLookup, is_account_event, select_account_transactions,
-};
+use dalton_archive::{ArchiveError, BlockStream, TransactionLookup};
 
 use dalton_client::tls::TlsAcceptor;
 use dalton_client_protocol::{
     ARCHIVE_INDEX, Block, Clearance, DataSelection, Hello, MAX_STATEMENT_ENTRIES_PER_PAGE,
-    ProtocolError, Query, QueryError, Reader, Reply, Request, StatementCursor, StatementEntry,
-    StatementPage, read_auction_history, read_auction_outcome, select_transaction_page,
+    ProtocolError, Query, QueryError, Reader, Reply, Request, StatementCursor,
+    read_auction_history, read_auction_outcome, select_transaction_page,
 };
 use dalton_http::GatewayConfig;
 use dalton_types::{
-    AuctionId, BlockContent, CommittedBlock, EventCertificate, Genesis, Height, PublicKey, Refusal,
+    AuctionId, BlockContent, CommittedBlock, Genesis, Height, PublicKey, Refusal,
     SNAPSHOT_CHUNK_BYTES, Signer, Stake, Timestamp, ValidatorStatus, View,
 };
 use futures_util::{FutureExt, StreamExt};
@@ -34,12 +32,13 @@ use tokio::time::timeout;
 
 use super::Context;
 use super::clearances::Clearances;
+use super::statements::Statements;
 use crate::NodeError;
 use crate::descriptors::ConnectionLimits;
 use crate::error::describe_system_error;
 use crate::http::start_gateway;
 use crate::server::{
-    AccessConfig, Connection, Connections, DataSender, Service, StreamSender, certify_header,
+    AccessConfig, Connection, Connections, DataSender, Service, StreamSender,
     create_committed_transaction, list_configurations,
 };
 use crate::threads::{ThreadGroup, ThreadPriority, build_runtime};
@@ -52,14 +51,12 @@ const MAX_STREAMS: usize = 32;
 const MAX_CACHED_AUCTIONEERS: usize = 4096;
 /// A query that waits longer for its turn fails as overloaded.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A page of a statement ends after this many windows, or with the block at which this time is up.
-const STATEMENT_WINDOW_COUNT: u64 = 256;
-const STATEMENT_DURATION: Duration = Duration::from_secs(2);
 
 struct ArchiveServer {
     context: Arc<Context>,
     access: AccessConfig,
     clearances: Clearances,
+    statements: Statements,
     auctioneers: RefCell<HashMap<AuctionId, PublicKey>>,
     connections: Connections,
     lookup_slots: Semaphore,
@@ -82,6 +79,8 @@ pub fn start_server(
     let validator_count = configurations.get_latest().validators.get_count();
     let limits = ConnectionLimits::for_archive(MAX_CONNECTIONS, has_http, validator_count)
         .fit_to_process()?;
+    let genesis_context = context.client.get_context().clone();
+    let statements = Statements::new(context.archive.clone(), &genesis, genesis_context.clone());
     let gateway_config = GatewayConfig {
         genesis,
         configurations,
@@ -94,7 +93,6 @@ pub fn start_server(
     };
     let gateway_requests =
         start_gateway(threads, None, context.config.http_listen_address, gateway_config)?;
-    let genesis_context = context.client.get_context().clone();
     let access = AccessConfig::new(context.config.read_access, genesis_context, &context.key, tls)?;
     let stop_signal = threads.stop_signal.clone();
     threads.spawn_thread("clients", ThreadPriority::Normal, move || {
@@ -102,6 +100,7 @@ pub fn start_server(
             context,
             access,
             clearances: Clearances::default(),
+            statements,
             auctioneers: RefCell::default(),
             connections: Connections::default(),
             lookup_slots: Semaphore::new(MAX_CONCURRENT_LOOKUPS),
@@ -203,6 +202,16 @@ impl Service for ArchiveServer {
                         async move |server, sender| server.stream_data(sender, selection).await,
                     );
                 }
+                Request::StreamAccount { request_id, account, start } => {
+                    self.start_stream(
+                        connection,
+                        request_id,
+                        requirement,
+                        async move |server, sender| {
+                            server.stream_account(sender, account, start).await
+                        },
+                    );
+                }
                 Request::Authenticate(_) => {}
             }
             Ok(request_count + 1)
@@ -273,9 +282,15 @@ impl ArchiveServer {
                     read_auction_outcome(auction_id, height, bidder, read_events).await?,
                 )
             }
-            Query::AccountStatement { account, start, end_ms } => Reply::AccountStatement(
-                self.map_error(self.read_page(account, start, end_ms).await)?,
-            ),
+            Query::AccountStatement { account, start, end_ms, max_entry_count } => {
+                let page = self.statements.read_page(account, start, end_ms, max_entry_count);
+                Reply::AccountStatement(self.map_error(page.await)?)
+            }
+            Query::BookedBalance { account, time_ms } => {
+                let balance =
+                    self.map_error(self.statements.find_balance(account, time_ms).await)?;
+                Reply::BookedBalance(balance.ok_or(QueryError::NotRetained)?)
+            }
             _ => Err(QueryError::NotRetained)?,
         })
     }
@@ -333,37 +348,30 @@ impl ArchiveServer {
         self.map_error(self.context.archive.read_block(height).await)
     }
 
-    async fn read_page(
+    /// Ends at the archive's last block.
+    async fn stream_account(
         &self,
+        stream: &StreamSender<'_, Self>,
         account: PublicKey,
-        start: StatementCursor,
-        end_ms: Timestamp,
-    ) -> Result<StatementPage, ArchiveError> {
-        let (archive, started_at) = (&self.context.archive, Instant::now());
-        let end_ms = archive.limit_to_proven_end(end_ms).await?;
-        let first_window =
-            archive.get_window_number(start.time_ms).max(archive.list_all_windows().start);
-        let page_end_ms = archive
-            .get_window_start(first_window.saturating_add(STATEMENT_WINDOW_COUNT))
-            .min(end_ms);
-        let mut blocks = archive.stream_account_blocks(account, start.time_ms..page_end_ms)?;
-        let mut entries = Vec::new();
-        while let Some(block) = blocks.next().await.transpose()? {
-            let time_ms = block.record.header.time_ms;
-            let first_index = if time_ms == start.time_ms { start.skipped_count } else { 0 };
-            for (index, create_entry) in (0..).zip(list_entries(&block, account)) {
-                let is_full = entries.len() == MAX_STATEMENT_ENTRIES_PER_PAGE
-                    || (!entries.is_empty() && started_at.elapsed() > STATEMENT_DURATION);
-                if index >= first_index && is_full {
-                    let next = StatementCursor { time_ms, skipped_count: index };
-                    return Ok(StatementPage { entries, next, is_last: false });
-                }
-                entries.extend((index >= first_index).then(create_entry));
+        mut start: StatementCursor,
+    ) -> Result<Infallible, QueryError> {
+        let (end_ms, mut is_last) = (Timestamp(u64::MAX), false);
+        let send_pages = async {
+            while !is_last {
+                stream.connection.wait_for_output_space().await;
+                let page = self.statements.read_page(
+                    account,
+                    start,
+                    end_ms,
+                    MAX_STATEMENT_ENTRIES_PER_PAGE,
+                );
+                let page = self.map_error(page.await)?;
+                (start, is_last) = (page.next, page.is_last);
+                stream.send_reply(Reply::AccountStatement(page)).await?;
             }
-        }
-        // The archive can end before `start`.
-        let next = start.max(page_end_ms.into());
-        Ok(StatementPage { entries, next, is_last: page_end_ms == end_ms })
+            Err(QueryError::NotRetained)
+        };
+        stream.connection.run_stream(&self.stream_slots, send_pages).await
     }
 
     async fn stream_headers(
@@ -469,26 +477,4 @@ impl ArchiveServer {
 
 fn describe_block(block: &CommittedBlock, include_entries: bool) -> Block {
     Block::from_record(&block.record, include_entries.then(|| block.body.entries.clone()))
-}
-
-/// Returns a constructor for each entry of `account`, because a page may need few of them.
-fn list_entries(
-    block: &CommittedBlock,
-    account: PublicKey,
-) -> impl Iterator<Item = Box<dyn FnOnce() -> StatementEntry + '_>> {
-    let transactions = select_account_transactions(block, account).map(move |(index, _)| {
-        Box::new(move || StatementEntry::Transaction(create_committed_transaction(block, index)))
-            as _
-    });
-    let proofs = block
-        .record
-        .events
-        .iter()
-        .flat_map(move |events| events.prove_events(|event| is_account_event(event, account)));
-    transactions.chain(proofs.map(move |proof| {
-        Box::new(move || {
-            let certified = certify_header(block).into();
-            StatementEntry::Event(EventCertificate::new(Arc::default(), certified, proof).into())
-        }) as _
-    }))
 }

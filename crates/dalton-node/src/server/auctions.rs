@@ -117,6 +117,9 @@ fn read_state(
         }
         StateQuery::MoneySupply => StateAnswer::MoneySupply(ledger.get_money_supply_at(height)?),
         StateQuery::Upgrade => StateAnswer::Upgrade(ledger.get_upgrade_state_at(height)?.clone()),
+        StateQuery::BookedBalance(account) => {
+            StateAnswer::BookedBalance(ledger.get_booked_balance_at(&account, height)?)
+        }
         StateQuery::Loan(id) => StateAnswer::Loans(Vec::from_iter(ledger.get_loan_at(id, height)?)),
         StateQuery::Loans { account, after } => {
             StateAnswer::Loans(ledger.list_loans_at(&account, after, PAGE_LENGTH, height)?)

@@ -14,7 +14,7 @@ use crate::admission::Allowance;
 use crate::recent_blocks::RecentBlocks;
 use crate::throttle::LogThrottle;
 
-pub const DISK_THREAD_COUNT: usize = 4;
+pub const DISK_THREAD_COUNT: usize = 5;
 /// A query that waits longer for a disk thread fails as overloaded.
 const DISK_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 /// While admission is limited, a lane pauses after each read for this multiple of its duration.
@@ -28,6 +28,7 @@ pub enum DiskLane {
     Queries,
     Searches,
     Archives,
+    Accounts,
 }
 
 pub struct Blocks {

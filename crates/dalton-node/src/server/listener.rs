@@ -418,6 +418,16 @@ impl Service for Server {
                         async move |server, sender| server.stream_data(sender, selection).await,
                     );
                 }
+                Request::StreamAccount { request_id, account, start } => {
+                    self.start_stream(
+                        connection,
+                        request_id,
+                        requirement,
+                        async move |server, sender| {
+                            server.stream_account(sender, account, start).await
+                        },
+                    );
+                }
                 Request::Authenticate(_) => {}
             }
             Ok(request_count + 1)

@@ -4,6 +4,8 @@
 //! reads and disk reads happen on other threads, behind bounded queues.
 
 mod access;
+mod account_index;
+mod account_streams;
 mod auctions;
 mod blocks;
 mod connection;
@@ -12,6 +14,7 @@ mod expired;
 mod listener;
 mod queries;
 mod submissions;
+mod subscriptions;
 
 use std::net::TcpListener;
 use std::rc::Rc;
@@ -27,8 +30,9 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{LocalSet, spawn_local};
 
 pub use self::access::{AccessConfig, ReadAccess, StreamSender};
+use self::account_streams::AccountStreams;
 use self::blocks::Blocks;
-pub use self::connection::{Connection, Connections, certify_header};
+pub use self::connection::{Connection, Connections};
 pub use self::data::DataSender;
 pub use self::listener::Service;
 pub use self::queries::{create_committed_transaction, list_configurations};
@@ -60,6 +64,7 @@ pub struct Backend {
 struct Server {
     backend: Backend,
     blocks: Blocks,
+    account_streams: AccountStreams,
     submissions: Submissions,
     connections: Connections,
     stream_slots: Slots,
@@ -82,6 +87,7 @@ pub fn start_server(
                 backend.admission.allowance.clone(),
             ),
             submissions: Submissions::default(),
+            account_streams: AccountStreams::default(),
             connections: Connections::default(),
             data_slots: Semaphore::new(data::MAX_DATA_STREAMS),
             stream_slots: Slots::for_streams(queries::MAX_BLOCK_STREAMS),
@@ -95,6 +101,7 @@ pub fn start_server(
             spawn_local(server.clone().serve_gateway(gateway_requests));
             spawn_local(server.clone().certify_new_blocks());
             spawn_local(server.clone().certify_resubmissions());
+            spawn_local(server.clone().publish_account_entries());
             spawn_local(server.clone().handle_admission_results(admission_results));
             stop_signal.wait_for_stop().await;
             Ok(())

@@ -87,7 +87,9 @@ impl Server {
                 let genesis_header = self.backend.identity.context.genesis_header.clone();
                 self.blocks.find_block_at(time_ms, genesis_header).await
             }
-            Query::ArchiveStatus | Query::AccountStatement { .. } => Err(QueryError::NotRetained),
+            Query::ArchiveStatus | Query::AccountStatement { .. } | Query::BookedBalance { .. } => {
+                Err(QueryError::NotRetained)
+            }
             Query::Transaction(id) | Query::HeldTransaction { id, .. } => {
                 self.find_transaction(connection, id).await
             }
@@ -278,7 +280,7 @@ impl Server {
     }
 }
 
-fn read_clearance(ledger: &Ledger, Reader { account, key }: Reader) -> Clearance {
+pub(super) fn read_clearance(ledger: &Ledger, Reader { account, key }: Reader) -> Clearance {
     if ledger.get_context().validators.find_index(&key).is_some()
         || ledger.list_archives().iter().any(|archive| archive.public_key == key)
     {

@@ -1,10 +1,13 @@
 use anyhow::Result;
 use dalton_client::{Client, StateAtHeight};
-use dalton_types::{Account, Operation, PublicKey, Roles};
+use dalton_types::{Account, Operation, PublicKey, Roles, Timestamp};
 use serde_json::json;
 
-use crate::connection::{ConnectionArguments, NamedAccount, ReaderArguments, parse_named_account};
-use crate::format::{format_account_key, format_amount, format_roles, format_time};
+use super::statement::{describe_history_error, parse_instant};
+use crate::connection::{HistoryArguments, NamedAccount, ReaderArguments, parse_named_account};
+use crate::format::{
+    format_account_key, format_amount, format_roles, format_signed_amount, format_time,
+};
 use crate::input::{parse_new_key, parse_roles};
 use crate::output::{ExitStatus, Output, Report, format_field};
 use crate::submission::SubmissionArguments;
@@ -27,13 +30,18 @@ pub enum Command {
         /// A public key, or a key file
         #[arg(value_name = "ACCOUNT", value_parser = parse_named_account)]
         account: NamedAccount,
+        /// Show only the balance just before this past time, with any funds that were held for a bid
+        #[arg(long, value_name = "TIME", value_parser = parse_instant)]
+        at: Option<Timestamp>,
         #[command(flatten)]
         reader: ReaderArguments,
         #[command(flatten)]
-        connection: ConnectionArguments,
+        sources: HistoryArguments,
     },
-    /// List an account's transactions and ledger events in a period, from an archive, each verified
+    /// List an account's transactions and ledger events in a period, each verified, with its balances
     Statement(super::statement::Arguments),
+    /// Print an account's transactions and ledger events as they commit; --json adds their certificates
+    Watch(super::watch::Arguments),
     #[command(flatten)]
     Keys(super::account_keys::Command),
     #[command(flatten)]
@@ -49,14 +57,45 @@ impl Command {
             }
             Self::Keys(command) => command.run(output).await,
             Self::Controls(command) => command.run(output).await,
-            Self::Statement(arguments) => arguments.run().await,
-            Self::Get { account, reader, connection } => {
-                let client = connection.create_current_client().await?;
+            Self::Statement(arguments) => arguments.run(output).await,
+            Self::Watch(arguments) => arguments.run(output).await,
+            Self::Get { account, at: Some(time_ms), reader, sources } => {
+                let client = sources.create_client()?;
+                reader.authenticate_client(&client, Some(&account))?;
+                let has_validators = sources.list_sole_archives()?.is_empty();
+                get_past_balance(&client, account.id, time_ms, has_validators).await
+            }
+            Self::Get { account, at: None, reader, sources } => {
+                anyhow::ensure!(sources.archive_addresses.is_empty(), "--archive needs --at");
+                let client = sources.connection.create_current_client().await?;
                 reader.authenticate_client(&client, Some(&account))?;
                 get_account(&client, account.id).await
             }
         }
     }
+}
+
+async fn get_past_balance(
+    client: &Client,
+    public_key: PublicKey,
+    time_ms: Timestamp,
+    has_validators: bool,
+) -> Result<Report> {
+    let cents = client.get_balance_at(public_key, time_ms).await.map_err(describe_history_error)?;
+    if cents == 0 && has_validators {
+        // Fails for a mistyped account.
+        get_account(client, public_key).await?;
+    }
+    let mut report = Report::new("", json!({}));
+    report.add_field("Account", public_key.to_address(), "public_key", public_key);
+    report.add_field(
+        "Balance",
+        format_signed_amount(cents),
+        "balance_cents",
+        serde_json::to_value(cents)?,
+    );
+    report.add_field("Just before", format_time(time_ms), "time_ms", time_ms);
+    Ok(report)
 }
 
 async fn get_account(client: &Client, public_key: PublicKey) -> Result<Report> {

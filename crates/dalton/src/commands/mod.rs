@@ -28,6 +28,7 @@ mod transfer;
 mod update_check;
 mod validator;
 mod verify;
+mod watch;
 
 use anyhow::Result;
 

@@ -1,26 +1,27 @@
-use std::fmt::Display;
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use dalton_client::protocol::{StatementCursor, StatementEntry};
-use dalton_types::{
-    ConfigurationChange, Direction, LedgerEvent, Loan, Operation, PublicKey, Timestamp,
-    TransactionBody,
-};
-use serde_json::{Value, json};
+use anyhow::{Result, bail, ensure};
+use dalton_client::{AccountStatement, LookupError, StatementRow};
+use dalton_types::{BookedBalance, PublicKey, Timestamp};
+use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+use serde_json::Value;
 
 use crate::connection::{HistoryArguments, NamedAccount, ReaderArguments, parse_named_account};
-use crate::format::{format_amount, format_bytes, format_name, format_signed_amount, format_time};
+use crate::format::{
+    CSV_COLUMNS, format_csv_records, format_json_row, format_signed_amount, format_text_columns,
+    format_text_row, format_time, list_csv_balance_fields, list_csv_fields,
+};
 use crate::input::time::{TimeArgument, parse_time};
-use crate::output::Report;
+use crate::output::{Output, Report};
 
-/// Bounds the command's memory.
-const MAX_ENTRY_COUNT: usize = 1_000_000;
-/// What no statement lists, as JSON and the text name it. The ledger has no event for the first two.
-const OMISSIONS: [(&str, &str); 3] = [
-    ("holds", "money that is held for a bid or a collection and released"),
-    ("bond_refunds", "refunds of bonds before release 0.4.0"),
-    ("withheld_entries", "any entry that every answering archive lacks or withholds"),
-];
+const PROGRESS_TEMPLATE: &str = "{wide_bar} {percent}% of the period, {msg} entries, {elapsed}";
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Format {
+    Text,
+    Csv,
+    Json,
+}
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -30,9 +31,12 @@ pub struct Arguments {
     /// The start of the period, such as 2030-01-01T00:00Z
     #[arg(long, value_name = "TIME", value_parser = parse_instant)]
     from: Timestamp,
-    /// The end of the period, which it excludes [default: the end of the archive]
+    /// The end of the period, which it excludes [default: now]
     #[arg(long, value_name = "TIME", value_parser = parse_instant)]
     until: Option<Timestamp>,
+    /// The format of the standard output [default: text]
+    #[arg(long, ignore_case = true)]
+    format: Option<Format>,
     #[command(flatten)]
     reader: ReaderArguments,
     #[command(flatten)]
@@ -42,195 +46,117 @@ pub struct Arguments {
 pub fn parse_instant(text: &str) -> Result<Timestamp> {
     match parse_time(text)? {
         TimeArgument::Absolute(time_ms) => Ok(time_ms),
-        TimeArgument::Relative { .. } => {
-            anyhow::bail!("{text:?} is in the future; give a date and time")
+        TimeArgument::Relative { .. } => bail!("{text:?} is in the future; give a date and time"),
+    }
+}
+
+pub fn describe_history_error(error: LookupError) -> anyhow::Error {
+    match error {
+        LookupError::TimeNotReached(time_ms) => {
+            anyhow::anyhow!("{} is after the cluster time", format_time(time_ms))
         }
+        error => error.into(),
     }
 }
 
 impl Arguments {
-    pub async fn run(self) -> Result<Report> {
-        let Self { account, from, until, reader, sources } = self;
-        let end_ms = until.unwrap_or(Timestamp(u64::MAX));
-        ensure!(from < end_ms, "--from {} is not before --until", format_time(from));
-        let (client, mut cursor) = (sources.create_client()?, StatementCursor::from(from));
+    pub async fn run(self, output: Output) -> Result<Report> {
+        let Self { account, from, until, format, reader, sources } = self;
+        ensure!(
+            until.is_none_or(|until| from < until),
+            "--from {} is not before --until",
+            format_time(from)
+        );
+        let format = format.unwrap_or(if output.is_json { Format::Json } else { Format::Text });
+        ensure!(format == Format::Json || !output.is_json, "--json conflicts with --format");
+        let client = sources.create_client()?;
         reader.authenticate_client(&client, Some(&account))?;
-        let account = account.id;
-        let (mut text, mut entries) = (format_row("Time", "Block", "Amount", "Entry"), Vec::new());
-        loop {
-            let page = client.get_statement_page(account, cursor, end_ms).await?;
-            for entry in &page.entries {
-                let (line, json) = describe_entry(account, entry);
-                text += &line;
-                entries.push(json);
-            }
-            cursor = page.next;
-            if page.is_last || entries.len() >= MAX_ENTRY_COUNT && cursor.skipped_count == 0 {
+
+        // It is drawn only if standard error is a terminal.
+        let bar = ProgressBar::new(1)
+            .with_style(ProgressStyle::with_template(PROGRESS_TEMPLATE)?)
+            .with_message("0");
+        bar.enable_steady_tick(Duration::from_millis(200));
+        let statement = client.open_statement(account.id, from, until).await;
+        let mut statement = statement.map_err(describe_history_error)?;
+        let first_ms = from.max(client.get_context().genesis_header.time_ms);
+        bar.set_length(statement.until_ms.get_ms_since(first_ms));
+        let (mut text, mut entry_count) = (format.format_start(account.id, &statement), 0);
+        while let Some(rows) = statement.read_rows().await? {
+            let is_first = entry_count == 0;
+            entry_count += rows.len() as u64;
+            // The next rows are fetched meanwhile.
+            let format_rows = move || format.format_rows(account.id, &rows, is_first);
+            text += &tokio::task::spawn_blocking(format_rows).await?;
+            // JSON is printed whole, so that an error is the only object.
+            if format != Format::Json
+                && !bar.suspend(|| output.print_rows(&std::mem::take(&mut text)))?
+            {
                 break;
             }
+            bar.set_position(statement.running.time_ms.get_ms_since(first_ms));
+            bar.set_message(HumanCount(entry_count).to_string());
         }
-        let covered_end_ms = cursor.time_ms.clamp(from, end_ms);
-        let is_complete = covered_end_ms == end_ms;
-        text += &format!(
-            "\n{} verified entries from {} until {}.",
-            entries.len(),
-            format_time(from),
-            format_time(covered_end_ms)
-        );
-        if !is_complete {
-            text += " Later blocks are not included: repeat the command from that time.";
+        bar.finish_and_clear();
+        if until > Some(statement.until_ms) {
+            let end = format_time(statement.until_ms);
+            output.print_notice(&format!("note: the history ends at {end}, before --until"));
         }
-        text +=
-            &format!("\nNot listed: {}.", OMISSIONS.map(|(_, description)| description).join("; "));
-        let json = json!({
-            "account": account,
-            "from_ms": from,
-            "until_ms": covered_end_ms,
-            "is_complete": is_complete,
-            "omissions": OMISSIONS.map(|(name, _)| name),
-            "entries": entries,
-        });
-        Ok(Report::new(text, json))
+        text += &format.format_end(&statement, entry_count, until == Some(statement.until_ms));
+        Ok(Report::new(text, Value::Null))
     }
 }
 
-fn format_row(time: &str, height: impl Display, amount: &str, description: &str) -> String {
-    format!("{time:<24}  {height:>10}  {amount:>20}  {description}\n")
-}
-
-fn describe_entry(account: PublicKey, entry: &StatementEntry) -> (String, Value) {
-    let header = &entry.get_block().header;
-    let ((received_cents, description), mut json) = match entry {
-        StatementEntry::Transaction(found) => {
-            let (body, entry) = (found.transaction.get_body(), found.certificate.inclusion.entry);
-            let json =
-                json!({ "transaction_id": entry.id, "result": entry.result, "transaction": body });
-            let (received_cents, action) = summarize_transaction(account, body);
-            let description = format!("{action}: {}, id {}", format_name(entry.result), entry.id);
-            ((if entry.result.is_success() { received_cents } else { 0 }, description), json)
+impl Format {
+    fn format_start(self, account: PublicKey, statement: &AccountStatement) -> String {
+        let opening @ BookedBalance { time_ms, balance_cents } = statement.opening;
+        match self {
+            Self::Text => {
+                format_text_columns("Time", "Block", ["Amount", "Balance"], "Entry")
+                    + &format_text_balance("Opening balance", opening)
+            }
+            Self::Csv => format_csv_records([
+                CSV_COLUMNS.map(str::to_owned),
+                list_csv_balance_fields("opening_balance", opening),
+            ]),
+            Self::Json => format!(
+                r#"{{"account":"{account}","from_ms":{time_ms},"opening_balance_cents":{balance_cents},"entries":["#
+            ),
         }
-        StatementEntry::Event(certificate) => {
-            let event = certificate.get_event();
-            (summarize_event(account, event), json!({ "event": event }))
-        }
-    };
-    (json["height"], json["time_ms"]) = (json!(header.height), json!(header.time_ms));
-    let amount =
-        if received_cents == 0 { String::new() } else { format_signed_amount(received_cents) };
-    (format_row(&format_time(header.time_ms), header.height, &amount, &description), json)
-}
-
-/// Returns the cents that `account` receives if the transaction succeeds, and a description.
-fn summarize_transaction(account: PublicKey, body: &TransactionBody) -> (i128, String) {
-    let Operation::Transfer { recipient, amount_cents, memo } = &body.operation else {
-        return (-sum_bond_cents(&body.operation), format_kind(&body.operation));
-    };
-    let amount = format_amount(*amount_cents);
-    let mut text = match body.sender == account {
-        true => format!("{amount} to {recipient}"),
-        false => format!("{amount} from {}", body.sender),
-    };
-    if !memo.is_empty() {
-        text += &format!(", memo {}", format_bytes(memo));
     }
-    let sign = i128::from(*recipient == account) - i128::from(body.sender == account);
-    (sign * i128::from(*amount_cents), text)
-}
 
-/// Returns the bonds that the sender of `operation` pays.
-fn sum_bond_cents(operation: &Operation) -> i128 {
-    let Operation::UpdateConfiguration { update, .. } = operation else { return 0 };
-    let get_bond_cents = |change: &ConfigurationChange| match change {
-        ConfigurationChange::AddValidator { bond_cents, .. } => i128::from(*bond_cents),
-        _ => 0,
-    };
-    update.changes.iter().map(get_bond_cents).sum()
-}
+    fn format_rows(self, account: PublicKey, rows: &[StatementRow], is_first: bool) -> String {
+        match self {
+            Self::Text => rows.iter().map(|row| format_text_row(account, row)).collect(),
+            Self::Csv => format_csv_records(rows.iter().map(|row| list_csv_fields(&row.line))),
+            Self::Json => rows.iter().fold(String::new(), |text, row| {
+                let separator = if is_first && text.is_empty() { "\n" } else { ",\n" };
+                text + separator + &format_json_row(row)
+            }),
+        }
+    }
 
-/// Returns the cents that `account` receives, and a description.
-fn summarize_event(account: PublicKey, event: &LedgerEvent) -> (i128, String) {
-    let apply_sign = |is_paid: bool, cents: i128| if is_paid { -cents } else { cents };
-    let kind = format_kind(event);
-    let describe_loan = |loan: &Loan| match loan.get_owed_cents() {
-        0 => format!("{kind}, loan {}", loan.id),
-        cents => format!("{kind}, loan {}, {} unpaid", loan.id, format_amount(cents)),
-    };
-    match event {
-        LedgerEvent::BidderSettled { settlement } => {
-            let awards = settlement.bids.iter().filter_map(|bid| bid.award);
-            let cents = awards.map(|award| i128::from(award.amount_cents)).sum();
-            // Only a bidder that lends has its funds checked.
-            let is_lender = settlement.limits.funds_cents.is_some();
-            (apply_sign(is_lender, cents), format!("{kind}, auction {}", settlement.auction_id))
+    fn format_end(
+        self,
+        statement: &AccountStatement,
+        entry_count: u64,
+        is_complete: bool,
+    ) -> String {
+        let closing @ BookedBalance { time_ms, balance_cents } = statement.running;
+        match self {
+            Self::Text => format!(
+                "{}\n{entry_count} verified entries. Balances include funds that are held for a bid or a collection.",
+                format_text_balance("Closing balance", closing)
+            ),
+            Self::Csv => format_csv_records([list_csv_balance_fields("closing_balance", closing)]),
+            Self::Json => format!(
+                r#"],"until_ms":{time_ms},"closing_balance_cents":{balance_cents},"is_complete":{is_complete},"omissions":["holds","bond_refunds","withheld_entries"]}}"#
+            ),
         }
-        LedgerEvent::AuctionCreated { auction } => (
-            -i128::from(auction.terms.get_escrow_cents()),
-            format!("{kind}, auction {}", auction.summary.id),
-        ),
-        LedgerEvent::AuctionFinished { auction } => {
-            let cents = auction.get_result().map_or(0, |result| result.total_awarded_cents);
-            let is_lender = auction.terms.clearing.direction == Direction::HighestRateFirst;
-            let cents =
-                i128::from(auction.terms.get_escrow_cents()) + apply_sign(is_lender, cents.into());
-            (cents, format!("{kind}, auction {}", auction.summary.id))
-        }
-        LedgerEvent::BondRefunded { validator, amount_cents, .. } => {
-            ((*amount_cents).into(), format!("{kind}, validator {validator}"))
-        }
-        LedgerEvent::LoanPayment { loan, paid_cents, .. } => {
-            let cents = apply_sign(loan.borrower == account, (*paid_cents).into());
-            (cents, describe_loan(loan))
-        }
-        LedgerEvent::LoanDefaulted { loan } | LedgerEvent::LoanWrittenOff { loan } => {
-            (0, describe_loan(loan))
-        }
-        _ => (0, event.get_auction_id().map_or(kind.clone(), |id| format!("{kind}, auction {id}"))),
     }
 }
 
-fn format_kind(variant: impl serde::Serialize) -> String {
-    format_name(&json!(variant)["kind"])
-}
-
-#[cfg(test)]
-mod tests {
-    use dalton_types::EventCertificate;
-
-    use super::*;
-
-    #[test]
-    fn the_payer_of_an_award_or_a_repayment_gets_the_negative_amount() {
-        let vectors: Value =
-            serde_json::from_str(include_str!("../../../dalton-audit/tests/vectors.json")).unwrap();
-        let list_amounts = |vector: &Value| {
-            let certificate: EventCertificate =
-                serde_json::from_value(vector["json"].clone()).unwrap();
-            let event = certificate.get_event();
-            let accounts = event.list_accounts().into_iter().flatten();
-            accounts.map(|account| summarize_event(account, event).0).collect::<Vec<_>>()
-        };
-        let amounts: Vec<_> =
-            vectors["certificates"].as_array().unwrap().iter().flat_map(list_amounts).collect();
-        // A bidder that lends, one without an award, the auctioneer, and a repayment's lender and borrower.
-        assert_eq!(amounts, [-400, 0, 1000, 100, -100]);
-    }
-
-    #[test]
-    fn an_escrow_is_paid_at_the_creation_and_its_rest_is_refunded_at_the_end() {
-        let vectors: Value =
-            serde_json::from_str(include_str!("../../../dalton-audit/tests/vectors.json")).unwrap();
-        let certificate: EventCertificate =
-            serde_json::from_value(vectors["certificates"][2]["json"].clone()).unwrap();
-        let mut auction = Box::new(*certificate.get_event().get_auction().unwrap());
-        auction.terms.clearing.direction = Direction::HighestRateFirst;
-        auction.terms.clearing.offering_cents = 5000;
-        let (account, escrow_cents) =
-            (auction.summary.auctioneer, i128::from(auction.terms.get_max_awarded_cents()));
-        let events = [
-            LedgerEvent::AuctionCreated { auction: auction.clone() },
-            LedgerEvent::AuctionFinished { auction },
-        ];
-        let amounts = events.map(|event| summarize_event(account, &event).0);
-        assert_eq!(amounts, [-escrow_cents, escrow_cents - 1000]);
-    }
+fn format_text_balance(label: &str, balance: BookedBalance) -> String {
+    let columns = ["", &format_signed_amount(balance.balance_cents)];
+    format_text_columns(&format_time(balance.time_ms), "", columns, label)
 }

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod auctions;
+mod statements;
 
 use std::path::Path;
 
@@ -15,6 +16,7 @@ use serde_json::json;
 
 pub use self::accounts::*;
 pub use self::auctions::*;
+pub use self::statements::*;
 use crate::output::{Report, format_field};
 
 pub fn format_capacity(Capacity { sustained_bytes_per_s, burst_bytes_per_s }: Capacity) -> String {

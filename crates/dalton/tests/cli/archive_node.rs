@@ -34,8 +34,12 @@ fn a_killed_archive_resumes_and_serves_a_statement() {
     assert_eq!(statement["entries"][0]["transaction_id"], committed["transaction_id"]);
     assert_eq!(statement["omissions"][1], "bond_refunds");
     let text = workspace.run_text(0, command);
-    assert!(text.contains("12.50 from") && text.contains("Not listed: money"), "{text}");
-    assert!(workspace.run_text(0, &command.replace("bob", "alice")).contains("-12.50  12.50 to"));
+    assert!(text.contains("12.50 from") && text.contains("Closing balance"), "{text}");
+    let text = workspace.run_text(0, &command.replace("bob", "alice"));
+    assert!(
+        text.lines().any(|line| line.contains(" -12.50 ") && line.contains(" 12.50 to")),
+        "{text}"
+    );
     let time = get_text(
         &workspace.run_json(0, &format!("block get {}", committed["height"]))["block_time"],
     );

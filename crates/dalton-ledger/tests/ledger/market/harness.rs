@@ -1,5 +1,5 @@
-//! A ledger with a sealing key. It checks after every block that money is conserved, and audits
-//! every auction that finishes.
+//! A ledger with a sealing key. It checks after every block that money is conserved and booked,
+//! and audits every auction that finishes.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -29,6 +29,8 @@ pub struct Harness {
     /// The status of the next cutoff closes.
     pub close_status: CloseStatus,
     pending: Vec<Transaction>,
+    /// The booked balances that the transactions and events through a height give.
+    booked_cents: (Height, BTreeMap<PublicKey, i128>),
     sealers: BTreeMap<(AuctionId, usize), BidSealer>,
 }
 
@@ -74,6 +76,7 @@ impl Harness {
             sealing_key: TestSealingKey::new(1),
             close_status: CloseStatus::Complete,
             pending: Vec::new(),
+            booked_cents: Default::default(),
             sealers: BTreeMap::new(),
         }
     }
@@ -186,6 +189,7 @@ impl Harness {
         };
         let output = block.commit_to(&mut self.fixture.ledger);
         self.blocks.push((block, output.clone()));
+        self.check_booked_balances(&transactions, &output);
         for event in output.events.iter().flat_map(|events| events.get_events()) {
             if let LedgerEvent::AuctionFinished { auction } = event {
                 let id = auction.summary.id;
@@ -225,6 +229,35 @@ impl Harness {
             supply_cents.into()
         );
         entries
+    }
+
+    fn check_booked_balances(&mut self, transactions: &[Transaction], output: &BlockOutput) {
+        let (height, (booked_height, balances)) =
+            (self.fixture.ledger.get_height(), &mut self.booked_cents);
+        if std::mem::replace(booked_height, height).add_blocks(1) != height {
+            balances.clear();
+        }
+        let mut book_amounts =
+            |[first, second]: [Option<PublicKey>; 2], get_cents: &dyn Fn(PublicKey) -> i128| {
+                for account in first.into_iter().chain(second.filter(|_| second != first)) {
+                    balances.entry(account).and_modify(|cents| *cents += get_cents(account));
+                }
+            };
+        for (transaction, result) in transactions.iter().zip(output.results.iter().flatten()) {
+            let get_cents = |account| transaction.get_body().get_booked_cents(account, *result);
+            book_amounts(transaction.list_accounts(*result), &get_cents);
+        }
+        for event in output.events.iter().flat_map(|events| events.get_events()) {
+            book_amounts(event.list_accounts(), &|account| event.get_booked_cents(account));
+        }
+        for (index, account) in (0..self.account_count).map(get_key).enumerate() {
+            if let Some(found) =
+                self.fixture.ledger.get_booked_balance_at(&account, height).unwrap()
+            {
+                let expected_cents = *balances.entry(account).or_insert(found.balance_cents);
+                assert_eq!(found.balance_cents, expected_cents, "account {index}, height {height}");
+            }
+        }
     }
 
     pub fn commit_after(&mut self, duration_ms: u64) -> Vec<TransactionResult> {

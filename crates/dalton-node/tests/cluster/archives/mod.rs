@@ -1,5 +1,6 @@
 //! Archive nodes, pruning, and clients that ask for pruned history.
 
+mod account_streams;
 mod auctions;
 mod faults;
 mod fragments;

@@ -54,17 +54,12 @@ fn get_time_ms(entry: &StatementEntry) -> Timestamp {
 }
 
 fn select_page(all: &[StatementEntry], start: StatementCursor, max_count: usize) -> StatementPage {
-    let count_before = |time_ms| all.partition_point(|entry| get_time_ms(entry) < time_ms);
-    let first_index = count_before(start.time_ms) + start.skipped_count as usize;
+    let first_index = all.partition_point(|entry| entry.get_position() < start);
     let end_index = all.len().min(first_index + max_count);
-    let end_ms = get_time_ms(all.last().unwrap()).add_ms(1);
-    let time_ms = all.get(end_index).map_or(end_ms, get_time_ms);
+    let end = get_time_ms(all.last().unwrap()).add_ms(1).into();
     StatementPage {
         entries: all[first_index..end_index].to_vec(),
-        next: StatementCursor {
-            time_ms,
-            skipped_count: (end_index - count_before(time_ms)) as u32,
-        },
+        next: all.get(end_index).map_or(end, StatementEntry::get_position),
         is_last: end_index == all.len(),
     }
 }

@@ -2,7 +2,7 @@
 
 use dalton_client::protocol::{ARCHIVE_INDEX, Hello};
 use dalton_client::tls::ServerTls;
-use dalton_client::{Bid, Client, seal_bids};
+use dalton_client::{Bid, Client, ClientConfig, seal_bids};
 use dalton_node::ArchiveNode;
 use dalton_types::testing::create_auction_terms;
 use dalton_types::{
@@ -78,14 +78,43 @@ impl Fixture {
         }
     }
 
+    /// The opening balances are those of the genesis file, from validators and from a new archive node.
+    async fn assert_statements_add_up(&self, client: &Client) {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let archive_addresses = vec![listener.local_addr().unwrap().to_string()];
+        let config = ClientConfig { archive_addresses, ..ClientConfig::new(Vec::new()) };
+        let archive_client = Client::new(client.get_context().clone(), config).unwrap();
+        let _node = self.start_archive_node_at(Some(listener));
+        for client in [client, &archive_client] {
+            for account in &self.cluster.chain.genesis.accounts {
+                let statement = client.open_statement(account.public_key, Timestamp(0), None).await;
+                let (mut statement, mut lines) = (statement.unwrap(), Vec::new());
+                assert_eq!(statement.opening.balance_cents, account.balance_cents.into());
+                while let Some(rows) = statement.read_rows().await.unwrap() {
+                    lines.extend(rows.into_iter().map(|row| row.line));
+                }
+                assert!(lines.iter().any(|line| line.kind == "loan_payment"));
+                for block in lines.chunk_by(|left, right| left.height == right.height) {
+                    let balance =
+                        client.get_balance_at(account.public_key, block[0].time_ms.add_ms(1));
+                    assert_eq!(Some(balance.await.unwrap()), block[block.len() - 1].balance_cents);
+                }
+            }
+        }
+    }
+
     fn start_archive_node(&self) -> ArchiveNode {
+        self.start_archive_node_at(None)
+    }
+
+    fn start_archive_node_at(&self, listener: Option<std::net::TcpListener>) -> ArchiveNode {
         let config = ArchiveConfig {
             endpoints: self.cluster.list_running_endpoints(),
             client_listen_address: "127.0.0.1:0".parse().unwrap(),
             read_access: Some(dalton_node::ReadAccess::Public),
             ..self.load_archive_config()
         };
-        ArchiveNode::start(&config, None).unwrap()
+        ArchiveNode::start(&config, listener).unwrap()
     }
 
     /// Starts a validator that has no data directory, waits until it votes and holds every block,
@@ -271,8 +300,9 @@ async fn a_chain_of_release_0_4_0_continues_with_its_sealed_bids_loans_and_archi
         client.list_archives().await.unwrap()[0].confirmation.unwrap().height >= height
     })
     .await;
-    fixture.assert_catch_up_across_rules(3, RulesVersion::V3).await;
     drop(archive_node);
+    fixture.assert_statements_add_up(&client).await;
+    fixture.assert_catch_up_across_rules(3, RulesVersion::V3).await;
     assert!(fixture.verify_archive().await.intact_height >= height);
 }
 

@@ -1,7 +1,7 @@
 //! Private reads, on validator and archive processes with the default `read_access`.
 
 mod archive_urls;
-mod fixture;
+pub mod fixture;
 mod revocation;
 mod walk;
 

@@ -36,9 +36,11 @@ pub fn walk_http_routes(fixture: &Fixture) {
                 send_http_request(node.http_address, path, token.as_deref())
             };
             for reader in OTHER_READERS {
-                let (_, answer) = send_as(reader);
+                let (is_success, answer) = send_as(reader);
+                // A balance or a statement's line does not name its account.
+                let reads_account = is_success && route.starts_with("/v1/accounts/");
                 assert!(
-                    !fixture.has_secret(answer.as_bytes()),
+                    !reads_account && !fixture.has_secret(answer.as_bytes()),
                     "{reader:?} reads {path}: {answer}"
                 );
             }
@@ -48,7 +50,7 @@ pub fn walk_http_routes(fixture: &Fixture) {
         }
         assert!(has_succeeded, "no request for {route} succeeds, even for an auditor");
     }
-    assert!(private_routes.len() >= 11, "the auditor finds the account only at {private_routes:?}");
+    assert!(private_routes.len() >= 12, "the auditor finds the account only at {private_routes:?}");
 }
 
 /// Returns a path for each combination of the parameters' values.
@@ -67,8 +69,9 @@ fn list_paths(fixture: &Fixture, route: &str, parameters: &[Value]) -> Vec<Strin
             "loan_id" => format_all([fixture.loan_id]),
             "id" => format_all(fixture.transactions.iter().map(|it| it.get_id())),
             "height" if !is_in_path => return paths,
+            "opening_balance_cents" => return paths,
             "height" | "first_height" => format_all(&fixture.heights),
-            "time_ms" | "start_ms" | "skipped_count" | "first_index" => format_all([0]),
+            "time_ms" | "cursor" | "start_ms" | "skipped_count" | "first_index" => format_all([0]),
             "end_ms" => format_all([u64::MAX]),
             _ if name.starts_with("after") => return paths,
             _ => panic!("parameter {name} of {route} has no values in this test"),
@@ -111,16 +114,20 @@ pub async fn walk_binary_requests(fixture: &Fixture) {
                     send_as(None, &Request::Query { request_id: 0, query: Query::Status }).await;
                 let Reply::Status(status) = status else { panic!("{status:?}") };
                 let request = list_requests(fixture, status.committed_height).swap_remove(index);
-                let is_for_nodes = matches!(
+                // The replies to these do not name the account.
+                let must_be_denied = matches!(
                     request,
                     Request::StreamData { .. }
-                        | Request::Query { query: Query::Clearance { .. }, .. }
+                        | Request::Query {
+                            query: Query::Clearance { .. } | Query::BookedBalance { .. },
+                            ..
+                        }
                 );
                 for reader in OTHER_READERS {
                     let reply = send_as(reader, &request).await;
                     let is_denied = matches!(reply, Reply::Failed(QueryError::Denied(_)));
                     assert!(
-                        is_denied || !(is_for_nodes || fixture.has_secret(&encode(&reply))),
+                        is_denied || !(must_be_denied || fixture.has_secret(&encode(&reply))),
                         "{reader:?} reads {request:?} at {endpoint}: {reply:?}"
                     );
                 }
@@ -145,6 +152,7 @@ fn list_requests(fixture: &Fixture, height: Height) -> Vec<Request> {
         StateQuery::AccountProfile(alice),
         StateQuery::MoneySupply,
         StateQuery::Upgrade,
+        StateQuery::BookedBalance(alice),
     ];
     let mut queries = vec![
         Query::Status,
@@ -156,6 +164,7 @@ fn list_requests(fixture: &Fixture, height: Height) -> Vec<Request> {
         Query::BlockAt { time_ms: start_ms },
         Query::Account { public_key: alice, height },
         Query::Auction { auction_id, height },
+        Query::BookedBalance { account: alice, time_ms: start_ms },
         Query::Clearance { reader: Reader { account: alice, key: alice }, min_height: height },
     ];
     queries.extend(state_queries.map(|query| Query::State { query, height }));
@@ -163,6 +172,7 @@ fn list_requests(fixture: &Fixture, height: Height) -> Vec<Request> {
         account: fixture.get_account(name),
         start: start_ms.into(),
         end_ms,
+        max_entry_count: MAX_STATEMENT_ENTRIES_PER_PAGE,
     }));
     for auction_id in fixture.auction_ids {
         queries.push(Query::AuctionHistory { auction_id, last_height: None });
@@ -189,7 +199,11 @@ fn list_requests(fixture: &Fixture, height: Height) -> Vec<Request> {
         DataSelection::IntactBlocks { start_ms, end_ms },
         DataSelection::PrunableRanges,
     ];
-    let mut requests = Vec::new();
+    let mut requests = Vec::from(["alice", "bob", "rival"].map(|name| Request::StreamAccount {
+        request_id: 0,
+        account: fixture.get_account(name),
+        start: start_ms.into(),
+    }));
     for &height in &fixture.heights {
         selections.push(DataSelection::Blocks { first_height: height });
         queries

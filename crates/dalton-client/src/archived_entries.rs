@@ -1,0 +1,97 @@
+//! An account's entries from the archives. The client asks all of them, and merges their pages.
+
+use std::sync::Arc;
+
+use dalton_types::{PublicKey, Timestamp};
+use futures_util::future::join_all;
+
+use crate::archives::ArchiveAnswer;
+use crate::entry_merger::EntryMerger;
+use crate::lookup::{Attempt, UNEXPECTED_REPLY};
+use crate::protocol::{
+    MAX_STATEMENT_ENTRIES_PER_PAGE, Query, Reply, StatementCursor, StatementPage,
+};
+use crate::validators::Validators;
+use crate::verifier::require_condition;
+use crate::{Client, LookupError};
+
+/// Which of the archives that answer must hold the blocks of a page.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Coverage {
+    AnyArchive,
+    /// For blocks that validators may still hold. One archive then cannot hide entries by claiming
+    /// blocks that the others have yet to store.
+    EveryArchive,
+}
+
+impl Client {
+    /// Returns the archives' next entries of `account` from `start` on, in blocks before `end_ms`.
+    /// Repeat it from the page's `next` until [`StatementPage::is_last`].
+    ///
+    /// Each entry is verified, and none is repeated. None is omitted if one of the archives that
+    /// answer is honest and holds the page's blocks. `next` is never before `start`.
+    pub async fn get_statement_page(
+        &self,
+        account: PublicKey,
+        start: StatementCursor,
+        end_ms: Timestamp,
+    ) -> Result<StatementPage, LookupError> {
+        let validators = &self.0.validators;
+        self.retry_lookup(|| validators.look_up_page(account, start, end_ms, Coverage::AnyArchive))
+            .await
+    }
+}
+
+impl Validators {
+    /// The page ends where the first archive's does.
+    pub(crate) async fn look_up_page(
+        self: &Arc<Self>,
+        account: PublicKey,
+        start: StatementCursor,
+        end_ms: Timestamp,
+        coverage: Coverage,
+    ) -> Attempt<StatementPage> {
+        let max_entry_count = MAX_STATEMENT_ENTRIES_PER_PAGE;
+        let query = Query::AccountStatement { account, start, end_ms, max_entry_count };
+        let extract_page = |reply| {
+            let Reply::AccountStatement(page) = reply else { return Err(UNEXPECTED_REPLY) };
+            require_condition(page.is_last || page.next > start, "the page does not advance")?;
+            Ok(Some(page))
+        };
+        let endpoints = match coverage {
+            Coverage::AnyArchive => self.list_archive_endpoints().await?,
+            Coverage::EveryArchive => self.list_responsive_archives().await?,
+        };
+        let answers =
+            join_all(endpoints.iter().map(|it| self.ask_archive(it, query, extract_page)));
+        let (mut merger, mut page_ends) = (EntryMerger::new(account), Vec::new());
+        let (mut has_failure, mut error) = (false, LookupError::NotRetained);
+        for (endpoint, answer) in endpoints.iter().zip(answers.await) {
+            match answer {
+                ArchiveAnswer::Verified(mut page) => {
+                    match merger.add_page(self, start, &mut page).await {
+                        Ok(()) => {
+                            page_ends.push((page.next.min(end_ms.into()).max(start), page.is_last))
+                        }
+                        Err(error) => {
+                            self.record_archive_failure(endpoint, &error.to_string());
+                            has_failure = true;
+                        }
+                    }
+                }
+                ArchiveAnswer::NotHeld => {}
+                ArchiveAnswer::Denied(denial) => error = LookupError::Denied(denial),
+                ArchiveAnswer::Unknown => has_failure = true,
+            }
+        }
+        let is_required = |&end: &_| end > start || coverage == Coverage::EveryArchive;
+        let next = page_ends.iter().map(|&(end, _)| end).filter(is_required).min().unwrap_or(start);
+        // Archives that end at or before `start` say nothing about the blocks after it.
+        if has_failure && (page_ends.is_empty() || next == start && start.time_ms < end_ms) {
+            return None;
+        }
+        let is_last = page_ends.iter().all(|&(end, is_last)| is_last && end <= next);
+        let page = StatementPage { entries: merger.take_entries_before(next), next, is_last };
+        Some(if page_ends.is_empty() { Err(error) } else { Ok(page) })
+    }
+}
