@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from playwright.sync_api import Browser, Page, Route, expect, sync_playwright
+from playwright.sync_api import Browser, Locator, Page, Route, expect, sync_playwright
 
 TARGET_DIRECTORY = Path(__file__).resolve().parents[3] / "target"
 SCREENSHOT_DIRECTORY = TARGET_DIRECTORY / "page-test" / "screenshots"
@@ -372,25 +372,87 @@ def test_every_auction_is_reachable_and_the_next_comes_first(page: Page, cluster
     expect(page.locator("#auction code")).to_have_text(open_ids[1])
 
 
-def test_private_data_needs_a_token(browser: Browser, tmp_path: Path) -> None:
-    cluster = Cluster(tmp_path)
+@pytest.fixture(scope="module")
+def private_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """Its archive has public reads."""
+    cluster = Cluster(tmp_path_factory.mktemp("private"))
     try:
-        cluster.run_command("testnet start --validators 1")
+        cluster.run_command("testnet start --validators 1 --archives 1")
         cluster.run_command("testnet stop")
-        config = tmp_path / "testnet/validator-0/config.toml"
+        config = cluster.directory / "testnet/validator-0/config.toml"
         config.write_text(config.read_text().replace('read_access = "public"', ""))
-        url = cluster.run_command("testnet start")["validators"][0]["http_url"]
-        command = "transfer --key testnet/alice.key --to testnet/bob.key --amount 12.50"
-        transaction_id = cluster.run_command(command)["transaction_id"]
-        page = browser.new_page()
-        page.goto(url)
-        expect(page.locator("#connection")).to_have_text("Live")
-        look_up_transaction(page, transaction_id)
-        expect(page.locator("#lookup")).to_contain_text("needs a key")
-        page.screenshot(path=SCREENSHOT_DIRECTORY / "private.png")
-        token = cluster.run_command("token --key testnet/bob.key --validator 0")["token"]
-        page.get_by_label("Read token").fill(token)
-        expect(page.locator("#lookup")).to_contain_text("12.50")
-        page.close()
+        cluster.url = cluster.run_command("testnet start")["validators"][0]["http_url"]
+        yield cluster
     finally:
         cluster.run_command("testnet stop")
+
+
+def enter_token(page: Page, cluster: Cluster, name: str) -> None:
+    token = cluster.run_command(f"token --key testnet/{name}.key --validator 0")["token"]
+    page.get_by_label("Read token").fill(token)
+
+
+def find_field(page: Page, label: str) -> Locator:
+    return page.locator(f"#lookup dt:text-is('{label}') + dd")
+
+
+def test_private_data_needs_a_token(browser: Browser, private_cluster: Cluster) -> None:
+    command = "transfer --key testnet/alice.key --to testnet/bob.key --amount 12.50"
+    transfer = private_cluster.run_command(command)
+    page = browser.new_page()
+    page.goto(private_cluster.url)
+    expect(page.locator("#connection")).to_have_text("Live")
+    look_up_transaction(page, str(transfer["height"]))
+    expect(find_field(page, "Time")).to_contain_text(transfer["block_time"][11:23])
+    expect(page.locator("#lookup")).to_contain_text("needs a key")
+    look_up_transaction(page, transfer["transaction_id"])
+    expect(page.locator("#lookup")).to_contain_text("needs a key")
+    page.screenshot(path=SCREENSHOT_DIRECTORY / "private.png")
+    enter_token(page, private_cluster, "bob")
+    expect(page.locator("#lookup")).to_contain_text("12.50")
+    find_field(page, "Position").get_by_role("link").click()
+    expect(page.locator("#lookup li", has_text=transfer["transaction_id"])).to_contain_text(
+        "Applied"
+    )
+    page.screenshot(path=SCREENSHOT_DIRECTORY / "block.png")
+    page.close()
+
+
+def test_a_phone_finds_an_auction_by_its_id(browser: Browser, private_cluster: Cluster) -> None:
+    cluster = private_cluster
+    auction_id = cluster.create_auction("+10s --reference <b>weekly</b> --award-cap 9000")
+    for name, sheet in BID_SHEETS.items():
+        (cluster.directory / "bids.csv").write_text(sheet)
+        options = f"--key testnet/{name}.key --auction {auction_id} --sheet bids.csv"
+        cluster.run_command(f"auction bid {options}")
+    page = browser.new_page(viewport={"width": 340, "height": 700}, is_mobile=True, has_touch=True)
+    page.goto(cluster.url)
+    look_up_transaction(page, "a" * 64)
+    expect(page.locator("#lookup")).to_contain_text("no sealed auction with this id")
+    look_up_transaction(page, auction_id.upper())
+    expect(find_field(page, "Reference")).to_have_text("<b>weekly</b>")
+    expect(find_field(page, "Award cap")).to_have_text("9,000.00")
+    expect(find_field(page, "Stop-out rate")).to_have_text("4.20%")
+    expect(page.locator("#lookup")).to_contain_text("needs a key of the auctioneer")
+    page.screenshot(path=SCREENSHOT_DIRECTORY / "phone_anonymous.png", full_page=True)
+    enter_token(page, cluster, "bob")
+    expect(page.locator("#lookup")).to_contain_text("needs a key of the auctioneer")
+    enter_token(page, cluster, "operator")
+    expect(page.locator("#lookup .level")).to_have_count(6)
+    box = page.locator("#lookup .demand").bounding_box()
+    assert box
+    assert (box["x"] + box["width"] <= 340, box["height"]) == (True, pytest.approx(290, abs=2))
+    assert page.evaluate("document.documentElement.scrollWidth") == 340
+    page.screenshot(path=SCREENSHOT_DIRECTORY / "phone_auctioneer.png", full_page=True)
+
+    page.get_by_role("button", name="Pause").tap()
+    page.locator("#blocks a").first.tap()
+    expect(page.locator("#lookup h2")).to_have_text("Block")
+    expect(page.locator("#lookup h2")).to_be_in_viewport()
+
+    endpoints = json.loads((cluster.directory / "testnet/http-endpoints.json").read_text())
+    archive_url = endpoints["endpoints"][-1]["address"].partition("#")[0]
+    page.goto(f"{archive_url}/#{auction_id}")
+    expect(page.locator("#connection")).to_have_text("Archive: lookups only")
+    expect(page.locator("#lookup .level")).to_have_count(6)
+    page.close()

@@ -1,13 +1,10 @@
 // The sealed auctions, starting with those that close next, and the details of the selected one.
 
-import { createDemandChart } from "./demand.js";
+import { createDemand, describeAuction, getAction, PHASE_CLASSES } from "./auction.js";
 import {
-  createBadge, createElement, createFields, createNote, fetchJson, fetchPrivateJson, formatCents, formatCount,
-  formatName, formatRate, formatTime, getElement,
+  createBadge, createElement, createNote, fetchJson, formatCents, formatName, formatTime, getElement,
 } from "./support.js";
 
-const PHASE_CLASSES = { open: "accent", closed: "warning", opening: "warning", settled: "good", voided: "bad" };
-const CLOSE_CLASSES = { complete: "good", partial: "warning", observed: "accent", degraded: "warning", missed: "bad" };
 const PAGE_LENGTH = 64;
 
 let auctions = [];
@@ -25,7 +22,6 @@ const getPhaseName = ({ phase, terms }) =>
   (phase.kind === "open" && clusterTimeMs < Number(terms.clearing.open_ms) ? "not_open_yet" : phase.kind);
 const isOpen = ({ phase }) => phase.kind === "open";
 const countPastAuctions = (listed) => listed.filter((auction) => !isOpen(auction)).length;
-const getAction = ({ direction }) => (direction === "lowest_rate_first" ? "Borrow" : "Lend");
 
 function createListItem(auction) {
   const { summary, terms: { clearing } } = auction;
@@ -49,40 +45,6 @@ function createOlderButton() {
   return button;
 }
 
-function listFields({ summary, terms, phase }) {
-  const fields = {
-    "Cutoff": formatTime(summary.cutoff_ms),
-    "Pricing": formatName(terms.clearing.pricing),
-    "Bids, withdrawn ones included": formatCount(summary.bid_count),
-    "Maturity": formatTime(terms.maturity_ms),
-  };
-  if (phase.kind === "open") fields["Closes in"] = createElement("span", { id: "countdown" });
-  if (phase.kind === "voided") fields["Voided"] = formatName(phase.reason);
-  if (summary.closing) {
-    // A close under rules version 1 has no status.
-    const status = summary.close_status ?? (summary.is_cutoff_close_observed ? "observed" : "missed");
-    fields["Cutoff close"] = createBadge(formatName(status), CLOSE_CLASSES[status]);
-    if (summary.unconfirmed_validators) fields["Unconfirmed validators"] = summary.unconfirmed_validators.join(", ");
-    if (summary.overloaded_validators) fields["Overloaded validators"] = summary.overloaded_validators.join(", ");
-  }
-  if (phase.kind === "settled") {
-    const { stop_out_rate_ppm, total_awarded_cents, valid_bid_cents } = phase.result;
-    fields["Stop-out rate"] = stop_out_rate_ppm === null ? "–" : formatRate(stop_out_rate_ppm);
-    fields["Awarded"] = formatCents(total_awarded_cents);
-    fields["Bid to cover"] = (Number(valid_bid_cents) / Number(terms.clearing.offering_cents)).toFixed(2);
-  }
-  return fields;
-}
-
-async function createDemand(auction) {
-  if (auction.phase.kind === "voided") return createNote("A voided auction has no demand curve.");
-  if (auction.phase.kind !== "settled") {
-    return createNote("Bids are sealed, so the demand curve appears only after the auction has settled.");
-  }
-  const { levels } = await fetchPrivateJson(`auctions/${auction.summary.id}/demand`);
-  return levels.length ? createDemandChart(auction, levels) : createNote("No bid was valid.");
-}
-
 async function showAuctions() {
   const list = JSON.stringify([hasOlderAuctions, auctions.map((auction) =>
     [auction.summary.id, auction.summary.cutoff_ms, getPhaseName(auction), isSelected(auction)])]);
@@ -92,22 +54,21 @@ async function showAuctions() {
     if (hasOlderAuctions) items.push(createOlderButton());
     getElement("auction-list").replaceChildren(...items);
   }
-  const details = JSON.stringify(selected);
+  const details = JSON.stringify([selected, innerWidth]);
   if (details === shownDetails) return;
   shownDetails = details;
   const section = getElement("auction");
   if (!selected) return section.replaceChildren();
   // While a failed request is retried, its error stays.
   const demand = section.firstChild?.textContent === selected.summary.id ? section.lastChild.cloneNode(true) : createNote("");
-  section.replaceChildren(createElement("code", {}, selected.summary.id),
-    createElement("dl", { class: "fields" }, ...createFields(listFields(selected))), demand);
-  demand.replaceWith(await createDemand(selected).catch((error) => {
-    shownDetails = null;
-    return createNote(`The demand curve is unavailable: ${error.message}`);
-  }));
+  const countdown = isOpen(selected) ? { "Closes in": createElement("span", { id: "countdown" }) } : {};
+  section.replaceChildren(createElement("code", {}, selected.summary.id), ...describeAuction(selected, countdown), demand);
+  const [element, hasFailed] = await createDemand(selected, section.clientWidth);
+  if (hasFailed) shownDetails = null;
+  demand.replaceWith(element);
 }
 
-const fetchAuctions = async (path) => (await fetchJson(path)).statement.state.answer.sealed_auctions;
+export const fetchAuctions = async (path) => (await fetchJson(path)).statement.state.answer.sealed_auctions;
 
 /** The API lists the latest cutoffs first, so every open auction precedes the first past one. */
 async function listAuctions() {

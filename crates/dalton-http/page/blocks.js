@@ -43,7 +43,7 @@ function createRow({ block: { header }, time_votes: { votes } }) {
     return createSvg("circle", attributes, createSvg("title", {}, `${name}: ${formatOffset(offsetMs)}`));
   };
   return createElement("tr", {},
-    createElement("td", {}, createElement("a", { href: `v1/blocks/${header.height}?include_entries=true` }, formatCount(header.height))),
+    createElement("td", {}, createElement("a", { href: `#${header.height}` }, formatCount(header.height))),
     createElement("td", {}, formatTimeOfDay(header.time_ms)),
     createElement("td", { class: "number" }, formatCount(header.transaction_count)),
     createOffsetPlot(votes.map(createDot)));

@@ -2,7 +2,7 @@
 
 import { createElement, createNote, createSvg, formatCents, formatRate } from "./support.js";
 
-const [WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [900, 290, 60, 880, 22, 262];
+const [MAX_WIDTH, HEIGHT, LEFT, RIGHT_MARGIN, TOP, BOTTOM] = [900, 290, 60, 24, 22, 262];
 const AMOUNT_FORMAT = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 });
 
 /** Returns about five round values that enclose the range. */
@@ -17,19 +17,21 @@ function listTicks(minimum, maximum) {
 const createScale = (ticks, start, end) => (value) =>
   start + ((end - start) * (value - ticks[0])) / (ticks.at(-1) - ticks[0]);
 
-export function createDemandChart({ terms: { clearing }, phase: { result } }, levels) {
+export function createDemandChart({ terms: { clearing }, phase: { result } }, levels, availableWidth) {
+  const width = Math.min(availableWidth, MAX_WIDTH);
+  const right = width - RIGHT_MARGIN;
   const rates = levels.map((level) => level.rate_ppm).filter((rate) => rate !== null);
   const [firstRate, lastRate] = [rates[0] ?? 0, rates.at(-1) ?? 0];
   const margin = Math.max(clearing.rate_tick_ppm, Math.abs(lastRate - firstRate) / 10);
   const rateTicks = listTicks(Math.min(firstRate, lastRate) - margin, Math.max(firstRate, lastRate) + margin);
   const totalCents = levels.reduce((sum, level) => sum + Number(level.bid_cents), 0);
   const amountTicks = listTicks(0, Math.max(totalCents, Number(clearing.offering_cents)));
-  const [scaleX, scaleY] = [createScale(amountTicks, LEFT, RIGHT), createScale(rateTicks, BOTTOM, TOP)];
+  const [scaleX, scaleY] = [createScale(amountTicks, LEFT, right), createScale(rateTicks, BOTTOM, TOP)];
 
-  const chart = createSvg("svg", { class: "demand", viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": "Demand curve" });
+  const chart = createSvg("svg", { class: "demand", width, viewBox: `0 0 ${width} ${HEIGHT}`, role: "img", "aria-label": "Demand curve" });
   for (const rate of rateTicks) {
     const y = scaleY(rate);
-    chart.append(createSvg("line", { class: "grid", x1: LEFT, x2: RIGHT, y1: y, y2: y }),
+    chart.append(createSvg("line", { class: "grid", x1: LEFT, x2: right, y1: y, y2: y }),
       createSvg("text", { class: "end", x: LEFT - 8, y: y + 4 }, formatRate(rate)));
   }
   for (const cents of amountTicks) {
@@ -56,9 +58,9 @@ export function createDemandChart({ terms: { clearing }, phase: { result } }, le
     createSvg("text", { class: "marker-label", x: offeringX, y: TOP - 9 }, "Offering"));
   if (result.stop_out_rate_ppm !== null) {
     const y = scaleY(result.stop_out_rate_ppm);
-    chart.append(createSvg("line", { class: "marker", x1: LEFT, x2: RIGHT, y1: y, y2: y }),
+    chart.append(createSvg("line", { class: "marker", x1: LEFT, x2: right, y1: y, y2: y }),
       createSvg("text", { class: "marker-label start", x: LEFT + 6, y: y - 6 }, `Stop-out ${formatRate(result.stop_out_rate_ppm)}`));
   }
-  return createElement("div", {}, createElement("div", { class: "scroll" }, chart),
+  return createElement("div", {}, chart,
     createNote("Rate against the cumulative amount of valid bids. The blue part was awarded."));
 }

@@ -1,11 +1,13 @@
-// The lookup of a transaction or a loan. The id is in the URL's fragment, so a result can be linked to.
+// The lookup of a transaction, a loan, an auction or a block. The id is in the URL's fragment, so a result can be linked to.
 
+import { createDemand, describeAuction, PHASE_CLASSES } from "./auction.js";
+import { fetchAuctions } from "./auctions.js";
+import { createBlockLink, createResultBadge, describeBlock } from "./block.js";
 import {
-  createBadge, createElement, createFields, createNote, fetchPrivateJson, formatCents, formatCount, formatName, formatTime,
-  formatRate, getElement, trackFreshness,
+  createBadge, createElement, createFieldList, createNote, fetchJson, fetchPrivateJson, formatCents, formatCount,
+  formatName, formatTime, formatRate, getElement, trackFreshness,
 } from "./support.js";
 
-const SUCCESSFUL_RESULTS = ["applied", "bid_in_time", "withdrawal_applied"];
 const LOAN_CLASSES = { active: "accent", repaid: "good", defaulted: "bad" };
 const MAX_VALUE_LENGTH = 400;
 
@@ -34,19 +36,18 @@ function describeCommitted(id, { certificate: { block, inclusion }, transaction:
   const { kind, ...operation } = body.operation;
   const position = {
     "Operation": formatName(kind),
-    "Result": createBadge(formatName(result), SUCCESSFUL_RESULTS.includes(result) ? "good" : "bad"),
+    "Result": createResultBadge(result),
     "Block time": formatTime(block.header.time_ms),
-    "Position": `Height ${formatCount(block.header.height)}, index ${formatCount(inclusion.index)}`,
+    "Position": createElement("span", {}, "Height ", createBlockLink(block.header.height), `, index ${formatCount(inclusion.index)}`),
     "Certificate": createElement("a", { href: `v1/transactions/${id}` }, `${block.proof.votes.signers.length} commit votes`),
   };
   const content = Object.fromEntries(Object.entries({ sender: body.sender, ...operation }).map(describeField));
-  return [position, content].map((fields) => createElement("dl", { class: "fields" }, ...createFields(fields)));
+  return [position, content].map(createFieldList);
 }
 
 async function describeTransaction(id) {
-  if (!/^[0-9a-f]{80}$/i.test(id)) throw new Error("a transaction id is 80 hexadecimal digits");
   const answer = await fetchPrivateJson(`transactions/${id}`);
-  if (answer.status === "committed") return ["Committed", describeCommitted(id, answer)];
+  if (answer.status === "committed") return ["Committed", describeCommitted(id, answer), true];
   // An id has no checksum, so the node answers a mistyped one as it does an uncommitted transaction.
   const [status, consequence] = answer.status === "expired"
     ? ["Not found", "its validity period is over, and no block will hold it"]
@@ -71,17 +72,45 @@ async function describeLoan(id) {
     "Lender": createCode(loan.lender),
     "Borrower": createCode(loan.borrower),
   };
-  return ["Loan", [createElement("dl", { class: "fields" }, ...createFields(fields))]];
+  return ["Loan", [createFieldList(fields)]];
+}
+
+/** The ledger drops an old auction, and an archive holds only finished ones. */
+async function findAuction(id) {
+  const auctions = await fetchAuctions(`auctions/${id}`).catch((error) => (error.cause === "not_retained" ? [] : Promise.reject(error)));
+  return auctions[0] ?? fetchJson(`auctions/${id}/result`).then(
+    ({ certificate }) => certificate.event_proof.event.auction,
+    (error) => (error.cause === "not_retained" ? null : Promise.reject(error)));
+}
+
+async function describeFoundAuction(id) {
+  const auction = await findAuction(id);
+  if (!auction) {
+    return ["Not found", [createNote("This node holds no sealed auction with this id. Validators hold recent auctions, and archives hold finished ones.")]];
+  }
+  const { kind } = auction.phase;
+  const [demand, hasFailed] = await createDemand(auction, getElement("lookup").firstChild.clientWidth);
+  const details = describeAuction(auction, { "Phase": createBadge(formatName(kind), PHASE_CLASSES[kind]) });
+  return ["Auction", [...details, demand], ["settled", "voided"].includes(kind) && !hasFailed];
+}
+
+/** Returns a heading, the details, and whether they can no longer change. */
+async function describeId(id) {
+  if (/^[0-9a-f]{80}$/i.test(id)) return describeTransaction(id);
+  if (/^[0-9a-f]{64}$/i.test(id)) return describeFoundAuction(id);
+  if (/^[0-9a-f]{64}-\d+$/i.test(id)) return describeLoan(id);
+  if (/^[1-9][\d,]{0,18}$/.test(id)) return ["Block", ...await describeBlock(BigInt(id.replaceAll(",", "")))];
+  throw new Error("a transaction id is 80 hexadecimal digits, an auction id is 64, and a block height is a number from 1 on");
 }
 
 export async function refreshLookup() {
   const current = lookup;
   if (!current || current.isFinal) return confirmLookup();
   const { id } = current;
-  const [status, details] = await (/^[0-9a-f]{64}-\d+$/i.test(id) ? describeLoan(id) : describeTransaction(id))
+  const [status, details, isFinal = false] = await describeId(id)
     .catch((error) => ["Lookup failed", [createNote(formatName(error.message))]]);
   if (lookup !== current || current.isFinal) return;
-  current.isFinal = status === "Committed";
+  current.isFinal = isFinal;
   confirmLookup();
   // Unchanged elements stay, and keep their selection.
   const [section, content] = [getElement("lookup"), createElement("div", {}, createCode(id), ...details)];
@@ -93,7 +122,7 @@ function showLookup() {
   lookup = id ? { id, isFinal: false } : null;
   getElement("lookup-id").value = id;
   getElement("lookup").hidden = !id;
-  getElement("lookup").replaceChildren(createElement("progress", { "aria-label": "Looking up" }));
+  getElement("lookup").replaceChildren(createElement("div", {}, createElement("progress", { "aria-label": "Looking up" })));
   refreshLookup();
 }
 
@@ -103,6 +132,10 @@ export function enableLookup() {
     history.pushState(null, "", `#${getElement("lookup-id").value.trim()}`);
     showLookup();
   });
-  addEventListener("hashchange", showLookup);
+  addEventListener("hashchange", () => {
+    showLookup();
+    scrollTo(0, 0);
+  });
+  getElement("token").addEventListener("input", showLookup);
   showLookup();
 }

@@ -31,6 +31,8 @@ export const createFields = (fields) =>
   Object.entries(fields).map(([label, value]) =>
     createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value)));
 
+export const createFieldList = (fields) => createElement("dl", { class: "fields" }, ...createFields(fields));
+
 export const formatCount = (count) => BigInt(count).toLocaleString("en-US");
 
 /** Exact for any decimal string. */
@@ -76,13 +78,14 @@ export function createOffsetPlot(marks) {
   return createElement("td", { class: "plot" }, createSvg("svg", {}, ...lines, ...marks));
 }
 
-/** Throws the API's error message. */
+/** Throws the API's error message, with its code as `cause`. */
 export async function fetchJson(path, headers = {}) {
   const response = await fetch(`v1/${path}`, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   const body = await response.json();
-  if (body.error?.code === "key_required") throw new Error("it is private and needs a key. Enter a read token at the top of the page");
-  if (!response.ok) throw new Error(body.error.message);
-  return body;
+  if (response.ok) return body;
+  const { code, message } = body.error;
+  const keyMessage = "it is private and needs a key. Enter a read token at the top of the page";
+  throw new Error(code === "key_required" ? keyMessage : message, { cause: code });
 }
 
 /** Only private data gets the token, so that an expired one leaves the rest of the page working. */
