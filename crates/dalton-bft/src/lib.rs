@@ -29,6 +29,7 @@ mod message;
 mod missing_blocks;
 mod pacemaker;
 mod placement;
+pub mod recovery;
 pub mod safety;
 mod tally;
 #[cfg(any(test, feature = "testing"))]
