@@ -61,7 +61,7 @@ pub(crate) fn verify_votes(
     record: &BlockRecord,
 ) -> Result<(), BlockError> {
     record.proof.verify(context, &record.header)?;
-    record.time_votes.verify(context)?;
+    record.time_votes.verify_committed(context)?;
     // Of the parents that `check_parent` accepts, only a placeholder has the time of its child.
     if parent_time_ms != record.header.time_ms
         && !are_votes_eligible(context, &record.time_votes, parent_time_ms)

@@ -285,6 +285,11 @@ pub fn save_file(kind: &'static str, path: &Path, bytes: &[u8]) -> Result<(), Fi
     name_file(kind, path, || save_bytes(path, PUBLIC_MODE, bytes))
 }
 
+/// As [`save_file`], with mode 0600.
+pub fn save_private_file(kind: &'static str, path: &Path, bytes: &[u8]) -> Result<(), FileError> {
+    name_file(kind, path, || save_bytes(path, PRIVATE_MODE, bytes))
+}
+
 /// As [`save_file`], for content that `write_content` produces incrementally.
 pub fn save_stream(
     kind: &'static str,

@@ -51,6 +51,9 @@ pub fn are_votes_eligible(
     votes: &BlockVotes,
     parent_time_ms: Timestamp,
 ) -> bool {
+    if let Some(recovery) = &votes.recovery {
+        return recovery.time_ms == parent_time_ms.add_ms(1);
+    }
     let mut readings = votes.quorum.iter_readings();
     if !readings.clone().all(|reading| reading.is_after_block(parent_time_ms)) {
         return false;
@@ -169,6 +172,7 @@ pub fn can_follow_parent(
     let certificates = &votes.cutoff_certificates;
     are_votes_eligible(context, votes, parent_time_ms)
         && (votes.rules_version < RulesVersion::V4
+            || votes.recovery.is_some()
             || meets_close_rule(context, votes, parent_time_ms, &find_next_cutoff))
         && (0..=certificates.len()).all(|count| {
             find_required_close(context, (votes, count), parent_time_ms, &find_next_cutoff)

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use dalton_types::{
-    Approval, ChainContext, ConfigurationChange, ConfigurationUpdate, LedgerEvent, Operation,
-    PublicKey, Transaction, TransactionResult, ValidatorIndex,
+    Approval, ChainContext, ChainRecovery, ConfigurationChange, ConfigurationUpdate, LedgerEvent,
+    Operation, PublicKey, Transaction, TransactionResult, ValidatorIndex,
 };
 use foldhash::HashMap;
 
@@ -83,6 +83,20 @@ impl<'a> EpochExecution<'a> {
         }
         self.has_rejoin = true;
         TransactionResult::Applied
+    }
+
+    /// The next configuration differs only in its number.
+    pub fn execute_recovery(&mut self, penalties: &mut Penalties, recovery: &ChainRecovery) {
+        for reporter in recovery.reporters.iter().filter(|reporter| !reporter.has_log) {
+            if self.context.validators.get_entry(reporter.validator).is_some() {
+                penalties.admit_rejoin(reporter.validator, recovery.time_ms);
+            }
+        }
+        let mut configuration = self.context.get_configuration();
+        configuration.number += 1;
+        let next_context =
+            self.context.create_successor(self.context.epoch.get_next(), configuration);
+        self.update = Some((next_context.expect("the current configuration is valid"), Vec::new()));
     }
 
     pub fn has_update(&self) -> bool {

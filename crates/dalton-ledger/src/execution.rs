@@ -111,6 +111,9 @@ pub(crate) fn execute_block(
         unusable_keys: (input.rules_version >= RulesVersion::V2).then_some(&parent.unusable_keys),
     };
     block.penalties.begin_block(context, parent.time_ms, input);
+    if let Some(recovery) = input.recovery {
+        block.epochs.execute_recovery(&mut block.penalties, recovery);
+    }
 
     let execute_transaction = |index: usize| {
         let transaction = transactions[index];

@@ -255,7 +255,10 @@ impl Application for Ledger {
     fn find_auction_cutoff(&self, id: &AuctionId) -> Option<Timestamp> {
         match self.state.head.market.get_auction(id).map(|auction| auction.phase) {
             // No bid can count any more, so none needs priority.
-            Some(AuctionPhase::Voided { reason: VoidReason::Cancelled, .. }) => Some(Timestamp(0)),
+            Some(AuctionPhase::Voided {
+                reason: VoidReason::Cancelled | VoidReason::SharesLost,
+                ..
+            }) => Some(Timestamp(0)),
             _ => Some(self.get_auction_at(id, self.get_height()).ok()??.cutoff_ms),
         }
     }

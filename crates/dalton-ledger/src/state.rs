@@ -82,6 +82,10 @@ impl Overlay {
     pub fn get_context(&self) -> &Arc<ChainContext> {
         &self.context
     }
+
+    pub fn get_sealing_state(&self) -> &Arc<SealingState> {
+        &self.head.sealing
+    }
 }
 
 pub(crate) struct State {

@@ -8,6 +8,7 @@ mod archive;
 mod capacity_check;
 mod catch_up;
 mod certificate_check;
+pub mod chain_recovery;
 mod clock;
 mod clock_emulation;
 mod clock_error_bound;

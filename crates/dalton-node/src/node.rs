@@ -10,12 +10,13 @@ use dalton_network::{
     LinkEmulator, Network, NetworkConfig, TrafficCounters, bind_tcp_listener, bind_udp_socket,
 };
 use dalton_storage::{Storage, StorageConfig, StorageError, StorageEvent};
-use dalton_types::{Application, ChainContext, Genesis, Nonce, PrivateKey, Signer};
+use dalton_types::{Application, ChainContext, Genesis, Nonce, PrivateKey, RecoveredState, Signer};
 use dalton_validator::{Event, HANDOVER_TIMEOUT, Identity, StateMachine, Validator};
 
 use crate::account_limits::AccountLimits;
 use crate::admission::{Admission, Allowance, FlushDeadline};
 use crate::catch_up::CatchUpServer;
+use crate::chain_recovery::restrict_voting;
 use crate::clock::CloseTimer;
 use crate::descriptors::ConnectionLimits;
 use crate::driver::Driver;
@@ -78,8 +79,8 @@ pub(crate) struct Credentials {
     genesis: Genesis,
     private_key: PrivateKey,
     /// Its context is that of the genesis file.
-    identity: Identity,
-    membership: Membership,
+    pub identity: Identity,
+    pub membership: Membership,
     tls: Option<TlsAcceptor>,
 }
 
@@ -123,14 +124,8 @@ impl Node {
             ..credentials.create_storage_config(config)
         };
         let handler = create_storage_handler(&threads.stop_signal, &inbox);
-        let (storage, mut recovered) = match Storage::open(&storage_config, handler.clone()) {
-            Err(StorageError::NotInitialized(path)) => {
-                Storage::create_for_rejoin(&storage_config)?;
-                tracing::warn!(path = %path.display(), "created the missing or empty data directory");
-                Storage::open(&storage_config, handler)?
-            }
-            result => result?,
-        };
+        let (storage, mut recovered) = open_storage(&storage_config, handler)?;
+        restrict_voting(config, identity, &storage, &mut recovered.voting_state)?;
         let secrets = load_secrets(&storage)?;
         if recovered.voting_state.requires_rejoin {
             tracing::warn!(
@@ -138,13 +133,7 @@ impl Node {
                  the chain and votes only after a quorum of the others has committed its Rejoin"
             );
         }
-        let source = LedgerSource {
-            genesis: genesis.clone(),
-            genesis_context: context.clone(),
-            account_table_file: config.account_table_file.clone(),
-            reader: storage.get_reader(),
-            snapshots: storage.get_snapshot_store(),
-        };
+        let source = credentials.create_ledger_source(config, &storage);
         let ledger;
         (ledger, recovered.recent_blocks) = source.recover_ledger()?;
         // Until the new configuration commits a block, no connected peer need hold its proof.
@@ -401,6 +390,20 @@ impl Credentials {
         Ok(Self { genesis, private_key, identity, membership, tls: load_tls(config)? })
     }
 
+    pub(crate) fn create_ledger_source(
+        &self,
+        config: &NodeConfig,
+        storage: &Storage,
+    ) -> LedgerSource {
+        LedgerSource {
+            genesis: self.genesis.clone(),
+            genesis_context: self.identity.context.clone(),
+            account_table_file: config.account_table_file.clone(),
+            reader: storage.get_reader(),
+            snapshots: storage.get_snapshot_store(),
+        }
+    }
+
     pub(crate) fn create_storage_config(&self, config: &NodeConfig) -> StorageConfig {
         let context = self.identity.context.clone();
         StorageConfig::new(&config.data_directory, context, self.identity.index)
@@ -410,6 +413,21 @@ impl Credentials {
 pub(crate) fn load_tls(config: &NodeConfig) -> Result<Option<TlsAcceptor>, NodeError> {
     let tls = config.tls.as_ref();
     Ok(tls.map(|tls| load_acceptor(&tls.certificate_file, &tls.private_key_file)).transpose()?)
+}
+
+/// Creates a missing or empty directory, which votes only after a `Rejoin`.
+pub(crate) fn open_storage(
+    config: &StorageConfig,
+    handler: impl FnMut(StorageEvent) + Clone + Send + 'static,
+) -> Result<(Storage, RecoveredState), StorageError> {
+    match Storage::open(config, handler.clone()) {
+        Err(StorageError::NotInitialized(path)) => {
+            Storage::create_for_rejoin(config)?;
+            tracing::warn!(path = %path.display(), "created the missing or empty data directory");
+            Storage::open(config, handler)
+        }
+        result => result,
+    }
 }
 
 fn create_storage_handler(

@@ -43,6 +43,13 @@ impl Secrets {
         }
     }
 
+    /// Returns the rounds for which these secrets hold shares, or dealings that give them.
+    pub fn list_held_rounds(&self) -> Vec<RoundNumber> {
+        let finished = self.finished.iter().filter(|(_, round)| !round.shares.is_empty());
+        let pending = self.pending.iter().filter(|(_, round)| !round.dealings.is_empty());
+        finished.map(|(number, _)| *number).chain(pending.map(|(number, _)| *number)).collect()
+    }
+
     pub(crate) fn find_last_round(&self) -> Option<RoundNumber> {
         self.pending.keys().chain(self.finished.keys()).copied().max()
     }

@@ -15,6 +15,7 @@ mod item;
 mod pruning;
 mod queue;
 mod reader;
+mod recovery_record;
 mod secrets;
 mod sectors;
 mod snapshot;

@@ -31,7 +31,7 @@ pub enum StorageEvent {
 /// Dropping it writes and syncs what is queued. The directory stays locked until the readers and
 /// stores obtained from it are dropped too.
 pub struct Storage {
-    directory: Arc<Directory>,
+    pub(crate) directory: Arc<Directory>,
     writers: Arc<Writers>,
     threads: Vec<JoinHandle<()>>,
     reader: BlockReader,

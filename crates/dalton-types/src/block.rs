@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::macros::define_integer;
 use crate::{
-    Batch, BatchId, BlockEvents, BlockVotes, ChainId, CheckedBatch, CommitProof, Digest, Epoch,
-    InclusionProof, LedgerEvent, MerkleTree, Timestamp, Transaction, TransactionId,
-    TransactionResult,
+    Batch, BatchId, BlockEvents, BlockOutput, BlockVotes, ChainContext, ChainId, CheckedBatch,
+    CommitProof, Digest, Epoch, InclusionProof, LedgerEvent, MerkleTree, Timestamp, Transaction,
+    TransactionId, TransactionResult,
 };
 
 pub const HEADER_VERSION: u8 = 1;
@@ -84,6 +84,34 @@ pub struct BlockHeader {
 }
 
 impl BlockHeader {
+    /// Returns the header of a block that was executed in `context`.
+    pub fn from_execution(
+        context: &ChainContext,
+        (height, parent_hash): (Height, Digest),
+        (time_ms, time_votes_hash): (Timestamp, Digest),
+        body: &BlockBody,
+        output: &BlockOutput,
+    ) -> Self {
+        let next_context = output.next_context.as_deref().unwrap_or(context);
+        Self {
+            version: HEADER_VERSION,
+            epoch: context.epoch,
+            height,
+            parent_hash,
+            time_ms,
+            time_votes_hash,
+            batches_hash: Digest::hash_value(&body.list_batches()),
+            transaction_count: u32::try_from(body.entries.len())
+                .expect("the capacity bounds a block's size"),
+            transactions_root: body.tree.get_root(),
+            state_changes_hash: output.state_changes_hash,
+            snapshot: output.snapshot,
+            configuration_hash: context.configuration_hash,
+            next_configuration_hash: next_context.configuration_hash,
+            ends_epoch: output.next_context.is_some(),
+        }
+    }
+
     pub fn get_hash(&self) -> Digest {
         Digest::hash_value(self)
     }

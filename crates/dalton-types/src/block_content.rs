@@ -217,6 +217,7 @@ impl BlockContent {
 }
 
 /// Verifies that a quorum signed `time_votes`, and that the header's time follows from them.
+/// `header` must be committed.
 pub fn verify_block_time(
     context: &ChainContext,
     header: &BlockHeader,
@@ -225,7 +226,7 @@ pub fn verify_block_time(
     if time_votes.get_hash() != header.time_votes_hash {
         return Err(ContentError::TimeVotesMismatch);
     }
-    time_votes.verify(context)?;
+    time_votes.verify_committed(context)?;
     let is_derived = time_votes.find_time_ms(context) == Some(header.time_ms);
     is_derived.then_some(()).ok_or(ContentError::WrongTime(header.time_ms))
 }

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use crate::{
-    ChainContext, CutoffCertificate, CutoffClose, Digest, SkipCertificate, TimeReading,
-    TimeVoteError, TimeVoteSet, Timestamp, encode,
+    ChainContext, ChainRecovery, CutoffCertificate, CutoffClose, Digest, SkipCertificate,
+    TimeReading, TimeVoteError, TimeVoteSet, Timestamp, encode,
 };
 
 /// A block that passes more cutoff closes than this misses the later ones without a certificate.
@@ -61,18 +61,30 @@ pub struct BlockVotes {
     pub cutoff_certificates: Vec<CutoffCertificate>,
     /// For the closes between the parent and the quorum's windows. Empty before version 4.
     pub skip_certificate: SkipCertificate,
+    /// Set in a recovery block, which has no votes and no certificates.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub recovery: Option<Box<ChainRecovery>>,
 }
 
 /// Precedes the rules version. Version 1 is encoded as its quorum alone, which starts with the
 /// length of its dictionary.
 const VERSION_TAG: u32 = u32::MAX;
+/// Precedes the rules version and the content of a recovery block.
+const RECOVERY_TAG: u32 = u32::MAX - 1;
 
 impl BlockVotes {
     pub fn get_hash(&self) -> Digest {
         Digest::hash_bulk(&encode(self))
     }
 
-    /// Verifies all that does not depend on the parent block.
+    /// Acts as [`Self::verify`] for a block with a verified commit proof, which is all that
+    /// authorizes a recovery.
+    pub fn verify_committed(&self, context: &ChainContext) -> Result<(), TimeVoteError> {
+        if self.recovery.is_some() { Ok(()) } else { self.verify(context) }
+    }
+
+    /// Verifies all that does not depend on the parent block. A recovery has no quorum and fails,
+    /// so no leader can propose one.
     pub fn verify(&self, context: &ChainContext) -> Result<(), TimeVoteError> {
         self.quorum.verify_quorum(context)?;
         self.skip_certificate.verify(context)?;
@@ -108,6 +120,9 @@ impl BlockVotes {
 
     /// Returns the time of a block with these votes, or `None` if there is no vote.
     pub fn find_time_ms(&self, context: &ChainContext) -> Option<Timestamp> {
+        if let Some(recovery) = &self.recovery {
+            return Some(recovery.time_ms);
+        }
         let median_ms = self.quorum.find_median_ms(context)?;
         let certificate = self.find_deciding_certificate(context);
         let cutoff_time_ms = certificate.and_then(|certificate| certificate.find_time_ms(context));
@@ -132,9 +147,18 @@ impl From<TimeVoteSet> for BlockVotes {
     }
 }
 
+impl From<ChainRecovery> for BlockVotes {
+    fn from(recovery: ChainRecovery) -> Self {
+        Self { recovery: Some(Box::new(recovery)), ..Self::default() }
+    }
+}
+
 impl BorshSerialize for BlockVotes {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { rules_version, quorum, cutoff_certificates, skip_certificate } = self;
+        let Self { rules_version, quorum, cutoff_certificates, skip_certificate, recovery } = self;
+        if let Some(recovery) = recovery {
+            return BorshSerialize::serialize(&(RECOVERY_TAG, rules_version, recovery), writer);
+        }
         let tagged = (VERSION_TAG, rules_version, quorum, cutoff_certificates);
         match rules_version {
             RulesVersion::V1 => BorshSerialize::serialize(quorum, writer),
@@ -147,6 +171,14 @@ impl BorshSerialize for BlockVotes {
 impl BorshDeserialize for BlockVotes {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let prefix = u32::deserialize_reader(reader)?;
+        if prefix == RECOVERY_TAG {
+            let (rules_version, recovery) = <(_, ChainRecovery)>::deserialize_reader(reader)?;
+            if rules_version < RulesVersion::V4 {
+                let message = "a recovery block needs rules version 4";
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+            return Ok(Self { rules_version, ..recovery.into() });
+        }
         if prefix != VERSION_TAG {
             let quorum = TimeVoteSet::deserialize_reader(&mut prefix.to_le_bytes().chain(reader))?;
             return Ok(Self { rules_version: RulesVersion::V1, ..quorum.into() });
@@ -160,6 +192,6 @@ impl BorshDeserialize for BlockVotes {
             true => SkipCertificate::deserialize_reader(reader)?,
             false => SkipCertificate::default(),
         };
-        Ok(Self { rules_version, quorum, cutoff_certificates, skip_certificate })
+        Ok(Self { rules_version, quorum, cutoff_certificates, skip_certificate, recovery: None })
     }
 }

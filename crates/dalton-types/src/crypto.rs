@@ -80,6 +80,7 @@ pub enum Domain {
     /// An owner's approval of a [`crate::OperationProposal`].
     Proposal,
     RetiredKey,
+    RecoveryReport,
 }
 
 impl Domain {
@@ -104,6 +105,7 @@ impl Domain {
             Self::Skip => b"dalton/1/skip",
             Self::Proposal => b"dalton/1/owner",
             Self::RetiredKey => b"dalton/1/exit",
+            Self::RecoveryReport => b"dalton/1/disk",
         }
     }
 }

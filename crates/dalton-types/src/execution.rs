@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use crate::{
-    AuctionId, BlockEvents, BlockVotes, ChainContext, CheckedBatch, CutoffClose, Digest, Height,
-    OwnerBudgets, RulesVersion, SnapshotId, TimeVoteSet, Timestamp, TransactionResult,
-    ValidatorIndex,
+    AuctionId, BlockEvents, BlockVotes, ChainContext, ChainRecovery, CheckedBatch, CutoffClose,
+    Digest, Height, OwnerBudgets, RulesVersion, SnapshotId, TimeVoteSet, Timestamp,
+    TransactionResult, ValidatorIndex,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -18,6 +18,7 @@ pub struct BlockInput<'a> {
     pub batches: &'a [CheckedBatch],
     /// Set if a cutoff certificate gives the block, which rules version 1 never does.
     pub cutoff_close: Option<CutoffClose>,
+    pub recovery: Option<&'a ChainRecovery>,
 }
 
 impl<'a> BlockInput<'a> {
@@ -29,7 +30,15 @@ impl<'a> BlockInput<'a> {
         batches: &'a [CheckedBatch],
     ) -> Self {
         let rules_version = RulesVersion::CURRENT;
-        Self { rules_version, height, time_ms, time_votes, batches, cutoff_close: None }
+        Self {
+            rules_version,
+            height,
+            time_ms,
+            time_votes,
+            batches,
+            cutoff_close: None,
+            recovery: None,
+        }
     }
 
     pub fn from_votes(
@@ -42,6 +51,7 @@ impl<'a> BlockInput<'a> {
         Self {
             rules_version: votes.rules_version,
             cutoff_close: votes.find_cutoff_close(context),
+            recovery: votes.recovery.as_deref(),
             ..Self::new(height, time_ms, &votes.quorum, batches)
         }
     }

@@ -107,6 +107,8 @@ pub enum VoidReason {
     AuctioneerInArrears,
     /// The previous block has applied a [`crate::Operation::CancelAuction`].
     Cancelled,
+    /// A [`crate::ChainRecovery`] found too few shares of the sealing key.
+    SharesLost,
 }
 
 #[derive(

@@ -5,9 +5,14 @@ from collections.abc import Iterator
 
 from ..evidence import Answer, Evidence
 from ..formats.blake3 import hash_blake3
-from ..formats.block_votes import compute_block_time_ms
+from ..formats.block_votes import Recovery, compute_block_time_ms
 from ..formats.borsh import FormatError, require_condition
-from ..formats.certificates import compute_merkle_root, verify_certified_header, verify_inclusion
+from ..formats.certificates import (
+    CertifiedHeader,
+    compute_merkle_root,
+    verify_certified_header,
+    verify_inclusion,
+)
 from ..formats.cutoff_certificates import verify_cutoff_certificate
 from ..formats.events import verify_block_content
 from ..formats.genesis import Genesis
@@ -34,6 +39,8 @@ from ..formats.statements import (
 from ..formats.time_votes import verify_time_votes
 from ..formats.transactions import compute_id
 from .verdict import Verdict
+
+RECOVERY_VIEW = b"\xff" * 8
 
 
 @contextlib.contextmanager
@@ -104,16 +111,37 @@ def check_valid_proofs(evidence: Evidence) -> Verdict:
     return verdict
 
 
+def verify_recovery(evidence: Evidence, certified: CertifiedHeader, recovery: Recovery) -> None:
+    header = certified.header
+    verify_certified_header(evidence.genesis, certified)
+    require_condition(
+        certified.phase_and_target[9:17] == RECOVERY_VIEW, "recovery has votes, not approvals"
+    )
+    require_condition(evidence.genesis.is_quorum(recovery.reporters), "recovery lacks reports")
+    headers = (block.certified.header for block in evidence.blocks)
+    times_ms = {item.time_ms + 1 for item in headers if item.hash == header.parent_hash}
+    require_condition(
+        times_ms | {recovery.time_ms} == {header.time_ms}, "recovery is not 1 ms after its parent"
+    )
+
+
 def check_median_time(evidence: Evidence) -> Verdict:
     """Block time is the median of a quorum's timestamps, or a cutoff certificate's earlier time."""
     verdict = Verdict()
     blocks = (answer.reply for answer in evidence.answers if isinstance(answer.reply, Block))
-    for header, vote_set in {(block.certified.header, block.time_votes) for block in blocks}:
+    for certified, vote_set in {
+        (block.certified.header, block.time_votes): (block.certified, block.time_votes)
+        for block in blocks
+    }.values():
+        header = certified.header
         with verify_case(verdict, f"block {header.height}"):
             require_condition(
                 hash_blake3(vote_set.encoding) == header.time_votes_hash,
                 "time votes do not match time_votes_hash",
             )
+            if vote_set.recovery:
+                verify_recovery(evidence, certified, vote_set.recovery)
+                continue
             genesis = evidence.genesis
             verify_time_votes(genesis, vote_set.quorum)
             for skip in vote_set.skips:

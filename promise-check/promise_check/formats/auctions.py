@@ -43,6 +43,7 @@ class VoidReason(IntEnum):
     OPENING_TIMEOUT = 1
     AUCTIONEER_IN_ARREARS = 2
     CANCELLED = 3
+    SHARES_LOST = 4
 
 
 class BidStatus(IntEnum):

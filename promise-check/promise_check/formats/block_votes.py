@@ -10,6 +10,15 @@ from .skips import Skip, read_skip
 from .time_votes import TimeVoteSet, compute_median_ms, find_quantile_ms, read_time_vote_set
 
 VERSION_TAG = b"\xff\xff\xff\xff"
+RECOVERY_TAG = b"\xfe\xff\xff\xff"
+
+
+@dataclass(frozen=True)
+class Recovery:
+    time_ms: int
+    reporters: tuple[int, ...]
+    discarded_height: int | None
+    lost_sealing_keys: tuple[bytes, ...]
 
 
 @dataclass(frozen=True)
@@ -18,10 +27,24 @@ class BlockVotes:
     quorum: TimeVoteSet
     cutoff_certificates: tuple[CutoffCertificate, ...]
     skips: tuple[Skip, ...] = ()
+    recovery: Recovery | None = None
+
+
+def read_recovery(reader: Reader) -> Recovery:
+    return Recovery(
+        time_ms=reader.read_integer(8),
+        reporters=reader.read_list(lambda item: int(item.read_fields("H16s?")[0])),
+        discarded_height=reader.read_option("Q"),
+        lost_sealing_keys=reader.read_list(lambda item: item.read_array(48)),
+    )
 
 
 def read_block_votes(reader: Reader) -> BlockVotes:
     start = reader.offset
+    if reader.data.startswith(RECOVERY_TAG, start):
+        reader.read_array(len(RECOVERY_TAG) + 1)
+        recovery, no_votes = read_recovery(reader), read_time_vote_set(Reader(bytes(8)))
+        return BlockVotes(reader.data[start : reader.offset], no_votes, (), (), recovery)
     rules_version = 1
     if reader.data.startswith(VERSION_TAG, start):
         rules_version = reader.read_array(len(VERSION_TAG) + 1)[-1]

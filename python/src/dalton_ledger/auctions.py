@@ -151,7 +151,13 @@ class Voided:
     KIND: ClassVar = "voided"
     height: U64
     time_ms: U64
-    reason: Literal["missed_cutoff_close", "opening_timeout", "auctioneer_in_arrears", "cancelled"]
+    reason: Literal[
+        "missed_cutoff_close",
+        "opening_timeout",
+        "auctioneer_in_arrears",
+        "cancelled",
+        "shares_lost",
+    ]
 
 
 @dataclass(frozen=True)

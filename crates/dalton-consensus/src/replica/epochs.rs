@@ -41,6 +41,13 @@ impl<A: Application> Replica<A> {
     /// A proof can survive a crash that its block does not, and the keys that it retires cannot
     /// vote again. So its votes commit the block, which is in the logs of a quorum.
     fn accept_configuration_proof(&mut self) {
+        if self.chain.is_beyond_term(&self.chain.tree.committed_header) {
+            return self.halt(format!(
+                "block {} is committed here, but an approved chain recovery has discarded it; keep \
+                 the data directory as evidence, and start on an empty one",
+                self.chain.get_committed_height()
+            ));
+        }
         let number = self.env.identity.context.configuration_number as usize;
         if let Some(proof) = self.chain.configuration_proofs.get(number) {
             self.handle_certificate(self.env.identity.index, Arc::clone(&proof.block.proof.votes));

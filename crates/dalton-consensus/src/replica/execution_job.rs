@@ -6,8 +6,8 @@ use std::sync::{Arc, mpsc};
 use dalton_bft::ProposalId;
 use dalton_types::replica::ExecutionJob;
 use dalton_types::{
-    Application, Batch, BlockBody, BlockHeader, BlockInput, BlockOutput, Digest, HEADER_VERSION,
-    iter_transactions, restrict_batches,
+    Application, Batch, BlockBody, BlockHeader, BlockInput, BlockOutput, iter_transactions,
+    restrict_batches,
 };
 
 use super::Replica;
@@ -60,24 +60,13 @@ impl<A: Application> Replica<A> {
             let input = BlockInput::from_votes(&context, id.height, time_ms, &time_votes, &checked);
             let (output, overlay) = execute_block(&Vec::from_iter(&ancestors), &input);
             let body = BlockBody::new(checked, &output.results);
-            let next_context = output.next_context.as_ref().unwrap_or(&context);
-            let header = BlockHeader {
-                version: HEADER_VERSION,
-                epoch: context.epoch,
-                height: id.height,
-                parent_hash: id.parent_hash,
-                time_ms,
-                time_votes_hash: id.time_votes_hash,
-                batches_hash: Digest::hash_value(&body.list_batches()),
-                transaction_count: u32::try_from(body.entries.len())
-                    .expect("the capacity bounds a block's size"),
-                transactions_root: body.tree.get_root(),
-                state_changes_hash: output.state_changes_hash,
-                snapshot: output.snapshot,
-                configuration_hash: context.configuration_hash,
-                next_configuration_hash: next_context.configuration_hash,
-                ends_epoch: output.next_context.is_some(),
-            };
+            let header = BlockHeader::from_execution(
+                &context,
+                (id.height, id.parent_hash),
+                (time_ms, id.time_votes_hash),
+                &body,
+                &output,
+            );
             // The receiver is gone only if the replica is.
             let _ = sender.send(ExecutionResult { header, batches, body, output, overlay });
         });

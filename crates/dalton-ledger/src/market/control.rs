@@ -6,7 +6,7 @@
 
 use dalton_types::{
     AuctionId, AuctionPhase, MAX_CUTOFF_NOTICE_MS, MIN_CUTOFF_NOTICE_MS, PublicKey, Roles,
-    Timestamp, TransactionResult, VoidReason,
+    SealingKey, Timestamp, TransactionResult, VoidReason,
 };
 
 use super::MarketExecution;
@@ -86,15 +86,49 @@ impl MarketExecution<'_> {
         balances: &mut Balances<'_>,
     ) {
         while let Some((id, ())) = self.market.cancelled_ids.pop_first() {
-            let key = (self.market.auctions[&id].summary.cutoff_ms, id);
-            let book = self.market.open_books.remove(&key).expect("a cancelled auction is open");
-            self.credit_account(book.auctioneer.index, book.escrow_cents, parent_time_ms, balances);
-            self.record_voiding(id, VoidReason::Cancelled);
-            self.market.extensions.remove(&id);
-            self.market.halt.release_cutoff(id);
-            self.market.grace.record_cancellation(id, parent_time_ms);
-            let mut pending = PendingAccounts::new(self, parent_time_ms);
-            self.visit_or_defer_book(key, book, &mut pending, balances);
+            self.void_open_auction(id, VoidReason::Cancelled, parent_time_ms, balances);
         }
+    }
+
+    /// Voids the auctions that need one of `lost_keys`. A closed one whose book is still deferred
+    /// is left to its opening timeout.
+    pub(super) fn void_lost_auctions(
+        &mut self,
+        lost_keys: &[SealingKey],
+        parent_time_ms: Timestamp,
+        balances: &mut Balances<'_>,
+    ) {
+        for id in Vec::from_iter(self.market.iter_unfinished_ids().copied()) {
+            let auction = &self.market.auctions[&id];
+            if auction.opening_key.is_some()
+                || !lost_keys.contains(&auction.sealing_key)
+                || self.market.deferred.books.contains_key(&(auction.summary.cutoff_ms, id))
+            {
+                continue;
+            }
+            if let Some(index) = self.market.queue.iter().position(|closed| closed.id == id) {
+                self.void_queued_auction(index, VoidReason::SharesLost, balances);
+            } else {
+                self.void_open_auction(id, VoidReason::SharesLost, parent_time_ms, balances);
+            }
+        }
+    }
+
+    fn void_open_auction(
+        &mut self,
+        id: AuctionId,
+        reason: VoidReason,
+        parent_time_ms: Timestamp,
+        balances: &mut Balances<'_>,
+    ) {
+        let key = (self.market.auctions[&id].summary.cutoff_ms, id);
+        let book = self.market.open_books.remove(&key).expect("the auction is open");
+        self.credit_account(book.auctioneer.index, book.escrow_cents, parent_time_ms, balances);
+        self.record_voiding(id, reason);
+        self.market.extensions.remove(&id);
+        self.market.halt.release_cutoff(id);
+        self.market.grace.record_cancellation(id, parent_time_ms);
+        let mut pending = PendingAccounts::new(self, parent_time_ms);
+        self.visit_or_defer_book(key, book, &mut pending, balances);
     }
 }

@@ -251,6 +251,10 @@ impl<'a> MarketExecution<'a> {
         }
         execution.update_pending_index();
         execution.void_cancelled_auctions(parent.time_ms, balances);
+        if let Some(recovery) = input.recovery {
+            execution.void_lost_auctions(&recovery.lost_sealing_keys, parent.time_ms, balances);
+            execution.update_pending_index();
+        }
         execution.market.offer_grace_for_postponements(input.time_ms);
         execution.apply_cutoffs(&parent.auctions, parent.time_ms, input, balances);
         execution.visit_deferred_books(balances);

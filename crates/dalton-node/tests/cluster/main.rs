@@ -3,6 +3,7 @@
 mod archives;
 mod bad_input;
 mod certification;
+mod chain_recovery;
 mod clocks;
 mod compatibility;
 mod fairness;

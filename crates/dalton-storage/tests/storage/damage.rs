@@ -204,10 +204,9 @@ fn later_data_frame_shows_that_a_damaged_one_was_synced() {
     assert_eq!(reader.list_gaps(Height(3)), [1..2, 3..4]);
 }
 
-/// The write-ahead log keeps the prepare vote, which states that the validator holds the batches.
+/// A peer supplies the batch, or `dalton chain recover` discards the block. Both need the log's votes.
 #[test]
-#[should_panic(expected = "a batch of the prepared block is lost without a rejoin")]
-fn known_issue_a_damaged_data_log_loses_a_batch_of_a_prepared_block() {
+fn a_damaged_batch_of_a_prepared_block_is_dropped_and_the_votes_are_kept() {
     let prepared = &BLOCKS[BLOCK_COUNT];
     let batch = &prepared.batches[0];
     assert!(Fixture::from_image(&IMAGE).open_session().recovered.batches.contains(batch));
@@ -220,11 +219,7 @@ fn known_issue_a_damaged_data_log_loses_a_batch_of_a_prepared_block() {
     });
     *stored_byte.expect("the data log holds the batch") ^= 1;
     let recovered = Fixture::from_image(&image).open_session().recovered;
-    if !recovered.voting_state.requires_rejoin {
-        assert!(recovered.proposals.last() == Some(&create_proposal(prepared)));
-        assert!(
-            recovered.batches.contains(batch),
-            "a batch of the prepared block is lost without a rejoin"
-        );
-    }
+    assert!(!recovered.voting_state.requires_rejoin);
+    assert!(recovered.proposals.last() == Some(&create_proposal(prepared)));
+    assert!(recovered.batches.iter().all(|other| other.id != batch.id));
 }

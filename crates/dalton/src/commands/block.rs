@@ -82,7 +82,6 @@ fn describe_votes(
 /// `block` must be verified.
 fn describe_block(context: &ChainContext, block: &Block) -> Result<Report> {
     let (header, quorum) = (&block.certified.header, &block.time_votes.quorum);
-    let median_ms = quorum.find_median_ms(context).context("the block has no votes")?;
     let time_ms = header.time_ms;
     let vote_stake =
         context.validators.sum_stake(quorum.iter_readings().map(|vote| vote.validator));
@@ -96,6 +95,28 @@ fn describe_block(context: &ChainContext, block: &Block) -> Result<Report> {
         format_field("Rules version", u8::from(block.time_votes.rules_version)),
     ]
     .concat();
+    let mut json = json!({
+        "height": header.height,
+        "hash": header.get_hash(),
+        "block_time_ms": time_ms,
+        "block_time": format_time(time_ms),
+        "rules_version": block.time_votes.rules_version,
+        "header": header,
+        "transactions": block.entries,
+    });
+    if let Some(recovery) = &block.time_votes.recovery {
+        let mut report = Report::new(text, json);
+        let approver_count = block.certified.proof.votes.signers.len();
+        report.add_field(
+            "Recovery",
+            format!("approved by {approver_count} validators"),
+            "recovery",
+            recovery,
+        );
+        super::chain_recover::add_recovery_fields(&mut report, context, recovery);
+        return Ok(report);
+    }
+    let median_ms = quorum.find_median_ms(context).context("the block has no votes")?;
     let marker = (Stake(vote_stake.0 / 2), "  <- median");
     let time_votes = describe_votes(context, quorum, time_ms, marker, &mut text);
     text += &format!(
@@ -117,17 +138,8 @@ fn describe_block(context: &ChainContext, block: &Block) -> Result<Report> {
     for (index, entry) in block.entries.iter().flatten().enumerate() {
         text += &format!("\n{index:>5}  {}  {}", entry.id, format_result(entry.result));
     }
-    let json = json!({
-        "height": header.height,
-        "hash": header.get_hash(),
-        "block_time_ms": time_ms,
-        "block_time": format_time(time_ms),
-        "median_ms": median_ms,
-        "time_votes": time_votes,
-        "cutoff_closes": cutoff_closes,
-        "rules_version": block.time_votes.rules_version,
-        "header": header,
-        "transactions": block.entries,
-    });
+    json["median_ms"] = json!(median_ms);
+    json["time_votes"] = json!(time_votes);
+    json["cutoff_closes"] = json!(cutoff_closes);
     Ok(Report::new(text, json))
 }

@@ -11,6 +11,7 @@ mod auction;
 mod block;
 mod ceremony;
 mod chain;
+mod chain_recover;
 mod checkpoint;
 mod clock;
 mod demo;

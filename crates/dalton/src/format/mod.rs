@@ -257,6 +257,12 @@ fn add_block(
     let total_stake = validators.get_total_stake();
     let stake_text = format!("{} validators, stake {signed_stake} of {total_stake}", signers.len());
     report.add_field("Signed by", stake_text, "signed_stake", signed_stake);
+    let boundaries = configurations.iter().map(|proof| proof.block.proof.votes.target);
+    if let Some(last) = boundaries.filter(|it| it.view == dalton_types::View::RECOVERY).max() {
+        let text =
+            format!("last at height {}, approved by over two thirds of the stake", last.height);
+        report.add_field("Chain recovery", text, "last_recovery_height", last.height);
+    }
     report.json["total_stake"] = json!(total_stake);
     report.json["height"] = json!(block.header.height);
     report.json["block_time_ms"] = json!(block.header.time_ms);

@@ -8,6 +8,7 @@ mod auction;
 mod bare_cutoff;
 mod bid_sheet;
 mod ceremony;
+mod chain_recover;
 mod checkpoint;
 mod demo;
 mod descriptors;

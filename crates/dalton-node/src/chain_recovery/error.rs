@@ -1,0 +1,69 @@
+//! Why a step of a chain recovery is refused.
+
+use std::path::PathBuf;
+
+use dalton_types::{CertificateError, Digest, Epoch, Height, Stake, ValidatorIndex};
+
+use crate::NodeError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum RecoveryError {
+    #[error(transparent)]
+    Node(Box<NodeError>),
+    #[error("{kind} file {}: {cause}", path.display())]
+    File { kind: &'static str, path: PathBuf, cause: String },
+    #[error("the report of validator {validator} {cause}; leave it out")]
+    InvalidReport { validator: ValidatorIndex, cause: &'static str },
+    #[error("validator {0} has two different reports; give only its last one")]
+    DuplicateReport(ValidatorIndex),
+    #[error(
+        "the report of validator {validator} is from epoch {found}, but the chain is in epoch \
+         {current}; start that validator until it has the others' height, stop it and export again"
+    )]
+    OutdatedReport { validator: ValidatorIndex, found: Epoch, current: Epoch },
+    #[error(
+        "the reports are from stake {reported}, but a recovery needs {required}; validators that \
+         lost their disks must export too"
+    )]
+    TooFewReports { reported: Stake, required: Stake },
+    #[error("the reports hold {0} uncommitted blocks; the limit is {limit}", limit = super::execution::MAX_PROPOSAL_COUNT)]
+    TooManyBlocks(usize),
+    #[error("the certificate of block {height} is invalid: {cause}")]
+    InvalidCertificate { height: Height, cause: CertificateError },
+    #[error("a certificate shows another block at height {0} than this chain has")]
+    ConflictingCertificate(Height),
+    #[error(
+        "block {height} is certified, but the available blocks do not lead to it from height \
+         {stored}, and a recovery never discards a certified block. If this validator is behind, \
+         start it until it has the others' height, or run `dalton archive restore`; otherwise add \
+         the report or archive that holds the blocks"
+    )]
+    MissingCertifiedBlock { height: Height, stored: Height },
+    #[error(
+        "the proposal's recovery block {proposed} differs from the recovery block {derived} that \
+         follows from it together with this validator's data; make a new proposal that includes \
+         this validator's report and certificates"
+    )]
+    DifferentRecovery { proposed: Height, derived: Height },
+    #[error("the proposal's headers are not a chain that ends in its recovery block")]
+    MalformedProposal,
+    #[error(
+        "this key has approved recovery {hash} at height {height}, and each key approves only one"
+    )]
+    AlreadyApproved { hash: Digest, height: Height },
+    #[error("the approval of validator {0} is for another recovery")]
+    InvalidApproval(ValidatorIndex),
+    #[error("the approvals do not certify block {height}: {cause}")]
+    Unapproved { height: Height, cause: CertificateError },
+    #[error(
+        "block {height} of the proposal does not follow from this data directory, which is at \
+         height {stored}; if it is behind, start the validator until it has the others' height"
+    )]
+    UnreachableBlock { height: Height, stored: Height },
+}
+
+impl<Cause: Into<NodeError>> From<Cause> for RecoveryError {
+    fn from(cause: Cause) -> Self {
+        Self::Node(Box::new(cause.into()))
+    }
+}

@@ -1,0 +1,209 @@
+//! The files that validators exchange in a chain recovery. None holds a key or a sealing share.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use dalton_archive::{Archive, Store};
+use dalton_client::files::{self, AnyCertificate};
+use dalton_types::{
+    Batch, BatchId, BlockHeader, BlockRecord, BlockVotes, CertifiedHeader, ChainContext,
+    ChainRecovery, CommittedBlock, ConfigurationProof, Digest, Domain, Epoch, Height, Proposal,
+    QuorumCertificate, RecoveryReporter, RoundNumber, Signable, Signature, View, Vote, VoteTarget,
+    decode, encode,
+};
+
+use super::execution::MAX_CHAIN_LENGTH;
+use super::{RecoveryError, Result};
+
+const MAX_FILE_BYTES: u64 = 4 << 30;
+/// The committed blocks that a report or an archive contributes. A validator that is further behind
+/// first fetches the others from its peers.
+pub const TAIL_BLOCK_COUNT: u64 = 32;
+
+pub trait RecoveryFile: BorshSerialize + BorshDeserialize {
+    const KIND: &'static str;
+
+    /// Only its owner can read the file, because blocks hold private transactions.
+    fn save_file(&self, path: &Path) -> Result<()> {
+        let content = encode(self);
+        let bytes = [&get_magic(Self::KIND)[..], &content, &Digest::hash_bulk(&content).0].concat();
+        Ok(files::save_private_file(Self::KIND, path, &bytes)?)
+    }
+
+    fn load_file(path: &Path) -> Result<Self> {
+        let create_error =
+            |cause| RecoveryError::File { kind: Self::KIND, path: path.into(), cause };
+        let mut bytes = Vec::new();
+        File::open(path)
+            .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes))
+            .map_err(|error| create_error(error.to_string()))?;
+        if bytes.len() as u64 > MAX_FILE_BYTES {
+            return Err(create_error(format!(
+                "it is larger than the limit of {MAX_FILE_BYTES} bytes"
+            )));
+        }
+        let content = (bytes.strip_prefix(&get_magic(Self::KIND)[..]))
+            .ok_or_else(|| create_error(format!("it is not a {} of this release", Self::KIND)))?;
+        let (content, checksum) =
+            content.split_at(content.len().saturating_sub(size_of::<Digest>()));
+        if Digest::hash_bulk(content).0 != checksum {
+            return Err(create_error("it is truncated or damaged; copy it again".into()));
+        }
+        decode(content).map_err(|error| create_error(error.to_string()))
+    }
+}
+
+fn get_magic(kind: &str) -> Vec<u8> {
+    format!("dalton {kind} 1\n").into_bytes()
+}
+
+/// What a validator states about its own disk.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    pub reporter: RecoveryReporter,
+    /// It votes again only in a later epoch.
+    pub epoch: Epoch,
+    pub height: Height,
+    pub last_block: Option<CertifiedHeader>,
+    pub highest_certificate: Option<Arc<QuorumCertificate>>,
+    pub last_prepared: Option<VoteTarget>,
+    /// The rounds of key generation whose shares it holds.
+    pub share_rounds: Vec<RoundNumber>,
+}
+
+impl Signable for Report {
+    const DOMAIN: Domain = Domain::RecoveryReport;
+}
+
+/// The input of a recovery. Nothing in it is trusted before it is verified.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct RecoveryEvidence {
+    pub reports: Vec<(Report, Signature)>,
+    pub(super) configurations: Vec<ConfigurationProof>,
+    pub(super) certificates: Vec<CertifiedHeader>,
+    pub(super) records: Vec<BlockRecord>,
+    pub(super) proposals: Vec<Proposal>,
+    pub(super) batches: BTreeMap<BatchId, Arc<Batch>>,
+}
+
+impl RecoveryFile for RecoveryEvidence {
+    const KIND: &'static str = "recovery report";
+}
+
+fn merge_items<T: PartialEq>(items: &mut Vec<T>, others: impl IntoIterator<Item = T>) {
+    let known_count = items.len();
+    for other in others {
+        if !items[..known_count].contains(&other) {
+            items.push(other);
+        }
+    }
+}
+
+impl RecoveryEvidence {
+    pub fn merge_evidence(&mut self, other: Self) {
+        merge_items(&mut self.reports, other.reports);
+        merge_items(&mut self.configurations, other.configurations);
+        merge_items(&mut self.certificates, other.certificates);
+        merge_items(&mut self.records, other.records);
+        merge_items(&mut self.proposals, other.proposals);
+        self.add_batches(other.batches.into_values());
+    }
+
+    pub(super) fn add_batches(&mut self, batches: impl IntoIterator<Item = Arc<Batch>>) {
+        for batch in batches {
+            if !self.batches.contains_key(&batch.id) && batch.matches_id() {
+                self.batches.insert(batch.id, batch);
+            }
+        }
+    }
+
+    pub(super) fn add_block(&mut self, block: &CommittedBlock) {
+        merge_items(&mut self.records, [block.record.clone()]);
+        self.add_batches(block.batches.iter().cloned());
+    }
+
+    pub(super) fn find_batches(
+        &self,
+        ids: impl Iterator<Item = BatchId>,
+    ) -> Option<Vec<Arc<Batch>>> {
+        ids.map(|id| self.batches.get(&id).cloned()).collect()
+    }
+
+    /// The recovery must then extend the block of this client's certificate.
+    pub fn add_certificate_file(&mut self, genesis: &ChainContext, path: &Path) -> Result<()> {
+        let (result, configurations, block) = match files::load_any_certificate(path)? {
+            AnyCertificate::Event(it) => (it.verify(genesis), it.configurations, it.block),
+            AnyCertificate::Transaction(files::CertificateFile { certificate: it, .. }) => {
+                (it.verify(genesis), it.configurations, it.block)
+            }
+        };
+        result.map_err(|error| RecoveryError::File {
+            kind: "certificate",
+            path: path.into(),
+            cause: error.to_string(),
+        })?;
+        merge_items(&mut self.configurations, configurations.iter().cloned());
+        merge_items(&mut self.certificates, [Arc::unwrap_or_clone(block)]);
+        Ok(())
+    }
+
+    /// Adds the archive's last blocks, which the recovery must then extend.
+    pub async fn add_archive(&mut self, genesis: Arc<ChainContext>, store: Store) -> Result<()> {
+        let archive = Archive::open(store, genesis).await?;
+        merge_items(&mut self.configurations, archive.get_configurations().get_proofs().to_vec());
+        let last_height = archive.get_end().last_height;
+        for height in last_height.subtract_blocks(TAIL_BLOCK_COUNT).0 + 1..=last_height.0 {
+            let block = archive.read_block(Height(height)).await?;
+            self.add_block(&block);
+            merge_items(&mut self.certificates, [get_certified_header(&block.record)]);
+        }
+        Ok(())
+    }
+}
+
+pub fn get_certified_header(record: &BlockRecord) -> CertifiedHeader {
+    CertifiedHeader { header: record.header.clone(), proof: record.proof.clone() }
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub struct RecoveryProposal {
+    /// Of the prepared blocks, and then of the recovery block.
+    pub headers: Vec<BlockHeader>,
+    pub recovery: ChainRecovery,
+    pub evidence: RecoveryEvidence,
+}
+
+impl RecoveryFile for RecoveryProposal {
+    const KIND: &'static str = "recovery proposal";
+}
+
+impl RecoveryProposal {
+    /// Returns the header of the recovery block, whose hash covers the other headers and `recovery`.
+    pub(super) fn check_headers(&self) -> Result<&BlockHeader> {
+        let votes_hash = BlockVotes::from(self.recovery.clone()).get_hash();
+        let is_chain = self.headers.len() <= MAX_CHAIN_LENGTH + 1
+            && self.headers.is_sorted_by(|parent, child| child.parent_hash == parent.get_hash());
+        let last =
+            self.headers.last().filter(|last| is_chain && last.time_votes_hash == votes_hash);
+        last.ok_or(RecoveryError::MalformedProposal)
+    }
+}
+
+/// One validator's commit vote for each header of a proposal.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RecoveryApproval {
+    pub votes: Vec<Vote>,
+}
+
+impl RecoveryFile for RecoveryApproval {
+    const KIND: &'static str = "recovery approval";
+}
+
+pub fn create_target(header: &BlockHeader) -> VoteTarget {
+    let BlockHeader { epoch, height, .. } = *header;
+    VoteTarget { epoch, view: View::RECOVERY, height, header_hash: header.get_hash() }
+}

@@ -1,0 +1,158 @@
+//! Derives the recovery that follows from a set of evidence.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use dalton_bft::recovery::SurvivingBlocks;
+use dalton_types::{
+    Application, AuctionId, AuctionPhase, BlockHeader, CertifiedHeader, ChainContext,
+    ChainRecovery, Phase, SealingKey, SealingState, SharedKey, ValidatorIndex, VoidReason,
+};
+
+use super::execution::{get_block_id, get_parent_id};
+use super::files::Report;
+use super::local::LocalValidator;
+use super::{RecoveryError, RecoveryEvidence, Result};
+
+#[derive(Clone, Debug)]
+pub struct RecoveryPlan {
+    /// Of the prepared blocks, and then of the recovery block.
+    pub headers: Vec<BlockHeader>,
+    pub recovery: ChainRecovery,
+    /// That of the recovery block.
+    pub context: Arc<ChainContext>,
+    pub voided_auctions: Vec<AuctionId>,
+}
+
+impl RecoveryPlan {
+    pub fn get_recovery_header(&self) -> &BlockHeader {
+        self.headers.last().expect("a plan ends with its recovery block")
+    }
+}
+
+type Reports<'a> = BTreeMap<ValidatorIndex, &'a Report>;
+
+impl LocalValidator {
+    /// The votes of `own_report` count, but it does not become one of the recovery's reporters.
+    pub fn plan_recovery(
+        &mut self,
+        evidence: &RecoveryEvidence,
+        own_report: Option<&Report>,
+    ) -> Result<RecoveryPlan> {
+        self.replay_evidence(evidence)?;
+        let blocks = self.execute_proposals(evidence)?;
+        let all_reports = evidence.reports.iter().map(|(report, _)| report).chain(own_report);
+        let mut surviving = SurvivingBlocks {
+            root: get_block_id(self.get_last_header()),
+            parents: blocks.iter().map(|(&id, it)| (id, get_parent_id(it.get_header()))).collect(),
+            committed: Vec::from_iter(
+                self.recovered.recent_blocks.last().map(|it| it.proof.votes.target),
+            ),
+            certified: Vec::new(),
+            prepared: Vec::new(),
+        };
+        let last_blocks = all_reports.clone().filter_map(|report| report.last_block.as_ref());
+        for block in last_blocks.chain(&evidence.certificates) {
+            self.check_certificate(block)?;
+            surviving.committed.push(block.proof.votes.target);
+        }
+        let (context, latest) =
+            (self.ledger.get_context(), self.membership.configurations.get_latest());
+        for report in all_reports {
+            surviving.prepared.extend(report.last_prepared.filter(|it| it.epoch >= context.epoch));
+            if let Some(certificate) = &report.highest_certificate
+                && certificate.target.epoch >= context.epoch
+            {
+                let is_signed = [context, &latest].iter().any(|it| certificate.verify(it).is_ok());
+                if certificate.phase != Phase::Prepare || !is_signed {
+                    let (validator, cause) =
+                        (report.reporter.validator, "has an invalid prepare certificate");
+                    return Err(RecoveryError::InvalidReport { validator, cause });
+                }
+                surviving.certified.push(certificate.target);
+            }
+        }
+        let stored = self.ledger.get_height();
+        let chain = (surviving.select_chain())
+            .map_err(|height| RecoveryError::MissingCertifiedBlock { height, stored })?;
+
+        let reports = verify_reports(context, evidence)?;
+        let tip = chain.blocks.last().map(|id| &blocks[id]);
+        let parent = tip.map_or(self.get_last_header(), |tip| tip.get_header());
+        let sealing =
+            tip.map_or(self.ledger.get_sealing_state(), |tip| tip.overlay.get_sealing_state());
+        let recovery = ChainRecovery {
+            time_ms: parent.time_ms.add_ms(1),
+            reporters: reports.values().map(|report| report.reporter).collect(),
+            discarded_height: chain.discarded_height,
+            lost_sealing_keys: list_lost_keys(sealing, &reports),
+        };
+        let last = (self.execute_recovery(&blocks, get_block_id(parent), recovery.clone()))
+            .expect("a recovery block can follow any block");
+        let validators = &last.context.validators;
+        let (reported, required) =
+            (validators.sum_stake(reports.into_keys()), validators.get_quorum_stake());
+        if reported < required {
+            return Err(RecoveryError::TooFewReports { reported, required });
+        }
+        let auctions =
+            last.block.record.get_events().iter().filter_map(|event| event.get_auction());
+        let voided = auctions.filter(|auction| {
+            matches!(auction.phase, AuctionPhase::Voided { reason: VoidReason::SharesLost, .. })
+        });
+        let kept = chain.blocks.iter().map(|id| &blocks[id]).chain([&last]);
+        Ok(RecoveryPlan {
+            headers: kept.map(|block| block.get_header().clone()).collect(),
+            voided_auctions: voided.map(|auction| auction.summary.id).collect(),
+            recovery,
+            context: Arc::clone(&last.context),
+        })
+    }
+
+    /// Verifies `block`, and compares its headers with those that the ledger has passed.
+    fn check_certificate(&self, block: &CertifiedHeader) -> Result<()> {
+        let (chain, height) = (self.membership.configurations.get_chain(), block.header.height);
+        (chain.find_header_context(&block.header).and_then(|context| block.verify(context)))
+            .map_err(|cause| RecoveryError::InvalidCertificate { height, cause })?;
+        for header in [&block.header].into_iter().chain(&block.proof.descendants) {
+            if self.find_header(header.height)?.is_some_and(|stored| stored != *header) {
+                return Err(RecoveryError::ConflictingCertificate(header.height));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn verify_reports<'a>(
+    context: &ChainContext,
+    evidence: &'a RecoveryEvidence,
+) -> Result<Reports<'a>> {
+    let mut reports = Reports::new();
+    for (report, signature) in &evidence.reports {
+        let (validator, current) = (report.reporter.validator, context.epoch);
+        if !context.verify_message(validator, report, *signature) {
+            let cause = "is not signed by its key on this chain";
+            return Err(RecoveryError::InvalidReport { validator, cause });
+        }
+        // The validator may have voted again since.
+        if report.epoch < current {
+            return Err(RecoveryError::OutdatedReport { validator, found: report.epoch, current });
+        }
+        if reports.insert(validator, report).is_some() {
+            return Err(RecoveryError::DuplicateReport(validator));
+        }
+    }
+    Ok(reports)
+}
+
+/// Returns the keys of which the reporters have lost so many shares that the rest open nothing. A
+/// validator with its log can compute missing shares from the ledger.
+fn list_lost_keys(sealing: &SealingState, reports: &Reports<'_>) -> Vec<SealingKey> {
+    let is_lost = |SharedKey { round, .. }: &&SharedKey| {
+        let holders = round.players.iter().filter_map(|(holder, _)| reports.get(holder));
+        let lost =
+            holders.filter(|it| !it.reporter.has_log && !it.share_rounds.contains(&round.number));
+        3 * lost.count() >= round.players.len()
+    };
+    sealing.keys.iter().filter(is_lost).map(|shared| shared.key).collect()
+}

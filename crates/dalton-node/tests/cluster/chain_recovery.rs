@@ -1,0 +1,336 @@
+//! The rules of a chain recovery. `dalton/tests/cli/chain_recover.rs` runs the whole drill.
+
+use std::fs;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use dalton_client::files;
+use dalton_consensus::Message;
+use dalton_node::chain_recovery::*;
+use dalton_types::*;
+use dalton_validator::{Action, PeerMessage, StateMachine};
+
+use crate::harness::{Cluster, assert_same_position, commit_transaction, wait_until};
+use crate::interception::{assert_log_is_kept, replace_actions};
+
+fn copy_file<File: RecoveryFile>(file: &File) -> File {
+    decode(&encode(file)).unwrap()
+}
+
+#[track_caller]
+fn assert_refused<T>(result: Result<T, RecoveryError>, expected_cause: &str) {
+    let message = result.err().expect("the step is not refused").to_string();
+    assert!(message.contains(expected_cause), "{message}");
+}
+
+impl Cluster {
+    fn stop_running_nodes(&mut self) {
+        self.nodes.iter_mut().filter_map(Option::take).for_each(|node| node.stop_node().unwrap());
+    }
+
+    fn delete_data_directory(&self, index: usize) {
+        fs::remove_dir_all(&self.configs[index].data_directory).unwrap();
+    }
+
+    fn export_reports(&self, indexes: Range<usize>) -> RecoveryEvidence {
+        let mut evidence = RecoveryEvidence::default();
+        indexes.for_each(|index| {
+            evidence.merge_evidence(export_report(&self.configs[index]).unwrap())
+        });
+        evidence
+    }
+
+    fn propose_from_reports(&self, indexes: Range<usize>) -> RecoveryProposal {
+        propose_recovery(&self.configs[indexes.start], self.export_reports(indexes)).unwrap().0
+    }
+
+    fn approve_recovery(
+        &self,
+        index: usize,
+        proposal: &RecoveryProposal,
+    ) -> Result<RecoveryApproval, RecoveryError> {
+        CheckedRecovery::check_proposal(
+            &self.configs[index],
+            copy_file(proposal),
+            Default::default(),
+        )?
+        .sign_approval()
+    }
+
+    fn approve_and_install(
+        &self,
+        indexes: Range<usize>,
+        proposal: &RecoveryProposal,
+    ) -> Vec<RecoveryApproval> {
+        let approvals =
+            Vec::from_iter(indexes.clone().map(|it| self.approve_recovery(it, proposal).unwrap()));
+        for config in &self.configs[indexes] {
+            assert!(install_recovery(config, copy_file(proposal), &approvals).unwrap());
+        }
+        approvals
+    }
+
+    fn assert_awaits_epoch(&mut self, index: usize) {
+        self.start_node(
+            index,
+            Some(Box::new(|validator, _| {
+                assert!(validator.is_awaiting_epoch());
+                Box::new(validator)
+            })),
+        );
+        self.stop_node(index);
+    }
+
+    /// Runs four validators until each has logged a prepare certificate for the block of
+    /// `transaction`. They send no commit vote for it.
+    async fn prepare_without_commit(&mut self, transaction: &Transaction) {
+        let certified_count = Arc::new(AtomicUsize::new(0));
+        for index in 0..4 {
+            let (bytes, certified_count) = (encode(transaction), certified_count.clone());
+            let (mut batch_ids, mut height, mut is_certified) = (Vec::new(), None, false);
+            let wrap_validator = replace_actions(move |validator| {
+                loop {
+                    let action = validator.poll_action()?;
+                    match &action {
+                        Action::StoreBatch(batch)
+                            if find_bytes(&batch.payload, &bytes).is_some() =>
+                        {
+                            batch_ids.push(batch.id)
+                        }
+                        Action::Persist { entry, batch_ids: Some(ids), .. }
+                            if ids.iter().any(|id| batch_ids.contains(id)) =>
+                        {
+                            height = height.or(entry.voting_state.last_prepared.map(|it| it.height))
+                        }
+                        Action::Broadcast(PeerMessage::Consensus(Message::Vote(vote)))
+                        | Action::Send {
+                            message: PeerMessage::Consensus(Message::Vote(vote)),
+                            ..
+                        } if vote.phase == Phase::Commit
+                            && height.is_some_and(|it| it <= vote.target.height) =>
+                        {
+                            certified_count.fetch_add((!is_certified).into(), Relaxed);
+                            is_certified = true;
+                            continue;
+                        }
+                        _ => {}
+                    }
+                    return Some(action);
+                }
+            });
+            self.start_node(index, Some(wrap_validator));
+        }
+        let client = self.create_client();
+        tokio::select! {
+            outcome = client.submit(transaction.clone()) => panic!("{outcome:?}"),
+            () = wait_until(async || certified_count.load(Relaxed) == 4) => {}
+        }
+        self.stop_running_nodes();
+    }
+
+    fn damage_stored_copies(&self, index: usize, transaction: &Transaction) {
+        let path = self.configs[index].data_directory.join("data/000000000000");
+        let mut bytes = fs::read(&path).unwrap();
+        assert!(find_bytes(&bytes, &encode(transaction)).is_some());
+        while let Some(offset) = find_bytes(&bytes, &encode(transaction)) {
+            bytes[offset] ^= 1;
+        }
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+fn find_bytes(bytes: &[u8], pattern: &[u8]) -> Option<usize> {
+    bytes.windows(pattern.len()).position(|window| window == pattern)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_prepared_block_commits_and_a_validator_that_took_no_part_follows() {
+    let mut cluster = Cluster::create(4, |_| {});
+    let transfer = cluster.sign_transfer(1);
+    cluster.prepare_without_commit(&transfer).await;
+    for index in 0..2 {
+        fs::remove_dir_all(cluster.configs[index].data_directory.join("wal")).unwrap();
+    }
+    let proposal = cluster.propose_from_reports(0..3);
+    assert_eq!(proposal.recovery.discarded_height, None);
+    cluster.approve_and_install(0..3, &proposal);
+
+    cluster.start_nodes(0..3).await;
+    let certificate = commit_transaction(&cluster.create_client(), transfer).await;
+    assert!(proposal.headers.contains(&certificate.block.header));
+    cluster.start_node(3, Some(assert_log_is_kept()));
+    cluster.stop_node(2);
+    assert_eq!(cluster.commit_transfers(1).await[0].1.configurations.len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_prepared_block_that_ends_its_epoch_commits() {
+    let mut cluster = Cluster::create(4, |_| {});
+    let key = &cluster.chain.validator_keys[3];
+    let body = TransactionBody {
+        sender: key.get_public_key(),
+        operation: Operation::Rejoin { incarnation: Nonce::ZERO },
+        ..cluster.sign_transfer(1).get_body().clone()
+    };
+    cluster.prepare_without_commit(&Transaction::sign(key, body)).await;
+    let proposal = cluster.propose_from_reports(0..3);
+    let [.., parent, last] = &proposal.headers[..] else { panic!("no prepared block is kept") };
+    assert_eq!((parent.ends_epoch, parent.epoch, last.epoch), (true, Epoch(0), Epoch(1)));
+    cluster.approve_and_install(0..3, &proposal);
+    cluster.start_nodes(1..4).await;
+    assert!(cluster.commit_transfers(1).await[0].1.block.header.epoch >= Epoch(2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_prepared_block_is_discarded_only_if_every_copy_is_damaged() {
+    let mut cluster = Cluster::create(4, |_| {});
+    let transfer = cluster.sign_transfer(1);
+    cluster.prepare_without_commit(&transfer).await;
+    (0..3).for_each(|index| cluster.damage_stored_copies(index, &transfer));
+    let proposal = cluster.propose_from_reports(0..3);
+    assert!(proposal.recovery.discarded_height.is_some());
+    assert_refused(cluster.approve_recovery(3, &proposal), "differs from the recovery block");
+
+    cluster.damage_stored_copies(3, &transfer);
+    let proposal = cluster.propose_from_reports(0..4);
+    assert!(proposal.recovery.discarded_height.is_some());
+    cluster.approve_and_install(0..3, &proposal);
+    cluster.start_nodes(0..4).await;
+    let certificate = commit_transaction(&cluster.create_client(), transfer).await;
+    assert!(certificate.block.header.height > proposal.headers.last().unwrap().height);
+    cluster.wait_for_status(3, |status| status.is_voting && status.epoch > Epoch(1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_certificate_beyond_the_surviving_data_prevents_a_recovery() {
+    let mut cluster = Cluster::create(4, |_| {});
+    cluster.start_nodes(0..3).await;
+    let (_, certificate) = cluster.commit_transfers(1).await.remove(0);
+    cluster.stop_running_nodes();
+    (0..3).for_each(|index| cluster.delete_data_directory(index));
+    let proposal = cluster.propose_from_reports(0..4);
+
+    let path = cluster.directory.path().join("certificate.json");
+    files::save_certificate(&path, &files::CertificateFile { certificate, transaction: None })
+        .unwrap();
+    let mut evidence = cluster.export_reports(0..4);
+    evidence.add_certificate_file(&cluster.chain.context, &path).unwrap();
+    let (config, expected_cause) = (&cluster.configs[3], "never discards a certified block");
+    assert_refused(propose_recovery(config, copy_file(&evidence)), expected_cause);
+    assert_refused(CheckedRecovery::check_proposal(config, proposal, evidence), expected_cause);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_halts_if_a_recovery_has_discarded_its_committed_blocks() {
+    let mut cluster = Cluster::start(4).await;
+    cluster.wait_for_height(3, Height(2)).await;
+    cluster.stop_running_nodes();
+    (0..3).for_each(|index| cluster.delete_data_directory(index));
+    cluster.approve_and_install(0..3, &cluster.propose_from_reports(0..3));
+    cluster.start_nodes(0..3).await;
+    cluster.start_node(3, None);
+    let error = cluster.wait_for_failure(3).await.to_string();
+    assert!(error.contains("recovery has discarded it"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_quorum_of_distinct_valid_approvals_is_installed() {
+    let cluster = Cluster::create(4, |_| {});
+    assert_refused(propose_recovery(&cluster.configs[0], cluster.export_reports(0..2)), "needs 3");
+    let mut forged_reports = cluster.export_reports(0..3);
+    forged_reports.reports[0].0.reporter.has_log = false;
+    assert_refused(propose_recovery(&cluster.configs[0], forged_reports), "not signed by its key");
+
+    let [proposal, other_proposal] =
+        [0..3, 0..4].map(|indexes| cluster.propose_from_reports(indexes));
+    let [first, second] = [0, 1].map(|index| cluster.approve_recovery(index, &proposal).unwrap());
+    let mut forged = second.clone();
+    forged.votes[0].signer.validator = ValidatorIndex(2);
+    for (third, expected_cause) in [
+        (second.clone(), "a quorum needs 3"),
+        (forged, "a quorum needs 3"),
+        (cluster.approve_recovery(3, &other_proposal).unwrap(), "for another recovery"),
+    ] {
+        let approvals = [first.clone(), second.clone(), third];
+        assert_refused(
+            install_recovery(&cluster.configs[0], copy_file(&proposal), &approvals),
+            expected_cause,
+        );
+    }
+    assert_eq!(cluster.export_reports(0..1).reports[0].0.height, Height(0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_approval_binds_the_key_on_any_data_directory() {
+    let mut cluster = Cluster::create(4, |_| {});
+    let proposal = cluster.propose_from_reports(0..3);
+    cluster.assert_awaits_epoch(0);
+    cluster.approve_recovery(3, &proposal).unwrap();
+    cluster.assert_awaits_epoch(3);
+    let other_proposal = cluster.propose_from_reports(0..4);
+    assert_refused(cluster.approve_recovery(3, &other_proposal), "each key approves only one");
+
+    // This equals a backup from before the approval.
+    cluster.delete_data_directory(3);
+    dalton_node::init_node(&cluster.configs[3]).unwrap();
+    cluster.assert_awaits_epoch(3);
+    assert_refused(cluster.approve_recovery(3, &other_proposal), "each key approves only one");
+    cluster.approve_recovery(3, &proposal).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_loss_needs_a_second_recovery() {
+    let mut cluster = Cluster::create(4, |_| {});
+    let proposal = cluster.propose_from_reports(0..4);
+    let approvals = cluster.approve_and_install(0..4, &proposal);
+    cluster.start_nodes(0..4).await;
+    let (transfer, certificate) = cluster.commit_transfers(1).await.remove(0);
+    cluster.stop_running_nodes();
+    cluster.delete_data_directory(0);
+    fs::remove_dir_all(cluster.configs[1].data_directory.join("wal")).unwrap();
+    for index in 0..2 {
+        cluster.export_reports(index..index + 1);
+        assert!(
+            !install_recovery(&cluster.configs[index], copy_file(&proposal), &approvals).unwrap()
+        );
+        cluster.assert_awaits_epoch(index);
+    }
+
+    (0..4).for_each(|index| cluster.start_node(index, None));
+    cluster.wait_for_height(0, certificate.block.header.height).await;
+    cluster.stop_running_nodes();
+    cluster.approve_and_install(0..4, &cluster.propose_from_reports(0..4));
+    cluster.start_nodes(0..4).await;
+    assert_eq!(cluster.commit_transfers(1).await[0].1.configurations.len(), 2);
+    assert_same_position(
+        &commit_transaction(&cluster.create_client(), transfer).await,
+        &certificate,
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_disks_sync_a_snapshot_from_a_single_survivor() {
+    let mut cluster =
+        Cluster::create(4, |genesis| genesis.parameters.snapshot_interval_blocks = 16);
+    cluster.start_nodes(0..4).await;
+    let (transfer, certificate) = cluster.commit_transfers(1).await.remove(0);
+    cluster.wait_for_height(3, Height(SNAPSHOT_DISTANCE_BLOCKS + 40)).await;
+    (0..3).for_each(|index| cluster.stop_node(index));
+    let height = cluster.wait_for_status(3, |status| !status.is_available).await.committed_height;
+    for index in 0..3 {
+        cluster.delete_data_directory(index);
+        cluster.start_node(index, None);
+        cluster.wait_for_height(index, height).await;
+    }
+    cluster.stop_running_nodes();
+    let proposal = cluster.propose_from_reports(0..4);
+    assert_eq!(proposal.recovery.lost_sealing_keys.len(), 1);
+    cluster.approve_and_install(0..3, &proposal);
+    cluster.start_nodes(0..4).await;
+    cluster.commit_transfers(1).await;
+    assert_same_position(
+        &commit_transaction(&cluster.create_client(), transfer).await,
+        &certificate,
+    );
+}
