@@ -24,7 +24,7 @@ Only the chosen design was built. The others were rejected by argument.
 
 | Search | Bounds | States | Planted defects, all found |
 | --- | --- | --- | --- |
-| Retention, with the production selection rule | Two views, three blocks with a fork, any disk losses, every quorum of reports, any false claim of a prepare vote | RETENTION_STATES | `VoteAfterExport`, `IgnorePreparedBlocks`, `IgnoreCertificates`, `IgnoreViews` |
+| Retention, with the production selection rule | Two views, three blocks with a fork, every subset of the logs, any false claim of a prepare vote | 151,870 | `VoteAfterExport`, `IgnorePreparedBlocks`, `IgnoreCertificates`, `IgnoreViews` |
 | Approvals | Two proposals, three disk losses | 292,938 | `QuorumOneShort`, `SecondApproval`, `ApprovalRecordOnlyInDataDirectory`, `VoteAfterApproval`, `InstallWithoutNonce` |
 
 The voting and approval rules are restated in the model, and it has no unequal stakes and no prepared block that ends its epoch. The tests in

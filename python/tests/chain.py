@@ -84,9 +84,10 @@ class ValidatorSet:
         signers: Iterable[int] = (0, 1, 2),
         descendants: tuple[BlockHeader, ...] = (),
         is_commit: bool = True,
+        view: int = 1,
     ) -> CertifiedHeader:
         last = (header, *descendants)[-1]
-        target = VoteTarget(last.epoch, 1, last.height, hash_value(last))
+        target = VoteTarget(last.epoch, view, last.height, hash_value(last))
         data = self.encode_vote(target, is_commit)
         signatures = tuple(
             VoteSignature(i, TIME_MS, self.keys[i % len(self.keys)].sign_data(VOTE_DOMAIN, data))

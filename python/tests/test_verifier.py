@@ -238,6 +238,20 @@ def test_a_checkpoint_retires_validators_also_for_later_clients() -> None:
         verify_block(client.verifier, forged_block)
 
 
+def test_chain_recovery_needs_the_approvals_of_a_quorum() -> None:
+    recovered = ValidatorSet()
+    recovered.configuration = replace(FIRST.configuration, number=1)
+    block = recovered.certify_header(recovered.create_header(epoch=1))
+    proof = FIRST.prove_successor(recovered.configuration)
+    unapproved, approved = (
+        replace(proof, block=FIRST.certify_header(proof.block.header, signers, view=2**64 - 1))
+        for signers in ((0, 1), (0, 1, 2))
+    )
+    with pytest.raises(VerificationError, match="a quorum needs 3"):
+        verify_block(Verifier(FIRST.genesis), block, unapproved)
+    verify_block(Verifier(FIRST.genesis), block, approved)
+
+
 def test_configuration_proof_must_end_its_epoch() -> None:
     validators, successor = ValidatorSet(), ValidatorSet(number=1).configuration
     proof = validators.prove_successor(successor)

@@ -149,8 +149,7 @@ impl Model for Retention {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let create_validator = |_| Validator { log: Some(Log::default()), ..Validator::default() };
-        vec![State { validators: std::array::from_fn(create_validator), second_view_start: None }]
+        vec![State { validators: Default::default(), second_view_start: None }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {

@@ -48,6 +48,39 @@ fn only_its_auctioneer_or_an_operator_cancels_an_auction_and_only_once() {
 }
 
 #[test]
+fn a_chain_recovery_voids_and_refunds_only_the_auctions_of_a_lost_key() {
+    for is_lost in [false, true] {
+        let mut harness = Harness::new();
+        let initial_balances = harness.list_balances();
+        let closed_id = harness.create_auction(harness.create_terms());
+        harness.queue_bid(closed_id, 1, 0, 5000, 100);
+        harness.commit_after(1);
+        harness.close_auction(closed_id);
+        let open_id = harness.create_auction(harness.create_terms());
+        harness.queue_bid(open_id, 2, 0, 5000, 100);
+        harness.commit_after(1);
+
+        let block = harness.fixture.create_child(harness.fixture.get_time_after(1), &[]);
+        let recovery = ChainRecovery {
+            time_ms: block.time_ms,
+            reporters: Vec::new(),
+            discarded_height: None,
+            lost_sealing_keys: Vec::from_iter(is_lost.then(|| harness.get_auction(open_id).sealing_key)),
+        };
+        let (votes, ledger) = (recovery.into(), &mut harness.fixture.ledger);
+        let input = BlockInput::from_votes(ledger.get_context(), block.height, block.time_ms, &votes, &[]);
+        let (_, overlay) = ledger.execute_block(&[], &input);
+        ledger.commit_block(overlay);
+        for id in [closed_id, open_id] {
+            let phase = harness.get_auction(id).phase;
+            let is_voided = matches!(phase, AuctionPhase::Voided { reason: VoidReason::SharesLost, .. });
+            assert_eq!(is_voided, is_lost);
+        }
+        assert_eq!(harness.list_balances() == initial_balances, is_lost);
+    }
+}
+
+#[test]
 fn operator_controls_only_its_own_auctions_until_the_validators_approve() {
     let mut harness = Harness::without_sealing_key().generate_sealing_key();
     let other_auctioneer = harness.register_auctioneer();
