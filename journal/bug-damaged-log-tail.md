@@ -31,7 +31,7 @@ entry with a proposal rose from 1.2 to 1.3 ms to 1.5 to 1.6 ms, and without one 
 **Test.** `damage_to_the_last_wal_frame_after_a_power_loss_forgets_no_entry`. The unchanged
 `power_loss_during_a_wal_write_recovers_the_old_or_new_entry` tears the copies too.
 
-**Expected to fail:** `known_issue_a_damaged_data_log_loses_a_batch_of_a_prepared_block`.
+That halt now ends with a [chain recovery](chain-recovery.md). Its expected-failure test demanded a rejoin, which would have erased the prepare certificate.
 
 ## 0.5.0: the frame first, and then its copy
 

@@ -192,7 +192,7 @@ fn describe_plan(plan: &RecoveryPlan, file_label: &str, file: Option<&Path>) -> 
     report.add_field("Keeps", text, "prepared_block_count", prepared_count);
     add_recovery_fields(&mut report, &plan.context, &plan.recovery);
     report.add_field(
-        "Voids auctions",
+        "Voids",
         format_list(&plan.voided_auctions),
         "voided_auctions",
         &plan.voided_auctions,
