@@ -45,7 +45,7 @@ pub fn install_recovery(
     }
 
     // After a later block, it may have rejoined and voted, and then have lost its log again.
-    let is_at_recovery = local.storage.get_reader().get_last_height() <= last.height;
+    let is_at_recovery = local.read_last_record()?.is_none_or(|it| it.header.height <= last.height);
     let record = ExportRecord::load(&local.storage, &local.recovered.voting_state)?;
     let resumes_voting = is_at_recovery
         && record.is_some_and(|record| {

@@ -7,8 +7,8 @@ use std::sync::mpsc;
 use dalton_ledger::Ledger;
 use dalton_storage::{Storage, StorageEvent};
 use dalton_types::{
-    Application, BlockHeader, Height, LogEntry, Nonce, Proposal, RecoveredState, RecoveryReporter,
-    VotingState, encode,
+    Application, BlockHeader, BlockRecord, Height, LogEntry, Nonce, Proposal, RecoveredState,
+    RecoveryReporter, VotingState, encode,
 };
 use dalton_validator::Identity;
 
@@ -137,10 +137,15 @@ impl LocalValidator {
         Ok(RecoveryEvidence { reports: vec![(report, signature)], ..evidence })
     }
 
+    /// Returns the highest intact block. A gap can separate it from the ledger.
+    pub fn read_last_record(&self) -> Result<Option<BlockRecord>> {
+        let reader = self.storage.get_reader();
+        let mut heights = (1..=reader.get_last_height().0).rev();
+        Ok(heights.find_map(|height| reader.read_record(Height(height)).transpose()).transpose()?)
+    }
+
     pub fn create_report(&self, record: &ExportRecord) -> Result<Report> {
-        let (reader, state) = (self.storage.get_reader(), &record.voting_state);
-        let mut heights = (self.ledger.get_height().0.max(1)..=reader.get_last_height().0).rev();
-        let last_record = heights.find_map(|height| reader.read_record(Height(height)).transpose());
+        let state = &record.voting_state;
         Ok(Report {
             reporter: RecoveryReporter {
                 validator: self.identity.index,
@@ -149,7 +154,7 @@ impl LocalValidator {
             },
             epoch: record.epoch,
             height: self.ledger.get_height(),
-            last_block: last_record.transpose()?.as_ref().map(get_certified_header),
+            last_block: self.read_last_record()?.as_ref().map(get_certified_header),
             highest_certificate: state.highest_certificate.clone(),
             last_prepared: state.last_prepared,
             share_rounds: load_secrets(&self.storage)?.list_held_rounds(),

@@ -236,3 +236,34 @@ fn the_runbook_recovers_from_the_loss_of_three_of_seven_disks_under_load() {
         assert_eq!(validator["standing"]["penalty_count"], 0);
     }
 }
+
+#[test]
+fn discarding_a_prepared_block_needs_the_flag_to_propose_and_to_approve() {
+    let workspace = Workspace::new();
+    let mut testnet = workspace.start_testnet(1);
+    let transfer = "transfer --key alice.key --to operator.key --amount 1";
+    workspace.run_json(0, transfer);
+    testnet.stop_all().unwrap();
+    let (layout, validator) = (testnet.get_layout(), ValidatorIndex(0));
+    let segment = layout.get_data_directory(validator).join("data/000000000000");
+    fs::write(&segment, vec![0; fs::read(&segment).unwrap().len()]).unwrap();
+
+    let config = format!("--config {}", layout.get_config_file(validator).display());
+    workspace.run_json(0, &format!("chain recover export {config} --output report"));
+    workspace.assert_error(
+        1,
+        &format!("chain recover approve {config} report"),
+        "not a recovery proposal",
+    );
+    for step in ["propose report --output proposal", "approve proposal --output approval"] {
+        let command = format!("chain recover {step} {config}");
+        for flag in ["", "--discard-prepared 2"] {
+            workspace.assert_error(1, &format!("{command} {flag}"), "with --discard-prepared 1");
+        }
+        let summary = workspace.run_json(0, &format!("{command} --discard-prepared 1"));
+        assert_eq!(summary["discarded_height"], 1);
+    }
+    workspace.run_json(0, &format!("chain recover install {config} proposal approval"));
+    testnet.start_all(&Launcher::new(PROGRAM, ["node", "start", "--config"])).unwrap();
+    workspace.run_json(0, transfer);
+}

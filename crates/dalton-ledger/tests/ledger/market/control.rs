@@ -65,15 +65,19 @@ fn a_chain_recovery_voids_and_refunds_only_the_auctions_of_a_lost_key() {
             time_ms: block.time_ms,
             reporters: Vec::new(),
             discarded_height: None,
-            lost_sealing_keys: Vec::from_iter(is_lost.then(|| harness.get_auction(open_id).sealing_key)),
+            lost_sealing_keys: Vec::from_iter(
+                is_lost.then(|| harness.get_auction(open_id).sealing_key),
+            ),
         };
         let (votes, ledger) = (recovery.into(), &mut harness.fixture.ledger);
-        let input = BlockInput::from_votes(ledger.get_context(), block.height, block.time_ms, &votes, &[]);
+        let input =
+            BlockInput::from_votes(ledger.get_context(), block.height, block.time_ms, &votes, &[]);
         let (_, overlay) = ledger.execute_block(&[], &input);
         ledger.commit_block(overlay);
         for id in [closed_id, open_id] {
             let phase = harness.get_auction(id).phase;
-            let is_voided = matches!(phase, AuctionPhase::Voided { reason: VoidReason::SharesLost, .. });
+            let is_voided =
+                matches!(phase, AuctionPhase::Voided { reason: VoidReason::SharesLost, .. });
             assert_eq!(is_voided, is_lost);
         }
         assert_eq!(harness.list_balances() == initial_balances, is_lost);
