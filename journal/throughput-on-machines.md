@@ -10,3 +10,20 @@ it on 64 machines with half of their cores idle. Three questions remain that one
 3. At 40,000 tx/s, which stage holds the 12% over the network's floor?
 
 Sixteen machines would answer the second. The first and third depend on the number of peers, so the cluster has 64 validators and one client machine per region.
+
+## The first cluster
+
+Commit 44eabba4, AMD EPYC with IFMA, one run per row. The hosts withheld 0.3 to 0.6 cores from the average validator and up to 1.8 from a client machine, and the tunnel that
+adds the delay took 0.7 at 200,000 tx/s. So a validator had under three cores. The cluster was held for 14 minutes (69 core-hours), the last 4 of them idle, and then given back.
+
+| Scenario | p50 / p99, ms | Cores | Of them network, protocol, verification | Notes |
+| --- | --- | --- | --- | --- |
+| `reference` | 497 / 638 | 0.70 | 0.24, 0.18, 0.17 | As 0.4.0. Leader influence 16 ms; the machines' clocks were 17 ms apart |
+| `triple-load` | 549 / 833 | 1.29 | 0.36, 0.25, 0.49 | |
+| `high-load`, 45 s across a snapshot | 688 / 3,267 | 1.95 | 0.48, 0.37, 0.81 | No view change, 1.44 GB. 0.4.0 had view changes and a p99 of 6 to 10 s |
+| `cutoff-peak` | 2,259 / 7,433 | 1.68 | 0.45, 0.39, 0.58 | **8 timely bids missed**, bids' p99 3,294 |
+| `cutoff-peak` | 1,955 / 7,040 | 1.68 | | **24 missed**, bids' p99 3,640 |
+
+- The machines are out of CPU at 200,000 tx/s: 7% idle in a profile, and verification waited 1.4 cores for a processor. The "idle half" of 0.4.0's runs was the tunnel, the kernel and the host.
+- **The peak, which passes in the simulator and on 16 processes, fails here.** Each client machine resent about 100,000 transactions.
+- The load generator was 420 to 630 ms late at p99, because it seals at the send time. So only 21,000 and 23,000 of the 30,000 bids were valid, and the run understates the peak.
