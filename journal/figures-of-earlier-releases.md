@@ -1,0 +1,149 @@
+# Figures of earlier releases
+
+The manual held these measurements of releases 0.2.0 to 0.4.0. They were not repeated on 0.5.0.
+
+## Block time
+
+### At a cutoff
+
+`dalton-bench simulate scenarios/NAME.toml`, with seed 1: 64 validators in six regions, of which 21 [attack](../docs/scenarios.md#byzantine) the cutoffs of
+7 sealed auctions and steer the cluster's clock ahead. Probe bids come from every region, 10 ms apart. No bid made after a cutoff
+counted, no close was `degraded` or `missed`, and no view changed. Paused and delayed validators made closes `partial`. These scenarios set `verify_all_signatures = false`, unlike a node's default.
+
+| Scenario | Leader | Late honest validators | Safe lead at 40,000 tx/s | Longest commit gap |
+| --- | --- | --- | --- | --- |
+| `cutoff-attack-honest-leader` | Honest | 0 | 130 ms | 827 ms |
+| `cutoff-attack` | Byzantine | 0 | 130 ms | 584 ms |
+| `cutoff-attack-paused` | Byzantine | 10 paused | 170 ms | 603 ms |
+| `cutoff-attack-delayed` | Byzantine | 10, by 400 ms | 170 ms | 751 ms |
+| `cutoff-attack-packet-loss` | Byzantine | 10 that lose 10% | 140 ms | 750 ms |
+| `cutoff-attack-untimely` | Byzantine | 21, by 400 ms | 210 ms | 757 ms |
+
+- In `cutoff-attack` the leader's influence on block time was under 1 ms, and the close spread 0.5 ms.
+- In `cutoff-attack-paused`, Byzantine and late validators together exceed `f`, so `bounded_influence` [does not apply](../docs/time.md#limits) during a pause.
+  The blocks of cutoffs keep the bounds of a timely cluster.
+- The first and the last row predate two voting rules: skips, and the abstention of lagging validators. Only the smaller versions of those
+  scenarios in `crates/dalton-bench/tests/scenarios/` have been run with them.
+- A bid that is sent only to Byzantine validators is not covered. About a tenth of all timely bids in these runs missed for that reason.
+- With `dalton-bench run` and 16 processes, 5 of them Byzantine and 5 delayed, the safe lead was 225 ms at light load, with probes 25 ms apart.
+  64 processes at 2,000 tx/s on a 32-vCPU host that other work saturated stalled for up to 2.4 s and lost 25 of 699 judged bids.
+
+### Under attack
+
+Whole validators in the simulator: 64 in six regions, of which 21 lie, at light load and with seed 1.
+Honest sources are spread over ±20 ms, except under drift. No honest validator was penalized. The
+simulator's timers are at most 0.25 ms late, and a real host adds its own lateness to the influence
+and the close spread. [Reports](../docs/reports.md) defines the figures.
+
+    dalton-bench simulate scenarios/NAME.toml
+
+| Scenario | Result |
+| --- | --- |
+| `drift`: ±50 ppm for an hour, two-faced probes | Clock spread 1.3 ms, block interval 150.00 ms |
+| `drift` for 15 minutes, with false reports that steer the anchor | Clock spread 3.3 ms |
+| `drift-accelerated`: ±250 ppm for 4 minutes | Clock spread 6.0 ms. |
+| `lying-clocks`: liars 2 s ahead | Time error 6.8 ms, all 21 penalized within 15 s of load |
+| `stall`: no commit for 10 s | No close was skipped, and the backlog drained in 0.72 s |
+
+The same files with `dalton-bench run`: 64 processes at 40,000 tx/s on one 32-vCPU host, which they nearly fill. Beside
+other work the host falls behind, the cluster is no longer timely, and the bounds on influence do not hold: with 7 cores of other work it was 49 and 18 ms.
+
+| Scenario | Result |
+| --- | --- |
+| `lying-clocks` | Time error 7.7 and 8.7 ms, block interval 150.00 ms, all 21 penalized after 9.1 and 8.6 s, no honest validator |
+| `leader-crash` | No close skipped, backlog drained within 80 and 360 ms |
+| `drift-accelerated`, at 1,000 tx/s | Clock spread 7.1 ms. On separate machines it was 14.8 ms, which includes the drift between their own system clocks. |
+
+The cases in `crates/dalton-bench/tests/scenarios/`, in the simulator with 64 validators:
+
+| Case | Time error | Clock spread |
+| --- | --- | --- |
+| A restart with the source 1 h, 2 s or 300 ms off, and Byzantine validators that agree | 11.4 ms | 1.1 ms |
+| A source steps by 1 ms, 1 s or a day | 9.9 ms | 0.9 ms |
+| A monotonic clock stops for 30 ms to a minute | 9.1 ms | 1.2 ms |
+| 200 ms of one-way delay, from the start | 9.4 ms | 54 ms |
+| The same, added later | 7.4 ms | 13 ms |
+| The same between two regions, while sources drift to 19 ms off | 41 ms | 79 ms |
+| A leap second on half of the sources | Slews by 2 ms per second | 1.9 ms |
+| No commit for 2 minutes at ±50 ppm | 2.6 ms | 13 ms |
+| No commit for an hour at ±50 ppm | 56 ms, with sources 200 ms off | 304 ms during the outage |
+| Cold start with sources over ±20 ms | 7.6 ms | 19 ms |
+| Cold start with sources over ±300 ms | 157 ms | 1.7 ms |
+
+A sweep draws 4 to 16 validators, sources within 20 ms, drift up to 100 ppm, asymmetry up to 300 ms,
+an outage and a Byzantine strategy. In 1,000 seeds no block violated `time_accuracy`, no honest
+validator was penalized, and no honest time vote was over 45.5 ms off.
+
+    cargo test --release -p dalton-bench --test clock_sweep -- --ignored --nocapture
+
+### The clock alone
+
+The production clock and ledger code in a virtual network without consensus: 64 validators in six
+regions with round trips up to 325 ms and asymmetry up to 4 ms, of which 21 lie. Each row is the
+worst of three seeds over one hour, after the first minute. *Spread* is between honest corrected
+clocks, and *error* is the worst of them against the reference. No honest validator was penalized.
+
+    cargo test --release -p dalton-clock --test mesh -- --ignored --nocapture
+
+| Sources start within | Drift up to | Extra one-way delay | Liars | Spread | Error |
+| --- | --- | --- | --- | --- | --- |
+| 1 ms | 0 | 0 | 2 s ahead | 1.0 ms | 1.9 ms |
+| 20 ms | 0 | 0 | 2 s ahead | 1.0 ms | 11.5 ms |
+| 20 ms | 0 | 0 | two-faced | 5.9 ms | 12.6 ms |
+| 1 ms | 50 ppm | 0 | 2 s ahead | 1.7 ms | 94 ms, with sources up to 180 ms off |
+| 1 ms | 50 ppm | 0 | two-faced | 21.4 ms | 94 ms |
+| 20 ms | 50 ppm | 0 | two-faced | 78 ms | 92 ms |
+| 20 ms | 0 | 200 ms | 2 s ahead | 76 ms | 44.4 ms |
+| 1 ms | 5 ppm | 50 ms | 2 s ahead | 26.1 ms | 30.3 ms |
+| 1 ms | 5 ppm | 200 ms | 2 s ahead | 79 ms | 43.0 ms |
+
+## The time of a sealed bid
+
+```sh
+cargo build --release -p dalton && cargo build --release -p dalton-client --example place_bids
+cd python && pip install . && python -m tests.bid_latency ../target/release/dalton ../target/release/examples/place_bids
+```
+
+This runs 12 validators in the six reference regions on one host, with proxies that delay each client connection and its TCP handshake. The first endpoint is in
+us-east. *Frozen* means that its proxy stops just before each call; the validator keeps voting. *Wire* is from the call until the bid leaves for a responsive validator.
+Each cell is the median and maximum of 15 bids [without TLS](../docs/privacy.md#tls) in milliseconds, on a shared 32-core AMD EPYC host with a load average of 80 to 150, which lengthens process starts.
+
+| Client | Region | Wire | Certificate | Wire, frozen | Certificate, frozen |
+| --- | --- | --- | --- | --- | --- |
+| Rust | us-east | 5 (14) | 485 (589) | 4 (12) | 477 (541) |
+| Python | us-east | 3 (13) | 435 (515) | 3 (9) | 479 (499) |
+| HTTP | us-east | 2 (11) | 438 (519) | 2 (28) | 470 (594) |
+| `auction send` | us-east | 48 (133) | 495 (611) | 50 (76) | 552 (603) |
+| `auction bid` | us-east | 242 (285) | 727 (794) | 311 (406) | 807 (1,042) |
+| Rust | ap-southeast | 3 (6) | 511 (587) | 3 (5) | 541 (591) |
+| Python | ap-southeast | 3 (6) | 531 (582) | 3 (4) | 523 (575) |
+| HTTP | ap-southeast | 4 (9) | 530 (595) | 2 (7) | 528 (591) |
+| `auction send` | ap-southeast | 26 (103) | 554 (696) | 21 (47) | 563 (705) |
+| `auction bid` | ap-southeast | 293 (325) | 824 (861) | 285 (352) | 824 (928) |
+
+Rust and Python have read the auction before, and their times include sealing and signing. HTTP posts a sealed bid on a new connection to one validator of its
+region that is not frozen, so it has no failover. The commands include starting the process and saving the certificate. The Python rows are from
+validators of a development build, on four cores that nothing else used.
+
+## State sync
+
+    cargo run --release -p dalton-bench -- run scenarios/disk-replacement.toml
+
+Five validator processes in emulated regions commit 40,000 tx/s over 1,000,000 accounts, and one returns
+with an empty disk after 100 s. The figures are from one run on a 32-core virtual machine with one disk,
+whose processors were saturated by other work; the cluster ran at nice -10.
+
+| Step | Result |
+| --- | --- |
+| Start and offer | 1.1 s |
+| Download of the 71 MB snapshot | 2.3 s |
+| Writing it, fetching the recent blocks, restoring | 3.0 s |
+| Catch-up of 241 blocks, and the rejoin | 4.1 s, or about 350,000 tx/s |
+| **From the empty disk to the first vote** | **10.7 s** |
+| History repair | 14 MB/s |
+| Client p99 in the 20 s after the start | 809 ms, against 702 ms if the validator stays down |
+| Longest gap between commits | 485 ms, against 178 ms. A rejoin changes the epoch |
+
+The scenario takes a snapshot every 256 blocks. With the default of 1,024, catch-up covers up to 1,152
+blocks, which takes about 22 s at that rate.
+
