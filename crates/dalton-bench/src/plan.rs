@@ -81,14 +81,17 @@ impl Plan {
         for region in plan.scenario.network.uplink_mbit_per_s.keys() {
             plan.find_region(region)?;
         }
+        plan.check_recovery_leaders()?;
+        // Either the liars follow from the leader order, or that order may follow from the liars.
+        if plan.has_liars_by_leader_order() {
+            plan.assign_first_leaders(&mut rng)?;
+        }
         plan.assign_behaviours(&mut rng)?;
         plan.assign_clocks(&mut rng)?;
         plan.check_fault_selectors(&mut rng)?;
-        plan.check_recovery_leaders()?;
-        plan.first_leaders =
-            plan.select_validators(&plan.scenario.validators.first_leader, None, &mut rng)?;
-        let share = plan.get_stake_share(plan.first_leaders);
-        check_range("the stake share of validators.first_leader", share, 0.001, 1.0)?;
+        if !plan.has_liars_by_leader_order() {
+            plan.assign_first_leaders(&mut rng)?;
+        }
         // Honest validators come first, so that each region's first client has an honest entry.
         let entries = plan.get_honest().iter_indexes().chain(plan.byzantine.iter_indexes());
         let client_count = plan.scenario.load.connection_count.unwrap_or(plan.validators.len());
@@ -228,7 +231,12 @@ impl Plan {
                 let others = (groups - leader).iter_indexes().sample(rng, sample_count);
                 return Ok(leader | self.list_group_members(others.into_iter().collect()));
             }
-            Selector::Random(_) | Selector::LeaderAndRandom(_) => Vec::new(),
+            &Selector::FirstLeaders(leader_count) if (1..=count).contains(&leader_count) => {
+                return crate::byzantine::list_first_leaders(self, leader_count);
+            }
+            Selector::Random(_) | Selector::LeaderAndRandom(_) | Selector::FirstLeaders(_) => {
+                Vec::new()
+            }
             &Selector::Range([first, last]) => (first..=last).collect(),
             Selector::Indexes(indexes) => indexes.clone(),
         };
@@ -264,6 +272,17 @@ impl Plan {
         };
         self.validators = (0..config.count).map(create_validator).collect();
         Ok(())
+    }
+
+    pub fn has_liars_by_leader_order(&self) -> bool {
+        self.scenario.byzantine.iter().any(|it| matches!(it.validators, Selector::FirstLeaders(_)))
+    }
+
+    fn assign_first_leaders(&mut self, rng: &mut SeededRng) -> Result<(), ScenarioError> {
+        self.first_leaders =
+            self.select_validators(&self.scenario.validators.first_leader, None, rng)?;
+        let share = self.get_stake_share(self.first_leaders);
+        check_range("the stake share of validators.first_leader", share, 0.001, 1.0)
     }
 
     fn assign_behaviours(&mut self, rng: &mut SeededRng) -> Result<(), ScenarioError> {

@@ -107,6 +107,7 @@ impl RunFile {
                 steps: Vec::new(),
             };
         }
+        ensure!(!plan.has_liars_by_leader_order(), "only `simulate` has first_leaders");
         spec.chain_name = find_chain_name(plan, spec.create_genesis());
         let layout = Layout::create(directory, &spec, |index, config| {
             config.dissemination = scenario.dissemination;

@@ -6,8 +6,8 @@ use serde::Deserialize;
 #[serde(
     rename_all = "snake_case",
     expecting = "expected \"all\", \"honest\", \"byzantine\", \"leader\", a list of indexes, \
-                 { range = [FIRST, LAST] }, { region = NAME }, { random = COUNT } or \
-                 { leader_and_random = COUNT }"
+                 { range = [FIRST, LAST] }, { region = NAME }, { random = COUNT }, \
+                 { first_leaders = COUNT } or { leader_and_random = COUNT }"
 )]
 pub enum Selector {
     #[default]
@@ -23,6 +23,8 @@ pub enum Selector {
     Region(String),
     /// This many distinct validators, drawn from the seed.
     Random(usize),
+    /// The first this many distinct validators of the leader order. Only the simulator has it.
+    FirstLeaders(usize),
     #[serde(untagged)]
     Indexes(Vec<u16>),
 }

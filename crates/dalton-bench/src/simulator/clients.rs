@@ -78,6 +78,9 @@ pub enum ClientRequest {
     QueryStatus,
 }
 
+/// A transaction's resends are logged from this age on, and its outcome from twice that.
+const LOGGED_AGE_MS: f64 = 1000.0;
+
 struct Submission {
     request: Request,
     transaction: Transaction,
@@ -218,6 +221,11 @@ impl Clients {
             match action {
                 Action::Send { request_id, validator, is_acknowledged } => {
                     let submission = &self.clients[usize::from(index)].submissions[&request_id];
+                    let age_ms = now.get_ms_since(submission.request.send_at);
+                    if age_ms >= LOGGED_AGE_MS {
+                        let time_s = now.get_ms_since(ORIGIN) / 1e3;
+                        tracing::debug!(time_s, client = index, request_id, age_ms, %validator, "resending");
+                    }
                     let transaction = Box::new(submission.transaction.clone());
                     let request = ClientRequest::Submit { transaction, is_acknowledged };
                     self.send_request(index, now, validator, request_id, request);
@@ -369,6 +377,11 @@ impl Clients {
         else {
             return;
         };
+        let age_ms = finished_at.get_ms_since(request.send_at);
+        if age_ms >= 2.0 * LOGGED_AGE_MS {
+            let time_s = finished_at.get_ms_since(ORIGIN) / 1e3;
+            tracing::debug!(time_s, client = index, request_id, age_ms, ?request.purpose, "a slow request has ended");
+        }
         client.submitter.cancel_submission(request_id);
         self.pending.remove(&transaction.get_id());
         self.records.push(TransactionRecord {

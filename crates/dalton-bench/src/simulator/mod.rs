@@ -26,6 +26,7 @@ use self::machine::{Input, Machine};
 use self::network::TrafficCounts;
 use self::shard::{Shard, divide_into_shards};
 use self::world::World;
+pub(crate) use self::world::create_genesis;
 use crate::checker::Checker;
 use crate::faults::{FaultEvent, FaultSchedule, SimulatedFault};
 use crate::history::{Observation, ReferenceTime};
@@ -70,7 +71,7 @@ struct Simulation<'a> {
 
 impl<'a> Simulation<'a> {
     fn new(plan: Arc<Plan>, observer: Observer<'a>) -> Self {
-        let now = ORIGIN.add_seconds(-plan.scenario.warm_up_s - START_UP_S);
+        let now = world::get_start_time(&plan);
         tracing::info!(validators = ?plan.validators, "starting a simulation");
         let (world, accounts) = World::new(Arc::clone(&plan), now);
         let (shards, window_ms) = divide_into_shards(&world);

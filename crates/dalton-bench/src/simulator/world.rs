@@ -40,34 +40,46 @@ pub struct World {
     pub uplinks: Vec<Option<(f64, Mutex<Bottleneck>)>>,
 }
 
+/// A sealed bid is bound to the real public key of its seed, which is slower to derive.
+fn create_account_key(plan: &Plan, seed: &[u8; 32]) -> SimulatedKey {
+    match plan.scenario.sealed_auctions.is_empty() {
+        true => SimulatedKey(PublicKey(*seed)),
+        false => SimulatedKey(PrivateKey::from_seed(seed).get_public_key()),
+    }
+}
+
+pub fn get_start_time(plan: &Plan) -> ReferenceTime {
+    super::ORIGIN.add_seconds(-plan.scenario.warm_up_s - super::START_UP_S)
+}
+
+pub fn create_genesis(plan: &Plan) -> (Genesis, Accounts<SimulatedKey>) {
+    let accounts = Accounts::derive(plan, |seed| create_account_key(plan, seed));
+    let derive_key =
+        |index| PublicKey(Digest::hash_value(&("validator", plan.scenario.seed, index)).0);
+    let validators =
+        plan.validators.iter().enumerate().map(|(index, validator)| GenesisValidator {
+            name: format!("validator-{index}"),
+            public_key: derive_key(index),
+            stake: validator.stake,
+            bond_cents: BOND_CENTS,
+        });
+    let mut genesis = Genesis {
+        version: GENESIS_VERSION,
+        chain_name: "simulation".to_owned(),
+        time_ms: get_start_time(plan).add_seconds(-60.0).to_timestamp(),
+        parameters: plan.get_parameters(),
+        validators: validators.collect(),
+        accounts: accounts.list_genesis_accounts(),
+        account_table: None,
+        checkpoint: Vec::new(),
+    };
+    genesis.chain_name = find_chain_name(plan, genesis.clone());
+    (genesis, accounts)
+}
+
 impl World {
     pub fn new(plan: Arc<Plan>, started_at: ReferenceTime) -> (Self, Accounts<SimulatedKey>) {
-        // A sealed bid is bound to the real public key of its seed, which is slower to derive.
-        let create_account_key = |seed: &[u8; 32]| match plan.scenario.sealed_auctions.is_empty() {
-            true => SimulatedKey(PublicKey(*seed)),
-            false => SimulatedKey(PrivateKey::from_seed(seed).get_public_key()),
-        };
-        let accounts = Accounts::derive(&plan, create_account_key);
-        let derive_key =
-            |index| PublicKey(Digest::hash_value(&("validator", plan.scenario.seed, index)).0);
-        let validators =
-            plan.validators.iter().enumerate().map(|(index, validator)| GenesisValidator {
-                name: format!("validator-{index}"),
-                public_key: derive_key(index),
-                stake: validator.stake,
-                bond_cents: BOND_CENTS,
-            });
-        let mut genesis = Genesis {
-            checkpoint: Vec::new(),
-            version: GENESIS_VERSION,
-            chain_name: "simulation".to_owned(),
-            time_ms: started_at.add_seconds(-60.0).to_timestamp(),
-            parameters: plan.get_parameters(),
-            validators: validators.collect(),
-            accounts: accounts.list_genesis_accounts(),
-            account_table: None,
-        };
-        genesis.chain_name = find_chain_name(&plan, genesis.clone());
+        let (genesis, accounts) = create_genesis(&plan);
         let context = genesis.create_context().expect("a valid plan gives a valid genesis");
         let create_key = |validator: &GenesisValidator| {
             Arc::new(SimulatedKey(validator.public_key)) as Arc<dyn Signer>
@@ -81,7 +93,7 @@ impl World {
         let coalition = Coalition {
             plan: Arc::clone(&plan),
             validator_keys: plan.byzantine.iter_indexes().map(get_key).collect(),
-            client_key: Arc::new(create_account_key(&derive_account_seed(&plan, 0))),
+            client_key: Arc::new(create_account_key(&plan, &derive_account_seed(&plan, 0))),
             origin: super::ORIGIN.into(),
         };
         let world = Self {
