@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dalton_types::{Height, MonotonicTime, ValidatorIndex, ValidatorMask};
+use dalton_types::{Height, MonotonicTime, Stake, ValidatorIndex, ValidatorMask};
 
 use super::source::{Request, RequestState, Source};
 use super::{Claim, Demand, Fetch, FetchItem, FetchPriority, Fetcher, MAX_IN_FLIGHT_BYTES};
@@ -19,16 +19,20 @@ const MAX_CATCH_UP_BYTES: u64 = MAX_IN_FLIGHT_BYTES / 4 * 3;
 const MAX_DUPLICATED_BYTES: u64 = MAX_IN_FLIGHT_BYTES / 4;
 /// While commits are paused, this much goes to as many sources as after one more failure.
 const MAX_HEDGED_BYTES: u64 = 512 << 10;
+/// After a failure or while commits are paused, an item goes to holders with more than `f` stake, of
+/// which one is honest, as far as its copies fit this. They cost less than one timeout.
+const MAX_REDUNDANT_BYTES: u64 = 16 << 10;
 /// What a source may take over before its first answer, because its claim may be false.
 const MAX_UNPROVEN_BYTES: u64 = 128 << 10;
 /// Each recent failure of a source counts as this delay in the choice among the sources.
 const FAILURE_PENALTY: Duration = Duration::from_secs(1);
-/// Blocks this far above the round's first can wait for a retry, so they also try the sources that have failed.
+/// Committed blocks this far above the round's first can wait for a retry, so they also try the sources that have failed.
 const PENALTY_BLOCK_COUNT: u64 = 8;
 const DEMAND_LIFETIME: Duration = TICK_INTERVAL.saturating_mul(2);
 
 struct Candidate {
     index: ValidatorIndex,
+    stake: Stake,
     penalty: Duration,
     /// Of the items that wait for its window in this round.
     deferred_bytes: u64,
@@ -38,6 +42,7 @@ pub struct Round<'a> {
     fetcher: &'a mut Fetcher,
     now: MonotonicTime,
     candidates: Vec<Candidate>,
+    witness_stake: Stake,
     is_overloaded: bool,
     are_commits_paused: bool,
     first_height: Option<Height>,
@@ -51,7 +56,7 @@ pub struct Round<'a> {
 
 impl<'a> Round<'a> {
     pub(super) fn new(fetcher: &'a mut Fetcher, env: &Environment) -> Self {
-        let now = env.now.monotonic;
+        let (now, validators) = (env.now.monotonic, &env.identity.context.validators);
         let create_candidate = |index: ValidatorIndex| {
             // The window of a source that is delivering measures it better than its earlier failures.
             let source = fetcher.sources.get(index.to_usize())?;
@@ -59,11 +64,17 @@ impl<'a> Round<'a> {
                 Some(at) if now <= at + env.peers.get_fetch_timeout(index) => 0,
                 _ => env.peers.get_fetch_failure_count(index),
             };
-            Some(Candidate { index, penalty: FAILURE_PENALTY * failure_count, deferred_bytes: 0 })
+            Some(Candidate {
+                index,
+                stake: validators.get_stake(index),
+                penalty: FAILURE_PENALTY * failure_count,
+                deferred_bytes: 0,
+            })
         };
         Self {
             now,
             candidates: env.peers.rank_sources().into_iter().filter_map(create_candidate).collect(),
+            witness_stake: validators.get_witness_stake(),
             is_overloaded: env.overload.is_overloaded(),
             are_commits_paused: env.recovery.are_commits_paused(now),
             first_height: None,
@@ -180,6 +191,7 @@ impl<'a> Round<'a> {
         find_claim: impl Fn(ValidatorIndex) -> Option<Claim>,
     ) -> ValidatorMask {
         let is_penalized = fetch.failure_count > 0
+            || demand.is_live
             || self
                 .first_height
                 .is_some_and(|first| demand.height < first.add_blocks(PENALTY_BLOCK_COUNT));
@@ -224,8 +236,32 @@ impl<'a> Round<'a> {
         let other_count = if fan_out > 1 || holders.is_empty() { fan_out } else { 0 };
         let max_count =
             MAX_DUPLICATED_BYTES.saturating_sub(self.queued_bytes) / demand.size_bytes.max(1);
-        let selected = holders.iter().take(fan_out).chain(others.iter().take(other_count));
+        let holder_count =
+            fan_out.max(self.count_redundant_holders(demand, holders.iter().map(|it| it.2)));
+        let selected = holders.iter().take(holder_count).chain(others.iter().take(other_count));
         selected.take(max_count.max(1) as usize).map(|it| self.candidates[it.2].index).collect()
+    }
+
+    /// Returns how many of the holders at `positions` to ask, so that `f` silent ones cost no timeout.
+    fn count_redundant_holders(
+        &self,
+        demand: Demand,
+        positions: impl Iterator<Item = usize>,
+    ) -> usize {
+        let is_disrupted =
+            self.are_commits_paused || self.candidates.iter().any(|it| !it.penalty.is_zero());
+        // Copies would fill the windows of a catch-up.
+        if !is_disrupted || self.is_overloaded || !demand.is_live || demand.is_withheld {
+            return 0;
+        }
+        let mut stake = Stake(0);
+        let is_needed = |&position: &usize| {
+            let is_needed = stake < self.witness_stake;
+            stake += self.candidates[position].stake;
+            is_needed
+        };
+        let max_count = MAX_REDUNDANT_BYTES / demand.size_bytes.max(1);
+        positions.take(max_count as usize).take_while(is_needed).count()
     }
 
     /// Returns a holder that takes over a withheld item before its timeout: the first preferred one, or

@@ -132,19 +132,33 @@ fn create_demand(id: BatchId, height: u64) -> Demand {
 fn a_hedged_request_doubles_after_the_timeout_of_its_holders() {
     let Fixture { mut harness, mut fetcher, .. } =
         Fixture::new(7, |peer| if peer <= 4 { 10 * u64::from(peer) } else { 300 });
-    for (now_ms, expected) in [(2000, &[1, 2, 5, 6][..]), (2189, &[]), (2191, &[1, 2, 3, 4])] {
+    for (now_ms, expected) in [(2000, &[1, 2, 5, 6][..]), (2199, &[]), (2201, &[1, 2, 3, 4])] {
         harness.set_time(now_ms);
         let find_claim = |source: ValidatorIndex| {
             Some(if source.0 <= 4 { Claim::Holder } else { Claim::Unknown })
         };
         let sources = fetcher
             .begin_round(&mut harness.env)
-            .assign_item(create_demand(create_id(0, 100), 1), find_claim);
+            .assign_item(create_demand(create_id(0, 8 << 10), 1), find_claim);
         assert_eq!(
             Vec::from_iter(sources.iter_indexes().map(|it| it.0)),
             expected,
             "at {now_ms} ms"
         );
+    }
+}
+
+#[test]
+fn f_silent_holders_cost_small_batches_at_most_one_timeout() {
+    for (are_commits_paused, max_ms) in [(true, 100), (false, 400)] {
+        let mut fixture = Fixture::new(64, |peer| if peer <= 21 { 20 } else { 100 });
+        (fixture.is_live, fixture.are_commits_paused) = (true, are_commits_paused);
+        let (ids, mut now_ms) = (create_ids(10, 250), 1000);
+        while !fixture.list_asked_sources(now_ms, &ids).iter().any(|&source| source > 21) {
+            now_ms += STEP_MS;
+        }
+        let fetch_ms = now_ms - 1000 + 100;
+        assert!(fetch_ms <= max_ms, "fetch_ms is {fetch_ms}, which exceeds {max_ms}");
     }
 }
 
