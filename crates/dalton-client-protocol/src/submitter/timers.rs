@@ -25,7 +25,11 @@ const BACKLOG_AGE: Duration = Duration::from_secs(2);
 const MIN_SEND_COUNT_FOR_CANARY: usize = 64;
 /// A canary is resent at this age of its transaction at the latest, unless a validator is
 /// overloaded. Otherwise it would wait twice for a proof timeout that slow blocks have raised.
-const MAX_CANARY_AGE: Duration = Duration::from_secs(2);
+/// It leaves half of the 3 s that a transaction may take under attack to the second copy.
+const MAX_CANARY_AGE: Duration = Duration::from_millis(1500);
+/// The proof timeout once a newer transaction has been faster. Slow blocks or other validators may have
+/// raised the measured one, and neither explains that.
+const OVERTAKEN_PROOF_TIMEOUT: Duration = Duration::from_secs(1);
 const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The order in which resends get the budget. Within a priority, the oldest is first, except
@@ -123,7 +127,8 @@ impl Submitter {
     /// Call this after a send to `validator`.
     pub(super) fn schedule_check(&mut self, now: MonotonicTime, validator: ValidatorIndex) {
         let response_deadline = self.selector.get_response_window(validator).map(|window| window.1);
-        let proof_deadline = Some(now + self.progress.get_proof_timeout());
+        let proof_deadline =
+            Some(now + self.progress.get_proof_timeout().min(OVERTAKEN_PROOF_TIMEOUT));
         self.next_check_at =
             [self.next_check_at, response_deadline, proof_deadline].into_iter().flatten().min();
     }
@@ -181,11 +186,19 @@ impl Submitter {
         let factor = if self.selector.has_recent_overload(now) { 2 } else { 1 };
         let timeout =
             self.progress.get_proof_timeout().saturating_mul(factor).saturating_add(round_trip);
+        let early_timeout = match factor > 1 || self.budget.is_congested(now) {
+            true => timeout,
+            false => timeout.min(OVERTAKEN_PROOF_TIMEOUT + round_trip),
+        };
         loop {
             let sent_at = self.find_oldest_send(validator)?;
-            let deadline = self.progress.get_grace_end().max(sent_at + timeout);
-            if now < deadline {
-                return Some(deadline);
+            let [early_deadline, deadline] = [early_timeout, timeout]
+                .map(|timeout| self.progress.get_grace_end().max(sent_at + timeout));
+            if now < early_deadline {
+                return Some(early_deadline);
+            }
+            if now < deadline && !self.progress.is_overtaken(now, sent_at + round_trip) {
+                return Some(deadline.min(now + INCLUSION_DELAY / 2));
             }
             if self.progress.has_committed_after(sent_at + round_trip / 2 + INCLUSION_DELAY) {
                 self.progress.record_timeout(now);

@@ -93,7 +93,7 @@ fn dropped_transactions_do_not_wait_for_an_exhausted_hedge_budget() {
 
 #[test]
 fn discarding_entry_costs_one_proof_timeout_after_slow_blocks() {
-    for max_queue_delay_ms in [1400, 2000] {
+    for max_queue_delay_ms in [1000, 1400, 2000] {
         let mut network = create_warm_network();
         // Each step is within the proof timeout's margin, so the timeout rises without a resend.
         while network.queue_delay_ms < max_queue_delay_ms {
@@ -115,6 +115,24 @@ fn discarding_entry_costs_one_proof_timeout_after_slow_blocks() {
             "latency_ms is {latency_ms} with proof_timeout_ms {proof_timeout_ms}"
         );
     }
+}
+
+#[test]
+fn an_overtaken_transaction_does_not_wait_for_a_proof_timeout_that_slow_blocks_have_raised() {
+    let mut network = create_warm_network();
+    while network.queue_delay_ms < 2000 {
+        network.queue_delay_ms += 20;
+        network.run_load(500);
+    }
+    network.wait_until_idle();
+    let start_ms = network.now_ms;
+    (network.queue_delay_ms, network.behaviours[0]) = (0, Behaviour::Discard);
+    network.run_load(20);
+    network.behaviours[0] = Behaviour::Honest;
+    network.run_load(1000);
+    network.wait_until_idle();
+    let latency_ms = get_max_latency(&network, start_ms);
+    assert!(latency_ms <= 1000 + NORMAL_LATENCY_MS + 200, "latency_ms is {latency_ms}");
 }
 
 #[test]
