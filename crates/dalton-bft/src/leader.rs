@@ -1,7 +1,8 @@
 //! The leader order.
 //!
 //! If the chain has recovery leaders, the even views belong to them in turn. Validators request those
-//! views only after a failure, and skip them otherwise.
+//! views only after a failure, and skip them otherwise. The first of them also starts each later
+//! configuration, which can commit in the middle of a recovery.
 
 use dalton_types::{ChainContext, Digest, Stake, ValidatorIndex, View};
 
@@ -21,7 +22,10 @@ pub fn get_leader(context: &ChainContext, view: View) -> Option<ValidatorIndex> 
     if view == View(0) {
         return None;
     }
-    if let Some(leader) = find_recovery_leader(context, view) {
+    let starts_configuration = view == View(1) && context.configuration_number > 0;
+    if let Some(leader) =
+        find_recovery_leader(context, if starts_configuration { View(2) } else { view })
+    {
         return Some(leader);
     }
     let digest =

@@ -17,10 +17,11 @@
 //! No leader commits faster than the quorum syncs its logs, so slow syncs extend the deadline for as
 //! long as they are reported, by a multiple of their duration.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use dalton_types::{
-    MAX_VALIDATOR_COUNT, MonotonicTime, ValidatorIndex, ValidatorMask, ValidatorSet,
+    MAX_VALIDATOR_COUNT, MonotonicTime, Stake, ValidatorIndex, ValidatorMask, ValidatorSet,
 };
 
 use crate::timing::{
@@ -32,6 +33,8 @@ use crate::timing::{
 const ROUND_TRIP_COUNT: u32 = 3;
 /// Once an honest leader has failed, the timeout grows by half per view, this many times at most.
 const MAX_GROWTH_STEP_COUNT: u32 = 6;
+/// Beyond this many honest failures, no limit that doubles with them is ever reached.
+const MAX_HONEST_FAILURE_COUNT: usize = 24;
 /// A view's first commit waits for three successive syncs, and the last report may understate one.
 const SYNC_DELAY_FACTOR: u32 = 4;
 
@@ -54,10 +57,12 @@ pub struct Pacemaker {
     pub ready_voters: ValidatorMask,
     /// By validator, how many of `view_count` were entered while it was not in `ready_voters`.
     missed_view_counts: [u32; MAX_VALIDATOR_COUNT],
-    /// The leaders of the views that have ended since the timeout was last reset.
-    pub failed_leaders: ValidatorMask,
-    /// How many of those views ended with or after the failure of an honest leader.
-    growth_view_count: u32,
+    /// The leaders of the latest views that have ended since the timeout was last reset, newest first.
+    /// They hold at most `f` stake, so all of them may be Byzantine.
+    failed_leaders: VecDeque<ValidatorIndex>,
+    /// For each of the latest views that ended a run of leaders with more than `f` stake, the
+    /// `view_count` of that run's first view.
+    honest_failures: VecDeque<u32>,
     /// Whether the current view's first proposal was overdue.
     has_missed_proposal: bool,
     /// Whether such a proposal has arrived nevertheless, since the timeout was last reset.
@@ -81,8 +86,8 @@ impl Pacemaker {
             view_count: 0,
             ready_voters: ValidatorMask::EMPTY,
             missed_view_counts: [0; MAX_VALIDATOR_COUNT],
-            failed_leaders: ValidatorMask::EMPTY,
-            growth_view_count: 0,
+            failed_leaders: VecDeque::new(),
+            honest_failures: VecDeque::new(),
             has_missed_proposal: false,
             has_seen_late_proposal: false,
             slow_syncs: SlowSyncs::default(),
@@ -167,24 +172,44 @@ impl Pacemaker {
         has_proposal: bool,
     ) {
         self.has_seen_late_proposal |= self.has_missed_proposal && has_proposal;
-        self.failed_leaders |= leader.into();
-        let has_honest_failure = validators.sum_stake(self.failed_leaders.iter_indexes())
-            >= validators.get_witness_stake();
-        if has_honest_failure {
-            self.failed_leaders = ValidatorMask::EMPTY;
+        self.failed_leaders.push_front(leader);
+        let (mut leaders, mut stake) = (ValidatorMask::EMPTY, Stake(0));
+        let honest_position =
+            self.failed_leaders.iter().enumerate().position(|(position, &leader)| {
+                if !leaders.contains(leader) {
+                    (leaders, stake) =
+                        (leaders | leader.into(), stake + validators.get_stake(leader));
+                }
+                // The count of views applies if the usable leaders hold at most `f` stake.
+                stake >= validators.get_witness_stake() || position > validators.get_count()
+            });
+        self.failed_leaders.truncate(honest_position.unwrap_or(usize::MAX));
+        let first_view_count = honest_position.map(|it| self.view_count.saturating_sub(it as u32));
+        if let Some(count) = first_view_count.or(self.honest_failures.front().copied()) {
+            self.honest_failures.push_front(count);
+            self.honest_failures.truncate(MAX_HONEST_FAILURE_COUNT);
         }
-        // The count of views applies if the usable leaders hold at most `f` stake.
-        if has_honest_failure
-            || self.growth_view_count > 0
-            || self.view_count as usize > validators.get_count()
-        {
-            self.growth_view_count = self.growth_view_count.saturating_add(1);
-        }
+    }
+
+    pub fn list_failed_leaders(&self) -> ValidatorMask {
+        self.failed_leaders.iter().copied().collect()
     }
 
     /// Returns whether the leaders that have failed in a row include an honest one.
     pub fn has_honest_failure(&self) -> bool {
-        self.growth_view_count > 0
+        !self.honest_failures.is_empty()
+    }
+
+    /// Returns whether an honest leader may have missed one of the early deadlines for proposals.
+    pub fn needs_full_timeout(&self) -> bool {
+        self.has_seen_late_proposal || self.count_growth_steps() > 0
+    }
+
+    /// Returns the time for a message to the leader and its proposal. Each can take the longest path,
+    /// which may not be an own one.
+    pub fn get_proposal_delay(&self) -> Duration {
+        let excess = self.quorum_round_trip.saturating_sub(LONG_ROUND_TRIP);
+        LONG_ROUND_TRIP + 2 * excess + VIEW_START_ALLOWANCE
     }
 
     pub fn record_missed_proposal(&mut self) {
@@ -205,10 +230,11 @@ impl Pacemaker {
     }
 
     fn reset_timeout(&mut self) {
-        (self.view_count, self.growth_view_count) = (0, 0);
+        self.view_count = 0;
         (self.has_missed_proposal, self.has_seen_late_proposal) = (false, false);
         self.missed_view_counts.fill(0);
-        self.failed_leaders = ValidatorMask::EMPTY;
+        self.failed_leaders.clear();
+        self.honest_failures.clear();
         self.slow_syncs = SlowSyncs::default();
     }
 
@@ -220,8 +246,13 @@ impl Pacemaker {
         self.view_count - missed_counts.max().unwrap_or(0)
     }
 
+    /// An honest leader also fails for lack of a voter, so views that one has missed do not count.
     fn count_growth_steps(&self) -> u32 {
-        self.growth_view_count.min(self.count_attempted_views().saturating_sub(1))
+        let attempt_count = self.count_attempted_views();
+        let missed_count = self.view_count - attempt_count;
+        let failures =
+            self.honest_failures.iter().filter(|&&it| missed_count == 0 || it > missed_count);
+        (failures.count() as u32).min(attempt_count.saturating_sub(1))
     }
 
     /// Time without a quorum or a synchronized clock is not the leader's fault, and says nothing about the delays.
@@ -266,14 +297,11 @@ impl Pacemaker {
         // These leaders may have to wait for resent votes, or to fetch, before they can propose.
         if self.count_attempted_views() == 0
             || self.is_cutoff_in_backlog
-            || self.has_seen_late_proposal
-            || self.growth_view_count > 0
+            || self.needs_full_timeout()
         {
             return max_timeout;
         }
-        // A `NewView` and the proposal can each take the longest path, which may not be an own one.
-        let round_trip = (self.quorum_round_trip * 3 / 2).max(LONG_ROUND_TRIP);
-        max_timeout.min(round_trip + VIEW_START_ALLOWANCE)
+        max_timeout.min(self.get_proposal_delay())
     }
 
     fn find_commit_deadline(&self, next_close_at: MonotonicTime) -> MonotonicTime {
@@ -451,6 +479,20 @@ mod tests {
             pacemaker.ready_voters = ValidatorMask::from_count(4);
             assert_eq!(pacemaker.is_commit_overdue(get_time(401), get_time(0)), is_reset);
             assert_eq!(pacemaker.is_commit_overdue(get_time(4000), get_time(0)), is_reset);
+        }
+    }
+
+    #[test]
+    fn leaders_that_failed_before_a_voter_returned_give_later_liars_no_longer_timeout() {
+        let mut pacemaker = Pacemaker::new(get_time(0));
+        for (view, expected_ms) in (0..).zip([400; 8].into_iter().chain([600])) {
+            pacemaker.ready_voters = ValidatorMask::from_count(if view < 3 { 12 } else { 13 });
+            pacemaker.fail_view(13, view, false);
+            assert_eq!(
+                pacemaker.find_deadline(get_time(0), true),
+                get_time(expected_ms),
+                "view {view}"
+            );
         }
     }
 

@@ -240,7 +240,7 @@ impl ViewSynchronizer {
         if let Some(view) = self.find_recovery_view(env, chain).filter(|_| reason.is_failure()) {
             return view;
         }
-        let mut avoided = self.pacemaker.failed_leaders;
+        let mut avoided = self.pacemaker.list_failed_leaders();
         // With more than `f` stake the cause was not the leaders, and mostly Byzantine ones would remain.
         let distrusted = self.placement.list_distrusted(env.now.monotonic);
         if reason.is_failure() && !env.peers.has_witness_stake(distrusted.iter_indexes()) {
@@ -344,7 +344,7 @@ impl ViewSynchronizer {
         self.find_view(env, self.get_lowest_next_view(chain), is_preferred)
     }
 
-    fn find_view(
+    pub(super) fn find_view(
         &self,
         env: &Environment,
         first_view: View,

@@ -33,7 +33,7 @@ use crate::chain_state::ChainState;
 use crate::pacemaker::Pacemaker;
 use crate::placement::Placement;
 use crate::timing::{LONG_ROUND_TRIP, TICK_INTERVAL};
-use crate::{Environment, Message};
+use crate::{Environment, Message, get_leader};
 
 /// Why a validator requests a later view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,6 +110,7 @@ pub struct ViewSynchronizer {
     queue_delay: Duration,
     /// Set from the end of an outage until a block commits on time.
     resumption: Option<Resumption>,
+    was_ready: bool,
     /// Blocks before this time say nothing about their leader's placement.
     cutoff_delay_end_ms: Timestamp,
     new_views: NewViews,
@@ -131,6 +132,7 @@ impl ViewSynchronizer {
             majority_sync_delay: Duration::ZERO,
             queue_delay: Duration::ZERO,
             resumption: None,
+            was_ready: false,
             cutoff_delay_end_ms: Timestamp(0),
             new_views: NewViews::default(),
         }
@@ -165,8 +167,14 @@ impl ViewSynchronizer {
     pub fn resume_from_log(&mut self, env: &Environment, chain: &ChainState<impl Application>) {
         let view = chain.rules.get_view();
         // A restarted leader never proposes in its view again. Its first status says so.
-        let has_led = chain.leader == Some(env.identity.index);
-        self.requested_view = View(view.0 + u64::from(has_led));
+        // Like its peers, it passes over its own views, or they would enter two views in a row.
+        let is_own = |view| get_leader(&env.identity.context, view) == Some(env.identity.index);
+        self.requested_view = view;
+        if is_own(view) {
+            let next_view = View(view.0 + 1);
+            let successor = self.find_view(env, next_view, |leader| leader != env.identity.index);
+            self.requested_view = successor.filter(|_| is_own(next_view)).unwrap_or(next_view);
+        }
         if view == View(0)
             && let Some(continued) = self.continued
         {
@@ -307,10 +315,12 @@ impl ViewSynchronizer {
                 let reachable_stake = env.peers.get_reachable_stake();
                 tracing::warn!(%reachable_stake, "no quorum is reachable, so nothing new can commit");
             }
-            // The peers replace a leader that hears no quorum.
-            if chain.leader == Some(env.identity.index) {
-                env.outbox.broadcast_message(Message::Status(self.get_status(env, chain)));
-            }
+        }
+        // The peers replace a leader that hears no quorum, and their deadlines start with the readiness.
+        let has_become_ready =
+            !std::mem::replace(&mut self.was_ready, env.is_ready()) && env.is_ready();
+        if has_become_ready || (has_changed && chain.leader == Some(env.identity.index)) {
+            env.outbox.broadcast_message(Message::Status(self.get_status(env, chain)));
         }
         has_changed
     }

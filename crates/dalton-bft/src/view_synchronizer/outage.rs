@@ -1,8 +1,8 @@
-//! The deadline for each proposal after an outage of the quorum.
+//! The deadlines for each proposal and each commit after an outage of the quorum.
 //!
-//! The commit timeout allows for a whole round of voting and for the slowest cutoff, so one mute leader
-//! would use up the recovery time. Until a block commits on time, the first leaders must therefore extend
-//! their chain whenever they can. Later ones have only the commit timeout, so liveness does not depend on this.
+//! The commit timeout allows for a view's start, the slowest cutoff and a round of voting together, so one
+//! Byzantine leader would use up the recovery time. Until a block commits on time, each step therefore has a
+//! deadline of its own. These end once an honest leader may have missed one, so liveness does not depend on them.
 
 use dalton_types::replica::ChainView;
 use dalton_types::replica::schedule::iter_cutoff_closes;
@@ -11,9 +11,9 @@ use dalton_types::{Application, Height, MonotonicTime, Timestamp};
 use super::ViewSynchronizer;
 use crate::Environment;
 use crate::chain_state::ChainState;
-use crate::timing::{LONG_ROUND_TRIP, VIEW_START_ALLOWANCE, VOTE_WAIT_MS};
+use crate::timing::VOTE_WAIT_MS;
 
-/// The deadline applies to the leader from before the outage, and to this many successors.
+/// The deadline for commits applies to the leader from before the outage, and to this many successors.
 const MAX_SUCCESSOR_COUNT: u32 = 1;
 
 #[derive(Clone, Copy, Debug)]
@@ -23,6 +23,8 @@ pub(super) struct Resumption {
     proposed_height: Height,
     /// Since when the leader could have proposed the next block.
     extendable_at: MonotonicTime,
+    /// Since when a quorum could have voted for an uncommitted proposal.
+    votable_at: Option<MonotonicTime>,
 }
 
 impl Resumption {
@@ -31,6 +33,7 @@ impl Resumption {
             ready_ms: env.now.to_timestamp(),
             proposed_height: Height(0),
             extendable_at: env.now.monotonic,
+            votable_at: None,
         }
     }
 
@@ -39,7 +42,7 @@ impl Resumption {
     }
 
     pub fn restart_deadline(&mut self, now: MonotonicTime) {
-        self.extendable_at = now;
+        (self.extendable_at, self.votable_at) = (now, None);
     }
 }
 
@@ -50,7 +53,7 @@ impl ViewSynchronizer {
         env: &Environment,
         chain: &ChainState<impl Application>,
     ) {
-        let Some(resumption) = &mut self.resumption else { return };
+        let Some(mut resumption) = self.resumption else { return };
         let height = chain.view_proposals.keys().next_back().copied();
         let height = height.unwrap_or(chain.get_committed_height());
         let is_blocked = match chain.find_leader_tip() {
@@ -58,18 +61,30 @@ impl ViewSynchronizer {
             None => chain.rules.get_start_block().is_some(),
         };
         if std::mem::replace(&mut resumption.proposed_height, height) < height || is_blocked {
-            resumption.restart_deadline(env.now.monotonic);
+            resumption.extendable_at = env.now.monotonic;
         }
+        // No leader is faster than the catch-up of a voter that the quorum needs.
+        let validators = &env.identity.context.validators;
+        let current_voters = self.pacemaker.ready_voters.iter_indexes().filter(|&voter| {
+            self.get_known_status(env, chain, voter).committed_height
+                >= chain.get_committed_height()
+        });
+        let is_votable = !chain.view_proposals.is_empty()
+            && validators.sum_stake(current_voters) >= validators.get_quorum_stake();
+        resumption.votable_at =
+            is_votable.then(|| resumption.votable_at.unwrap_or(env.now.monotonic));
+        self.resumption = Some(resumption);
     }
 
-    /// Returns when the leader's next proposal is due, if the cluster is recovering from an outage.
+    /// Returns when the next proposal or commit is due, if the cluster is recovering from an outage.
     pub(super) fn find_resumption_deadline(
         &self,
         env: &Environment,
         chain: &ChainState<impl Application>,
     ) -> Option<MonotonicTime> {
-        let Resumption { ready_ms, extendable_at, .. } = self.resumption?;
-        if self.pacemaker.count_attempted_views() > MAX_SUCCESSOR_COUNT
+        let Resumption { ready_ms, extendable_at, votable_at, .. } = self.resumption?;
+        let is_first_leader = self.pacemaker.count_attempted_views() <= MAX_SUCCESSOR_COUNT;
+        if (!is_first_leader && self.pacemaker.needs_full_timeout())
             || env.overload.is_overloaded()
             || chain.get_committed_height() == Height(0)
         {
@@ -86,7 +101,11 @@ impl ViewSynchronizer {
             let reported_at = env.now.get_monotonic_time_at(close_ms.add_ms(VOTE_WAIT_MS));
             origin = origin.max(extendable_at.max(reported_at) + round_trip);
         }
-        let timeout = (round_trip * 3 / 2).max(LONG_ROUND_TRIP) + VIEW_START_ALLOWANCE;
-        Some(origin + timeout + self.queue_delay)
+        // A voter may have to fetch once before the two rounds of votes.
+        if let Some(votable_at) = votable_at.filter(|_| is_first_leader) {
+            let committed_at = env.recovery.get_last_commit_time().unwrap_or_default();
+            origin = origin.min(votable_at.max(committed_at) + round_trip);
+        }
+        Some(origin + self.pacemaker.get_proposal_delay() + self.queue_delay)
     }
 }

@@ -64,7 +64,7 @@ impl ViewSynchronizer {
             (&context.parameters.recovery_leaders, self.get_lowest_next_view(chain));
         let mut candidates = leaders.iter().copied().filter(|&leader| {
             Some(leader) != chain.leader
-                && !(has_failed_attempt && self.pacemaker.failed_leaders.contains(leader))
+                && !(has_failed_attempt && self.pacemaker.list_failed_leaders().contains(leader))
                 && self.is_usable_leader(env, chain, leader)
                 && (env.recovery.are_statuses_outdated(env.now.monotonic)
                     || is_leader_connected(env, leader))

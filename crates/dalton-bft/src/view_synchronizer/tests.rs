@@ -263,17 +263,17 @@ impl Fixture {
 }
 
 #[test]
-fn successive_leaders_differ_until_more_than_f_stake_has_failed() {
+fn any_successive_leaders_with_more_than_f_stake_differ() {
     for view in (1..50).map(View) {
         let mut fixture = Fixture::new(view);
         fixture.harness.set_time(1000);
-        let mut leaders: ValidatorMask = fixture.harness.chain.leader.into_iter().collect();
-        for reason in [ViewChangeReason::CommitOverdue, ViewChangeReason::InvalidBlock] {
-            leaders |= fixture.replace_leader(reason).into();
+        let mut leaders = Vec::from_iter(fixture.harness.chain.leader);
+        for reason in [ViewChangeReason::CommitOverdue, ViewChangeReason::InvalidBlock].repeat(4) {
+            leaders.push(fixture.replace_leader(reason));
         }
-        assert_eq!(leaders.get_count(), 3, "view {view}");
-        fixture.replace_leader(ViewChangeReason::CommitOverdue);
-        assert!(fixture.views.pacemaker.failed_leaders.is_empty());
+        for run in leaders.windows(3) {
+            assert_eq!(ValidatorMask::from_iter(run.iter().copied()).get_count(), 3, "view {view}");
+        }
     }
 }
 
@@ -340,6 +340,18 @@ fn recovery_leaders_alternate_with_the_usual_order_after_a_failed_view() {
                 break;
             }
         }
+    }
+}
+
+#[test]
+fn the_first_recovery_leader_starts_every_later_configuration() {
+    let fixture = iter_recovery_fixtures().next().unwrap();
+    for configuration_number in 1..20 {
+        let context = ChainContext {
+            configuration_number,
+            ..(*fixture.harness.env.identity.context).clone()
+        };
+        assert_eq!(get_leader(&context, View(1)), Some(ValidatorIndex(5)));
     }
 }
 
