@@ -32,7 +32,7 @@ use dalton_types::{
 use self::assembler::Assembler;
 pub use self::message::{CompactList, CompactVote, CutoffAnswer, CutoffMessage};
 use self::peer_limits::PeerLimits;
-use self::prefetch::Prefetch;
+use self::prefetch::{Forecast, Prefetch};
 use self::reporter::Reporter;
 pub use self::vote_store::{FindSignedId, VoteOrigin, VoteStore};
 use crate::time_voter::MAX_REGULAR_VOTE_COUNT;
@@ -110,8 +110,9 @@ struct PendingClose {
     reporter: Reporter,
     assembler: Assembler,
     peer_limits: BTreeMap<ValidatorIndex, PeerLimits>,
-    /// For the latest certificate, own or announced.
+    /// For the latest certificate, own or announced, and until then for the votes in `store`.
     prefetch: Option<Prefetch>,
+    forecast: Forecast,
     /// The last leader that announced a certificate.
     announcer: Option<ValidatorIndex>,
 }
@@ -157,6 +158,7 @@ impl CutoffCertifier {
                 assembler: Assembler::default(),
                 peer_limits: BTreeMap::new(),
                 prefetch: None,
+                forecast: Forecast::default(),
                 announcer: None,
             });
         }
@@ -202,7 +204,7 @@ impl CutoffCertifier {
         close_ms: Timestamp,
         message: CutoffMessage,
     ) -> Option<CutoffOutput> {
-        let PendingClose { store, reporter, assembler, peer_limits, prefetch, announcer } =
+        let PendingClose { store, reporter, assembler, peer_limits, prefetch, forecast, announcer } =
             self.closes.get_mut(&close_ms)?;
         let chain = &*context.get_chain();
         if exceeds_limits(&message, chain.validators.get_count()) {
@@ -210,14 +212,22 @@ impl CutoffCertifier {
         }
         let limits = peer_limits.entry(sender).or_default();
         match limits.admit_message(context.env.now.monotonic, close_ms, message)? {
-            CutoffMessage::Vote(_) if reporter.direct_voters.contains(sender) => {}
             CutoffMessage::Vote(vote) => {
-                if vote.reading.validator != sender
-                    || !store.insert_vote(chain, vote, VoteOrigin::Voter, context.find_signed_id)
-                {
-                    return Some(CutoffOutput::InvalidMessage("an invalid cutoff vote"));
+                if !reporter.direct_voters.contains(sender) {
+                    if vote.reading.validator != sender
+                        || !store.insert_vote(
+                            chain,
+                            vote,
+                            VoteOrigin::Voter,
+                            context.find_signed_id,
+                        )
+                    {
+                        return Some(CutoffOutput::InvalidMessage("an invalid cutoff vote"));
+                    }
+                    reporter.direct_voters |= sender.into();
+                    forecast.handle_vote();
                 }
-                reporter.direct_voters |= sender.into();
+                // A new session repeats the vote. The previous one may have lost this request.
                 if let Some(request) = reporter.create_id_request(context, store, sender) {
                     limits.record_request(&request);
                     context.send_message(sender, close_ms, request);
@@ -246,6 +256,7 @@ impl CutoffCertifier {
                 reporter.handle_answer(sender);
                 assembler.handle_answer(sender);
                 let ids = store.insert_answer(chain, answer, context.find_signed_id);
+                forecast.handle_ids(&ids);
                 return Some(CutoffOutput::SignedIds(ids));
             }
             CutoffMessage::MissingRequest { ids, held_indexes } => {
@@ -267,7 +278,7 @@ impl CutoffCertifier {
                 if certificate.close_ms != close_ms || certificate.verify(chain).is_err() {
                     return Some(CutoffOutput::InvalidMessage("an invalid cutoff certificate"));
                 }
-                *prefetch = Prefetch::new(chain, certificate, true);
+                *prefetch = Some(Prefetch::new(chain, close_ms, certificate.votes));
             }
         }
         None
@@ -277,7 +288,15 @@ impl CutoffCertifier {
     pub fn advance_closes(&mut self, context: &mut CutoffContext<'_>) {
         let (chain, own_index) = (&*context.get_chain(), context.env.identity.index);
         for (position, (&close_ms, close)) in self.closes.iter_mut().enumerate() {
-            let PendingClose { store, reporter, assembler, peer_limits, prefetch, .. } = close;
+            let PendingClose {
+                store,
+                reporter,
+                assembler,
+                peer_limits,
+                prefetch,
+                forecast,
+                announcer,
+            } = close;
             if store.get_vote(own_index).is_none()
                 && !reporter.abstainers.contains(own_index)
                 && Reporter::is_vote_overdue(context, close_ms)
@@ -288,7 +307,19 @@ impl CutoffCertifier {
             if position >= REPORTED_CLOSE_COUNT {
                 continue;
             }
-            store.resolve_lists(context.find_signed_id);
+            if reporter.report.is_none() || context.is_leader() {
+                store.resolve_lists(context.find_signed_id);
+            }
+            if announcer.is_none()
+                && assembler.get_certificate().is_none()
+                && forecast.take_if_due(context.env)
+            {
+                *prefetch = Some(Prefetch::new(
+                    chain,
+                    close_ms,
+                    store.select_listings(context.is_batch_missing),
+                ));
+            }
             if let Some(deadline) = reporter.sign_report(context, close_ms, store) {
                 context.env.timers.schedule(Timer::Cutoff, deadline);
             }
@@ -302,7 +333,8 @@ impl CutoffCertifier {
                     context.send_message(peer, close_ms, request);
                 }
                 if let Some(certificate) = assembler.get_certificate().filter(|_| !was_assembled) {
-                    *prefetch = Prefetch::new(chain, certificate.clone(), false);
+                    tracing::debug!(%close_ms, "a cutoff certificate is complete");
+                    *prefetch = Some(Prefetch::from_own_certificate(chain, certificate));
                 }
                 assembler.send_missing_requests(context, close_ms);
             } else if let Some(report) = report {

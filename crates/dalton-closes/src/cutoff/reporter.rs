@@ -19,7 +19,10 @@ use crate::timing::{
 
 /// An honest owner that crashes or loses packets leaves a few ids unknown. Byzantine owners can
 /// hide many more, and fetching those between all pairs of validators would congest the links.
-const MAX_REQUESTED_IDS_PER_LIST: usize = 16;
+const MAX_AWAITED_IDS_PER_LIST: usize = 16;
+/// The longer lists let a follower fetch their batches at the same time as the leader. It requests about
+/// 900 KB of their ids per close, and does not wait for them.
+const MAX_UNAWAITED_ID_COUNT: usize = 8192;
 
 #[derive(Debug, Default)]
 pub struct Reporter {
@@ -28,6 +31,7 @@ pub struct Reporter {
     pub direct_voters: ValidatorMask,
     /// Until when each voter's answer to an id request is awaited.
     id_deadlines: BTreeMap<ValidatorIndex, MonotonicTime>,
+    unawaited_id_count: usize,
     timeout_noticed_at: Option<MonotonicTime>,
     pub report: Option<CutoffReport>,
     /// The leader that was last sent the report, and when.
@@ -42,12 +46,21 @@ impl Reporter {
         store: &VoteStore,
         voter: ValidatorIndex,
     ) -> Option<CutoffMessage> {
-        let slots = store.list_unknown_slots(voter, get_request_limit(context));
+        let mut slots = store.list_unknown_slots(voter, get_awaited_limit(context));
+        let is_awaited = !slots.is_empty();
+        let all_slots = store.list_unknown_slots(voter, MAX_LISTED_BATCHES_PER_OWNER);
+        let id_count = self.unawaited_id_count + all_slots.len() - slots.len();
+        // A voter that hides its own batches would only use up the budget.
+        let own_count = all_slots.iter().filter(|&&(owner, _)| owner == voter).count();
+        if id_count <= MAX_UNAWAITED_ID_COUNT && own_count <= MAX_AWAITED_IDS_PER_LIST {
+            (slots, self.unawaited_id_count) = (all_slots, id_count);
+        }
         if slots.is_empty() {
             return None;
         }
         let timeout = context.env.peers.get_round_trip(voter) + ID_REQUEST_ALLOWANCE;
-        self.id_deadlines.insert(voter, context.env.now.monotonic + timeout);
+        self.id_deadlines
+            .extend(is_awaited.then_some((voter, context.env.now.monotonic + timeout)));
         Some(CutoffMessage::IdRequest(slots))
     }
 
@@ -122,14 +135,14 @@ impl Reporter {
         } else {
             (!has_quorum || validators.sum_stake(awaited) > Stake(0)).then_some(timeout_at)
         };
-        let limit = get_request_limit(context);
+        let limit = get_awaited_limit(context);
         self.id_deadlines.retain(|&voter, _| !store.list_unknown_slots(voter, limit).is_empty());
         let id_deadline = self.id_deadlines.values().max().map(|&at| latest_at.min(at));
         vote_deadline.max(id_deadline)
     }
 }
 
-/// The leader requests all ids, because an omitted list can make the close `degraded`.
-fn get_request_limit(context: &CutoffContext<'_>) -> usize {
-    if context.is_leader() { MAX_LISTED_BATCHES_PER_OWNER } else { MAX_REQUESTED_IDS_PER_LIST }
+/// The leader awaits all ids, because an omitted list can make the close `degraded`.
+fn get_awaited_limit(context: &CutoffContext<'_>) -> usize {
+    if context.is_leader() { MAX_LISTED_BATCHES_PER_OWNER } else { MAX_AWAITED_IDS_PER_LIST }
 }

@@ -285,6 +285,20 @@ fn the_leader_fetches_votes_and_ids_that_only_one_reporter_holds() {
 }
 
 #[test]
+fn a_follower_requests_many_hidden_ids_again_after_a_session_has_lost_its_request() {
+    let mut cluster = Cluster::new();
+    let hidden = Vec::from_iter((0..20).map(|slot| cluster.give_batch([3], create_id(5, slot, 1))));
+    cluster.cast_votes(0..5);
+    let vote = cluster.nodes[3].certifier.closes[&CLOSE_MS].store.get_vote(ValidatorIndex(3));
+    cluster.deliver_message(3, 1, CutoffMessage::Vote(vote.unwrap().clone()));
+    while cluster.nodes[1].env.outbox.pop_action().is_some() {}
+    cluster.run_exchange(250);
+    let close = &cluster.nodes[1].certifier.closes[&CLOSE_MS];
+    assert_eq!(close.store.select_listings(|_| true).dictionary, hidden);
+    assert!(close.prefetch.is_some());
+}
+
+#[test]
 fn invented_and_equivocated_ids_stay_out_of_the_certificate() {
     let mut cluster = Cluster::new();
     let bid = cluster.give_batch(0..5, create_id(1, 0, 1));

@@ -196,6 +196,22 @@ impl VoteStore {
         slots.flatten().copied().collect()
     }
 
+    /// Returns every vote with only those known ids that `is_selected` accepts, so no signature is valid.
+    /// Unlike a certificate it includes unresolved lists, which a report may still cite.
+    pub fn select_listings(&self, is_selected: impl Fn(&BatchId) -> bool) -> TimeVoteSet {
+        let selected = self.ids.iter().filter(|(_, signed)| is_selected(&signed.id));
+        let ids: foldhash::HashMap<_, _> =
+            selected.map(|(&slot, signed)| (slot, signed.id)).collect();
+        let owners: ValidatorMask = ids.keys().map(|&(owner, _)| owner).collect();
+        let select_vote = |StoredVote { vote, .. }: &StoredVote| {
+            let lists = vote.lists.iter().filter(|list| owners.contains(list.digest.owner));
+            let slots = lists.flat_map(CompactList::iter_slots);
+            let batches = slots.filter_map(|slot| ids.get(&slot).copied()).collect();
+            TimeVote { reading: vote.reading, batches, signature: vote.signature }
+        };
+        TimeVoteSet::pack(&Vec::from_iter(self.votes.values().map(select_vote)))
+    }
+
     pub fn create_citations(&self) -> Citations {
         let uncited = (self.votes.iter())
             .map(|(&voter, stored)| UncitedLists { voter, owners: stored.get_unresolved_owners() });
