@@ -99,26 +99,20 @@ fn a_distant_validator_restores_the_quorum_after_slow_links_in_other_seeds() {
 #[test]
 fn a_backlog_with_hidden_batches_drains_in_other_seeds() {
     let scenario = read_scenario(Path::new("tests/scenarios/hidden-batches-in-backlog.toml"));
-    assert_only_allowed_failures(&simulate_seeds(&scenario, 4..8), &[]);
+    assert_only_allowed_failures(&simulate_seeds(&scenario, 18..30), &[]);
 }
 
 #[test]
-#[should_panic(expected = "the recovery took")]
-fn known_issue_hidden_batches_slow_a_backlog_in_some_seeds() {
-    let scenario = read_scenario(Path::new("tests/scenarios/hidden-batches-in-backlog.toml"));
-    let reports = simulate_seeds(&scenario, 18..19);
-    assert_only_allowed_failures(&reports, &["recovery"]);
-    let max_ms = reports.iter().map(|report| report.recovery_max_ms.unwrap()).fold(0.0, f64::max);
-    assert!(max_ms <= 5000.0, "recovery_max_ms is {max_ms}, which exceeds 5000");
-    assert!(max_ms <= 2000.0, "the recovery took up to {max_ms} ms");
+fn a_cutoff_with_one_distant_holder_commits_in_other_seeds() {
+    let scenario = read_scenario(Path::new("tests/scenarios/single-holder-distant-cutoff.toml"));
+    assert_only_allowed_failures(&simulate_seeds(&scenario, 4..15), &[]);
 }
 
 #[test]
-#[should_panic(expected = "the recovery took")]
-fn known_issue_a_recovery_with_successive_byzantine_leaders_takes_over_5_s() {
+fn failures_without_a_quorum_do_not_lengthen_the_views_of_later_byzantine_leaders() {
     let scenario = read_scenario(Path::new("../../scenarios/chaos.toml"));
     let reports = simulate_seeds(&scenario, 900_016..900_017);
-    assert_only_allowed_failures(&reports, &["recovery", "timely_inclusion"]);
+    assert_only_allowed_failures(&reports, &["recovery"]);
     let recovery_ms = reports[0].recovery_max_ms.unwrap();
     assert!(recovery_ms <= 5000.0, "the recovery took {recovery_ms} ms");
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use dalton_availability::fetcher::{Claim, Demand, FetchItem, FetchPriority, Fetcher};
 use dalton_bft::{ChainState, ProposalId};
 use dalton_types::replica::{
-    ChainView, MAX_EXECUTION_DEPTH, MAX_PIPELINE_DEPTH, log_invalid_message,
+    ChainView, MAX_EXECUTION_DEPTH, MAX_LAG_BLOCKS, MAX_PIPELINE_DEPTH, log_invalid_message,
 };
 use dalton_types::{
     Application, Digest, Height, MonotonicTime, Proposal, QuorumCertificate, ValidatorIndex,
@@ -21,13 +21,13 @@ use crate::timing::NORMAL_COMMIT_PAUSE;
 use crate::{Action, Environment, Message, StoredBlock};
 
 /// The most committed blocks in the answer to one request.
-const MAX_SERVED_BLOCK_COUNT: u32 = MAX_PIPELINE_DEPTH as u32;
+const MAX_SERVED_BLOCK_COUNT: u32 = MAX_LAG_BLOCKS as u32;
 /// Consecutive blocks come from one source in runs of this many, which share a request.
 const RUN_BLOCK_COUNT: u32 = 8;
 /// Peers commit at slightly different times. Only a larger lag or a longer pause is a gap.
 const NORMAL_LAG_BLOCKS: u64 = 4;
 /// This many blocks are held whatever their size, because a commit proof can need them.
-const MIN_WINDOW_BLOCK_COUNT: u64 = MAX_EXECUTION_DEPTH + MAX_PIPELINE_DEPTH + 1;
+const MIN_WINDOW_BLOCK_COUNT: u64 = MAX_EXECUTION_DEPTH + MAX_LAG_BLOCKS + 1;
 /// Exceeds the 1,152 blocks that can follow the snapshot on offer at the default interval.
 pub const MAX_WINDOW_BLOCK_COUNT: u64 = 2048;
 /// The batches of the first blocks wait behind this much at the sources.
@@ -151,7 +151,7 @@ impl MissingBlocks {
         // Only while the quorum waits may blocks compete with the first batches and the live traffic.
         let block_count = match chain.are_peers_committing {
             true => MIN_WINDOW_BLOCK_COUNT
-                .min(next_height.0 - 1 - chain.get_committed_height().0 + MAX_PIPELINE_DEPTH),
+                .min(next_height.0 - 1 - chain.get_committed_height().0 + MAX_LAG_BLOCKS),
             false => (WINDOW_BYTES / demand.size_bytes)
                 .clamp(MIN_WINDOW_BLOCK_COUNT, MAX_WINDOW_BLOCK_COUNT),
         };

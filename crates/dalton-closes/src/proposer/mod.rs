@@ -80,6 +80,7 @@ pub struct Proposer {
     withholding: withholding::WithholdingDetector,
     inquiry: inquiry::Inquiry,
     leadership: Option<Leadership>,
+    next_early_prefetch_at: MonotonicTime,
 }
 
 impl Proposer {
@@ -89,6 +90,7 @@ impl Proposer {
             withholding: Default::default(),
             inquiry: Default::default(),
             leadership: None,
+            next_early_prefetch_at: MonotonicTime::default(),
         }
     }
 

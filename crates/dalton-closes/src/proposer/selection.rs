@@ -9,7 +9,9 @@
 use std::time::Duration;
 
 use dalton_types::Derivation;
-use dalton_types::replica::{BatchLookup, BatchSource, ChainView, OwnedEnvironment, Timer};
+use dalton_types::replica::{
+    BatchLookup, BatchSource, ChainView, MAX_PIPELINE_DEPTH, OwnedEnvironment, Timer,
+};
 use dalton_types::{
     BatchId, BlockHeader, Height, MonotonicTime, Stake, TimeVoteSet, Timestamp, ValidatorMask,
 };
@@ -19,7 +21,9 @@ use super::collector::{Period, Preferences};
 use crate::timing::VOTE_WAIT_MS;
 use crate::{Environment, Message};
 
-const MAX_PREFETCH_BLOCK_COUNT: u64 = 16;
+/// A prefetch covers a whole pipeline, unless selecting its votes would take over 100 ms.
+const MAX_PREFETCH_LISTING_COUNT: u64 = 1_000_000;
+const MIN_PREFETCH_BLOCK_COUNT: u64 = 16;
 const PREFETCH_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
@@ -75,7 +79,7 @@ impl Proposer {
             let time_ms = selection.time_ms;
             leadership.prefetched_block = Default::default();
             leadership.next_prefetch_at = now + PREFETCH_INTERVAL;
-            self.fetch_backlog_batches(env, batches, height, time_ms, MAX_PREFETCH_BLOCK_COUNT);
+            self.fetch_backlog_batches(env, batches, height, time_ms, MAX_PIPELINE_DEPTH);
         }
         while !self.has_awaited_batches(batches) {
             let selection = self.find_new_selection(env, chain, batches, parent, period)?;
@@ -95,7 +99,7 @@ impl Proposer {
                     batches,
                     height,
                     selection.time_ms,
-                    MAX_PREFETCH_BLOCK_COUNT,
+                    MAX_PIPELINE_DEPTH,
                 );
             }
             if self.collector.verify_selection(&selection.time_votes) {
@@ -220,6 +224,23 @@ impl Proposer {
         self.fetch_backlog_batches(env, batches, parent.height, parent.time_ms, 1);
     }
 
+    /// Fetches what the uncommitted closes will probably need, before an own view has started.
+    pub fn prefetch_before_view<M: From<Message> + 'static>(
+        &mut self,
+        env: &mut OwnedEnvironment<M>,
+        batches: &mut impl BatchSource<M>,
+        committed: &BlockHeader,
+    ) {
+        let start = (committed.height, committed.time_ms);
+        let last_height = committed.height.add_blocks(MAX_PIPELINE_DEPTH);
+        if env.now.monotonic >= self.next_early_prefetch_at
+            && !env.overload.is_overloaded()
+            && self.fetch_predicted_batches(env, batches, start, last_height) > start
+        {
+            self.next_early_prefetch_at = env.now.monotonic + PREFETCH_INTERVAL;
+        }
+    }
+
     /// Fetches what the blocks after the one at `height` will probably need, so that a backlog does
     /// not cost one round trip per block. It continues after `prefetched_block`.
     fn fetch_backlog_batches<M: From<Message> + 'static>(
@@ -230,9 +251,27 @@ impl Proposer {
         time_ms: Timestamp,
         block_count: u64,
     ) -> Option<()> {
-        let (now_ms, last_height) = (env.now.to_timestamp(), height.add_blocks(block_count));
-        let (mut height, mut time_ms) =
-            self.leadership.as_ref()?.prefetched_block.max((height, time_ms));
+        let start = self.leadership.as_ref()?.prefetched_block.max((height, time_ms));
+        let end = self.fetch_predicted_batches(env, batches, start, height.add_blocks(block_count));
+        self.leadership.as_mut()?.prefetched_block = end;
+        Some(())
+    }
+
+    /// Returns the height and time of the last block that it has predicted.
+    fn fetch_predicted_batches<M: From<Message> + 'static>(
+        &self,
+        env: &mut OwnedEnvironment<M>,
+        batches: &mut impl BatchSource<M>,
+        (mut height, mut time_ms): (Height, Timestamp),
+        last_height: Height,
+    ) -> (Height, Timestamp) {
+        let now_ms = env.now.to_timestamp();
+        let listing_count = self
+            .collector
+            .count_listings(Period { parent_time_ms: time_ms, open_close_ms: now_ms });
+        let max_count =
+            (MAX_PREFETCH_LISTING_COUNT / listing_count.max(1)).max(MIN_PREFETCH_BLOCK_COUNT);
+        let last_height = last_height.min(height.add_blocks(max_count));
         while height < last_height && batches.has_spare_fetch_capacity() {
             let preferences = Preferences {
                 may_exceed_budget: true,
@@ -240,16 +279,18 @@ impl Proposer {
                 ..Preferences::default()
             };
             let period = Period { parent_time_ms: time_ms, open_close_ms: now_ms };
-            let time_votes = self
+            let Some(time_votes) = self
                 .collector
-                .select_votes(period, now_ms, preferences, |id| batches.is_known_batch(id))?;
+                .select_votes(period, now_ms, preferences, |id| batches.is_known_batch(id))
+            else {
+                break;
+            };
             let derivation = Derivation::new(&env.identity.context, &time_votes);
             let ids = batches.list_prefetchable(&derivation.supported_batches);
             (height, time_ms) = (height.add_blocks(1), derivation.time_ms);
             batches.fetch_batches(env, height, &time_votes, ids);
-            self.leadership.as_mut()?.prefetched_block = (height, time_ms);
         }
-        Some(())
+        (height, time_ms)
     }
 }
 

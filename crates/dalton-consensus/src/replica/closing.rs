@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use dalton_availability::{BatchPool, VoteKind};
 use dalton_closes::CloseMessage;
-use dalton_types::replica::{ChainView, MAX_PIPELINE_DEPTH, Timer};
+use dalton_types::replica::{ChainView, MAX_LAG_BLOCKS, Timer};
 use dalton_types::{
     Application, BidStatement, CUTOFF_GUARD_MS, CorrectedReading, MonotonicTime, TimeReading,
     TimeVoteSet, Timestamp, ValidatorIndex,
@@ -43,7 +43,7 @@ impl<A: Application> Replica<A> {
             self.chain.get_schedule().find_latest_close(handled_close_ms, timestamp_ms)?;
         let is_cutoff_close = self.chain.get_schedule().is_cutoff_close(close_ms);
         if !is_cutoff_close
-            && (self.abstention.is_active(reading.monotonic) || self.is_backlog_blocked_by_log())
+            && (self.abstention.is_active(reading.monotonic) || self.is_close_dispensable(close_ms))
         {
             self.time_voter.pass_close(close_ms);
             return None;
@@ -75,14 +75,24 @@ impl<A: Application> Replica<A> {
         Some(time_reading)
     }
 
-    /// Returns whether a full pipeline of closes already waits for a stalled log. A time vote needs no
-    /// sync, so each further one would add a block that must commit before the first new one. The
-    /// votes continue while a bid needs a block before its cutoff.
-    fn is_backlog_blocked_by_log(&self) -> bool {
-        let future_ms = self.env.now.to_timestamp()..=Timestamp(u64::MAX);
+    /// Returns whether a backlog already waits for a stalled log, and no bid needs a block at `close_ms`.
+    /// A time vote needs no sync, so each would add a block that must commit before the first new one.
+    ///
+    /// A bid needs one block within its batch's lifetime. All validators choose the same two closes
+    /// per lifetime for that, so the backlog grows by at most one block per second.
+    fn is_close_dispensable(&self, close_ms: Timestamp) -> bool {
+        let parameters = &self.env.identity.context.parameters;
+        let lifetime_ms = parameters.get_batch_lifetime_ms();
+        let has_unexpired_bid = || {
+            let (application, pool) = (&self.chain.application, &self.batches.pool);
+            let first_slot_ms = close_ms.subtract_ms(lifetime_ms);
+            find_bid_cutoff(application, pool, first_slot_ms, close_ms..=Timestamp(u64::MAX))
+                .is_some()
+        };
         self.env.outbox.get_sync_delay(self.env.now.monotonic) > MAX_QUEUE_DELAY
-            && self.time_voter.iter_closes().count() as u64 >= MAX_PIPELINE_DEPTH
-            && find_bid_cutoff(&self.chain.application, &self.batches.pool, future_ms).is_none()
+            && self.time_voter.iter_closes().count() as u64 >= MAX_LAG_BLOCKS
+            && !(close_ms.0 % (lifetime_ms / 2) < parameters.block_interval_ms
+                && has_unexpired_bid())
     }
 
     fn send_time_votes(&mut self, votes: TimeVoteSet) {
@@ -122,7 +132,7 @@ impl<A: Application> Replica<A> {
         if env.recovery.are_commits_paused(env.now.monotonic) {
             proposer.limit_skipped_votes(skips);
             time_voter.pin_votes(env.now.to_timestamp(), |period_ms| {
-                find_bid_cutoff(&chain.application, &self.batches.pool, period_ms)
+                find_bid_cutoff(&chain.application, &self.batches.pool, Timestamp(0), period_ms)
             });
         }
         let unresponsive = proposer.list_unresponsive_voters(env, chain, skips);
@@ -173,10 +183,12 @@ impl<A: Application> Replica<A> {
     }
 }
 
-/// Returns the last cutoff in `period_ms` that cannot be extended, and for which a bid is uncommitted.
+/// Returns the last cutoff in `period_ms` that cannot be extended, and for which a bid is uncommitted
+/// in a slot from `first_slot_ms` on.
 fn find_bid_cutoff(
     application: &impl Application,
     pool: &BatchPool,
+    first_slot_ms: Timestamp,
     period_ms: RangeInclusive<Timestamp>,
 ) -> Option<Timestamp> {
     let is_in_period = |cutoff_ms: &Timestamp| period_ms.contains(cutoff_ms);
@@ -184,6 +196,7 @@ fn find_bid_cutoff(
     let context = application.get_context();
     (context.validators.iter_indexes())
         .flat_map(|owner| pool.iter_owned_batches(owner))
+        .filter(|pooled| pooled.batch.id.flush_ms >= first_slot_ms)
         .filter_map(|pooled| pooled.load_decoded(context.chain_id).transactions.as_deref())
         .flatten()
         .filter_map(|transaction| transaction.get_body().operation.get_bid_auction())

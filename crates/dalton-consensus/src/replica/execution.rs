@@ -7,7 +7,9 @@ use dalton_bft::{
     ExecutedBlock, MAX_PROPOSAL_WINDOW_BYTES, ProposalId, ViewChangeReason, get_leader,
 };
 use dalton_closes::block_rule::can_follow_parent;
-use dalton_types::replica::{ChainView, MAX_EXECUTION_DEPTH, Timer, log_invalid_message};
+use dalton_types::replica::{
+    ChainView, MAX_EXECUTION_DEPTH, MAX_PIPELINE_DEPTH, Timer, log_invalid_message,
+};
 use dalton_types::{
     Application, BlockRecord, CommitProof, CommittedBlock, Digest, Proposal, QuorumCertificate,
     RulesVersion, ValidatorIndex, View, get_encoded_size,
@@ -25,7 +27,8 @@ impl<A: Application> Replica<A> {
         proposal: Proposal,
     ) {
         // A validator that is far behind keeps the latest proposals, to vote once it has caught up.
-        let is_window_full = self.chain.view_proposals.len() as u64 >= MAX_EXECUTION_DEPTH;
+        let is_window_full =
+            self.chain.view_proposals.len() as u64 >= MAX_EXECUTION_DEPTH + MAX_PIPELINE_DEPTH;
         let lowest_height = self.chain.view_proposals.keys().next().filter(|_| is_window_full);
         if (view, Some(sender)) != (self.chain.rules.get_view(), self.chain.leader)
             || proposal.height <= self.chain.get_committed_height()
@@ -330,6 +333,13 @@ impl<A: Application> Replica<A> {
     }
 
     pub(super) fn propose_block(&mut self) {
+        let Self { env, chain, batches, proposer, .. } = self;
+        if self.next_leader.or(chain.leader) == Some(env.identity.index)
+            && !proposer.is_leading()
+            && env.recovery.are_commits_paused(env.now.monotonic)
+        {
+            proposer.prefetch_before_view(env, batches, chain.get_committed_header());
+        }
         if let Some(proposal) = self.proposer.propose_block(
             &mut self.env,
             &self.chain,
