@@ -281,7 +281,9 @@ impl Submitter {
                 if !self.selector.has_recent_overload(now) {
                     canary_deadline = canary_deadline.min(submission.created_at + MAX_CANARY_AGE);
                 }
-                if needs_canary && !submission.request.is_bid && now < canary_deadline {
+                let is_lost = !self.selector.has_recent_overload(now)
+                    && self.progress.is_overtaken(now, sent_at);
+                if needs_canary && !submission.request.is_bid && !is_lost && now < canary_deadline {
                     needs_canary = false;
                     submission.resend_at = Some(canary_deadline);
                     self.add_canary(now, validator, request_id);
