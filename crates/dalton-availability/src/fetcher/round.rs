@@ -19,7 +19,7 @@ const MAX_CATCH_UP_BYTES: u64 = MAX_IN_FLIGHT_BYTES / 4 * 3;
 const MAX_DUPLICATED_BYTES: u64 = MAX_IN_FLIGHT_BYTES / 4;
 /// While commits are paused, this much goes to as many sources as after one more failure.
 const MAX_HEDGED_BYTES: u64 = 512 << 10;
-/// After a failure or while commits are paused, an item goes to holders with more than `f` stake, of
+/// After a failure or while commits are paused, a batch goes to holders with more than `f` stake, of
 /// which one is honest, as far as its copies fit this. They cost less than one timeout.
 const MAX_REDUNDANT_BYTES: u64 = 16 << 10;
 /// What a source may take over before its first answer, because its claim may be false.
@@ -251,7 +251,8 @@ impl<'a> Round<'a> {
         let is_disrupted =
             self.are_commits_paused || self.candidates.iter().any(|it| !it.penalty.is_zero());
         // Copies would fill the windows of a catch-up.
-        if !is_disrupted || self.is_overloaded || !demand.is_live || demand.is_withheld {
+        let is_live_batch = demand.is_live && matches!(demand.item, FetchItem::Batch(_));
+        if !is_disrupted || self.is_overloaded || !is_live_batch || demand.is_withheld {
             return 0;
         }
         let mut stake = Stake(0);

@@ -90,8 +90,7 @@ impl Peers {
         peer.status_received_at = now;
         peer.resumed_view.take_if(|view| *view != (status.epoch, status.view));
         let get_fields = |status: Status| {
-            let Status { epoch, is_voter, is_ready, view, requested_view, suspicion, .. } = status;
-            (epoch, is_voter, is_ready, view, requested_view, suspicion)
+            (status.epoch, status.is_voter, status.view, status.requested_view, status.suspicion)
         };
         peer.last_heard_at.replace(now).is_none() || get_fields(previous) != get_fields(status)
     }
