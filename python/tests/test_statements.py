@@ -1,6 +1,5 @@
 """Statements, past balances and account streams."""
 
-from dataclasses import replace
 from itertools import accumulate, islice
 from pathlib import Path
 
@@ -41,7 +40,7 @@ def test_a_stream_and_a_statement_list_the_same_entries(tmp_path: Path) -> None:
                 client.verifier.verify_transaction(entry.certificate, entry.line.transaction_id)
 
         statement = client.get_statement(alice, 0)
-        lines = [replace(line, balance_cents=None) for line in statement.lines]
+        lines = [line._replace(balance_cents=None) for line in statement.lines]
         assert lines == [entry.line for entry in entries]
         amounts = [line.amount_cents for line in lines]
         balances = list(accumulate(amounts, initial=statement.opening_balance_cents))

@@ -42,7 +42,13 @@ pub enum Request {
     Authenticate(Box<super::ReadToken>),
     /// Answered by consecutive [`Reply::AccountStatement`] pages from `start` on, until a
     /// [`Reply::Failed`] ends the stream. It counts as the connection's one stream.
-    StreamAccount { request_id: RequestId, account: PublicKey, start: super::StatementCursor },
+    StreamAccount {
+        request_id: RequestId,
+        account: PublicKey,
+        start: super::StatementCursor,
+        /// If present, every block gets a page, and the stream ends with the one that reaches this time.
+        end_ms: Option<dalton_types::Timestamp>,
+    },
 }
 
 /// Decodes the bytes of a [`Request::Submit`]. It checks neither chain id nor signature.

@@ -126,7 +126,8 @@ async fn measure_streams(
     )
     .await?;
     for (key, &account) in keys.iter().zip(&accounts) {
-        open_stream(key, Request::StreamAccount { request_id: 0, account, start }).await?;
+        open_stream(key, Request::StreamAccount { request_id: 0, account, start, end_ms: None })
+            .await?;
     }
 
     let (mut recipients, mut first_arrivals) = (accounts.iter().copied().cycle(), HashMap::new());

@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::convert::Infallible;
 use std::future::poll_fn;
+use std::ops::Range;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -229,7 +230,12 @@ impl Follower {
                 self.validators.rank_validators().into_iter().find(|&index| !asked.contains(index))
         {
             *asked |= index.into();
-            sources.push(Source::start(self.validators.clone(), index, self.account, self.cursor));
+            sources.push(Source::start(
+                self.validators.clone(),
+                index,
+                self.account,
+                self.cursor..self.end,
+            ));
         }
         has_stake(sources, true)
     }
@@ -281,11 +287,12 @@ impl Source {
         validators: Arc<Validators>,
         index: ValidatorIndex,
         account: PublicKey,
-        start: StatementCursor,
+        Range { start, end }: Range<StatementCursor>,
     ) -> Self {
         let (sender, pages) = mpsc::channel(1);
+        let end_ms = (end.time_ms < Timestamp(u64::MAX)).then_some(end.time_ms);
         let task = tokio::spawn(async move {
-            let request = Request::StreamAccount { request_id: 0, account, start };
+            let request = Request::StreamAccount { request_id: 0, account, start, end_ms };
             let Err(error) = read_pages(&validators, index, request, &sender).await;
             // The receiver is dropped only together with this task.
             let _ = sender.send(Err(error)).await;

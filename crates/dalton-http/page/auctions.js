@@ -54,7 +54,7 @@ async function showAuctions() {
     if (hasOlderAuctions) items.push(createOlderButton());
     getElement("auction-list").replaceChildren(...items);
   }
-  const details = JSON.stringify([selected, innerWidth]);
+  const details = JSON.stringify([selected, innerWidth, getElement("token").value]);
   if (details === shownDetails) return;
   shownDetails = details;
   const section = getElement("auction");

@@ -1,5 +1,6 @@
 //! Printing results and errors, and the exit statuses.
 
+use std::borrow::Cow;
 use std::fmt::{self, Display};
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -147,7 +148,10 @@ fn write_line(mut stream: impl Write, text: &str) -> io::Result<()> {
 }
 
 /// Escapes the characters that a terminal interprets, in a form that is also valid in JSON strings.
-fn escape_controls(text: &str) -> String {
+fn escape_controls(text: &str) -> Cow<'_, str> {
+    if text.bytes().all(|byte| matches!(byte, b'\n' | b' '..=b'~')) {
+        return text.into();
+    }
     let mut escaped = String::with_capacity(text.len());
     for character in text.chars() {
         let is_bidi_control =
@@ -158,7 +162,7 @@ fn escape_controls(text: &str) -> String {
             escaped.push(character);
         }
     }
-    escaped
+    escaped.into()
 }
 
 #[cfg(test)]
@@ -168,7 +172,7 @@ mod tests {
     #[test]
     fn escaped_json_has_no_controls_and_keeps_its_value() {
         let value = json!({ "name": "é\u{1b}[2J\u{9b}\u{7f}\u{202e}" });
-        let escaped = escape_controls(&value.to_string());
+        let escaped = escape_controls(&value.to_string()).into_owned();
         assert_eq!(escaped, r#"{"name":"é\u001b[2J\u009b\u007f\u202e"}"#);
         assert_eq!(serde_json::from_str::<Value>(&escaped).unwrap(), value);
     }

@@ -51,7 +51,7 @@ from .outcomes import (
     parse_outcomes,
 )
 from .proposals import OperationFile, OperationProposal
-from .statements import AccountStream, Statement, StatementLine
+from .statements import AccountStream, Statement, parse_line
 from .transactions import DeferredTransaction, Transaction
 from .verifier import Verifier
 
@@ -497,7 +497,7 @@ class Client:
             until_ms=closing["time_ms"],
             opening_balance_cents=opening["balance_cents"],
             closing_balance_cents=closing["balance_cents"],
-            lines=from_json(tuple[StatementLine, ...], lines),
+            lines=tuple(map(parse_line, lines)),
         )
 
     def stream_account(self, account: bytes, cursor: str | int | None = None) -> AccountStream:

@@ -3,7 +3,7 @@
 import json
 from collections import deque
 from dataclasses import dataclass
-from typing import Self
+from typing import Any, NamedTuple, Self
 
 from . import _native
 from .certificates import (
@@ -21,8 +21,7 @@ from .loans import LoanId
 MIN_STREAM_TIMEOUT_S = 15.0
 
 
-@dataclass(frozen=True)
-class StatementLine:
+class StatementLine(NamedTuple):
     """A transaction or a ledger event. `cursor` resumes a stream just after it."""
 
     cursor: str
@@ -38,6 +37,24 @@ class StatementLine:
     amount_cents: int
     # `None` in a stream.
     balance_cents: int | None
+
+
+def parse_line(line: dict[str, Any]) -> StatementLine:
+    """A statement can have millions of lines, for which `from_json` is too slow."""
+    return StatementLine(
+        line["cursor"],
+        line["time_ms"],
+        line["height"],
+        line["kind"],
+        (text := line["transaction_id"]) and bytes.fromhex(text),
+        line["result"],
+        (text := line["counterparty"]) and bytes.fromhex(text),
+        (text := line["auction_id"]) and bytes.fromhex(text),
+        (text := line["loan_id"]) and LoanId.from_text(text),
+        bytes.fromhex(line["memo"]),
+        line["amount_cents"],
+        line["balance_cents"],
+    )
 
 
 @dataclass(frozen=True)
@@ -90,7 +107,7 @@ class AccountStream:
             proofs = from_json(tuple[ConfigurationProof, ...], proofs)
             entries.extend(
                 AccountEntry(
-                    from_json(StatementLine, line),
+                    parse_line(line),
                     TransactionCertificate(1, proofs, block, from_json(InclusionProof, inclusion))
                     if inclusion
                     else EventCertificate(1, proofs, block, from_json(EventProof, event_proof)),

@@ -197,7 +197,7 @@ pub async fn stream_account(
         None => gateway.get_current_status().await?.committed_time_ms.add_ms(1).into(),
     };
     let mut session = gateway.open_session().await?;
-    let request = Request::StreamAccount { request_id: 0, account, start };
+    let request = Request::StreamAccount { request_id: 0, account, start, end_ms: None };
     session.writer.write_frames(&encode_frame(&request)).await?;
     let reader = EntryReader { session, account, entries: Default::default(), next: start };
     create_event_body(reader, move |reader| {

@@ -202,13 +202,13 @@ impl Service for ArchiveServer {
                         async move |server, sender| server.stream_data(sender, selection).await,
                     );
                 }
-                Request::StreamAccount { request_id, account, start } => {
+                Request::StreamAccount { request_id, account, start, end_ms } => {
                     self.start_stream(
                         connection,
                         request_id,
                         requirement,
                         async move |server, sender| {
-                            server.stream_account(sender, account, start).await
+                            server.stream_account(sender, account, start, end_ms).await
                         },
                     );
                 }
@@ -354,8 +354,9 @@ impl ArchiveServer {
         stream: &StreamSender<'_, Self>,
         account: PublicKey,
         mut start: StatementCursor,
+        end_ms: Option<Timestamp>,
     ) -> Result<Infallible, QueryError> {
-        let (end_ms, mut is_last) = (Timestamp(u64::MAX), false);
+        let (end_ms, mut is_last) = (end_ms.unwrap_or(Timestamp(u64::MAX)), false);
         let send_pages = async {
             while !is_last {
                 stream.connection.wait_for_output_space().await;

@@ -104,23 +104,28 @@ impl Server {
         sender: &StreamSender<'_, Self>,
         account: PublicKey,
         mut cursor: StatementCursor,
+        end_ms: Option<Timestamp>,
     ) -> Result<Infallible, QueryError> {
         let connection = sender.connection;
         let subscription = self.account_streams.subscriptions.add_stream(account, connection.id);
         let send_pages = async {
-            loop {
+            while end_ms.is_none_or(|end_ms| cursor.time_ms < end_ms) {
                 connection.wait_for_stream_space().await;
+                let next_height = self.backend.recent_blocks.get_last_height().add_blocks(1);
                 // Opened first, so that it has every block after those of the page.
-                let queue = subscription.open_queue();
+                let queue = end_ms.is_none().then(|| subscription.open_queue());
                 // Boxed, so that a stream that waits for its queue is small.
                 let page = Box::pin(self.read_stored_page(connection, account, cursor)).await?;
                 let has_caught_up = page.is_last;
                 cursor = page.next;
                 sender.send_reply(Reply::AccountStatement(page)).await?;
-                if has_caught_up {
-                    cursor = self.send_queued_pages(sender, queue, cursor).await?;
+                match queue {
+                    _ if !has_caught_up => {}
+                    Some(queue) => cursor = self.send_queued_pages(sender, queue, cursor).await?,
+                    None => self.wait_for_block(connection, next_height).await?,
                 }
             }
+            Err(QueryError::NotRetained)
         };
         connection.run_stream(&subscription.slots, send_pages).await
     }

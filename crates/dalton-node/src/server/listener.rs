@@ -418,13 +418,13 @@ impl Service for Server {
                         async move |server, sender| server.stream_data(sender, selection).await,
                     );
                 }
-                Request::StreamAccount { request_id, account, start } => {
+                Request::StreamAccount { request_id, account, start, end_ms } => {
                     self.start_stream(
                         connection,
                         request_id,
                         requirement,
                         async move |server, sender| {
-                            server.stream_account(sender, account, start).await
+                            server.stream_account(sender, account, start, end_ms).await
                         },
                     );
                 }

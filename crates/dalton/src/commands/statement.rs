@@ -5,6 +5,7 @@ use dalton_client::{AccountStatement, LookupError, StatementRow};
 use dalton_types::{BookedBalance, PublicKey, Timestamp};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use serde_json::Value;
+use tokio::task::spawn_blocking;
 
 use crate::connection::{HistoryArguments, NamedAccount, ReaderArguments, parse_named_account};
 use crate::format::{
@@ -14,6 +15,7 @@ use crate::format::{
 use crate::input::time::{TimeArgument, parse_time};
 use crate::output::{Output, Report};
 
+const ROWS_PER_TASK: usize = 1024;
 const PROGRESS_TEMPLATE: &str = "{wide_bar} {percent}% of the period, {msg} entries, {elapsed}";
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -83,11 +85,18 @@ impl Arguments {
         bar.set_length(statement.until_ms.get_ms_since(first_ms));
         let (mut text, mut entry_count) = (format.format_start(account.id, &statement), 0);
         while let Some(rows) = statement.read_rows().await? {
-            let is_first = entry_count == 0;
-            entry_count += rows.len() as u64;
+            let (mut rows, mut tasks) = (rows.into_iter(), Vec::new());
+            while rows.len() > 0 {
+                let (chunk, is_first) =
+                    (Vec::from_iter(rows.by_ref().take(ROWS_PER_TASK)), entry_count == 0);
+                entry_count += chunk.len() as u64;
+                tasks
+                    .push(spawn_blocking(move || format.format_rows(account.id, &chunk, is_first)));
+            }
             // The next rows are fetched meanwhile.
-            let format_rows = move || format.format_rows(account.id, &rows, is_first);
-            text += &tokio::task::spawn_blocking(format_rows).await?;
+            for task in tasks {
+                text += &task.await?;
+            }
             // JSON is printed whole, so that an error is the only object.
             if format != Format::Json
                 && !bar.suspend(|| output.print_rows(&std::mem::take(&mut text)))?

@@ -81,6 +81,8 @@ fn a_removed_key_receives_nothing_from_the_block_that_removes_it() {
 
     assert_eq!(pay_alice(&workspace), rows.next().unwrap()["line"]["transaction_id"]);
     assert!(events.any(|line| line == "event: entry"));
+    // An idle stream gets a heartbeat.
+    assert!(events.any(|line| line == "event: cursor"));
     workspace.run_json(0, "account remove-key reader.key --key alice.key");
     assert!(get_text(&rows.next().unwrap()["error"]["message"]).contains("access is denied"));
     process.wait_for_exit(1);

@@ -1,7 +1,7 @@
 //! Account streams and balances across pruning, and from nodes that lie.
 
-use dalton_client::AccountStream;
-use dalton_client::protocol::{ARCHIVE_INDEX, Hello};
+use dalton_client::protocol::{ARCHIVE_INDEX, Hello, Request};
+use dalton_client::{AccountStream, NodeConnection};
 use dalton_types::TransactionId;
 use dalton_types::testing::INITIAL_BALANCE_CENTS;
 
@@ -88,6 +88,27 @@ async fn a_reader_that_pauses_during_large_blocks_gets_each_entry_once() {
         expected.extend(fixture.commit_transfers(count, 4096).await);
     }
     assert_eq!(list_ids(&read_entries(&mut stream, expected.len()).await), expected);
+}
+
+#[tokio::test]
+async fn a_bounded_stream_of_an_idle_account_ends_without_a_heartbeat() {
+    let fixture = Fixture::create(&[], 500, false).await;
+    let (context, endpoints) =
+        (fixture.cluster.chain.context.clone(), fixture.cluster.list_running_endpoints());
+    let mut connection =
+        NodeConnection::open(context, &endpoints[0], None, None, None).await.unwrap();
+    let (account, start_ms) = (fixture.get_sender(), get_unix_time_ms().add_ms(200));
+    let (start, end_ms) = (start_ms.into(), Some(start_ms.add_ms(200)));
+    connection
+        .send_request(&Request::StreamAccount { request_id: 0, account, start, end_ms })
+        .await
+        .unwrap();
+    let mut next_times_ms = Vec::new();
+    while let Reply::AccountStatement(page) = connection.read_reply().await.unwrap() {
+        assert!(next_times_ms.last().copied() < end_ms);
+        next_times_ms.push(page.next.time_ms);
+    }
+    assert!(next_times_ms.last().copied() >= end_ms, "{next_times_ms:?}");
 }
 
 #[tokio::test]

@@ -203,6 +203,7 @@ fn list_requests(fixture: &Fixture, height: Height) -> Vec<Request> {
         request_id: 0,
         account: fixture.get_account(name),
         start: start_ms.into(),
+        end_ms: None,
     }));
     for &height in &fixture.heights {
         selections.push(DataSelection::Blocks { first_height: height });
