@@ -441,7 +441,8 @@ def test_a_phone_finds_an_auction_by_its_id(browser: Browser, private_cluster: C
     expect(page.locator("#lookup .level")).to_have_count(6)
     box = page.locator("#lookup .demand").bounding_box()
     assert box
-    assert (box["x"] + box["width"] <= 340, box["height"]) == (True, pytest.approx(290, abs=2))
+    assert box["x"] + box["width"] <= 340
+    assert abs(box["height"] - 290) <= 2
     assert page.evaluate("document.documentElement.scrollWidth") == 340
     page.screenshot(path=SCREENSHOT_DIRECTORY / "phone_auctioneer.png", full_page=True)
 
