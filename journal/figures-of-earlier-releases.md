@@ -147,3 +147,61 @@ whose processors were saturated by other work; the cluster ran at nice -10.
 The scenario takes a snapshot every 256 blocks. With the default of 1,024, catch-up covers up to 1,152
 blocks, which takes about 22 s at that rate.
 
+## Archive nodes
+
+`scenarios/archive.toml` runs 4 validators at 40,000 tx/s for 30 minutes. Release 0.2.0 ran it once on [separate virtual machines](../docs/scenarios.md#validators-on-other-machines)
+in four regions, with directory stores, and all 72 million transactions were read back. `dalton-bench run scenarios/archive-catch-up.toml` ran on one 32-core virtual machine.
+
+| Figure | Value |
+| --- | --- |
+| A validator's disk, with 150 s retained | At most 1.86 GB, growing by 0.02 MB/s |
+| Age of an archive's last block | At most 4.1 s |
+| An archive's CPU use | 0.19 cores |
+| p99 latency | 737 ms. In alternating runs of 150 s: 757, 740 and 737 ms with archives, 737 and 728 ms without |
+| Catching up | 390,000 tx/s on the idle host; 168,000 to 388,000 in seven runs beside other work |
+
+## The archive
+
+    cargo build --release -p dalton -p dalton-archive --bins --example archive_benchmark
+    .ci/with-s3 bash    # a temporary SeaweedFS server; or use a directory as the store
+    target/release/examples/archive_benchmark /tmp/full "$DALTON_TEST_S3" write full 2
+    target/release/examples/archive_benchmark /tmp/full "$DALTON_TEST_S3" lookup
+    taskset -c 0-7 target/release/dalton archive verify "$DALTON_TEST_S3" --genesis /tmp/full/genesis.json
+
+The load `full` is 1,600 blocks of 64 validators, each with 6,000 transfers of 250 bytes among 1,000,000 accounts (Zipf 1.0) and random memos.
+`idle` has only their clock reports. `sparse` has one block of one transfer per window. The chains are generated, with real signatures and execution.
+The store was SeaweedFS 4.18 on the same 32-core virtual machine, which other work kept at a load average of 50 to 140.
+
+| Measure | Result |
+| --- | --- |
+| Stored bytes per transaction byte, everything but snapshots included | 0.79; 1.064 if nothing compressed |
+| An idle day | 4.3 GB and about 4,000 write and list requests |
+| Writing, without verification (one run) | 547,000 tx/s |
+| Verification on 8 cores (three runs) | 1.11, 1.51 and 1.84 million tx/s; 1.3 to 1.5 µs of CPU per transaction |
+| With `--client-signatures` (one run, AVX-512 IFMA) | 1.08 million tx/s; 5.8 µs |
+| With `--execute` (one run) | 1.06 million tx/s; 2.5 µs |
+
+Lookup by id with a verified certificate, 1,000 random ids per run. The first run of `full`
+followed a request to drop the server's volume files from the page cache.
+
+| Archive | Most reads | p99 of each run | Peak memory of the process |
+| --- | --- | --- | --- |
+| `full 2` | 5 | 42, 31 ms | 58 MiB |
+| `sparse 2` | 2 | 13, 15, 7 ms | 24 MiB |
+| `sparse 720`, a day | 3 | 14, 16, 18 ms | 24 MiB |
+| `sparse 262800`, a year | 3 | 21, 16, 15 ms | 24 MiB |
+
+## The cost of an archive
+
+One copy at 40,000 tx/s, extrapolated from `full`, at assumed prices of $23 per TB-month and $5 per million writes. Snapshots, reads and transfer are extra.
+
+| | One year | Six years |
+| --- | --- | --- |
+| Stored | 250 TB; 336 TB if nothing compresses | 1,500 TB; 2,010 TB |
+| Objects | 7.8 million | 47 million |
+| Storage per month, at the end | $5,750 | $34,500 |
+| Storage in total, while it grows | $34,500 | $1.24 million |
+| Write requests in total | $42 | $250 |
+
+An idle day adds $0.10 per month, and $0.02 of requests.
+
