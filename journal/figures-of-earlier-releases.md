@@ -1,6 +1,6 @@
 # Figures of earlier releases
 
-The manual held these measurements of releases 0.2.0 to 0.4.0. They were not repeated on 0.5.0.
+The manual held these measurements of releases 0.2.0 to 0.4.0, and of early builds of 0.5.0.
 
 ## Block time
 
