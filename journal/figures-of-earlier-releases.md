@@ -205,3 +205,20 @@ One copy at 40,000 tx/s, extrapolated from `full`, at assumed prices of $23 per 
 
 An idle day adds $0.10 per month, and $0.02 of requests.
 
+## The cost of sealing
+
+The median time in one validator's jobs with 64 shares, on one core of a shared 32-core host, from
+`cargo test --release -p dalton-sealing -- --ignored --nocapture measure`:
+
+| Work | No liar | 21 liars | 21 liars, each in another auction |
+| --- | --- | --- | --- |
+| Key generation | 0.48 s | | |
+| One opening key | 9 ms | 91 ms | 56 ms |
+| 100 opening keys | 0.77 s | 1 s | 2 s |
+
+A round's work grows with the cube of the shares, and one thread does the rounds of all keys. After an update, new auctions wait until all of them are nearly done:
+with 121 shares on four validators that took about a minute with four keys, and 143 s with eight. Equal stakes need the fewest shares.
+
+Of 100 keys, a validator first recovers the dozen that it must submit. In the simulator, with 64 validators on the
+reference topology, key generation takes 1.7 s, or 4 s if 21 are silent or lie. The simulator does not charge the times above.
+
