@@ -475,13 +475,36 @@ class AuctionModel:
         cancelled = [item for item in self.open_auctions if item.is_cancelled]
         for auction in sorted(cancelled, key=lambda item: item.id):
             self.lifecycle_counts["cancel"] += 1
-            self.collection.grace.record_cancellation(auction.id, parent_time_ms)
-            self.collection.credit_account(auction.auctioneer, auction.escrow_cents, parent_time_ms)
-            self.open_auctions.remove(auction)
-            auction.book.is_finished = self.collection.needs_retry = True
+            self.void_open_auction(auction, parent_time_ms)
             event = events.pop(0) if events else None
             actual = event.auction if isinstance(event, AuctionChange) else None
             self.compare_auction(actual, auction, VoidReason.CANCELLED)
+
+    def void_open_auction(self, auction: Auction, parent_time_ms: int) -> None:
+        self.collection.grace.record_cancellation(auction.id, parent_time_ms)
+        self.collection.credit_account(auction.auctioneer, auction.escrow_cents, parent_time_ms)
+        self.open_auctions.remove(auction)
+        auction.book.is_finished = self.collection.needs_retry = True
+
+    def void_lost_auctions(
+        self, lost_keys: tuple[bytes, ...], parent_time_ms: int, events: list[Event]
+    ) -> None:
+        """Only the events show an auction's key, so one that is wrongly kept is not detected."""
+        while (
+            events
+            and isinstance(event := events[0], AuctionChange)
+            and event.auction.void_reason == VoidReason.SHARES_LOST
+            and event.auction.sealing_key in lost_keys
+        ):
+            events.pop(0)
+            auction = self.auctions[event.auction.id]
+            self.lifecycle_counts["shares lost"] += 1
+            if auction in self.queue:
+                self.finish_auction(auction)
+            else:
+                self.void_open_auction(auction, parent_time_ms)
+            self.compare_auction(event.auction, auction, VoidReason.SHARES_LOST)
+        self.update_debt_times()
 
     def offer_grace_for_postponements(self, time_ms: int) -> None:
         for auction in self.open_auctions:
@@ -627,6 +650,8 @@ class AuctionModel:
         parent_time_ms, self.collection.time_ms = self.collection.time_ms, header.time_ms
         self.update_debt_times()
         self.void_cancelled_auctions(parent_time_ms, events)
+        if recovery := block.time_votes.recovery:
+            self.void_lost_auctions(recovery.lost_sealing_keys, parent_time_ms, events)
         self.offer_grace_for_postponements(header.time_ms)
         auctions = sorted(self.open_auctions, key=lambda item: (item.book.cutoff_ms, item.id))
         for _, group in groupby(auctions, key=lambda item: item.book.cutoff_ms):

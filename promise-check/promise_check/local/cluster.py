@@ -146,6 +146,26 @@ class Cluster:
         options = (f"--key={self.operator_key_path}", f"--certificate={certificate}", genesis)
         self.run_command("validator", "submit", *options, proposal, *approvals)
 
+    def recover_chain(self) -> None:
+        """Run the steps of `dalton chain recover` at every validator. All must be stopped."""
+
+        def run_step(step: str, validator: int, *arguments: str | Path) -> None:
+            config = self.get_node_path(validator, "config.toml")
+            self.run_command("chain", "recover", step, f"--config={config}", *arguments)
+
+        proposal = self.directory / "recovery.proposal"
+        reports, approvals = (
+            [self.get_node_path(item, name) for item in self.validators]
+            for name in ("recovery.report", "recovery.approval")
+        )
+        for validator in self.validators:
+            run_step("export", validator, f"--output={reports[validator]}")
+        run_step("propose", 0, *reports, f"--output={proposal}")
+        for validator in self.validators:
+            run_step("approve", validator, proposal, f"--output={approvals[validator]}")
+        for validator in self.validators:
+            run_step("install", validator, proposal, *approvals)
+
     def start_validators(self, validators: Iterable[int]) -> None:
         for validator in validators:
             command = "archive" if validator < 0 else "node"

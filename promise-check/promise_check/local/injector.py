@@ -12,6 +12,7 @@ import random
 import shutil
 import signal
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from dataclasses import replace
 
 from ..faults import Fault
 from ..formats.genesis import Genesis
@@ -158,6 +159,27 @@ class Injector:
             await asyncio.to_thread(self.cluster.delete_data, victim)
             backup.rename(data)
 
+    async def recover_chain(self) -> None:
+        """Delete the data of a third of the stake, and continue with `dalton chain recover`."""
+        cluster, victims = self.cluster, self.choose_third()
+        print(f"{get_time_ms():.0f} recover_chain {victims}", flush=True)
+        async with self.keep_killed("lose_disks", victims, victims):
+            for victim in victims:
+                await asyncio.to_thread(cluster.delete_data, victim)
+        deadline_ms = get_time_ms() + HEALTH_TIMEOUT_S * 1000
+        heights: set[int | None] = set()
+        while len(heights) != 1 or None in heights:
+            if get_time_ms() > deadline_ms:
+                raise ClusterError(f"the halted validators stay at heights {heights}")
+            await asyncio.sleep(POLL_INTERVAL_S)
+            replies = [await item.fetch_reply(StatusQuery()) for item in self.connections]
+            heights = {it.committed_height if isinstance(it, Status) else None for it in replies}
+        await asyncio.to_thread(cluster.kill_validators, cluster.validators)
+        await asyncio.to_thread(cluster.recover_chain)
+        self.faults[-1] = replace(self.faults[-1], end_ms=get_time_ms())
+        await asyncio.to_thread(cluster.start_validators, cluster.validators)
+        await self.wait_until_healthy()
+
     async def wait_for_end(self, timeout_s: float) -> None:
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(self.end_event.wait(), timeout_s)
@@ -206,6 +228,8 @@ class Injector:
     async def run_rounds(self, count: int) -> None:
         for _ in range(count):
             await self.run_round()
+        await self.wait_for_interval()
+        await self.recover_chain()
         self.end_event.set()
 
     async def run_round(self) -> None:
