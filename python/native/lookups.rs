@@ -24,6 +24,7 @@ pub enum Lookup {
     CurrentAuction { auction_id: AuctionId },
     AccountProfile { account: PublicKey },
     MoneySupply,
+    UpgradeState,
     Auctions,
     OpenBids { auction_id: AuctionId, bidder: PublicKey },
     CurrentBids { auction_id: AuctionId, bidder: PublicKey },
@@ -59,6 +60,7 @@ impl Lookup {
                 format_json(client.get_account_profile(account).await?.value)
             }
             Self::MoneySupply => format_json(client.get_money_supply().await?.value),
+            Self::UpgradeState => format_json(client.get_upgrade_state().await?),
             Self::Auctions => {
                 let fetch_page = |last: Option<&SealedAuction>| {
                     client.list_sealed_auctions(last.map(Into::into))

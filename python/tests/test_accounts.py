@@ -29,6 +29,7 @@ def test_scoped_bid_is_revoked_by_a_proposal(
     client.execute_operation(cluster.operator, RegisterAccount(bank.account, Roles()))
     client.execute_operation(cluster.operator, IssueMoney(bank.account, 50_000, "FW 1"))
     wait_until(lambda: client.get_money_supply().issued_cents == 50_000)
+    assert client.get_upgrade_state().staged == ()
     for key in AccountKey(owner.public_key, None), AccountKey(server.public_key, Scopes(bid=True)):
         client.execute_operation(bank, AddKey(key))
     client.execute_operation(owner, SetThreshold(2))

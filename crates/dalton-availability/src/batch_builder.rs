@@ -287,12 +287,25 @@ impl BatchBuilder {
             return Err(Refusal::Overloaded);
         }
         shares.record_admission(sender, size_bytes);
+        self.insert_transaction(now.to_timestamp(), transaction, class, cutoff_ms);
+        Ok(())
+    }
+
+    /// Acts as [`Self::admit_transaction`] without any limit, for one that is admitted already.
+    pub fn insert_transaction(
+        &mut self,
+        now_ms: Timestamp,
+        transaction: Transaction,
+        class: AdmissionClass,
+        cutoff_ms: Option<Timestamp>,
+    ) {
         self.ids.insert(transaction.get_copy_id());
-        let mut lane = if is_ordinary { Lane::Ordinary } else { Lane::Reserved };
+        let mut lane =
+            if class == AdmissionClass::Ordinary { Lane::Ordinary } else { Lane::Reserved };
         match cutoff_ms {
-            Some(cutoff_ms) if is_due(cutoff_ms, now.to_timestamp()) => {
+            Some(cutoff_ms) if is_due(cutoff_ms, now_ms) => {
                 // An amendment must not overtake its bid.
-                self.queue_due_bids(now.to_timestamp());
+                self.queue_due_bids(now_ms);
                 self.extensible_bids.insert_bid(cutoff_ms, transaction.clone());
                 lane = Lane::DueBids;
             }
@@ -303,7 +316,6 @@ impl BatchBuilder {
             None => {}
         }
         self.queue_transaction(lane, transaction);
-        Ok(())
     }
 
     /// Returns what the uncommitted bids can take of the overdraft.

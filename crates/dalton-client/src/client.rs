@@ -99,6 +99,13 @@ impl Client {
         self.0.validators.configurations.get_chain()
     }
 
+    /// Reports each change of [`Self::get_known_configurations`].
+    pub fn subscribe_to_configurations(
+        &self,
+    ) -> tokio::sync::watch::Receiver<Arc<ConfigurationChain>> {
+        self.0.validators.configurations.subscribe_to_changes()
+    }
+
     /// Returns the configurations up to that of an honest, available validator.
     pub async fn get_current_configurations(&self) -> Result<Arc<ConfigurationChain>, LookupError> {
         self.retry_lookup(|| async { self.0.validators.find_recent_heights().await.map(Ok) })

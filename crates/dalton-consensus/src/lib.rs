@@ -18,7 +18,7 @@ pub use dalton_types::Priority;
 pub use dalton_types::replica::{Hello, Identity, NewViewContent, Status, Suspicion, schedule};
 
 pub use self::message::Message;
-pub use self::replica::Replica;
+pub use self::replica::{Handover, Replica};
 
 /// A state machine that embeds a replica supplies its own message type `M` and task type `T`.
 pub type Action<M = Message, T = std::convert::Infallible> = dalton_types::replica::Action<M, T>;

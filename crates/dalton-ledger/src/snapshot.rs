@@ -207,11 +207,7 @@ impl SnapshotSchedule {
         self.ids.retain(|id| id.height >= carried_height);
         self.transaction_count += transaction_count as u64;
         let is_scheduled = height.0.is_multiple_of(self.interval_blocks);
-        let switch_ms =
-            state.head.upgrade.scheduled.map(|it| it.earliest_ms).filter(|&switch_ms| {
-                switch_ms != self.prepared_switch_ms
-                    && switch_ms.get_ms_since(state.head.time_ms) <= SWITCH_SNAPSHOT_LEAD_MS
-            });
+        let switch_ms = find_imminent_switch(state).filter(|&it| it != self.prepared_switch_ms);
         if is_scheduled || switch_ms.is_some() || self.is_local_snapshot_due(state) {
             self.prepared_switch_ms = switch_ms.unwrap_or(self.prepared_switch_ms);
             self.transaction_count = 0;
@@ -249,6 +245,11 @@ impl SnapshotSchedule {
         let expected = (first.0..=height.0).step_by(self.interval_blocks as usize);
         self.ids.iter().map(|id| id.height.0).eq(expected)
     }
+}
+
+fn find_imminent_switch(state: &State) -> Option<Timestamp> {
+    let switch_ms = state.head.upgrade.scheduled?.earliest_ms;
+    (switch_ms.get_ms_since(state.head.time_ms) <= SWITCH_SNAPSHOT_LEAD_MS).then_some(switch_ms)
 }
 
 pub(crate) fn read_snapshot(
@@ -305,7 +306,8 @@ pub(crate) fn read_snapshot(
     if height.0.is_multiple_of(context.parameters.snapshot_interval_blocks) {
         ids.push(SnapshotId { height, digest });
     }
-    let schedule = SnapshotSchedule::from_ids(context, ids);
+    let mut schedule = SnapshotSchedule::from_ids(context, ids);
+    schedule.prepared_switch_ms = find_imminent_switch(&state).unwrap_or_default();
     if !schedule.is_complete_at(height) {
         let detail = format!("its earlier snapshot ids do not fit height {height}");
         return Err(SnapshotError::InvalidState(detail));

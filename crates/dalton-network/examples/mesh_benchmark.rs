@@ -46,7 +46,7 @@ fn start_endpoint(config: NetworkConfig, socket: UdpSocket, index: usize) -> (Ne
     let handle_event = move |event| match event {
         NetworkEvent::Connected(_) => _ = SESSION_END_COUNT.fetch_add(1, SeqCst),
         NetworkEvent::Disconnected(_) => _ = SESSION_END_COUNT.fetch_sub(1, SeqCst),
-        NetworkEvent::LinkStatuses(_) => {}
+        NetworkEvent::LinkStatuses(_) | NetworkEvent::ConfigurationProof(_) => {}
         NetworkEvent::Frame(mut frame) => {
             let sent_at = *STARTED_AT + Duration::from_nanos(frame.payload.get_u64_le());
             let due_at = sent_at + get_delay(frame.sender.to_usize(), index) * is_emulated.into();

@@ -5,7 +5,9 @@ use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
-use dalton_transport::{Transmit, Transport, TransportConfig, TransportEvent};
+use dalton_transport::{
+    ProofRelay, RelayOutput, Transmit, Transport, TransportConfig, TransportEvent,
+};
 use dalton_types::{LINK_STATUS_INTERVAL, MAX_VALIDATOR_COUNT, ValidatorIndex, ValidatorMask};
 use mio::{Events, Poll, Token, Waker};
 
@@ -32,6 +34,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(crate) struct EventLoop {
     transport: Transport,
+    proof_relay: ProofRelay,
     sockets: SocketGroup,
     has_ipv6: bool,
     poll: Poll,
@@ -62,6 +65,7 @@ impl EventLoop {
         let (poll, now) = (Poll::new()?, Instant::now());
         Ok(Self {
             transport: Transport::new(transport_config, now),
+            proof_relay: ProofRelay::new(&rand::random()),
             has_ipv6: socket.local_addr()?.is_ipv6(),
             sockets: SocketGroup::new(socket, poll.registry())?,
             sender: NetworkSender::new(Waker::new(poll.registry(), Token(MAX_SOCKET_COUNT))?),
@@ -151,6 +155,7 @@ impl EventLoop {
                 }
                 Request::SetRoutes(routes) => self.set_routes(now, routes),
                 Request::SetRetirementNotices(notices) => transport.set_retirement_notices(notices),
+                Request::SetProofs(proofs) => self.proof_relay.set_proofs(proofs),
                 Request::Stop => return false,
             }
         }
@@ -187,11 +192,42 @@ impl EventLoop {
     fn handle_packet(&mut self, now: Instant, received_at: RawInstant, packet: Packet) {
         match packet.is_unreachable_error {
             true => self.transport.handle_unreachable(packet.remote, &packet.content),
+            false if ProofRelay::is_relay_packet(&packet.content) => {
+                self.handle_relay_packet(now, &packet)
+            }
             false => {
                 self.transport.handle_packet(now, packet.remote, packet.local_ip, packet.content)
             }
         }
         self.collect_events(now, received_at);
+    }
+
+    fn handle_relay_packet(&mut self, now: Instant, packet: &Packet) {
+        let (destination, source_ip) = (packet.remote, packet.local_ip);
+        let peer = self.peers_by_address.get(&destination).copied();
+        match self.proof_relay.handle_packet(now, peer, &packet.content) {
+            Some(RelayOutput::Answer(answer)) => {
+                let transmit = Transmit { peer, destination, source_ip, segment_bytes: None };
+                self.write_to_socket(&transmit, &answer);
+            }
+            Some(RelayOutput::Proof(encoding)) => {
+                if let Ok(proof) = dalton_types::decode(&encoding) {
+                    (self.handle_event)(NetworkEvent::ConfigurationProof(Box::new(proof)));
+                }
+            }
+            None => self.send_relay_requests(),
+        }
+    }
+
+    fn send_relay_requests(&mut self) {
+        while let Some((peer, request)) = self.proof_relay.poll_request() {
+            let routes = self.peers_by_address.iter().filter(|&(_, &index)| index == peer);
+            for destination in routes.map(|(&address, _)| address).collect::<Vec<_>>() {
+                let (peer, source_ip, segment_bytes) = (Some(peer), None, None);
+                let transmit = Transmit { peer, destination, source_ip, segment_bytes };
+                self.write_to_socket(&transmit, &request);
+            }
+        }
     }
 
     fn deliver_events(&mut self, now: Instant, received_at: RawInstant) {
@@ -297,6 +333,8 @@ impl EventLoop {
                 None => disconnected_peers = disconnected_peers - peer.into(),
             }
         }
+        self.proof_relay.handle_tick(now, disconnected_peers);
+        self.send_relay_requests();
         self.unreachable_peers = self.unreachable_peers & disconnected_peers;
         if now >= self.next_warning_at {
             self.unreachable_peers =

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use dalton_transport::TransportConfig;
-use dalton_types::{LinkStatus, Signer, ValidatorIndex, ValidatorSet};
+use dalton_types::{ConfigurationProof, LinkStatus, Signer, ValidatorIndex, ValidatorSet};
 
 pub use config::NetworkConfig;
 pub use dalton_emulation::{EmulationConfig, EmulationError, LinkConditions};
@@ -47,6 +47,8 @@ pub enum NetworkEvent {
     Frame(Frame),
     /// One element per connected peer, every [`dalton_types::LINK_STATUS_INTERVAL`].
     LinkStatuses(Vec<LinkStatus>),
+    /// The unverified successor of [`Network::set_configuration_proofs`], from a peer without a session.
+    ConfigurationProof(Box<ConfigurationProof>),
 }
 
 type ReceivedNotices = Arc<parking_lot::Mutex<BTreeMap<ValidatorIndex, RetirementNotice>>>;
@@ -107,6 +109,12 @@ impl Network {
     /// Sets the answers to the probes of retired keys.
     pub fn set_retirement_notices(&self, notices: RetirementNotices) {
         self.sender.push_request(Request::SetRetirementNotices(notices));
+    }
+
+    /// Serves `proofs` to validators of any release, and asks those without a session for the next.
+    pub fn set_configuration_proofs(&self, proofs: &[ConfigurationProof]) {
+        let encodings = proofs.iter().map(|proof| dalton_types::encode(proof).into());
+        self.sender.push_request(Request::SetProofs(encodings.collect()));
     }
 
     /// Returns at most one unverified notice per peer.

@@ -20,6 +20,7 @@ pub(crate) enum Request {
     CheckWindow(ValidatorIndex, Priority),
     SetRoutes(Routes),
     SetRetirementNotices(crate::RetirementNotices),
+    SetProofs(Vec<Bytes>),
     Stop,
 }
 

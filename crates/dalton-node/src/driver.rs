@@ -83,6 +83,9 @@ impl Driver {
                 }
             }
             self.handle_timers()?;
+            if let Some(release) = self.membership.find_required_release() {
+                return Err(self.stop_for_release(release));
+            }
             self.serve_clients(&mut round)?;
             self.send_buffer.flush_frames(&self.sender);
             let validator = self.machine.get_validator();
@@ -91,6 +94,18 @@ impl Driver {
             self.flush_deadline.publish_deadline(deadline.map(|at| self.clock.get_wake_time(at)));
         }
         Ok(())
+    }
+
+    /// Closes the peer links and syncs the logs. No vote of the next epoch has left, because it needs
+    /// a sync and so a further round.
+    fn stop_for_release(self, release: dalton_types::Release) -> NodeError {
+        let validator = self.machine.get_validator();
+        let height = validator.get_ledger().get_height();
+        tracing::info!(%release, %height, "the chain requires another release");
+        let handover = Some(Box::new(validator.create_handover()));
+        // The process is replaced or exits next, and freeing the ledger would delay that.
+        std::mem::forget(self.machine);
+        NodeError::ReleaseRequired { release, handover }
     }
 
     fn get_deadline(&self) -> Instant {

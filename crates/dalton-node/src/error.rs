@@ -9,7 +9,7 @@ use dalton_client::tls::TlsError;
 use dalton_ledger::{AccountTableError, ReplayError};
 use dalton_network::{EmulationError, StartError};
 use dalton_storage::StorageError;
-use dalton_types::{PublicKey, ValidatorIndex};
+use dalton_types::{PublicKey, Release, ValidatorIndex};
 
 use crate::ConfigError;
 
@@ -69,6 +69,15 @@ pub enum NodeError {
         "the hard limit on open files (RLIMIT_NOFILE) is {descriptor_limit}; this node needs more than {required_count}"
     )]
     DescriptorLimit { descriptor_limit: usize, required_count: usize },
+    #[error(
+        "the chain has switched to release {release}, and this binary is release {}",
+        crate::get_running_release()
+    )]
+    ReleaseRequired { release: Release, handover: Option<Box<dalton_validator::Handover>> },
+    #[error(transparent)]
+    Upgrade(#[from] crate::UpgradeError),
+    #[error(transparent)]
+    Snapshot(#[from] dalton_ledger::SnapshotError),
     #[error("the validator halted: {reason}")]
     Halted { reason: String },
     #[error("the {0} thread panicked")]

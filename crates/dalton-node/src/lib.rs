@@ -43,6 +43,7 @@ mod state_writer;
 mod sync;
 mod threads;
 mod throttle;
+mod upgrade;
 mod verification;
 
 pub use archive::{
@@ -59,3 +60,7 @@ pub use error::NodeError;
 pub use node::{HookContext, Node, NodeOptions, WrapValidator, init_node, run_node};
 pub use server::ReadAccess;
 pub use signals::{configure_daemon_signals, is_hangup_ignored};
+pub use upgrade::{
+    DataCheck, ReleaseStore, Successor, UpgradeError, check_archive_data, check_validator_data,
+    get_running_release,
+};

@@ -298,6 +298,12 @@ impl Membership {
         self.configurations.get_latest().configuration_number > self.stored_number
     }
 
+    /// Returns the release of the last stored proof if this binary is too old for it.
+    pub fn find_required_release(&self) -> Option<dalton_types::Release> {
+        let chain = self.configurations.get_chain();
+        crate::upgrade::find_required_release(&chain.get_contexts()[self.stored_number as usize])
+    }
+
     /// Returns whether the block changes the configuration. `context` is that of its child.
     pub fn handle_commit(&mut self, record: &BlockRecord, context: &ChainContext) -> bool {
         self.last_commit_at = Instant::now();
@@ -341,7 +347,9 @@ impl Membership {
         for proof in &chain.get_proofs()[self.stored_number as usize..] {
             storage.store_configuration_proof(proof)?;
         }
-        self.stored_number = number;
+        if std::mem::replace(&mut self.stored_number, number) != number {
+            network.set_configuration_proofs(chain.get_proofs());
+        }
         let notices = network.take_retirement_notices();
         self.retirement.check_exit(chain.get_contexts(), notices, is_stalled, now)?;
         self.retirement.publish_notices(&chain, validator, network);

@@ -38,6 +38,7 @@ use crate::server::{AccessConfig, Backend, start_server};
 use crate::state_writer::StateWriter;
 use crate::sync::{NodeHost, SyncInbox};
 use crate::threads::{StopSignal, ThreadGroup, ThreadPriority, select_vote_thread_initializer};
+use crate::upgrade::{ReleaseStore, find_required_release, start_release_monitor, take_handover};
 use crate::verification::Verification;
 use crate::{NodeClock, NodeConfig, NodeError, memory, peers, recovery};
 
@@ -76,7 +77,7 @@ pub struct Node {
 
 /// The genesis and key files of a validator.
 pub(crate) struct Credentials {
-    genesis: Genesis,
+    pub genesis: Genesis,
     private_key: PrivateKey,
     /// Its context is that of the genesis file.
     pub identity: Identity,
@@ -126,7 +127,7 @@ impl Node {
         let handler = create_storage_handler(&threads.stop_signal, &inbox);
         let (storage, mut recovered) = open_storage(&storage_config, handler)?;
         restrict_voting(config, identity, &storage, &mut recovered.voting_state)?;
-        let secrets = load_secrets(&storage)?;
+        let secrets = load_secrets(&storage.get_secret_store())?;
         if recovered.voting_state.requires_rejoin {
             tracing::warn!(
                 "the data directory does not show this validator's earlier votes, so it follows \
@@ -147,6 +148,9 @@ impl Node {
         validator.set_dissemination_config(config.dissemination);
         if config.verify_all_signatures {
             validator.enable_full_verification();
+        }
+        if let Some(handover) = take_handover() {
+            validator.adopt_handover(handover);
         }
         let machine = match options.wrap_validator {
             Some(wrap_validator) => {
@@ -187,10 +191,14 @@ impl Node {
             inbox.clone(),
             sync_inbox.clone(),
             prunable_ranges.clone(),
+            membership.configurations.clone(),
         );
         let network = Network::start(network_config, peer_socket, handler)?;
+        network.set_configuration_proofs(membership.configurations.get_chain().get_proofs());
 
         membership.start_fetcher(&mut threads, inbox.clone())?;
+        let releases = ReleaseStore::in_data_directory(&config.data_directory);
+        start_release_monitor(&mut threads, releases, inbox.clone())?;
 
         let host = NodeHost {
             source,
@@ -358,7 +366,7 @@ impl Node {
 }
 
 impl Credentials {
-    fn load(config: &NodeConfig) -> Result<Self, NodeError> {
+    pub(crate) fn load(config: &NodeConfig) -> Result<Self, NodeError> {
         Self::load_with(config, |context, private_key| {
             Membership::load(config, context, private_key.get_public_key())
         })
@@ -384,6 +392,9 @@ impl Credentials {
         let private_key = files::load_private_key(&config.key_file)?;
         let context = Arc::new(context);
         let membership = load_membership(context.clone(), &private_key)?;
+        if let Some(release) = find_required_release(&membership.configurations.get_latest()) {
+            return Err(NodeError::ReleaseRequired { release, handover: None });
+        }
         let signer = Arc::new(private_key.clone());
         let incarnation = Nonce(rand::random());
         let identity = Identity { context, index: membership.index, signer, incarnation };

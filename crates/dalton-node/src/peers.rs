@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use dalton_client::SharedConfigurations;
 use dalton_network::{NetworkEvent, NetworkSender};
 use dalton_types::{MAX_VALIDATOR_COUNT, ValidatorIndex};
 use dalton_validator::{Event, PeerMessage};
@@ -39,12 +40,18 @@ pub fn create_event_handler(
     inbox: Inbox,
     sync_inbox: SyncInbox,
     prunable_ranges: PrunableRanges,
+    configurations: SharedConfigurations,
 ) -> impl FnMut(NetworkEvent) + Send + use<> {
     let mut throttles = vec![LogThrottle::default(); MAX_VALIDATOR_COUNT];
     move |event| match event {
         NetworkEvent::Connected(peer) => inbox.push_event(Event::PeerConnected(peer), None),
         NetworkEvent::Disconnected(peer) => inbox.push_event(Event::PeerDisconnected(peer), None),
         NetworkEvent::LinkStatuses(statuses) => inbox.push_link_statuses(statuses),
+        NetworkEvent::ConfigurationProof(proof) => {
+            if let Err(error) = configurations.append_proofs(&[*proof]) {
+                tracing::debug!(%error, "ignoring a relayed configuration proof");
+            }
+        }
         NetworkEvent::Frame(frame) => match dalton_types::decode(&frame.payload) {
             Ok(PeerMessage::Sync(message)) => {
                 sync_inbox.push_message(frame.sender, message, frame.permit)

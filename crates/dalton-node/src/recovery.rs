@@ -47,12 +47,8 @@ impl LedgerSource {
     fn load_ledger(&self, height: Height) -> Result<Option<Ledger>, NodeError> {
         let context = self.genesis_context.clone();
         if height == Height(0) {
-            let read_table = |path: &PathBuf| {
-                fs::read(path)
-                    .map_err(|cause| NodeError::ReadAccountTable { path: path.clone(), cause })
-            };
-            let table = self.account_table_file.as_ref().map(read_table).transpose()?;
-            return Ok(Some(Ledger::from_genesis(context, &self.genesis, table.as_deref())?));
+            let table_file = self.account_table_file.as_ref();
+            return load_genesis_ledger(context, &self.genesis, table_file).map(Some);
         }
         match self.snapshots.open_snapshot(height) {
             Ok(reader) => Ok(Ledger::from_snapshot(context, reader)
@@ -89,6 +85,18 @@ impl LedgerSource {
             Ok(())
         })
     }
+}
+
+pub fn load_genesis_ledger(
+    context: Arc<ChainContext>,
+    genesis: &Genesis,
+    account_table_file: Option<&PathBuf>,
+) -> Result<Ledger, NodeError> {
+    let read_table = |path: &PathBuf| {
+        fs::read(path).map_err(|cause| NodeError::ReadAccountTable { path: path.clone(), cause })
+    };
+    let table = account_table_file.map(read_table).transpose()?;
+    Ok(Ledger::from_genesis(context, genesis, table.as_deref())?)
 }
 
 /// A lost calibration costs accuracy only until it is measured again.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dalton_sealing::{Job, Lane, Secrets};
-use dalton_storage::Storage;
+use dalton_storage::{SecretStore, Storage};
 use dalton_validator::Event;
 
 use crate::NodeError;
@@ -53,8 +53,8 @@ impl SealingWorkers {
 }
 
 /// Damaged secrets count as missing ones: the validator keeps voting, and asks for new shares.
-pub fn load_secrets(storage: &Storage) -> Result<Secrets, NodeError> {
-    match storage.get_secret_store().read_secrets(Secrets::decode_bytes) {
+pub fn load_secrets(store: &SecretStore) -> Result<Secrets, NodeError> {
+    match store.read_secrets(Secrets::decode_bytes) {
         Err(error) if error.is_damage() => {
             tracing::error!(%error, "the sealing secrets are damaged, so their shares are lost");
             Ok(Secrets::default())

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::{io, ptr};
 
 static HAS_NODE_STARTED: AtomicBool = AtomicBool::new(false);
+static HAS_STOP_SIGNAL: AtomicBool = AtomicBool::new(false);
 
 /// Returns whether the process ignores SIGHUP, as under `nohup`.
 pub fn is_hangup_ignored() -> io::Result<bool> {
@@ -46,7 +47,14 @@ pub(crate) fn record_node_start() {
     HAS_NODE_STARTED.store(true, Ordering::SeqCst);
 }
 
+/// Makes SIGINT and SIGTERM end the process at once again. Returns whether one has arrived.
+pub(crate) fn prepare_exec() -> bool {
+    HAS_NODE_STARTED.store(false, Ordering::SeqCst);
+    HAS_STOP_SIGNAL.load(Ordering::SeqCst)
+}
+
 extern "C" fn exit_unless_started(_: c_int) {
+    HAS_STOP_SIGNAL.store(true, Ordering::SeqCst);
     if !HAS_NODE_STARTED.load(Ordering::SeqCst) {
         // SAFETY: `_exit` is async-signal-safe. Recovery tolerates a crash at any point.
         unsafe { libc::_exit(0) }

@@ -128,6 +128,10 @@ impl ThreadGroup {
     /// Returns the failure that stopped the group, if any.
     pub fn stop_threads(&mut self) -> Result<(), NodeError> {
         self.stop_signal.request_stop();
+        // The logs are synced by now. Commits would wait for a snapshot or a sealing job in progress.
+        if matches!(*self.stop_signal.failure.lock(), Some(NodeError::ReleaseRequired { .. })) {
+            self.threads.clear();
+        }
         // Each thread reports its own panic.
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
         self.stop_signal.failure.lock().take().map_or(Ok(()), Err)

@@ -29,6 +29,8 @@ const TEMPORARY_FILE: &str = "incomplete.tmp";
 pub const DATA_DIRECTORY: &str = "data";
 pub const WAL_DIRECTORY: &str = "wal";
 pub const SNAPSHOT_DIRECTORY: &str = "snapshots";
+/// Holds the binaries of scheduled upgrades. It can exist before the data directory is created.
+pub const RELEASE_DIRECTORY: &str = "releases";
 
 #[derive(Clone, Debug)]
 pub struct StorageConfig {
@@ -146,6 +148,12 @@ impl Directory {
         Ok(directory)
     }
 
+    /// Takes no lock and writes nothing.
+    pub fn open_unlocked(config: &StorageConfig) -> Result<Self> {
+        let (salt, path) = (check_manifests(config)?.manifest.salt, &config.directory);
+        Ok(Self { config: config.clone(), salt, lock: File::open(path).add_context("open", path)? })
+    }
+
     pub fn get_path(&self, name: &str) -> PathBuf {
         self.config.directory.join(name)
     }
@@ -233,8 +241,9 @@ fn check_manifests(config: &StorageConfig) -> Result<CheckedManifest> {
 fn check_empty(root: &Path) -> Result<()> {
     let was_interrupted = is_creation_interrupted(root)?;
     for entry in fs::read_dir(root).add_context("list", root)? {
-        // The root of a new file system holds this.
-        if entry.add_context("list", root)?.file_name() != "lost+found" && !was_interrupted {
+        let name = entry.add_context("list", root)?.file_name();
+        // The root of a new file system holds `lost+found`.
+        if name != "lost+found" && name != RELEASE_DIRECTORY && !was_interrupted {
             return Err(StorageError::NotEmpty(root.to_owned()));
         }
     }

@@ -14,6 +14,7 @@ mod index;
 mod item;
 mod pruning;
 mod queue;
+mod read_only;
 mod reader;
 mod recovery_record;
 mod secrets;
@@ -29,10 +30,12 @@ mod writer;
 pub use calibration::CalibrationStore;
 pub use configurations::read_configuration_proofs;
 pub use directory::{
-    FORMAT_VERSION, StorageConfig, check_directory, read_free_bytes, read_validator_index,
+    FORMAT_VERSION, RELEASE_DIRECTORY, StorageConfig, check_directory, read_free_bytes,
+    read_validator_index,
 };
 pub use error::StorageError;
 pub use pruning::BlockPruner;
+pub use read_only::ReadOnlyStorage;
 pub use reader::{BlockReader, TransactionLookup, TransactionSearch};
 pub use secrets::SecretStore;
 pub use snapshot::{SnapshotReader, SnapshotStore};

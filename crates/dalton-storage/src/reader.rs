@@ -13,7 +13,7 @@ pub use self::search::TransactionSearch;
 use crate::directory::Directory;
 use crate::error::{Result, StorageError};
 use crate::index::{Index, IndexEntry};
-use crate::item::ItemReader;
+use crate::item::{ItemReader, Location};
 use crate::pruning::PrunedPrefix;
 use crate::queue::lock_mutex;
 
@@ -281,21 +281,27 @@ impl BlockReader {
     }
 
     fn load_block(&self, source: BlockSource) -> Result<Arc<CommittedBlock>> {
-        let location = match source {
-            BlockSource::Memory(block) => return Ok(block),
-            BlockSource::Disk(entry) => entry.location,
-        };
-        let mut items = self.create_item_reader();
-        let stored = items.read_block(location)?;
-        let batches = stored.batch_locations.iter().map(|&location| items.read_batch(location));
-        let batches = batches.collect::<Result<_>>()?;
-        let chain_id = self.0.directory.config.context.chain_id;
-        let block = CommittedBlock::assemble(chain_id, stored.record.into_owned(), batches);
-        let detail = "the block's batches and results do not match its header";
-        block.map(Arc::new).ok_or_else(|| items.create_error(location, detail))
+        match source {
+            BlockSource::Memory(block) => Ok(block),
+            BlockSource::Disk(entry) => load_stored_block(&self.0.directory, entry.location),
+        }
     }
 
     fn create_item_reader(&self) -> ItemReader<'_> {
         ItemReader::new(&self.0.directory)
     }
+}
+
+pub(crate) fn load_stored_block(
+    directory: &Directory,
+    location: Location,
+) -> Result<Arc<CommittedBlock>> {
+    let mut items = ItemReader::new(directory);
+    let stored = items.read_block(location)?;
+    let batches = stored.batch_locations.iter().map(|&location| items.read_batch(location));
+    let batches = batches.collect::<Result<_>>()?;
+    let chain_id = directory.config.context.chain_id;
+    let block = CommittedBlock::assemble(chain_id, stored.record.into_owned(), batches);
+    let detail = "the block's batches and results do not match its header";
+    block.map(Arc::new).ok_or_else(|| items.create_error(location, detail))
 }

@@ -78,24 +78,31 @@ impl SnapshotStore {
 
     /// Returns the heights of the stored snapshots in ascending order, without checking them.
     pub fn list_heights(&self) -> Result<Vec<Height>> {
-        let mut heights = Vec::new();
-        self.directory
-            .visit_numbered_files(SNAPSHOT_DIRECTORY, |height| heights.push(Height(height)))?;
-        heights.sort();
-        Ok(heights)
+        list_snapshot_heights(&self.directory)
     }
 
     /// Checks the whole snapshot at `height`, then opens it.
     pub fn open_snapshot(&self, height: Height) -> Result<SnapshotReader> {
-        let path = self.directory.get_numbered_path(SNAPSHOT_DIRECTORY, height.0);
-        let file = FrameReader::open(&path, get_salt(&self.directory))?;
-        let next_position = Some(Position::from_segment(height.0));
-        let mut reader = SnapshotReader { file, next_position, body: io::Cursor::default() };
-        while reader.next_position.is_some() {
-            reader.read_next_frame()?;
-        }
-        Ok(SnapshotReader { next_position, ..reader })
+        open_snapshot(&self.directory, height)
     }
+}
+
+pub(crate) fn list_snapshot_heights(directory: &Directory) -> Result<Vec<Height>> {
+    let mut heights = Vec::new();
+    directory.visit_numbered_files(SNAPSHOT_DIRECTORY, |height| heights.push(Height(height)))?;
+    heights.sort();
+    Ok(heights)
+}
+
+pub(crate) fn open_snapshot(directory: &Directory, height: Height) -> Result<SnapshotReader> {
+    let path = directory.get_numbered_path(SNAPSHOT_DIRECTORY, height.0);
+    let file = FrameReader::open(&path, get_salt(directory))?;
+    let next_position = Some(Position::from_segment(height.0));
+    let mut reader = SnapshotReader { file, next_position, body: io::Cursor::default() };
+    while reader.next_position.is_some() {
+        reader.read_next_frame()?;
+    }
+    Ok(SnapshotReader { next_position, ..reader })
 }
 
 struct SnapshotWriter {

@@ -132,7 +132,7 @@ impl WalState {
         self.proposals = replaced.proposals;
     }
 
-    fn read(directory: &Directory, subdirectory: &str) -> Result<Self> {
+    pub fn read(directory: &Directory, subdirectory: &str) -> Result<Self> {
         let open_file = |segment| {
             let path = directory.get_numbered_path(subdirectory, segment);
             FrameReader::open(&path, get_salt(directory))

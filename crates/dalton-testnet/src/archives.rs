@@ -22,6 +22,10 @@ use crate::{Layout, TestnetError};
 /// The `HOST:PORT` to register, which need not be the address that the node listens on.
 const ADDRESS_FILE: &str = "address";
 
+fn describe_error(cause: &dyn std::fmt::Display) -> TestnetError {
+    TestnetError::ConfigurationUpdate(cause.to_string())
+}
+
 impl Layout {
     /// Adds one archive, each with a store of its own. `adjust_config` can change its
     /// configuration, and its client address.
@@ -82,8 +86,6 @@ impl Layout {
         client: &Client,
         operator: &PrivateKey,
     ) -> Result<(), TestnetError> {
-        let describe_error =
-            |cause: &dyn std::fmt::Display| TestnetError::Registration(cause.to_string());
         let registered = client.list_archives().await.map_err(|error| describe_error(&error))?;
         let mut changes = Vec::new();
         for archive in 0..self.get_archive_count() {
@@ -99,6 +101,16 @@ impl Layout {
         if changes.is_empty() {
             return Ok(());
         }
+        self.commit_update(client, operator, changes).await
+    }
+
+    /// Commits `changes` with the approval of every validator's genesis key.
+    pub async fn commit_update(
+        &self,
+        client: &Client,
+        operator: &PrivateKey,
+        changes: Vec<ConfigurationChange>,
+    ) -> Result<(), TestnetError> {
         let chain =
             client.get_current_configurations().await.map_err(|error| describe_error(&error))?;
         let context = chain.get_latest();

@@ -53,8 +53,8 @@ pub enum TestnetError {
     },
     #[error("this testnet can have at most {limit} archives")]
     TooManyArchives { limit: usize },
-    #[error("cannot register the archives: {0}")]
-    Registration(String),
+    #[error("cannot commit the configuration update: {0}")]
+    ConfigurationUpdate(String),
     #[error("archive {archive} exited ({status}); its log {log_file} ends with:\n{log_tail}")]
     ArchiveExited { archive: usize, status: ExitStatus, log_file: PathBuf, log_tail: String },
 }

@@ -5,6 +5,7 @@
 mod archives;
 mod error;
 mod layout;
+mod next_build;
 mod ports;
 mod process;
 mod spec;
@@ -14,6 +15,7 @@ mod topology;
 
 pub use error::TestnetError;
 pub use layout::Layout;
+pub use next_build::create_next_build;
 pub use process::{Launcher, Lifetime, exit_with_owner, raise_descriptor_limit};
 pub use spec::{TestnetSpec, ValidatorSpec, read_system_time_ms};
 pub use status::query_statuses;

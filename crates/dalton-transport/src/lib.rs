@@ -21,6 +21,7 @@ mod link;
 mod mirror;
 mod peer;
 mod probe;
+mod proof_relay;
 mod rate_limiter;
 mod receiver;
 mod retirement_notice;
@@ -41,6 +42,7 @@ pub use config::{
     DEFAULT_SILENCE_TIMEOUT, MAX_PACKET_BYTES, PeerConfig, PeerCrypto, Route, TransportConfig,
 };
 pub use probe::{IdentityMismatch, PROBE_BYTES, Probe};
+pub use proof_relay::{ProofRelay, RelayOutput};
 pub use quinn_proto;
 pub use retirement_notice::{RetirementNotice, RetirementNotices};
 pub use tls::{TlsIdentity, create_stream_client_config, decode_spki};

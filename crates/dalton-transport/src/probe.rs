@@ -4,19 +4,27 @@
 //! answer is as long as the request.
 
 use std::ops::RangeInclusive;
+use std::sync::LazyLock;
 
 use bytes::Buf;
 use dalton_types::{ChainId, PublicKey, ValidatorIndex};
 
 /// A version covers this crate's wire format, the messages that the frames carry, and the rules of
 /// execution. Two releases connect if their ranges overlap; `docs/network.md` says when they may.
-const PROTOCOL_VERSIONS: RangeInclusive<u8> = 5..=5;
+const PROTOCOL_STAMP: &str = "dalton peer protocol stamp 5-5  ;";
+/// It is read from the file's bytes, so that tests derive a second build by editing a copy.
+static PROTOCOL_VERSIONS: LazyLock<RangeInclusive<u8>> = LazyLock::new(|| {
+    let words = std::hint::black_box(PROTOCOL_STAMP).split([' ', '-', ';']);
+    let versions: Vec<u8> = words.filter_map(|word| word.parse().ok()).collect();
+    versions[0]..=versions[1]
+});
 const MAGIC: &[u8; 8] = b"DALTONPR";
 pub const PROBE_BYTES: usize = 77;
 
 /// Returns the ALPN protocol names, newest first, so that TLS selects the newest common version.
 pub(crate) fn list_protocol_names(chain_id: ChainId) -> Vec<Vec<u8>> {
     PROTOCOL_VERSIONS
+        .clone()
         .rev()
         .map(|version| [&MAGIC[..], &[version, 0], &chain_id.0].concat())
         .collect()
@@ -56,7 +64,7 @@ pub struct Probe {
 
 impl Probe {
     pub fn create_request(chain_id: ChainId, index: ValidatorIndex, public_key: PublicKey) -> Self {
-        Self { versions: PROTOCOL_VERSIONS, chain_id, index, public_key, is_answer: false }
+        Self { versions: PROTOCOL_VERSIONS.clone(), chain_id, index, public_key, is_answer: false }
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -53,6 +53,8 @@ pub enum Event {
     OpeningJobDone(Box<OpeningJob>),
     /// The driver will exit, preferably once [`Validator::is_ready_to_stop`].
     Stopping,
+    /// The release to which the driver can switch.
+    StagedRelease(Option<dalton_types::Release>),
     /// The verified proofs from genesis to the latest known configuration. No block of a retired
     /// configuration commits beyond its term.
     Configurations(Arc<[ConfigurationProof]>),

@@ -8,11 +8,12 @@ mod early_sync;
 mod interface;
 mod message;
 mod opening_scheduler;
+mod release_reporter;
 mod validator;
 
 pub use dalton_consensus::dissemination::DisseminationConfig;
 pub use dalton_consensus::schedule::count_retry_periods;
-pub use dalton_consensus::{Identity, Priority};
+pub use dalton_consensus::{Handover, Identity, Priority};
 pub use dictionary_codec::{CompactMessage, DictionaryCodec};
 pub use early_sync::EarlySync;
 pub use interface::{Action, Event, RestoredState, StateMachine, Task};

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_clock::{Calibration, Clock};
-use dalton_consensus::{AdmissionClass, Identity, Message, Replica, UNKNOWN_CUTOFF_MS};
+use dalton_consensus::{AdmissionClass, Handover, Identity, Message, Replica, UNKNOWN_CUTOFF_MS};
 use dalton_ledger::{Ledger, Snapshot};
 use dalton_sealing::Coordinator;
 use dalton_sync::Progress;
@@ -17,9 +17,10 @@ use dalton_types::{
     SNAPSHOT_DISTANCE_BLOCKS, TimeReading, Timestamp, Transaction, ValidatorIndex, ValidatorStatus,
 };
 
-use crate::auditor::Auditor;
+use crate::auditor::{Auditor, sign_operation};
 use crate::bid_reserve::BidReserve;
 use crate::opening_scheduler::OpeningScheduler;
+use crate::release_reporter::ReleaseReporter;
 use crate::{Action, DisseminationConfig, Event, PeerMessage, RestoredState, StateMachine, Task};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
@@ -36,6 +37,7 @@ pub struct Validator {
     replica: Replica<Ledger>,
     clock: Clock,
     auditor: Auditor,
+    release_reporter: ReleaseReporter,
     bid_reserve: BidReserve,
     sealing: Option<Coordinator>,
     opening: OpeningScheduler,
@@ -77,6 +79,7 @@ impl Validator {
             connected_peers: BTreeSet::new(),
             clock,
             auditor: Auditor::default(),
+            release_reporter: ReleaseReporter::default(),
             bid_reserve: BidReserve::default(),
             sealing: None,
             opening: OpeningScheduler::default(),
@@ -145,6 +148,19 @@ impl Validator {
     /// admitted has committed, as far as waiting can achieve that.
     pub fn is_ready_to_stop(&self) -> bool {
         self.replica.is_ready_to_stop()
+    }
+
+    /// This validator must get no event or submission afterwards.
+    pub fn create_handover(&self) -> Handover {
+        self.replica.create_handover()
+    }
+
+    /// Call this before the first event, and only in the process that created `handover`.
+    pub fn adopt_handover(&mut self, mut handover: Handover) {
+        handover.transactions.retain(|it| self.get_ledger().find_position(&it.get_id()).is_none());
+        let transaction_count = handover.transactions.len();
+        tracing::info!(transaction_count, "adopting the handover of the previous release");
+        self.replica.adopt_handover(handover);
     }
 
     pub fn find_peer_history_start(&self) -> Option<dalton_types::Height> {
@@ -251,7 +267,7 @@ impl Validator {
     }
 
     /// Validators can share a disk, so each writes a snapshot at another height. All are done well
-    /// before a header needs the digest.
+    /// before a header needs the digest. A scheduled switch leaves no time for that.
     fn take_due_snapshot(&mut self) -> Option<Snapshot> {
         if let Some(snapshot) = self.replica.get_application_mut().take_pending_snapshot() {
             self.deferred_snapshot = Some(snapshot);
@@ -262,7 +278,8 @@ impl Validator {
             context.parameters.snapshot_interval_blocks.min(SNAPSHOT_DISTANCE_BLOCKS) / 2;
         let validator_count = context.validators.get_count() as u64;
         let delay_blocks = span_blocks * (u64::from(index.0) % validator_count) / validator_count;
-        let is_due = self.get_ledger().get_height() >= snapshot_height.add_blocks(delay_blocks);
+        let is_due = self.get_ledger().get_height() >= snapshot_height.add_blocks(delay_blocks)
+            || self.get_ledger().get_upgrade_state().scheduled.is_some();
         self.deferred_snapshot.take_if(|_| is_due)
     }
 
@@ -334,11 +351,17 @@ impl Validator {
         if !self.replica.is_available() || !self.get_identity().is_member() {
             return;
         }
-        for transaction in self.auditor.take_transactions(&self.replica, &mut self.clock) {
+        let mut transactions = self.auditor.take_transactions(&self.replica, &mut self.clock);
+        let (identity, ledger) = (self.replica.get_identity(), self.replica.get_application());
+        if let Some(report) = self.release_reporter.take_report(identity, ledger) {
+            let now_ms = self.clock.read(self.clock.get_last_reading()).to_timestamp();
+            transactions.push(sign_operation(identity, now_ms, report));
+        }
+        for transaction in transactions {
             if let Err(refusal) =
                 self.replica.submit_transaction(transaction, AdmissionClass::Reserved, None)
             {
-                tracing::warn!(%refusal, "dropping a clock report, evidence or a Rejoin");
+                tracing::warn!(%refusal, "dropping a report, evidence or a Rejoin");
             }
         }
     }
@@ -388,6 +411,9 @@ impl Validator {
         let (id, ledger) = (transaction.get_id(), self.get_ledger());
         if ledger.find_position(&id).is_some() {
             return Ok(());
+        }
+        if self.release_reporter.is_exit_imminent(ledger) {
+            return Err(Refusal::Unavailable);
         }
         // The refusals below would rest on a stale ledger or an unchecked clock.
         if !self.replica.is_available() {
@@ -462,6 +488,7 @@ impl StateMachine for Validator {
             Event::BidRefused { auction_id, age } => self.record_refused_bid(auction_id, age),
             Event::BidDelayed => self.replica.record_delayed_bid(),
             Event::HistoryStart(height) => self.replica.set_history_start(height),
+            Event::StagedRelease(release) => self.release_reporter.staged_release = Some(release),
             Event::Configurations(proofs) => self.replica.set_configuration_proofs(proofs),
         }
         self.available_since_ms = self.replica.is_available().then(|| {

@@ -9,6 +9,7 @@ mod runtime;
 mod submission;
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use clap::Parser;
 
@@ -18,11 +19,13 @@ use crate::output::{ExitStatus, Output};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+static VERSION: LazyLock<String> = LazyLock::new(|| dalton_node::get_running_release().to_string());
+
 /// A Byzantine fault tolerant ledger whose validators measure each block's time jointly.
 ///
 /// Run `dalton demo` to see it work, or `dalton testnet start` for a local cluster.
 #[derive(Parser)]
-#[command(name = "dalton", version, after_long_help = output::EXIT_STATUS_HELP)]
+#[command(name = "dalton", version = VERSION.as_str(), after_long_help = output::EXIT_STATUS_HELP)]
 struct Arguments {
     /// Print the result or the error as one JSON object on standard output
     #[arg(long, global = true, display_order = 100)]

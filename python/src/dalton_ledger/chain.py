@@ -44,6 +44,25 @@ class Parameters:
 
 
 @dataclass(frozen=True)
+class StagedRelease:
+    public_key: Bytes32
+    release: str
+    reported_ms: U64
+
+
+@dataclass(frozen=True)
+class ScheduledRelease:
+    release: str
+    earliest_ms: U64
+
+
+@dataclass(frozen=True)
+class UpgradeState:
+    staged: tuple[StagedRelease, ...]
+    scheduled: ScheduledRelease | None
+
+
+@dataclass(frozen=True)
 class GenesisValidator:
     name: str
     public_key: Bytes32

@@ -20,7 +20,7 @@ from .auctions import AuctionTerms, BidderSettlement, Open, SealedAuction
 from .bid_registry import BidRegistry
 from .bids import Bid, OpenBid, seal_bids
 from .certificates import EventCertificate, EventProof, TransactionCertificate
-from .chain import Account, CertifiedHeader, ConfigurationProof, Genesis
+from .chain import Account, CertifiedHeader, ConfigurationProof, Genesis, UpgradeState
 from .codec import U16, U64, Bytes32, Bytes40, check_value, format_json, from_json, to_json
 from .crypto import PrivateKey
 from .errors import DaltonError, FormatError, NotFoundError, UnavailableError
@@ -404,6 +404,9 @@ class Client:
 
     def get_money_supply(self) -> MoneySupply:
         return from_json(MoneySupply, self._run_lookup("money_supply"))
+
+    def get_upgrade_state(self) -> UpgradeState:
+        return from_json(UpgradeState, self._run_lookup("upgrade_state"))
 
     def get_auction(self, auction_id: bytes) -> SealedAuction | None:
         return self._fetch_auction("auction", auction_id)

@@ -154,6 +154,10 @@ impl Checker {
                 context.damaged |= self.damaged_at_start & validator.into();
                 self.damaged_at_start = self.damaged_at_start - validator.into();
                 self.start_times[validator.to_usize()] = at;
+                // A switch of release restarts a validator without a fault event, and loses its time votes.
+                if context.plan.scenario.upgrade_s.is_some() {
+                    context.timeline.add_interruption(at, validator.into());
+                }
                 self.change_faults(at, FaultEvent::Restart(validator.into()));
             }
             Observation::Attack(attack) => self.attacks.add_attack(context, at, attack),

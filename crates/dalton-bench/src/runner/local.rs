@@ -18,6 +18,7 @@ use super::directory::{RunFile, ScenarioSource};
 use super::evaluation::FinishedRun;
 use super::generator::{Generator, create_runtime};
 use super::injector::Injector;
+use super::upgrade::Upgrade;
 use super::usage::{Usage, measure_host, measure_validators};
 use super::{get_duration_until, read_reference_clock};
 use crate::faults::FaultSchedule;
@@ -104,6 +105,7 @@ async fn run_testnet(
     if plan.scenario.archives.start_s.is_none() {
         testnet.start_archives(&archive_launcher)?;
     }
+    let upgrade = Upgrade::stage_next_build(&plan, testnet.get_layout())?;
     let generator = Generator::connect(plan.clone(), context, &endpoints, None, true).await?;
 
     tracing::info!("sending the load");
@@ -113,6 +115,8 @@ async fn run_testnet(
     let host_usage = tokio::spawn(async move {
         [read_usage_at(measured.start).await, read_usage_at(measured.end).await]
     });
+    let upgrade =
+        upgrade.map(|upgrade| tokio::spawn(upgrade.switch_release(client.clone(), origin)));
     let mut injector = Injector {
         plan: &plan,
         testnet: &mut testnet,
@@ -132,6 +136,13 @@ async fn run_testnet(
         results = async { tokio::try_join!(load, host_usage) } => results?,
         error = injector.watch_processes() => return Err(error),
     };
+    if let Some(upgrade) = upgrade {
+        ensure!(
+            upgrade.is_finished(),
+            "the switch of upgrade_s has not happened by the load's end"
+        );
+        upgrade.await??;
+    }
     let faults = injector.applied;
     let statistics: SubmitterStatistics =
         load_clients.into_iter().map(|client| client.get_statistics()).sum();

@@ -11,6 +11,7 @@ mod node;
 mod passive_clients;
 mod record_file;
 mod remote;
+mod upgrade;
 mod uplinks;
 mod usage;
 

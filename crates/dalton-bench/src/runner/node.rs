@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use dalton_client::files;
 use dalton_network::{LinkConditions, LinkEmulator};
-use dalton_node::{HookContext, Node, NodeClock, NodeConfig, NodeOptions};
+use dalton_node::{HookContext, Node, NodeClock, NodeConfig, NodeOptions, ReleaseStore, Successor};
 use dalton_testnet::Layout;
 use dalton_types::{MonotonicTime, PrivateKey, Signer, ValidatorIndex};
 use dalton_validator::{StateMachine, Validator};
@@ -33,8 +33,10 @@ const USAGE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Runs the validator of `config_file`, which must be in the directory of a run.
 pub fn run_node(config_file: &Path) -> Result<()> {
-    // The node's threads inherit this.
-    rustix::process::nice(NICE_INCREMENT).context("cannot lower the process's priority")?;
+    // The node's threads inherit this, and so does the edited copy of the binary after an upgrade.
+    if dalton_node::get_running_release().to_string() == env!("CARGO_PKG_VERSION") {
+        rustix::process::nice(NICE_INCREMENT).context("cannot lower the process's priority")?;
+    }
     dalton_testnet::exit_with_owner();
     let config = NodeConfig::load(config_file)?;
     let directory = std::path::absolute(config_file)?.with_file_name("");
@@ -73,7 +75,9 @@ pub fn run_node(config_file: &Path) -> Result<()> {
     };
     let options =
         NodeOptions { wrap_validator: Some(Box::new(wrap_validator)), ..NodeOptions::default() };
-    Ok(Node::start(&config, options)?.run_until_signal()?)
+    let releases = ReleaseStore::in_data_directory(&config.data_directory);
+    let successor = releases.run_release(|| Node::start(&config, options)?.run_until_signal())?;
+    Ok(successor.map_or(Ok(()), Successor::replace_process)?)
 }
 
 /// Confines this thread, and those that it starts, to the last `cpu_count` of its CPUs.

@@ -51,6 +51,8 @@ pub struct Scenario {
     /// The node configuration section of that name.
     pub dissemination: dalton_validator::DisseminationConfig,
     pub archives: ArchivesConfig,
+    /// When a real run submits the update that schedules the next release.
+    pub upgrade_s: Option<u32>,
     pub network: NetworkConfig,
     pub clocks: Vec<ClockConfig>,
     pub load: LoadConfig,
@@ -83,6 +85,7 @@ impl Default for Scenario {
             validators: ValidatorsConfig::default(),
             dissemination: Default::default(),
             archives: ArchivesConfig::default(),
+            upgrade_s: None,
             network: NetworkConfig::default(),
             clocks: Vec::new(),
             load: LoadConfig::default(),

@@ -34,6 +34,7 @@ use dalton_types::{
 };
 
 use self::execution_job::RunningExecution;
+pub use self::handover::Handover;
 use self::load::Backlog;
 use crate::missing_blocks::{MissingBlocks, handle_block_request};
 use crate::timing::TICK_INTERVAL;

@@ -157,7 +157,7 @@ impl LocalValidator {
             last_block: self.read_last_record()?.as_ref().map(get_certified_header),
             highest_certificate: state.highest_certificate.clone(),
             last_prepared: state.last_prepared,
-            share_rounds: load_secrets(&self.storage)?.list_held_rounds(),
+            share_rounds: load_secrets(&self.storage.get_secret_store())?.list_held_rounds(),
         })
     }
 

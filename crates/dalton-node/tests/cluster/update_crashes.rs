@@ -376,11 +376,14 @@ async fn a_validator_that_misses_the_votes_for_its_retirement_exits() {
     assert!(matches!(error, NodeError::KeyReplaced { .. }), "{error}");
 }
 
-/// Its peers refuse the retired key, and without `endpoints` it has no source of the proof.
+/// Its peers refuse the retired key, and without `endpoints` it gets the proof only from the relay.
 #[tokio::test]
 async fn a_validator_that_is_down_during_its_retirement_exits() {
     let public_key = PrivateKey::generate().get_public_key();
-    for change in [RotateKey { index: ValidatorIndex(3), public_key }, create_removal(3)] {
+    for (change, expected) in [
+        (RotateKey { index: ValidatorIndex(3), public_key }, format!("another key, {public_key}")),
+        (create_removal(3), "been removed".to_owned()),
+    ] {
         let mut cluster = Cluster::start(4).await;
         cluster.stop_node(3);
         cluster.commit_update(&cluster.create_client(), vec![change]).await;
@@ -395,7 +398,7 @@ async fn a_validator_that_is_down_during_its_retirement_exits() {
 
         cluster.start_node(3, None);
         let error = cluster.wait_for_failure(3).await.to_string();
-        assert!(error.contains("by configuration 1, the key of validator 3"), "{error}");
+        assert!(error.contains(&format!("configuration 1, validator 3 has {expected}")), "{error}");
     }
 }
 

@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf, absolute};
 use anyhow::{Context, Result};
 use dalton_archive::StoreLocation;
 use dalton_client::{Client, files};
-use dalton_node::{ArchiveConfig, ArchiveNode, NodeConfig};
+use dalton_node::{ArchiveConfig, ArchiveNode, NodeConfig, ReleaseStore};
 use dalton_types::{ArchiveConfirmation, Signer, find_archived_height};
 use serde_json::json;
 
 use super::node::{report_findings, run_daemon};
+use super::stage::{StageArguments, report_data_check};
 use crate::connection::{ConnectionArguments, TlsArguments};
 use crate::format::{format_path, format_time, quote_path};
 use crate::output::{ExitStatus, Output, Report, format_field};
@@ -32,6 +33,16 @@ pub enum Command {
         config: PathBuf,
         #[command(flatten)]
         tls: TlsArguments,
+    },
+    /// Check the binary of the next release against an archive's store, and keep it for the switch
+    ///
+    /// Run it as the node's user. The node may be running.
+    Stage(StageArguments),
+    /// Check that this binary can take over an archive's store, without changing it
+    CheckData {
+        /// The archive node's config file
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
     },
     /// Show the registered archives and what each claims; the exit status is 1 if one has a failure
     Status(ConnectionArguments),
@@ -84,9 +95,8 @@ impl Command {
         match self {
             Self::Init(arguments) => arguments.run(),
             Self::Start { config } => {
-                run_daemon(output, || {
-                    Ok(ArchiveNode::start(&ArchiveConfig::load(&config)?, None)?
-                        .run_until_signal()?)
+                run_daemon(output, &ReleaseStore::for_archive(&config)?, || {
+                    ArchiveNode::start(&ArchiveConfig::load(&config)?, None)?.run_until_signal()
                 })?;
                 Ok(Report::new("The archive node has stopped.", json!({ "status": "stopped" })))
             }
@@ -94,6 +104,13 @@ impl Command {
                 let config = ArchiveConfig::load(&config)?;
                 let findings = dalton_node::diagnose_archive(&config, tls.load_roots()?).await?;
                 Ok(report_findings(&findings))
+            }),
+            Self::Stage(arguments) => {
+                arguments.stage_release("archive", &ReleaseStore::for_archive(&arguments.config)?)
+            }
+            Self::CheckData { config } => block_on(async {
+                let config = ArchiveConfig::load(&config)?;
+                Ok(report_data_check(dalton_node::check_archive_data(&config).await?))
             }),
             Self::Status(connection) => {
                 block_on(async { describe_archives(&connection.create_client()?).await })

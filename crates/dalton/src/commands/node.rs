@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use dalton_client::tls::ClientTls;
 use dalton_client::{files, probe_endpoint};
-use dalton_node::{Finding, NodeConfig, PeerConfig, Severity};
+use dalton_node::{Finding, NodeConfig, NodeError, PeerConfig, ReleaseStore, Severity, Successor};
 use dalton_types::{Genesis, Height, Signer};
 use serde_json::json;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -15,6 +15,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
 use super::ceremony::{list_addresses, verify_genesis};
+use super::stage::{StageArguments, report_data_check};
 use crate::connection::{TlsArguments, parse_endpoint};
 use crate::format::{format_path, quote_path};
 use crate::input::time::parse_timeout;
@@ -44,6 +45,16 @@ pub enum Command {
         config: PathBuf,
         #[command(flatten)]
         tls: TlsArguments,
+    },
+    /// Check the binary of the next release against a validator's data, and keep it for the switch
+    ///
+    /// Run it as the node's user. The node may be running.
+    Stage(StageArguments),
+    /// Check that this binary can take over a validator's data, without changing it
+    CheckData {
+        /// The validator's config file
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
     },
     /// Wait until the kernel bounds the system clock's error by 20 ms; exit with 1 on a timeout
     WaitForClock {
@@ -114,6 +125,12 @@ impl Command {
             Self::Init(arguments) => arguments.run(),
             Self::Start { config } => start_node(&config, output),
             Self::Doctor { config, tls } => diagnose_node(&config, tls.load_roots()?),
+            Self::Stage(arguments) => {
+                arguments.stage_release("node", &ReleaseStore::for_validator(&arguments.config)?)
+            }
+            Self::CheckData { config } => Ok(report_data_check(dalton_node::check_validator_data(
+                &NodeConfig::load(&config)?,
+            )?)),
             Self::WaitForClock { timeout } => Ok(wait_for_clock(timeout)),
         }
     }
@@ -235,6 +252,10 @@ fn create_peer(genesis: &Genesis, peer: &files::Endpoint) -> Result<PeerConfig> 
 }
 
 fn diagnose_node(config_file: &Path, tls: Option<ClientTls>) -> Result<Report> {
+    // Only the release that the validator runs can judge its config file and its peers.
+    if let Some(successor) = ReleaseStore::for_validator(config_file)?.run_release(|| Ok(()))? {
+        successor.replace_process()?;
+    }
     let config = NodeConfig::load(config_file)?;
     let findings =
         crate::runtime::block_on(async { Ok(dalton_node::diagnose_node(&config, tls).await?) })?;
@@ -263,8 +284,13 @@ pub fn report_findings(findings: &[Finding]) -> Report {
     Report { status, ..Report::new(text, json!({ "findings": findings })) }
 }
 
-/// Runs a long-running process. It exits even if its last output blocks.
-pub fn run_daemon(output: Output, run: impl FnOnce() -> Result<()>) -> Result<()> {
+/// Runs a node, or executes the binary in `releases` that must run it. It exits even if its last
+/// output blocks.
+pub fn run_daemon(
+    output: Output,
+    releases: &ReleaseStore,
+    run_node: impl FnOnce() -> Result<(), NodeError>,
+) -> Result<()> {
     const OUTPUT_TIMEOUT: Duration = Duration::from_secs(3);
     dalton_node::configure_daemon_signals()?;
     // It starts first, because the process may have reached its thread limit by the end.
@@ -277,11 +303,15 @@ pub fn run_daemon(output: Output, run: impl FnOnce() -> Result<()>) -> Result<()
     };
     let builder = std::thread::Builder::new().name("exit".to_owned());
     builder.spawn(exit_after_timeout).context("cannot start a thread")?;
-    let _log = prepare_daemon(output)?;
-    let result = run();
+    let mut log = Some(prepare_daemon(output)?);
+    let replace_process = |successor: Successor| {
+        drop(log.take());
+        Ok(successor.replace_process()?)
+    };
+    let result = releases.run_release(run_node).and_then(|it| it.map_or(Ok(()), replace_process));
     let status = if result.is_ok() { ExitStatus::Success } else { ExitStatus::Failure };
     status_sender.send(status as i32)?;
-    result
+    Ok(result?)
 }
 
 /// Sets up the log and the limits of a long-running process. Dropping the result flushes the log.
@@ -307,6 +337,7 @@ fn prepare_daemon(output: Output) -> Result<WorkerGuard> {
 }
 
 fn start_node(config_file: &Path, output: Output) -> Result<Report> {
-    run_daemon(output, || Ok(dalton_node::run_node(&NodeConfig::load(config_file)?)?))?;
+    let releases = ReleaseStore::for_validator(config_file)?;
+    run_daemon(output, &releases, || dalton_node::run_node(&NodeConfig::load(config_file)?))?;
     Ok(Report::new("The validator has stopped.", json!({ "status": "stopped" })))
 }

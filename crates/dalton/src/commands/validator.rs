@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,8 +8,9 @@ use dalton_client::Client;
 use dalton_client::files::{self, PROPOSAL_FILE_VERSION, ProposalFile};
 use dalton_types::{
     Approval, Capacity, ChainContext, ConfigurationChain, ConfigurationChange, ConfigurationUpdate,
-    MAX_CHANGES_PER_UPDATE, Operation, OperatorControls, ReplicationStatus, ShareAllocation,
-    Signer, Stake, ValidatorAddresses, ValidatorEntry, ValidatorIndex, ValidatorState,
+    MAX_CHANGES_PER_UPDATE, Operation, OperatorControls, Release, ReplicationStatus,
+    ShareAllocation, Signer, Stake, Timestamp, UpgradeState, ValidatorAddresses, ValidatorEntry,
+    ValidatorIndex, ValidatorState,
 };
 use serde_json::json;
 
@@ -111,6 +112,9 @@ pub struct ChangeArguments {
     /// Remove an archive node, whose confirmations then no longer count
     #[arg(long, value_name = "KEY")]
     remove_archive: Vec<String>,
+    /// Switch every node to this release, which validators have staged with `node stage`
+    #[arg(long, value_name = "VERSION")]
+    release: Option<Release>,
 }
 
 impl Command {
@@ -241,6 +245,7 @@ impl ChangeArguments {
             changes
                 .push(SetArchive { public_key: parse_usable_key(key)?, address: address.clone() });
         }
+        changes.extend(self.release.map(|release| ScheduleRelease { release }));
         Ok(changes)
     }
 }
@@ -310,8 +315,13 @@ fn describe_update(context: &ChainContext, update: &ConfigurationUpdate) -> Resu
 async fn list_validators(connection: &ConnectionArguments) -> Result<Report> {
     let (genesis, _) = files::load_genesis(&connection.genesis)?;
     let client = connection.create_client()?;
+    let mut upgrade = UpgradeState::default();
+    let fetch_state = async {
+        client.get_current_configurations().await?;
+        client.get_upgrade_state().await.map(|state| upgrade = state)
+    };
     let confirmation = tokio::select! {
-        result = client.get_current_configurations() => result.map(drop).map_err(anyhow::Error::from),
+        result = fetch_state => result.map_err(anyhow::Error::from),
         () = wait_for_halt(&client) => Err(anyhow!("a quorum needs validators that are rejoining")),
     };
     let context = client.get_known_configurations().get_latest().clone();
@@ -325,15 +335,24 @@ async fn list_validators(connection: &ConnectionArguments) -> Result<Report> {
     };
     let states: BTreeMap<_, _> =
         statuses.iter().map(|(&index, replication)| (index, get_state_name(replication))).collect();
+    let staged: BTreeMap<_, _> = (upgrade.staged.iter())
+        .filter_map(|it| Some((context.validators.find_index(&it.public_key)?, it.release)))
+        .collect();
     // Only the genesis file has names, and an index can change hands.
     let format_state = |index| {
         let has_index = |key| context.validators.find_index(key) == Some(index);
         let founder = genesis.validators.iter().find(|founder| has_index(&founder.public_key));
         let name = founder.map(|founder| format!(" ({:?})", founder.name));
-        format!(", {}{}", states[&index], name.unwrap_or_default())
+        let release = staged.get(&index).map(|release| format!(", staged {release}"));
+        format!(", {}{}{}", states[&index], name.unwrap_or_default(), release.unwrap_or_default())
     };
-    let text = format_configuration(&context, format_state);
-    let fields = json!({ "configuration": context.get_configuration(), "states": states });
+    let text = format_configuration(&context, format_state) + &format_upgrade(&context, &upgrade);
+    let fields = json!({
+        "configuration": context.get_configuration(),
+        "states": states,
+        "staged": staged,
+        "scheduled": upgrade.scheduled,
+    });
     let mut report = Report::new(text, fields);
     let is_ready = failure.is_none()
         && statuses
@@ -379,6 +398,22 @@ pub(super) async fn fetch_statuses(
     let fetches: tokio::task::JoinSet<_> =
         context.validators.iter_entries().map(fetch_status).collect();
     fetches.join_all().await.into_iter().collect()
+}
+
+fn format_upgrade(context: &ChainContext, upgrade: &UpgradeState) -> String {
+    let (validators, required) = (&context.validators, context.validators.get_upgrade_stake());
+    let mut lines =
+        Vec::from_iter(context.parameters.release.map(|it| format_field("Release", it)));
+    for release in BTreeSet::from_iter(upgrade.staged.iter().map(|staged| staged.release)) {
+        let stake = upgrade.sum_staged_stake(validators, release, Timestamp(0));
+        let text = format!("release {release} by stake {stake}; a switch needs {required}");
+        lines.push(format_field("Staged", text));
+    }
+    lines.extend(upgrade.scheduled.map(|it| {
+        let time = crate::format::format_time(it.earliest_ms);
+        format_field("Scheduled", format!("release {}, not before {time}", it.release))
+    }));
+    lines.concat()
 }
 
 fn format_quorum(context: &ChainContext) -> String {

@@ -23,6 +23,7 @@ mod store_proxy;
 mod support;
 mod testnet;
 mod undetermined;
+mod upgrade;
 mod validator;
 mod verify;
 mod watch;

@@ -1,0 +1,67 @@
+//! Scheduled upgrades: staging a binary, and replacing the process with it at the switch block.
+//!
+//! A node stops with [`NodeError::ReleaseRequired`] once it holds the proof of a configuration with a
+//! later release, whether or not it has committed the switch block. The next release replays and
+//! fetches the blocks of earlier ones, so it continues from any height.
+//!
+//! An earlier binary starts a later one, so every release must keep these: the layout of
+//! [`ReleaseStore`], the config keys that locate it, the `check-data` commands, and the handover.
+//!
+//! [`NodeError::ReleaseRequired`]: crate::NodeError::ReleaseRequired
+
+mod data_check;
+mod exec;
+mod monitor;
+mod store;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::LazyLock;
+
+use dalton_types::Release;
+
+pub use self::data_check::{DataCheck, check_archive_data, check_validator_data};
+pub use self::exec::Successor;
+pub(crate) use self::exec::take_handover;
+pub(crate) use self::monitor::start_release_monitor;
+pub use self::store::ReleaseStore;
+
+const RELEASE_STAMP: &str = concat!("dalton release stamp ", env!("CARGO_PKG_VERSION"), "  ;");
+
+#[derive(Debug, thiserror::Error)]
+pub enum UpgradeError {
+    #[error("cannot {operation} {path}: {cause}")]
+    Io { operation: &'static str, path: PathBuf, cause: io::Error },
+    #[error("{path} belongs to user id {owner}; run this command as that user, not as root")]
+    WrongUser { path: PathBuf, owner: u32 },
+    #[error("binary {path} of release {release} is unusable: {cause}; stage that release again")]
+    UnusableBinary { release: Release, path: PathBuf, cause: io::Error },
+    #[error(
+        "the chain has switched to release {0}, which this node has not staged, and this is release \
+         {running}; stage release {0} or install the chain's latest release, and start again",
+        running = get_running_release()
+    )]
+    NotStaged(Release),
+}
+
+/// Returns the release of this binary.
+pub fn get_running_release() -> Release {
+    // It is read from the file's bytes, so that tests derive a second build by editing a copy.
+    static RELEASE: LazyLock<Release> = LazyLock::new(|| {
+        let mut words = std::hint::black_box(RELEASE_STAMP).split([' ', ';']);
+        words.find_map(|word| word.parse().ok()).expect("the package version is MAJOR.MINOR.PATCH")
+    });
+    *RELEASE
+}
+
+/// Returns the release of `context` if this binary is too old for it.
+pub(crate) fn find_required_release(context: &dalton_types::ChainContext) -> Option<Release> {
+    context.parameters.release.filter(|&release| release > get_running_release())
+}
+
+fn describe_io_error(
+    operation: &'static str,
+    path: impl Into<PathBuf>,
+) -> impl FnOnce(io::Error) -> UpgradeError {
+    move |cause| UpgradeError::Io { operation, path: path.into(), cause }
+}
