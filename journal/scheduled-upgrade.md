@@ -29,10 +29,10 @@ No run left a transaction uncertified.
 | First version, which wrote the snapshot again after the restart | 1,628 | 283 to 363 | 0 |
 | The same without the handover | 1,792 | 319 to 487 | 6 |
 | The same without the snapshot before the switch, so that 109 blocks replay instead of 20 | 2,260 | 885 to 917 | 0 |
-| Final version | 1,715, 2,045, 2,464 | 303 to 502 | 0 |
+| Final version | 1,715, 2,045, 2,464, 1,904 | 303 to 502 | 0 |
 | First version, 31 validators on those cores, 2,000 tx/s and 10,000 accounts | 1,981, 2,247 | 55 to 233 | 0 |
 
-So the target of 2 s is met in only one of the final version's three runs. The slowest had stalls of up to 685 ms and syncs of up to 434 ms.
+So the target of 2 s is met in only two of the final version's four runs. The slowest had stalls of up to 685 ms and syncs of up to 434 ms.
 The second was not examined. Neither an idle host nor 64 machines were measured.
 
 Of the 1,628 ms, 40 went to stopping, 130 to `execve` and opening the storage, 330 to the ledger, 400 to connecting, and about 700 to aligning the clocks and the first commit.
