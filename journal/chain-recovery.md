@@ -37,6 +37,13 @@ The search refuted two of our guesses:
 - **Below a missing block, an only child is its ancestor.** The survivor can have prepared the other branch of an equivocating leader, and the stated discard height was then
   too high. It is now the first height that no certificate proves. Blocks with data are still kept from there.
 
+## On processes
+
+The runbook's drill with 2,000 senders on the reference topology kept three prepared blocks, and all 26,256 certificates stayed true (one run, development build).
+
+`promise-check` then halted a young chain at height 217, and the empty disks never synced. The survivors had pruned up to their first snapshot, at height 128,
+which no header certifies before height 256. A running chain hides that for 128 blocks, and a halted one never gets there. Pruning now waits for that header.
+
 ## Remaining limits
 
 - Split approvals are final. A second round would need the first round's approvers to prove that it has no quorum, which is a view change between people.

@@ -288,6 +288,11 @@ impl Worker {
         let Some(snapshot_height) = snapshot_heights.find(|&height| height >= history_start) else {
             return Ok(Height(0));
         };
+        // A peer with an empty disk needs a snapshot that a header certifies, or else every block.
+        let last_record = self.reader.read_record(last_height)?;
+        if last_record.is_none_or(|record| record.header.snapshot.height < snapshot_height) {
+            return Ok(Height(0));
+        }
         let snapshot_time_ms = self.reader.read_time_ms(snapshot_height)?;
         let Some((snapshot_time_ms, last_time_ms)) =
             snapshot_time_ms.zip(self.reader.read_time_ms(last_height)?)

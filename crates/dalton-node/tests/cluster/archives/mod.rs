@@ -41,6 +41,8 @@ const RETAINED_HISTORY_SECONDS: u32 = 150;
 const OLD_TRANSFER_COUNT: usize = 300;
 /// At 50 ms per block, more than the interval at which a validator prunes.
 const PRUNING_INTERVAL_BLOCKS: u64 = 110;
+/// The first header that certifies a snapshot.
+const FIRST_PRUNING_HEIGHT: Height = Height(64 + dalton_types::SNAPSHOT_DISTANCE_BLOCKS);
 /// Three times the period for which the denials of a lost block must last.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -243,7 +245,8 @@ impl Fixture {
     }
 
     async fn assert_nothing_is_pruned(&self) {
-        let height = self.get_tip().await.add_blocks(PRUNING_INTERVAL_BLOCKS);
+        let height =
+            self.get_tip().await.max(FIRST_PRUNING_HEIGHT).add_blocks(PRUNING_INTERVAL_BLOCKS);
         for index in 0..VALIDATOR_COUNT {
             let is_reached =
                 |status: &dalton_types::ValidatorStatus| status.committed_height >= height;

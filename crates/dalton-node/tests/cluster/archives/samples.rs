@@ -6,6 +6,15 @@ use dalton_types::HeightRange;
 use super::*;
 
 #[tokio::test]
+async fn pruning_waits_for_a_certified_snapshot() {
+    let mut fixture = Fixture::start(&["a", "b"], 2000, true).await;
+    (0..2).for_each(|index| fixture.start_archive(index));
+    let status =
+        fixture.cluster.wait_for_status(0, |status| status.history_start > Height(1)).await;
+    assert!(status.committed_height >= FIRST_PRUNING_HEIGHT, "{status:?}");
+}
+
+#[tokio::test]
 async fn damage_after_the_last_check_stops_pruning_until_it_is_repaired() {
     let mut fixture = Fixture::start(&["a", "b"], 2000, true).await;
     // With an unregistered key, the node serves store `b` and cannot lower its confirmation.
