@@ -55,7 +55,8 @@ struct Entry {
 #[derive(Default)]
 struct Table {
     entries: HashMap<RequestId, Entry>,
-    request_ids: HashMap<TransactionId, RequestId>,
+    /// One per set of signers, because a refusal of one copy says nothing about another.
+    request_ids: HashMap<TransactionId, Vec<RequestId>>,
     deadlines: BTreeSet<(Instant, RequestId)>,
     hedge_limiter: HedgeLimiter,
     /// When the timer task wakes next.
@@ -96,12 +97,13 @@ impl Tracker {
     /// Removes a waiter without calling it. The submission ends with its last waiter.
     pub fn cancel_waiter(&self, id: TransactionId, key: u64) {
         self.update_table(|table, submitter, _| {
-            let Some(&request_id) = table.request_ids.get(&id) else { return };
-            let Some(entry) = table.entries.get_mut(&request_id) else { return };
-            entry.waiters.retain(|waiter| waiter.key != Some(key));
-            if entry.waiters.is_empty() {
-                submitter.cancel_submission(request_id);
-                table.remove_entry(request_id);
+            for request_id in table.request_ids.get(&id).cloned().unwrap_or_default() {
+                let Some(entry) = table.entries.get_mut(&request_id) else { continue };
+                entry.waiters.retain(|waiter| waiter.key != Some(key));
+                if entry.waiters.is_empty() {
+                    submitter.cancel_submission(request_id);
+                    table.remove_entry(request_id);
+                }
             }
         });
     }
@@ -131,10 +133,14 @@ impl Tracker {
             {
                 return table.results.push((waiter, Ok(Outcome::Refused(refusal))));
             }
-            let request_id = *table
-                .request_ids
-                .entry(id)
-                .or_insert_with(|| submitter.start_submission(now, request));
+            let request_ids = table.request_ids.entry(id).or_default();
+            let has_same_signers = |request_id: &RequestId| {
+                table.entries[request_id].transaction.get_copy_id() == transaction.get_copy_id()
+            };
+            let request_id =
+                request_ids.iter().copied().find(has_same_signers).unwrap_or_else(|| {
+                    *request_ids.push_mut(submitter.start_submission(now, request))
+                });
             if waiter.key.is_some() && !request.is_bid {
                 table.hedge_limiter.add_submission(now, request_id, transaction.get_size_bytes());
             }
@@ -153,7 +159,11 @@ impl Tracker {
     /// `certificate` must be verified. One for a transaction that nobody awaits is ignored.
     pub fn handle_commit(&self, validator: ValidatorIndex, certificate: TransactionCertificate) {
         self.update_table(|table, submitter, now| {
-            if let Some(&request_id) = table.request_ids.get(&certificate.inclusion.entry.id) {
+            let id = certificate.inclusion.entry.id;
+            let request_ids = table.request_ids.remove(&id).unwrap_or_default();
+            for (certificate, request_id) in
+                std::iter::repeat_n(certificate, request_ids.len()).zip(request_ids)
+            {
                 table.hedge_limiter.handle_proof(now, request_id, validator);
                 submitter.handle_proof(now, validator, request_id);
                 table.finish_entry(request_id, Ok(Outcome::Committed(certificate)));
@@ -224,7 +234,12 @@ impl Tracker {
     /// Ends every submission as undetermined.
     pub fn abandon_submissions(&self) {
         self.update_table(|table, submitter, _| {
-            for (id, request_id) in table.request_ids.clone() {
+            let copies = table
+                .request_ids
+                .clone()
+                .into_iter()
+                .flat_map(|(id, ids)| std::iter::repeat(id).zip(ids));
+            for (id, request_id) in copies {
                 let cause = UndeterminedCause::ClientDropped;
                 submitter.cancel_submission(request_id);
                 table.finish_entry(request_id, Err(Undetermined { id, cause }));
@@ -263,7 +278,7 @@ impl Tracker {
     async fn resolve_expiry(self: Arc<Self>, id: TransactionId) {
         let proof = {
             let table = lock_mutex(&self.table);
-            let entry = table.request_ids.get(&id).and_then(|key| table.entries.get(key));
+            let entry = table.request_ids.get(&id).and_then(|ids| table.entries.get(ids.first()?));
             entry.map(|entry| crate::protocol::compute_possession_proof(&entry.transaction))
         };
         let result = match self.validators.look_up_transaction(id, proof).await {
@@ -282,9 +297,10 @@ impl Tracker {
         }
         self.update_table(|table, submitter, now| {
             table.running_lookups.remove(&id);
-            if let Some((result, &request_id)) = result.zip(table.request_ids.get(&id)) {
+            let Some(result) = result else { return };
+            for request_id in table.request_ids.remove(&id).unwrap_or_default() {
                 submitter.finish_submission(now, request_id);
-                table.finish_entry(request_id, result);
+                table.finish_entry(request_id, result.clone());
             }
         });
     }
@@ -417,8 +433,14 @@ impl Table {
             return Vec::new();
         };
         self.hedge_limiter.remove_submission(request_id);
-        self.request_ids.remove(&transaction.get_id());
-        self.queued_lookups.remove(&transaction.get_id());
+        let id = transaction.get_id();
+        let mut other_ids = self.request_ids.remove(&id).unwrap_or_default();
+        other_ids.retain(|&other_id| other_id != request_id);
+        if other_ids.is_empty() {
+            self.queued_lookups.remove(&id);
+        } else {
+            self.request_ids.insert(id, other_ids);
+        }
         for deadline in waiters.iter().filter_map(|waiter| waiter.deadline) {
             self.deadlines.remove(&(deadline, request_id));
         }

@@ -1,7 +1,7 @@
 //! Copies of one transaction that different keys of its account have signed.
 
 use dalton_client::protocol::Request;
-use dalton_client::{Client, ClientConfig, NodeConnection, TransactionState, files};
+use dalton_client::{Client, ClientConfig, NodeConnection, Outcome, TransactionState, files};
 use dalton_types::{AccountKey, Operation, PrivateKey, Signer, Transaction, encode};
 
 use crate::support::{Workspace, wait_until};
@@ -42,4 +42,22 @@ fn a_held_copy_that_loses_its_authority_displaces_no_authorized_one() {
     };
     assert!(is_committed(&removal));
     assert!(is_committed(&copies[1]), "the authorized copy is not committed");
+}
+
+#[test]
+fn a_client_reports_no_refusal_of_an_unauthorized_copy_for_the_authorized_one() {
+    let workspace = Workspace::new();
+    let testnet = workspace.start_testnet(1);
+    let (context, endpoints) =
+        (testnet.get_layout().get_context(), testnet.get_layout().get_endpoints());
+    let owner = files::load_private_key(&workspace.get_path("alice.key")).unwrap();
+    let outcome = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(context.clone(), ClientConfig::new(endpoints)).unwrap();
+        let template = client.create_transaction(&owner, Operation::SetThreshold { threshold: 1 });
+        let body = template.await.unwrap().get_body().clone();
+        let [unauthorized, authorized] = [&PrivateKey::generate(), &owner]
+            .map(|key| client.submit(Transaction::sign_jointly(&[key], body.clone())));
+        tokio::join!(biased; unauthorized, authorized).1
+    });
+    assert!(matches!(outcome, Ok(Outcome::Committed(_))), "{outcome:?}");
 }
