@@ -23,17 +23,21 @@ pub struct BidSealer(dalton_sealing::BidSealer);
 impl BidSealer {
     #[new]
     fn new(
+        python: Python<'_>,
         key: &crate::keys::SigningKey,
         chain_id: [u8; 32],
         auction_id: [u8; 32],
         sealing_key: [u8; 48],
     ) -> PyResult<Self> {
-        let sealer = dalton_sealing::BidSealer::new(
-            &key.0,
-            ChainId(chain_id),
-            AuctionId(auction_id),
-            &SealingKey(sealing_key),
-        );
+        // The pairing takes most of the time, so threads can seal for several bidders at once.
+        let sealer = python.detach(|| {
+            dalton_sealing::BidSealer::new(
+                &key.0,
+                ChainId(chain_id),
+                AuctionId(auction_id),
+                &SealingKey(sealing_key),
+            )
+        });
         sealer.map(Self).map_err(to_format_error)
     }
 
@@ -43,7 +47,13 @@ impl BidSealer {
         Ok(self.0.seal_bid(bid_id, version, &plaintext))
     }
 
-    fn seal_content(&self, bid_id: u32, version: u32, content: &str) -> PyResult<Vec<u8>> {
-        self.seal_bid(bid_id, version, parse_json::<BidContent>(content)?.to_plaintext())
+    fn seal_content(
+        &self,
+        bid_id: u32,
+        version: u32,
+        amount_cents: u64,
+        rate_ppm: Option<i32>,
+    ) -> PyResult<Vec<u8>> {
+        self.seal_bid(bid_id, version, BidContent { amount_cents, rate_ppm }.to_plaintext())
     }
 }

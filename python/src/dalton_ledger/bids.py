@@ -85,7 +85,6 @@ def seal_bids(
     sealer = _native.BidSealer(key._key, chain_id, auction_id, auction.sealing_key)
     operations = []
     for bid in bids:
-        content = format_json(BidContent(bid.amount_cents, bid.rate_ppm))
-        payload = sealer.seal_content(bid.bid_id, bid.version, content)
+        payload = sealer.seal_content(bid.bid_id, bid.version, bid.amount_cents, bid.rate_ppm)
         operations.append(SubmitBid(auction_id, bid.bid_id, bid.version, payload))
     return operations
