@@ -25,6 +25,8 @@ pub enum Command {
         #[command(flatten)]
         submission: SubmissionArguments,
     },
+    /// Register, name and fund the accounts of a table; repeating it is safe
+    Onboard(super::onboard::Arguments),
     /// Show an account's balance, roles and keys, as signed by a third of the stake
     Get {
         /// A public key, or a key file
@@ -55,6 +57,7 @@ impl Command {
                 let operation = Operation::RegisterAccount { public_key, roles };
                 submission.submit_operation(output, |_| operation).await
             }
+            Self::Onboard(arguments) => arguments.run(output).await,
             Self::Keys(command) => command.run(output).await,
             Self::Controls(command) => command.run(output).await,
             Self::Statement(arguments) => arguments.run(output).await,

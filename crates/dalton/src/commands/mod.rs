@@ -21,6 +21,7 @@ mod loan;
 mod market;
 mod money;
 mod node;
+mod onboard;
 mod stage;
 mod statement;
 mod testnet;

@@ -53,7 +53,7 @@ impl Command {
     }
 }
 
-fn parse_reference(text: &str) -> Result<String> {
+pub fn parse_reference(text: &str) -> Result<String> {
     let reference = Vec::from_iter(text.split_whitespace()).join(" ");
     check_payment_reference(&reference)?;
     Ok(reference)

@@ -146,13 +146,19 @@ impl<const COUNT: usize> Records<COUNT> {
     /// Returns whether `row` becomes a record if one cell that is no label gets the first row's value.
     fn has_one_mistyped_cell(&self, row: &Row, is_record: impl Fn(&Row) -> bool) -> bool {
         let Some(first_row) = self.table.rows.first() else { return false };
-        let indexes = || self.fields.iter().flatten().map(|field| field.index);
+        let fields = || self.fields.iter().flatten();
+        // Any title is a valid cell of a text column, so that alone does not make it a record.
         let has_other_value = |&index: &usize| {
-            indexes().any(|other| other != index && !row.get_cell(other).is_empty())
+            fields().any(|other| {
+                other.index != index
+                    && !row.get_cell(other.index).is_empty()
+                    && (other.kind != ColumnKind::Text || !row.get_cell(index).is_empty())
+            })
         };
-        indexes().filter(has_other_value).any(|index| {
+        fields().map(|field| field.index).filter(has_other_value).any(|index| {
             let cell = split_currency(row.get_cell(index)).0;
             let is_label = cell.starts_with(char::is_alphabetic)
+                && !cell.to_lowercase().starts_with("dalton1")
                 && cell.chars().take_while(char::is_ascii_hexdigit).count() < MIN_KEY_DIGIT_COUNT;
             let get_cell = |other| if other == index { first_row } else { row }.get_cell(other);
             let cells = (0..row.cells.len().max(index + 1)).map(|other| get_cell(other).to_owned());
