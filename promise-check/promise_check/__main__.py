@@ -1,6 +1,7 @@
 """Check Dalton Ledger's promises from outside. Exit status 1 means that one is broken."""
 
 import asyncio
+import random
 import sys
 from argparse import ArgumentParser, Namespace
 from pathlib import Path
@@ -25,6 +26,7 @@ async def run_record(options: Namespace) -> bool:
         options.directory / HISTORY_FILE,
         options.duration,
         options.rate,
+        options.seed,
     )
     return True
 
@@ -53,10 +55,12 @@ def parse_options() -> Namespace:
     local.add_argument("--loss-percent", type=float, default=0, help="of all peer packets")
     local.add_argument("--delay-ms", type=float, default=0, help="one way, between three regions")
     local.add_argument("--mtu-bytes", type=int, default=MAX_PACKET_BYTES, help="of peer links")
+    local.add_argument("--seed", type=int, default=random.randrange(10**9), help="of the histories")
     record = commands.add_parser("record", help="send load to a running cluster, and record it")
     record.set_defaults(run=run_record)
     record.add_argument("--key", type=Path, required=True, help="a funded operator and auctioneer")
     record.add_argument("--duration", type=float, help="seconds; default: until SIGINT or SIGTERM")
+    record.add_argument("--seed", type=int, help="add random histories, which create operators")
     check = commands.add_parser("check", help="read the chain back, and check a recording")
     check.set_defaults(run=run_check)
     check.add_argument("--faults", type=Path, help="the fault intervals, if known")

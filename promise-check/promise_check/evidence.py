@@ -5,6 +5,8 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
 from .faults import Fault
 from .formats.auctions import PLAINTEXT_BYTES, BidContent, read_bid_content
 from .formats.borsh import FormatError, Reader
@@ -96,6 +98,13 @@ class Evidence:
     protocol_errors: list[str] = field(default_factory=list)
     # What the recorder sealed, by payload.
     plaintexts: dict[bytes, BidContent] = field(default_factory=dict)
+    # The accounts of the random histories, with each key that they may ever have.
+    account_keys: list[tuple[bytes, Ed25519PrivateKey]] = field(default_factory=list)
+
+    @cached_property
+    def random_accounts(self) -> set[bytes]:
+        """Their transactions can lack authority, or lose it before they commit."""
+        return {account for account, _ in self.account_keys}
 
     @cached_property
     def tolerance_ms(self) -> float:
@@ -277,6 +286,9 @@ def add_history(evidence: Evidence, path: Path) -> None:
         elif record.kind == "sealed":
             content = read_bid_content(Reader(record.frame))
             evidence.plaintexts[record.frame[PLAINTEXT_BYTES:]] = content
+        elif record.kind == "key":
+            key = Ed25519PrivateKey.from_private_bytes(record.frame[32:])
+            evidence.account_keys.append((record.frame[:32], key))
         elif record.kind == "sent":
             sessions[record.connection].add_request(record)
         elif record.kind == "received":

@@ -50,6 +50,8 @@ PROMISES = (
     Promise(ledger.check_bid_results),
     Promise(ledger.check_account_results),
     Promise(ledger.check_authority, is_required=True),
+    Promise(ledger.check_revoked_bids),
+    Promise(ledger.check_money_supply, is_required=True),
     Promise(ledger.check_balances, is_required=True),
     Promise(ledger.check_auction_summaries),
     Promise(refusals.check_explicit_refusals),

@@ -4,17 +4,27 @@ import json
 from dataclasses import replace
 
 import pytest
-from tampering import add_answer, assert_detected, find_position, forge_statement, replace_entry
+from tampering import (
+    add_answer,
+    assert_detected,
+    find_event,
+    find_position,
+    forge_statement,
+    replace_entry,
+    replace_event,
+)
 
 from promise_check.checks import ledger, refusals
 from promise_check.checks.ledger_model import replay_chain
 from promise_check.evidence import Evidence, Submission
-from promise_check.formats.accounts import Issue
+from promise_check.formats.accounts import Issue, Redemption
 from promise_check.formats.auctions import AuctionSummary
-from promise_check.formats.requests import AccountQuery, AuctionQuery
-from promise_check.formats.statements import AccountStatement, AuctionStatement
+from promise_check.formats.events import Revocation
+from promise_check.formats.requests import AccountQuery, AuctionQuery, SupplyQuery
+from promise_check.formats.statements import AccountStatement, AuctionStatement, SupplyStatement
 from promise_check.formats.transactions import Bid, Refusal, Result, Transfer
 from promise_check.local.run import check_no_false_penalty
+from promise_check.local.statements import check_statements
 
 
 def test_overdraft(recording: Evidence) -> None:
@@ -46,6 +56,37 @@ def test_reference_that_issues_twice(recording: Evidence) -> None:
     position = find_position(recording, Issue, Result.PAYMENT_ALREADY_APPLIED)
     tampered = replace_entry(recording, position, replace(position.entry, result=Result.APPLIED))
     assert_detected(ledger.check_account_results, recording, tampered, "payment_already_applied")
+
+
+def test_redemption_that_ignores_the_role(recording: Evidence) -> None:
+    position = find_position(recording, Redemption)
+    entry = replace(position.entry, result=Result.MISSING_ROLE)
+    tampered = replace_entry(recording, position, entry)
+    assert_detected(ledger.check_account_results, recording, tampered, "expected applied")
+
+
+def test_bid_that_is_not_revoked(recording: Evidence) -> None:
+    tampered = replace_event(recording, find_event(recording, Revocation, lambda _: True))
+    assert_detected(ledger.check_revoked_bids, recording, tampered, "lacks")
+
+
+def test_supply_with_a_cent_that_nobody_issued(recording: Evidence) -> None:
+    real = next(
+        item for _, item in recording.list_statements() if isinstance(item, SupplyStatement)
+    )
+    forged = replace(real, total_cents=real.total_cents + 1, issued_cents=real.issued_cents + 1)
+    height = max(real.height, recording.blocks[0].certified.header.height)
+    reply = forge_statement(replace(forged, height=height))
+    tampered = add_answer(recording, SupplyQuery(height), reply, 0)
+    assert_detected(ledger.check_money_supply, recording, tampered, "expected")
+
+
+def test_statement_that_adds_up_without_its_lines(recording: Evidence) -> None:
+    account = next(iter(replay_chain(recording).balances))
+    rows = [{"block": "", "amount": "", "balance": "0.00"}] * 2
+    violations = check_statements(recording, {account: rows}).violations
+    assert "differs in" in violations[0]
+    assert "has 0 cents" in violations[1]
 
 
 def test_created_cent(recording: Evidence) -> None:

@@ -4,41 +4,93 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 from ..formats.accounts import (
-    AccountOperation,
+    Control,
     Freeze,
-    Issue,
     KeyAddition,
+    KeyOperation,
     KeyRemoval,
+    KeyRotation,
+    Naming,
     Recovery,
+    RoleChange,
+    Roles,
+    Scopes,
     Threshold,
     Unfreeze,
 )
-from ..formats.transactions import Result, Transaction, Transfer
+from ..formats.transactions import Bid, Repayment, Result, Transaction, Transfer
 
 DAY_MS = 86_400_000
 
 
 @dataclass
+class Key:
+    # None for an owner.
+    scopes: Scopes | None = None
+    # By day.
+    transferred_cents: Counter[int] = field(default_factory=Counter)
+
+
+@dataclass
 class Profile:
-    # Each key's daily limit, which is None for an owner.
-    keys: dict[bytes, int | None]
+    keys: dict[bytes, Key]
+    # None for the recorder's operator, whose roles are unknown.
+    roles: Roles | None = None
+    name: bytes = b""
     threshold: int = 1
     is_frozen: bool = False
-    # The effective time and the new key.
-    recovery: tuple[int, bytes] | None = None
-    # By key and day.
-    transferred_cents: Counter[tuple[bytes, int]] = field(default_factory=Counter)
 
     def list_owners(self) -> set[bytes]:
-        return {key for key, limit_cents in self.keys.items() if limit_cents is None}
+        return {public_key for public_key, key in self.keys.items() if not key.scopes}
 
-    def has_authority(self, transaction: Transaction) -> bool:
-        signers, owners = transaction.signers, self.list_owners()
-        is_scoped = len(signers) == 1 and signers <= self.keys.keys() - owners
-        return not self.is_frozen and (
-            (is_scoped and isinstance(transaction.operation, Transfer) and not transaction.proposal)
-            or (signers <= owners and len(signers) >= self.threshold)
-        )
+    def has_authority(self, transaction: Transaction, auctioneer: bytes | None) -> bool:
+        """`auctioneer` is that of a bid. No scoped key of the workload manages an auction."""
+        signers, operation = transaction.signers, transaction.operation
+        if self.is_frozen and not isinstance(operation, Repayment):
+            return False
+        if signers <= self.list_owners():
+            return len(signers) >= self.threshold
+        key = self.keys.get(min(signers))
+        if len(signers) > 1 or transaction.proposal or not (key and (scopes := key.scopes)):
+            return False
+        match operation:
+            case Transfer(recipient) if scopes.daily_limit_cents is not None:
+                return not scopes.counterparties or recipient in scopes.counterparties
+            case Bid() if scopes.bid:
+                return not scopes.counterparties or auctioneer in scopes.counterparties
+        return scopes.repay and isinstance(operation, Repayment)
+
+    def lacks_role(self, role: Roles, certified_result: int) -> bool:
+        if self.roles is None:
+            return certified_result == Result.MISSING_ROLE
+        return role not in self.roles
+
+    def may_read(self, public_key: bytes, is_own_account: bool) -> bool:
+        """The rules of docs/privacy.md."""
+        if not (key := self.keys.get(public_key)):
+            return False
+        scopes = key.scopes or Scopes(read=True)
+        if is_own_account:
+            return scopes.read or scopes.bid or scopes.auction or scopes.repay
+        return scopes.read and Roles.AUDITOR in (self.roles or Roles.NONE)
+
+    def change_keys(self, operation: KeyOperation) -> Result:
+        match operation:
+            case KeyRemoval(key) | KeyRotation(key, _) if key not in self.keys:
+                return Result.UNKNOWN_KEY
+            case KeyAddition(key, _) | KeyRotation(_, key) if key in self.keys:
+                return Result.KEY_EXISTS
+            case KeyAddition(key, scopes):
+                self.keys[key] = Key(scopes)
+            case KeyRotation(old_key, new_key):
+                self.keys[new_key] = self.keys.pop(old_key)
+            case KeyRemoval(key) if len(self.list_owners() - {key}) >= self.threshold:
+                del self.keys[key]
+            case Threshold(threshold) if 1 <= threshold <= len(self.list_owners()):
+                self.threshold = threshold
+            case _:
+                return Result.INVALID_THRESHOLD
+        return Result.APPLIED
 
 
 class AccountModel:
@@ -46,14 +98,21 @@ class AccountModel:
         self.recovery_delay_ms = recovery_delay_ms
         self.profiles: dict[bytes, Profile] = {}
         self.proposals: set[bytes] = set()
-        self.references: set[bytes] = set()
+        # By account, the effective time and the new key.
+        self.recoveries: dict[bytes, tuple[int, bytes]] = {}
 
-    def get_profile(self, account: bytes, time_ms: int) -> Profile:
-        profile = self.profiles.get(account) or Profile({account: None})
-        if profile.recovery and profile.recovery[0] <= time_ms:
-            profile = Profile({profile.recovery[1]: None}, is_frozen=True)
-        self.profiles[account] = profile
-        return profile
+    def get_profile(self, account: bytes) -> Profile:
+        if account not in self.profiles:
+            self.profiles[account] = Profile({account: Key()})
+        return self.profiles[account]
+
+    def apply_recoveries(self, time_ms: int) -> list[bytes]:
+        """Return the recovered accounts."""
+        accounts = [item for item, (due_ms, _) in self.recoveries.items() if due_ms <= time_ms]
+        for account in accounts:
+            profile = self.get_profile(account)
+            profile.keys, profile.threshold = {self.recoveries.pop(account)[1]: Key()}, 1
+        return accounts
 
     def find_failure(self, transaction: Transaction, result: int, time_ms: int) -> Result | None:
         """Return the result that precedes the operation's own. `result` is the certified one."""
@@ -61,53 +120,39 @@ class AccountModel:
             return Result.PROPOSAL_ALREADY_EXECUTED
         if transaction.proposal:
             self.proposals.add(transaction.proposal)
-        profile, operation = self.get_profile(transaction.sender, time_ms), transaction.operation
-        for key in transaction.signers:
-            if (
-                isinstance(operation, Transfer)
-                and (limit_cents := profile.keys.get(key)) is not None
-            ):
-                total_cents = (
-                    profile.transferred_cents[key, time_ms // DAY_MS] + operation.amount_cents
-                )
-                if total_cents > limit_cents:
-                    return Result.TRANSFER_LIMIT_EXCEEDED
-                if result == Result.APPLIED:
-                    profile.transferred_cents[key, time_ms // DAY_MS] = total_cents
+        key = self.get_profile(transaction.sender).keys[min(transaction.signers)]
+        if key.scopes and isinstance(transfer := transaction.operation, Transfer):
+            total_cents = key.transferred_cents[time_ms // DAY_MS] + transfer.amount_cents
+            if total_cents > (key.scopes.daily_limit_cents or 0):
+                return Result.TRANSFER_LIMIT_EXCEEDED
+            if result == Result.APPLIED:
+                key.transferred_cents[time_ms // DAY_MS] = total_cents
         return None
 
-    def execute_operation(
-        self, sender: bytes, operation: AccountOperation, result: int, time_ms: int
-    ) -> int:
-        """The operator's roles are unknown, so a certified lack of them is taken as given."""
-        if result in (Result.MISSING_ROLE, Result.CONTROLS_NOT_ENABLED):
-            return result
-        profile = self.get_profile(getattr(operation, "account", sender), time_ms)
-        match operation:
-            case KeyAddition(key, _) if key in profile.keys:
-                return Result.KEY_EXISTS
-            case KeyAddition(key, limit_cents):
-                profile.keys[key] = limit_cents
-            case KeyRemoval(key) if key not in profile.keys:
-                return Result.UNKNOWN_KEY
-            case KeyRemoval(key) if len(profile.list_owners() - {key}) >= profile.threshold:
-                del profile.keys[key]
-            case Threshold(threshold) if 1 <= threshold <= len(profile.list_owners()):
-                profile.threshold = threshold
-            case KeyRemoval() | Threshold():
-                return Result.INVALID_THRESHOLD
+    def execute_control(self, sender: bytes, control: Control, result: int, time_ms: int) -> int:
+        """No control names the recorder's operator, so none gives `last_operator`."""
+        account, profile = control.account, self.get_profile(control.account)
+        role = Roles.RECOVERY if isinstance(control, Recovery) else Roles.OPERATOR
+        match control:
+            case _ if self.get_profile(sender).lacks_role(role, result):
+                return Result.MISSING_ROLE
+            case Naming(_, name):
+                profile.name = name
+            case _ if result == Result.CONTROLS_NOT_ENABLED and not self.recovery_delay_ms:
+                return result
+            case RoleChange(_, roles) if Roles.RECOVERY in roles:
+                return Result.MISSING_ROLE
+            case RoleChange(_, roles):
+                profile.roles = roles
             case Freeze():
                 profile.is_frozen = True
             case Unfreeze() | Recovery() if not profile.is_frozen:
                 return Result.ACCOUNT_NOT_FROZEN
-            case Unfreeze(_, False) if profile.recovery:
+            case Unfreeze(_, False) if account in self.recoveries:
                 return Result.RECOVERY_PENDING
             case Unfreeze():
-                profile.is_frozen, profile.recovery = False, None
+                profile.is_frozen = False
+                self.recoveries.pop(account, None)
             case Recovery(_, key):
-                profile.recovery = (time_ms + self.recovery_delay_ms, key)
-            case Issue(_, _, reference) if reference in self.references:
-                return Result.PAYMENT_ALREADY_APPLIED
-            case Issue(_, _, reference):
-                self.references.add(reference)
+                self.recoveries[account] = (time_ms + self.recovery_delay_ms, key)
         return Result.APPLIED

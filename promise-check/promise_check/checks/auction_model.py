@@ -33,7 +33,7 @@ from ..formats.cutoff_certificates import (
     list_overloaded_validators,
     list_unconfirmed_validators,
 )
-from ..formats.events import AuctionChange, Event, LoanPayment
+from ..formats.events import AuctionChange, Event, LoanPayment, Revocation
 from ..formats.genesis import Genesis
 from ..formats.responses import Block
 from ..formats.signatures import hash_sha256
@@ -67,6 +67,7 @@ class Book:
     event_count: int = 0
     # The final version of each (bidder, bid_id), in ledger order.
     bids: dict[tuple[bytes, int], Bid] = field(default_factory=dict)
+    signers: dict[tuple[bytes, int], frozenset[bytes]] = field(default_factory=dict)
     # The keys for which a bid, and not only a withdrawal, was in time.
     placed_keys: set[tuple[bytes, int]] = field(default_factory=set)
     # None unless the cutoff close has a block.
@@ -118,7 +119,7 @@ class Book:
             else:
                 result = Result.WITHDRAWAL_BEFORE_BID
             self.bids.pop(key, None)
-            self.bids[key] = bid
+            self.bids[key], self.signers[key] = bid, transaction.signers
         if not self.is_finished:
             event = transaction.id + bytes([result]) + encode_integer(time_ms, 8)
             self.events_hash = hash_sha256(self.events_hash + event)
@@ -430,6 +431,21 @@ class AuctionModel:
         return auction.book.execute_bid(
             transaction, bid, time_ms, is_listed and bidder != auction.auctioneer
         )
+
+    def revoke_bids(self, bidder: bytes, signer: bytes | None) -> list[Revocation]:
+        """Erase the bids of a removed key, or with a `signer` of None those of a frozen account."""
+        revocations = []
+        for auction in (
+            item for item in self.open_auctions if signer or not self.is_too_near(item)
+        ):
+            book = auction.book
+            own = (key for key in book.bids if key[0] == bidder)
+            if keys := {key for key in own if not signer or signer in book.signers[key]}:
+                book.bids = {key: bid for key, bid in book.bids.items() if key not in keys}
+                book.placed_keys -= keys
+                bid_ids = frozenset(bid_id for _, bid_id in keys)
+                revocations.append(Revocation(auction.id, bidder, book.event_count, bid_ids))
+        return revocations
 
     def check_control(self, sender: bytes, auction_id: bytes) -> Result:
         """No account of the workload is an operator."""

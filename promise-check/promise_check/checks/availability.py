@@ -181,7 +181,9 @@ def check_timely_inclusion(evidence: Evidence) -> Verdict:
     cutoffs_ms, timely_ids = {}, set()
     for submission in evidence.submissions:
         match submission.content:
-            case Transaction(transaction_id, _, Bid(auction_id)) if auction_id in auctions:
+            case Transaction(transaction_id, sender, Bid(auction_id)) if (
+                auction_id in auctions and sender not in evidence.random_accounts
+            ):
                 times = auctions[auction_id]
                 if is_sent_in_time(evidence, submission, times):
                     timely_ids.add(transaction_id)

@@ -98,7 +98,9 @@ def check_accepted_bids(evidence: Evidence) -> Verdict:
     confirmed, confirmed_ids = map_confirmed_validators(evidence), set()
     for submission in evidence.submissions:
         match submission.content, submission.accepted_ms:
-            case Transaction(bid_id, _, Bid(auction_id)), float(time_ms) if auction_id in auctions:
+            case Transaction(bid_id, sender, Bid(auction_id)), float(time_ms) if (
+                auction_id in auctions and sender not in evidence.random_accounts
+            ):
                 cutoff_ms = auctions[auction_id].cutoff_ms
                 if time_ms <= cutoff_ms - SAFE_LEAD_MS - evidence.clock_error_ms:
                     accepted_ids.add(bid_id)

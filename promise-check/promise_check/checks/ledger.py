@@ -5,7 +5,8 @@ from typing import get_args
 
 from ..evidence import Evidence
 from ..formats.accounts import AccountOperation
-from ..formats.statements import AccountStatement, AuctionStatement
+from ..formats.events import Revocation
+from ..formats.statements import AccountStatement, AuctionStatement, SupplyStatement
 from ..formats.transactions import Bid, Operation, Refusal, Result, Transfer
 from .ledger_model import replay_chain
 from .verdict import Verdict
@@ -39,7 +40,7 @@ def check_bid_results(evidence: Evidence) -> Verdict:
 
 
 def check_account_results(evidence: Evidence) -> Verdict:
-    """Key changes, freezes and recoveries follow their rules, and a reference issues money once."""
+    """Keys, roles, freezes and recoveries follow their rules, and a reference applies once."""
     return compare_results(evidence, get_args(AccountOperation))
 
 
@@ -53,6 +54,39 @@ def check_authority(evidence: Evidence) -> Verdict:
         )
     refused_count = sum(item.refusal == Refusal.UNAUTHORIZED for item in evidence.submissions)
     verdict.note = f"{refused_count} refused"
+    return verdict
+
+
+def check_revoked_bids(evidence: Evidence) -> Verdict:
+    """Each block revokes exactly the open bids of its removed keys and frozen accounts."""
+    verdict, revocations = Verdict(), replay_chain(evidence).revocations
+    for height in sorted(evidence.contents.keys() | revocations.keys()):
+        events = evidence.contents[height].events if height in evidence.contents else ()
+        actual = {event for event in events if isinstance(event, Revocation)}
+        expected = set(revocations.get(height, ()))
+        for event in actual | expected:
+            verb = "has an unexpected" if event in actual else "lacks"
+            verdict.add_case(event in actual & expected, f"block {height} {verb} {event}")
+    return verdict
+
+
+def check_money_supply(evidence: Evidence) -> Verdict:
+    """The signed supply is that of the genesis file, plus issues less redemptions."""
+    verdict, supply_by_height = Verdict(), replay_chain(evidence).supply_by_height
+    # What was issued and redeemed before the recording.
+    earlier: tuple[int, int] | None = None
+    for answer, actual in evidence.list_statements():
+        if isinstance(actual, SupplyStatement) and actual.height in supply_by_height:
+            issued, redeemed = supply_by_height[actual.height]
+            earlier = earlier or (actual.issued_cents - issued, actual.redeemed_cents - redeemed)
+            issued, redeemed = earlier[0] + issued, earlier[1] + redeemed
+            genesis = evidence.genesis.supply_cents or actual.genesis_cents
+            total = genesis + issued - redeemed
+            expected = SupplyStatement(actual.height, total, genesis, issued, redeemed)
+            verdict.add_case(
+                actual == expected,
+                f"validator {answer.validator} signed {actual}, expected {expected}",
+            )
     return verdict
 
 

@@ -1,11 +1,20 @@
 """The rules of docs/ledger.md, replayed for the accounts and auctions that the workload created."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from functools import lru_cache
 from itertools import zip_longest
 
 from ..evidence import Evidence, Position
-from ..formats.accounts import AccountOperation, Issue
+from ..formats.accounts import (
+    Control,
+    Freeze,
+    Issue,
+    KeyOperation,
+    KeyRemoval,
+    KeyRotation,
+    Redemption,
+    Roles,
+)
 from ..formats.auctions import (
     AuctionResult,
     AuctionSummary,
@@ -17,7 +26,7 @@ from ..formats.auctions import (
     VoidReason,
 )
 from ..formats.certificates import Header
-from ..formats.events import AuctionChange, Event, LoanDefault, LoanPayment
+from ..formats.events import AuctionChange, Event, LoanDefault, LoanPayment, Revocation
 from ..formats.requests import StateQuery
 from ..formats.responses import Block
 from ..formats.statements import AuctionStatement, StateStatement
@@ -39,6 +48,7 @@ from .account_model import AccountModel
 from .auction_model import AuctionModel, Book
 
 AuctionState = tuple[Terms, AuctionSummary, AuctionResult | None]
+HALTED_OPERATIONS = (Transfer, Repayment, Issue, Redemption, Creation, Announcement)
 
 
 class LedgerModel:
@@ -47,7 +57,11 @@ class LedgerModel:
     def __init__(self, evidence: Evidence) -> None:
         self.evidence = evidence
         self.balances: dict[bytes, int] = {}
-        self.funded_cents = 0
+        self.funded_cents = self.issued_cents = self.redeemed_cents = 0
+        self.references: set[bytes] = set()
+        self.revocations: dict[int, list[Revocation]] = defaultdict(list)
+        # The issued and the redeemed cents.
+        self.supply_by_height: dict[int, tuple[int, int]] = {}
         self.accounts = AccountModel(evidence.genesis.recovery_delay_ms)
         self.unauthorized_ids: set[bytes] = set()
         self.sealed = AuctionModel(self.balances, evidence.plaintexts)
@@ -56,6 +70,9 @@ class LedgerModel:
         self.settlements: dict[bytes, list[Settlement]] = defaultdict(list)
         self.expected_results: list[tuple[Position, Transaction, int]] = []
         self.balances_by_height: dict[int, dict[bytes, int]] = {}
+        # The balances with their holds. A round that spans blocks holds more.
+        self.owned_cents_by_height: dict[int, Counter[bytes]] = {}
+        self.collecting_heights: set[int] = set()
         # The funding of the accounts, less holds and escrow.
         self.free_cents_by_height: dict[int, int] = {}
         self.summaries: dict[tuple[bytes, int], AuctionSummary | None] = {}
@@ -77,27 +94,64 @@ class LedgerModel:
         self.balances[transfer.recipient] += transfer.amount_cents
         return Result.APPLIED
 
+    def find_authorized_copy(self, transaction: Transaction) -> Transaction | None:
+        profile, operation = self.accounts.get_profile(transaction.sender), transaction.operation
+        auction = isinstance(operation, Bid) and self.sealed.auctions.get(operation.auction_id)
+        auctioneer = auction.auctioneer if auction else None
+        copies = self.evidence.transaction_copies[transaction.id]
+        return next((item for item in copies if profile.has_authority(item, auctioneer)), None)
+
+    def change_account(
+        self, sender: bytes, operation: KeyOperation | Control, position: Position
+    ) -> int:
+        header, result = position.header, position.entry.result
+        if isinstance(operation, KeyOperation):
+            result = self.accounts.get_profile(sender).change_keys(operation)
+        else:
+            result = self.accounts.execute_control(sender, operation, result, header.time_ms)
+        match operation:
+            case KeyRemoval(key) | KeyRotation(key, _) if result == Result.APPLIED:
+                self.revocations[header.height] += self.sealed.revoke_bids(sender, key)
+            case Freeze(account) if result == Result.APPLIED:
+                self.revocations[header.height] += self.sealed.revoke_bids(account, None)
+        return result
+
+    def change_supply(
+        self, sender: bytes, operation: Issue | Redemption, certified_result: int, time_ms: int
+    ) -> Result:
+        cents, reference = operation.amount_cents, operation.reference.lower()
+        if self.accounts.get_profile(sender).lacks_role(Roles.ISSUER, certified_result):
+            return Result.MISSING_ROLE
+        if reference in self.references:
+            return Result.PAYMENT_ALREADY_APPLIED
+        if isinstance(operation, Issue):
+            self.balances[operation.recipient] += cents
+            self.issued_cents += cents
+        elif cents > self.sealed.collection.get_spendable_cents(sender, time_ms):
+            return Result.INSUFFICIENT_FUNDS
+        else:
+            self.balances[sender] -= cents
+            self.redeemed_cents += cents
+        self.references.add(reference)
+        return Result.APPLIED
+
     def execute_transaction(
         self, transaction: Transaction, position: Position, events: list[Event]
     ) -> int:
         """`events` are those of the block's remaining successful repayments and postponements."""
         result, time_ms, loans = position.entry.result, position.header.time_ms, self.sealed.loans
-        profile = self.accounts.get_profile(transaction.sender, time_ms)
-        copies = self.evidence.transaction_copies[transaction.id]
-        if not (authorized := next(filter(profile.has_authority, copies), None)):
+        sender, operation = transaction.sender, transaction.operation
+        if not (authorized := self.find_authorized_copy(transaction)):
             self.unauthorized_ids.add(transaction.id)
         elif failure := self.accounts.find_failure(authorized, result, time_ms):
             return failure
-        if isinstance(operation := transaction.operation, AccountOperation):
-            if isinstance(operation, Issue) and self.sealed.halt_ms:
-                return Result.MARKET_HALTED
-            result = self.accounts.execute_operation(transaction.sender, operation, result, time_ms)
-            if isinstance(operation, Issue) and result == Result.APPLIED:
-                self.balances[operation.recipient] += operation.amount_cents
-                self.funded_cents += operation.amount_cents
-        match transaction.operation:
-            case Transfer() | Repayment() | Creation() | Announcement() if self.sealed.halt_ms:
-                return Result.MARKET_HALTED
+        if self.sealed.halt_ms and isinstance(operation, HALTED_OPERATIONS):
+            return Result.MARKET_HALTED
+        if isinstance(operation, KeyOperation | Control):
+            return self.change_account(sender, operation, position)
+        match operation:
+            case Issue() | Redemption():
+                return self.change_supply(sender, operation, result, time_ms)
             case MarketControl() if result == Result.CONTROLS_NOT_ENABLED:
                 pass
             case MarketControl(is_halt=True):
@@ -118,7 +172,6 @@ class LedgerModel:
                 event = events.pop(0) if events and result == Result.APPLIED else None
                 return self.sealed.postpone_auction(transaction.sender, postponement, result, event)
             case Repayment() as repayment:
-                sender = transaction.sender
                 reserved_cents = self.sealed.collection.get_reserved_cents(sender, time_ms)
                 must_be_collected = self.sealed.collection.must_be_collected(repayment.loan_id)
                 expected = loans.execute_repayment(
@@ -142,7 +195,8 @@ class LedgerModel:
             case CreditLimits(bidder_list, limits) if result == Result.APPLIED:
                 for bidder, limit_cents in limits:
                     self.sealed.credit_limits[transaction.sender, bidder_list, bidder] = limit_cents
-            case Registration(public_key) if result == Result.APPLIED:
+            case Registration(public_key, roles) if result == Result.APPLIED:
+                self.accounts.get_profile(public_key).roles = roles
                 self.balances[public_key] = 0
             case Announcement(open_ms, cutoff_ms) if result == Result.APPLIED:
                 auction_id = transaction.id[8:]
@@ -152,7 +206,8 @@ class LedgerModel:
 
     def list_own_events(self, height: int) -> list[Event]:
         """Return the events of the workload's auctions, but for those that the block creates."""
-        content, events = self.evidence.contents.get(height), []
+        content = self.evidence.contents.get(height)
+        events: list[Event] = []
         for event in content.events if content else ():
             match event:
                 case AuctionChange(auction):
@@ -161,6 +216,8 @@ class LedgerModel:
                     auction_id = event.auction_id
                 case LoanPayment(loan) | LoanDefault(loan):
                     auction_id = loan.id.auction_id
+                case Revocation():
+                    continue
             if auction_id in self.sealed.auctions:
                 events.append(event)
         return events
@@ -209,15 +266,20 @@ class LedgerModel:
             for position, transaction in own
         )
         self.execute_events(events[:first_index], header)
+        for account in self.accounts.apply_recoveries(header.time_ms):
+            self.revocations[header.height] += self.sealed.revoke_bids(account, None)
         later_events, previous_balances = events[first_index:], dict(self.balances)
         for position, transaction in own:
             result = self.execute_transaction(transaction, position, later_events)
             self.expected_results.append((position, transaction, result))
         self.sealed.collection.record_transfers(previous_balances)
         self.balances_by_height[header.height] = dict(self.balances)
-        self.free_cents_by_height[header.height] = (
-            self.funded_cents - self.sealed.sum_reserved_cents()
-        )
+        self.owned_cents_by_height[header.height] = Counter(self.balances) + self.sealed.held
+        if self.sealed.collection.held_cents:
+            self.collecting_heights.add(header.height)
+        self.supply_by_height[header.height] = self.issued_cents, self.redeemed_cents
+        total_cents = self.funded_cents + self.issued_cents - self.redeemed_cents
+        self.free_cents_by_height[header.height] = total_cents - self.sealed.sum_reserved_cents()
 
     def get_state(self, subject: bytes | LoanId, time_ms: int) -> AuctionState | Loan | None:
         if isinstance(subject, LoanId):

@@ -25,6 +25,7 @@ from ..formats.requests import (
     ContentQuery,
     Query,
     StatusQuery,
+    SupplyQuery,
     TransactionQuery,
 )
 from ..formats.responses import Archives, Block, Committed, Contents, Failed, Pending, Reply, Status
@@ -35,6 +36,7 @@ from ..formats.statements import (
     ExpiredStatement,
     SignedStatement,
     StateStatement,
+    SupplyStatement,
 )
 from ..formats.time_votes import verify_time_votes
 from ..formats.transactions import compute_id
@@ -71,6 +73,8 @@ def is_reply_to(query: Query, reply: Reply) -> bool:
             return query == AuctionQuery(auction_id, height)
         case SignedStatement(StateStatement(state_query)):
             return query == state_query
+        case SignedStatement(SupplyStatement(height)):
+            return query == SupplyQuery(height)
         case Contents(blocks) if isinstance(query, ContentQuery):
             return [item.certified.header.height for item in blocks] == [query.height]
         case Contents():

@@ -67,7 +67,7 @@ def check_truthful_refusals(evidence: Evidence) -> Verdict:
     """A valid transaction is refused only as overloaded, unavailable or, once it is, expired."""
     verdict = Verdict()
     accounts = list_accounts(evidence)
-    rekeyed = {
+    rekeyed = evidence.random_accounts | {
         item.sender for item in evidence.transactions.values() if item.signers != {item.sender}
     }
     for submission in evidence.submissions:

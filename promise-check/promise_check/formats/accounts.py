@@ -1,24 +1,50 @@
-"""The operations on keys, freezes and the money supply."""
+"""The operations on keys, roles, freezes and the money supply."""
 
+import struct
 from dataclasses import dataclass
+from enum import IntFlag
 
-from .borsh import FormatError, Reader, encode_bytes, encode_integer, require_condition
+from .borsh import FormatError, Reader, encode_bytes, encode_integer, encode_list, encode_option
 
-# Scopes that permit only transfers, around the daily limit.
-SCOPES_PREFIX, SCOPES_SUFFIX = bytes(4) + b"\1", bytes(4)
+
+class Roles(IntFlag):
+    """The two bytes of the encoding, as one little-endian integer."""
+
+    NONE = 0
+    OPERATOR = 1
+    ISSUER = 2
+    RECOVERY = 4
+    AUDITOR = 8
+    AUCTIONEER = 256
+
+
+@dataclass(frozen=True)
+class Scopes:
+    bid: bool = False
+    auction: bool = False
+    repay: bool = False
+    read: bool = False
+    daily_limit_cents: int | None = None
+    counterparties: tuple[bytes, ...] = ()
 
 
 @dataclass(frozen=True)
 class KeyAddition:
-    """A `daily_limit_cents` of None adds an owner key, and any other a key for transfers."""
+    """`scopes` of None adds an owner key."""
 
     public_key: bytes
-    daily_limit_cents: int | None = None
+    scopes: Scopes | None = None
 
 
 @dataclass(frozen=True)
 class KeyRemoval:
     public_key: bytes
+
+
+@dataclass(frozen=True)
+class KeyRotation:
+    old_key: bytes
+    new_key: bytes
 
 
 @dataclass(frozen=True)
@@ -38,6 +64,18 @@ class Unfreeze:
 
 
 @dataclass(frozen=True)
+class RoleChange:
+    account: bytes
+    roles: Roles
+
+
+@dataclass(frozen=True)
+class Naming:
+    account: bytes
+    name: bytes
+
+
+@dataclass(frozen=True)
 class Recovery:
     account: bytes
     public_key: bytes
@@ -50,51 +88,81 @@ class Issue:
     reference: bytes
 
 
-AccountOperation = KeyAddition | KeyRemoval | Threshold | Freeze | Unfreeze | Recovery | Issue
+@dataclass(frozen=True)
+class Redemption:
+    amount_cents: int
+    reference: bytes
+
+
+KeyOperation = KeyAddition | KeyRemoval | KeyRotation | Threshold
+Control = Freeze | Unfreeze | RoleChange | Naming | Recovery
+AccountOperation = KeyOperation | Control | Issue | Redemption
+
+
+def encode_scopes(scopes: Scopes) -> bytes:
+    flags = struct.pack("4?", scopes.bid, scopes.auction, scopes.repay, scopes.read)
+    limit = encode_option(scopes.daily_limit_cents, "Q")
+    return flags + limit + encode_list(list(scopes.counterparties))
+
+
+def read_scopes(reader: Reader) -> Scopes:
+    bid, auction, repay, read = reader.read_fields("4?")
+    limit_cents = reader.read_option("Q")
+    counterparties = reader.read_list(lambda item: item.read_array(32))
+    return Scopes(bid, auction, repay, read, limit_cents, counterparties)
 
 
 def encode_account_operation(operation: AccountOperation) -> bytes:
     match operation:
-        case KeyAddition(public_key, limit_cents):
-            if limit_cents is None:
-                return bytes([20]) + public_key + b"\0"
-            scopes = SCOPES_PREFIX + encode_integer(limit_cents, 8) + SCOPES_SUFFIX
-            return bytes([20]) + public_key + b"\1" + scopes
+        case KeyAddition(public_key, scopes):
+            return bytes([20]) + public_key + (b"\1" + encode_scopes(scopes) if scopes else b"\0")
         case KeyRemoval(public_key):
             return bytes([21]) + public_key
+        case KeyRotation(old_key, new_key):
+            return bytes([22]) + old_key + new_key
         case Threshold(threshold):
             return bytes([23, threshold])
         case Freeze(account):
             return bytes([24]) + account
         case Unfreeze(account, cancels_recovery):
             return bytes([25]) + account + bytes([cancels_recovery])
+        case RoleChange(account, roles):
+            return bytes([26]) + account + encode_integer(roles, 2)
+        case Naming(account, name):
+            return bytes([27]) + account + encode_bytes(name)
         case Recovery(account, public_key):
             return bytes([28]) + account + public_key
         case Issue(recipient, amount_cents, reference):
             return (
                 bytes([29]) + recipient + encode_integer(amount_cents, 8) + encode_bytes(reference)
             )
+        case Redemption(amount_cents, reference):
+            return bytes([30]) + encode_integer(amount_cents, 8) + encode_bytes(reference)
 
 
 def read_account_operation(tag: int, reader: Reader) -> AccountOperation:
     match tag:
         case 20:
             public_key = reader.read_array(32)
-            if not reader.read_bool():
-                return KeyAddition(public_key)
-            prefix, limit_cents, suffix = reader.read_fields("5sQ4s")
-            require_condition((prefix, suffix) == (SCOPES_PREFIX, SCOPES_SUFFIX), "unknown scopes")
-            return KeyAddition(public_key, limit_cents)
+            return KeyAddition(public_key, read_scopes(reader) if reader.read_bool() else None)
         case 21:
             return KeyRemoval(reader.read_array(32))
+        case 22:
+            return KeyRotation(reader.read_array(32), reader.read_array(32))
         case 23:
             return Threshold(reader.read_integer(1))
         case 24:
             return Freeze(reader.read_array(32))
         case 25:
             return Unfreeze(reader.read_array(32), reader.read_bool())
+        case 26:
+            return RoleChange(reader.read_array(32), Roles(reader.read_integer(2)))
+        case 27:
+            return Naming(reader.read_array(32), reader.read_bytes())
         case 28:
             return Recovery(reader.read_array(32), reader.read_array(32))
         case 29:
             return Issue(reader.read_array(32), reader.read_integer(8), reader.read_bytes())
+        case 30:
+            return Redemption(reader.read_integer(8), reader.read_bytes())
     raise FormatError(f"unknown operation tag {tag}")

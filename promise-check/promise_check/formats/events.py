@@ -46,7 +46,15 @@ class LoanDefault:
     loan: Loan
 
 
-Event = AuctionChange | Settlement | LoanPayment | LoanDefault
+@dataclass(frozen=True)
+class Revocation:
+    auction_id: bytes
+    bidder: bytes
+    event_count: int
+    bid_ids: frozenset[int]
+
+
+Event = AuctionChange | Settlement | LoanPayment | LoanDefault | Revocation
 
 
 @dataclass(frozen=True)
@@ -86,8 +94,9 @@ def read_event(reader: Reader) -> tuple[bytes, Event | None]:
         case 9:
             reader.read_array(2 + 32 + 8)
         case 10:
-            reader.read_array(32 + 32 + 8)
-            reader.read_array(4 * reader.read_integer(4))
+            auction_id, bidder, event_count = reader.read_fields("32s32sQ")
+            bid_ids = frozenset(reader.read_list(lambda item: item.read_integer(4)))
+            event = Revocation(auction_id, bidder, event_count, bid_ids)
         case tag:
             raise FormatError(f"unknown event tag {tag}")
     return reader.data[start : reader.offset], event

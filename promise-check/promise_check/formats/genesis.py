@@ -23,6 +23,8 @@ class Genesis:
     stakes: tuple[int, ...]
     block_interval_ms: int
     recovery_delay_ms: int = 0
+    # None if the file has an account table.
+    supply_cents: int | None = None
 
     def sum_stake(self, validators: Iterable[int]) -> int:
         return sum(self.stakes[index] for index in set(validators))
@@ -82,6 +84,8 @@ def load_genesis(path: Path) -> Genesis:
         encoding += bytes([role_bits, roles["auctioneer"]])
     table = document["account_table"]
     encoding += b"\0" if table is None else b"\1" + bytes.fromhex(table["digest"])
+    supply_cents = sum(item["balance_cents"] for item in accounts)
+    supply_cents += sum(item["bond_cents"] for item in validators)
     return Genesis(
         chain_id=hash_sha256(bytes(encoding)),
         configuration_hashes=tuple(
@@ -92,6 +96,7 @@ def load_genesis(path: Path) -> Genesis:
         stakes=tuple(validator["stake"] for validator in validators),
         block_interval_ms=document["parameters"]["block_interval_ms"],
         recovery_delay_ms=controls["recovery_delay_ms"] if controls else 0,
+        supply_cents=None if table else supply_cents,
     )
 
 

@@ -52,6 +52,11 @@ class StateQuery:
 
 
 @dataclass(frozen=True)
+class SupplyQuery:
+    height: int
+
+
+@dataclass(frozen=True)
 class ContentQuery:
     """Requests a block's events and, with a `first_index`, its transactions."""
 
@@ -78,6 +83,7 @@ Query = (
     | AccountQuery
     | AuctionQuery
     | StateQuery
+    | SupplyQuery
     | ContentQuery
     | AuctionHistoryQuery
     | ArchivesQuery
@@ -107,6 +113,8 @@ def encode_query(query: Query) -> bytes:
                 b"\0" + subject if isinstance(subject, bytes) else b"\2" + encode_loan_id(subject)
             )
             return b"\7" + encoding + encode_integer(height, 8)
+        case SupplyQuery(height):
+            return b"\7\6" + encode_integer(height, 8)
         case ContentQuery(height, first_index):
             return b"\x08" + encode_integer(height, 8) + encode_option(first_index, "I")
         case AuctionHistoryQuery(auction_id):
@@ -122,8 +130,10 @@ def encode_request(request_id: int, request: Request) -> bytes:
     return b"\1" + encode_integer(request_id, 8) + encode_query(request)
 
 
-def read_state_query(reader: Reader) -> StateQuery:
-    subject = read_loan_id(reader) if reader.read_integer(1) else reader.read_array(32)
+def read_state_query(reader: Reader) -> StateQuery | SupplyQuery:
+    if (tag := reader.read_integer(1)) == 6:
+        return SupplyQuery(reader.read_integer(8))
+    subject = read_loan_id(reader) if tag else reader.read_array(32)
     return StateQuery(subject, reader.read_integer(8))
 
 

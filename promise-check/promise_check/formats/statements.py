@@ -11,7 +11,7 @@ from .auctions import (
     read_sealed_auction,
 )
 from .borsh import FormatError, Reader, require_condition
-from .requests import StateQuery, read_state_query
+from .requests import StateQuery, SupplyQuery, read_state_query
 
 
 @dataclass(frozen=True)
@@ -39,7 +39,18 @@ class StateStatement:
     value: SealedAuction | Loan | None
 
 
-Statement = ExpiredStatement | AccountStatement | AuctionStatement | StateStatement
+@dataclass(frozen=True)
+class SupplyStatement:
+    height: int
+    total_cents: int
+    genesis_cents: int
+    issued_cents: int
+    redeemed_cents: int
+
+
+Statement = (
+    ExpiredStatement | AccountStatement | AuctionStatement | StateStatement | SupplyStatement
+)
 
 
 @dataclass(frozen=True)
@@ -60,7 +71,9 @@ def read_statement(reader: Reader) -> Statement:
     if tag == 0:
         return ExpiredStatement(reader.read_array(40))
     if tag == 3:
-        query, is_loan = read_state_query(reader), reader.read_bool()
+        if isinstance(query := read_state_query(reader), SupplyQuery):
+            return SupplyStatement(query.height, *reader.read_fields("x4Q"))
+        is_loan = reader.read_bool()
         values = reader.read_list(read_loan) if is_loan else reader.read_list(read_sealed_auction)
         require_condition(len(values) <= 1, f"{len(values)} values answer {query}")
         return StateStatement(query, values[0] if values else None)

@@ -6,7 +6,7 @@ from enum import IntEnum
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from .accounts import AccountOperation, encode_account_operation, read_account_operation
+from .accounts import AccountOperation, Roles, encode_account_operation, read_account_operation
 from .auctions import LoanId, Terms, encode_loan_id, encode_terms, read_loan_id, read_terms
 from .borsh import (
     FormatError,
@@ -92,7 +92,7 @@ class Transfer:
 @dataclass(frozen=True)
 class Registration:
     public_key: bytes
-    is_auctioneer: bool = False
+    roles: Roles = Roles.NONE
 
 
 @dataclass(frozen=True)
@@ -194,8 +194,8 @@ def encode_operation(operation: Operation) -> bytes:
     match operation:
         case Transfer(recipient, amount_cents, memo):
             return b"\0" + recipient + encode_integer(amount_cents, 8) + encode_bytes(memo)
-        case Registration(public_key, is_auctioneer):
-            return b"\1" + public_key + bytes([False, is_auctioneer])
+        case Registration(public_key, roles):
+            return b"\1" + public_key + encode_integer(roles, 2)
         case Announcement(open_ms, cutoff_ms):
             return b"\2" + encode_integer(open_ms, 8) + encode_integer(cutoff_ms, 8)
         case Bid(auction_id, bid_id, version, payload):
@@ -228,7 +228,7 @@ def read_operation(reader: Reader) -> Operation:
             operation = Transfer(reader.read_array(32), reader.read_integer(8), reader.read_bytes())
             require_condition(len(operation.memo) <= MAX_MEMO_BYTES, "memo exceeds its limit")
         case 1:
-            operation = Registration(*reader.read_fields("32sx?"))
+            operation = Registration(reader.read_array(32), Roles(reader.read_integer(2)))
         case 2:
             operation = Announcement(reader.read_integer(8), reader.read_integer(8))
         case 3 | 10 as tag:

@@ -175,6 +175,16 @@ class Cluster:
                     [self.binary, command, "start", "--config", config_path], stdout=log, stderr=log
                 )
 
+    def restart_with_private_reads(self, validator: int) -> str:
+        """Return the validator's HTTP address."""
+        path = self.get_node_path(validator, "config.toml")
+        address = f"127.0.0.1:{self.reserve_port()}"
+        line = f'http_listen_address = "{address}"'
+        path.write_text(re.sub("read_access = .*", line, path.read_text()))
+        self.kill_validators({validator} & self.processes.keys())
+        self.start_validators([validator])
+        return address
+
     def signal_validators(self, validators: Iterable[int], signal_number: int) -> None:
         for validator in validators:
             self.processes[validator].send_signal(signal_number)

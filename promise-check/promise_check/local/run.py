@@ -26,7 +26,9 @@ from ..recorder.connection import open_connections
 from ..report import print_verdict
 from .cluster import ARCHIVES, OLD_CLOCK_OFFSET_MS, Cluster
 from .injector import ClusterError, Injector
+from .privacy import PRIVATE_VALIDATOR, check_private_reads
 from .proxy import LinkConditions
+from .statements import check_account_streams, check_statements, fetch_statements
 
 READBACK_TIMEOUT_S = 60
 OLD_HISTORY_S = 12
@@ -43,9 +45,12 @@ def check_no_false_penalty(clock_status: bytes) -> Verdict:
 
 
 @contextlib.asynccontextmanager
-async def run_recorder(cluster: Cluster, rate: float, clock_offset_ms: int) -> AsyncIterator[None]:
+async def run_recorder(
+    cluster: Cluster, options: Namespace, clock_offset_ms: int
+) -> AsyncIterator[None]:
     """Record during the block, in a process of its own that is clear of the proxy's load."""
-    command = [sys.executable, "-m", "promise_check", "record", f"--rate={rate}"]
+    command = [sys.executable, "-m", "promise_check", "record", f"--rate={options.rate}"]
+    command.append(f"--seed={options.seed - clock_offset_ms}")
     command += [f"--genesis={cluster.genesis_path}", f"--endpoints={cluster.endpoints_path}"]
     command += [f"--key={cluster.operator_key_path}", f"--directory={cluster.directory}"]
     environment = {**os.environ, CLOCK_OFFSET_VARIABLE: str(clock_offset_ms)}
@@ -59,12 +64,12 @@ async def run_recorder(cluster: Cluster, rate: float, clock_offset_ms: int) -> A
             raise subprocess.CalledProcessError(exit_status, command)
 
 
-async def record_old_history(injector: Injector, rate: float) -> None:
+async def record_old_history(injector: Injector, options: Namespace) -> None:
     """Record in the past, and restart in the present with auctions and loans open."""
     cluster = injector.cluster
     await injector.wait_until_healthy()
     await asyncio.to_thread(cluster.register_archives)
-    async with run_recorder(cluster, rate, OLD_CLOCK_OFFSET_MS):
+    async with run_recorder(cluster, options, OLD_CLOCK_OFFSET_MS):
         await asyncio.sleep(OLD_HISTORY_S)
         await injector.wait_until_healthy()
         cluster.kill_validators(cluster.validators)
@@ -78,9 +83,9 @@ async def record_old_history(injector: Injector, rate: float) -> None:
 async def inject_faults(injector: Injector, options: Namespace) -> Verdict:
     verdict = Verdict()
     try:
-        await record_old_history(injector, options.rate)
+        await record_old_history(injector, options)
         old_height = injector.height
-        async with run_recorder(injector.cluster, options.rate, 0):
+        async with run_recorder(injector.cluster, options, 0):
             await injector.wait_until_healthy()
             # Only one store is ever lost, since losing both loses what is pruned.
             crashes = map(injector.crash_archive, ARCHIVES, (0, STORE_LOSS_PROBABILITY))
@@ -118,11 +123,27 @@ async def check_cluster(cluster: Cluster, options: Namespace) -> bool:
     is_kept = await audit_recording(
         evidence, cluster.directory, endpoints, READBACK_TIMEOUT_S, not options.report_timing_only
     )
-    return is_healthy and is_kept
+    verdicts = await asyncio.to_thread(check_reads, cluster, evidence)
+    outcomes = [
+        print_verdict(*item, is_enforced=True, is_required=True) for item in verdicts.items()
+    ]
+    return is_healthy and is_kept and all(outcomes)
+
+
+def check_reads(cluster: Cluster, evidence: Evidence) -> dict[str, Verdict]:
+    statements = fetch_statements(cluster, evidence)
+    return {
+        "statements": check_statements(evidence, statements),
+        "account_streams": check_account_streams(cluster, statements),
+        "private_reads": check_private_reads(
+            evidence, cluster.restart_with_private_reads(PRIVATE_VALIDATOR)
+        ),
+    }
 
 
 async def run_local_check(options: Namespace) -> bool:
     options.directory.mkdir(parents=True)
+    print(f"seed {options.seed}")
     conditions = LinkConditions(options.loss_percent, options.delay_ms, options.mtu_bytes)
     cluster = Cluster(
         options.binary.resolve(), options.directory.resolve(), options.validators, conditions

@@ -5,7 +5,16 @@ import os
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from ..formats.accounts import Freeze, Issue, KeyAddition, KeyRemoval, Recovery, Threshold, Unfreeze
+from ..formats.accounts import (
+    Freeze,
+    Issue,
+    KeyAddition,
+    KeyRemoval,
+    Recovery,
+    Scopes,
+    Threshold,
+    Unfreeze,
+)
 from ..formats.borsh import encode_integer
 from ..formats.signatures import get_public_key
 from ..formats.transactions import (
@@ -66,7 +75,9 @@ class AccountLifecycle:
             commit(issue),
             commit(issue),
             self.submit_operation(KeyAddition(get_public_key(second)), first),
-            self.submit_operation(KeyAddition(get_public_key(scoped), 100), first),
+            self.submit_operation(
+                KeyAddition(get_public_key(scoped), Scopes(daily_limit_cents=100)), first
+            ),
         )
         async with asyncio.TaskGroup() as group:
             thief = group.create_task(self.send_thefts())

@@ -18,6 +18,7 @@ from ..formats.requests import (
     BlockQuery,
     StateQuery,
     StatusQuery,
+    SupplyQuery,
     TransactionQuery,
 )
 from ..formats.responses import Status
@@ -49,6 +50,7 @@ async def poll_validator(connection: Connection, workload: Workload, interval_s:
             for auction_id in workload.sealed.auction_ids:
                 connection.send_request(StateQuery(auction_id, height))
                 connection.send_request(StateQuery(LoanId(auction_id, random.randrange(4)), height))
+            connection.send_request(SupplyQuery(height))
             connection.send_request(ArchivesQuery())
         await asyncio.sleep(interval_s)
 
@@ -83,6 +85,7 @@ async def record_history(
     history_path: Path,
     duration_s: float | None,
     operations_per_s: float,
+    seed: int | None,
 ) -> None:
     """Record until `duration_s` has passed, or until SIGINT or SIGTERM."""
     old_ids = load_old_ids(genesis, history_path.with_name(OLD_HISTORY_FILE))
@@ -104,6 +107,6 @@ async def record_history(
         polls = [poll_validator(item, workload, interval_s) for item in connections]
         polls += [poll_history(item, workload, old_ids) for item in connections]
         polls.append(poll_archives(connections, workload, old_ids))
-        async with run_in_background([workload.generate_load(operations_per_s), *polls]):
+        async with run_in_background([workload.generate_load(operations_per_s, seed), *polls]):
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(stop_event.wait(), duration_s)

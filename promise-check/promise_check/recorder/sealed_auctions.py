@@ -49,10 +49,10 @@ EXTRA_BIDDER_LEAD_MS = 1000
 LARGE_AUCTION_PROBABILITY = 0.2
 
 
-def choose_terms(earlier_ids: list[bytes]) -> Terms:
+def choose_terms(earlier_ids: list[bytes], notice_ms: int = NOTICE_MS) -> Terms:
     now_ms = int(get_time_ms())
     # Rounding gives some auctions one cutoff, so that they share the bidders' funds.
-    cutoff_ms = now_ms + NOTICE_MS + -now_ms % random.choice((1, 1500))
+    cutoff_ms = now_ms + notice_ms + -now_ms % random.choice((1, 1500))
     is_lending, proration = random.random() < 0.4, random.choice(list(Proration))
     outage_rule = random.choice(list(OutageRule))
     overallotment_cents = random.choice((1, 10)) * LOT_CENTS
@@ -96,6 +96,10 @@ def choose_content() -> BidContent:
     return BidContent(amount_cents, None if random.random() < 0.1 else rate_ppm)
 
 
+def create_sealer(key: Ed25519PrivateKey, chain_id: bytes, auction: SealedAuction) -> BidSealer:
+    return BidSealer(SigningKey(key.private_bytes_raw()), chain_id, auction.id, auction.sealing_key)
+
+
 class SealedAuctionWorkload:
     def __init__(self, clients: list[Client], auctioneer: Client) -> None:
         self.clients = clients
@@ -113,8 +117,8 @@ class SealedAuctionWorkload:
         bid_id, version = random.randrange(5), random.randrange(1, 4)
         key, payload = key or client.key, None
         if kind < 0.9:
-            seed, plaintext = key.private_bytes_raw(), encode_plaintext(choose_content())
-            sealer = BidSealer(SigningKey(seed), client.chain_id, auction.id, auction.sealing_key)
+            plaintext = encode_plaintext(choose_content())
+            sealer = create_sealer(key, client.chain_id, auction)
             # A payload that is sealed for another bid_id, or is random, must be malformed.
             payload = sealer.seal_bid(bid_id + (kind < 0.03), version, plaintext)
             if kind > 0.87:
@@ -143,18 +147,23 @@ class SealedAuctionWorkload:
         operation = Cancellation(auction.id) if random.random() < 0.35 else postponement
         await client.submit_transaction(client.sign_operation(operation), fanout=2)
 
-    async def run_auction(self) -> None:
-        transaction = self.auctioneer.sign_operation(Creation(choose_terms(self.borrowing_ids)))
+    async def create_auction(self, terms: Terms) -> SealedAuction | None:
+        transaction = self.auctioneer.sign_operation(Creation(terms))
         if await self.auctioneer.submit_transaction(transaction, fanout=2) != Result.APPLIED:
-            return
+            return None
         auction_id = compute_id(transaction)[8:]
         self.auction_ids.append(auction_id)
         while not isinstance(
             auction := await self.auctioneer.fetch_state(auction_id), SealedAuction
         ):
             await asyncio.sleep(0.1)
+        return auction
+
+    async def run_auction(self) -> None:
+        if not (auction := await self.create_auction(choose_terms(self.borrowing_ids))):
+            return
         if not auction.terms.is_auctioneer_lending:
-            self.borrowing_ids.append(auction_id)
+            self.borrowing_ids.append(auction.id)
         bids: list[tuple[int, Ed25519PrivateKey | None]] = [(item, None) for item in BID_LEADS_MS]
         if not auction.terms.is_auctioneer_lending and random.random() < LARGE_AUCTION_PROBABILITY:
             bids += ((EXTRA_BIDDER_LEAD_MS, key) for key in self.extra_bidder_keys)

@@ -7,6 +7,7 @@ from collections import deque
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from ..formats.accounts import Roles
 from ..formats.requests import TransactionQuery
 from ..formats.signatures import get_public_key
 from ..formats.transactions import (
@@ -25,6 +26,7 @@ from ..formats.transactions import (
 from ..history import get_time_ms
 from .accounts import run_account_lifecycles
 from .client import LIFETIME_MS, Client
+from .random_accounts import run_account_histories
 from .sealed_auctions import SealedAuctionWorkload
 
 FUNDING_CENTS = 10_000_000
@@ -52,7 +54,8 @@ class Workload:
         self.extra_bidders = list(map(get_public_key, self.sealed.extra_bidder_keys))
 
     async def create_account(self, public_key: bytes, funding_cents: int) -> None:
-        registration = Registration(public_key, public_key == self.sealed.auctioneer.public_key)
+        is_auctioneer = public_key == self.sealed.auctioneer.public_key
+        registration = Registration(public_key, Roles.AUCTIONEER if is_auctioneer else Roles.NONE)
         result = await self.operator.commit_operation(registration)
         if result in (Result.APPLIED, ACCOUNT_EXISTS):
             result = await self.operator.commit_operation(Transfer(public_key, funding_cents))
@@ -150,7 +153,7 @@ class Workload:
             finally:
                 await halt
 
-    async def generate_load(self, operations_per_s: float) -> None:
+    async def generate_load(self, operations_per_s: float, seed: int | None) -> None:
         """Start operations at random times, whether or not earlier ones have finished."""
         await asyncio.gather(
             *(self.create_account(client.public_key, FUNDING_CENTS) for client in self.clients),
@@ -167,6 +170,8 @@ class Workload:
             group.create_task(self.run_halts())
             group.create_task(run_account_lifecycles(self.operator, self.clients[0].public_key))
             group.create_task(self.sealed.run_auctions(group))
+            if seed is not None:
+                group.create_task(run_account_histories(seed, self.operator, self.sealed, group))
             while True:
                 send_operation = random.choices(list(weights), list(weights.values()))[0]
                 group.create_task(send_operation(random.choice(self.clients)))
