@@ -51,7 +51,7 @@ fn a_killed_archive_resumes_and_serves_a_statement() {
     let public_key = workspace.generate_key("third.key");
     let created = workspace.run_json(0, "archive init --config third/config.toml --key third.key");
     assert_eq!(created["public_key"], public_key);
-    let propose = "validator propose --output proposal.json --set-archive third.key";
+    let propose = format!("validator propose --output proposal.json --set-archive {public_key}");
     workspace.assert_error(1, &format!("{propose} no-port"), "HOST:PORT");
     assert!(workspace.run_text(0, &format!("{propose} 127.0.0.1:1")).contains(&public_key));
     workspace.run_json(0, "testnet stop");

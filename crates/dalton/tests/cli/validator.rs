@@ -116,7 +116,8 @@ fn a_validator_is_proposed_approved_added_and_staked() {
         "validator propose -o bad --set-stake 9 1",
         "no validator with index 9",
     );
-    workspace.run_json(0, &format!("validator propose -o add --add new.key {peer} {client} 25.00"));
+    workspace
+        .run_json(0, &format!("validator propose -o add --add {public_key} {peer} {client} 25.00"));
     let text = workspace.run_text(0, "validator approve add");
     for expected in
         [&format!("add a validator with key {public_key}"), "bond of 25.00", "Nothing is signed"]

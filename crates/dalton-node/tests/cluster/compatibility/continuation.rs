@@ -6,7 +6,8 @@ use dalton_client::{Bid, Client, ClientConfig, seal_bids};
 use dalton_node::ArchiveNode;
 use dalton_types::testing::create_auction_terms;
 use dalton_types::{
-    AuctionId, BidContent, LoanId, LoanStatus, Operation, Signer, Timestamp, TransactionResult,
+    AuctionId, BidContent, LoanId, LoanStatus, Operation, OperatorControls, Roles, Signer,
+    Timestamp, TransactionResult,
 };
 
 use super::*;
@@ -304,6 +305,86 @@ async fn a_chain_of_release_0_4_0_continues_with_its_sealed_bids_loans_and_archi
     fixture.assert_statements_add_up(&client).await;
     fixture.assert_catch_up_across_rules(3, RulesVersion::V3).await;
     assert!(fixture.verify_archive().await.intact_height >= height);
+}
+
+#[tokio::test]
+async fn controls_apply_to_the_accounts_and_auctions_of_release_0_4_0_once_validators_approve() {
+    use Operation::*;
+    use dalton_types::ConfigurationChange::{SetOperatorControls, SetRecoveryRole};
+
+    let mut fixture = Fixture::unpack(RELEASE_0_4_0);
+    let client = fixture.restart_validators(4, 5000).await;
+    let [operator, alice, bob] = ["operator", "alice", "bob"].map(|name| fixture.load_key(name));
+    let [open_id, lending_id, active_id] = ["auction-open", "auction-lending", "auction-active"]
+        .map(|name| fixture.get_auction_id(name));
+    let (account, new_key) = (bob.get_public_key(), PrivateKey::generate().get_public_key());
+    for control in [FreezeAccount { account }, HaltMarket {}] {
+        let result = commit_operation(&client, &operator, control).await;
+        assert_eq!(result, TransactionResult::ControlsNotEnabled);
+    }
+    let configurations = client.get_current_configurations().await.unwrap();
+    let update = dalton_types::ConfigurationUpdate {
+        configuration_hash: configurations.get_latest().configuration_hash,
+        changes: vec![
+            SetOperatorControls { controls: OperatorControls { recovery_delay_ms: 60_000 } },
+            SetRecoveryRole { account: operator.get_public_key(), is_granted: true },
+        ],
+    };
+    let approvals = fixture.cluster.chain.approve_update(&update, 0..3);
+    let open = client.get_sealed_auction(open_id).await.unwrap().value.unwrap();
+    let cutoff_ms = open.summary.cutoff_ms.add_ms(1000);
+
+    // Alice's only funds at this cutoff are her loan of 7,000.00 to the operator.
+    let mut terms = create_auction_terms(cutoff_ms.add_ms(1000));
+    (terms.clearing.offering_cents, terms.clearing.open_ms) = (700_000, Timestamp(0));
+    terms.refinances = Some(active_id);
+    let creation = client.create_transaction(&operator, CreateAuction { terms: terms.into() });
+    let new_id =
+        commit_transaction(&client, creation.await.unwrap()).await.inclusion.entry.id.into();
+    let auction = client.find_sealed_auction(new_id).await.unwrap().unwrap();
+    let content = BidContent { amount_cents: 700_000, rate_ppm: Some(0) };
+    let bids = [dalton_client::Bid { bid_id: 0, version: 1, content }];
+    let mut bids = seal_bids(&alice, client.get_context().chain_id, &auction, &bids).unwrap();
+    let balance = client.get_account(alice.get_public_key()).await.unwrap().value.unwrap();
+    let (amount_cents, roles) =
+        (balance.balance_cents - 6_500_000, Roles { issuer: true, ..Roles::NONE });
+    for (key, operation) in [
+        (&operator, UpdateConfiguration { update, approvals }),
+        (&alice, bids.remove(0)),
+        (&operator, SetRoles { account: alice.get_public_key(), roles }),
+        (&alice, RedeemMoney { amount_cents, reference: "FW 1".into() }),
+        (&alice, IssueMoney { recipient: account, amount_cents: 7, reference: "FW 2".into() }),
+        (&operator, CancelAuction { auction_id: lending_id }),
+        (&operator, PostponeAuction { auction_id: open_id, cutoff_ms }),
+        (&bob, RotateKey { old_key: account, new_key }),
+        (&operator, FreezeAccount { account }),
+        (&operator, RecoverAccount { account, public_key: account }),
+    ] {
+        let result = commit_operation(&client, key, operation.clone()).await;
+        assert!(result.is_success(), "{operation:?}: {result:?}");
+    }
+
+    let elapsed_ms = cutoff_ms.get_ms_since(fixture.get_last_time_ms()) - 10_000;
+    let client = fixture.restart_validators(4, elapsed_ms).await;
+    for operation in
+        [UnfreezeAccount { account, cancels_recovery: false }, HaltMarket {}, ResumeMarket {}]
+    {
+        assert!(commit_operation(&client, &operator, operation).await.is_success());
+    }
+    // The rotation has revoked Bob's bid of 30,000.00.
+    for (id, expected_cents) in
+        [(lending_id, None), (open_id, Some(6_500_000)), (new_id, Some(700_000))]
+    {
+        await_with_timeout(client.wait_for_auction_result(id)).await.unwrap();
+        let blocks = client.get_auction_history(id).await.unwrap();
+        let audit_file = AuditFile::new(&client.get_known_configurations(), id, blocks).unwrap();
+        let auction = audit_file.verify(fixture.cluster.chain.context.clone()).unwrap().auction;
+        assert_eq!(auction.get_result().map(|result| result.total_awarded_cents), expected_cents);
+    }
+    let supply = client.get_money_supply().await.unwrap().value.unwrap();
+    assert_eq!(supply.total_cents, 200_400_000 + 7 - amount_cents);
+    fixture.stop_validators();
+    fixture.replay_blocks(0);
 }
 
 #[tokio::test]

@@ -1,0 +1,105 @@
+use dalton_types::{GenesisAccount, OperatorControls, PrivateKey, Roles, Signer};
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::support::*;
+
+fn generate_address() -> String {
+    PrivateKey::generate().get_public_key().to_address()
+}
+
+fn start_exchange(workspace: &Workspace) -> dalton_testnet::Testnet {
+    let public_key = workspace.generate_key("exchange.key").parse().unwrap();
+    let roles = Roles { operator: true, issuer: true, ..Roles::NONE };
+    let adjust_spec = |spec: &mut dalton_testnet::TestnetSpec| {
+        spec.parameters.operator_controls = Some(OperatorControls::default());
+        spec.accounts.push(GenesisAccount { public_key, balance_cents: 0, roles });
+    };
+    workspace.start_testnet_with(1, adjust_spec, |_| {})
+}
+
+fn get_counts(report: &Value) -> [u64; 4] {
+    ["registered_count", "existing_count", "issued_cents", "used_reference_count"]
+        .map(|key| report[key].as_u64().unwrap())
+}
+
+#[test]
+fn a_killed_onboarding_is_completed_by_repeating_it() {
+    const ROW_COUNT: u64 = 2000;
+    let workspace = Workspace::new();
+    let _testnet = start_exchange(&workspace);
+    let rows = (0..ROW_COUNT).map(|index| format!("{},0.01,R{index}\n", generate_address()));
+    workspace
+        .write_file("a.csv", format!("public_key,amount,reference\n{}", String::from_iter(rows)));
+    let command = "account onboard a.csv --key exchange.key";
+    let get_issued_cents = || workspace.run_json(0, "money supply")["issued_cents"].clone();
+    let process = workspace.spawn_command(command);
+    wait_until("the first rows are issued", || get_issued_cents() != 0);
+    process.send_signal(Signal::KILL);
+    let [_, existing_count, issued_cents, used_count] = get_counts(&workspace.run_json(0, command));
+    assert_eq!((existing_count, issued_cents + used_count), (ROW_COUNT, ROW_COUNT));
+    assert_eq!(get_counts(&workspace.run_json(0, command)), [0, ROW_COUNT, 0, ROW_COUNT]);
+    assert_eq!(get_issued_cents(), ROW_COUNT);
+
+    let report = workspace.run_json(3, "account onboard a.csv --key alice.key");
+    assert_eq!(report["failures"][0]["message"], "missing_role");
+    assert_eq!(report["stop_cause"], "64 consecutive transactions failed");
+}
+
+#[test]
+fn two_owners_onboard_a_spreadsheet_and_learn_of_a_reused_reference() {
+    let workspace = Workspace::new();
+    let _testnet = start_exchange(&workspace);
+    workspace.generate_key("second.key");
+    for command in ["add-key second.key", "set-threshold 2"] {
+        workspace.run_json(0, &format!("account {command} --key exchange.key"));
+    }
+    let [first, second, third] = [(); 3].map(|()| generate_address());
+    workspace.write_file(
+        "a.csv",
+        format!(
+            "\u{feff}New members;;;;\r\n;;;;\r\nName;Public Key;Amount (EUR);Reference;Roles\r\n\
+             \"Müller; Söhne\";{first};1.250,50;FW 1;Auctioneer\r\n;{};;;\r\n;;;;\r\n",
+            second.to_uppercase()
+        ),
+    );
+    workspace.run_json(5, "account onboard a.csv --key exchange.key");
+    let command = "account onboard a.csv --key exchange.key --key second.key";
+    assert_eq!(get_counts(&workspace.run_json(0, command)), [2, 0, 125_050, 0]);
+    let account = workspace.run_json(0, &format!("account get {first}"));
+    assert_eq!(account["name"], "Müller; Söhne");
+    assert_eq!(account["roles"]["auctioneer"], true);
+    assert_eq!(account["balance_cents"], 125_050);
+
+    workspace.write_file("a.csv", format!("account,amount,reference\n{third},7.00,fw 1\n"));
+    let failure = &workspace.run_json(3, command)["failures"][0];
+    assert_eq!(
+        (&failure["line"], &failure["message"]),
+        (&2.into(), &"payment_already_applied".into())
+    );
+}
+
+#[test]
+fn a_bad_row_is_named_before_anything_is_sent() {
+    let workspace = Workspace::new();
+    let (first, second, hexadecimal) =
+        (generate_address(), generate_address(), workspace.generate_key("a.key"));
+    for (row, expected_cause) in [
+        (format!("{first},,,"), "line 3 repeats the public_key of line 2"),
+        (format!("{second},1.00,r1,"), "line 3 repeats the reference of line 2"),
+        (format!("{second},1.00,,"), "line 3: an amount needs a reference"),
+        (format!("{second},,R2,"), "line 3: reference \"R2\" has no amount"),
+        (format!("{second},,,recovery"), "line 3: only the validators grant"),
+        (format!("{},,,", &second[..second.len() - 1]), "may be mistyped"),
+        (format!("{hexadecimal},,,"), "not a valid dalton1... address"),
+        ("a.key,,,".to_owned(), "not a valid dalton1... address"),
+    ] {
+        let table = format!("public_key,amount,reference,roles\n{first},1.00,R1,\n{row}\n");
+        workspace.write_file("a.csv", table);
+        workspace.assert_error(1, "account onboard a.csv --key a.key", expected_cause);
+    }
+    workspace.write_file("a.csv", format!("Acme,{first}q\nname,public_key\nBank,{second}\n"));
+    workspace.assert_error(1, "account onboard a.csv --key a.key", "above the header");
+    workspace.write_file("a.csv", format!("public_key,balance\n{first},1.00\n"));
+    workspace.assert_error(1, "account onboard a.csv --key a.key", "\"balance\" is unknown");
+}

@@ -1,0 +1,109 @@
+"""Every control of an exchange, through the client and through the JSON API."""
+
+import json
+import subprocess
+from collections.abc import Iterator
+from dataclasses import replace
+from pathlib import Path
+from urllib.request import urlopen
+
+import pytest
+
+from dalton_ledger import AccountKey, Client, PrivateKey, Roles, Scopes, Transaction
+from dalton_ledger import operations as operation
+from dalton_ledger.auctions import Voided
+
+from .cluster import (
+    BID,
+    DAY_MS,
+    Cluster,
+    create_terms,
+    fetch_json,
+    run_dalton,
+    start_cluster,
+    wait_until,
+)
+
+HSM_URI = "pkcs11:token=bank;object=bidder?module-path=/usr/lib/softhsm/libsofthsm2.so"
+
+
+@pytest.fixture(scope="module")
+def hsm_key(tmp_path_factory: pytest.TempPathFactory) -> Iterator[PrivateKey]:
+    token_directory = tmp_path_factory.mktemp("tokens")
+    config_file = token_directory.with_suffix(".conf")
+    config_file.write_text(f"directories.tokendir = {token_directory}\n")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("SOFTHSM2_CONF", str(config_file))
+        patch.setenv("DALTON_PKCS11_PIN", "1234")
+        options = ["--init-token", "--free", "--label=bank", "--pin=1234", "--so-pin=5678"]
+        subprocess.run(["softhsm2-util", *options], check=True)
+        run_dalton("key", "generate", "--output", HSM_URI)
+        yield PrivateKey.open_pkcs11(HSM_URI)
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    """A halt would affect the tests that share a cluster."""
+    with start_cluster(tmp_path, "--validators", 1) as started_cluster:
+        yield started_cluster
+
+
+@pytest.mark.parametrize("is_json", [False, True])
+def test_exchange_day(cluster: Cluster, client: Client, hsm_key: PrivateKey, is_json: bool) -> None:
+    def submit_transaction(transaction: Transaction) -> bytes:
+        if is_json:
+            body = json.dumps({"transaction": transaction.encoding.hex(), "wait_ms": 60_000})
+            with urlopen(f"{endpoint.address}/v1/transactions", body.encode()) as response:
+                entry = json.load(response)["certificate"]["inclusion"]["entry"]
+            assert entry["result"] in ("applied", "bid_in_time")
+            stored = fetch_json(endpoint, f"/v1/transactions/{entry['id']}")["transaction"]
+            assert stored["body"]["operation"]["kind"] == transaction.body.operation.KIND
+        else:
+            client.execute_transaction(transaction)
+        return transaction.id[-32:]
+
+    def execute_operation(key: PrivateKey, request: operation.Operation) -> bytes:
+        return submit_transaction(*client.sign_transactions(key, [request]))
+
+    exchange, first_key, endpoint = cluster.operator, PrivateKey.generate(), cluster.endpoints[0]
+    bank, cents = first_key.account, BID.amount_cents
+    owner, desk = (PrivateKey.generate().with_account(bank) for _ in range(2))
+    execute_operation(exchange, operation.RegisterAccount(bank, Roles()))
+    execute_operation(exchange, operation.SetAccountName(bank, "First Bank"))
+    execute_operation(exchange, operation.SetRoles(bank, Roles(auditor=True)))
+    execute_operation(exchange, operation.IssueMoney(bank, cents, "FW 1"))
+    execute_operation(exchange, operation.RedeemMoney(300, "FW 2"))
+    execute_operation(exchange, operation.FreezeAccount(bank))
+    execute_operation(exchange, operation.RecoverAccount(bank, owner.public_key))
+    wait_until(lambda: (it := client.get_account_profile(bank)) and it.keys[0].public_key != bank)
+    execute_operation(exchange, operation.UnfreezeAccount(bank))
+    execute_operation(owner, operation.AddKey(AccountKey(desk.public_key, Scopes(bid=True))))
+
+    wrong_id = cluster.create_auction(client, DAY_MS // 2)
+    submit_transaction(*client.seal_bids(desk, wrong_id, [BID]))
+    execute_operation(owner, operation.RotateKey(desk.public_key, hsm_key.public_key))
+    assert not client.list_open_bids(wrong_id, bank)
+    execute_operation(exchange, operation.HaltMarket())
+    execute_operation(exchange, operation.CancelAuction(wrong_id))
+    execute_operation(exchange, operation.ResumeMarket())
+    assert isinstance(client.wait_for_result(wrong_id).value.phase, Voided)
+
+    terms = create_terms(client.get_time_ms() + 6000)
+    first_id, cutoff_ms = client.create_auction(exchange, terms), terms.clearing.cutoff_ms
+    execute_operation(exchange, operation.PostponeAuction(first_id, cutoff_ms + 1000))
+    terms = replace(create_terms(cutoff_ms + 2000), refinances=first_id, reference="Roll-over")
+    second_id = execute_operation(exchange, operation.CreateAuction(terms))
+    for auction_id in first_id, second_id:
+        submit_transaction(*client.seal_bids(hsm_key.with_account(bank), auction_id, [BID]))
+    client.wait_for_result(second_id)
+    loans = {loan.id.auction_id: loan.principal_cents for loan in client.list_loans(bank)}
+    assert loans == {first_id: 0, second_id: cents}
+
+    supply = fetch_json(endpoint, "/v1/money/supply")["statement"]["state"]["answer"]
+    assert supply["money_supply"]["redeemed_cents"] == "300"
+    assert client.get_money_supply().issued_cents == cents
+    profile = fetch_json(endpoint, f"/v1/accounts/{bank.hex()}/profile")["statement"]["state"]
+    assert profile["answer"]["account_profiles"][0]["name"] == "First Bank"
+    account = client.get_account(bank)
+    assert account is not None
+    assert (account.balance_cents, account.roles) == (0, Roles(auditor=True))
