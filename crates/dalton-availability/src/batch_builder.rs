@@ -31,7 +31,7 @@ use crate::batch_pool::MAX_UNCOMMITTED_BATCH_COUNT;
 pub enum AdmissionClass {
     /// Subject to the bucket and the window.
     Ordinary,
-    /// Urgent bids and the validator's own transactions, which overtake the ordinary ones.
+    /// Urgent bids, controls and the validator's own transactions, which overtake the ordinary ones.
     Reserved,
 }
 
@@ -608,7 +608,7 @@ impl BatchBuilder {
         {
             for transaction in self.remove_batch(&id).iter().flat_map(|batch| batch.iter()) {
                 let operation = &transaction.get_body().operation;
-                let is_reserved = operation.is_bid() || operation.is_for_validators();
+                let is_reserved = operation.has_priority() || operation.is_for_validators();
                 if transaction.get_id().is_expired_at(time_ms) {
                     self.forget_transaction(transaction, true);
                 } else if self.ids.contains(&transaction.get_copy_id()) {

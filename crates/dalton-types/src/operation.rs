@@ -226,6 +226,28 @@ impl Operation {
         self.get_bid_auction().is_some()
     }
 
+    /// Returns whether it controls an auction, the market, an account's freeze or the validator set.
+    pub fn is_control(&self) -> bool {
+        matches!(
+            self,
+            Self::AnnounceAuction { .. }
+                | Self::CreateAuction { .. }
+                | Self::CancelAuction { .. }
+                | Self::PostponeAuction { .. }
+                | Self::HaltMarket {}
+                | Self::ResumeMarket {}
+                | Self::FreezeAccount { .. }
+                | Self::UnfreezeAccount { .. }
+                | Self::RecoverAccount { .. }
+                | Self::UpdateConfiguration { .. }
+        )
+    }
+
+    /// Returns whether a validator queues it ahead of transfers.
+    pub fn has_priority(&self) -> bool {
+        self.is_bid() || self.is_control()
+    }
+
     /// Returns the auction of a bid or withdrawal.
     pub fn get_bid_auction(&self) -> Option<AuctionId> {
         match *self {

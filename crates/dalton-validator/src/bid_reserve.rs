@@ -1,29 +1,39 @@
-//! Which bids may bypass the rate limit and use the reserved capacity. Any other bid is admitted
-//! like a transfer.
+//! Which bids and controls may bypass the rate limit and use the reserved capacity. Any other is
+//! admitted like a transfer.
 
 use std::collections::BTreeMap;
 
-use dalton_types::{PublicKey, Timestamp};
+use dalton_types::{PublicKey, Roles, Timestamp};
 
 /// A bid that is refused earlier than this before its cutoff has time to be sent again.
 const RESERVE_PERIOD_MS: u64 = 5000;
 const ACCOUNTING_PERIOD_MS: u64 = 1000;
 /// What one account may use per accounting period: about 500 small bids.
 const MAX_BYTES_PER_ACCOUNT: usize = 128 << 10;
+/// The same for controls, which take the transfers' part of the bucket: about 150.
+const MAX_CONTROL_BYTES_PER_ACCOUNT: usize = 32 << 10;
 
 #[derive(Debug, Default)]
 pub struct BidReserve {
     period_index: u64,
-    /// Bounded by the validator's budget, because only admitted bids are recorded.
+    /// Bounded by the validator's budget, because only admitted transactions are recorded.
     used_bytes: BTreeMap<PublicKey, usize>,
 }
 
 impl BidReserve {
     pub fn is_eligible(&self, now_ms: Timestamp, cutoff_ms: Timestamp, bidder: &PublicKey) -> bool {
-        let is_current = self.period_index == now_ms.0 / ACCOUNTING_PERIOD_MS;
-        let used_bytes = self.used_bytes.get(bidder).filter(|_| is_current);
         (1..=RESERVE_PERIOD_MS).contains(&cutoff_ms.get_ms_since(now_ms))
-            && used_bytes.is_none_or(|&bytes| bytes < MAX_BYTES_PER_ACCOUNT)
+            && self.get_used_bytes(now_ms, bidder) < MAX_BYTES_PER_ACCOUNT
+    }
+
+    pub fn is_control_eligible(&self, now_ms: Timestamp, sender: &PublicKey, roles: Roles) -> bool {
+        (roles.operator || roles.auctioneer)
+            && self.get_used_bytes(now_ms, sender) < MAX_CONTROL_BYTES_PER_ACCOUNT
+    }
+
+    fn get_used_bytes(&self, now_ms: Timestamp, sender: &PublicKey) -> usize {
+        let is_current = self.period_index == now_ms.0 / ACCOUNTING_PERIOD_MS;
+        self.used_bytes.get(sender).filter(|_| is_current).copied().unwrap_or(0)
     }
 
     pub fn record_admission(&mut self, now_ms: Timestamp, bidder: PublicKey, size_bytes: usize) {
@@ -47,6 +57,16 @@ mod tests {
             BidReserve::default().is_eligible(Timestamp(now_ms), CUTOFF_MS, &PublicKey::ZERO)
         };
         assert_eq!([4999, 5000, 9999, 10_000].map(is_eligible), [false, true, true, false]);
+    }
+
+    #[test]
+    fn a_control_needs_a_role_and_has_a_smaller_share() {
+        let (mut reserve, sender) = (BidReserve::default(), PublicKey::ZERO);
+        let roles = Roles { auctioneer: true, ..Roles::NONE };
+        assert!(reserve.is_control_eligible(CUTOFF_MS, &sender, roles));
+        assert!(!reserve.is_control_eligible(CUTOFF_MS, &sender, Roles::NONE));
+        reserve.record_admission(CUTOFF_MS, sender, MAX_CONTROL_BYTES_PER_ACCOUNT);
+        assert!(!reserve.is_control_eligible(CUTOFF_MS, &sender, roles));
     }
 
     #[test]

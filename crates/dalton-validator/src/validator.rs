@@ -434,10 +434,17 @@ impl Validator {
         let cutoff_ms = (transaction.get_body().operation.get_bid_auction())
             .map(|auction_id| ledger.find_auction_cutoff(&auction_id).unwrap_or(UNKNOWN_CUTOFF_MS))
             .filter(|&cutoff_ms| cutoff_ms > time_ms);
-        if cutoff_ms
-            .is_some_and(|cutoff_ms| self.bid_reserve.is_eligible(time_ms, cutoff_ms, &sender))
-            && !self.replica.holds_transaction(&transaction.get_copy_id())
-        {
+        let is_reserved = match cutoff_ms {
+            Some(cutoff_ms) => self.bid_reserve.is_eligible(time_ms, cutoff_ms, &sender),
+            None if transaction.get_body().operation.is_control() => {
+                let account = ledger.get_account_at(&sender, ledger.get_height()).ok().flatten();
+                account.is_some_and(|it| {
+                    self.bid_reserve.is_control_eligible(time_ms, &sender, it.roles)
+                })
+            }
+            None => false,
+        };
+        if is_reserved && !self.replica.holds_transaction(&transaction.get_copy_id()) {
             self.replica.submit_transaction(transaction, AdmissionClass::Reserved, cutoff_ms)?;
             self.bid_reserve.record_admission(time_ms, sender, size_bytes);
             return Ok(());

@@ -1,5 +1,5 @@
 //! The queues before and after verification. Bids and other transactions have one each, so that
-//! neither can displace the other.
+//! neither can displace the other. Controls share the bids' queues.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -23,7 +23,7 @@ pub const MAX_GROUP_COST: usize = 512;
 const TURN_COST: usize = 8;
 
 fn get_queue_index(submission: &Submission) -> usize {
-    if submission.transaction.get_body().operation.is_bid() { BIDS } else { ORDINARY }
+    if submission.transaction.get_body().operation.has_priority() { BIDS } else { ORDINARY }
 }
 
 /// Returns each queue's index with the total up to which it is served. Bids come first. Unless a

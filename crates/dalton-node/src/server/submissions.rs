@@ -135,8 +135,8 @@ impl Server {
                 origin
                     .add_penalty(Penalty::MalformedRequest { size_bytes: bytes.len() }, received_at)
             })?;
-        // Bids have twice the limit, so that other transactions cannot crowd them out.
-        let limit_factor = if transaction.get_body().operation.is_bid() { 2 } else { 1 };
+        // Bids and controls have twice the limit, so that transfers cannot crowd them out.
+        let limit_factor = if transaction.get_body().operation.has_priority() { 2 } else { 1 };
         let max_waiter_count = limit_factor * self.backend.limits.max_pending_submissions as usize;
         if self.submissions.waiter_count.get() >= max_waiter_count
             || connection.awaited_count.get() >= MAX_AWAITED_TRANSACTIONS

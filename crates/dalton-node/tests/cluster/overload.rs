@@ -77,6 +77,46 @@ async fn submissions_beyond_max_pending_submissions_are_refused() {
     check_burst(&cluster, 500, 0).await;
 }
 
+/// Sends more transfers than `cluster` accepts and then controls, in one write.
+async fn check_controls_after_burst(cluster: &Cluster) {
+    let (open_ms, mut connection) = (get_unix_time_ms(), cluster.open_connection(0).await);
+    let transfers: Vec<_> = (0..3000).map(|_| cluster.sign_transfer(0)).collect();
+    let account = cluster.sign_transfer(2).get_body().sender;
+    let controls = [
+        Operation::AnnounceAuction { open_ms, cutoff_ms: open_ms.add_ms(60_000) },
+        Operation::FreezeAccount { account },
+        Operation::HaltMarket {},
+    ]
+    .map(|operation| cluster.chain.sign_operation(0, open_ms.add_ms(60_000), operation));
+    let requests = transfers.iter().chain(&controls).zip(0..);
+    let frames = requests.flat_map(|(transaction, id)| encode_submission(id, transaction));
+    connection.send_bytes(&frames.collect::<Vec<_>>()).await;
+    let mut refused_count = 0;
+    for _ in 0..transfers.len() + controls.len() {
+        if let Err((request_id, refusal)) = connection.read_outcome().await {
+            assert!((request_id as usize) < transfers.len(), "a control was refused: {refusal}");
+            refused_count += 1;
+        }
+    }
+    assert!(refused_count > 0, "the validator was not overloaded");
+}
+
+#[tokio::test]
+async fn controls_are_admitted_beyond_the_capacity() {
+    let mut cluster =
+        Cluster::create(1, |genesis| genesis.parameters.capacity = Some(MIN_CAPACITY));
+    cluster.start_nodes(0..1).await;
+    check_controls_after_burst(&cluster).await;
+}
+
+#[tokio::test]
+async fn controls_are_admitted_beyond_max_pending_submissions() {
+    let mut cluster = Cluster::create(1, |_| {});
+    cluster.configs[0].limits.max_pending_submissions = 10;
+    cluster.start_nodes(0..1).await;
+    check_controls_after_burst(&cluster).await;
+}
+
 /// Sends 500 bids of 1 KB in the first of two auctions, and checks the summaries of both.
 async fn check_overload_flag(cluster: &Cluster) {
     let (client, open_ms) = (cluster.create_client(), get_unix_time_ms());
