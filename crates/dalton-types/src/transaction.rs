@@ -131,6 +131,12 @@ pub fn check_transaction_version(version: u8) -> Result<(), Refusal> {
     is_supported.then_some(()).ok_or(Refusal::UnsupportedVersion { version })
 }
 
+/// Returns whether `bytes` is a transfer, if it is a transaction at all. It decodes nothing.
+pub fn is_encoded_transfer(bytes: &[u8]) -> bool {
+    let operation_offset = MIN_TRANSACTION_BYTES - size_of::<Signature>();
+    bytes.len() <= MAX_TRANSACTION_BYTES && bytes.get(operation_offset) == Some(&0)
+}
+
 /// A body and its signatures. The id always matches the body.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]

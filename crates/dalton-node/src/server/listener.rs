@@ -380,6 +380,8 @@ impl Service for Server {
         mut requests: impl Iterator<Item = Result<Request, ProtocolError>>,
     ) -> Result<usize, ProtocolError> {
         let mut submissions = Vec::new();
+        // The queue would evict this connection's transfers beyond it, so they are not even decoded.
+        let mut allowance_bytes = self.backend.admission.allowance.get_size_bytes();
         let result = requests.try_fold(0, |request_count, request| {
             let request = request?;
             let requirement = request.get_requirement();
@@ -387,6 +389,13 @@ impl Service for Server {
             match request {
                 Request::Submit { request_id, transaction }
                 | Request::SubmitAcknowledged { request_id, transaction } => {
+                    if dalton_types::is_encoded_transfer(&transaction) {
+                        if allowance_bytes < transaction.len() {
+                            connection.send_refusal(request_id, dalton_types::Refusal::Overloaded);
+                            return Ok(request_count + 1);
+                        }
+                        allowance_bytes -= transaction.len();
+                    }
                     match self.register_submission(
                         connection,
                         request_id,

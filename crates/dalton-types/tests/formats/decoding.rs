@@ -80,3 +80,17 @@ fn hexadecimal_accepts_either_case_and_names_the_expected_length() {
         assert!(message.starts_with("PublicKey must be 64 hexadecimal digits"), "{message}");
     }
 }
+
+#[test]
+fn only_a_transfer_is_recognized_as_one_before_decoding() {
+    let chain = create_chain();
+    let bid =
+        Operation::Bid { auction_id: AuctionId::ZERO, bid_id: 0, version: 0, payload: Vec::new() };
+    for (transaction, expected) in [
+        (chain.sign_transfer(0, Timestamp(u64::MAX)), true),
+        (chain.sign_operation(0, Timestamp(0), bid), false),
+    ] {
+        assert_eq!(is_encoded_transfer(&encode(&transaction)), expected);
+    }
+    assert!(!is_encoded_transfer(&[]));
+}
