@@ -60,14 +60,9 @@ impl<T: QueueItem> FairQueue<T> {
 
     /// Removes the newest item of the largest connection of the largest address.
     pub fn evict_item(&mut self) -> Option<T> {
-        self.evict_item_if(|_| true)
-    }
-
-    /// Acts as [`Self::evict_item`] if `is_evictable` accepts that item.
-    pub fn evict_item_if(&mut self, is_evictable: impl FnOnce(&mut T) -> bool) -> Option<T> {
         let (address, connections) = self.addresses.find_largest_member()?;
         let (connection_id, items) = connections.find_largest_member()?;
-        let item = items.pop_back_if(is_evictable)?;
+        let item = items.pop_back()?;
         self.record_removal(address, connection_id, 1, item.get_size_bytes());
         Some(item)
     }

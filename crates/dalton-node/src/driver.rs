@@ -10,9 +10,7 @@ use dalton_types::{
 use dalton_validator::{Action, DictionaryCodec, EarlySync, Event, StateMachine, Task};
 
 use crate::account_limits::AccountLimits;
-use crate::admission::{
-    AdmissionResult, AdmissionResultSender, Allowance, DeferredSubmissions, FlushDeadline,
-};
+use crate::admission::{AdmissionResult, AdmissionResultSender, Allowance, FlushDeadline};
 use crate::catch_up::{CatchUpRequest, CatchUpServer};
 use crate::clock::CloseTimer;
 use crate::execution::ExecutionWorker;
@@ -62,7 +60,7 @@ pub struct Driver {
 
 impl Driver {
     pub fn run_until_stopped(mut self) -> Result<(), NodeError> {
-        let (mut round, mut deferred) = (Queues::default(), DeferredSubmissions::default());
+        let mut round = Queues::default();
         self.report_configurations()?;
         while self.inbox.take_round(&mut round, self.get_deadline()) {
             // Events precede timers, so that a timeout does not fire while its vote is queued.
@@ -88,10 +86,10 @@ impl Driver {
             if let Some(release) = self.membership.find_required_release() {
                 return Err(self.stop_for_release(release));
             }
-            self.serve_clients(&mut round, &mut deferred)?;
+            self.serve_clients(&mut round)?;
             self.send_buffer.flush_frames(&self.sender);
             let validator = self.machine.get_validator();
-            self.allowance.publish_state(validator, &deferred);
+            self.allowance.publish_state(validator);
             let deadline = validator.find_flush_deadline();
             self.flush_deadline.publish_deadline(deadline.map(|at| self.clock.get_wake_time(at)));
         }
@@ -157,20 +155,12 @@ impl Driver {
 
     /// All actions have been executed, so the ledger, the storage and the published blocks are at
     /// one height.
-    fn serve_clients(
-        &mut self,
-        round: &mut Queues,
-        deferred: &mut DeferredSubmissions,
-    ) -> Result<(), NodeError> {
-        if round.submissions.is_empty() && round.inspections.is_empty() && deferred.is_empty() {
+    fn serve_clients(&mut self, round: &mut Queues) -> Result<(), NodeError> {
+        if round.submissions.is_empty() && round.inspections.is_empty() {
             return Ok(());
         }
         let now = self.clock.read_clocks();
-        let started_at = Instant::now();
-        while let has_room = self.machine.get_validator().has_admission_room()
-            && let Some(submission) =
-                deferred.take_submission(&mut round.submissions, has_room, started_at)
-        {
+        for submission in round.submissions.drain(..) {
             let admission_result = self.admit_transaction(now, submission.transaction);
             if submission.submission_context.is_acknowledged
                 || !matches!(admission_result, AdmissionResult::Accepted)

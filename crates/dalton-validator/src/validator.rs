@@ -135,11 +135,6 @@ impl Validator {
         self.replica.get_admission_allowance_bytes()
     }
 
-    /// Returns whether no backlog would refuse a transfer of any account now.
-    pub fn has_admission_room(&self) -> bool {
-        self.replica.has_admission_room()
-    }
-
     /// Returns the time before which a submission gains nothing from arriving earlier.
     pub fn find_flush_deadline(&self) -> Option<MonotonicTime> {
         self.replica.find_flush_deadline()

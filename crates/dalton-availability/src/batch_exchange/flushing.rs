@@ -104,13 +104,6 @@ impl BatchExchange {
         })
     }
 
-    /// Returns whether the queue in front of the window is unlimited or at most half full.
-    pub fn has_admission_room(&self) -> bool {
-        let waiting_bytes = self.builder.get_waiting_transfer_bytes();
-        !self.flow.is_limiting()
-            || waiting_bytes <= self.flow.get_queue_limit(waiting_bytes, 0).free_bytes
-    }
-
     /// Flushes often while the delay to some validator decides whether a bid makes the cutoff's
     /// close. No one-way delay exceeds its round trip, and a Byzantine validator's round trip can
     /// only widen the window.

@@ -24,10 +24,6 @@ impl<A: Application> Replica<A> {
         self.batches.get_admission_allowance_bytes()
     }
 
-    pub fn has_admission_room(&self) -> bool {
-        self.batches.has_admission_room()
-    }
-
     pub(super) fn update_admission_limit(&mut self) {
         let now = self.env.now.monotonic;
         let get_age = |since: Option<_>| now.get_duration_since(since.unwrap_or(now));

@@ -1,6 +1,5 @@
 //! Verification of client signatures, between the client server and the protocol thread.
 
-mod deferred;
 mod queue;
 mod verifier;
 
@@ -15,7 +14,6 @@ use dalton_validator::Validator;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-pub use self::deferred::DeferredSubmissions;
 use self::queue::Queue;
 pub use self::queue::VerifiedQueue;
 use self::verifier::Verifier;
@@ -28,8 +26,6 @@ use crate::threads::{ThreadGroup, ThreadPriority};
 /// fewer wake-ups and less time per signature; see `journal/cpu-per-transaction.md`.
 const MIN_GROUP_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_GROUP_INTERVAL: Duration = Duration::from_millis(16);
-/// A backlog refuses no submission that has waited this long. It refuses newer ones instead.
-const MAX_REFUSAL_DELAY: Duration = Duration::from_millis(40);
 /// For this long before a cutoff, no other transaction is verified while a bid waits. A bid that is
 /// refused earlier has time to be sent again.
 const STRICT_BID_PRIORITY_MS: u64 = 2000;
@@ -85,9 +81,8 @@ impl Allowance {
         self.size_bytes.load(Ordering::Relaxed)
     }
 
-    pub fn publish_state(&self, validator: &Validator, deferred: &DeferredSubmissions) {
+    pub fn publish_state(&self, validator: &Validator) {
         let size_bytes = validator.get_admission_allowance_bytes();
-        let size_bytes = size_bytes.map(|it| if deferred.is_empty() { it } else { 0 });
         self.size_bytes.store(size_bytes.map_or(usize::MAX, |it| it as usize), Ordering::Relaxed);
         let clock = validator.get_clock();
         let now_ms = clock.read(clock.get_last_reading()).to_timestamp();

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use dalton_admission::{FairQueue, QueueItem};
 
-use super::{MAX_REFUSAL_DELAY, MIN_GROUP_INTERVAL, Submission};
+use super::{MIN_GROUP_INTERVAL, Submission};
 use crate::mailbox::Poll;
 
 const BIDS: usize = 0;
@@ -40,8 +40,6 @@ pub struct Queue {
     in_progress_bytes: usize,
     /// Of the ordinary submissions in the last group, or zero if that emptied their queue.
     longest_delay: Duration,
-    /// Since when ordinary submissions have been queued, and no group has taken one.
-    unserved_since: Option<Instant>,
     /// While this is set, the thread sleeps until then, and a submission does not wake it.
     paused_until: Option<Instant>,
 }
@@ -58,26 +56,18 @@ impl Queue {
         allowance_bytes: usize,
     ) -> Vec<Submission> {
         let allowance_bytes = allowance_bytes.saturating_sub(self.in_progress_bytes);
-        let (ordinary, mut limit_bytes) = (&self.queues[ORDINARY], allowance_bytes);
-        let Some(now) = submissions.first().map(|it| it.received_at) else { return Vec::new() };
-        self.unserved_since.take_if(|_| ordinary.get_item_count() == 0);
-        let delay = self.longest_delay.max(now - *self.unserved_since.get_or_insert(now));
-        if delay > MAX_QUEUE_DELAY && ordinary.get_item_count() > MAX_GROUP_COST {
+        let (ordinary, mut limit_bytes) =
+            (&self.queues[ORDINARY], MAX_QUEUE_BYTES.min(allowance_bytes));
+        if self.longest_delay > MAX_QUEUE_DELAY && ordinary.get_item_count() > MAX_GROUP_COST {
             limit_bytes = limit_bytes.min(ordinary.get_size_bytes());
         }
         for submission in submissions {
             self.queues[get_queue_index(&submission)].push_item(submission);
         }
         let mut evicted = Vec::new();
-        let is_recent = |queued: &mut Submission| now < queued.received_at + MAX_REFUSAL_DELAY;
-        while self.queues[ORDINARY].get_size_bytes() > limit_bytes
-            && let Some(submission) = self.queues[ORDINARY].evict_item_if(is_recent)
-        {
-            evicted.push(submission);
-        }
-        for queue in &mut self.queues {
-            while queue.get_size_bytes() > MAX_QUEUE_BYTES {
-                evicted.extend(queue.evict_item());
+        for (index, limit_bytes) in [(BIDS, MAX_QUEUE_BYTES), (ORDINARY, limit_bytes)] {
+            while self.queues[index].get_size_bytes() > limit_bytes {
+                evicted.extend(self.queues[index].evict_item());
             }
         }
         if self.queues[BIDS].get_item_count() > 0
@@ -125,7 +115,6 @@ impl Queue {
             self.longest_delay = Duration::ZERO;
         } else if let Some(received_at) = ordinary.map(|submission| submission.received_at).min() {
             self.longest_delay = now.saturating_duration_since(received_at);
-            self.unserved_since = Some(now);
         }
         self.paused_until = self.is_empty().then(|| now + group_interval);
         if group.is_empty() {
