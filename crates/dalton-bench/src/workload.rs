@@ -306,6 +306,10 @@ impl<S: Signer> TransactionFactory<S> {
         }
     }
 
+    pub fn has_sealing_key(&self, auction: u32) -> bool {
+        self.sealed_auctions[auction as usize].sealing_key.get().is_some()
+    }
+
     pub fn create_transaction(&self, request: &Request) -> Transaction {
         let mut rng = SeededRng::seed_from_u64(request.seed);
         let nonce = Nonce(rng.random());

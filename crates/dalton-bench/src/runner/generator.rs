@@ -25,11 +25,21 @@ use crate::workload::{Accounts, Request, TransactionFactory, Workload};
 /// The load per sender thread, and per thread of the clients' runtime. It takes a sixth of a core,
 /// which a thread still gets on a saturated host.
 const TX_PER_S_PER_THREAD: f64 = 7000.0;
+const MAX_SEALING_THREAD_COUNT: usize = 4;
 /// A sender sleeps at least this long, which bounds its wake-ups at high rates.
 const MIN_SLEEP: Duration = Duration::from_millis(1);
 /// How long after its expiry a transaction may go without an answer.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 const COLLECTION_INTERVAL: Duration = Duration::from_millis(50);
+
+fn find_sealed_auction(request: &Request) -> Option<u32> {
+    match request.purpose {
+        Purpose::SealedBid { auction, .. } | Purpose::SealedProbeBid { auction, .. } => {
+            Some(auction)
+        }
+        _ => None,
+    }
+}
 
 fn get_thread_count(plan: &Plan) -> usize {
     let load = &plan.scenario.load;
@@ -108,19 +118,29 @@ impl Generator {
         // The workload bounds the channel: every record is kept in any case.
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let key_fetcher = tokio::spawn(fetch_sealing_keys(shared.clone(), origin));
-        // The last thread seals the bids, whose pairings must not delay the other requests.
-        let select_thread = move |request: &Request| match request.purpose {
-            Purpose::SealedBid { .. } | Purpose::SealedProbeBid { .. } => thread_count,
-            _ => usize::from(request.client) % thread_count,
+        // The last threads seal the bids, whose pairings must not delay the other requests.
+        let select_thread = move |request: &Request| match find_sealed_auction(request) {
+            Some(auction) => thread_count + auction as usize % MAX_SEALING_THREAD_COUNT,
+            None => usize::from(request.client) % thread_count,
         };
-        for thread_index in 0..=thread_count {
+        let auction_count = shared.0.plan.scenario.iter_sealed_auctions().count();
+        for thread_index in 0..thread_count + auction_count.min(MAX_SEALING_THREAD_COUNT) {
             let (shared, sender) = (shared.clone(), sender.clone());
             let send_requests = move || {
                 let (generator, factory) = &*shared;
                 let requests = Workload::new(generator.plan.clone(), origin)
-                    .filter(|request| select_thread(request) == thread_index);
-                for request in requests.take_while(|_| !sender.is_closed()) {
-                    generator.send_request(factory, &request, &sender);
+                    .filter(|request| select_thread(request) == thread_index)
+                    .filter(|request| generator.clients[usize::from(request.client)].is_some())
+                    .take_while(|_| !sender.is_closed());
+                if thread_index >= thread_count {
+                    return generator.send_sealed_bids(factory, requests, &sender);
+                }
+                for request in requests {
+                    generator.send_request(
+                        &request,
+                        || factory.create_transaction(&request),
+                        &sender,
+                    );
                 }
             };
             let builder = std::thread::Builder::new().name("sender".to_owned());
@@ -135,10 +155,39 @@ impl Generator {
         Ok(records)
     }
 
-    fn send_request(
+    /// Seals each bid once its auction's key is known. One process stands for thousands of bidders, so
+    /// their pairings would otherwise make the last second's bids late.
+    fn send_sealed_bids(
         &self,
         factory: &TransactionFactory<PrivateKey>,
+        requests: impl Iterator<Item = Request>,
+        records: &mpsc::UnboundedSender<TransactionRecord>,
+    ) {
+        std::thread::scope(|scope| {
+            let (sender, bids) = std::sync::mpsc::channel();
+            scope.spawn(move || {
+                for (request, bid) in bids.into_iter().take_while(|_| !records.is_closed()) {
+                    self.send_request(&request, || bid, records);
+                }
+            });
+            for request in requests {
+                while find_sealed_auction(&request).is_some_and(|it| !factory.has_sealing_key(it))
+                    && let remaining = get_duration_until(request.send_at)
+                    && !remaining.is_zero()
+                {
+                    std::thread::sleep(remaining.min(COLLECTION_INTERVAL));
+                }
+                let bid = factory.create_transaction(&request);
+                // The receiver is closed only when the run is aborted.
+                let _ = sender.send((request, bid));
+            }
+        });
+    }
+
+    fn send_request(
+        &self,
         request: &Request,
+        create_transaction: impl FnOnce() -> dalton_types::Transaction,
         records: &mpsc::UnboundedSender<TransactionRecord>,
     ) {
         let Some(client) = &self.clients[usize::from(request.client)] else { return };
@@ -147,7 +196,7 @@ impl Generator {
             std::thread::sleep(remaining.max(MIN_SLEEP));
         }
         let sent_at = read_reference_clock();
-        let transaction = factory.create_transaction(request);
+        let transaction = create_transaction();
         let unsent = TransactionRecord {
             key: transaction.get_id().into(),
             purpose: request.purpose,
