@@ -70,6 +70,7 @@ impl BatchExchange {
     /// for a thread or a disk, here or at a majority of the stake.
     pub fn update_flow_control(&mut self, env: &mut Environment, work_delay: Duration) {
         self.flow.processing.update_limit(&env.identity.context, env.now.monotonic, work_delay);
+        self.flow.update_shortage(env.now.monotonic, work_delay);
         let max_deferred_bytes = if self.flow.is_saturated() { 0 } else { MAX_DEFERRED_BID_BYTES };
         if self.builder.get_due_bid_bytes() > max_deferred_bytes {
             env.timers.schedule(Timer::FlushBids, env.now.monotonic);

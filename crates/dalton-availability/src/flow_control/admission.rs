@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use dalton_types::{CUTOFF_GUARD_MS, Timestamp};
+use dalton_types::{CUTOFF_GUARD_MS, MonotonicTime, Timestamp};
 
 use super::window::MIN_QUEUE;
 use super::{FlowController, get_usable_rate};
@@ -16,6 +16,11 @@ const MAX_SATURATED_WAIT: Duration = Duration::from_millis(100);
 const MAX_BURST_WAIT: Duration = Duration::from_millis(300);
 /// Bids that take a saturated link this long to repeat need it for themselves before a cutoff.
 const MIN_REPETITION_TIME: Duration = Duration::from_millis(30);
+/// Fewer uncommitted bids than this need few repairs, and do not displace transfers in a shortage.
+const MIN_BID_PEAK_BYTES: u64 = 32 << 10;
+/// Work that waits this long shows a shortage of CPU time. It is half of what limits admission.
+const MIN_SHORTAGE_DELAY: Duration = Duration::from_millis(100);
+const SHORTAGE_MEMORY: Duration = Duration::from_secs(2);
 /// The share of a link for new bids. The rest is for their repetition in bid slots.
 const BID_FRACTION: f64 = 0.65;
 /// The same on links with a queue, which must also drain that and repair what it has dropped.
@@ -39,11 +44,23 @@ impl FlowController {
         Headroom::from_used_bytes(waiting_bytes, limit_bytes + 2 * size_bytes)
     }
 
-    /// Returns whether saturated links have no room for transfers before a cutoff: their queue would
-    /// make a bid late, or they must repeat `uncommitted_bid_bytes`.
+    /// Call this at each tick. A *shortage* is a sign that the machine is near its limit: work waits, or
+    /// chunks to a majority are lost. An interface's short queue drops them without any delay.
+    pub fn update_shortage(&mut self, now: MonotonicTime, work_delay: Duration) {
+        // A single sample can result from a pause of the process.
+        let lasting_delay = std::mem::replace(&mut self.work_delay, work_delay).min(work_delay);
+        if std::mem::take(&mut self.has_new_overflow) || lasting_delay > MIN_SHORTAGE_DELAY {
+            self.shortage_at = Some(now);
+        }
+        self.shortage_at.take_if(|time| *time + SHORTAGE_MEMORY < now);
+    }
+
+    /// Returns whether there is no room for transfers before a cutoff. Either the queue of saturated links
+    /// would make a bid late, or they must repeat `uncommitted_bid_bytes`, or those meet a shortage.
     pub fn is_reserved_for_bids(&self, uncommitted_bid_bytes: u64) -> bool {
         let min_bytes = convert_to_bytes(MIN_REPETITION_TIME, self.window.get_bytes_per_s());
-        self.is_saturated() && (self.was_delayed || uncommitted_bid_bytes > min_bytes)
+        (self.is_saturated() && (self.was_delayed || uncommitted_bid_bytes > min_bytes))
+            || (self.shortage_at.is_some() && uncommitted_bid_bytes > MIN_BID_PEAK_BYTES)
     }
 
     /// Returns the limit within which a bid arrives by the close of `cutoff_ms`, if there is one.

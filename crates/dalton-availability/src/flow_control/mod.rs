@@ -109,6 +109,10 @@ pub struct FlowController {
     /// The rate for bids in bytes per second, and their one-way delay.
     bid_path: Option<(f64, Duration)>,
     bids_drained_at: MonotonicTime,
+    /// The inputs and the result of [`Self::update_shortage`].
+    has_new_overflow: bool,
+    work_delay: Duration,
+    shortage_at: Option<MonotonicTime>,
 }
 
 impl FlowController {
@@ -313,6 +317,7 @@ impl FlowController {
             is_limited: self.limited_at >= Some(sent_at),
         };
         self.acknowledgement = Acknowledgement { offset_bytes, sent_at, received_at: now };
+        self.has_new_overflow |= sample.has_overflow;
         self.window.record_sample(now, sample, usable_bytes_per_s / USABLE_FRACTION);
         if sample.is_limited
             && self.window.get_bytes_per_s() > SATURATED_FRACTION * usable_bytes_per_s

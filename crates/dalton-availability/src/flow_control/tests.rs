@@ -310,3 +310,23 @@ fn chunks_that_share_a_packet_hide_no_bottleneck() {
     }
     assert_eq!(meter.take_peak_rate(), 125_000);
 }
+
+#[test]
+fn many_bids_displace_transfers_only_during_a_shortage() {
+    let mut flow = FlowController::default();
+    // The time, the work delay, whether chunks were lost, and the expected result.
+    for (now_ms, delay_ms, has_overflow, expected) in [
+        (0, 300, false, false),
+        (50, 90, false, false),
+        (100, 110, false, false),
+        (150, 110, false, true),
+        (2150, 0, false, true),
+        (2200, 0, false, false),
+        (2250, 0, true, true),
+    ] {
+        flow.has_new_overflow = has_overflow;
+        flow.update_shortage(MonotonicTime(now_ms * 1_000_000), Duration::from_millis(delay_ms));
+        assert_eq!(flow.is_reserved_for_bids(100_000), expected, "at {now_ms} ms");
+        assert!(!flow.is_reserved_for_bids(10_000));
+    }
+}
