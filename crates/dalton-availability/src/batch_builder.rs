@@ -55,6 +55,10 @@ pub struct FlowLimits {
 /// Stands for the cutoff of an auction that this validator has not committed yet.
 pub const UNKNOWN_CUTOFF_MS: Timestamp = Timestamp(u64::MAX);
 
+/// More due bids than one burst of chunks are paced. Sent to every peer at once, they would overflow a
+/// short queue, and their batch would need more repairs than there is time for.
+pub const MAX_BID_BURST_BYTES: u64 = 10 << 10;
+
 /// Which transactions a flush takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BatchContents {
@@ -446,7 +450,9 @@ impl BatchBuilder {
         self.ordinary_queue.retain_transactions(|id| !sent_ids.remove(id));
         for ((cutoff_ms, _), bid) in due_bids {
             self.extensible_bids.insert_bid(cutoff_ms, bid.clone());
-            if self.are_links_saturated && sent_ids.contains(&bid.get_copy_id()) {
+            if (self.are_links_saturated || self.get_due_bid_bytes() >= MAX_BID_BURST_BYTES)
+                && sent_ids.contains(&bid.get_copy_id())
+            {
                 self.repetitions.push_transaction(bid);
             } else {
                 self.queue_transaction(Lane::DueBids, bid);
@@ -456,6 +462,10 @@ impl BatchBuilder {
 
     pub fn has_repetitions(&self) -> bool {
         self.repetitions.size_bytes > 0
+    }
+
+    pub fn get_repetition_bytes(&self) -> u64 {
+        self.repetitions.size_bytes
     }
 
     /// Adds repetitions to the due bids until those have `limit_bytes`. The newest is first, because

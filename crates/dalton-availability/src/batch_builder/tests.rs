@@ -136,8 +136,13 @@ fn bids_overtake_transfers_and_are_flushed_again_so_that_an_empty_bucket_covers_
     fixture.builder.queue_due_bids(CUTOFF_MS.subtract_ms(BID_SLOT_WINDOW_MS));
     assert!(!fixture.builder.has_due_bids());
     fixture.builder.queue_due_bids(get_time(3450).to_timestamp());
+    fixture.builder.release_repetitions(u64::MAX);
     let (batches, flushed_again) = fixture.flush_all(3450, SlotKind::Bid);
-    assert_eq!(flushed_again, bids);
+    // Repetitions beyond one burst follow the unsent bids, newest first.
+    let (burst, paced) =
+        first.split_at(MAX_BID_BURST_BYTES.div_ceil(get_size_bytes(&bids[0])) as usize);
+    let expected = burst.iter().chain(&bids[first.len()..]).chain(paced.iter().rev());
+    assert!(flushed_again.iter().eq(expected));
     let mut bucket = TokenBucket { balance_bytes: 0 };
     assert!(batches.iter().all(|batch| bucket.try_charge_batch(&batch.id, OVERDRAFT_BYTES)));
     assert_eq!(fixture.fill_limit(3500, Reserved, Some(CUTOFF_MS)), []);

@@ -10,11 +10,11 @@ use dalton_types::{
 };
 
 use super::BatchExchange;
-use crate::batch_builder::BatchContents;
+use crate::batch_builder::{BatchContents, MAX_BID_BURST_BYTES};
 use crate::dissemination::{FlushedBatch, StreamKind};
 use crate::timing::{
     BID_WINDOW_MARGIN, CLOCK_SPREAD_MARGIN, FLUSH_MARGINS, MAX_SLOT_LEAD_MS, MAX_SLOT_WAIT_MS,
-    MAX_TIMELY_COMMIT_LAG_MS, MIN_BID_RESERVATION_MS,
+    MAX_TIMELY_COMMIT_LAG_MS, MIN_BID_RESERVATION_MS, REPETITION_MARGIN,
 };
 use crate::{Action, AdmissionClass, Environment};
 
@@ -104,29 +104,65 @@ impl BatchExchange {
         })
     }
 
-    /// Flushes often while the delay to some validator decides whether a bid makes the cutoff's
-    /// close. No one-way delay exceeds its round trip, and a Byzantine validator's round trip can
-    /// only widen the window.
+    /// Flushes often within the [bid window](Self::find_bid_window), and earlier if there are many bids.
     pub(super) fn schedule_bid_flush(&mut self, env: &mut Environment, chain: &impl ChainView) {
-        if !self.builder.has_due_bids() {
+        if !self.builder.has_due_bids() && !self.builder.has_repetitions() {
             return;
         }
-        // Without a free bid slot, the bids take a regular one.
-        self.schedule_flush(env, chain);
+        let window_start = self.find_bid_window(env, chain);
+        let can_pace =
+            window_start.is_some() && self.find_open_slot(env, chain, SlotKind::Bid).is_some();
+        if !can_pace && !self.flow.is_saturated() {
+            self.builder.release_repetitions(u64::MAX);
+        }
+        let is_paced = can_pace
+            && !self.flow.is_saturated()
+            && (self.builder.has_repetitions()
+                || self.builder.get_due_bid_bytes() >= MAX_BID_BURST_BYTES);
+        let flush_at = env.now.monotonic + self.get_bid_flush_delay(env);
+        if is_paced {
+            env.timers.schedule(Timer::FlushBids, flush_at);
+        }
+        if self.builder.has_due_bids() {
+            // Without a free bid slot, the bids take a regular one.
+            self.schedule_flush(env, chain);
+            window_start
+                .inspect(|&start| env.timers.schedule(Timer::FlushBids, start.max(flush_at)));
+        }
+    }
+
+    /// Returns from when the delay to some validator decides whether a bid makes the next cutoff's close.
+    /// No one-way delay exceeds its round trip, and a Byzantine validator's round trip can only widen
+    /// the window.
+    fn find_bid_window(&self, env: &Environment, chain: &impl ChainView) -> Option<MonotonicTime> {
         let last_lead_ms = CUTOFF_GUARD_MS + self.flush_leads[1].as_millis() as u64 / 2;
-        let next_cutoff =
-            chain.get_application().find_next_cutoff(env.now.to_timestamp().add_ms(last_lead_ms));
-        let Some(cutoff_ms) = next_cutoff else { return };
+        let cutoff_ms = chain
+            .get_application()
+            .find_next_cutoff(env.now.to_timestamp().add_ms(last_lead_ms))?;
         let round_trips = env.peers.iter_reachable().map(|index| env.peers.get_round_trip(index));
         let round_trip = round_trips.max().unwrap_or_default() + BID_WINDOW_MARGIN;
         let lead = round_trip.max(round_trip / 2 + CLOCK_SPREAD_MARGIN);
         let window_ms = (CUTOFF_GUARD_MS + lead.as_millis() as u64).min(BID_SLOT_WINDOW_MS);
-        let window_start = env.now.get_monotonic_time_at(cutoff_ms.subtract_ms(window_ms));
+        Some(env.now.get_monotonic_time_at(cutoff_ms.subtract_ms(window_ms)))
+    }
+
+    fn get_bid_flush_delay(&self, env: &Environment) -> Duration {
         let flush_count = get_listing_limit(&env.identity.context) as u64 / 2;
         let spacing_ms = self.slots.get_spacing_ms(env, SlotKind::Bid);
-        let delay = Duration::from_millis(BID_SLOT_WINDOW_MS.div_ceil(flush_count).max(spacing_ms))
-            .max(SATURATED_BID_FLUSH_DELAY * u32::from(self.flow.is_saturated()));
-        env.timers.schedule(Timer::FlushBids, window_start.max(env.now.monotonic + delay));
+        Duration::from_millis(BID_SLOT_WINDOW_MS.div_ceil(flush_count).max(spacing_ms))
+            .max(SATURATED_BID_FLUSH_DELAY * u32::from(self.flow.is_saturated()))
+    }
+
+    /// Spreads the repeated bids evenly over the flushes until [`REPETITION_MARGIN`] before their deadline.
+    fn release_paced_repetitions(&mut self, env: &Environment, chain: &impl ChainView) {
+        let now_ms = env.now.to_timestamp();
+        let cutoff_ms = chain.get_application().find_next_cutoff(now_ms).unwrap_or(now_ms);
+        let remaining = Duration::from_millis(cutoff_ms.get_ms_since(now_ms))
+            .saturating_sub(self.flush_leads[0] + REPETITION_MARGIN);
+        let flush_count = 1 + remaining.div_duration_f64(self.get_bid_flush_delay(env)) as u64;
+        let share_bytes = self.builder.get_repetition_bytes().div_ceil(flush_count);
+        let limit_bytes = self.builder.get_due_bid_bytes() + share_bytes;
+        self.builder.release_repetitions(limit_bytes.max(MAX_BID_BURST_BYTES));
     }
 
     pub fn find_flush_deadline(
@@ -186,6 +222,9 @@ impl BatchExchange {
         if self.builder.has_due_bids() {
             self.flush_batches(env, chain);
         }
+        if self.builder.has_repetitions() {
+            self.schedule_bid_flush(env, chain);
+        }
     }
 
     /// Only the bid timer starts at a slot ahead of the clock. More frequent flushes would use up the
@@ -212,6 +251,9 @@ impl BatchExchange {
     }
 
     fn flush_all_bids(&mut self, env: &mut Environment, chain: &impl ChainView) {
+        if self.builder.has_repetitions() && !self.flow.is_saturated() {
+            self.release_paced_repetitions(env, chain);
+        }
         while self.builder.has_due_bids() && self.flush_batch(env, chain, SlotKind::Bid).is_some() {
         }
     }

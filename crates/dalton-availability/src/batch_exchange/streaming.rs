@@ -76,11 +76,9 @@ impl BatchExchange {
             _ => {}
         }
         self.builder.is_queue_limited = self.flow.is_limiting();
-        self.builder.release_repetitions(if is_saturated {
-            self.flow.get_free_bytes(env.now.monotonic)
-        } else {
-            u64::MAX
-        });
+        if is_saturated {
+            self.builder.release_repetitions(self.flow.get_free_bytes(env.now.monotonic));
+        }
         self.stream_transactions(env);
     }
 

@@ -264,3 +264,40 @@ proptest::proptest! {
         }
     }
 }
+
+#[test]
+fn many_repeated_bids_leave_in_small_batches_well_before_the_cutoff() {
+    let (mut fixture, cutoff_ms) = (Fixture::new(), get_time(1600));
+    fixture.harness.chain.application.cutoff_ms = Some(cutoff_ms);
+    fixture.sync_reservation();
+    let Fixture { harness, batches } = &mut fixture;
+    batches.update_allowances(&mut harness.env, &harness.chain);
+    let mut total_bytes = 0;
+    for bid_id in 0..1000 {
+        let (auction_id, payload) = (AuctionId::ZERO, vec![0; 100]);
+        let operation = Operation::Bid { auction_id, bid_id, version: 1, payload };
+        let bid = harness.keys.sign_operation(0, get_time(10_000), operation);
+        total_bytes += bid.get_size_bytes();
+        let Harness { env, chain, .. } = harness;
+        batches
+            .admit_transaction(env, chain, bid, AdmissionClass::Reserved, Some(cutoff_ms))
+            .unwrap();
+    }
+    batches.flush_batches(&mut harness.env, &harness.chain);
+    for now_ms in 1020..1420 {
+        harness.set_time(now_ms);
+        let Harness { env, chain, .. } = harness;
+        batches.update_allowances(env, chain);
+        if env.timers.take_if_due(replica::Timer::FlushBids, env.now.monotonic) {
+            batches.handle_bid_timer(env, chain);
+        }
+    }
+    let find_size = |action| match action {
+        crate::Action::StoreBatch(batch) if batch.id.is_in_bid_slot() => Some(batch.payload.len()),
+        _ => None,
+    };
+    let actions = std::iter::from_fn(|| harness.env.outbox.pop_action());
+    let sizes: Vec<_> = actions.filter_map(find_size).collect();
+    assert_eq!(sizes.iter().sum::<usize>(), total_bytes);
+    assert!(sizes.iter().all(|&size_bytes| size_bytes < total_bytes / 10), "{sizes:?}");
+}
