@@ -1,7 +1,8 @@
 //! How much earlier than this validator's reading the other readings of a block may be.
 //!
 //! The window is [`READING_WINDOW_MS`], also after an outage of any length. It widens only while this
-//! validator keeps missing closes, so no message of another validator can widen it.
+//! validator keeps missing closes, so no message of another validator can widen it. Misses with punctual
+//! readings between them are usually separate outages, so they widen it later than successive ones.
 
 use dalton_types::Timestamp;
 
@@ -10,11 +11,16 @@ use crate::timing::READING_WINDOW_MS;
 
 /// From the third miss on, a window also starts this much before its close, doubling with each miss.
 const WIDENING_STEP_MS: u64 = 250;
+/// Up to this many misses are not counted once a punctual reading has followed them. The others are,
+/// because validators that each miss other closes may never have a punctual quorum.
+const MAX_IGNORED_MISS_COUNT: u32 = 2;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct WindowPolicy {
     /// The readings that found a missed close, since a block passed a punctual vote after them all.
     miss_count: u32,
+    /// The part of `miss_count` that does not widen the window.
+    ignored_miss_count: u32,
     /// No missed close is later than this.
     last_miss_ms: Timestamp,
 }
@@ -29,10 +35,12 @@ impl WindowPolicy {
         timestamp_ms: Timestamp,
     ) -> Timestamp {
         let mut covered_ms = timestamp_ms;
-        if !is_in_reading_window(due_close_ms, timestamp_ms) {
+        if is_in_reading_window(due_close_ms, timestamp_ms) {
+            self.ignored_miss_count = self.miss_count.min(MAX_IGNORED_MISS_COUNT);
+        } else {
             self.miss_count = self.miss_count.saturating_add(1);
             self.last_miss_ms = timestamp_ms.subtract_ms(READING_WINDOW_MS);
-            covered_ms = match self.miss_count {
+            covered_ms = match self.miss_count - self.ignored_miss_count {
                 1 => timestamp_ms,
                 2 => close_ms,
                 count => close_ms.subtract_ms(WIDENING_STEP_MS << (count - 3).min(16)),
@@ -44,7 +52,7 @@ impl WindowPolicy {
     /// Call this when a committed block passes an own punctual vote.
     pub fn record_commit(&mut self, close_ms: Timestamp) {
         if close_ms > self.last_miss_ms {
-            self.miss_count = 0;
+            (self.miss_count, self.ignored_miss_count) = (0, 0);
         }
     }
 }
@@ -67,6 +75,17 @@ mod tests {
         let lengths_ms = [1, 2, 3, 4, 5, 6]
             .map(|count| miss_closes(&mut policy, count * 1050 - 900, count * 1050));
         assert_eq!(lengths_ms, [25, 105, 355, 605, 1005, 1005]);
+    }
+
+    #[test]
+    fn misses_between_punctual_readings_widen_the_window_from_the_fourth_on() {
+        let mut policy = WindowPolicy::default();
+        let lengths_ms = [1, 2, 3, 4].map(|count| {
+            let punctual_ms = Timestamp(count * 300 - 150);
+            policy.record_reading(punctual_ms, punctual_ms, punctual_ms);
+            miss_closes(&mut policy, count * 300, count * 300)
+        });
+        assert_eq!(lengths_ms, [25, 25, 25, 105]);
     }
 
     #[test]

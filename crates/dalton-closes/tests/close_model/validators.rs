@@ -51,14 +51,16 @@ fn list_triples<T: Copy>(values: [T; 3]) -> Vec<[T; 3]> {
     (0..27).map(|code| [code % 3, code / 3 % 3, code / 9].map(|index| values[index])).collect()
 }
 
-/// Counts the readings that are late or follow an absence.
-fn count_misses(readings: &[Reading; CLOSE_COUNT]) -> usize {
-    let is_miss = |&close: &usize| match readings[close] {
-        Reading::Punctual => readings[..close].last() == Some(&Reading::Absent),
-        Reading::Late => true,
-        Reading::Absent => false,
+/// Returns the length of each run of readings that are late or follow an absence. The last run ends
+/// with the last reading, and can be empty.
+fn count_successive_misses(readings: &[Reading; CLOSE_COUNT]) -> Vec<usize> {
+    let is_miss = |close: usize| match readings[close] {
+        Reading::Punctual => Some(readings[..close].last() == Some(&Reading::Absent)),
+        Reading::Late => Some(true),
+        Reading::Absent => None,
     };
-    (0..CLOSE_COUNT).filter(is_miss).count()
+    let misses = Vec::from_iter((0..CLOSE_COUNT).filter_map(is_miss));
+    misses.split(|is_miss| !is_miss).map(<[_]>::len).collect()
 }
 
 impl State {
@@ -88,14 +90,14 @@ impl State {
     }
 
     pub fn has_repeated_miss(&self) -> bool {
-        self.statements.readings.iter().any(|own| count_misses(own) > 1)
+        self.statements.readings.iter().flat_map(count_successive_misses).any(|count| count > 1)
     }
 
-    /// Returns whether each validator is punctual at the last close, or late after an earlier miss.
+    /// Returns whether each validator is punctual at the last close, or late directly after a miss.
     pub fn has_settled(&self) -> bool {
         self.statements.readings.iter().all(|own| match own[CLOSE_COUNT - 1] {
             Reading::Punctual => true,
-            Reading::Late => count_misses(own) > 1,
+            Reading::Late => count_successive_misses(own).pop() > Some(1),
             Reading::Absent => false,
         })
     }
