@@ -271,9 +271,11 @@ impl AuctionChecker {
             return;
         }
         // Whatever the faults, the result must not confirm a validator whose timely bid is missed.
+        // If the creation was refused, the close at its cutoff is that of another auction.
         let confirmed_acceptance =
             acceptances.flat_map(iter_cases).find(|&(auction, validator, _)| {
-                self.cutoffs[&auction.cutoff].confirms_validator(validator)
+                auction.is_created()
+                    && self.cutoffs[&auction.cutoff].confirms_validator(validator)
                     && clocks.are_sources_accurate_at(auction.cutoff)
             });
         let timely_arrival = confirmed_acceptance.or_else(|| {

@@ -29,6 +29,29 @@ fn late_bid_accepted_by_the_safe_lead_violates_timely_inclusion() {
 }
 
 #[test]
+fn close_of_another_auction_confirms_no_bid_of_a_refused_one() {
+    for (has_outage, expected) in [(true, &[][..]), (false, VIOLATED)] {
+        let mut history = History::new();
+        history.commit_until(3150);
+        let announcement = Purpose::Announcement { auction: 0 };
+        history.certify(announcement, 2500, TransactionResult::InvalidAuctionTimes);
+        if has_outage {
+            history.inject(2560, FaultEvent::Pause(create_mask(&[1, 2])));
+            history.inject(2600, FaultEvent::Resume(create_mask(&[1, 2])));
+        }
+        history.commit_until(4500);
+        history.add_probe(300, TransactionResult::UnknownAuction);
+        let closing = Observation::AuctionClosed {
+            cutoff_ms: GENESIS_TIME_MS.add_ms(CUTOFF_MS),
+            status: CloseStatus::Complete,
+            unconfirmed: ValidatorMask::EMPTY,
+        };
+        history.observe(4700, 0, closing);
+        history.assert_violations(expected);
+    }
+}
+
+#[test]
 fn arrival_at_a_standby_obliges_it_only_if_it_accepts_the_bid() {
     for (is_accepted, expected) in [(false, &[][..]), (true, VIOLATED)] {
         let mut history = History::new();
