@@ -1,6 +1,6 @@
 //! `simulate --seeds`: one child process per seed, so that a panic fails only that seed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::ops::Range;
 use std::path::Path;
@@ -19,8 +19,8 @@ const PROGRESS_SEED_COUNT: u64 = 1000;
 struct Summary {
     seed_count: u64,
     failure_count: u64,
-    /// The part of `failure_count` that has only recoveries with successive Byzantine leaders.
-    successive_leader_count: u64,
+    /// How many seeds fail each combination of checks.
+    counts_by_class: BTreeMap<String, u64>,
     /// The `recovery_net_max_ms` of each seed that has one, with that seed.
     recoveries_ms: Vec<(u64, u64)>,
 }
@@ -39,15 +39,10 @@ impl Summary {
                  p99.9 {p999}, max {max} (seed {seed})"
             )?;
         }
-        let Self { failure_count, seed_count, successive_leader_count, .. } = *self;
-        if successive_leader_count > 0 {
-            writeln!(
-                output,
-                "{successive_leader_count} seeds failed only in recoveries with two or more \
-                 Byzantine leaders in a row, and {} otherwise",
-                failure_count - successive_leader_count
-            )?;
+        for (class, count) in &self.counts_by_class {
+            writeln!(output, "{count:>6} {class}")?;
         }
+        let Self { failure_count, seed_count, .. } = *self;
         Ok(writeln!(output, "{failure_count} of {seed_count} seeds failed")?)
     }
 }
@@ -77,7 +72,7 @@ pub fn simulate_seeds(scenario: &Path, seeds: Range<u64>) -> Result<bool> {
         }
         if !output.status.success() {
             summary.failure_count += 1;
-            summary.successive_leader_count += u64::from(has_only_successive_leaders(&report));
+            *summary.counts_by_class.entry(classify_failure(&report)).or_default() += 1;
             let errors = String::from_utf8_lossy(&output.stderr).trim().replace('\n', " ");
             let cause = find_cause(&report).unwrap_or(format!("{}: {errors}", output.status));
             writeln!(std::io::stdout(), "seed {seed}: {cause}")?;
@@ -90,11 +85,20 @@ pub fn simulate_seeds(scenario: &Path, seeds: Range<u64>) -> Result<bool> {
     Ok(summary.into_inner().expect("no holder of the lock panics").failure_count == 0)
 }
 
-fn has_only_successive_leaders(report: &Value) -> bool {
+/// Names every check that a report fails. A process that panics has no report.
+fn classify_failure(report: &Value) -> String {
     let violations = report["violations"].as_array().into_iter().flatten();
-    let details = violations.filter_map(|violation| violation["detail"].as_str());
-    let noted_count = details.filter(|it| it.ends_with(Guarantee::SUCCESSIVE_LEADERS_NOTE)).count();
-    report["violation_count"] == noted_count && report["failures"][0].is_null()
+    let get_name = |violation: &Value| {
+        let has_successive_liars =
+            violation["detail"].as_str()?.ends_with(Guarantee::SUCCESSIVE_LEADERS_NOTE);
+        let note = if has_successive_liars { Guarantee::SUCCESSIVE_LEADERS_NOTE } else { "" };
+        Some(format!("{}{note}", violation["guarantee"].as_str()?))
+    };
+    let mut names = Vec::from_iter(BTreeSet::from_iter(violations.filter_map(get_name)));
+    if names.is_empty() || !report["failures"][0].is_null() {
+        names.push("a missed expectation or a panic".to_owned());
+    }
+    names.join(" + ")
 }
 
 fn find_cause(report: &Value) -> Option<String> {
@@ -105,4 +109,35 @@ fn find_cause(report: &Value) -> Option<String> {
     }
     let failure = report["failures"][0].as_str().map(|failure| format!("failure: {failure}"));
     causes.into_values().chain(failure).reduce(|all, cause| format!("{all}; {cause}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_class_names_every_failed_check() {
+        let detail = format!("too slow{}", Guarantee::SUCCESSIVE_LEADERS_NOTE);
+        let noted = json!({ "guarantee": "recovery", "detail": detail });
+        let other = json!({ "guarantee": "recovery", "detail": "too slow" });
+        for (report, expected) in [
+            (
+                json!({ "violations": [noted, noted] }),
+                "recovery, with successive Byzantine leaders",
+            ),
+            (
+                json!({ "violations": [noted, other] }),
+                "recovery + recovery, with successive Byzantine leaders",
+            ),
+            (
+                json!({ "violations": [other], "failures": ["lag"] }),
+                "recovery + a missed expectation or a panic",
+            ),
+            (Value::Null, "a missed expectation or a panic"),
+        ] {
+            assert_eq!(classify_failure(&report), expected);
+        }
+    }
 }
