@@ -142,7 +142,6 @@ fn the_cutoff_rule_holds() {
 }
 
 #[test]
-#[ignore = "takes as long as the search with equal stakes"]
 fn the_cutoff_rule_holds_with_uneven_stakes() {
     check_properties(UNEVEN_STAKES);
 }
