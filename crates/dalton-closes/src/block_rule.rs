@@ -31,15 +31,16 @@
 //!
 //! If an outage passes a cutoff, only a *pinned* close from before the outage can take its bids:
 //!
-//! 6. If the median is before the next cutoff close, rule 1 ignores the windows of the votes from that
-//!    close on. If there is one, the certificate must cover every close up to the median.
+//! 6. If the median is before the next cutoff close, and more than `f` stake has signed a [`VotePin`] for
+//!    that close or a later one, rule 1 ignores the windows of the votes from that close on. If there is
+//!    such a vote, the certificate must cover every close up to the median.
 
 pub use dalton_types::Derivation;
 use dalton_types::replica::schedule::Schedule;
 pub use dalton_types::replica::schedule::iter_cutoff_closes;
 use dalton_types::{
     BlockVotes, ChainContext, MAX_CUTOFF_CERTIFICATES_PER_BLOCK, RulesVersion, Skip,
-    SkipCertificate, TimeReading, TimeVoteSet, Timestamp, ValidatorMask,
+    SkipCertificate, TimeReading, TimeVoteSet, Timestamp, ValidatorMask, VotePin,
 };
 
 use crate::timing::READING_WINDOW_MS;
@@ -89,7 +90,7 @@ pub(crate) fn is_punctual(reading: &TimeReading) -> bool {
 /// share no instant. `find_next_cutoff` answers from the parent's state.
 pub fn find_required_skip_ms(
     context: &ChainContext,
-    quorum: &TimeVoteSet,
+    (quorum, pins): (&TimeVoteSet, &[VotePin]),
     parent_time_ms: Timestamp,
     find_next_cutoff: impl Fn(Timestamp) -> Option<Timestamp>,
 ) -> Option<Timestamp> {
@@ -105,7 +106,7 @@ pub fn find_required_skip_ms(
         let cutoff_close_ms =
             iter_cutoff_closes(parent_time_ms, Timestamp(u64::MAX), find_next_cutoff)
                 .next()
-                .filter(|&close_ms| median_ms < close_ms)?;
+                .filter(|&it| median_ms < it && VotePin::have_witness(context, pins, it))?;
         find_required_ms(cutoff_close_ms.subtract_ms(1)).and(Some(median_ms))
     })
 }
@@ -135,12 +136,11 @@ fn meets_close_rule(
     parent_time_ms: Timestamp,
     find_next_cutoff: impl Fn(Timestamp) -> Option<Timestamp>,
 ) -> bool {
-    find_required_skip_ms(context, &votes.quorum, parent_time_ms, &find_next_cutoff).is_some_and(
-        |last_ms| {
+    find_required_skip_ms(context, (&votes.quorum, &votes.pins), parent_time_ms, &find_next_cutoff)
+        .is_some_and(|last_ms| {
             let skips = votes.skip_certificate.0.iter();
             cover_closes(context, skips, (parent_time_ms, last_ms), find_next_cutoff).1 > last_ms
-        },
-    )
+        })
 }
 
 /// Returns the close whose certificate must follow the first `count` of `votes`, if one must.

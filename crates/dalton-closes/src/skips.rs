@@ -11,7 +11,10 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::replica::{ChainView, Timer, log_invalid_message};
-use dalton_types::{ChainContext, Skip, SkippedCloses, Timestamp, ValidatorIndex, ValidatorMask};
+use dalton_types::{
+    ChainContext, Skip, SkippedCloses, TimeVoteError, Timestamp, ValidatorIndex, ValidatorMask,
+    VotePin,
+};
 
 use crate::time_voter::TimeVoter;
 use crate::timing::READING_WINDOW_MS;
@@ -24,8 +27,7 @@ const MAX_SKIPS_PER_LIST: usize = 32;
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SkipList {
     pub skips: Vec<Skip>,
-    /// The last cutoff close before which the sender has pinned its votes.
-    pub pinned_until_ms: Timestamp,
+    pub pin: Option<VotePin>,
 }
 
 #[derive(Debug, Default)]
@@ -46,18 +48,21 @@ impl SkipTable {
 
     /// Drops the skips of retired keys.
     pub fn set_context(&mut self, context: &ChainContext) {
-        self.lists.retain(|_, list| Skip::verify_all(context, &list.skips).is_ok());
+        self.lists.retain(|_, list| verify_signatures(context, &list.skips, list.pin).is_ok());
     }
 
     pub fn handle_list(&mut self, env: &mut Environment, sender: ValidatorIndex, list: SkipList) {
         if list.skips.len() > MAX_SKIPS_PER_LIST
             || list.skips.iter().any(|skip| skip.validator != sender)
+            || list.pin.is_some_and(|pin| pin.validator != sender)
         {
             return log_invalid_message(sender, "skips is too long or names another validator");
         }
         let known = self.lists.entry(sender).or_default();
         let new_skips = list.skips.iter().filter(|skip| !known.skips.contains(skip));
-        match Skip::verify_all(&env.identity.context, &Vec::from_iter(new_skips.copied())) {
+        let new_pin = list.pin.filter(|_| list.pin != known.pin);
+        match verify_signatures(&env.identity.context, &Vec::from_iter(new_skips.copied()), new_pin)
+        {
             Ok(()) => *known = list,
             Err(error) => return log_invalid_message(sender, error),
         }
@@ -104,10 +109,13 @@ impl SkipTable {
             })
         };
         let skips = starts_ms.zip(ends_ms).filter_map(get_skip).take(MAX_SKIPS_PER_LIST).collect();
-        let list = SkipList { skips, pinned_until_ms: voter.get_pinned_until() };
-        if list.pinned_until_ms != own.pinned_until_ms
-            || list.skips.iter().any(|skip| !own.skips.contains(skip))
-        {
+        let pin = Some(voter.get_pinned_until()).filter(|&it| it > Timestamp(0)).map(|until_ms| {
+            own.pin.filter(|pin| pin.until_ms == until_ms).unwrap_or_else(|| {
+                VotePin::sign(&identity.context, identity.signer.as_ref(), identity.index, until_ms)
+            })
+        });
+        let list = SkipList { skips, pin };
+        if list.pin != own.pin || list.skips.iter().any(|skip| !own.skips.contains(skip)) {
             env.outbox.broadcast_message(Message::Close(CloseMessage::Skips(list.clone())));
             env.timers.schedule(Timer::Propose, env.now.monotonic);
         }
@@ -137,14 +145,19 @@ impl SkipTable {
         voter.iter_closes().filter(has_failed).collect()
     }
 
-    /// Returns the time before which more than `f` stake has pinned its votes.
-    pub fn find_pinned_until(&self, env: &Environment) -> Timestamp {
-        let validators = &env.identity.context.validators;
-        let times_ms = (validators.iter_indexes())
-            .map(|index| (index, self.lists.get(&index).map(|list| list.pinned_until_ms)));
-        let time_ms = validators.find_weighted_quantile(times_ms, validators.get_quorum_stake());
-        time_ms.flatten().unwrap_or_default()
+    /// Returns the pins of the cutoff closes after `time_ms`, in ascending order of validator.
+    pub fn list_pins(&self, time_ms: Timestamp) -> Vec<VotePin> {
+        self.lists.values().filter_map(|list| list.pin).filter(|it| it.until_ms > time_ms).collect()
     }
+}
+
+fn verify_signatures(
+    context: &ChainContext,
+    skips: &[Skip],
+    pin: Option<VotePin>,
+) -> Result<(), TimeVoteError> {
+    Skip::verify_all(context, skips)?;
+    VotePin::verify_all(context, pin.as_slice())
 }
 
 #[cfg(test)]
@@ -186,7 +199,14 @@ mod tests {
         let mut forged = sign_list(&harness, 1, &[[150, 150]]);
         forged.skips[0].closes.last_ms = get_time(300);
         let oversized = sign_list(&harness, 1, &[[150, 150]; MAX_SKIPS_PER_LIST + 1]);
-        for list in [forged, sign_list(&harness, 2, &[[150, 150]]), oversized] {
+        let [forged_pin, foreign_pin] = [1, 2].map(|signer| {
+            let key = &harness.keys.validator_keys[2];
+            let pin =
+                VotePin::sign(&harness.keys.context, key, ValidatorIndex(signer), get_time(375));
+            SkipList { pin: Some(pin), ..sign_list(&harness, 1, &[[150, 150]]) }
+        });
+        let foreign = sign_list(&harness, 2, &[[150, 150]]);
+        for list in [forged, foreign, oversized, forged_pin, foreign_pin] {
             table.handle_list(&mut harness.env, ValidatorIndex(1), list);
             assert_eq!(table.iter_skips().count(), 0);
         }

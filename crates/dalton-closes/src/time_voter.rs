@@ -61,16 +61,20 @@ impl TimeVoter {
     }
 
     /// Checks the cutoffs that have passed since the last call.
-    /// `find_bid_cutoff` returns the last cutoff in a period for which a bid is uncommitted.
+    /// `find_bid_cutoff` returns the last cutoff in a period for which one of some batches has a bid.
     pub fn pin_votes(
         &mut self,
         now_ms: Timestamp,
-        find_bid_cutoff: impl FnOnce(RangeInclusive<Timestamp>) -> Option<Timestamp>,
+        find_bid_cutoff: impl FnOnce(
+            RangeInclusive<Timestamp>,
+            &mut dyn Iterator<Item = &BatchId>,
+        ) -> Option<Timestamp>,
     ) {
         let reviewed_ms = std::mem::replace(&mut self.reviewed_time_ms, now_ms);
         let cutoff_ms = self.iter_closes().next().and_then(|first_close_ms| {
             let after_ms = reviewed_ms.max(first_close_ms.add_ms(CUTOFF_GUARD_MS));
-            find_bid_cutoff(after_ms.add_ms(1)..=now_ms)
+            let votes = self.skipped.values().chain(&self.retained);
+            find_bid_cutoff(after_ms.add_ms(1)..=now_ms, &mut votes.flat_map(|vote| &vote.batches))
         });
         if let Some(cutoff_ms) = cutoff_ms {
             self.pinned_until_ms = cutoff_ms.subtract_ms(CUTOFF_GUARD_MS);
@@ -183,11 +187,11 @@ mod tests {
     fn skipped_votes_before_a_cutoff_with_bids_are_resent_until_a_commit_passes_them() {
         let closes_ms = [150, 300, 450, 600, 750];
         let mut voter = create_voter(&Harness::new(4), &closes_ms);
-        let find_bid_cutoff =
-            |period_ms: RangeInclusive<_>| Some(get_time(400)).filter(|it| period_ms.contains(it));
         for (now_ms, expected) in [(399, Timestamp(0)), (500, get_time(375)), (550, get_time(375))]
         {
-            voter.pin_votes(get_time(now_ms), find_bid_cutoff);
+            voter.pin_votes(get_time(now_ms), |period_ms, _| {
+                Some(get_time(400)).filter(|it| period_ms.contains(it))
+            });
             assert_eq!(voter.get_pinned_until(), expected);
         }
         voter.skip_closes(&closes_ms.map(get_time));

@@ -6,7 +6,7 @@ use dalton_types::testing::TestChain;
 use dalton_types::{
     BatchId, BlockVotes, Digest, Height, MAX_SKIPS_PER_CERTIFICATE, OwnerBudgets, RulesVersion,
     Signature, Skip, SkipCertificate, SkippedCloses, TimeReading, TimeVote, TimeVoteSet, Timestamp,
-    ValidatorIndex,
+    ValidatorIndex, VotePin,
 };
 use proptest::prelude::*;
 
@@ -201,6 +201,37 @@ fn a_forged_or_oversized_skip_certificate_is_rejected() {
                 .verify(&chain.context)
                 .is_err()
         );
+    }
+}
+
+#[test]
+fn later_votes_complete_a_skipped_close_only_with_pins_of_more_than_f_stake() {
+    let (chain, cutoff_close_ms) = (TestChain::new(&[1; 4], 1), CLOSE_MS + 3000);
+    let [early, late] = [CLOSE_MS, CLOSE_MS + 6000]
+        .map(|close_ms| chain.sign_time_votes(Timestamp(close_ms - 25), Timestamp(close_ms), &[]));
+    let quorum = TimeVoteSet::pack([&early[0], &early[1], &late[2]]);
+    let find_cutoff = |after_ms| Some(Timestamp(cutoff_close_ms + 25)).filter(|&it| it > after_ms);
+    // Each pin is its named signer, the index of its key, and how long before the cutoff close it ends.
+    for (pins, expected) in [
+        (&[(0, 0, 0), (1, 1, 0)][..], true),
+        (&[], false),
+        (&[(0, 0, 0)], false),
+        (&[(0, 0, 0), (0, 0, 0)], false),
+        (&[(0, 0, 0), (1, 0, 0)], false),
+        (&[(0, 0, 0), (1, 1, 1)], false),
+    ] {
+        let sign_pin = |&(signer, key_index, lead_ms): &(u16, usize, u64)| {
+            let (key, until_ms) = (&chain.validator_keys[key_index], cutoff_close_ms - lead_ms);
+            VotePin::sign(&chain.context, key, ValidatorIndex(signer), Timestamp(until_ms))
+        };
+        let votes = BlockVotes {
+            skip_certificate: sign_skips(&chain, &[(2, 0, 39), (3, 0, 39)]),
+            pins: pins.iter().map(sign_pin).collect(),
+            ..quorum.clone().into()
+        };
+        let is_valid = votes.verify(&chain.context).is_ok()
+            && can_follow_parent(&chain.context, &votes, Timestamp(PARENT_MS), find_cutoff);
+        assert_eq!(is_valid, expected, "{pins:?}");
     }
 }
 

@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::{
     ChainContext, ChainRecovery, CutoffCertificate, CutoffClose, Digest, SkipCertificate,
-    TimeReading, TimeVoteError, TimeVoteSet, Timestamp, encode,
+    TimeReading, TimeVoteError, TimeVoteSet, Timestamp, VotePin, encode,
 };
 
 /// A block that passes more cutoff closes than this misses the later ones without a certificate.
@@ -61,6 +61,8 @@ pub struct BlockVotes {
     pub cutoff_certificates: Vec<CutoffCertificate>,
     /// For the closes between the parent and the quorum's windows. Empty before version 4.
     pub skip_certificate: SkipCertificate,
+    /// For a quorum whose windows share no instant. Empty before version 4.
+    pub pins: Vec<VotePin>,
     /// Set in a recovery block, which has no votes and no certificates.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub recovery: Option<Box<ChainRecovery>>,
@@ -88,6 +90,7 @@ impl BlockVotes {
     pub fn verify(&self, context: &ChainContext) -> Result<(), TimeVoteError> {
         self.quorum.verify_quorum(context)?;
         self.skip_certificate.verify(context)?;
+        VotePin::verify_all(context, &self.pins)?;
         let certificates = &self.cutoff_certificates;
         let is_ordered = certificates.is_sorted_by(|earlier, later| {
             earlier.close_ms < later.close_ms && !earlier.has_block(context, self.rules_version)
@@ -155,7 +158,8 @@ impl From<ChainRecovery> for BlockVotes {
 
 impl BorshSerialize for BlockVotes {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { rules_version, quorum, cutoff_certificates, skip_certificate, recovery } = self;
+        let Self { rules_version, quorum, cutoff_certificates, skip_certificate, pins, recovery } =
+            self;
         if let Some(recovery) = recovery {
             return BorshSerialize::serialize(&(RECOVERY_TAG, rules_version, recovery), writer);
         }
@@ -163,7 +167,9 @@ impl BorshSerialize for BlockVotes {
         match rules_version {
             RulesVersion::V1 => BorshSerialize::serialize(quorum, writer),
             RulesVersion::V2 | RulesVersion::V3 => BorshSerialize::serialize(&tagged, writer),
-            RulesVersion::V4 => BorshSerialize::serialize(&(tagged, skip_certificate), writer),
+            RulesVersion::V4 => {
+                BorshSerialize::serialize(&(tagged, skip_certificate, pins), writer)
+            }
         }
     }
 }
@@ -188,10 +194,17 @@ impl BorshDeserialize for BlockVotes {
         if rules_version == RulesVersion::V1 {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "rules version 1 has no tag"));
         }
-        let skip_certificate = match rules_version >= RulesVersion::V4 {
-            true => SkipCertificate::deserialize_reader(reader)?,
-            false => SkipCertificate::default(),
+        let (skip_certificate, pins) = match rules_version >= RulesVersion::V4 {
+            true => BorshDeserialize::deserialize_reader(reader)?,
+            false => Default::default(),
         };
-        Ok(Self { rules_version, quorum, cutoff_certificates, skip_certificate, recovery: None })
+        Ok(Self {
+            rules_version,
+            quorum,
+            cutoff_certificates,
+            skip_certificate,
+            pins,
+            recovery: None,
+        })
     }
 }

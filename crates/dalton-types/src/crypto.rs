@@ -77,6 +77,7 @@ pub enum Domain {
     MissingBatches,
     Chunk,
     Skip,
+    Pin,
     /// An owner's approval of a [`crate::OperationProposal`].
     Proposal,
     RetiredKey,
@@ -103,6 +104,7 @@ impl Domain {
             Self::MissingBatches => b"dalton/1/miss",
             Self::Chunk => b"dalton/1/chunk",
             Self::Skip => b"dalton/1/skip",
+            Self::Pin => b"dalton/1/pin",
             Self::Proposal => b"dalton/1/owner",
             Self::RetiredKey => b"dalton/1/exit",
             Self::RecoveryReport => b"dalton/1/disk",

@@ -59,6 +59,7 @@ mod transaction;
 mod validator_mask;
 mod validator_set;
 mod vote;
+mod vote_pin;
 
 pub use account_keys::*;
 pub use address::*;
@@ -111,3 +112,4 @@ pub use transaction::*;
 pub use validator_mask::*;
 pub use validator_set::*;
 pub use vote::*;
+pub use vote_pin::*;

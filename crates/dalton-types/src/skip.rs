@@ -50,15 +50,20 @@ impl Skip {
     }
 
     pub fn verify_all(context: &ChainContext, skips: &[Self]) -> Result<(), QuorumError> {
-        let create_check = |skip: &Self| {
-            context
-                .create_check(skip.validator, &skip.closes, skip.signature)
-                .ok_or(QuorumError::UnknownSigner(skip.validator))
-        };
-        let checks = skips.iter().map(create_check).collect::<Result<Vec<_>, _>>()?;
-        let are_authentic = checks.is_empty() || context.scheme.verify_all(&checks);
-        are_authentic.then_some(()).ok_or(QuorumError::InvalidSignature)
+        verify_statements(context, skips.iter().map(|it| (it.validator, it.closes, it.signature)))
     }
+}
+
+pub(crate) fn verify_statements<M: Signable>(
+    context: &ChainContext,
+    statements: impl Iterator<Item = (ValidatorIndex, M, Signature)>,
+) -> Result<(), QuorumError> {
+    let create_check = |(signer, content, signature)| {
+        context.create_check(signer, &content, signature).ok_or(QuorumError::UnknownSigner(signer))
+    };
+    let checks = statements.map(create_check).collect::<Result<Vec<_>, _>>()?;
+    let are_authentic = checks.is_empty() || context.scheme.verify_all(&checks);
+    are_authentic.then_some(()).ok_or(QuorumError::InvalidSignature)
 }
 
 /// It *covers* each close that the skips of more than `f` stake contain, and so an honest one.

@@ -127,6 +127,8 @@ pub enum TimeVoteError {
     InvalidQuorum(#[from] QuorumError),
     #[error("a skip certificate has {0} skips; the limit is {MAX_SKIPS_PER_CERTIFICATE}")]
     TooManySkips(usize),
+    #[error("the pins are not in strictly ascending order of validator")]
+    UnorderedPins,
     #[error("a cutoff certificate is out of order, after the median or beyond the limit")]
     MisplacedCutoffCertificate,
     #[error("the cutoff certificate for close {0} is malformed")]

@@ -29,7 +29,7 @@ from ..formats.requests import (
     TransactionQuery,
 )
 from ..formats.responses import Archives, Block, Committed, Contents, Failed, Pending, Reply, Status
-from ..formats.skips import verify_skip
+from ..formats.skips import verify_pin, verify_skip
 from ..formats.statements import (
     AccountStatement,
     AuctionStatement,
@@ -150,6 +150,8 @@ def check_median_time(evidence: Evidence) -> Verdict:
             verify_time_votes(genesis, vote_set.quorum)
             for skip in vote_set.skips:
                 verify_skip(genesis, skip)
+            for pin in vote_set.pins:
+                verify_pin(genesis, pin)
             for certificate in vote_set.cutoff_certificates:
                 hashes = genesis.configuration_hashes
                 require_condition(header.configuration_hash in hashes, "unknown configuration")

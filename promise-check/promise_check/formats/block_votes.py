@@ -6,7 +6,7 @@ from functools import partial
 from .borsh import Reader
 from .cutoff_certificates import CutoffCertificate, is_close_missed, read_cutoff_certificate
 from .genesis import Genesis
-from .skips import Skip, read_skip
+from .skips import Skip, VotePin, read_pin, read_skip
 from .time_votes import TimeVoteSet, compute_median_ms, find_quantile_ms, read_time_vote_set
 
 VERSION_TAG = b"\xff\xff\xff\xff"
@@ -27,6 +27,7 @@ class BlockVotes:
     quorum: TimeVoteSet
     cutoff_certificates: tuple[CutoffCertificate, ...]
     skips: tuple[Skip, ...] = ()
+    pins: tuple[VotePin, ...] = ()
     recovery: Recovery | None = None
 
 
@@ -44,7 +45,7 @@ def read_block_votes(reader: Reader) -> BlockVotes:
     if reader.data.startswith(RECOVERY_TAG, start):
         reader.read_array(len(RECOVERY_TAG) + 1)
         recovery, no_votes = read_recovery(reader), read_time_vote_set(Reader(bytes(8)))
-        return BlockVotes(reader.data[start : reader.offset], no_votes, (), (), recovery)
+        return BlockVotes(reader.data[start : reader.offset], no_votes, (), recovery=recovery)
     rules_version = 1
     if reader.data.startswith(VERSION_TAG, start):
         rules_version = reader.read_array(len(VERSION_TAG) + 1)[-1]
@@ -52,7 +53,8 @@ def read_block_votes(reader: Reader) -> BlockVotes:
     read_certificate = partial(read_cutoff_certificate, rules_version=rules_version)
     certificates = reader.read_list(read_certificate) if rules_version >= 2 else ()
     skips = reader.read_list(read_skip) if rules_version >= 4 else ()
-    return BlockVotes(reader.data[start : reader.offset], quorum, certificates, skips)
+    pins = reader.read_list(read_pin) if rules_version >= 4 else ()
+    return BlockVotes(reader.data[start : reader.offset], quorum, certificates, skips, pins)
 
 
 def compute_block_time_ms(genesis: Genesis, votes: BlockVotes) -> int:

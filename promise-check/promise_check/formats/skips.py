@@ -1,4 +1,4 @@
-"""The signed ranges of closes that a block passes without a quorum."""
+"""The signed ranges of closes that a block passes without a quorum, and its pins."""
 
 import struct
 from dataclasses import dataclass
@@ -13,6 +13,21 @@ class Skip:
     first_ms: int
     last_ms: int
     signature: bytes
+
+
+@dataclass(frozen=True)
+class VotePin:
+    validator: int
+    until_ms: int
+    signature: bytes
+
+
+def read_pin(reader: Reader) -> VotePin:
+    return VotePin(reader.read_integer(2), reader.read_integer(8), reader.read_array(64))
+
+
+def verify_pin(genesis: Genesis, pin: VotePin) -> None:
+    genesis.verify_signature(pin.validator, "pin", struct.pack("<Q", pin.until_ms), pin.signature)
 
 
 def read_skip(reader: Reader) -> Skip:

@@ -1,7 +1,10 @@
 //! The interface to the proposer.
 
 use dalton_types::replica::{BatchLookup, BatchSource, ChainView, OwnedEnvironment};
-use dalton_types::{BatchId, BlockHeader, Derivation, Height, TimeVoteSet, ValidatorIndex};
+use dalton_types::{
+    BatchId, BlockHeader, ChainContext, Derivation, Height, TimeVoteSet, Transaction,
+    ValidatorIndex,
+};
 
 use super::BatchExchange;
 use crate::Message;
@@ -14,6 +17,11 @@ impl BatchLookup for BatchExchange {
 
     fn is_batch_held(&self, id: &BatchId) -> bool {
         self.pool.get_batch(id).is_some()
+    }
+
+    fn list_transactions(&self, context: &ChainContext, id: &BatchId) -> &[Transaction] {
+        let decoded = self.pool.get_batch(id).map(|pooled| pooled.load_decoded(context.chain_id));
+        decoded.and_then(|batch| batch.transactions.as_deref()).unwrap_or_default()
     }
 
     fn is_known_batch(&self, id: &BatchId) -> bool {

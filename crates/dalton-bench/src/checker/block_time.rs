@@ -3,12 +3,13 @@
 //! A block is judged at its first honest commit, against the honest votes cast until then: a
 //! later vote was not among the leader's choices.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 use dalton_types::{
-    CUTOFF_GUARD_MS, CloseStatus, Height, TimeReading, Timestamp, ValidatorIndex, ValidatorMask,
+    BlockEntry, CUTOFF_GUARD_MS, CloseStatus, Height, TimeReading, Timestamp, TransactionResult,
+    ValidatorIndex, ValidatorMask,
 };
 
 use super::Context;
@@ -54,6 +55,14 @@ struct LateBlock {
     period: Range<ReferenceTime>,
 }
 
+/// A block before a cutoff that misses the median of all honest readings, and meets that of its close.
+struct MinorityBlock {
+    height: Height,
+    time_ms: Timestamp,
+    period: Range<ReferenceTime>,
+    detail: String,
+}
+
 pub(super) struct BlockTimeChecker {
     /// Per validator, the votes that no committed block has passed.
     votes: Vec<VecDeque<ObservedVote>>,
@@ -66,6 +75,11 @@ pub(super) struct BlockTimeChecker {
     late_blocks: Vec<LateBlock>,
     /// The cutoffs whose blocks were judged by the readings of a minority of the honest stake.
     minority_cutoffs_ms: Vec<Timestamp>,
+    /// Each is a violation unless it counts a bid, and the next cutoff has no block that could.
+    minority_blocks: Vec<MinorityBlock>,
+    heights_with_bids: BTreeSet<Height>,
+    /// By cutoff.
+    close_statuses: BTreeMap<Timestamp, CloseStatus>,
     /// Until then the validators are still connecting, each at its own time.
     first_commit_at: Option<ReferenceTime>,
 }
@@ -81,6 +95,9 @@ impl BlockTimeChecker {
             time_span_ms: 0,
             late_blocks: Vec::new(),
             minority_cutoffs_ms: Vec::new(),
+            minority_blocks: Vec::new(),
+            heights_with_bids: BTreeSet::new(),
+            close_statuses: BTreeMap::new(),
             first_commit_at: None,
         }
     }
@@ -98,6 +115,12 @@ impl BlockTimeChecker {
 
     pub(super) fn add_resumption(&mut self, at: ReferenceTime, validators: ValidatorMask) {
         validators.iter_indexes().for_each(|index| self.resumed_at[index.to_usize()] = at);
+    }
+
+    pub(super) fn add_entries(&mut self, height: Height, entries: &[BlockEntry]) {
+        if entries.iter().any(|entry| entry.result == TransactionResult::BidInTime) {
+            self.heights_with_bids.insert(height);
+        }
     }
 
     /// Returns `None` if no honest validator signed a timestamp for the block.
@@ -144,7 +167,14 @@ impl BlockTimeChecker {
             let replaced = self.votes[vote.reading.validator.to_usize()].iter().rfind(is_for_block);
             replaced.filter(|_| vote.reading.close_ms > time_ms).unwrap_or(vote).read_at
         })?;
-        let median_read_at = self.find_minority_median(plan, commit).unwrap_or(median_read_at);
+        let cutoff_close_ms =
+            commit.cutoff_close_ms.filter(|close_ms| time_ms < close_ms.add_ms(CUTOFF_GUARD_MS));
+        let minority_read_at = cutoff_close_ms.and_then(|close_ms| {
+            let read_at = self.find_minority_median(plan, commit, close_ms)?;
+            self.minority_cutoffs_ms.push(close_ms.add_ms(CUTOFF_GUARD_MS));
+            Some(read_at)
+        });
+        let median_read_at = minority_read_at.unwrap_or(median_read_at);
         if find_median(plan, votes.iter(), get_close)? > time_ms && votes.iter().any(is_for_cutoff)
         {
             votes.retain(is_for_cutoff);
@@ -197,16 +227,25 @@ impl BlockTimeChecker {
         let is_judged = are_sources_accurate && has_started;
         report.cases.add_case(Guarantee::MedianAccuracy, is_judged);
         if median_error_ms.abs() > MAX_TIME_ERROR_MS && is_judged {
-            let is_cutoff_block = (commit.cutoff_close_ms)
-                .is_some_and(|close_ms| time_ms < close_ms.add_ms(CUTOFF_GUARD_MS));
-            let kind = if is_cutoff_block { "cutoff block" } else { "block" };
-            let detail = format_args!(
+            let kind = if cutoff_close_ms.is_some() { "cutoff block" } else { "block" };
+            let detail = format!(
                 "the time of {kind} {height} is {median_error_ms:.1} ms from the median honest clock \
                  reading"
             );
             let period = time.min(median_read_at)..time.max(median_read_at);
             self.log_readings(commit);
-            report.add_timing_violation(Guarantee::MedianAccuracy, period, detail);
+            let is_minority_median = (self.votes.iter().flatten().find(is_for_block))
+                .and_then(|vote| self.find_minority_median(plan, commit, vote.reading.close_ms))
+                .is_some_and(|read_at| time.get_ms_since(read_at).abs() <= MAX_TIME_ERROR_MS);
+            if is_minority_median {
+                self.minority_blocks.push(MinorityBlock { height, time_ms, period, detail });
+            } else {
+                report.add_timing_violation(
+                    Guarantee::MedianAccuracy,
+                    period,
+                    format_args!("{detail}"),
+                );
+            }
         }
 
         let previous_close_ms = self.previous_close_ms.replace(close_ms).unwrap_or(close_ms);
@@ -262,18 +301,18 @@ impl BlockTimeChecker {
         tracing::info!(%height, %time_ms, ?used, ?first, "a block misses the median reading");
     }
 
-    /// Returns the median of the honest cutoff votes, if `commit` is a cutoff's block for which at least
-    /// `S - 2f` stake voted, but at most half of the honest stake.
+    /// Returns the median of the honest punctual votes for `close_ms`, if `commit` has such votes of at least
+    /// `S - 2f` stake, but at most half of the honest stake has cast one.
     ///
-    /// `timely_inclusion` requires such a block, because `f` of the silent stake could be Byzantine. No
-    /// rule can then date it near the median of all honest readings: `journal/bug-minority-dates-blocks.md`.
+    /// `timely_inclusion` requires such a block if no later one can count a bid, because `f` of the silent
+    /// stake could be Byzantine. No rule can then date it near the median of all honest readings:
+    /// `journal/bug-minority-dates-blocks.md`.
     fn find_minority_median(
-        &mut self,
+        &self,
         plan: &Plan,
         commit: &CommitObservation,
+        close_ms: Timestamp,
     ) -> Option<ReferenceTime> {
-        let close_ms = commit.cutoff_close_ms?;
-        let cutoff_ms = close_ms.add_ms(CUTOFF_GUARD_MS);
         let readings = commit.readings.iter().filter(|reading| reading.is_cutoff_vote(close_ms));
         let voted_stake = plan.sum_stake(readings.map(|reading| reading.validator).collect()).0;
         let votes = (self.votes.iter())
@@ -281,22 +320,21 @@ impl BlockTimeChecker {
         let honest_stake =
             plan.sum_stake(votes.clone().map(|vote| vote.reading.validator).collect()).0;
         let total_stake = plan.sum_stake(plan.get_all()).0;
-        if commit.time_ms >= cutoff_ms
-            || voted_stake < total_stake - 2 * ((total_stake - 1) / 3)
+        if voted_stake < total_stake - 2 * ((total_stake - 1) / 3)
             || 2 * honest_stake > plan.sum_stake(plan.get_honest()).0
         {
             return None;
         }
-        self.minority_cutoffs_ms.push(cutoff_ms);
         find_median(plan, votes, |vote| vote.read_at)
     }
 
     pub(super) fn check_closing(
-        &self,
+        &mut self,
         context: &mut Context,
         cutoff_ms: Timestamp,
         status: CloseStatus,
     ) {
+        self.close_statuses.insert(cutoff_ms, status);
         if status == CloseStatus::Complete && self.minority_cutoffs_ms.contains(&cutoff_ms) {
             let detail = format_args!(
                 "the close of cutoff {cutoff_ms} is complete, but most honest stake did not vote at it"
@@ -307,6 +345,20 @@ impl BlockTimeChecker {
 
     pub(super) fn finish(&mut self, context: &mut Context) {
         let report = &mut context.report;
+        report.minority_block_count = self.minority_cutoffs_ms.len() as u64;
+        for MinorityBlock { height, time_ms, period, detail } in self.minority_blocks.drain(..) {
+            let next_status = self.close_statuses.range(time_ms.add_ms(1)..).next().map(|it| *it.1);
+            if self.heights_with_bids.contains(&height) && next_status == Some(CloseStatus::Missed)
+            {
+                report.minority_block_count += 1;
+            } else {
+                report.add_timing_violation(
+                    Guarantee::MedianAccuracy,
+                    period,
+                    format_args!("{detail}"),
+                );
+            }
+        }
         let judged_count = report.cases.get_count(Guarantee::BoundedInfluence).judged;
         let late_count = self.late_blocks.len() as u64;
         if late_count * BLOCKS_PER_LATE_BLOCK > judged_count

@@ -300,6 +300,7 @@ impl Checker {
     /// Adds a block as read back from an honest validator's store after the run. Pass each height
     /// once, in order, from height 1 to the highest that an honest validator holds.
     pub fn add_stored_block(&mut self, header: &BlockHeader, entries: &[BlockEntry]) {
+        self.block_time.add_entries(header.height, entries);
         self.chain.add_stored_header(&mut self.context, header);
         self.transactions.add_stored_block(&mut self.context, header, entries);
     }

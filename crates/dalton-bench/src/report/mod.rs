@@ -68,6 +68,7 @@ pub struct Report {
     pub injected_fault_count: u64,
     pub silent_validator_count: usize,
     pub untimely_block_count: u64,
+    pub minority_block_count: u64,
     pub stall_count: u64,
     pub stall_max_ms: Option<f64>,
     pub slow_sync_count: u64,

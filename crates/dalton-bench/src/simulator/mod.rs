@@ -72,7 +72,7 @@ struct Simulation<'a> {
 impl<'a> Simulation<'a> {
     fn new(plan: Arc<Plan>, observer: Observer<'a>) -> Self {
         let now = world::get_start_time(&plan);
-        tracing::info!(validators = ?plan.validators, "starting a simulation");
+        tracing::info!(validators = ?plan.validators, network = ?plan.scenario.network, "starting a simulation");
         let (world, accounts) = World::new(Arc::clone(&plan), now);
         let (shards, window_ms) = divide_into_shards(&world);
         let mut simulation = Self {

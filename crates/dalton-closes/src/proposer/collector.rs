@@ -6,7 +6,7 @@
 //! not make honest votes exceed it unless their owners sign two for a slot.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use dalton_types::{
@@ -135,8 +135,8 @@ pub struct Preferences<'a> {
     pub may_exceed_budget: bool,
     /// Whether to use wide windows if no quorum has read its clocks within [`READING_WINDOW_MS`].
     pub may_use_wide_windows: bool,
-    /// The first cutoff close after the parent, if it is missed and the votes before it are pinned.
-    pub pinned_until_ms: Option<Timestamp>,
+    /// The closes that later votes may complete. They end at the first cutoff close after the parent.
+    pub pinned_closes_ms: Option<&'a Range<Timestamp>>,
     /// The voters of a pinned close need more stake than the rest of these, or the median reading for
     /// its block is later.
     pub reachable_validators: ValidatorMask,
@@ -283,16 +283,16 @@ impl TimeVoteCollector {
                     .then(|| self.list_overlapping_votes(&votes, u64::MAX))?
             })
         });
-        let Some(until_ms) = preferences.pinned_until_ms else {
+        let Some(closes_ms) = preferences.pinned_closes_ms else {
             return selection;
         };
         let is_before_cutoff =
-            |votes: &TimeVoteSet| votes.find_median_ms(&self.context) < Some(until_ms);
+            |votes: &TimeVoteSet| votes.find_median_ms(&self.context) < Some(closes_ms.end);
         if selection.as_ref().is_some_and(is_before_cutoff) {
             return selection;
         }
         let list_pinned_votes = |votes| {
-            self.list_pinned_votes(votes, period, until_ms, preferences.reachable_validators)
+            self.list_pinned_votes(votes, period, closes_ms, preferences.reachable_validators)
         };
         self.select_among(period, now_ms, preferences, &is_known, list_pinned_votes)
             .filter(is_before_cutoff)
@@ -350,23 +350,23 @@ impl TimeVoteCollector {
         Some(selected)
     }
 
-    /// Returns the punctual votes for the earliest skipped close that keeps the median when votes from
-    /// `cutoff_close_ms` on complete its quorum. Those exceed `f` stake only if the quorum needs that.
+    /// Returns the punctual votes for the earliest skipped close in `closes_ms` that keeps the median when
+    /// later votes complete its quorum. Those exceed `f` stake only if the quorum needs that.
     fn list_pinned_votes<'a>(
         &self,
         votes: Vec<&'a CollectedVote>,
         period: Period,
-        cutoff_close_ms: Timestamp,
+        closes_ms: &Range<Timestamp>,
         reachable_validators: ValidatorMask,
     ) -> Option<Vec<&'a CollectedVote>> {
         let validators = &self.context.validators;
         let (mut earlier, later): (Vec<_>, Vec<_>) = votes
             .into_iter()
-            .partition(|vote| vote.get_vote().reading.timestamp_ms < cutoff_close_ms);
+            .partition(|vote| vote.get_vote().reading.timestamp_ms < closes_ms.end);
         let get_close = |vote: &&CollectedVote| vote.get_vote().reading.close_ms;
         earlier.retain(|vote| {
             let reading = &vote.get_vote().reading;
-            reading.close_ms < period.open_close_ms
+            (closes_ms.start..period.open_close_ms).contains(&reading.close_ms)
                 && fits_punctual_quorum(&self.context, reading, 0)
         });
         earlier.sort_by_key(get_close);

@@ -20,7 +20,12 @@ pub(super) fn add_certificates<M: From<Message> + 'static>(
 ) -> Option<BlockVotes> {
     let context = &env.identity.context;
     let find_next_cutoff = chain.get_cutoff_lookup(parent);
-    let last_ms = find_required_skip_ms(context, &votes.quorum, parent.time_ms, &find_next_cutoff)?;
+    let last_ms = find_required_skip_ms(
+        context,
+        (&votes.quorum, &votes.pins),
+        parent.time_ms,
+        &find_next_cutoff,
+    )?;
     let skips = votes.skip_certificate.0.iter();
     let (certificate, open_close_ms) =
         cover_closes(context, skips, (parent.time_ms, last_ms), &find_next_cutoff);

@@ -7,22 +7,23 @@ mod collector;
 mod cutoffs;
 mod inquiry;
 mod overlap;
+mod pinned_closes;
 mod selection;
 mod withholding;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_types::replica::schedule::iter_cutoff_closes;
 use dalton_types::replica::{
     BatchLookup, BatchSource, ChainView, OwnedEnvironment, Timer, log_invalid_message,
 };
 use dalton_types::{
-    BatchId, BlockVotes, ChainContext, Digest, Height, MonotonicTime, Proposal, RulesVersion,
-    SkipCertificate, TimeVoteSet, Timestamp, ValidatorIndex,
+    BatchId, ChainContext, Digest, Height, MonotonicTime, Proposal, SkipCertificate, TimeVoteSet,
+    Timestamp, ValidatorIndex,
 };
 
 use self::collector::{Period, TimeVoteCollector};
+use self::pinned_closes::PinnedCloses;
 use self::selection::Selection;
 use crate::block_rule::cover_closes;
 use crate::cutoff::CutoffCertifier;
@@ -41,8 +42,7 @@ struct Leadership {
     /// The first close after that parent that `skip_certificate` does not cover. It never decreases.
     open_close_ms: Option<Timestamp>,
     skip_certificate: SkipCertificate,
-    /// The next cutoff close, once it is missed and more than `f` stake has pinned its earlier votes.
-    pinned_until_ms: Option<Timestamp>,
+    pinned_closes: PinnedCloses,
     /// The first verified selection for the next block, and the latest replacement for it.
     selections: Vec<Selection>,
     /// The batches of those and of earlier replacements whose fetch has timed out.
@@ -59,7 +59,7 @@ impl Leadership {
             parent_hash: Digest::ZERO,
             open_close_ms: None,
             skip_certificate: SkipCertificate::default(),
-            pinned_until_ms: None,
+            pinned_closes: PinnedCloses::default(),
             selections: Vec::new(),
             failed_batches: Vec::new(),
             prefetched_block: Default::default(),
@@ -70,7 +70,12 @@ impl Leadership {
 
     fn set_parent(&mut self, parent_hash: Digest) {
         if self.parent_hash != parent_hash {
-            *self = Self { parent_hash, prefetched_block: self.prefetched_block, ..Self::new() };
+            *self = Self {
+                parent_hash,
+                prefetched_block: self.prefetched_block,
+                pinned_closes: self.pinned_closes.take_successor(),
+                ..Self::new()
+            };
         }
     }
 }
@@ -207,21 +212,16 @@ impl Proposer {
         }
         let period =
             Period { parent_time_ms: parent.time_ms, open_close_ms: leadership.open_close_ms? };
-        // No block passes a cutoff close without its certificate, so this precedes that proposal.
-        let last_ms = skips.find_pinned_until(env);
-        if let Some(close_ms) =
-            iter_cutoff_closes(parent.time_ms, last_ms, chain.get_cutoff_lookup(parent)).next()
-            && cutoffs
-                .get_certificate(close_ms)
-                .is_some_and(|it| !it.has_block(&env.identity.context, RulesVersion::CURRENT))
-            && leadership.pinned_until_ms.replace(close_ms).is_none()
-        {
+        if leadership.pinned_closes.update_pins(
+            &env.identity.context,
+            chain,
+            (cutoffs, skips),
+            parent,
+        ) {
             leadership.selections.clear();
         }
         let Some(time_votes) =
-            self.select_time_votes(env, chain, batches, parent, period).and_then(|quorum| {
-                let skip_certificate = self.leadership.as_ref()?.skip_certificate.clone();
-                let votes = BlockVotes { skip_certificate, ..quorum.into() };
+            self.select_block_votes(env, chain, batches, parent, period).and_then(|votes| {
                 cutoffs::add_certificates(env, chain, batches, cutoffs, parent, votes)
             })
         else {

@@ -135,10 +135,11 @@ impl Proposer {
         if env.now.monotonic < resend_deadline {
             env.timers.schedule(Timer::Propose, resend_deadline);
         }
+        let pinned_closes_ms = self.leadership.as_ref()?.pinned_closes.get_range();
         let preferences = Preferences {
             may_exceed_budget,
             may_use_wide_windows: may_exceed_budget && env.now.monotonic >= resend_deadline,
-            pinned_until_ms: self.leadership.as_ref()?.pinned_until_ms,
+            pinned_closes_ms: pinned_closes_ms.as_ref(),
             reachable_validators: env.peers.iter_reachable().collect(),
             ..Preferences::default()
         };

@@ -24,7 +24,7 @@ pub struct Block {
     pub is_accurate: bool,
     /// Whether it holds an honest vote for another close than the first.
     pub has_later_vote: bool,
-    /// Whether it is valid only if the last close is a cutoff's.
+    /// Whether it is valid only with the pin of an honest validator.
     pub is_pinned: bool,
 }
 
@@ -78,7 +78,7 @@ impl Blocks {
         let relayed = relayed.map(|close_ms| create_liar_reading(close_ms, close_ms)).collect();
         let skips = list_honest_skips(&state.statements);
         (self.list_quorums(&state.statements, relayed).iter())
-            .any(|quorum| self.is_valid(quorum, &skips, None))
+            .any(|quorum| self.is_valid(quorum, &skips, &[]))
     }
 
     fn list_readings(&self, statements: &Statements, index: usize) -> Vec<TimeReading> {
@@ -133,7 +133,15 @@ impl Blocks {
         sets
     }
 
-    fn is_valid(&self, quorum: &TimeVoteSet, skips: &[Skip], cutoff_ms: Option<Timestamp>) -> bool {
+    /// The last close is a cutoff's if `pinners` is not empty.
+    fn is_valid(&self, quorum: &TimeVoteSet, skips: &[Skip], pinners: &[ValidatorIndex]) -> bool {
+        let cutoff_ms = (!pinners.is_empty()).then_some(CUTOFF_MS);
+        let forged_pinner =
+            (self.defect == Some(Defect::LiarsAlonePin)).then_some(ValidatorIndex(1));
+        let until_ms = get_close_ms(CLOSE_COUNT - 1);
+        let pins = (pinners.iter().copied().chain(forged_pinner))
+            .map(|validator| VotePin { validator, until_ms, signature: Signature::ZERO })
+            .collect();
         let mut skips = skips.to_vec();
         let is_unchecked = match self.defect {
             Some(Defect::LiarsAloneSkip) => true,
@@ -144,7 +152,7 @@ impl Blocks {
         };
         skips.extend(is_unchecked.then(|| create_skip(ValidatorIndex(0), 0, CLOSE_COUNT)));
         let votes =
-            BlockVotes { skip_certificate: SkipCertificate(skips), ..quorum.clone().into() };
+            BlockVotes { skip_certificate: SkipCertificate(skips), pins, ..quorum.clone().into() };
         can_follow_parent(&self.context, &votes, GENESIS_TIME_MS, |after_ms| {
             cutoff_ms.filter(|&cutoff_ms| after_ms < cutoff_ms)
         })
@@ -164,8 +172,9 @@ impl Blocks {
         let mut skips = list_honest_skips(statements);
         skips.push(create_skip(LIAR, 0, CLOSE_COUNT));
         let describe_block = |quorum: TimeVoteSet| {
-            let is_pinned = !self.is_valid(&quorum, &skips, None);
-            if is_pinned && !self.is_valid(&quorum, &skips, Some(CUTOFF_MS)) {
+            let is_valid = |pinners: &[_]| self.is_valid(&quorum, &skips, pinners);
+            let is_pinned = !is_valid(&[]) && !is_valid(&[LIAR]);
+            if is_pinned && !is_valid(&[ValidatorIndex(0), LIAR]) {
                 return None;
             }
             let time_ms = quorum.find_median_ms(&self.context)?;

@@ -14,7 +14,8 @@ use crate::blocks::Blocks;
 use crate::validators::{Action, State};
 
 const HONEST_TIME: &str = "block time is after the parent and within the honest timestamps";
-const ACCURACY: &str = "most honest validators read the block's time, unless one missed repeatedly";
+const ACCURACY: &str =
+    "most honest validators read the block's time, unless one missed twice in a row";
 const TIMELY_BLOCK: &str =
     "in a timely cluster, a block holds only honest votes of the first close";
 const PROGRESS: &str =
@@ -23,6 +24,7 @@ const PROGRESS: &str =
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Defect {
     LiarsAloneSkip,
+    LiarsAlonePin,
     WindowsAreIgnored,
     /// After two skipped closes, every vote for the next one counts as punctual.
     WindowWidensWithSkips,
@@ -106,6 +108,7 @@ fn every_planted_defect_is_found() {
         (Defect::LiarsAloneSkip, TIMELY_BLOCK),
         (Defect::LeaderIsBelieved, TIMELY_BLOCK),
         (Defect::PinnedCloseNeedsNoSkip, TIMELY_BLOCK),
+        (Defect::LiarsAlonePin, ACCURACY),
         (Defect::WindowsAreIgnored, ACCURACY),
         (Defect::WindowWidensWithSkips, ACCURACY),
         (Defect::QuorumIsOneShort, HONEST_TIME),

@@ -1,10 +1,9 @@
 //! Casting time votes at each close.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use dalton_availability::{BatchPool, VoteKind};
-use dalton_closes::CloseMessage;
+use dalton_availability::VoteKind;
+use dalton_closes::{CloseMessage, list_unextendable_bids};
 use dalton_types::replica::{ChainView, MAX_LAG_BLOCKS, Timer};
 use dalton_types::{
     Application, BidStatement, CUTOFF_GUARD_MS, CorrectedReading, MonotonicTime, TimeReading,
@@ -84,10 +83,13 @@ impl<A: Application> Replica<A> {
         let parameters = &self.env.identity.context.parameters;
         let lifetime_ms = parameters.get_batch_lifetime_ms();
         let has_unexpired_bid = || {
-            let (application, pool) = (&self.chain.application, &self.batches.pool);
-            let first_slot_ms = close_ms.subtract_ms(lifetime_ms);
-            find_bid_cutoff(application, pool, first_slot_ms, close_ms..=Timestamp(u64::MAX))
-                .is_some()
+            let ids = (self.env.identity.context.validators.iter_indexes())
+                .flat_map(|owner| self.batches.pool.iter_owned_batches(owner))
+                .map(|pooled| &pooled.batch.id)
+                .filter(|id| id.flush_ms >= close_ms.subtract_ms(lifetime_ms));
+            let future_ms = close_ms..=Timestamp(u64::MAX);
+            !list_unextendable_bids(&self.chain.application, &self.batches, ids, future_ms)
+                .is_empty()
         };
         self.env.outbox.get_sync_delay(self.env.now.monotonic) > MAX_QUEUE_DELAY
             && self.time_voter.iter_closes().count() as u64 >= MAX_LAG_BLOCKS
@@ -131,14 +133,20 @@ impl<A: Application> Replica<A> {
         self.abstention.update_lag(env, chain);
         if env.recovery.are_commits_paused(env.now.monotonic) {
             proposer.limit_skipped_votes(skips);
-            time_voter.pin_votes(env.now.to_timestamp(), |period_ms| {
-                find_bid_cutoff(&chain.application, &self.batches.pool, Timestamp(0), period_ms)
+            time_voter.pin_votes(env.now.to_timestamp(), |period_ms, ids| {
+                let bids =
+                    list_unextendable_bids(&chain.application, &self.batches, ids, period_ms);
+                bids.into_iter().map(|(cutoff_ms, _)| cutoff_ms).max()
             });
         }
         let unresponsive = proposer.list_unresponsive_voters(env, chain, skips);
         let closes_ms = skips.list_failed_closes(env, time_voter, unresponsive);
         if !closes_ms.is_empty() {
-            tracing::debug!(?closes_ms, "skipping closes that have no quorum of time votes");
+            tracing::debug!(
+                ?unresponsive,
+                ?closes_ms,
+                "skipping closes that have no quorum of time votes"
+            );
             time_voter.skip_closes(&closes_ms);
         }
         skips.update_own_list(env, chain, time_voter);
@@ -181,27 +189,4 @@ impl<A: Application> Replica<A> {
             self.send_to_leader(Message::TimeVotes(Arc::new(votes)));
         }
     }
-}
-
-/// Returns the last cutoff in `period_ms` that cannot be extended, and for which a bid is uncommitted
-/// in a slot from `first_slot_ms` on.
-fn find_bid_cutoff(
-    application: &impl Application,
-    pool: &BatchPool,
-    first_slot_ms: Timestamp,
-    period_ms: RangeInclusive<Timestamp>,
-) -> Option<Timestamp> {
-    let is_in_period = |cutoff_ms: &Timestamp| period_ms.contains(cutoff_ms);
-    application.find_next_cutoff(period_ms.start().subtract_ms(1)).filter(is_in_period)?;
-    let context = application.get_context();
-    (context.validators.iter_indexes())
-        .flat_map(|owner| pool.iter_owned_batches(owner))
-        .filter(|pooled| pooled.batch.id.flush_ms >= first_slot_ms)
-        .filter_map(|pooled| pooled.load_decoded(context.chain_id).transactions.as_deref())
-        .flatten()
-        .filter_map(|transaction| transaction.get_body().operation.get_bid_auction())
-        .filter(|auction| !application.is_auction_extendable(auction))
-        .filter_map(|auction| application.find_auction_cutoff(&auction))
-        .filter(is_in_period)
-        .max()
 }

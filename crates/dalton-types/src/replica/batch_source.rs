@@ -3,7 +3,7 @@
 use super::{ChainView, OwnedEnvironment};
 use crate::{
     BATCH_ID_BYTES, BatchId, BlockHeader, ChainContext, Derivation, Height,
-    MAX_LISTED_BATCHES_PER_OWNER, TimeVoteSet, ValidatorIndex,
+    MAX_LISTED_BATCHES_PER_OWNER, TimeVoteSet, Transaction, ValidatorIndex,
 };
 
 /// What the honest validators' votes may take of a proposal, which must fit a control frame.
@@ -27,6 +27,9 @@ pub trait BatchLookup {
 
     /// Returns whether the batch is held and uncommitted.
     fn is_batch_held(&self, id: &BatchId) -> bool;
+
+    /// Returns no transaction if the batch is malformed, missing or committed.
+    fn list_transactions(&self, context: &ChainContext, id: &BatchId) -> &[Transaction];
 
     /// Returns whether this validator knows that the owner has created the batch.
     fn is_known_batch(&self, id: &BatchId) -> bool;

@@ -78,19 +78,32 @@ fn block_for_an_abandoned_close_meets_median_accuracy_only_if_most_honest_stake_
     assert_eq!(report.time_error_max_ms, Some(150.0));
 }
 
-/// Returns a history whose last block is the cutoff's, with the votes of validator 0 and `liars`.
-/// Validator 0 reads the close at `read_ms`, and the other honest ones read their clocks 600 ms later.
-fn create_minority_cutoff_block(liars: &[u16], read_ms: u64) -> History {
+/// Returns a history whose last block has `time_ms`, and the votes of validator 0 and `liars` for that close.
+/// Validator 0 reads it at `read_ms`, and the other honest ones read their clocks after the cutoff.
+fn create_minority_block(liars: &[u16], time_ms: u64, read_ms: u64) -> History {
     let mut history = History::new();
-    history.commit_until(4350);
-    history.inject(4460, FaultEvent::Pause(create_mask(&[1, 2])));
+    history.commit_until(time_ms - INTERVAL_MS);
+    history.inject(time_ms - 40, FaultEvent::Pause(create_mask(&[1, 2])));
     history.inject(5090, FaultEvent::Resume(create_mask(&[1, 2])));
     let mut commit = history.get_last_commit().clone();
-    (commit.height, commit.time_ms) = (commit.height.add_blocks(1), GENESIS_TIME_MS.add_ms(4500));
+    (commit.height, commit.time_ms) =
+        (commit.height.add_blocks(1), GENESIS_TIME_MS.add_ms(time_ms));
+    let parent = &history.last_header;
+    let header = BlockHeader {
+        height: commit.height,
+        parent_hash: parent.get_hash(),
+        time_ms: commit.time_ms,
+        ..parent.clone()
+    };
+    commit.header_hash = header.get_hash();
+    history.stored_blocks.push((header.clone(), Vec::new()));
+    history.last_header = header;
     (commit.cutoff_close_ms, commit.readings, commit.batches) =
-        (Some(commit.time_ms), Vec::new(), Vec::new());
-    let honest = [(0, 4500, read_ms), (1, 5100, 5100), (2, 5100, 5100)];
-    for (validator, close_ms, at_ms) in liars.iter().map(|&liar| (liar, 4500, 4500)).chain(honest) {
+        ((time_ms == 4500).then_some(commit.time_ms), Vec::new(), Vec::new());
+    let honest = [(0, time_ms, read_ms), (1, 5100, 5100), (2, 5100, 5100)];
+    for (validator, close_ms, at_ms) in
+        liars.iter().map(|&liar| (liar, time_ms, time_ms)).chain(honest)
+    {
         let close_ms = GENESIS_TIME_MS.add_ms(close_ms);
         let reading = TimeReading {
             validator: ValidatorIndex(validator),
@@ -115,10 +128,10 @@ fn create_minority_cutoff_block(liars: &[u16], read_ms: u64) -> History {
 
 #[test]
 fn cutoff_block_with_s_minus_2f_votes_is_judged_by_their_median_and_must_not_be_complete() {
-    create_minority_cutoff_block(&[], 4500).assert_violations(&[Guarantee::MedianAccuracy]);
-    let report = create_minority_cutoff_block(&[3], 4551).create_report();
+    create_minority_block(&[], 4500, 4500).assert_violations(&[Guarantee::MedianAccuracy]);
+    let report = create_minority_block(&[3], 4500, 4551).create_report();
     assert!(report.violations.iter().any(|it| it.guarantee == Guarantee::MedianAccuracy));
-    let mut history = create_minority_cutoff_block(&[3], 4550);
+    let mut history = create_minority_block(&[3], 4500, 4550);
     history.assert_violations(&[]);
     let closing = Observation::AuctionClosed {
         cutoff_ms: GENESIS_TIME_MS.add_ms(CUTOFF_MS),
@@ -127,6 +140,35 @@ fn cutoff_block_with_s_minus_2f_votes_is_judged_by_their_median_and_must_not_be_
     };
     history.observe(5300, 0, closing);
     history.assert_violations(&[Guarantee::MedianAccuracy]);
+}
+
+#[test]
+fn earlier_block_with_s_minus_2f_votes_passes_only_if_it_counts_a_bid_of_a_missed_close() {
+    use TransactionResult::{Applied, BidInTime};
+    use dalton_types::CloseStatus::{Degraded, Missed};
+    for (liars, read_ms, result, status, is_violated) in [
+        (&[3][..], 4400, BidInTime, Some(Missed), false),
+        (&[], 4400, BidInTime, Some(Missed), true),
+        (&[3], 4401, BidInTime, Some(Missed), true),
+        (&[3], 4400, Applied, Some(Missed), true),
+        (&[3], 4400, BidInTime, Some(Degraded), true),
+        (&[3], 4400, BidInTime, None, true),
+    ] {
+        let mut history = create_minority_block(liars, 4350, read_ms);
+        history.certify(Purpose::Bid { auction: 0 }, 4300, result);
+        if let Some(status) = status {
+            let (cutoff_ms, unconfirmed) =
+                (GENESIS_TIME_MS.add_ms(CUTOFF_MS), create_mask(&[1, 2]));
+            history.observe(5300, 0, Observation::AuctionClosed { cutoff_ms, status, unconfirmed });
+        }
+        let report = history.create_report();
+        let is_found = report.violations.iter().any(|it| it.guarantee == Guarantee::MedianAccuracy);
+        assert_eq!(
+            (is_found, report.minority_block_count),
+            (is_violated, (!is_violated).into()),
+            "{report}"
+        );
+    }
 }
 
 #[test]

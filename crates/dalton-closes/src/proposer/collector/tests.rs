@@ -231,21 +231,35 @@ fn its_signer_cannot_replace_a_relayed_vote() {
     assert_eq!(select_timestamps(&collector, 150), Some(vec![150, 150, 153]));
 }
 
+const PINNED_CLOSES_MS: Range<Timestamp> = Timestamp(0)..Timestamp(500);
+
+fn sign_pins(chain: &TestChain) -> Vec<dalton_types::VotePin> {
+    let sign_pin = |(index, key)| {
+        dalton_types::VotePin::sign(&chain.context, key, ValidatorIndex(index), Timestamp(1000))
+    };
+    (0..).zip(chain.validator_keys.iter().map(|key| key as _)).map(sign_pin).collect()
+}
+
 #[test]
 fn a_pinned_close_precedes_a_later_quorum_only_if_it_has_the_median() {
     let chain = TestChain::new(&[1; 7], 1);
     let mut collector = TimeVoteCollector::new(Arc::clone(&chain.context));
     (0..7).for_each(|voter| insert_reading(&mut collector, &chain, voter, 900, 900));
-    let cutoff_close_ms = Timestamp(500);
     let preferences =
-        Preferences { pinned_until_ms: Some(cutoff_close_ms), ..Preferences::default() };
+        Preferences { pinned_closes_ms: Some(&PINNED_CLOSES_MS), ..Preferences::default() };
     for (voter, expected_ms) in [(0, 900), (1, 900), (2, 150)] {
         insert_reading(&mut collector, &chain, voter, 150, 150);
         let votes = collector.select_votes(PERIOD, Timestamp(900), preferences, |_| true).unwrap();
         assert_eq!(votes.find_median_ms(&chain.context), Some(Timestamp(expected_ms)));
         let find_required_ms = |cutoff_ms| {
             let find_cutoff = |after_ms| Some(Timestamp(cutoff_ms)).filter(|&it| it > after_ms);
-            find_required_skip_ms(&chain.context, &votes, Timestamp(0), find_cutoff).map(|it| it.0)
+            find_required_skip_ms(
+                &chain.context,
+                (&votes, &sign_pins(&chain)),
+                Timestamp(0),
+                find_cutoff,
+            )
+            .map(|it| it.0)
         };
         let expected = if expected_ms == 150 { [Some(150), None] } else { [Some(875); 2] };
         assert_eq!([525, 1025].map(find_required_ms), expected);
@@ -271,12 +285,17 @@ fn neither_a_narrow_window_nor_a_relayed_copy_invalidates_a_pinned_selection() {
     vote.reading.previous_close_ms = CLOSE_MS;
     collector.insert_votes(ValidatorIndex(6), &Arc::new(TimeVoteSet::pack([&vote])), |_| true);
     let preferences =
-        Preferences { pinned_until_ms: Some(Timestamp(500)), ..Preferences::default() };
+        Preferences { pinned_closes_ms: Some(&PINNED_CLOSES_MS), ..Preferences::default() };
     let votes = collector.select_votes(PERIOD, Timestamp(900), preferences, |_| true).unwrap();
     assert!(votes.iter_readings().is_sorted_by(|left, right| left.validator < right.validator));
     let find_cutoff = |after_ms| Some(Timestamp(525)).filter(|&it| it > after_ms);
     assert_eq!(
-        find_required_skip_ms(&chain.context, &votes, Timestamp(0), find_cutoff),
+        find_required_skip_ms(
+            &chain.context,
+            (&votes, &sign_pins(&chain)),
+            Timestamp(0),
+            find_cutoff
+        ),
         Some(CLOSE_MS)
     );
 }

@@ -1,0 +1,34 @@
+//! Which bids justify a pinned close.
+//!
+//! Such a block can be far from the median honest reading, so it is built only for a bid that no other
+//! block and no extension can count.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use dalton_types::replica::BatchLookup;
+use dalton_types::{Application, BatchId, Timestamp, TransactionId};
+
+/// Returns the cutoff and the id of each bid in `batch_ids` whose cutoff is in `period_ms` and cannot be
+/// extended.
+pub fn list_unextendable_bids<'a>(
+    application: &impl Application,
+    batches: &impl BatchLookup,
+    batch_ids: impl Iterator<Item = &'a BatchId>,
+    period_ms: RangeInclusive<Timestamp>,
+) -> Vec<(Timestamp, TransactionId)> {
+    let is_in_period = |cutoff_ms: &Timestamp| period_ms.contains(cutoff_ms);
+    if application.find_next_cutoff(period_ms.start().subtract_ms(1)).filter(is_in_period).is_none()
+    {
+        return Vec::new();
+    }
+    (BTreeSet::from_iter(batch_ids).into_iter())
+        .flat_map(|id| batches.list_transactions(application.get_context(), id))
+        .filter_map(|transaction| {
+            let auction = transaction.get_body().operation.get_bid_auction()?;
+            let cutoff_ms = application.find_auction_cutoff(&auction).filter(is_in_period)?;
+            (!application.is_auction_extendable(&auction))
+                .then(|| (cutoff_ms, transaction.get_id()))
+        })
+        .collect()
+}

@@ -1,0 +1,102 @@
+//! Which pinned closes the leader builds.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use dalton_types::replica::schedule::iter_cutoff_closes;
+use dalton_types::replica::{BatchSource, ChainView, OwnedEnvironment};
+use dalton_types::{
+    BlockHeader, BlockVotes, CUTOFF_GUARD_MS, ChainContext, Derivation, RulesVersion, Timestamp,
+    TransactionId, VotePin,
+};
+
+use super::Proposer;
+use super::collector::Period;
+use crate::block_rule::find_required_skip_ms;
+use crate::cutoff::CutoffCertifier;
+use crate::{Message, SkipTable, list_unextendable_bids};
+
+#[derive(Debug, Default)]
+pub(super) struct PinnedCloses {
+    /// Those that may give the next block. They end at a missed cutoff close.
+    closes_ms: Option<Range<Timestamp>>,
+    /// Of more than `f` stake, if there are such closes.
+    pins: Vec<VotePin>,
+    /// The bids of the previous blocks, if those were pinned. A client sends several copies of each.
+    proposed_bids: BTreeSet<TransactionId>,
+}
+
+impl PinnedCloses {
+    pub fn get_range(&self) -> Option<Range<Timestamp>> {
+        self.closes_ms.clone()
+    }
+
+    /// Returns the state for the block after the proposed one.
+    pub fn take_successor(&mut self) -> Self {
+        Self { proposed_bids: std::mem::take(&mut self.proposed_bids), ..Self::default() }
+    }
+
+    /// Returns whether the closes after `parent` have become pinned. No block passes a cutoff close
+    /// without its certificate, so this precedes that proposal.
+    pub fn update_pins(
+        &mut self,
+        context: &ChainContext,
+        chain: &impl ChainView,
+        (cutoffs, skips): (&CutoffCertifier, &SkipTable),
+        parent: &BlockHeader,
+    ) -> bool {
+        let (pins, find_cutoff) =
+            (skips.list_pins(parent.time_ms), chain.get_cutoff_lookup(parent));
+        let last_ms = pins.iter().map(|pin| pin.until_ms).max().unwrap_or_default();
+        let is_pinned = |&close_ms: &Timestamp| {
+            let certificate = cutoffs.get_certificate(close_ms);
+            VotePin::have_witness(context, &pins, close_ms)
+                && certificate.is_some_and(|it| !it.has_block(context, RulesVersion::CURRENT))
+        };
+        match iter_cutoff_closes(parent.time_ms, last_ms, find_cutoff).next().filter(is_pinned) {
+            Some(close_ms) if self.closes_ms.is_none() => {
+                (self.closes_ms, self.pins) = (Some(parent.time_ms..close_ms), pins);
+                true
+            }
+            _ => false,
+        }
+    }
+}
+
+impl Proposer {
+    /// Returns the next quorum with its skips and pins. It passes each pinned close that adds no bid.
+    pub(super) fn select_block_votes<M: From<Message> + 'static>(
+        &mut self,
+        env: &mut OwnedEnvironment<M>,
+        chain: &impl ChainView,
+        batches: &mut impl BatchSource<M>,
+        parent: &BlockHeader,
+        period: Period,
+    ) -> Option<BlockVotes> {
+        loop {
+            let quorum = self.select_time_votes(env, chain, batches, parent, period)?;
+            let (context, leadership) = (&env.identity.context, self.leadership.as_mut()?);
+            let (skip_certificate, pinned) =
+                (leadership.skip_certificate.clone(), &mut leadership.pinned_closes);
+            let votes = BlockVotes { skip_certificate, ..quorum.into() };
+            if find_required_skip_ms(context, (&votes.quorum, &[]), parent.time_ms, |_| None)
+                .is_some()
+            {
+                pinned.proposed_bids.clear();
+                return Some(votes);
+            }
+            let derivation = Derivation::new(context, &votes.quorum);
+            let ids = batches.select_batches(env, chain, &derivation, parent);
+            let period_ms = derivation.time_ms..=env.now.to_timestamp().add_ms(CUTOFF_GUARD_MS);
+            let bids =
+                list_unextendable_bids(chain.get_application(), batches, ids.iter(), period_ms);
+            let previous_count = pinned.proposed_bids.len();
+            pinned.proposed_bids.extend(bids.into_iter().map(|(_, id)| id));
+            if pinned.proposed_bids.len() > previous_count {
+                return Some(BlockVotes { pins: pinned.pins.clone(), ..votes });
+            }
+            leadership.selections.clear();
+            pinned.closes_ms.as_mut()?.start = derivation.time_ms.add_ms(1);
+        }
+    }
+}
