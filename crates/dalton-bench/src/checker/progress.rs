@@ -40,8 +40,8 @@ struct CommitWait {
     /// When the limit began: at `since`, or when a fault last took the leader or a needed member
     /// from the quorum.
     limit_start: ReferenceTime,
-    /// The honest validators that are connected.
-    members: ValidatorMask,
+    /// The honest validators that are connected, and since when.
+    members: BTreeMap<ValidatorIndex, ReferenceTime>,
     /// The views of the wait, with the one in which it began.
     view_count: u32,
     /// The timeouts of the views with a reachable Byzantine leader. `fair_capacity` assumes an
@@ -56,12 +56,24 @@ struct CommitWait {
 impl CommitWait {
     /// Returns the end of the limit. A fault that begins after it does not extend it.
     fn compute_deadline(&self, context: &Context) -> ReferenceTime {
-        let start = self.limit_start.max(context.timeline.links_start);
+        let later_starts = self.members.values().filter(|&&since| since > self.limit_start);
+        let deadlines = later_starts.map(|&start| self.compute_deadline_from(context, start));
+        deadlines.fold(self.compute_deadline_from(context, self.limit_start), Ord::min)
+    }
+
+    /// Returns the deadline of the members that have been connected since `limit_start`.
+    fn compute_deadline_from(
+        &self,
+        context: &Context,
+        limit_start: ReferenceTime,
+    ) -> ReferenceTime {
+        let start = limit_start.max(context.timeline.links_start);
         let end = start.add_ms(RECOVERY_LIMIT_MS).min(self.since.add_ms(MAX_RESTARTED_LIMIT_MS));
         let base = end.add_ms(self.leader_allowance_ms);
         let mut deadline = base;
         loop {
-            let extended = base.add_ms(self.compute_injected_wait_ms(context, deadline));
+            let extended =
+                base.add_ms(self.compute_injected_wait_ms(context, limit_start..deadline));
             if extended <= deadline {
                 return deadline;
             }
@@ -69,13 +81,14 @@ impl CommitWait {
         }
     }
 
-    /// Returns what the delays and sync times injected until `end` cost the fastest quorum.
-    fn compute_injected_wait_ms(&self, context: &Context, end: ReferenceTime) -> f64 {
+    /// Returns what the delays and sync times injected in `period` cost the fastest quorum of its start.
+    fn compute_injected_wait_ms(&self, context: &Context, period: Range<ReferenceTime>) -> f64 {
         let Context { plan, timeline, max_delay_ms, .. } = context;
-        let period = self.limit_start..end;
+        let members = self.members.iter().filter(|&(_, &since)| since <= period.start);
+        let members = members.map(|(&member, _)| member).collect();
         let trip_count =
             COMMIT_TRIP_COUNT + if self.is_recovery { RECONNECTION_TRIP_COUNT } else { 0.0 };
-        let wait_ms = find_quorum_maximum(plan, self.members, |validator| {
+        let wait_ms = find_quorum_maximum(plan, members, |validator| {
             let delay_ms = max_delay_ms + timeline.find_extra_delay_ms(validator, &period);
             trip_count * (delay_ms - MAX_ASSUMED_DELAY_MS).max(0.0)
                 + COMMIT_SYNC_COUNT * timeline.find_sync_latency_ms(validator, &period)
@@ -147,7 +160,7 @@ impl ProgressChecker {
                 let quorum_since =
                     find_quorum_maximum(plan, members, |member| self.connected_since[&member]);
                 wait.limit_start = wait.limit_start.max(quorum_since.unwrap_or(at));
-                wait.members = members;
+                wait.members = self.connected_since.clone();
                 if !(self.leader & (self.reachable - reachable)).is_empty() {
                     wait.limit_start = at;
                 }
@@ -251,7 +264,7 @@ impl ProgressChecker {
             is_recovery,
             has_backlog,
             limit_start: since,
-            members: self.connected_since.keys().copied().collect(),
+            members: self.connected_since.clone(),
             view_count: 1,
             leader_allowance_ms: 0.0,
             extended_view: None,

@@ -311,6 +311,22 @@ fn only_the_loss_of_the_leader_or_of_a_needed_member_restarts_the_limit() {
 }
 
 #[test]
+fn a_faster_quorum_that_forms_during_a_wait_has_its_limit_from_then_on() {
+    for (start_ms, limit_ms) in [(2000, 2000), (4600, 3500), (6000, 4000)] {
+        assert_gap_limit(limit_ms, |history| {
+            history.scenario += "\n[validators]\nstakes = [6, 3, 3, 1]";
+            let (validators, latency_ns) = (create_mask(&[1]), 500_000_000);
+            history.inject(
+                1000,
+                FaultEvent::Simulated(SimulatedFault::SlowDisk { validators, latency_ns }),
+            );
+            history.inject(1000, FaultEvent::Kill(create_mask(&[2])));
+            history.observe(start_ms, 2, Observation::Started);
+        });
+    }
+}
+
+#[test]
 fn repeated_loss_of_the_leader_excuses_at_most_20_s() {
     assert_gap_limit(20_000, |history| {
         history.scenario += "\n[validators]\nstakes = [6, 3, 3, 1]";
