@@ -14,6 +14,8 @@ const MAX_MEDIAN_UNCERTAINTY: Nanoseconds = 50 * MILLISECOND;
 /// The same for a start while sources disagree. No cap then bounds the first steps, and what
 /// they differ by is slewed away at only 1 ms per second.
 const MAX_UNCAPPED_START_UNCERTAINTY: Nanoseconds = 10 * MILLISECOND;
+/// A later probe can end the wait: the first ones may have queued, and their senders align meanwhile.
+const ALIGNMENT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// In this time the other validators slew by at most 30 ms, far less than a punishable skew.
 const MAX_HOLDOVER: Duration = Duration::from_secs(10);
 /// Leaves 25 ms until a punishable skew, which the others need over 8 s to slew by.
@@ -82,7 +84,7 @@ impl Clock {
             *self.max_alignment_deadline.get_or_insert(now.monotonic + ALIGNMENT_TIMEOUT);
         let deadline = self.find_reply_deadline(now.monotonic).min(max_deadline);
         if !(is_certain || is_unmoved || is_complete || is_alone) && now.monotonic < deadline {
-            self.next_evaluation = deadline;
+            self.next_evaluation = deadline.min(now.monotonic + ALIGNMENT_RETRY_INTERVAL);
             return false;
         }
         // The first samples after a holdover may have queued in one direction. An accurate source

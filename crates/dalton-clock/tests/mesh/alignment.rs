@@ -67,6 +67,25 @@ fn a_byzantine_validator_that_completes_the_quorum_with_a_long_round_trip_does_n
 }
 
 #[test]
+fn a_later_sample_ends_the_wait_that_a_queued_probe_caused() {
+    let context = TestChain::new(&[1; 4], 1).context;
+    let mut clocks = [0, 1, 2]
+        .map(|index| Clock::new(context.clone(), to_validator(index), None, read_clocks(0, 0)));
+    // The first probe to validator 2 takes 300 ms and its reply 5 ms. Validator 3 is down.
+    for (peer, sent_ms, replied_ms, expected) in
+        [(1, 0, 5, false), (2, 100, 400, false), (2, 500, 505, true)]
+    {
+        let probe = clocks[0].create_probe(to_validator(peer), read_clocks(0, sent_ms));
+        clocks[peer].handle_probe(to_validator(0), &probe, read_clocks(0, replied_ms));
+        let reply = clocks[peer].create_probe(to_validator(0), read_clocks(0, replied_ms));
+        clocks[0].handle_probe(to_validator(peer), &reply, read_clocks(0, replied_ms + 5));
+        clocks[0].update(read_clocks(0, replied_ms + 5));
+        clocks[0].update(read_clocks(0, replied_ms + 55));
+        assert_eq!(clocks[0].is_synchronized(), expected, "at {replied_ms} ms");
+    }
+}
+
+#[test]
 fn exchange_of_replies_ends_also_on_a_link_that_is_too_slow_to_measure() {
     for delay_ms in [100, 4000] {
         let context = TestChain::new(&[1; 4], 1).context;
