@@ -10,7 +10,7 @@ pub use dalton_types::replica::timing::*;
 
 /// A leader repeats at this interval which votes the next close lacks.
 pub const INQUIRY_INTERVAL: Duration = Duration::from_millis(250);
-/// A validator has this long, plus the quorum's round trip, to show its vote.
+/// A validator has at least this long, plus a round trip, to show its vote.
 pub const INQUIRY_ALLOWANCE: Duration = Duration::from_millis(300);
 /// A lagging validator casts no regular time vote for this long after the others have committed.
 pub const ABSTENTION_PERIOD: Duration = Duration::from_millis(450);

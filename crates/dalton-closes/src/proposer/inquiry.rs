@@ -15,7 +15,7 @@ use dalton_types::{MonotonicTime, TimeVoteSet, Timestamp, ValidatorIndex, Valida
 use super::Proposer;
 use super::collector::fits_punctual_quorum;
 use super::selection::get_vote_deadline;
-use crate::timing::{INQUIRY_ALLOWANCE, INQUIRY_INTERVAL, MAX_QUEUE_DELAY};
+use crate::timing::{INQUIRY_ALLOWANCE, INQUIRY_INTERVAL, MAX_AWAITED_ROUND_TRIP, MAX_QUEUE_DELAY};
 use crate::{CloseMessage, Environment, Message, SkipTable, TimeVoter};
 
 #[derive(Debug)]
@@ -201,10 +201,15 @@ impl Proposer {
             inquiry.handle_commit(inquiry.close_ms);
             return ValidatorMask::EMPTY;
         };
-        let timeout =
-            INQUIRY_ALLOWANCE + round_trip + MAX_QUEUE_DELAY * env.overload.is_overloaded().into();
-        let failed = inquiry.answers.iter().filter(|(_, answer)| match answer {
-            Answer::Awaited { asked_at } => env.now.monotonic >= *asked_at + timeout,
+        // A voter can be farther than the quorum, and a lost packet is resent within 1.5 round trips.
+        let get_timeout = |peer| {
+            let round_trip =
+                round_trip.max(env.peers.get_round_trip(peer).min(MAX_AWAITED_ROUND_TRIP));
+            let queue_delay = MAX_QUEUE_DELAY * env.overload.is_overloaded().into();
+            round_trip + INQUIRY_ALLOWANCE.max(round_trip * 3 / 2) + queue_delay
+        };
+        let failed = inquiry.answers.iter().filter(|&(&peer, answer)| match answer {
+            Answer::Awaited { asked_at } => env.now.monotonic >= *asked_at + get_timeout(peer),
             Answer::Shown(_) => false,
             Answer::Invalid => true,
         });
@@ -221,6 +226,30 @@ mod tests {
 
     use super::*;
     use crate::testing::{Harness, create_voter, sign_list};
+
+    #[test]
+    fn a_distant_voter_has_time_for_a_retransmission_up_to_a_long_round_trip() {
+        for (round_trip_ms, timeout_ms) in [(300, 750), (2000, 875)] {
+            let (mut harness, named) = (Harness::new(4), ValidatorIndex(3));
+            let voter = create_voter(&harness, &[150]);
+            let mut proposer = Proposer::new(Arc::clone(&harness.keys.context));
+            let round_trip = std::time::Duration::from_millis(round_trip_ms);
+            harness.env.peers.set_round_trip(named, Some(round_trip));
+            for (wait_ms, expected) in [(0, false), (timeout_ms - 1, false), (timeout_ms, true)] {
+                harness.set_time(400 + wait_ms);
+                let Harness { env, chain, .. } = &mut harness;
+                proposer.handle_missing_votes(
+                    env,
+                    &voter,
+                    ValidatorIndex(1),
+                    get_time(150),
+                    named.into(),
+                );
+                let failed = proposer.list_unresponsive_voters(env, chain, &SkipTable::default());
+                assert_eq!(failed.contains(named), expected, "after {wait_ms} ms");
+            }
+        }
+    }
 
     #[test]
     fn a_named_voter_is_asked_once_and_is_unresponsive_from_the_timeout_until_it_skips() {
