@@ -40,7 +40,10 @@ pub(super) struct RoundTripFilter {
     pub jitter: Duration,
     pub queue_delay: Duration,
     samples: VecDeque<(Instant, Duration)>,
+    /// A base above this may include a queue, so any shorter round lowers it.
+    least_base: Duration,
     round: Minimum,
+    /// The least base that the previous round supports.
     previous_round_trip: Duration,
     /// The first round of the latest run of equal ones.
     constant_run: Minimum,
@@ -57,6 +60,7 @@ impl RoundTripFilter {
             jitter: Duration::ZERO,
             queue_delay: Duration::ZERO,
             samples: VecDeque::new(),
+            least_base: round_trip,
             round: start,
             previous_round_trip: round_trip,
             constant_run: start,
@@ -106,9 +110,15 @@ impl RoundTripFilter {
         if path.sent_at < self.round.since || now < self.round.since + MIN_ROUND_DURATION {
             return;
         }
-        let previous = std::mem::replace(&mut self.previous_round_trip, self.round.round_trip);
-        // A suspended host stops its clock, which makes the samples of one round too short.
-        let round_trip = self.round.round_trip.max(previous.min(self.base));
+        // A suspended host stops its clock. That shortens the samples of up to two rounds, and `smoothed`
+        // for longer. The last packets of successive rounds are never in flight together.
+        let last_sample = self.samples.back().map_or(Duration::ZERO, |sample| sample.1);
+        self.least_base = self.least_base.min(self.base);
+        let is_refuted =
+            self.round.round_trip + MIN_ROUTE_CHANGE < last_sample.min(self.least_base);
+        let supported = if is_refuted { self.least_base } else { self.round.round_trip };
+        let previous = std::mem::replace(&mut self.previous_round_trip, supported);
+        let round_trip = supported.max(previous.min(self.base));
         self.round = Minimum { since: now, round_trip: Duration::MAX };
 
         let latest = Minimum { since: now, round_trip };
@@ -132,6 +142,47 @@ impl RoundTripFilter {
         self.interval.round_trip = self.interval.round_trip.min(route_round_trip);
         if now >= self.interval.since + BASE_INTERVAL {
             self.base = std::mem::replace(&mut self.interval, latest).round_trip;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the least base, if the packet that is acknowledged at each time took `get_sample_ms`.
+    fn find_least_base_ms(get_sample_ms: impl Fn(u64) -> u64) -> u128 {
+        let (start, mut estimate) = (Instant::now(), Duration::from_millis(300));
+        let mut filter = RoundTripFilter::new(start, estimate);
+        let bases_ms = (1000..8000).step_by(30).map(|time_ms| {
+            let [age, sample] = [time_ms, get_sample_ms(time_ms)].map(Duration::from_millis);
+            estimate = (7 * estimate + sample) / 8;
+            filter.record_sample(start + age, sample, estimate, false);
+            let path = PathSample {
+                acked_at: start + age,
+                elapsed: Duration::ZERO,
+                sent_at: start + age - sample,
+                round_trip: filter.base,
+                queue_delay: filter.queue_delay,
+                queue_duration: Duration::ZERO,
+                bytes_per_s: 1e4,
+                is_saturated: false,
+            };
+            filter.update_base(start + age, &path, None, false);
+            filter.base.as_millis()
+        });
+        bases_ms.min().unwrap()
+    }
+
+    #[test]
+    fn a_shorter_route_lowers_the_base_and_a_stopped_clock_does_not() {
+        for start_ms in (2000..2300).step_by(30) {
+            let find_base_ms = |duration_ms| {
+                let period_ms = start_ms..start_ms + duration_ms;
+                find_least_base_ms(|time_ms| if period_ms.contains(&time_ms) { 150 } else { 300 })
+            };
+            assert!(find_base_ms(150) >= 285, "{} ms from {start_ms} ms", find_base_ms(150));
+            assert_eq!(find_base_ms(2000), 150);
         }
     }
 }
