@@ -10,6 +10,9 @@ const MIN_PERIOD: Duration = Duration::from_millis(100);
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(10);
 const LOSS_SAMPLE_PACKET_COUNT: u64 = 50;
 const MEAN_LOSS_PERIOD: Duration = Duration::from_millis(700);
+const RANDOM_LOSS_PERIOD: Duration = Duration::from_secs(4);
+/// The loss of one round trip is random up to this many standard deviations above the mean.
+const RANDOM_LOSS_DEVIATION_COUNT: f64 = 4.0;
 
 /// The sums since the start of the connection.
 #[derive(Clone, Copy)]
@@ -37,6 +40,8 @@ pub(super) struct DeliveryMeter {
     /// Of the last two samples.
     loss_fractions: [f64; 2],
     mean_loss_fraction: f64,
+    /// The mean while the path had no queue.
+    random_loss_fraction: f64,
 }
 
 impl DeliveryMeter {
@@ -50,6 +55,7 @@ impl DeliveryMeter {
             loss_sample_start: totals,
             loss_fractions: [0.0; 2],
             mean_loss_fraction: 0.0,
+            random_loss_fraction: 0.0,
         }
     }
 
@@ -95,6 +101,23 @@ impl DeliveryMeter {
     /// Returns the loss within the period of the rate.
     pub fn get_current_loss_fraction(&self) -> f64 {
         self.totals.get_loss_fraction_since(&self.snapshots[0])
+    }
+
+    /// Call this for each acknowledgement that shows no congestion, `elapsed` after the previous one.
+    pub fn record_random_loss(&mut self, elapsed: Duration) {
+        let weight = elapsed.div_duration_f64(elapsed + RANDOM_LOSS_PERIOD);
+        self.random_loss_fraction +=
+            weight * (self.get_current_loss_fraction() - self.random_loss_fraction);
+    }
+
+    /// Returns the current loss, less what the path's random loss explains.
+    pub fn get_excess_loss_fraction(&self) -> f64 {
+        let (start, end) = (&self.snapshots[0], &self.totals);
+        let byte_count = end.acked_bytes + end.lost_bytes - start.acked_bytes - start.lost_bytes;
+        let packet_count = (byte_count as f64 / f64::from(MIN_PACKET_BYTES)).max(1.0);
+        let deviation = (self.random_loss_fraction / packet_count).sqrt();
+        self.get_current_loss_fraction()
+            - (self.random_loss_fraction + RANDOM_LOSS_DEVIATION_COUNT * deviation)
     }
 
     pub fn get_mean_loss_fraction(&self) -> f64 {

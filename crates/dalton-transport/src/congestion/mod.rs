@@ -239,7 +239,10 @@ impl CongestionController {
     fn update_windows(&mut self, now: Instant, path: &PathSample) {
         let current_loss = self.delivery.get_current_loss_fraction();
         let sustained_loss = self.delivery.get_sustained_loss_fraction();
-        let has_overflow = current_loss > LIGHT_LOSS_FRACTION
+        if self.queue_since.is_none() && !path.is_saturated {
+            self.delivery.record_random_loss(path.elapsed);
+        }
+        let has_overflow = self.delivery.get_excess_loss_fraction() > LIGHT_LOSS_FRACTION
             && self.long_queue_since.is_some_and(|since| since + MIN_QUEUE_DURATION <= now);
         if has_overflow {
             self.last_overflow_at = Some(now);

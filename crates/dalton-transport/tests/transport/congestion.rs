@@ -94,6 +94,23 @@ fn a_longer_route_is_not_taken_for_congestion() {
 }
 
 #[test]
+fn random_loss_on_a_longer_route_is_not_taken_for_an_overflow() {
+    let mut mesh = Mesh::connect(2, 100);
+    mesh.update_links(|link| link.loss_percent = 4.0);
+    let send_votes = |mesh: &mut Mesh, time_ms: u64| {
+        if time_ms.is_multiple_of(10) {
+            mesh.send_frame(0, 1, Control, 400);
+        }
+    };
+    mesh.run_steps(5000, send_votes);
+    mesh.update_links(|link| link.delay_ms = 150.0);
+    let start = mesh.now;
+    mesh.run_steps(4000, send_votes);
+    let latencies_ms = mesh.list_latencies_ms(Control, start);
+    assert!(get_percentile(&latencies_ms, 80.0) <= 165, "{latencies_ms:?}");
+}
+
+#[test]
 fn bulk_fills_a_link_without_a_long_queue() {
     for (delay_ms, mbit_per_s, loss_percent, min_bytes_per_s) in [
         (1, 20.0, 0.0, 2.2e6),
