@@ -10,8 +10,8 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use dalton_types::{
-    BatchId, ChainContext, PackedTimeVote, SlotKind, TimeReading, TimeVoteSet, Timestamp,
-    ValidatorIndex, ValidatorMask, get_encoded_size,
+    BatchId, ChainContext, CutoffCertificate, PackedTimeVote, SlotKind, TimeReading, TimeVoteSet,
+    Timestamp, ValidatorIndex, ValidatorMask, get_encoded_size,
 };
 
 use super::overlap::find_common_instant;
@@ -137,9 +137,6 @@ pub struct Preferences<'a> {
     pub may_use_wide_windows: bool,
     /// The closes that later votes may complete. They end at the first cutoff close after the parent.
     pub pinned_closes_ms: Option<&'a Range<Timestamp>>,
-    /// The voters of a pinned close need more stake than the rest of these, or the median reading for
-    /// its block is later.
-    pub reachable_validators: ValidatorMask,
 }
 
 #[derive(Debug)]
@@ -291,9 +288,7 @@ impl TimeVoteCollector {
         if selection.as_ref().is_some_and(is_before_cutoff) {
             return selection;
         }
-        let list_pinned_votes = |votes| {
-            self.list_pinned_votes(votes, period, closes_ms, preferences.reachable_validators)
-        };
+        let list_pinned_votes = |votes| self.list_pinned_votes(votes, period, closes_ms);
         self.select_among(period, now_ms, preferences, &is_known, list_pinned_votes)
             .filter(is_before_cutoff)
             .or(selection)
@@ -357,7 +352,6 @@ impl TimeVoteCollector {
         votes: Vec<&'a CollectedVote>,
         period: Period,
         closes_ms: &Range<Timestamp>,
-        reachable_validators: ValidatorMask,
     ) -> Option<Vec<&'a CollectedVote>> {
         let validators = &self.context.validators;
         let (mut earlier, later): (Vec<_>, Vec<_>) = votes
@@ -377,9 +371,7 @@ impl TimeVoteCollector {
             let mut stake = validators.sum_stake(voters.iter_indexes());
             let max_stake = stake + validators.get_max_faulty_stake();
             let doubled_stake = stake + stake;
-            // A voter that is no longer reachable has a reading too.
-            let reader_stake = validators.sum_stake((reachable_validators | voters).iter_indexes());
-            if doubled_stake <= reader_stake.max(validators.get_quorum_stake()) {
+            if stake < CutoffCertificate::get_min_vote_stake(&self.context) {
                 return None;
             }
             let mut votes = punctual.to_vec();

@@ -258,9 +258,9 @@ mod tests {
         let mut proposer = Proposer::new(Arc::clone(&harness.keys.context));
         let mut skips = SkipTable::default();
         let (leader, named) = (ValidatorIndex(1), ValidatorIndex(3).into());
-        // The quorum's round trip is 20 ms.
+        // The named voter's round trip is 30 ms.
         for (now_ms, expected) in
-            [(400, ValidatorMask::EMPTY), (719, ValidatorMask::EMPTY), (720, named)]
+            [(400, ValidatorMask::EMPTY), (729, ValidatorMask::EMPTY), (730, named)]
         {
             harness.set_time(now_ms);
             proposer.handle_missing_votes(&mut harness.env, &voter, leader, get_time(150), named);

@@ -212,12 +212,7 @@ impl Proposer {
         }
         let period =
             Period { parent_time_ms: parent.time_ms, open_close_ms: leadership.open_close_ms? };
-        if leadership.pinned_closes.update_pins(
-            &env.identity.context,
-            chain,
-            (cutoffs, skips),
-            parent,
-        ) {
+        if leadership.pinned_closes.update_pins(env, chain, (cutoffs, skips), parent) {
             leadership.selections.clear();
         }
         let Some(time_votes) =

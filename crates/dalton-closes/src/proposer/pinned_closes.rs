@@ -4,20 +4,22 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use dalton_types::replica::schedule::iter_cutoff_closes;
-use dalton_types::replica::{BatchSource, ChainView, OwnedEnvironment};
+use dalton_types::replica::{BatchSource, ChainView, OwnedEnvironment, Timer};
 use dalton_types::{
-    BlockHeader, BlockVotes, CUTOFF_GUARD_MS, ChainContext, Derivation, RulesVersion, Timestamp,
-    TransactionId, VotePin,
+    BlockHeader, BlockVotes, CUTOFF_GUARD_MS, Derivation, RulesVersion, Timestamp, TransactionId,
+    VotePin,
 };
 
 use super::Proposer;
 use super::collector::Period;
 use crate::block_rule::find_required_skip_ms;
 use crate::cutoff::CutoffCertifier;
-use crate::{Message, SkipTable, list_unextendable_bids};
+use crate::{Environment, Message, SkipTable, list_unextendable_bids};
 
 #[derive(Debug, Default)]
 pub(super) struct PinnedCloses {
+    /// Whether any validator has pinned its votes before the next cutoff close.
+    has_pin: bool,
     /// Those that may give the next block. They end at a missed cutoff close.
     closes_ms: Option<Range<Timestamp>>,
     /// Of more than `f` stake, if there are such closes.
@@ -40,20 +42,22 @@ impl PinnedCloses {
     /// without its certificate, so this precedes that proposal.
     pub fn update_pins(
         &mut self,
-        context: &ChainContext,
+        env: &Environment,
         chain: &impl ChainView,
         (cutoffs, skips): (&CutoffCertifier, &SkipTable),
         parent: &BlockHeader,
     ) -> bool {
+        let (context, now_ms) = (&env.identity.context, env.now.to_timestamp());
         let (pins, find_cutoff) =
             (skips.list_pins(parent.time_ms), chain.get_cutoff_lookup(parent));
         let last_ms = pins.iter().map(|pin| pin.until_ms).max().unwrap_or_default();
-        let is_pinned = |&close_ms: &Timestamp| {
+        let is_missed = |&close_ms: &Timestamp| {
             let certificate = cutoffs.get_certificate(close_ms);
-            VotePin::have_witness(context, &pins, close_ms)
-                && certificate.is_some_and(|it| !it.has_block(context, RulesVersion::CURRENT))
+            certificate.is_some_and(|it| !it.has_block(context, RulesVersion::CURRENT))
         };
-        match iter_cutoff_closes(parent.time_ms, last_ms, find_cutoff).next().filter(is_pinned) {
+        let close_ms = iter_cutoff_closes(parent.time_ms, last_ms, find_cutoff).next();
+        self.has_pin = close_ms.is_some_and(|close_ms| close_ms < now_ms);
+        match close_ms.filter(is_missed).filter(|&it| VotePin::have_witness(context, &pins, it)) {
             Some(close_ms) if self.closes_ms.is_none() => {
                 (self.closes_ms, self.pins) = (Some(parent.time_ms..close_ms), pins);
                 true
@@ -73,6 +77,18 @@ impl Proposer {
         parent: &BlockHeader,
         period: Period,
     ) -> Option<BlockVotes> {
+        // The first quorum to reconnect may lack the pins, and the votes that list a bid.
+        let resend_deadline = env.recovery.get_resend_deadline();
+        if self.leadership.as_ref()?.pinned_closes.has_pin
+            && env.now.monotonic < resend_deadline
+            && env.recovery.has_recent_reconnection(env.now.monotonic)
+            && self.collector.iter_readings(period).count()
+                < env.identity.context.validators.get_count()
+        {
+            env.timers.schedule(Timer::Propose, resend_deadline);
+            self.prefetch_next_batches(env, batches, parent);
+            return None;
+        }
         loop {
             let quorum = self.select_time_votes(env, chain, batches, parent, period)?;
             let (context, leadership) = (&env.identity.context, self.leadership.as_mut()?);

@@ -140,7 +140,6 @@ impl Proposer {
             may_exceed_budget,
             may_use_wide_windows: may_exceed_budget && env.now.monotonic >= resend_deadline,
             pinned_closes_ms: pinned_closes_ms.as_ref(),
-            reachable_validators: env.peers.iter_reachable().collect(),
             ..Preferences::default()
         };
         let create_selection = |preferences: Preferences<'_>| {

@@ -265,9 +265,17 @@ fn a_pinned_close_precedes_a_later_quorum_only_if_it_has_the_median() {
         assert_eq!([525, 1025].map(find_required_ms), expected);
     }
     assert_eq!(select_timestamps(&collector, 900), Some(vec![900; 7]));
-    for (reachable_indexes, expected_ms) in [(0..5, 150), (0..6, 900), (1..6, 900)] {
-        let reachable_validators = reachable_indexes.map(ValidatorIndex).collect();
-        let preferences = Preferences { reachable_validators, ..preferences };
+}
+
+#[test]
+fn a_pinned_close_needs_votes_of_s_minus_2f_stake() {
+    let chain = TestChain::new(&[1; 6], 1);
+    let mut collector = TimeVoteCollector::new(Arc::clone(&chain.context));
+    (0..6).for_each(|voter| insert_reading(&mut collector, &chain, voter, 900, 900));
+    let preferences =
+        Preferences { pinned_closes_ms: Some(&PINNED_CLOSES_MS), ..Preferences::default() };
+    for (voter, expected_ms) in [(0, 900), (1, 900), (2, 900), (3, 150)] {
+        insert_reading(&mut collector, &chain, voter, 150, 150);
         let votes = collector.select_votes(PERIOD, Timestamp(900), preferences, |_| true);
         assert_eq!(votes.unwrap().find_median_ms(&chain.context), Some(Timestamp(expected_ms)));
     }
