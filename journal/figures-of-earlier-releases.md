@@ -222,3 +222,111 @@ with 121 shares on four validators that took about a minute with four keys, and 
 Of 100 keys, a validator first recovers the dozen that it must submit. In the simulator, with 64 validators on the
 reference topology, key generation takes 1.7 s, or 4 s if 21 are silent or lie. The simulator does not charge the times above.
 
+## The cost of TLS
+
+TLS adds one round trip to a new connection, and none to a bid on an open one. These are the medians of three alternating runs of 7 bids from us-east, in milliseconds,
+with the setup of [the bid benchmark](#the-time-of-a-sealed-bid): a development build on a shared 32-core host with a load average of 75 to 101. About 35 ms of the difference is the TLS library's first random number in each process.
+
+| Command | To the wire, TLS | Plain | To the certificate, TLS | Plain |
+| --- | --- | --- | --- | --- |
+| `auction send` | 82 to 111 | 24 to 35 | 522 to 628 | 459 to 491 |
+| `auction bid` | 354 to 494 | 263 to 306 | 815 to 1,002 | 710 to 828 |
+
+## Audits
+
+Verification runs on one thread, and most of it is one pairing per bidder. These are three runs each of
+`cargo bench -p dalton-audit`, with 64 validators, 4 bids per bidder and 10 bidders per block, on a shared 32-core AMD EPYC host.
+
+| Bidders | Blocks | File | Verification |
+| --- | --- | --- | --- |
+| 800 | 84 | 3.1 MB | 1.2 s |
+| 8,000 | 811 | 30 MB | 9.0 to 10.3 s |
+
+## The command line
+
+The median wall time of five runs of a release build, against five validators and two archives on loopback. The shared 32-core host
+had a load average near 90. A submission, and a lookup of an auction or an account, waits for the next 150 ms block.
+
+| Command | Small input | Large input |
+| --- | --- | --- |
+| `auction bid --sheet` | 1 row: 87 ms, sent after 17 | 100 rows: 443 ms, sent after 37. 1,000 rows are refused in 7 ms |
+| `transfer`, `auction credit` | A transfer: 120 ms | 8,000 limits: 232 ms |
+| `auction show` | 169 ms | The awards of 100 bids: 209 ms |
+| `verify` | An award of 2 bids: 10 ms | Of 100 bids: 25 ms |
+| `auction clear` | 10 events: 10 ms | 100,000 events: 396 ms |
+
+## The Rust client
+
+`cargo bench -p dalton-client` measures the client's CPU time from `try_submit` to a verified
+certificate, with 64 signers and blocks of 6,000 transactions, signing excluded. These are three
+runs on a shared 32-core AMD EPYC host with a load average near 80.
+
+| The client's transactions per block | CPU per transaction |
+| --- | --- |
+| 6,000 | 7.2 to 8.0 µs |
+| 94 | 18 to 21 µs, because fewer transactions share the header's verification |
+
+## The HTTP API
+
+```sh
+cargo run --release -p dalton-http --example measure_interfaces -- testnet HOST:PORT
+```
+
+This times each request over both ports of a local testnet's validator 0, from the first byte sent to the last received, with
+250-byte transfers. The figures are the range of the medians of two or three runs, with 4 validators on a busy, shared 32-core host.
+
+| Request | Binary | HTTP |
+| --- | --- | --- |
+| Status | 0.06 to 0.12 ms | 0.16 to 0.23 ms |
+| 1 transaction, until accepted | 0.4 to 0.6 ms | 0.7 to 0.8 ms |
+| 10,000 transactions, until accepted | 86 to 100 ms | 112 to 144 ms |
+| 10,000 transactions, until certified | 170 to 189 ms | 239 to 264 ms |
+| A block with 10,000 entries | 1.3 to 1.8 ms | 4.4 to 4.9 ms |
+| 1,024 transactions with their proofs | 2.2 to 3.2 ms | 6.7 to 7.8 ms |
+
+## Ledger execution
+
+```sh
+cargo run --release -p dalton-ledger --example measure_execution
+```
+
+The default is 1,000,000 accounts with Zipf skew 1.0, blocks of 6,016 transfers, 3 uncommitted
+ancestors and 1.2 million unexpired ids, with the caches evicted before each call. The figures are
+from one core of a 32-core AMD EPYC virtual machine that was busy with other work.
+
+| Options | Runs | `execute_block`, ns per transaction | `commit_block`, ns per transaction | Longest commit |
+| --- | --- | --- | --- | --- |
+| None | 3 | 328 to 439 | 87 to 127 | 7 to 21 ms |
+| `--ancestors 64` | 1 | 1,236 | 137 | 20 ms |
+| `--bids` | 1 | 1,172 | 432 | 31 ms |
+| `--accounts 10000000` | 1 | 660 | 305 | 54 ms |
+
+The median commit takes 0.4 to 0.6 ms by default. The long ones touch memory for the first time, as
+the commits after a snapshot do when they copy the balances. `--arrears` puts one account in arrears, which adds one bit test per sender and changed balance.
+
+| Accounts | Load genesis | Snapshot size | Write to memory | Load snapshot |
+| --- | --- | --- | --- | --- |
+| 1,000,000 | 0.8 to 1.6 s | 71 MB | 0.1 to 0.4 s | 0.2 to 0.6 s |
+| 10,000,000 | 12 s | 449 MB | 1.7 s | 3.3 s |
+
+Loading genesis is the exception: it checks every key, on all cores. On one core it takes 5.7 s for 1,000,000 accounts.
+
+An account takes 42 bytes and an unexpired id 24, each plus 11 to 21 bytes of index. That is about
+100 MB for the default load.
+
+```sh
+cargo run --release -p dalton-ledger --example measure_auctions
+```
+
+This gives the CPU time to execute and commit the blocks of an auction with a bidder list and 4 bids per bidder, when the
+bid keys are confirmed. The figures are from one run each on the same busy machine.
+
+| Options | Closing block | Opening block, median | Settling block, median and longest | Maturity: blocks, median and longest |
+| --- | --- | --- | --- | --- |
+| None: 800 bidders | 0.5 ms | The settling block | 10 ms | 4; 0.8 and 2.1 ms |
+| `--bidders 8000` | 11 ms | 22 ms | 9 and 33 ms | 39; 1.2 and 5.5 ms |
+| `--auctions 100` | 16 ms, the first of 5 | The settling blocks | 42 and 61 ms | 355; 1.6 and 6.9 ms |
+
+A sealed bid takes 1 to 4 µs, and an empty block 3 µs however many loans are open.
+
+With one auctioneer and 4 bids each, the result of up to 2,048 bidders is in the block after the last key, and that of 8,000 at most seven blocks after it.

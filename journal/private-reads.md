@@ -37,7 +37,7 @@ the 782 pages of a statement of 200,000 entries. So it caches an answer until it
 
 ## The cost of TLS
 
-The guess was one round trip, which is 1 ms to the nearest validator. `auction send` instead took 53 to 87 ms longer to the wire ([figures](../docs/privacy.md#tls)).
+The guess was one round trip, which is 1 ms to the nearest validator. `auction send` instead took 53 to 87 ms longer to the wire ([figures](figures-of-earlier-releases.md#the-cost-of-tls)).
 Twenty runs of `clock status` on loopback took 1.16 and 1.35 s with TLS, and 0.26 s without. AWS-LC seeds its generator from CPU jitter: in a separate program its first random number took
 32, 42 and 32 ms, and 0.05 ms when built with `AWS_LC_SYS_NO_JITTER_ENTROPY=1`. `.cargo/config.toml` now sets that; the figures are from before.
 `cargo install --git` does not read that file.
