@@ -1,0 +1,44 @@
+# The rarer causes of failing chaos seeds
+
+To find more failures per CPU second, the two chaos scenarios ran with 4 to 7 validators, up to 10 bursts and no sealing. Of about 3,100 seeds on 5df594e8, 23 failed. All figures are simulated.
+
+| Cause | Seeds | Outcome |
+| --- | --- | --- |
+| Pinned closes | 7 | [Signed pins](signed-pins.md) |
+| A wide window after two outages | 6 | Fixed, unless the second follows within one close |
+| A slow recovery or start | 8 | Partly fixed, below and in the view timeouts |
+| A false inquiry skips closes | 1 | A longer timeout |
+| The checker mixed two quorums | 1 | Fixed |
+
+## Windows
+
+A second miss widened the window even if seconds of punctual readings lay between the two. Now the first two misses that a punctual reading follows are not counted. All six seeds then passed.
+Ignoring all such misses would halt a quorum whose members miss different closes. With three ignored, the commit gap of `quorum-paused-at-alternate-closes.toml` rose from 497 to 1,544 ms, and with two it is 1,244 ms.
+
+One of about 1,300 later seeds had an error of 73 ms: validators were paused 11 ms after their first reading since a restart. They [cannot tell that](bug-late-timers-halt-quorum.md) from a timer that stays late.
+
+## Random loss was taken for congestion
+
+Half of all seeds lose no packet, but each of 8 slow recoveries or starts had 0.4 to 4.6% loss. A log of the congestion controller showed hundreds of overflows in each of four, on links without a bandwidth limit.
+Those links fell to 8 KB/s and copied no votes, and proposals arrived up to 1 s late.
+
+- Any loss behind 50 ms of extra delay was an overflow. It must now exceed what the link loses without a queue.
+- A suspension lowered the base round trip, once from 325 to 58 ms. That false queue lasted over 10 s. A round now lowers the base by much only if its last sample agrees.
+
+Three versions that applied the second rule to small decreases too raised the p99 of chunks on a shared uplink from 40 to 86 ms.
+
+The gain in the failure rate is not shown. With 4% loss, 2 of 500 seeds failed before. The first 300 ran again, and the same two failed.
+
+## Smaller causes
+
+- An uncertain clock alignment was retried only when a new peer answered, so one queued probe cost a whole second.
+- An inquiry allowed 300 ms and the quorum's round trip. A farther honest voter that needed one retransmission was absent, and a lying leader could have timely closes skipped.
+  It now allows 2.5 round trips to that voter. A liar that claims a long one can therefore prolong an inquiry to 875 ms.
+- The checker took the start of its limit from the first quorum, and the allowance for slow disks from a faster one that formed 1.7 s later. It now takes the earliest deadline of any one quorum.
+- The checker let an extended auction's close confirm the bids of a refused auction with the same cutoff.
+
+## What remains
+
+- **A creation that commits after its cutoff** (`creation-commits-after-cutoff.toml`). Validators could also vote at the cutoffs of uncommitted blocks. That was not built:
+  a sealed auction that no bidder could see would then close without bids, instead of being extended.
+- **One Byzantine leader in a recovery** over the longest links. `chaos-seed-9200231.toml` fails 9 of seeds 1 to 40, each with a liar as leader, and two with several. `chaos-seed-170.toml` fails none.
