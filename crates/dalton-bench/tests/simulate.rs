@@ -59,6 +59,12 @@ fn a_restart_before_a_pinned_block_commits_passes_in_other_seeds() {
     assert_only_allowed_failures(&simulate_seeds(&read_scenario(path), 1..5), &[]);
 }
 
+#[test]
+#[should_panic(expected = "fails recovery")]
+fn known_issue_a_byzantine_leader_slows_the_recovery_of_a_bare_quorum_in_some_seeds() {
+    assert_no_seed_fails("tests/scenarios/chaos-seed-9200231.toml", &["recovery"]);
+}
+
 /// Panics at the first of 48 seeds that fails `allowed_checks[0]`. At a failure rate of 10%, all of
 /// them pass with a probability under 1%.
 fn assert_no_seed_fails(path: &str, allowed_checks: &[&str]) {
