@@ -17,6 +17,10 @@ struct ProofFile {
     proof: ConfigurationProof,
 }
 
+fn add_remedy(cause: impl ToString) -> FileErrorCause {
+    FileErrorCause::StoredCheckpoint(cause.to_string())
+}
+
 /// A directory with one immutable file per chain and change, so that processes can share it.
 #[derive(Clone, Debug)]
 pub struct CheckpointStore(pub PathBuf);
@@ -45,12 +49,13 @@ impl CheckpointStore {
         let mut proofs = Vec::new();
         for path in (1..).map(|number| self.get_path(chain_id, number)).take_while(|it| it.exists())
         {
-            let file: ProofFile =
-                name_file(FILE_KIND, &path, || load_json(&path, PROOF_FILE_VERSION))?;
+            let file: ProofFile = name_file(FILE_KIND, &path, || {
+                load_json(&path, PROOF_FILE_VERSION).map_err(add_remedy)
+            })?;
             proofs.push(file.proof);
         }
         name_file(FILE_KIND, &self.get_directory(chain_id), || {
-            genesis_context.extend_checkpoint(&proofs).map_err(FileErrorCause::StoredCheckpoint)
+            genesis_context.extend_checkpoint(&proofs).map_err(add_remedy)
         })
     }
 

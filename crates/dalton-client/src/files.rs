@@ -11,10 +11,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use dalton_types::{
-    Approval, CERTIFICATE_VERSION, CertificateError, CertifiedHeader, ChainContext,
-    ConfigurationProof, ConfigurationUpdate, EventCertificate, GENESIS_VERSION, Genesis,
-    GenesisError, InclusionProof, PrivateKey, PublicKey, Signer, Transaction,
-    TransactionCertificate, ValidatorIndex,
+    Approval, CERTIFICATE_VERSION, CertifiedHeader, ChainContext, ConfigurationProof,
+    ConfigurationUpdate, EventCertificate, GENESIS_VERSION, Genesis, GenesisError, InclusionProof,
+    PrivateKey, PublicKey, Signer, Transaction, TransactionCertificate, ValidatorIndex,
 };
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
@@ -72,7 +71,7 @@ pub enum FileErrorCause {
         "{0}. Get a current checkpoint from a source that you trust, use it as the genesis file, \
          and delete this directory"
     )]
-    StoredCheckpoint(CertificateError),
+    StoredCheckpoint(String),
     #[error("an address in line {line} is not the value of a field `address`")]
     MisplacedAddress { line: usize },
     #[error("validator {0} is listed more than once")]

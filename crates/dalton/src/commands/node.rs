@@ -225,11 +225,16 @@ impl InitArguments {
 
 /// Fails unless each configured endpoint is unreachable or shows that it has no block of this chain.
 async fn check_chain_is_new(config: &NodeConfig, tls: Option<ClientTls>) -> Result<()> {
-    let chain_id = files::load_genesis(&config.genesis_file)?.1.chain_id;
+    let (genesis, context) = files::load_genesis(&config.genesis_file)?;
     let remedy = "`node start` creates the data directory and rejoins; use --join to create only a config file";
+    ensure!(
+        genesis.checkpoint.is_empty(),
+        "the chain has started: {} is a checkpoint of it. {remedy}",
+        config.genesis_file.display()
+    );
     for endpoint in &config.endpoints {
         let name = endpoint.to_string();
-        let status = probe_endpoint(chain_id, endpoint, tls.clone()).await.with_context(|| {
+        let status = probe_endpoint(context.chain_id, endpoint, tls.clone()).await.with_context(|| {
             format!(
                 "the chain may have started: {name} runs and gives no status. If it requires TLS, \
                  add --tls or --tls-ca. On a running chain, {remedy}"

@@ -15,7 +15,7 @@ use dalton_types::{
 use serde_json::json;
 
 use super::update_check::check_update;
-use crate::connection::ConnectionArguments;
+use crate::connection::{ConnectionArguments, load_newest_checkpoint};
 use crate::format::{
     format_capacity, format_changes, format_path, format_recovery_leaders, format_sealing,
 };
@@ -138,6 +138,15 @@ impl Command {
             }
             Self::Approve { proposal, genesis, key, output: approval_path } => {
                 let (context, update) = load_proposal(&proposal, &genesis)?;
+                let (_, checkpoint) = load_newest_checkpoint(&genesis)?;
+                let latest_number = checkpoint.get_checkpoint_proofs().len() as u64;
+                let number = context.configuration_number;
+                ensure!(
+                    number >= latest_number,
+                    "proposal {} is void: it changes configuration {number}, but the chain has reached \
+                     configuration {latest_number}; run `dalton validator propose` again",
+                    proposal.display()
+                );
                 let mut report = describe_update(&context, &update)?;
                 let Some((key_path, path)) = key.zip(approval_path) else {
                     report.text += "\nNothing is signed. To sign it, add --key and --output.";
@@ -255,7 +264,7 @@ fn load_proposal(
     path: &Path,
     genesis_file: &Path,
 ) -> Result<(Arc<ChainContext>, ConfigurationUpdate)> {
-    let mut chain = ConfigurationChain::new(Arc::new(files::load_genesis(genesis_file)?.1));
+    let mut chain = ConfigurationChain::new(Arc::new(load_newest_checkpoint(genesis_file)?.1));
     let ProposalFile { update, configurations, .. } = files::load_proposal(path)?;
     let describe_error = || {
         format!(

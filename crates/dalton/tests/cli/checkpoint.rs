@@ -102,3 +102,58 @@ fn a_validator_joins_from_a_checkpoint_and_keeps_it() {
     workspace.run_json(0, "transfer --key alice.key --to operator.key --amount 1");
     assert_eq!(std::fs::read_dir(data_directory.join("configurations")).unwrap().count(), 1);
 }
+
+#[test]
+fn validator_approve_refuses_a_proposal_for_a_retired_or_forged_configuration() {
+    let workspace = Workspace::new();
+    let mut testnet = workspace.start_testnet(4);
+    let propose = |name| format!("validator propose -o {name} --block-interval-ms 200");
+    workspace.run_json(0, &propose("outdated"));
+    change_stake(&workspace, "update", 2);
+    workspace.run_json(0, "chain checkpoint -o checkpoint.json");
+    std::fs::rename(workspace.get_path("state"), workspace.get_path("kept")).unwrap();
+    start_fork(&workspace, &mut testnet);
+    change_stake(&workspace, "forged-update", 3);
+    workspace.run_json(0, "chain checkpoint -o forged-checkpoint.json");
+    workspace.run_json(0, &propose("forged"));
+    std::fs::remove_dir_all(workspace.get_path("state")).unwrap();
+
+    let assert_refusals = |option: &str| {
+        for (name, expected_cause) in [("forged", "not the trusted one"), ("outdated", "is void")] {
+            workspace.assert_error(
+                1,
+                &format!("validator approve {name} {option}"),
+                expected_cause,
+            );
+        }
+    };
+    assert_refusals("--genesis checkpoint.json");
+    std::fs::rename(workspace.get_path("kept"), workspace.get_path("state")).unwrap();
+    assert_refusals("");
+}
+
+#[test]
+fn the_error_for_a_damaged_stored_checkpoint_names_the_remedy() {
+    let workspace = Workspace::new();
+    let testnet = workspace.start_testnet(1);
+    let chain_id = testnet.get_layout().get_context().chain_id;
+    let directory = workspace.get_path(&format!("state/dalton/checkpoints/{chain_id}"));
+    std::fs::create_dir_all(&directory).unwrap();
+    std::fs::write(directory.join("1.json"), "").unwrap();
+    for expected_cause in ["1.json", "delete this directory"] {
+        workspace.assert_error(1, "block get", expected_cause);
+    }
+}
+
+#[test]
+fn a_checkpoint_with_changes_cannot_start_a_new_chain() {
+    let workspace = Workspace::new();
+    let mut testnet = workspace.start_testnet(4);
+    change_stake(&workspace, "update", 2);
+    workspace.run_json(0, "chain checkpoint -o checkpoint.json");
+    testnet.stop_all().unwrap();
+    std::fs::remove_dir_all(testnet.get_layout().get_data_directory(ValidatorIndex(0))).unwrap();
+    workspace.write_file("testnet/genesis.json", workspace.read_file("checkpoint.json"));
+    let init = "node init --new-chain --config testnet/validator-0/config.toml";
+    workspace.assert_error(1, init, "the chain has started");
+}
