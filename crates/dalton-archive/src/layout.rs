@@ -33,7 +33,8 @@ pub const SEGMENT_PREFIXES: [&str; 2] = [SEGMENT_PREFIX, REPAIRED_SEGMENT_PREFIX
 const HEIGHT_PREFIX: &str = "heights";
 pub const AUCTION_PREFIX: &str = "auctions";
 pub const CONFIGURATION_PREFIX: &str = "configurations";
-pub const DIRECTORY_PREFIXES: [&str; 11] = [
+pub const TAIL_PREFIX: &str = "tails";
+pub const DIRECTORY_PREFIXES: [&str; 12] = [
     AUCTION_PREFIX,
     CONFIGURATION_PREFIX,
     FRAGMENT_MARKER_PREFIX,
@@ -45,6 +46,7 @@ pub const DIRECTORY_PREFIXES: [&str; 11] = [
     SEGMENT_PREFIX,
     SNAPSHOT_MARKER_PREFIX,
     SNAPSHOT_PREFIX,
+    TAIL_PREFIX,
 ];
 /// Numbered objects are grouped, which keeps the directories of a local store small.
 pub const GROUP_SIZE: u64 = 1000;
@@ -110,6 +112,15 @@ pub fn get_segment_prefix(window: WindowNumber, is_repaired: bool) -> Path {
 
 pub fn get_segment_path(window: WindowNumber, is_repaired: bool, digest: Digest) -> Path {
     get_segment_prefix(window, is_repaired).join(digest.to_string())
+}
+
+pub fn get_tail_path(window: WindowNumber, last_height: Height) -> Path {
+    Path::from(format!("{TAIL_PREFIX}/{window}-{}", last_height.0))
+}
+
+pub fn parse_tail_path(path: &Path) -> Option<(WindowNumber, Height)> {
+    let (window, last_height) = path.filename()?.split_once('-')?;
+    Some((window.parse().ok()?, Height(last_height.parse().ok()?)))
 }
 
 pub fn has_segment_digest(path: &Path, bytes: &[u8]) -> bool {

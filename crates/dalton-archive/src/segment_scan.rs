@@ -11,7 +11,9 @@ use zstd::zstd_safe::{MAGICNUMBER, find_frame_compressed_size};
 
 use crate::archive::ignore_damage;
 use crate::keys::list_pointers;
-use crate::layout::{SEGMENT_PREFIXES, get_segment_prefix, has_segment_digest};
+use crate::layout::{
+    SEGMENT_PREFIXES, TAIL_PREFIX, get_segment_prefix, has_segment_digest, parse_tail_path,
+};
 use crate::segment::{SEGMENT_BYTES, decode_block};
 use crate::store::run_blocking;
 use crate::window::Window;
@@ -113,6 +115,33 @@ impl Archive {
             Ok(reader.read_intact_block(&period).await?.map(|block| (block, (reader, period))))
         };
         stream::try_unfold(state, read_next).boxed()
+    }
+
+    /// Streams the verified blocks after the archive's end that a writer has stored with
+    /// [`crate::ArchiveWriter::store_tail`].
+    pub async fn stream_tail_blocks(&self) -> Result<BlockStream> {
+        let (chain_id, end_window) =
+            (self.genesis.chain_id, self.get_window_number(self.get_end().end_ms));
+        let paths: Vec<_> = self.store.list_objects(&TAIL_PREFIX.into()).try_collect().await?;
+        let get_window = |path: &Path| Some(parse_tail_path(path)?.0);
+        let Some(number) = paths.iter().filter_map(get_window).filter(|&it| it >= end_window).min()
+        else {
+            return Ok(stream::empty().boxed());
+        };
+        let mut scan = SegmentScan::read(self, number).await?;
+        for path in paths {
+            if get_window(&path) == Some(number)
+                && let Some(bytes) = ignore_damage(self.store.read_object(&path).await)?
+            {
+                scan = run_blocking(move || scan.add_segment(chain_id, number, path, &bytes)).await;
+            }
+        }
+        let read_next = async |(mut reader, parent): (SegmentReader, BlockHeader)| {
+            let block = reader.find_child(&reader.archive.clone(), &parent).await?;
+            Ok(block.map(|block| (block.clone(), (reader, block.record.header.clone()))))
+        };
+        let reader = SegmentReader { scan, ..SegmentReader::new(self, number + 1..number + 1) };
+        Ok(stream::try_unfold((reader, self.get_last_header()), read_next).boxed())
     }
 
     /// Returns `None` if the frame is damaged. The header is not authenticated.

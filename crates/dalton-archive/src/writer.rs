@@ -20,8 +20,8 @@ use crate::block_check::{check_parent, create_placeholder_parent, is_placeholder
 use crate::index::{Entry, encode_buckets, list_entries};
 use crate::keys::list_pointers;
 use crate::layout::{
-    FRAGMENT_PREFIXES, encode_envelope, get_fragment_path, get_index_path, get_segment_path,
-    get_segment_prefix,
+    FRAGMENT_PREFIXES, TAIL_PREFIX, encode_envelope, get_fragment_path, get_index_path,
+    get_segment_path, get_segment_prefix, get_tail_path, parse_tail_path,
 };
 use crate::segment::{SEGMENT_BYTES, encode_block};
 use crate::store::{REQUEST_CONCURRENCY, join_task, run_blocking};
@@ -55,6 +55,26 @@ impl ArchiveWriter {
             Some(window) => window.store_fragment().await,
             None => Ok(()),
         }
+    }
+
+    /// Stores the open window's unfinished segment as a *tail*, because on a halted chain no block
+    /// commits that window. After a failed upload of an earlier segment, [`Self::get_next_height`]
+    /// is back at the archive's end.
+    pub async fn store_tail(&mut self) -> Result<()> {
+        let Some(mut window) = self.open_window.take() else { return Ok(()) };
+        window.wait_for_uploads(0).await?;
+        let (store, window) = (&self.archive.store, self.open_window.insert(window));
+        let end = (window.number, window.table.last_header.height);
+        store
+            .write_object(&get_tail_path(end.0, end.1), window.segment_bytes.clone().into())
+            .await?;
+        // A later tail stays: since a restart, the only sources may have been behind it.
+        for path in store.list_objects(&TAIL_PREFIX.into()).try_collect::<Vec<_>>().await? {
+            if parse_tail_path(&path).is_some_and(|other_end| other_end < end) {
+                store.delete_object(&path).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the header of the parent of the block that [`Self::append_block`] needs next.

@@ -25,7 +25,8 @@ pub enum NodeError {
         "the key in {key_file} has public key {public_key}, which is not a validator in \
          configuration {number}, the latest that this node could learn ({answer_count} of \
          {endpoint_count} endpoints answered); if a later update added or rotated to this key, \
-         start again once a validator in the config key `endpoints` is running"
+         start again once a validator in the config key `endpoints` is running, or set \
+         `genesis_file` to a checkpoint"
     )]
     NotValidator {
         key_file: PathBuf,
@@ -74,6 +75,11 @@ pub enum NodeError {
         crate::get_running_release()
     )]
     ReleaseRequired { release: Release, handover: Option<Box<dalton_validator::Handover>> },
+    #[error(
+        "the store holds block {0}, but an approved chain recovery has discarded it, or retired keys \
+         signed it; keep the store as evidence and for its earlier blocks, and start on an empty one"
+    )]
+    DiscardedArchiveBlock(dalton_types::Height),
     #[error(transparent)]
     Upgrade(#[from] crate::UpgradeError),
     #[error(transparent)]

@@ -84,24 +84,27 @@ impl Membership {
     }
 
     /// Acts as [`Self::load`], but always asks the endpoints if there is no data directory yet, and
-    /// uses the peer links too before it refuses the key. An unknown key waits for the endpoints.
-    pub fn load_with_peers(
+    /// uses the peer links too before it refuses the key.
+    pub fn try_load_with_peers(
         genesis_context: Arc<ChainContext>,
         exchange: &ProofExchange,
     ) -> Result<Self, NodeError> {
         let public_key = exchange.private_key.get_public_key();
         // A start binds a new directory to the index, and a genesis key may have another one by now.
         let is_unbound = read_validator_index(&exchange.config.data_directory).is_none();
+        Self::load_proofs(exchange.config, genesis_context, public_key, Some(exchange), is_unbound)
+    }
+
+    /// Acts as [`Self::try_load_with_peers`], but an unknown key waits for the endpoints.
+    pub fn load_with_peers(
+        genesis_context: Arc<ChainContext>,
+        exchange: &ProofExchange,
+    ) -> Result<Self, NodeError> {
         loop {
-            let context = genesis_context.clone();
-            match Self::load_proofs(
-                exchange.config,
-                context,
-                public_key,
-                Some(exchange),
-                is_unbound,
-            ) {
-                Err(NodeError::NotValidator { may_be_outdated: true, number, .. }) => {
+            match Self::try_load_with_peers(genesis_context.clone(), exchange) {
+                Err(NodeError::NotValidator {
+                    may_be_outdated: true, public_key, number, ..
+                }) => {
                     tracing::warn!(
                         "public key {public_key} is not a validator in configuration {number}; waiting \
                      for the validators in endpoints, which may know a later one"

@@ -383,6 +383,21 @@ impl Credentials {
         })
     }
 
+    /// Also trusts the verified `proofs`. It does not wait for endpoints, which may all be stopped.
+    pub(crate) fn load_for_command(
+        config: &NodeConfig,
+        proofs: &[dalton_types::ConfigurationProof],
+    ) -> Result<Self, NodeError> {
+        Self::load_with(config, |context, private_key| {
+            let context = Arc::unwrap_or_clone(context).extend_checkpoint(proofs);
+            let exchange = ProofExchange { config, private_key, peer_socket: None };
+            Membership::try_load_with_peers(
+                context.expect("`proofs` are verified").into(),
+                &exchange,
+            )
+        })
+    }
+
     fn load_with(
         config: &NodeConfig,
         load_membership: impl FnOnce(Arc<ChainContext>, &PrivateKey) -> Result<Membership, NodeError>,

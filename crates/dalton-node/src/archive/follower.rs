@@ -6,24 +6,32 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_archive::{ArchiveError, ArchiveWriter, verify_block};
-use dalton_types::{BlockHeader, CommittedBlock, Timestamp};
+use dalton_types::{BlockHeader, CertificateError, CommittedBlock, Timestamp};
 use futures_util::future::join_all;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Context;
 use super::source::{BlockSource, IntactBlockReader};
+use crate::NodeError;
 
 /// Lets reading and checking overlap with compression.
 const QUEUED_BLOCK_COUNT: usize = 8;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// After a failed write, the open window is read from the validators again.
 const MAX_WRITE_RETRY_DELAY: Duration = Duration::from_secs(16);
+/// Without a block for this long, the open window may have become the only copy of its blocks.
+const TAIL_DELAY: Duration = Duration::from_secs(2);
 
-pub async fn follow_chain(context: &Context) -> Infallible {
+/// Returns only if the store holds blocks of another chain, which the node must not confirm.
+pub async fn follow_chain(context: &Context) -> NodeError {
     let (archive, mut retry_delay) = (&context.archive, RETRY_DELAY);
     let mut header_after_loss = None;
     loop {
+        let last_header = archive.get_last_header();
+        if context.is_outside_term(&last_header) {
+            return NodeError::DiscardedArchiveBlock(last_header.height);
+        }
         let (sender, receiver) = mpsc::channel(QUEUED_BLOCK_COUNT);
         let mut writer = match header_after_loss.take() {
             Some(header) => ArchiveWriter::resume_after_loss(archive.clone(), &header),
@@ -31,7 +39,10 @@ pub async fn follow_chain(context: &Context) -> Infallible {
         };
         let (parent, first_height) = (writer.get_last_header(), archive.get_end().last_height);
         let result = tokio::select! {
-            header = read_blocks(context, parent, sender.clone()) => Ok(header),
+            header = read_blocks(context, parent, sender.clone()) => match header {
+                Some(header) => Ok(header),
+                None => continue,
+            },
             error = write_blocks(context, &mut writer, receiver) => Err(error),
         };
         let store_open_window = async {
@@ -57,12 +68,13 @@ pub async fn follow_chain(context: &Context) -> Infallible {
     }
 }
 
-/// Returns only if a block is lost, with the header of the next block that a validator holds.
+/// If a block is lost, returns the header of the next block that a validator holds. Returns `None`
+/// if a chain recovery has discarded the last block that was read.
 async fn read_blocks(
     context: &Context,
     mut parent: BlockHeader,
     sender: mpsc::Sender<Arc<CommittedBlock>>,
-) -> BlockHeader {
+) -> Option<BlockHeader> {
     let (mut source, mut missing_since) = (BlockSource::new(context), None);
     loop {
         let height = parent.height.add_blocks(1);
@@ -78,8 +90,11 @@ async fn read_blocks(
             context.state.lock().received_blocks.record_block(&block);
             // The receiver is dropped only together with this future.
             let _ = sender.send(block).await;
+        } else if context.is_outside_term(&parent) {
+            tracing::error!(height = %parent.height, "a chain recovery has discarded a certified block");
+            return None;
         } else if is_lost && let Some(header) = find_retained_header(context, &parent).await {
-            return header;
+            return Some(header);
         } else {
             sleep(RETRY_DELAY).await;
         }
@@ -110,8 +125,20 @@ async fn write_blocks(
     writer: &mut ArchiveWriter,
     mut receiver: mpsc::Receiver<Arc<CommittedBlock>>,
 ) -> ArchiveError {
+    let mut tail_end = writer.get_next_height();
     loop {
-        let block = receiver.recv().await.expect("the sender is dropped together with this future");
+        let Ok(block) = timeout(TAIL_DELAY, receiver.recv()).await else {
+            let next_height = writer.get_next_height();
+            if next_height != tail_end {
+                match writer.store_tail().await {
+                    Ok(()) => tail_end = next_height,
+                    Err(error) if writer.get_next_height() != next_height => return error,
+                    Err(error) => tracing::warn!(%error, "cannot store the open window; retrying"),
+                }
+            }
+            continue;
+        };
+        let block = block.expect("the sender is dropped together with this future");
         let (header, end) = (block.record.header.clone(), context.archive.get_end());
         let write_block = async {
             context.store_configurations().await?;
@@ -130,6 +157,14 @@ async fn write_blocks(
 }
 
 impl Context {
+    fn is_outside_term(&self, header: &BlockHeader) -> bool {
+        let configurations = self.client.get_known_configurations();
+        matches!(
+            configurations.find_header_context(header),
+            Err(CertificateError::OutsideTerm { .. })
+        )
+    }
+
     /// Stores the configuration proofs that the sources have supplied.
     pub(super) async fn store_configurations(&self) -> Result<(), ArchiveError> {
         let known = self.client.get_known_configurations();

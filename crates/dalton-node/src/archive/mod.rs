@@ -125,7 +125,7 @@ impl ArchiveNode {
             runtime.block_on(async {
                 tokio::select! {
                     () = stop_signal.wait_for_stop() => {}
-                    _ = follower::follow_chain(context) => {}
+                    error = follower::follow_chain(context) => stop_signal.report_failure(error),
                     _ = snapshots::store_snapshots(context) => {}
                     _ = snapshots::repair_snapshots(context) => {}
                     _ = confirmation::confirm_heights(context) => {}

@@ -1,11 +1,13 @@
 //! Creating a validator's data directory from an archive.
 
 use dalton_archive::{Archive, ArchiveError, Store};
+use dalton_client::files;
 use dalton_storage::Storage;
 use dalton_types::Height;
-use futures_util::TryStreamExt;
+use futures_util::{StreamExt, TryStreamExt};
 
 use crate::node::Credentials;
+use crate::upgrade::check_data_directory_user;
 use crate::{NodeConfig, NodeError};
 
 #[derive(Clone, Copy, Debug, serde::Serialize)]
@@ -21,9 +23,11 @@ pub async fn restore_validator(
     config: &NodeConfig,
     store: Store,
 ) -> Result<RestoredRange, NodeError> {
-    let credentials = Credentials::load_with_peers(config, None)?;
+    check_data_directory_user(&config.data_directory)?;
+    let archive = Archive::open(store, files::load_genesis(&config.genesis_file)?.1.into()).await?;
+    let credentials =
+        Credentials::load_for_command(config, archive.get_configurations().get_proofs())?;
     let storage_config = credentials.create_storage_config(config);
-    let archive = Archive::open(store, storage_config.context.clone()).await?;
     let mut max_height = archive.get_end().last_height;
     let (snapshot_height, snapshot) = loop {
         let height =
@@ -49,7 +53,8 @@ pub async fn restore_validator(
     for proof in archive.get_configurations().get_proofs().iter() {
         storage.store_configuration_proof(proof)?;
     }
-    let mut blocks = archive.stream_blocks(first_height).await?;
+    let mut blocks =
+        archive.stream_blocks(first_height).await?.chain(archive.stream_tail_blocks().await?);
     while let Some(block) = blocks.try_next().await? {
         storage.store_block(block);
     }

@@ -22,6 +22,12 @@ pub enum RecoveryError {
     )]
     OutdatedReport { validator: ValidatorIndex, found: Epoch, current: Epoch },
     #[error(
+        "the report of validator {validator} is part of the recovery at height {height}, which a \
+         quorum has already approved; run `dalton chain recover install` if you have not. Only a \
+         further recovery needs new reports"
+    )]
+    UsedReport { validator: ValidatorIndex, height: Height },
+    #[error(
         "the reports are from stake {reported}, but a recovery needs {required}; validators that \
          lost their disks must export too"
     )]
@@ -60,6 +66,12 @@ pub enum RecoveryError {
          height {stored}; if it is behind, start the validator until it has the others' height"
     )]
     UnreachableBlock { height: Height, stored: Height },
+    #[error(
+        "this validator holds a certificate of block {0}, and the recovery discards it; tell the \
+         others before they start. To accept the loss, keep the data directory as evidence, and \
+         start on an empty one, without a checkpoint of that block"
+    )]
+    DiscardedBlock(Height),
 }
 
 impl<Cause: Into<NodeError>> From<Cause> for RecoveryError {

@@ -1,6 +1,6 @@
 //! The files that validators exchange in a chain recovery. None holds a key or a sealing share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
 use std::io::Read;
 use std::path::Path;
@@ -15,6 +15,7 @@ use dalton_types::{
     QuorumCertificate, RecoveryReporter, RoundNumber, Signable, Signature, View, Vote, VoteTarget,
     decode, encode,
 };
+use futures_util::TryStreamExt;
 
 use super::execution::MAX_CHAIN_LENGTH;
 use super::{RecoveryError, Result};
@@ -156,8 +157,16 @@ impl RecoveryEvidence {
         let archive = Archive::open(store, genesis).await?;
         merge_items(&mut self.configurations, archive.get_configurations().get_proofs().to_vec());
         let last_height = archive.get_end().last_height;
+        let mut blocks = VecDeque::new();
         for height in last_height.subtract_blocks(TAIL_BLOCK_COUNT).0 + 1..=last_height.0 {
-            let block = archive.read_block(Height(height)).await?;
+            blocks.push_back(Arc::from(archive.read_block(Height(height)).await?));
+        }
+        let mut later_blocks = archive.stream_tail_blocks().await?;
+        while let Some(block) = later_blocks.try_next().await? {
+            blocks.push_back(block);
+            blocks.drain(..blocks.len().saturating_sub(TAIL_BLOCK_COUNT as usize));
+        }
+        for block in blocks {
             self.add_block(&block);
             merge_items(&mut self.certificates, [get_certified_header(&block.record)]);
         }

@@ -33,9 +33,18 @@ pub fn install_recovery(
     let mut prepared = local.execute_proposals(&evidence)?;
     let block = local.execute_recovery(&prepared, get_parent_id(&last), proposal.recovery.clone());
     prepared.extend(block.map(|block| (get_block_id(block.get_header()), block)));
-    let stored = local.ledger.get_height();
+    let (stored, chain) = (local.ledger.get_height(), local.membership.configurations.get_chain());
+    let mut changes = chain.get_proofs().iter().map(|proof| &proof.block.header);
+    if let Some(other) =
+        changes.find(|it| it.configuration_hash == last.configuration_hash && **it != last)
+    {
+        return Err(RecoveryError::DiscardedBlock(other.height));
+    }
     for header in &proposal.headers {
-        if local.find_header(header.height)?.as_ref() != Some(header) {
+        let stored_header = local.find_header(header.height)?;
+        if stored_header.as_ref().is_some_and(|stored_header| stored_header != header) {
+            return Err(RecoveryError::DiscardedBlock(header.height));
+        } else if stored_header.is_none() {
             let error = RecoveryError::UnreachableBlock { height: header.height, stored };
             let block =
                 certify_block(prepared.remove(&get_block_id(header)).ok_or(error)?, &votes)?;

@@ -18,6 +18,7 @@ use super::{RecoveryError, RecoveryEvidence, Result};
 use crate::membership::Membership;
 use crate::node::{Credentials, open_storage};
 use crate::sealing::load_secrets;
+use crate::upgrade::check_data_directory_user;
 use crate::{NodeConfig, NodeError};
 
 pub struct LocalValidator {
@@ -28,12 +29,12 @@ pub struct LocalValidator {
     /// Its `recent_blocks` end at the ledger's height.
     pub recovered: RecoveredState,
     storage_events: mpsc::Receiver<StorageEvent>,
-    approval_path: PathBuf,
 }
 
 impl LocalValidator {
     pub fn open(config: &NodeConfig) -> Result<Self> {
-        let credentials = Credentials::load_with_peers(config, None)?;
+        check_data_directory_user(&config.data_directory)?;
+        let credentials = Credentials::load_for_command(config, &[])?;
         let (sender, storage_events) = mpsc::channel();
         let (storage, mut recovered) =
             open_storage(&credentials.create_storage_config(config), move |event| {
@@ -44,7 +45,6 @@ impl LocalValidator {
             credentials.create_ledger_source(config, &storage).recover_ledger()?;
         let local = Self {
             membership: credentials.membership,
-            approval_path: ApprovalRecord::get_path(config, &credentials.identity),
             identity: credentials.identity,
             storage,
             ledger,
@@ -110,21 +110,25 @@ impl LocalValidator {
         }
     }
 
-    pub fn record_approval(&mut self, header: &BlockHeader) -> Result<()> {
+    /// `paths` are those of the records beside the keys that will sign.
+    pub fn record_approval(&mut self, header: &BlockHeader, paths: &[PathBuf]) -> Result<()> {
         let approval =
             ApprovalRecord { epoch: header.epoch, height: header.height, hash: header.get_hash() };
         let record = self.load_record()?;
         // An earlier approval is void once a committed block has ended its epoch.
-        let mut earlier =
-            ApprovalRecord::load(&self.approval_path)?.into_iter().chain(record.approval);
-        if let Some(ApprovalRecord { hash, height, .. }) =
-            earlier.find(|it| *it != approval && it.epoch >= self.ledger.get_context().epoch)
+        let mut earlier = Vec::from_iter(record.approval);
+        for path in paths {
+            earlier.extend(ApprovalRecord::load(path)?);
+        }
+        if let Some(ApprovalRecord { hash, height, .. }) = earlier
+            .into_iter()
+            .find(|it| *it != approval && it.epoch >= self.ledger.get_context().epoch)
         {
             return Err(RecoveryError::AlreadyApproved { hash, height });
         }
         let record = ExportRecord { epoch: record.epoch.max(header.epoch), ..record };
         self.end_voting(&record)?;
-        approval.save(&self.approval_path)?;
+        paths.iter().try_for_each(|path| approval.save(path))?;
         let record = ExportRecord { approval: Some(approval), ..record };
         Ok(self.storage.write_recovery_record(&encode(&record))?)
     }

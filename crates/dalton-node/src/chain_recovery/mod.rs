@@ -17,15 +17,19 @@ mod local;
 mod plan;
 mod records;
 
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::SystemTime;
 
-use dalton_types::{Phase, Timestamp, Vote, VoteContent};
+use dalton_client::files::load_private_key;
+use dalton_types::{Phase, PublicKey, Signer, Timestamp, Vote, VoteContent};
 
 pub use self::error::RecoveryError;
 pub use self::files::{RecoveryApproval, RecoveryEvidence, RecoveryFile, RecoveryProposal};
 pub use self::install::install_recovery;
 use self::local::LocalValidator;
 pub use self::plan::RecoveryPlan;
+use self::records::ApprovalRecord;
 pub(crate) use self::records::restrict_voting;
 use crate::NodeConfig;
 
@@ -53,6 +57,8 @@ pub fn propose_recovery(
 /// A proposal that one validator has derived again. It keeps the data directory locked.
 pub struct CheckedRecovery {
     local: LocalValidator,
+    /// Each with the path of its key file.
+    signers: Vec<(PathBuf, Arc<dyn Signer>)>,
     pub plan: RecoveryPlan,
 }
 
@@ -74,18 +80,42 @@ impl CheckedRecovery {
             return Err(RecoveryError::DifferentRecovery { proposed: proposed.height, derived });
         }
         // This validator may have stored some of the blocks that others lack a proof of.
-        Ok(Self { local, plan: RecoveryPlan { headers: proposal.headers, ..plan } })
+        let plan = RecoveryPlan { headers: proposal.headers, ..plan };
+        let signers = vec![(config.key_file.clone(), local.identity.signer.clone())];
+        Ok(Self { local, signers, plan })
+    }
+
+    /// Returns the key to which a prepared block rotates this validator, unless it signs too. Only
+    /// that key's approval counts for the recovery block.
+    pub fn find_missing_key(&self) -> Option<PublicKey> {
+        let public_key = self.plan.context.validators.get_public_key(self.local.identity.index)?;
+        self.signers.iter().all(|(_, it)| it.get_public_key() != public_key).then_some(public_key)
+    }
+
+    pub fn add_new_key(&mut self, key_file: &Path) -> Result<()> {
+        let key = load_private_key(key_file)?;
+        if self.find_missing_key() != Some(key.get_public_key()) {
+            let cause = "no prepared block rotates this validator to that key".into();
+            return Err(RecoveryError::File { kind: "key", path: key_file.into(), cause });
+        }
+        self.signers.push((key_file.into(), Arc::new(key)));
+        Ok(())
     }
 
     /// Signs only once the approval is durably recorded.
     pub fn sign_approval(&mut self) -> Result<RecoveryApproval> {
-        self.local.record_approval(self.plan.get_recovery_header())?;
+        let chain_id = self.plan.context.chain_id;
+        let paths =
+            self.signers.iter().map(|(path, it)| ApprovalRecord::get_path(chain_id, path, &**it));
+        self.local.record_approval(self.plan.get_recovery_header(), &Vec::from_iter(paths))?;
         let identity = &self.local.identity;
         let timestamp_ms =
             Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
-        let votes = self.plan.headers.iter().map(files::create_target).map(|target| {
+        let votes = self.plan.headers.iter().map(files::create_target).flat_map(|target| {
             let content = VoteContent { phase: Phase::Commit, target, timestamp_ms };
-            Vote::sign(&identity.context, identity.signer.as_ref(), identity.index, content)
+            let signers = self.signers.iter();
+            signers
+                .map(move |(_, it)| Vote::sign(&identity.context, &**it, identity.index, content))
         });
         Ok(RecoveryApproval { votes: votes.collect() })
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use dalton_bft::recovery::SurvivingBlocks;
 use dalton_types::{
-    Application, AuctionId, AuctionPhase, BlockHeader, CertifiedHeader, ChainContext,
+    Application, AuctionId, AuctionPhase, BlockHeader, BlockRecord, CertifiedHeader, ChainContext,
     ChainRecovery, Phase, SealingKey, SealingState, SharedKey, ValidatorIndex, VoidReason,
 };
 
@@ -52,7 +52,10 @@ impl LocalValidator {
             prepared: Vec::new(),
         };
         let last_blocks = all_reports.clone().filter_map(|report| report.last_block.as_ref());
-        for block in last_blocks.chain(&evidence.certificates) {
+        // A checkpoint or a stored proof can be all that remains of a configuration's last block.
+        let configurations = self.membership.configurations.get_chain();
+        let last_change = configurations.get_proofs().last().map(|proof| &proof.block);
+        for block in last_blocks.chain(&evidence.certificates).chain(last_change) {
             self.check_certificate(block)?;
             surviving.committed.push(block.proof.votes.target);
         }
@@ -76,7 +79,7 @@ impl LocalValidator {
         let chain = (surviving.select_chain())
             .map_err(|height| RecoveryError::MissingCertifiedBlock { height, stored })?;
 
-        let reports = verify_reports(context, evidence)?;
+        let reports = verify_reports(context, &self.recovered.recent_blocks, evidence)?;
         let tip = chain.blocks.last().map(|id| &blocks[id]);
         let parent = tip.map_or(self.get_last_header(), |tip| tip.get_header());
         let sealing =
@@ -125,6 +128,7 @@ impl LocalValidator {
 
 fn verify_reports<'a>(
     context: &ChainContext,
+    recent_blocks: &[BlockRecord],
     evidence: &'a RecoveryEvidence,
 ) -> Result<Reports<'a>> {
     let mut reports = Reports::new();
@@ -136,7 +140,19 @@ fn verify_reports<'a>(
         }
         // The validator may have voted again since.
         if report.epoch < current {
-            return Err(RecoveryError::OutdatedReport { validator, found: report.epoch, current });
+            let has_report = |record: &&BlockRecord| {
+                record
+                    .time_votes
+                    .recovery
+                    .as_ref()
+                    .is_some_and(|it| it.reporters.contains(&report.reporter))
+            };
+            return Err(match recent_blocks.iter().find(has_report) {
+                Some(record) => {
+                    RecoveryError::UsedReport { validator, height: record.header.height }
+                }
+                None => RecoveryError::OutdatedReport { validator, found: report.epoch, current },
+            });
         }
         if reports.insert(validator, report).is_some() {
             return Err(RecoveryError::DuplicateReport(validator));

@@ -7,7 +7,7 @@ use std::{fs, path};
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_client::files::FileError;
 use dalton_storage::Storage;
-use dalton_types::{Digest, Epoch, Height, Nonce, VotingState, decode};
+use dalton_types::{ChainId, Digest, Epoch, Height, Nonce, Signer, VotingState, decode};
 use dalton_validator::Identity;
 use serde::{Deserialize, Serialize};
 
@@ -53,12 +53,9 @@ pub struct ApprovalRecord {
 }
 
 impl ApprovalRecord {
-    pub fn get_path(config: &NodeConfig, identity: &Identity) -> PathBuf {
-        let owner =
-            Digest::hash_value(&(identity.context.chain_id, identity.signer.get_public_key()));
-        config
-            .key_file
-            .with_file_name(format!("approved-recovery-{}.toml", &owner.to_string()[..16]))
+    pub fn get_path(chain_id: ChainId, key_file: &Path, signer: &dyn Signer) -> PathBuf {
+        let owner = Digest::hash_value(&(chain_id, signer.get_public_key()));
+        key_file.with_file_name(format!("approved-recovery-{}.toml", &owner.to_string()[..16]))
     }
 
     pub fn load(path: &Path) -> Result<Option<Self>, FileError> {
@@ -95,7 +92,9 @@ pub fn restrict_voting(
     voting_state: &mut VotingState,
 ) -> Result<(), NodeError> {
     let exported = ExportRecord::load(storage, voting_state)?.map(|record| record.epoch);
-    let approved = ApprovalRecord::load(&ApprovalRecord::get_path(config, identity))?;
+    let path =
+        ApprovalRecord::get_path(identity.context.chain_id, &config.key_file, &*identity.signer);
+    let approved = ApprovalRecord::load(&path)?;
     let left_epoch = exported.max(approved.map(|record| record.epoch));
     voting_state.requires_rejoin |= Some(voting_state.epoch) <= left_epoch;
     if let Some(epoch) = exported {

@@ -25,6 +25,7 @@ pub use self::exec::Successor;
 pub(crate) use self::exec::take_handover;
 pub(crate) use self::monitor::start_release_monitor;
 pub use self::store::ReleaseStore;
+pub(crate) use self::store::check_data_directory_user;
 
 const RELEASE_STAMP: &str = concat!("dalton release stamp ", env!("CARGO_PKG_VERSION"), "  ;");
 

@@ -224,6 +224,12 @@ impl StoredBinary {
     }
 }
 
+/// On an empty disk, the owner of the nearest existing directory is the node's user.
+pub fn check_data_directory_user(data_directory: &Path) -> Result<(), UpgradeError> {
+    let node_file = ReleaseStore::in_data_directory(data_directory).node_file;
+    node_file.ancestors().find(|path| path.exists()).map_or(Ok(()), check_user)
+}
+
 /// Root must neither execute what another user can replace, nor leave files that the node cannot read.
 fn check_user(path: &Path) -> Result<(), UpgradeError> {
     match fs::metadata(path).map(|metadata| metadata.uid()) {

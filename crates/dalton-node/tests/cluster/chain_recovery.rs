@@ -11,7 +11,9 @@ use dalton_node::chain_recovery::*;
 use dalton_types::*;
 use dalton_validator::{Action, PeerMessage, StateMachine};
 
-use crate::harness::{Cluster, assert_same_position, commit_transaction, wait_until};
+use crate::harness::{
+    Cluster, assert_same_position, commit_transaction, get_unix_time_ms, wait_until,
+};
 use crate::interception::{assert_log_is_kept, replace_actions};
 
 fn copy_file<File: RecoveryFile>(file: &File) -> File {
@@ -25,15 +27,15 @@ fn assert_refused<T>(result: Result<T, RecoveryError>, expected_cause: &str) {
 }
 
 impl Cluster {
-    fn stop_running_nodes(&mut self) {
+    pub fn stop_running_nodes(&mut self) {
         self.nodes.iter_mut().filter_map(Option::take).for_each(|node| node.stop_node().unwrap());
     }
 
-    fn delete_data_directory(&self, index: usize) {
+    pub fn delete_data_directory(&self, index: usize) {
         fs::remove_dir_all(&self.configs[index].data_directory).unwrap();
     }
 
-    fn export_reports(&self, indexes: Range<usize>) -> RecoveryEvidence {
+    pub fn export_reports(&self, indexes: Range<usize>) -> RecoveryEvidence {
         let mut evidence = RecoveryEvidence::default();
         indexes.for_each(|index| {
             evidence.merge_evidence(export_report(&self.configs[index]).unwrap())
@@ -41,7 +43,7 @@ impl Cluster {
         evidence
     }
 
-    fn propose_from_reports(&self, indexes: Range<usize>) -> RecoveryProposal {
+    pub fn propose_from_reports(&self, indexes: Range<usize>) -> RecoveryProposal {
         propose_recovery(&self.configs[indexes.start], self.export_reports(indexes)).unwrap().0
     }
 
@@ -58,7 +60,7 @@ impl Cluster {
         .sign_approval()
     }
 
-    fn approve_and_install(
+    pub fn approve_and_install(
         &self,
         indexes: Range<usize>,
         proposal: &RecoveryProposal,
@@ -227,7 +229,9 @@ async fn a_validator_halts_if_a_recovery_has_discarded_its_committed_blocks() {
     cluster.wait_for_height(3, Height(2)).await;
     cluster.stop_running_nodes();
     (0..3).for_each(|index| cluster.delete_data_directory(index));
-    cluster.approve_and_install(0..3, &cluster.propose_from_reports(0..3));
+    let proposal = cluster.propose_from_reports(0..3);
+    let approvals = cluster.approve_and_install(0..3, &proposal);
+    assert_refused(install_recovery(&cluster.configs[3], proposal, &approvals), "discards it");
     cluster.start_nodes(0..3).await;
     cluster.start_node(3, None);
     let error = cluster.wait_for_failure(3).await.to_string();
@@ -333,4 +337,100 @@ async fn empty_disks_sync_a_snapshot_from_a_single_survivor() {
         &commit_transaction(&cluster.create_client(), transfer).await,
         &certificate,
     );
+}
+
+impl Cluster {
+    fn sign_update(&self, change: ConfigurationChange) -> Transaction {
+        let configuration_hash = self.chain.context.configuration_hash;
+        let update = ConfigurationUpdate { configuration_hash, changes: vec![change] };
+        let approvals = self.chain.approve_update(&update, 0..4);
+        let operation = Operation::UpdateConfiguration { update, approvals };
+        self.chain.sign_operation(0, get_unix_time_ms().add_ms(MAX_EXPIRY_MS / 2), operation)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_prepared_key_rotation_is_approved_with_both_keys() {
+    let mut cluster = Cluster::create(4, |_| {});
+    let (key, key_file) = (PrivateKey::generate(), cluster.directory.path().join("new-key"));
+    files::save_private_key(&key_file, &key).unwrap();
+    let (index, public_key) = (ValidatorIndex(2), key.get_public_key());
+    let rotation = cluster.sign_update(ConfigurationChange::RotateKey { index, public_key });
+    cluster.prepare_without_commit(&rotation).await;
+    let proposal = cluster.propose_from_reports(0..3);
+    let mut approvals =
+        Vec::from_iter((0..3).map(|it| cluster.approve_recovery(it, &proposal).unwrap()));
+    let config = &cluster.configs[2];
+    assert_refused(install_recovery(config, copy_file(&proposal), &approvals), "a quorum needs 3");
+    approvals[2] = {
+        let mut checked =
+            CheckedRecovery::check_proposal(config, copy_file(&proposal), Default::default())
+                .unwrap();
+        assert_eq!(checked.find_missing_key(), Some(public_key));
+        assert_refused(checked.add_new_key(&config.key_file), "no prepared block rotates");
+        checked.add_new_key(&key_file).unwrap();
+        checked.sign_approval().unwrap()
+    };
+    for config in &cluster.configs[0..3] {
+        assert!(install_recovery(config, copy_file(&proposal), &approvals).unwrap());
+    }
+    cluster.configs[2].key_file = key_file;
+    (0..3).for_each(|index| cluster.start_node(index, None));
+    assert_eq!(cluster.commit_transfers(1).await[0].1.configurations.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_checkpoint_beyond_the_surviving_data_prevents_a_recovery() {
+    let mut cluster = Cluster::start(4).await;
+    let change = ConfigurationChange::SetStake { index: ValidatorIndex(0), stake: Stake(2) };
+    commit_transaction(&cluster.create_client(), cluster.sign_update(change)).await;
+    let checkpoint = cluster.commit_transfers(1).await[0].1.configurations.to_vec();
+    assert_eq!(checkpoint.len(), 1);
+    cluster.stop_running_nodes();
+    (0..4).for_each(|index| cluster.delete_data_directory(index));
+    let path = cluster.directory.path().join("checkpoint.json");
+    files::save_checkpoint(&path, &Genesis { checkpoint, ..cluster.chain.genesis.clone() })
+        .unwrap();
+    cluster.configs[3].genesis_file = path;
+
+    let expected_cause = "never discards a certified block";
+    let evidence = cluster.export_reports(0..4);
+    assert_refused(propose_recovery(&cluster.configs[0], evidence), expected_cause);
+    let proposal = cluster.propose_from_reports(0..3);
+    assert_refused(cluster.approve_recovery(3, &proposal), expected_cause);
+    let approvals = cluster.approve_and_install(0..3, &proposal);
+    assert_refused(install_recovery(&cluster.configs[3], proposal, &approvals), "discards it");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_start_between_two_exports_keeps_the_prepared_blocks() {
+    let mut cluster = Cluster::create(4, |_| {});
+    cluster.prepare_without_commit(&cluster.sign_transfer(1)).await;
+    let expected_header = cluster.propose_from_reports(0..4).headers.pop();
+    (0..4).for_each(|index| cluster.start_node(index, None));
+    cluster.wait_for_status(3, |status| !status.is_voting).await;
+    cluster.stop_running_nodes();
+    assert_eq!(cluster.propose_from_reports(0..4).headers.pop(), expected_header);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_approver_is_told_to_install_and_not_to_export() {
+    let mut cluster = Cluster::create(4, |_| {});
+    let proposal = cluster.propose_from_reports(0..4);
+    let approvals = cluster.approve_and_install(0..3, &proposal);
+    (2..4).for_each(|index| cluster.start_node(index, None));
+    cluster.wait_for_height(3, Height(1)).await;
+    cluster.stop_running_nodes();
+    assert_refused(cluster.approve_recovery(3, &proposal), "run `dalton chain recover install`");
+    assert!(install_recovery(&cluster.configs[3], proposal, &approvals).unwrap());
+}
+
+#[test]
+fn an_export_with_an_unknown_key_does_not_wait_for_stopped_validators() {
+    let mut cluster = Cluster::create(4, |_| {});
+    let address = cluster.configs[1].client_listen_address.to_string();
+    cluster.configs[0].endpoints =
+        vec![dalton_client::Endpoint { validator: ValidatorIndex(1), address }];
+    cluster.replace_key(0, PrivateKey::generate());
+    assert_refused(export_report(&cluster.configs[0]), "not a validator");
 }

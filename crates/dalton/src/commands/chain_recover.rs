@@ -52,6 +52,9 @@ pub enum Command {
         /// Where to save the approval. It is final: the key approves no other recovery of this epoch
         #[arg(long, short, value_name = "FILE")]
         output: Option<PathBuf>,
+        /// Also sign with this key, to which a prepared block rotates the validator
+        #[arg(long, value_name = "FILE")]
+        new_key: Option<PathBuf>,
     },
     /// Step 4, each validator: store a proposal that over two thirds of the stake has approved
     Install {
@@ -146,17 +149,25 @@ impl Command {
                 proposal.save_file(&output)?;
                 Ok(describe_plan(&plan, "Proposal", Some(&output)))
             }
-            Self::Approve { node, proposal, checks, output } => {
+            Self::Approve { node, proposal, checks, output, new_key } => {
                 let (config, proposal) =
                     (NodeConfig::load(&node.config)?, RecoveryProposal::load_file(&proposal)?);
                 let evidence = checks.load_evidence(&config)?;
                 let mut checked = CheckedRecovery::check_proposal(&config, proposal, evidence)?;
+                new_key.map(|path| checked.add_new_key(&path)).transpose()?;
                 if let Some(output) = &output {
                     checks.check_discard_flag(&checked.plan)?;
                     check_output(output)?;
                     checked.sign_approval()?.save_file(output)?;
                 }
-                Ok(describe_plan(&checked.plan, "Approval", output.as_deref()))
+                let mut report = describe_plan(&checked.plan, "Approval", output.as_deref());
+                if let Some(key) = checked.find_missing_key() {
+                    let text = format!(
+                        "a prepared block rotates this validator to {key}; the approval counts only with --new-key FILE"
+                    );
+                    report.add_field("Missing key", text, "missing_key", key);
+                }
+                Ok(report)
             }
             Self::Install { node, proposal, approvals } => {
                 let (config, proposal) =

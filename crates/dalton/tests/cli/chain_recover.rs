@@ -267,3 +267,24 @@ fn discarding_a_prepared_block_needs_the_flag_to_propose_and_to_approve() {
     testnet.start_all(&Launcher::new(PROGRAM, ["node", "start", "--config"])).unwrap();
     workspace.run_json(0, transfer);
 }
+
+#[test]
+fn root_writes_nothing_to_the_data_directory_of_another_user() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can change the owner of a file");
+    }
+    let workspace = Workspace::new();
+    let mut testnet = workspace.start_testnet(1);
+    testnet.stop_all().unwrap();
+    let data_directory = testnet.get_layout().get_data_directory(ValidatorIndex(0));
+    let config = "--config testnet/validator-0/config.toml";
+    let export = format!("chain recover export {config} --output report");
+    std::os::unix::fs::chown(data_directory.join("manifest"), Some(1), None).unwrap();
+    workspace.assert_error(1, &export, "not as root");
+
+    fs::remove_dir_all(&data_directory).unwrap();
+    std::os::unix::fs::chown(data_directory.parent().unwrap(), Some(1), None).unwrap();
+    workspace.assert_error(1, &export, "not as root");
+    workspace.assert_error(1, &format!("archive restore {config} --store ."), "not as root");
+    assert!(!data_directory.exists());
+}

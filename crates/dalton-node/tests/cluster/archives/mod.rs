@@ -8,6 +8,7 @@ pub mod history;
 mod http;
 mod lost_blocks;
 mod lost_stores;
+mod recovery;
 mod samples;
 mod statements;
 

@@ -1,0 +1,140 @@
+//! Archives in a chain recovery.
+
+use dalton_node::chain_recovery::{RecoveryError, propose_recovery};
+use dalton_types::ValidatorIndex;
+
+use super::*;
+
+const MAX_WINDOW_MS: u64 = 600_000;
+
+impl Fixture {
+    fn get_store(&self) -> dalton_archive::Store {
+        self.archives[0].config.store.open_store(self.directory.path()).unwrap()
+    }
+
+    async fn start_with_archived_snapshot() -> Self {
+        let mut fixture = Self::start(&["a"], 2000, false).await;
+        fixture.start_archive(0);
+        wait_until(async || {
+            let archive = fixture.open_store(0).await;
+            archive.find_snapshot(archive.get_end().last_height).await.unwrap().is_some()
+        })
+        .await;
+        fixture
+    }
+
+    /// Commits a transfer that the archive node follows, and stops the validators. Returns the
+    /// archive node's height.
+    async fn lose_disks(&mut self, indexes: Range<usize>) -> Height {
+        let height = self.cluster.commit_transfers(1).await[0].1.block.header.height;
+        self.wait_for_archive(0, |status| status.followed_height >= height).await;
+        self.cluster.stop_running_nodes();
+        indexes.for_each(|index| self.cluster.delete_data_directory(index));
+        self.client.get_archive_status(&self.get_address(0)).await.unwrap().followed_height
+    }
+
+    /// Leaves every validator stopped below the height that `get_height` reads from the archive node.
+    /// Returns the archive node's followed height.
+    async fn lose_latest_blocks(&mut self, get_height: fn(&ArchiveStatus) -> Height) -> Height {
+        self.start_archive(0);
+        self.cluster.wait_for_status(0, |status| status.epoch.0 > 0).await;
+        self.cluster.stop_node(0);
+        let height = self.cluster.commit_transfers(1).await[0].1.block.header.height;
+        self.wait_for_archive(0, |status| get_height(status) > height.add_blocks(2)).await;
+        let followed_height = self.lose_disks(1..VALIDATOR_COUNT).await;
+
+        let cluster = &mut self.cluster;
+        (0..VALIDATOR_COUNT).for_each(|index| cluster.start_node(index, None));
+        let height = cluster.wait_for_status(0, |_| true).await.committed_height;
+        for index in 1..VALIDATOR_COUNT {
+            cluster.wait_for_height(index, height).await;
+        }
+        cluster.stop_running_nodes();
+        followed_height
+    }
+
+    async fn recover_without_archive(
+        window_ms: u64,
+        get_height: fn(&ArchiveStatus) -> Height,
+    ) -> Self {
+        let mut fixture = Self::start(&["a"], window_ms, false).await;
+        fixture.lose_latest_blocks(get_height).await;
+        let cluster = &mut fixture.cluster;
+        cluster.approve_and_install(0..4, &cluster.propose_from_reports(0..4));
+        cluster.start_nodes(0..VALIDATOR_COUNT).await;
+        fixture
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_without_any_disk_keeps_the_blocks_of_the_open_window() {
+    let mut fixture = Fixture::start_with_archived_snapshot().await;
+    let height = fixture.lose_disks(0..VALIDATOR_COUNT).await;
+    wait_until(async || {
+        let config = &fixture.cluster.configs[0];
+        let _ = fs::remove_dir_all(&config.data_directory);
+        restore_validator(config, fixture.get_store()).await.unwrap().last_height >= height
+    })
+    .await;
+    let (store, cluster) = (fixture.get_store(), &mut fixture.cluster);
+    (0..VALIDATOR_COUNT).for_each(|index| cluster.start_node(index, None));
+    for index in 0..VALIDATOR_COUNT {
+        cluster.wait_for_height(index, height).await;
+    }
+    cluster.stop_running_nodes();
+    let mut evidence = cluster.export_reports(0..4);
+    evidence.add_archive(cluster.chain.context.clone(), store).await.unwrap();
+    cluster.approve_and_install(0..4, &propose_recovery(&cluster.configs[0], evidence).unwrap().0);
+    cluster.start_nodes(0..VALIDATOR_COUNT).await;
+    fixture.wait_for_copies(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_proposal_never_discards_the_open_window_of_a_given_archive() {
+    let mut fixture = Fixture::start(&["a"], MAX_WINDOW_MS, false).await;
+    let height = fixture.lose_latest_blocks(|status| status.followed_height).await;
+    let cluster = &fixture.cluster;
+    wait_until(async || {
+        let mut evidence = cluster.export_reports(0..4);
+        evidence.add_archive(cluster.chain.context.clone(), fixture.get_store()).await.unwrap();
+        match propose_recovery(&cluster.configs[0], evidence) {
+            Ok((_, plan)) => plan.get_recovery_header().height > height,
+            // The archive is too far ahead, so `archive restore` must come first.
+            Err(RecoveryError::MissingCertifiedBlock { .. }) => true,
+            Err(error) => panic!("{error}"),
+        }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_with_a_rotated_key_is_restored_while_no_other_runs() {
+    let mut fixture = Fixture::start_with_archived_snapshot().await;
+    let (key, cluster) = (PrivateKey::generate(), &mut fixture.cluster);
+    let (index, public_key) = (ValidatorIndex(3), key.get_public_key());
+    cluster.stop_node(3);
+    cluster.configurations.fetch_from_endpoints(cluster.list_running_endpoints()).await;
+    let changes = vec![ConfigurationChange::RotateKey { index, public_key }];
+    cluster.commit_update(&fixture.client, changes).await;
+    cluster.replace_key(3, key);
+    fixture.lose_disks(0..VALIDATOR_COUNT).await;
+    restore_validator(&fixture.cluster.configs[3], fixture.get_store()).await.unwrap();
+    fixture.cluster.start_node(3, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_node_follows_a_recovery_that_discards_blocks_of_its_open_window() {
+    let fixture = Fixture::recover_without_archive(MAX_WINDOW_MS, |it| it.followed_height).await;
+    let time_ms = fixture.cluster.commit_transfers(1).await[0].1.block.header.time_ms;
+    fixture.wait_for_archive(0, |status| status.followed_time_ms >= time_ms).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_node_stops_if_a_recovery_has_discarded_its_stored_blocks() {
+    let mut fixture = Fixture::recover_without_archive(2000, |it| it.stored_height).await;
+    let node = fixture.archives[0].node.take().unwrap();
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || sender.send(node.run_until_signal()));
+    let error = await_with_timeout(receiver).await.unwrap().unwrap_err().to_string();
+    assert!(error.contains("recovery has discarded it"), "{error}");
+}
