@@ -434,3 +434,21 @@ fn an_export_with_an_unknown_key_does_not_wait_for_stopped_validators() {
     cluster.replace_key(0, PrivateKey::generate());
     assert_refused(export_report(&cluster.configs[0]), "not a validator");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "validator 3 does not halt")]
+async fn known_issue_a_validator_halts_if_a_recovery_has_discarded_its_configuration() {
+    let mut cluster = Cluster::start(4).await;
+    let change = ConfigurationChange::SetStake { index: ValidatorIndex(0), stake: Stake(2) };
+    commit_transaction(&cluster.create_client(), cluster.sign_update(change)).await;
+    cluster.wait_for_status(3, |status| status.epoch == Epoch(1)).await;
+    cluster.stop_running_nodes();
+    (0..3).for_each(|index| cluster.delete_data_directory(index));
+    cluster.approve_and_install(0..3, &cluster.propose_from_reports(0..3));
+    cluster.start_nodes(0..3).await;
+    cluster.start_node(3, None);
+    let timeout = std::time::Duration::from_secs(10);
+    let result = tokio::time::timeout(timeout, cluster.wait_for_failure(3)).await;
+    let error = result.expect("validator 3 does not halt").to_string();
+    assert!(error.contains("recovery has discarded it"), "{error}");
+}

@@ -85,7 +85,7 @@ pub enum Command {
     /// List the validators, and change the validator set or the parameters
     #[command(subcommand)]
     Validator(validator::Command),
-    /// Export a checkpoint
+    /// Export a checkpoint, or recover a halted chain
     #[command(subcommand)]
     Chain(chain::Command),
     /// Run archive nodes, and verify archives
