@@ -159,7 +159,7 @@ impl RecoveryEvidence {
         let last_height = archive.get_end().last_height;
         let mut blocks = VecDeque::new();
         for height in last_height.subtract_blocks(TAIL_BLOCK_COUNT).0 + 1..=last_height.0 {
-            blocks.push_back(Arc::from(archive.read_block(Height(height)).await?));
+            blocks.push_back(archive.read_block(Height(height)).await?);
         }
         let mut later_blocks = archive.stream_tail_blocks().await?;
         while let Some(block) = later_blocks.try_next().await? {
