@@ -131,6 +131,10 @@ impl Sender {
         self.queues[priority as usize].get_delay(now)
     }
 
+    pub fn has_ready_queue(&self) -> bool {
+        self.queues.iter().any(SendQueue::is_ready)
+    }
+
     /// Returns the most urgent priority whose frames wait for nothing but pacing.
     pub fn find_sendable_priority(&self, controller: &CongestionController) -> Option<Priority> {
         [Control, UrgentDatagram, Priority::Datagram, Bulk].into_iter().find(|&priority| {
@@ -175,7 +179,7 @@ impl Sender {
         is_retransmitting: bool,
     ) -> usize {
         let is_copy_due = self.mirror.get_deadline().is_some_and(|deadline| deadline <= now);
-        if !is_copy_due && !self.queues.iter().any(SendQueue::is_ready) {
+        if !is_copy_due && !self.has_ready_queue() {
             return 0;
         }
         let is_new = now < self.started_at + INITIAL_MIRROR_PERIOD;
