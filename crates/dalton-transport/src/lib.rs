@@ -20,7 +20,6 @@ mod connection_id;
 mod link;
 mod mirror;
 mod peer;
-mod prefetch;
 mod probe;
 mod proof_relay;
 mod rate_limiter;

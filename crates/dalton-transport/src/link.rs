@@ -12,7 +12,6 @@ use quinn_proto::{Connection, ConnectionHandle, Event};
 use crate::black_hole::SIZE_TEST_INTERVAL;
 use crate::congestion::CongestionController;
 use crate::connection_id::{ISSUED_ID_BYTES, get_destination_id, has_long_header};
-use crate::prefetch::prefetch_value;
 use crate::rate_limiter::RateLimiter;
 use crate::sender::{get_datagram_capacity, send_datagram};
 use crate::session::{EndReason, SessionSequence};
@@ -117,10 +116,6 @@ impl Link {
             remote_id: None,
             max_datagram_bytes: LinkStatus::MIN_DATAGRAM_BYTES,
         }
-    }
-
-    pub fn prefetch_controller(&self) {
-        prefetch_value(&*self.controller);
     }
 
     /// Returns whether the peer is known to have completed the handshake.

@@ -12,7 +12,6 @@ use quinn_proto::DatagramEvent;
 use crate::connection_id::{DialId, IdGenerator, get_destination_id, has_long_header};
 use crate::link::Link;
 use crate::peer::{Peer, SharedEndpoint};
-use crate::prefetch::prefetch_value;
 use crate::rate_limiter::RateLimiter;
 use crate::session::EndReason;
 use crate::{
@@ -333,11 +332,6 @@ impl Transport {
     /// Returns a peer, and schedules it to be polled.
     fn update_peer(&mut self, index: ValidatorIndex) -> Option<(&mut Peer, &mut SharedEndpoint)> {
         let peer = self.peers.get_mut(index.to_usize())?.as_mut()?;
-        if !self.changed_peers.contains(index) {
-            // A packet touches dozens of a peer's cache lines, which the other peers have evicted.
-            prefetch_value::<Peer>(peer);
-            peer.link.iter().for_each(Link::prefetch_controller);
-        }
         self.readable_peers |= index.into();
         self.changed_peers |= index.into();
         Some((peer, &mut self.shared))

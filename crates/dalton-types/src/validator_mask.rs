@@ -19,7 +19,7 @@ impl ValidatorMask {
 
     /// Returns the set of the indexes below `validator_count`.
     pub fn from_count(validator_count: usize) -> Self {
-        (0..validator_count as u16).map(ValidatorIndex).collect()
+        Self(!u128::MAX.unbounded_shl(validator_count as u32))
     }
 
     pub fn contains(self, index: ValidatorIndex) -> bool {
