@@ -28,8 +28,8 @@ const RUN_BLOCK_COUNT: u32 = 8;
 const NORMAL_LAG_BLOCKS: u64 = 4;
 /// This many blocks are held whatever their size, because a commit proof can need them.
 const MIN_WINDOW_BLOCK_COUNT: u64 = MAX_EXECUTION_DEPTH + MAX_LAG_BLOCKS + 1;
-/// Exceeds the 1,152 blocks that can follow the snapshot on offer at the default interval.
-pub const MAX_WINDOW_BLOCK_COUNT: u64 = 2048;
+/// Five minutes of 50 ms blocks. A snapshot takes three round trips more than blocks that fit the window.
+pub const MAX_WINDOW_BLOCK_COUNT: u64 = 6000;
 /// The batches of the first blocks wait behind this much at the sources.
 const WINDOW_BYTES: u64 = 6 << 20;
 /// Applies if the blocks are much larger than estimated.

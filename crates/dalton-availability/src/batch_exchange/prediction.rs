@@ -15,17 +15,14 @@ const MAX_PREFETCH_BYTES: u64 = 16 << 20;
 
 impl BatchExchange {
     /// Returns what each pending block lacks, lowest block first. With `is_prefetching`, that includes
-    /// fetched blocks beyond the execution depth.
+    /// the blocks beyond the execution depth.
     pub(super) fn predict_missing_batches<'a>(
         &self,
         chain: &'a impl ChainView,
         is_prefetching: bool,
     ) -> Vec<MissingBatches<'a>> {
         let max_height = chain.get_committed_height().add_blocks(MAX_EXECUTION_DEPTH);
-        let blocks = chain.iter_pending_blocks().take_while(|block| {
-            block.proposal.height <= max_height
-                || (is_prefetching && block.certified_hash.is_some())
-        });
+        let blocks = chain.iter_pending_blocks().take_while(|block| is_prefetching || block.proposal.height <= max_height);
         let mut supported = blocks.clone().flat_map(|block| &block.derivation.supported_batches);
         if !supported.any(|id| self.pool.is_missing(id)) {
             return Vec::new();
