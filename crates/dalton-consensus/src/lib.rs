@@ -6,6 +6,7 @@
 //! reading and the batches that it holds. A proposal is a quorum of those votes, and the block is a
 //! function of them ([`dalton_closes`]). Blocks are then prepared and committed ([`dalton_bft`]).
 
+mod contact_probes;
 mod message;
 mod missing_blocks;
 mod replica;
@@ -17,6 +18,7 @@ pub use dalton_closes::{CloseMessage, block_rule, cutoff};
 pub use dalton_types::Priority;
 pub use dalton_types::replica::{Hello, Identity, NewViewContent, Status, Suspicion, schedule};
 
+pub use self::contact_probes::{ContactEcho, ContactProbe};
 pub use self::message::Message;
 pub use self::replica::{Handover, Replica};
 

@@ -11,9 +11,11 @@ use dalton_closes::cutoff::CutoffMessage;
 use dalton_closes::{CloseMessage, ProcessMessage};
 use dalton_types::replica::{Hello, Status};
 use dalton_types::{
-    Batch, BatchId, Digest, Epoch, Height, MonotonicTime, Priority, Proposal, QuorumCertificate,
-    Signature, SignedBatchId, TimeVoteSet, Timestamp, ValidatorIndex, ValidatorMask, View, Vote,
+    Batch, BatchId, Digest, Epoch, Height, Priority, Proposal, QuorumCertificate, Signature,
+    SignedBatchId, TimeVoteSet, Timestamp, ValidatorIndex, ValidatorMask, View, Vote,
 };
+
+use crate::{ContactEcho, ContactProbe};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -69,10 +71,10 @@ pub enum Message {
     FetchedSlots(Vec<(ValidatorIndex, Timestamp)>),
     Stream(StreamMessage),
     Close(CloseMessage),
-    /// To everyone, at each close, with the sender's time. Its commit vote awaits a quorum of echoes.
-    ContactProbe(MonotonicTime),
-    /// The immediate answer to a probe, with that probe's time.
-    ContactEcho(MonotonicTime),
+    /// To everyone, at each close. The sender's commit vote awaits a quorum of echoes.
+    ContactProbe(ContactProbe),
+    /// The immediate answer to a probe.
+    ContactEcho(ContactEcho),
     /// About the start or the clean stop of the sender's or the recipient's process.
     Process(Box<ProcessMessage>),
 }

@@ -376,16 +376,25 @@ fn a_commit_vote_needs_echoes_of_a_probe_since_the_close_and_lost_probes_are_rep
     let (view, leader) = fixture.iter_views().next().unwrap();
     fixture.start_view(view, None);
     let target = fixture.propose_first_block(view, leader);
+    let create_echo = |sent_at| {
+        Message::ContactEcho(dalton_consensus::ContactEcho {
+            nonce: sent_at.0 as u32,
+            received_bits: 1,
+        })
+    };
     for peer in peers {
-        for message in [Message::ContactEcho(NOW), fixture.sign_prepare(peer, target)] {
+        for message in [create_echo(NOW), fixture.sign_prepare(peer, target)] {
             assert_eq!(find_vote(fixture.deliver_message(peer, message)), None);
         }
     }
 
     let sent_at = set_time(&mut fixture, 250);
     let sent = fixture.deliver_message(leader, Message::Keepalive);
-    assert!(sent.contains(&Message::ContactProbe(sent_at)));
-    let deliver_echo = |peer| fixture.deliver_message(peer, Message::ContactEcho(sent_at));
+    assert!(
+        sent.iter()
+            .any(|it| matches!(it, Message::ContactProbe(it) if it.nonce == sent_at.0 as u32))
+    );
+    let deliver_echo = |peer| fixture.deliver_message(peer, create_echo(sent_at));
     assert_eq!(peers.map(deliver_echo).map(find_vote), [None, Some(target)]);
 }
 

@@ -36,6 +36,7 @@ use dalton_types::{
 use self::execution_job::RunningExecution;
 pub use self::handover::Handover;
 use self::load::Backlog;
+use crate::contact_probes::ContactProbes;
 use crate::missing_blocks::{MissingBlocks, handle_block_request};
 use crate::timing::TICK_INTERVAL;
 use crate::{Action, Environment, Message};
@@ -76,6 +77,7 @@ pub struct Replica<A: Application> {
     is_commit_vote_deferred: bool,
     /// The targets of the commit votes that wait for echoes from a quorum.
     unconfirmed_commits: BTreeSet<VoteTarget>,
+    contact_probes: ContactProbes,
 }
 
 impl<A: Application> Replica<A> {
@@ -118,6 +120,7 @@ impl<A: Application> Replica<A> {
             commit_vote_bound: None,
             is_commit_vote_deferred: false,
             unconfirmed_commits: BTreeSet::new(),
+            contact_probes: ContactProbes::default(),
             env,
         };
         let Self { env, chain, batches, views, .. } = &mut replica;
@@ -188,10 +191,11 @@ impl<A: Application> Replica<A> {
             Message::Process(message) => {
                 self.processes.handle_message(&mut self.env, sender, *message)
             }
-            Message::ContactProbe(sent_at) => {
-                self.env.outbox.send_message(sender, Message::ContactEcho(sent_at))
+            Message::ContactProbe(probe) => {
+                let echo = self.contact_probes.create_echo(sender, probe);
+                self.env.outbox.send_message(sender, Message::ContactEcho(echo))
             }
-            Message::ContactEcho(sent_at) => self.handle_contact_echo(sender, sent_at),
+            Message::ContactEcho(echo) => self.handle_contact_echo(sender, echo),
             // The sender may be in a later epoch, in which case it resends what matters.
             Message::Batch { .. } if stake.is_none() => {}
             Message::TimeVotes(_) | Message::Vote(_) | Message::Attestation(_)

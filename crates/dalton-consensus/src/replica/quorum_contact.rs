@@ -1,14 +1,14 @@
 //! Evidence that a quorum has been connected in both directions since a block's close.
 //!
 //! Votes are retransmitted, so successive partitions can each deliver a part of them. Probes and their
-//! echoes are datagrams, which a partition drops. A quorum must echo the same probe, so it was in one
+//! echoes are datagrams, which a partition drops. A quorum must receive the same probe, so it was in one
 //! partition when that probe left. This only delays commit votes, and agreement does not depend on it.
 
-use dalton_types::{Application, MonotonicTime, ValidatorIndex, VoteTarget};
+use dalton_types::{Application, ValidatorIndex, VoteTarget};
 
 use super::Replica;
-use crate::Message;
 use crate::timing::READING_WINDOW_MS;
+use crate::{ContactEcho, Message};
 
 /// A bare quorum needs every echo of one probe, so a repeated probe travels in up to this many packets.
 const MAX_PROBE_COPY_COUNT: usize = 6;
@@ -17,8 +17,15 @@ impl<A: Application> Replica<A> {
     /// Call this at each close and when voting resumes. The echoes take two message delays, and a prepare certificate three.
     pub(super) fn broadcast_contact_probe(&mut self) {
         if self.env.is_voter() {
-            self.env.peers.record_probe(self.env.now.monotonic);
-            self.env.outbox.broadcast_message(Message::ContactProbe(self.env.now.monotonic));
+            let Self { env, contact_probes, .. } = self;
+            let probe = contact_probes.create_probe(env.now.monotonic);
+            let own_echo = contact_probes.create_echo(env.identity.index, probe);
+            contact_probes.record_echo(
+                &env.identity.context.validators,
+                env.identity.index,
+                own_echo,
+            );
+            env.outbox.broadcast_message(Message::ContactProbe(probe));
         }
     }
 
@@ -27,13 +34,13 @@ impl<A: Application> Replica<A> {
         self.retry_unconfirmed_commits();
         if !self.unconfirmed_commits.is_empty() {
             let copy_count =
-                (1 + self.env.peers.count_pending_probes() / 2).min(MAX_PROBE_COPY_COUNT);
+                (1 + self.contact_probes.count_pending_probes() / 2).min(MAX_PROBE_COPY_COUNT);
             (0..copy_count).for_each(|_| self.broadcast_contact_probe());
         }
     }
 
-    pub(super) fn handle_contact_echo(&mut self, sender: ValidatorIndex, sent_at: MonotonicTime) {
-        self.env.peers.record_echo(sender, sent_at);
+    pub(super) fn handle_contact_echo(&mut self, sender: ValidatorIndex, echo: ContactEcho) {
+        self.contact_probes.record_echo(&self.env.identity.context.validators, sender, echo);
         self.retry_unconfirmed_commits();
     }
 
@@ -45,7 +52,8 @@ impl<A: Application> Replica<A> {
         let has_own_echoes =
             chain.tree.find_header(target.height, target.header_hash).is_some_and(|header| {
                 let earliest_close_ms = header.time_ms.subtract_ms(READING_WINDOW_MS);
-                env.peers.has_echo_quorum(env.now.get_monotonic_time_at(earliest_close_ms))
+                self.contact_probes
+                    .has_confirmed_probe(env.now.get_monotonic_time_at(earliest_close_ms))
             });
         has_own_echoes || env.peers.has_witness_stake(env.peers.iter_commit_voters(target))
     }

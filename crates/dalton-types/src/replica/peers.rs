@@ -1,7 +1,6 @@
 //! What this validator knows about each peer.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,8 +14,6 @@ use crate::{
     ValidatorIndex, ValidatorMask, View, Vote, VoteTarget,
 };
 
-/// With one probe per tick and per close, an echo may take over 20 s.
-const MAX_PENDING_PROBE_COUNT: usize = 1024;
 /// After this many ticks without contact, a validator is isolated. Ticks do not count its own stalls.
 const ISOLATION_TICK_COUNT: u32 = 3;
 
@@ -49,10 +46,6 @@ pub struct Peers {
     context: Arc<ChainContext>,
     own_index: ValidatorIndex,
     peers: Vec<Peer>,
-    /// When the latest contact probe that a quorum has echoed was sent.
-    confirmed_probe_at: Option<MonotonicTime>,
-    /// By the send time of each later probe, the validators that have echoed it.
-    pending_probes: BTreeMap<MonotonicTime, ValidatorMask>,
     /// The successive ticks at which at most `f` stake had been heard within [`MAX_CONTACT_AGE`].
     isolated_tick_count: u32,
 }
@@ -63,14 +56,7 @@ impl Peers {
         let mut peers = vec![Peer::default(); MAX_VALIDATOR_COUNT];
         peers[own_index.to_usize()].round_trip = Some(Duration::ZERO);
         peers[own_index.to_usize()].has_sent_hello = true;
-        Self {
-            context,
-            own_index,
-            peers,
-            confirmed_probe_at: None,
-            pending_probes: BTreeMap::new(),
-            isolated_tick_count: 0,
-        }
+        Self { context, own_index, peers, isolated_tick_count: 0 }
     }
 
     pub fn set_context(&mut self, context: Arc<ChainContext>) {
@@ -249,33 +235,6 @@ impl Peers {
                 *index == self.own_index || peer.last_heard_at >= Some(since)
             })
             .map(|(index, _)| index)
-    }
-
-    pub fn record_probe(&mut self, sent_at: MonotonicTime) {
-        if self.pending_probes.len() == MAX_PENDING_PROBE_COUNT {
-            self.pending_probes.pop_first();
-        }
-        self.pending_probes.entry(sent_at).or_default();
-        self.record_echo(self.own_index, sent_at);
-    }
-
-    pub fn record_echo(&mut self, index: ValidatorIndex, sent_at: MonotonicTime) {
-        let Some(senders) = self.pending_probes.get_mut(&sent_at) else { return };
-        *senders |= index.into();
-        let validators = &self.context.validators;
-        if validators.sum_stake(senders.iter_indexes()) >= validators.get_quorum_stake() {
-            self.confirmed_probe_at = Some(sent_at);
-            self.pending_probes.retain(|&other_sent_at, _| other_sent_at > sent_at);
-        }
-    }
-
-    /// Returns whether a quorum has echoed one probe that was sent at or after `since`.
-    pub fn has_echo_quorum(&self, since: MonotonicTime) -> bool {
-        self.confirmed_probe_at >= Some(since)
-    }
-
-    pub fn count_pending_probes(&self) -> usize {
-        self.pending_probes.len()
     }
 
     pub fn get_reachable_stake(&self) -> Stake {
